@@ -1,0 +1,30 @@
+name: tercet
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  - gxx_linux-64=14.4
+  - sysroot_linux-64=2.28
+  - cmake=4.4
+  - ninja=1.13
+  - ccache=4.14
+  - libduckdb=1.5.1
+  - libadbc-driver-manager=1.10
+  - asio=1.36
+  - openssl=3.6
+  - libsqlite=3.54
+  - libhwy=1.4
+  - gmp=6.3
+  - nlohmann_json=3.12
+  - cli11=2.7
+  - spdlog=1.17
+  - tomlplusplus=3.3
+  - gtest=1.17
+  - benchmark=1.9
+  - clang-tools=22.1.0
+  - clang-22=22.1.0
+  - python=3.12
+  - python-duckdb=1.5.1
+  - pytest=9.1
+  - ruff=0.16
+  - mypy=1.20

@@ -1,0 +1,80 @@
+// The federation file and its schema: what all organizations have agreed on.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/sql_type.h"
+
+namespace tercet {
+
+struct Organization {
+  std::string name;
+  std::string coordinator_address;  // "host:port"; empty until deployed
+  std::string ca_certificate;       // PEM text; empty until deployed
+};
+
+struct ColumnReference {
+  std::string table;
+  size_t column = 0;
+
+  auto operator<=>(const ColumnReference&) const = default;
+};
+
+struct ColumnDefinition {
+  std::string name;
+  SqlType type;
+  bool is_nullable = true;
+  // At most one of these two declares the non-NULL values. Catalog::GetDomain resolves either.
+  std::optional<std::vector<SqlValue>> domain_values;
+  std::optional<ColumnReference> domain_source;
+  std::optional<Range> range;
+  std::set<std::string> visible_to;
+};
+
+struct OwnerColumn {
+  size_t column = 0;
+  std::map<std::string, SqlValue> values;  // by owner; pairwise distinct
+};
+
+struct TableDefinition {
+  std::string name;
+  std::vector<ColumnDefinition> columns;
+  bool is_public = false;
+  std::string publisher;            // public tables only
+  std::vector<std::string> owners;  // private tables only; sorted
+  std::optional<OwnerColumn> owner_column;
+  std::vector<std::vector<size_t>> unique_keys;  // unique within each owner's part, NULLs counting as equal
+  std::vector<std::vector<size_t>> keys;         // column lists whose distinct count the manifest declares
+  bool allow_row_level_release = false;
+};
+
+// Per query, as if it ran alone.
+struct Limits {
+  uint64_t max_shared_rows = 2'000'000'000;
+  uint64_t max_bytes = 2'000'000'000'000;
+  uint64_t max_rounds = 20'000;
+  uint64_t max_result_rows = 100'000;
+};
+
+struct Federation {
+  std::string schema_sql;
+  std::map<std::string, Organization> organizations;
+  std::array<std::string, 3> computing_parties;
+  std::vector<std::string> recipients;  // the first is the default
+  std::map<std::string, TableDefinition> tables;
+  Limits limits;
+  // SHA-256, in hexadecimal, of the schema and every declaration; addresses and certificates excluded.
+  std::string policy_hash;
+};
+
+// Throws UserError naming the file and key of any unknown, missing or inconsistent entry.
+Federation LoadFederation(const std::filesystem::path& path);
+
+}  // namespace tercet

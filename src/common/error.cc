@@ -1,0 +1,14 @@
+#include "common/error.h"
+
+#include <filesystem>
+#include <format>
+
+namespace tercet {
+
+void FailCheck(std::string_view message, std::source_location location) {
+  throw InternalError(std::format("internal error at {}:{}: {}",
+                                  std::filesystem::path(location.file_name()).filename().string(),
+                                  location.line(), message));
+}
+
+}  // namespace tercet

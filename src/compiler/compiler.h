@@ -1,0 +1,31 @@
+// Compiles a batch of SQL queries. Deterministic: every organization gets the same plan and hash.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "plan/batch_plan.h"
+
+namespace tercet {
+
+struct QueryText {
+  std::string name;
+  std::string sql;
+};
+
+struct CompileOptions {
+  std::string recipient;
+  uint64_t hash_seed = 0;
+  // The rows of a key index per partition that the compiler aims for.
+  uint64_t partition_rows = 32'768;
+  std::set<std::string> disabled_passes;  // for tests
+};
+
+// A query that is unsupported, forbidden, over the limits, or reads a table part without a snapshot gets
+// QueryPlan::refusal and does not affect the others.
+BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& queries,
+                       const CompileOptions& options);
+
+}  // namespace tercet

@@ -1,0 +1,121 @@
+// Builds the dataflow graph of vector operations that the three computing parties evaluate.
+//
+// Equal operations get the same ValueId, and Finish removes unused ones. Callers may therefore build
+// every form of a value that they might need, and queries share work without coordination.
+//
+// A Boolean value has a fixed number of bit planes, least significant first. An arithmetic value is an
+// exact integer without a width: Finish gives it the widest ring that a consumer needs, so rings are
+// never extended.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/big_int.h"
+#include "mpc/circuit.h"
+
+namespace tercet {
+
+struct Program;
+
+using ValueId = uint32_t;
+
+enum class ShareKind { kArithmetic, kBoolean, kPermutation };
+
+// Every value has `partition_count` partitions of `row_count` rows. Only AddExchange and AddBroadcast
+// cross partitions. Unless stated, the operands of an operation have one shape.
+struct Shape {
+  size_t partition_count = 1;
+  size_t row_count = 1;
+
+  auto operator<=>(const Shape&) const = default;
+  size_t GetTotalRowCount() const { return partition_count * row_count; }
+};
+
+// `count` rows; the i-th is row start + (i / repeat % period) * stride of `source`, or zero without one.
+struct RowSegment {
+  std::optional<ValueId> source;
+  size_t count = 0;
+  size_t start = 0;
+  int64_t stride = 1;
+  size_t repeat = 1;
+  size_t period = SIZE_MAX;
+};
+
+class ProgramBuilder {
+ public:
+  ProgramBuilder();
+  ~ProgramBuilder();
+
+  ShareKind GetKind(ValueId value) const;
+  Shape GetShape(ValueId value) const;
+  size_t GetBitWidth(ValueId boolean) const;
+
+  // A value that one organization supplies. `input_id` is the caller's name for it. `supplier_party` is
+  // that organization's index among the computing parties, if it is one. A permutation is supplied as
+  // the source row of each output row. `bit_width` applies to ShareKind::kBoolean only.
+  ValueId AddInput(size_t input_id, std::optional<int> supplier_party, ShareKind kind, Shape shape,
+                   size_t bit_width = 0);
+  // A public value, equal in all partitions. `values` holds one value for all rows, or one per row.
+  ValueId AddConstant(ShareKind kind, Shape shape, std::vector<BigInt> values, size_t bit_width = 0);
+
+  // Evaluates a circuit on the concatenated planes of `inputs`. `name`, together with the inputs' bit
+  // widths, identifies the circuit; `build` runs only the first time that the combination occurs.
+  ValueId AddCircuit(const std::string& name, const std::vector<ValueId>& inputs,
+                     const std::function<Circuit()>& build);
+
+  // constant + sum of coefficient * value. Arithmetic, local. `terms` is not empty.
+  ValueId AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms, const BigInt& constant = 0);
+  // Sum of products, row by row: one ring element per row and party, whatever the number of pairs.
+  ValueId AddProducts(const std::vector<std::pair<ValueId, ValueId>>& pairs);
+  // `value` where the one-plane `bit` is 1, else zero. Arithmetic or Boolean.
+  ValueId AddMask(ValueId bit, ValueId value);
+  // Row i of the result is the sum of the rows congruent to i modulo `row_count`. Arithmetic, local. A sum
+  // of AddProducts or AddMask that has no other consumer costs `row_count` ring elements: a dot product.
+  ValueId AddRowSum(ValueId value, size_t row_count = 1);
+  // Row i of the result is the dot product of weights[i] and `value`: one ring element per weight.
+  ValueId AddDotProducts(const std::vector<ValueId>& weights, ValueId value);
+  // Inclusive prefix sum (arithmetic) or prefix XOR (Boolean). Local.
+  ValueId AddPrefixSum(ValueId value);
+
+  // 2 * bit_width planes: two addends whose sum is `value` modulo 2^bit_width, the first in the low planes.
+  ValueId AddAddends(ValueId value, size_t bit_width);
+  // The integer that the planes of `value` represent.
+  ValueId AddArithmetic(ValueId value, bool is_signed);
+  // Makes AddArithmetic(boolean, ...) return `arithmetic`, which holds the same integers.
+  void DeclareEquivalent(ValueId boolean, ValueId arithmetic);
+
+  // Concatenates `segments`. Local. The sources have one kind, bit width and partition count, and at
+  // least one segment has a source.
+  ValueId AddRows(const std::vector<RowSegment>& segments);
+
+  // The permutation that sorts stably by the unsigned Boolean `key`, ascending. With a `limit`, only the
+  // first `limit` output rows are in order. Opens only values that are independent of the data (I4).
+  ValueId AddSort(ValueId key, std::optional<size_t> limit = std::nullopt);
+  // The permutation that moves row i to row destinations[i]. The arithmetic `destinations` are distinct.
+  ValueId AddPlacement(ValueId destinations);
+  // Applies `permutation` or its inverse to an arithmetic or Boolean value.
+  ValueId AddPermute(ValueId permutation, ValueId value, bool is_inverse = false);
+
+  // Splits each partition into `partition_count` equal cells. Output partition d is the concatenation of
+  // every input partition's cell d. With partition_count = 1 it collects all rows.
+  ValueId AddExchange(ValueId value, size_t partition_count);
+  // Copies a value of one partition to `partition_count` partitions.
+  ValueId AddBroadcast(ValueId value, size_t partition_count);
+
+  // The operations that `outputs` depend on, with ring widths assigned, cut into stages. Each output is
+  // Boolean with one partition. May be called repeatedly, with different outputs.
+  Program Finish(const std::vector<ValueId>& outputs) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,134 @@
+// The compiled form of a batch: what each owner computes and shares, and the program on those shares.
+// It is a function of the catalog, the query texts, the recipient and the hash seed.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mpc/program.h"
+#include "plan/plan.h"
+#include "plan/value_bounds.h"
+
+namespace tercet {
+
+// Data-dependent errors. Each is one plane of a secret error word (I6).
+enum class ErrorClass {
+  kOutOfRange,         // overflow, a failed cast, or any other error of a SQL function
+  kTooManyRows,        // more than limits.max_result_rows
+  kPartitionOverflow,  // a padded partition was too small; a new hash seed helps
+  kBoundExceeded,      // a value lies outside the bounds that the plan assumed, such as a string length
+};
+inline constexpr size_t kErrorClassCount = 4;
+
+// A plan of Placement::kLocal, which an owner evaluates on its own part of each table. Its first
+// `key_count` columns are its key. Relations are canonical and carry few columns, so that equal work of
+// different queries is one relation and an error affects only the queries that cause it. The local
+// stage merges relations to share scans.
+struct LocalRelation {
+  PlanPtr plan;
+  size_t key_count = 0;
+};
+
+// The rows in which an owner shares values. Each row of the relation `keys`, which has only key
+// columns and no duplicates, goes to the partition given by a seeded hash of the key; equal keys of equal
+// types get the same partition at every owner. A partition lists its keys in an order that depends only
+// on their values, then padding. A key of no columns has at most one row.
+struct RowLayout {
+  std::string owner;
+  size_t keys = 0;  // index in BatchPlan::relations
+  Shape shape;
+};
+
+// For each row of `layout`: `value`, encoded by `bounds`, of the one row of `relation` that has an equal
+// key (NULLs counting as equal) and satisfies `selector`. Zero for NULL, for padding, and if there is no
+// such row. `selector` and `value` are expressions over the relation's columns that raise no errors.
+struct ColumnInput {
+  size_t layout = 0;
+  size_t relation = 0;
+  ExpressionPtr selector;
+  ExpressionPtr value;
+  ValueBounds bounds;
+};
+
+// One row per partition of `layout`: the error word of the layout's keys and of the ColumnInputs that
+// read `relations` in that layout. The inputs of a failed relation are zero.
+struct ErrorInput {
+  size_t layout = 0;
+  std::vector<size_t> relations;
+};
+
+// Keys that owners send in cleartext to `organization`, which the annotations permit (I3).
+struct HybridIndex {
+  struct Part {
+    size_t layout = 0;
+    // Encodings of the unfiltered key, read from the layout's `keys` relation. Equal in width across parts.
+    std::vector<ColumnInput> key_columns;
+    std::vector<size_t> bit_widths;
+  };
+
+  std::string organization;
+  std::vector<Part> parts;
+};
+
+// A value that a HybridIndex's organization derives, per partition, from the concatenated rows of the
+// parts. Rows that agree on all key columns form a group.
+struct IndexInput {
+  enum class Kind {
+    kSort,        // the permutation that sorts the rows stably by key
+    kIsGroupEnd,  // in sorted order, one plane: the row is the last of its group
+    kCompaction,  // the permutation that moves the group ends first, keeping the order of both classes
+  };
+
+  size_t index = 0;  // in BatchPlan::hybrid_indexes
+  Kind kind = Kind::kSort;
+};
+
+using InputSource = std::variant<ColumnInput, ErrorInput, IndexInput>;
+
+struct OutputColumn {
+  std::string name;
+  SqlType type;
+  ValueBounds bounds;
+};
+
+struct QueryCost {
+  uint64_t shared_rows = 0;  // padded rows that enter secret stages
+  uint64_t bytes = 0;        // between organizations
+  uint64_t rounds = 0;
+};
+
+struct QueryPlan {
+  std::string name;
+  // Why the query is refused, with the fix. A refused query has no other field.
+  std::optional<std::string> refusal;
+  std::vector<std::string> tables;  // every table that the query reads
+  // Index in Program::outputs. The planes, least significant first: the error word; the validity bit; for
+  // each column a not-NULL bit and the encoded value. Valid rows come first; other rows are zero but for
+  // the error word, and an error leaves no valid row.
+  size_t output = 0;
+  std::vector<OutputColumn> columns;
+  QueryCost cost;                        // as if the query ran alone
+  std::vector<std::string> disclosures;  // who learns what, one sentence each
+  std::vector<std::string> steps;        // for explain: each operator's location and method
+};
+
+struct BatchPlan {
+  std::string recipient;
+  uint64_t hash_seed = 0;
+  std::vector<LocalRelation> relations;
+  std::vector<RowLayout> layouts;
+  std::vector<HybridIndex> hybrid_indexes;
+  // Indexed by the input_id of ProgramBuilder::AddInput. Only the inputs that `program` contains are
+  // computed, and only the relations, layouts and indexes that those refer to.
+  std::vector<InputSource> inputs;
+  Program program;
+  std::vector<QueryPlan> queries;
+  QueryCost cost;
+  std::string hash;  // SHA-256, in hexadecimal; organizations compare it before they run the plan
+};
+
+// The organization that supplies `plan.inputs[input_id]`.
+const std::string& GetSupplier(const BatchPlan& plan, size_t input_id);
+
+}  // namespace tercet

@@ -1,0 +1,137 @@
+// The relational plan of one query. Nodes are immutable; a node may have several parents.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "plan/expression.h"
+
+namespace tercet {
+
+struct PlanColumn {
+  ColumnId id = 0;
+  SqlType type;
+};
+
+struct SortKey {
+  ExpressionPtr expression;
+  bool is_descending = false;
+  bool are_nulls_first = false;
+};
+
+// No inputs. Output i is column `column_indexes[i]` of `table`.
+struct Scan {
+  std::string table;
+  std::vector<size_t> column_indexes;
+};
+
+// No inputs.
+struct Values {
+  std::vector<SqlRow> rows;
+};
+
+// Outputs the input's columns.
+struct Filter {
+  ExpressionPtr predicate;
+};
+
+// Output i is expressions[i]. A column that is passed through may keep its ColumnId.
+struct Project {
+  std::vector<ExpressionPtr> expressions;
+};
+
+enum class JoinType {
+  kInner,  // kInner, kLeft and kFull output the left columns, then the right columns
+  kLeft,
+  kFull,
+  kSemi,  // kSemi and kAnti output the left columns
+  kAnti,
+  kMark,  // outputs the left columns, then EXISTS as a BOOLEAN that is never NULL
+};
+
+struct Join {
+  JoinType type = JoinType::kInner;
+  ExpressionPtr condition;  // TRUE for a cross product
+};
+
+struct AggregateCall {
+  std::string function;                  // DuckDB's name: count_star, count, sum, min, quantile_disc, ...
+  std::vector<ExpressionPtr> arguments;  // a quantile's fraction is a constant second argument
+  bool is_distinct = false;
+  ExpressionPtr filter;  // may be null
+};
+
+// Outputs the groups, then the calls. Without groups it outputs exactly one row. A group that is a
+// column may keep its ColumnId.
+struct Aggregate {
+  std::vector<ExpressionPtr> groups;
+  std::vector<AggregateCall> calls;
+};
+
+struct WindowFrame {
+  // With is_range, offset 0 includes the current row's peers, and no other offset occurs.
+  bool is_range = true;
+  // Offsets from the current row, negative for PRECEDING; std::nullopt is UNBOUNDED.
+  std::optional<int64_t> start;
+  std::optional<int64_t> end = 0;
+};
+
+struct WindowCall {
+  AggregateCall call;  // an aggregate, or row_number, rank, lag, ...
+  WindowFrame frame;
+};
+
+// Outputs the input's columns, then the calls.
+struct Window {
+  std::vector<ExpressionPtr> partitions;
+  std::vector<SortKey> order;
+  std::vector<WindowCall> calls;
+};
+
+// UNION ALL. Output i is column i of each input, and the types are equal.
+struct Union {};
+
+// ORDER BY, LIMIT and OFFSET; `keys` may be empty. Outputs the input's columns. The order survives only
+// through Project nodes up to the root.
+struct Sort {
+  std::vector<SortKey> keys;
+  std::optional<uint64_t> limit;
+  uint64_t offset = 0;
+};
+
+struct PlanNode;
+using PlanPtr = std::shared_ptr<const PlanNode>;
+using Operator = std::variant<Scan, Values, Filter, Project, Join, Aggregate, Window, Union, Sort>;
+
+struct PlanNode {
+  Operator op;
+  std::vector<PlanPtr> inputs;
+  std::vector<PlanColumn> columns;
+
+  // Null if the node is another operator.
+  template <typename OperatorType>
+  const OperatorType* GetIf() const {
+    return std::get_if<OperatorType>(&op);
+  }
+};
+
+struct Query {
+  PlanPtr root;
+  std::vector<std::string> column_names;  // parallel to root->columns
+};
+
+PlanPtr MakeNode(Operator op, std::vector<PlanPtr> inputs, std::vector<PlanColumn> columns);
+// Returns `input` if `predicate` is the constant TRUE.
+PlanPtr MakeFilter(PlanPtr input, ExpressionPtr predicate);
+// A Project that passes through `columns`, in that order.
+PlanPtr SelectColumns(PlanPtr input, const std::vector<ColumnId>& columns);
+ExpressionPtr MakeColumn(const PlanColumn& column);
+ColumnSet GetColumns(const PlanPtr& plan);
+const PlanColumn& FindColumn(const PlanPtr& plan, ColumnId column);
+// A ColumnId above every one that occurs in `plan` or its descendants.
+ColumnId GetUnusedColumnId(const PlanPtr& plan);
+
+}  // namespace tercet

@@ -1,0 +1,35 @@
+// DuckDB with the schema and the public tables' rows. It binds SQL and evaluates whatever is public.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "plan/plan.h"
+
+namespace tercet {
+
+// Has no access to files or extensions. Caches results. Not thread-safe.
+class PublicDatabase {
+ public:
+  explicit PublicDatabase(const Catalog& catalog);
+  ~PublicDatabase();
+
+  // DuckDB's bound, unoptimized plan of `sql`, as JSON text.
+  std::string SerializePlan(const std::string& sql);
+  // The rows of a plan that reads no private table, in a deterministic order. Throws UserError.
+  const std::vector<SqlRow>& EvaluatePlan(const PlanPtr& plan);
+  // `expression` on each of `rows`, whose values belong to `columns`. std::nullopt if any row raises an
+  // error.
+  std::optional<std::vector<SqlValue>> EvaluateExpression(const ExpressionPtr& expression,
+                                                          const std::vector<PlanColumn>& columns,
+                                                          const std::vector<SqlRow>& rows);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tercet
