@@ -1,0 +1,87 @@
+// The values that users exchange with their organization's coordinator.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "compiler/compiler.h"
+
+namespace tercet {
+
+// Snapshot versions by table, then owner (the publisher, for a public table). A version is the index of
+// the snapshot's log entry.
+using SnapshotVersions = std::map<std::string, std::map<std::string, uint64_t>>;
+
+struct SnapshotRequest {
+  std::string table;
+  std::vector<std::string> files;  // on the client's machine; uploaded to the workers
+  // Glob patterns that each worker expands on its own machine, below its import directory.
+  std::vector<std::string> worker_patterns;
+  uint64_t min_row_bound = 0;  // pins a larger bound in the manifest (I2)
+};
+
+struct SnapshotInfo {
+  uint64_t version = 0;
+  std::string table;
+  std::string owner;
+  Manifest manifest;
+  int64_t unix_time = 0;
+  bool is_pinned = false;  // by an unfinished batch or an approval
+};
+
+struct ApprovalRequest {
+  std::vector<QueryText> queries;
+  std::string recipient;     // empty: the federation's default recipient
+  bool pins_inputs = false;  // approve only for the current snapshot versions
+  bool is_dry_run = false;   // report the disclosures and log nothing
+};
+
+struct ApprovalReport {
+  std::string name;
+  std::string recipient;
+  std::optional<std::string> refusal;  // why the query cannot run; it is then not approved
+  bool is_required = false;            // this organization owns a table that the query reads
+  std::vector<std::string> disclosures;
+  SnapshotVersions inputs;  // who controls each input, and its current version
+};
+
+struct BatchRequest {
+  std::string batch_id;
+  std::vector<QueryText> queries;  // with distinct names
+  std::string recipient;           // empty: the federation's default recipient
+  SnapshotVersions versions;       // overrides; every other input is pinned at its latest version
+};
+
+enum class QueryState { kRunning, kReleased, kRefused, kFailed, kCancelled };
+// "running", "released", "refused", "failed" or "cancelled".
+std::string FormatQueryState(QueryState state);
+
+struct QueryStatus {
+  std::string name;
+  // At the recipient, kReleased means that the answer is stored there, and a secret error class gives
+  // kFailed. Every other organization sees the log's outcome.
+  QueryState state = QueryState::kRunning;
+  std::optional<std::string> error;
+  uint64_t shared_rows = 0;
+  uint64_t rounds = 0;  // measured; 0 until the outcome is committed
+};
+
+struct BatchStatus {
+  std::string batch_id;
+  std::string recipient;
+  uint64_t log_index = 0;  // of the acceptance; 0 if every query was refused
+  SnapshotVersions versions;
+  std::vector<QueryStatus> queries;
+  uint64_t rounds = 0;  // the maximum over the queries
+  uint64_t finished_task_count = 0;
+  uint64_t task_count = 0;
+  std::vector<std::string> waiting_for;  // one phrase for each node or organization that delays the batch
+
+  bool IsFinished() const;
+};
+
+}  // namespace tercet

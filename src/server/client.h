@@ -1,0 +1,61 @@
+// A user's connection to the coordinator of its own organization.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/api.h"
+
+namespace tercet {
+
+// Thread-safe. Methods throw UserError if the coordinator refuses the request, and EnvironmentError if it
+// stays unreachable or the log cannot commit within the timeout. Until then they retry: every request is
+// idempotent.
+class Client {
+ public:
+  // `config_path` is the configuration of a user identity.
+  explicit Client(const std::filesystem::path& config_path,
+                  std::chrono::milliseconds timeout = std::chrono::seconds(60));
+  ~Client();
+
+  // Returns once the coordinator has caught up with the log and `worker_count` workers have joined it.
+  void WaitUntilReady(size_t worker_count);
+
+  // Returns once the snapshot is stored on its replicas and its manifest is committed. A failure stores
+  // nothing.
+  SnapshotInfo AddSnapshot(const SnapshotRequest& request);
+  std::vector<SnapshotInfo> ListSnapshots();
+  void DropSnapshot(uint64_t version);
+
+  // Logs this organization's approval of each query that needs it and can run. A refused query is
+  // reported, and does not affect the others.
+  std::vector<ApprovalReport> Approve(const ApprovalRequest& request);
+  // Withdraws the approvals for batches that are accepted later.
+  void Revoke(const std::vector<QueryText>& queries, const std::string& recipient);
+
+  // Returns once the batch is durably accepted (I10). Refused queries have QueryState::kRefused.
+  BatchStatus Submit(const BatchRequest& request);
+  BatchStatus GetStatus(const std::string& batch_id);
+  std::vector<BatchStatus> ListBatches();
+  // Returns once every query has an outcome. Has no timeout, and outlasts restarts of the coordinator. Calls
+  // `report_progress` at least once a second; an exception from it ends the wait.
+  BatchStatus WaitForBatch(const std::string& batch_id,
+                           const std::function<void(const BatchStatus&)>& report_progress = {});
+  // Cancels the named queries, or all if `query_names` is empty. A query that has an outcome keeps it.
+  BatchStatus Cancel(const std::string& batch_id, const std::vector<std::string>& query_names);
+  // The answer of a released query. Only users of the recipient may fetch it.
+  RowSet Fetch(const std::string& batch_id, const std::string& query_name);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Reads one query per file, named after the file's stem.
+std::vector<QueryText> ReadQueryFiles(const std::vector<std::filesystem::path>& paths);
+
+}  // namespace tercet
