@@ -1,0 +1,18 @@
+// Evaluates and measures circuits in cleartext.
+#pragma once
+
+#include <cstddef>
+
+#include "common/big_int.h"
+#include "mpc/circuit.h"
+
+namespace tercet {
+
+// Bit i of `inputs`, in two's complement, is input i. Bit i of the result is output i.
+BigInt EvaluateCircuit(const Circuit& circuit, const BigInt& inputs);
+
+size_t CountAndGates(const Circuit& circuit);
+// The number of AND gates on the longest path.
+size_t CountAndLevels(const Circuit& circuit);
+
+}  // namespace tercet

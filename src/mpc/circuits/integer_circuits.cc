@@ -1,0 +1,178 @@
+#include "mpc/circuits/integer_circuits.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+// Whether a span of bit positions generates a carry, or propagates its carry-in. Never both.
+struct CarrySpan {
+  Wire generate = kFalseWire;
+  Wire propagate = kTrueWire;
+};
+
+CarrySpan JoinSpans(CircuitBuilder& builder, CarrySpan low, CarrySpan high) {
+  return {builder.Xor(high.generate, builder.And(high.propagate, low.generate)),
+          builder.And(high.propagate, low.propagate)};
+}
+
+// Replaces each span by the join of all spans up to it.
+void ScanSpans(CircuitBuilder& builder, std::vector<CarrySpan>& spans) {
+  for (size_t stride = 1; stride < spans.size(); stride *= 2) {
+    for (size_t index = stride; index < spans.size(); ++index) {
+      if ((index & stride) != 0) {
+        spans[index] = JoinSpans(builder, spans[index / stride * stride - 1], spans[index]);
+      }
+    }
+  }
+}
+
+size_t GetBlockWidth(CircuitForm form, size_t bit_width) {
+  if (form == CircuitForm::kRipple) {
+    return bit_width;
+  }
+  return form == CircuitForm::kBlocked ? 4 : 1;
+}
+
+// The carry out of each bit position. Carries ripple within a block, and a prefix tree joins the blocks.
+Word ComputeCarries(CircuitBuilder& builder, const Word& left, const Word& right, Wire carry) {
+  const size_t bit_width = left.size();
+  const size_t block_width = GetBlockWidth(builder.GetForm(), bit_width);
+  std::vector<CarrySpan> block_prefixes;
+  std::vector<CarrySpan> blocks;
+  CarrySpan span{.generate = carry, .propagate = kFalseWire};
+  for (size_t bit = 0; bit < bit_width; ++bit) {
+    span = {builder.Majority(left[bit], right[bit], span.generate),
+            builder.And(span.propagate, builder.Xor(left[bit], right[bit]))};
+    block_prefixes.push_back(span);
+    if ((bit + 1) % block_width == 0 || bit + 1 == bit_width) {
+      blocks.push_back(std::exchange(span, {}));
+    }
+  }
+  ScanSpans(builder, blocks);
+
+  Word carries(bit_width);
+  for (size_t bit = 0; bit < bit_width; ++bit) {
+    const size_t block = bit / block_width;
+    const bool is_block_end = (bit + 1) % block_width == 0 || bit + 1 == bit_width;
+    carries[bit] =
+        is_block_end
+            ? blocks[block].generate
+            : JoinSpans(builder, block == 0 ? CarrySpan{} : blocks[block - 1], block_prefixes[bit]).generate;
+  }
+  return carries;
+}
+
+}  // namespace
+
+Word MakeConstantWord(const BigInt& value, size_t bit_width) {
+  Word word(bit_width);
+  for (size_t bit = 0; bit < bit_width; ++bit) {
+    word[bit] = mpz_tstbit(value.get_mpz_t(), bit) != 0 ? kTrueWire : kFalseWire;
+  }
+  return word;
+}
+
+Word ResizeWord(Word word, size_t bit_width, bool is_signed) {
+  const Wire extension = is_signed && !word.empty() ? word.back() : kFalseWire;
+  word.resize(bit_width, extension);
+  return word;
+}
+
+Word SliceWord(const Word& word, size_t first_bit, size_t bit_count) {
+  Word slice(bit_count, kFalseWire);
+  for (size_t bit = 0; bit < bit_count && first_bit + bit < word.size(); ++bit) {
+    slice[bit] = word[first_bit + bit];
+  }
+  return slice;
+}
+
+Word ConcatenateWords(const std::vector<Word>& words) {
+  Word result;
+  for (const Word& word : words) {
+    result.insert(result.end(), word.begin(), word.end());
+  }
+  return result;
+}
+
+Word InvertWord(Word word) {
+  std::ranges::transform(word, word.begin(), CircuitBuilder::Not);
+  return word;
+}
+
+Word XorWords(CircuitBuilder& builder, const Word& left, const Word& right) {
+  Word result = ResizeWord(left, std::max(left.size(), right.size()));
+  for (size_t bit = 0; bit < right.size(); ++bit) {
+    result[bit] = builder.Xor(result[bit], right[bit]);
+  }
+  return result;
+}
+
+Word MaskWord(CircuitBuilder& builder, Wire condition, Word word) {
+  for (Wire& wire : word) {
+    wire = builder.And(condition, wire);
+  }
+  return word;
+}
+
+Word SelectWord(CircuitBuilder& builder, Wire condition, const Word& if_true, const Word& if_false) {
+  return XorWords(builder, if_false, MaskWord(builder, condition, XorWords(builder, if_true, if_false)));
+}
+
+Word AddWithCarry(CircuitBuilder& builder, const Word& left, const Word& right, Wire carry) {
+  const size_t bit_width = std::max(left.size(), right.size());
+  const Word carries =
+      ComputeCarries(builder, ResizeWord(left, bit_width), ResizeWord(right, bit_width), carry);
+  return XorWords(builder, XorWords(builder, left, right), ConcatenateWords({{carry}, carries}));
+}
+
+Word AddWords(CircuitBuilder& builder, const Word& left, const Word& right) {
+  return ResizeWord(AddWithCarry(builder, left, right), std::max(left.size(), right.size()));
+}
+
+Word SubtractWords(CircuitBuilder& builder, const Word& left, const Word& right) {
+  const size_t bit_width = std::max(left.size(), right.size());
+  return InvertWord(AddWords(builder, InvertWord(ResizeWord(left, bit_width)), right));
+}
+
+Word NegateWordIf(CircuitBuilder& builder, Wire condition, const Word& word) {
+  // Negation inverts every bit above the lowest 1.
+  const Word complement = InvertWord(word);
+  const Word negation = ResizeWord(AddWithCarry(builder, complement, {}, kTrueWire), word.size());
+  if (builder.GetForm() == CircuitForm::kShallow) {
+    return SelectWord(builder, condition, negation, word);
+  }
+  const Word flipped = XorWords(builder, word, Word(word.size(), condition));
+  return ResizeWord(AddWithCarry(builder, flipped, {}, condition), word.size());
+}
+
+Wire TestLess(CircuitBuilder& builder, const Word& left, const Word& right, bool is_signed) {
+  const size_t bit_width = std::max({left.size(), right.size(), size_t{1}});
+  Word complement = InvertWord(ResizeWord(left, bit_width, is_signed));
+  Word addend = ResizeWord(right, bit_width, is_signed);
+  if (is_signed) {
+    complement.back() = CircuitBuilder::Not(complement.back());
+    addend.back() = CircuitBuilder::Not(addend.back());
+  }
+  return ComputeCarries(builder, complement, addend, kFalseWire).back();
+}
+
+Wire TestEqual(CircuitBuilder& builder, const Word& left, const Word& right) {
+  return builder.AndAll(InvertWord(XorWords(builder, left, right)));
+}
+
+Wire TestSumEqual(CircuitBuilder& builder, const Word& left, const Word& right, const Word& sum) {
+  Check(left.size() == right.size() && left.size() == sum.size(), "TestSumEqual needs words of one width");
+  // Each position needs a certain carry-in to produce its bit of `sum`, and then has a known carry-out.
+  const Word required_carries = XorWords(builder, XorWords(builder, left, right), sum);
+  Word produced_carries(left.size(), kFalseWire);
+  for (size_t bit = 1; bit < left.size(); ++bit) {
+    produced_carries[bit] = builder.Majority(left[bit - 1], right[bit - 1], required_carries[bit - 1]);
+  }
+  return TestEqual(builder, required_carries, produced_carries);
+}
+
+}  // namespace tercet

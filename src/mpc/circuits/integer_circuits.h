@@ -1,0 +1,44 @@
+// Wiring, addition and comparison of integer words, in the form of their CircuitBuilder.
+// Unless stated, words are unsigned, and the narrower of two operands is extended with zeros.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "common/big_int.h"
+#include "mpc/circuits/circuit_builder.h"
+
+namespace tercet {
+
+// `value` modulo 2^bit_width.
+Word MakeConstantWord(const BigInt& value, size_t bit_width);
+// Truncates `word`, or extends it with zeros or with its sign.
+Word ResizeWord(Word word, size_t bit_width, bool is_signed = false);
+// Bits past the end of `word` are zero.
+Word SliceWord(const Word& word, size_t first_bit, size_t bit_count);
+// The first of `words` is least significant.
+Word ConcatenateWords(const std::vector<Word>& words);
+Word InvertWord(Word word);
+
+Word XorWords(CircuitBuilder& builder, const Word& left, const Word& right);
+// `word` if `condition` holds, else zero.
+Word MaskWord(CircuitBuilder& builder, Wire condition, Word word);
+Word SelectWord(CircuitBuilder& builder, Wire condition, const Word& if_true, const Word& if_false);
+
+// left + right + carry, with the carry-out as an additional top bit. If only the top bits are used, the
+// finished circuit is a carry-only circuit. The prefix tree is Sklansky's (IRE Trans. EC-9, 1960).
+Word AddWithCarry(CircuitBuilder& builder, const Word& left, const Word& right, Wire carry = kFalseWire);
+// Modulo 2^w, where w is the width of the wider operand.
+Word AddWords(CircuitBuilder& builder, const Word& left, const Word& right);
+Word SubtractWords(CircuitBuilder& builder, const Word& left, const Word& right);
+// The two's complement of `word` if `condition` holds, else `word`.
+Word NegateWordIf(CircuitBuilder& builder, Wire condition, const Word& word);
+
+Wire TestLess(CircuitBuilder& builder, const Word& left, const Word& right, bool is_signed = false);
+// w - 1 gates and log2(w) levels in every form.
+Wire TestEqual(CircuitBuilder& builder, const Word& left, const Word& right);
+// Whether left + right = sum modulo 2^w, at twice the cost of TestEqual and without carry propagation
+// (Cortadella and Llaberia, IEEE Trans. Computers 41(11), 1992). The three words have one width.
+Wire TestSumEqual(CircuitBuilder& builder, const Word& left, const Word& right, const Word& sum);
+
+}  // namespace tercet
