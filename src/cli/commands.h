@@ -1,0 +1,19 @@
+// The subcommands of `tercet`. Each function adds its subcommands, with callbacks that run them, and is
+// listed in main.cc. A callback reports failure by throwing: main prints the message and sets the exit code.
+// `throw CLI::RuntimeError(kExitFailure)` exits without a message.
+#pragma once
+
+namespace CLI {
+class App;
+}  // namespace CLI
+
+namespace tercet {
+
+inline constexpr int kExitFailure = 1;           // UserError, or a query that was not released
+inline constexpr int kExitUsage = 2;             // invalid command line
+inline constexpr int kExitEnvironmentError = 3;  // a retry may succeed
+inline constexpr int kExitInternalError = 4;
+
+// Declared in the order of `tercet --help`.
+
+}  // namespace tercet

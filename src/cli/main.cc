@@ -1,0 +1,55 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <system_error>
+
+#include "cli/commands.h"
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+void AddCommands([[maybe_unused]] CLI::App& app) {
+  // In the order of `tercet --help`.
+}
+
+int ReportError(const std::exception& error, int exit_code) {
+  std::cerr << "error: " << error.what() << '\n';
+  return exit_code;
+}
+
+int RunCommandLine(int argument_count, char** arguments) {
+  CLI::App app("SQL over several organizations' private tables, by three-party secure computation", "tercet");
+  app.set_version_flag("--version", "tercet " TERCET_VERSION);
+  app.require_subcommand(1);
+  AddCommands(app);
+  try {
+    app.parse(argument_count, arguments);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitUsage;
+  } catch (const UserError& error) {
+    return ReportError(error, kExitFailure);
+  } catch (const EnvironmentError& error) {
+    return ReportError(error, kExitEnvironmentError);
+  } catch (const std::system_error& error) {
+    return ReportError(error, kExitEnvironmentError);
+  } catch (const std::exception& error) {
+    return ReportError(error, kExitInternalError);
+  }
+}
+
+}  // namespace
+}  // namespace tercet
+
+int main(int argument_count, char** arguments) {
+  // Standard output carries only results. The variable SPDLOG_LEVEL sets the log level.
+  spdlog::set_default_logger(spdlog::stderr_color_mt("tercet"));
+  spdlog::cfg::load_env_levels();
+  return tercet::RunCommandLine(argument_count, arguments);
+}

@@ -1,0 +1,166 @@
+#include "common/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <format>
+
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+
+[[noreturn]] void FailOperation(std::string_view operation, const fs::path& path,
+                                std::error_code error = {errno, std::generic_category()}) {
+  throw EnvironmentError(std::format("cannot {} {}: {}", operation, path.string(), error.message()));
+}
+
+fs::path GetParent(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
+
+class SystemFile : public WritableFile {
+ public:
+  SystemFile(fs::path path, int flags, mode_t permissions = 0666)
+      : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, permissions)) {
+    if (descriptor_ < 0) FailOperation("open", path_);
+  }
+  ~SystemFile() override { close(descriptor_); }
+  SystemFile(const SystemFile&) = delete;
+  SystemFile& operator=(const SystemFile&) = delete;
+
+  void Append(std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t byte_count = write(descriptor_, bytes.data(), bytes.size());
+      if (byte_count < 0 && errno != EINTR) FailOperation("write", path_);
+      if (byte_count > 0) bytes.remove_prefix(byte_count);
+    }
+  }
+
+  void Sync() override {
+    if (fsync(descriptor_) != 0) FailOperation("sync", path_);
+  }
+
+  void RestrictToOwner() {
+    if (fchmod(descriptor_, 0600) != 0) FailOperation("restrict the permissions of", path_);
+  }
+
+  std::string ReadToEnd() {
+    struct stat status{};
+    if (fstat(descriptor_, &status) != 0) FailOperation("read", path_);
+    // The size is only a hint: pipes and the files of /proc report zero.
+    std::string content(status.st_size + 4096, '\0');
+    size_t size = 0;
+    while (true) {
+      if (size == content.size()) content.resize(2 * size);
+      const ssize_t byte_count = read(descriptor_, content.data() + size, content.size() - size);
+      if (byte_count == 0) break;
+      if (byte_count < 0 && errno != EINTR) FailOperation("read", path_);
+      if (byte_count > 0) size += byte_count;
+    }
+    content.resize(size);
+    return content;
+  }
+
+ private:
+  fs::path path_;
+  int descriptor_;
+};
+
+class SystemFileSystem : public FileSystem {
+ public:
+  std::string ReadFile(const fs::path& path) override { return SystemFile(path, O_RDONLY).ReadToEnd(); }
+
+  std::unique_ptr<WritableFile> OpenForWriting(const fs::path& path, WriteMode mode) override {
+    const int flags = O_WRONLY | O_CREAT | (mode == WriteMode::kAppend ? O_APPEND : O_TRUNC);
+    if (mode != WriteMode::kTruncateOwnerOnly) return std::make_unique<SystemFile>(path, flags);
+    auto file = std::make_unique<SystemFile>(path, flags, 0600);
+    file->RestrictToOwner();  // an existing file keeps its permissions on open
+    return file;
+  }
+
+  bool Exists(const fs::path& path) override {
+    std::error_code error;
+    const bool exists = fs::exists(path, error);
+    if (error) FailOperation("access", path, error);
+    return exists;
+  }
+
+  std::vector<std::string> ListDirectory(const fs::path& directory) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error && error != std::errc::no_such_file_or_directory) FailOperation("list", directory, error);
+    std::ranges::sort(names);
+    return names;
+  }
+
+  void CreateDirectories(const fs::path& directory) override {
+    if (Exists(directory)) return;
+    CreateDirectories(GetParent(directory));
+    if (mkdir(directory.c_str(), 0777) != 0 && errno != EEXIST) FailOperation("create", directory);
+    Sync(GetParent(directory));
+  }
+
+  void Rename(const fs::path& source, const fs::path& target) override {
+    if (rename(source.c_str(), target.c_str()) != 0) FailOperation("replace", target);
+  }
+
+  void Remove(const fs::path& path) override {
+    std::error_code error;
+    fs::remove_all(path, error);
+    if (error) FailOperation("remove", path, error);
+  }
+
+  void Sync(const fs::path& path) override { SystemFile(path, O_RDONLY).Sync(); }
+};
+
+}  // namespace
+
+FileSystem& GetSystemFileSystem() {
+  static SystemFileSystem file_system;
+  return file_system;
+}
+
+std::string ReadFile(const fs::path& path, FileSystem& file_system) { return file_system.ReadFile(path); }
+
+void WriteFileAtomically(const fs::path& path, std::span<const std::string_view> parts,
+                         FileSystem& file_system, WriteMode mode) {
+  const fs::path temporary_path = std::format("{}.{}.tmp", path.string(), EncodeHex(GenerateRandomBytes(6)));
+  file_system.CreateDirectories(GetParent(path));
+  const auto file = file_system.OpenForWriting(temporary_path, mode);
+  try {
+    for (const std::string_view part : parts) file->Append(part);
+    file->Sync();
+    file_system.Rename(temporary_path, path);
+  } catch (const EnvironmentError&) {
+    file_system.Remove(temporary_path);
+    throw;
+  }
+  file_system.Sync(GetParent(path));
+}
+
+void WriteFileAtomically(const fs::path& path, std::string_view content, FileSystem& file_system,
+                         WriteMode mode) {
+  WriteFileAtomically(path, std::span(&content, 1), file_system, mode);
+}
+
+TemporaryDirectory::TemporaryDirectory(const fs::path& parent) {
+  std::string name = parent / "tercet-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) FailOperation("create a directory in", parent);
+  path_ = name;
+}
+
+TemporaryDirectory::~TemporaryDirectory() {
+  std::error_code ignored;
+  fs::remove_all(path_, ignored);
+}
+
+}  // namespace tercet

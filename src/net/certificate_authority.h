@@ -1,0 +1,17 @@
+// Creation of an organization's certificate authority, and of the identities that it issues.
+#pragma once
+
+#include <string>
+
+#include "net/identity.h"
+
+namespace tercet {
+
+// A new key and its self-signed CA certificate.
+Credentials CreateCertificateAuthority(const std::string& organization);
+
+// A new key and its certificate, for a member of the organization of `authority`.
+// Throws UserError if `authority` is malformed or `name` is empty or longer than 64 bytes.
+Credentials IssueCredentials(const Credentials& authority, Role role, const std::string& name);
+
+}  // namespace tercet

@@ -1,0 +1,71 @@
+// A node's record of what it sent to other organizations (format: docs/operations.md).
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "common/files.h"
+#include "net/message_type.h"
+
+namespace tercet {
+
+// "control", "shares", "annotated_column" or "output_shares"; "internal" is never recorded.
+std::string_view GetEgressClassName(EgressClass egress_class);
+
+struct EgressKey {
+  std::string batch_id;  // empty for control messages outside a batch
+  EgressClass egress_class = EgressClass::kControl;
+  std::string label;
+  std::string recipient;
+
+  auto operator<=>(const EgressKey&) const = default;
+};
+
+struct EgressCounts {
+  uint64_t message_count = 0;
+  uint64_t byte_count = 0;  // whole frames, without TLS overhead
+
+  bool operator==(const EgressCounts&) const = default;
+};
+
+using EgressTotals = std::map<EgressKey, EgressCounts>;
+
+// Thread-safe. Counts are appended to the file and synced once per second and on destruction, so a crash
+// loses at most the last second's counts. Permissions are synced before use, so it never loses the fact
+// that data of some class and label may have gone to some recipient.
+class EgressLedger {
+ public:
+  // Appends to the file at `path`. With an empty path the ledger is kept in memory only.
+  explicit EgressLedger(std::filesystem::path path = {}, FileSystem& file_system = GetSystemFileSystem());
+  ~EgressLedger();
+
+  // Durably lists `keys`, with zero counts.
+  void RecordPermissions(const std::vector<EgressKey>& keys);
+  void RecordMessage(const EgressKey& key, uint64_t byte_count);
+  // Makes every recorded message durable. After an EnvironmentError the counts stay pending.
+  void Flush();
+  // Everything recorded in this file, by earlier processes too.
+  EgressTotals GetTotals();
+
+ private:
+  void FlushPeriodically(const std::stop_token& stop_token);
+
+  const std::filesystem::path path_;
+  FileSystem& file_system_;
+  std::mutex file_mutex_;  // locked before pending_mutex_
+  std::mutex pending_mutex_;
+  EgressTotals pending_;
+  std::jthread flush_thread_;
+};
+
+// The totals of a ledger file. Skips records torn by a crash. Throws EnvironmentError for another version.
+EgressTotals ReadEgressLedger(const std::filesystem::path& path,
+                              FileSystem& file_system = GetSystemFileSystem());
+
+}  // namespace tercet

@@ -1,0 +1,46 @@
+// The TOML configuration files of nodes and users (docs/operations.md). Relative paths in a file are
+// relative to that file; loaded paths are absolute. Addresses are "host:port".
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "net/identity.h"
+
+namespace tercet {
+
+// The file of `tercet node --config`.
+struct NodeConfig {
+  std::string organization;
+  Role role = Role::kWorker;  // kCoordinator or kWorker
+  std::string name;           // unique within the organization
+  std::string listen_address;
+  std::string advertised_address;   // what other nodes dial; default: listen_address
+  std::string coordinator_address;  // of the node's own organization
+  std::filesystem::path federation_file;
+  CredentialFiles credentials;
+  std::filesystem::path state_directory;
+  size_t thread_count = 1;                     // threads for tasks; default: the machine's cores
+  uint64_t memory_budget_bytes = 0;            // key memory_budget_mib; default: 3/4 of the machine's memory
+  std::map<std::string, std::string> proxies;  // by organization: dial it through this HTTP CONNECT proxy
+};
+
+// The configuration of a user's commands. A user talks only to nodes of the user's own organization.
+struct ClientConfig {
+  std::string organization;
+  std::string coordinator_address;
+  std::filesystem::path federation_file;
+  CredentialFiles credentials;  // of a Role::kOwner or Role::kAnalyst
+};
+
+// Both throw UserError naming the file and key of any unknown, missing or invalid entry.
+NodeConfig LoadNodeConfig(const std::filesystem::path& path);
+ClientConfig LoadClientConfig(const std::filesystem::path& path);
+
+// Relative paths in `config` are written unchanged. Zero thread_count and memory_budget_bytes are omitted.
+void SaveNodeConfig(const NodeConfig& config, const std::filesystem::path& path);
+void SaveClientConfig(const ClientConfig& config, const std::filesystem::path& path);
+
+}  // namespace tercet
