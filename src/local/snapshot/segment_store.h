@@ -1,0 +1,35 @@
+// The segments that one worker holds.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace tercet {
+
+// The ID that the content of `file` has as a segment.
+std::string ComputeSegmentId(const std::filesystem::path& file);
+
+// Thread-safe. Every method throws EnvironmentError if the disk fails or `id` is malformed.
+class SegmentStore {
+ public:
+  // Creates `directory` if it is missing.
+  explicit SegmentStore(std::filesystem::path directory);
+
+  // Moves `file`, which is on the store's file system, into the store, and replaces an earlier copy. The
+  // segment is durable on return. Throws, and stores nothing, unless the content of `file` matches `id`.
+  void AddSegment(const std::string& id, const std::filesystem::path& file);
+  bool HasSegment(const std::string& id) const;
+  // Reads the entire segment. False if it is missing or corrupt.
+  bool VerifySegment(const std::string& id) const;
+  std::filesystem::path GetSegmentPath(const std::string& id) const;
+  // Sorted.
+  std::vector<std::string> ListSegments() const;
+  // Does nothing if the segment is missing. The caller checks that no other snapshot has the same segment.
+  void RemoveSegment(const std::string& id);
+
+ private:
+  std::filesystem::path directory_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,32 @@
+// The Parquet and CSV files from which an owner creates a snapshot.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "catalog/federation.h"
+
+namespace tercet {
+
+// Plain values, which a caller may serialize field by field.
+struct SourceFile {
+  std::string path;  // on the worker that has the file
+  uint64_t row_count = 0;
+  // The first rows are spread evenly enough over the values of the table's first declared key.
+  bool is_clusterable = false;
+};
+
+// Checks that `path` is readable and has every column of `table` in a type that converts without loss.
+// Throws UserError naming the file and the column.
+SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem::path& path);
+
+// Validates `paths` as SnapshotJob does, in this process, and returns the rows of the public `table`, sorted.
+// Throws UserError naming the file and the column. `catalog` holds the rows of the other public tables that
+// the domains of `table` refer to.
+std::vector<SqlRow> ReadPublicTable(const Catalog& catalog, const std::string& table,
+                                    const std::vector<std::filesystem::path>& paths,
+                                    const std::filesystem::path& scratch_directory);
+
+}  // namespace tercet
