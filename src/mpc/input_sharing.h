@@ -1,0 +1,28 @@
+// Turns a supplier's cleartext into one message per computing party, and each message into shares.
+//
+// Every component but one is a 16-byte seed. A value therefore costs two words on the wire, or one if the
+// supplier is a computing party, and the explicit component rotates with the partition. Reveals nothing.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "mpc/clear_column.h"
+#include "mpc/operation.h"
+#include "mpc/shares.h"
+
+namespace tercet {
+
+// `input` is an operation::Input of a Program. `column` has input.shape.row_count rows. For an arithmetic
+// or Boolean input its bit width is at least input.bit_width, so a negative value must be sign-extended;
+// for a permutation it holds the source row of each output row. Draws fresh seeds on every call: the three
+// parties must use messages of the same call. Thread-safe.
+std::array<ShareMessage, kPartyCount> ShareInput(const Operation& input, size_t partition,
+                                                 const ClearColumn& column);
+
+// Throws EnvironmentError if `message` does not have GetInputMessageSize bytes. Thread-safe.
+Shares ReceiveInput(const Operation& input, size_t partition, int party, const ShareMessage& message);
+
+uint64_t GetInputMessageSize(const Operation& input, size_t partition, int party);
+
+}  // namespace tercet

@@ -1,0 +1,123 @@
+// One vector operation of a Program, and how its result is secret-shared.
+//
+// Party i holds components i and i + 1 (modulo 3) of a replicated value, so component j is known to
+// parties j - 1 and j: "pair j".
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "mpc/program_builder.h"
+
+namespace tercet {
+
+class CircuitSchedule;
+
+inline constexpr int kPartyCount = 3;
+
+constexpr int GetNextParty(int party) { return (party + 1) % kPartyCount; }
+constexpr int GetPreviousParty(int party) { return (party + 2) % kPartyCount; }
+constexpr bool IsInPair(int party, int pair) { return party != GetNextParty(pair); }
+
+// A pair of parties for each partition. Asymmetric roles rotate so that all links carry equal loads.
+struct PairRotation {
+  static constexpr size_t kPeriod = 6;
+  std::array<uint8_t, kPeriod> pairs{};
+
+  bool operator==(const PairRotation&) const = default;
+  int GetPair(size_t partition) const { return pairs[partition % kPeriod]; }
+};
+
+struct Sharing {
+  enum class Form : uint8_t {
+    kReplicated,  // the only form that crosses a task boundary
+    kThreeParty,  // each party holds one addend
+    kTwoParty,    // each party of `rotation` holds one addend; the third party holds zero
+  };
+
+  Form form = Form::kReplicated;
+  PairRotation rotation;  // all zero unless kTwoParty
+
+  bool operator==(const Sharing&) const = default;
+  bool IsReplicated() const { return form == Form::kReplicated; }
+};
+
+// The parameters of each operation. ProgramBuilder's function of the same name defines its result.
+namespace operation {
+
+struct Input {
+  size_t input_id = 0;
+  std::optional<int> supplier_party;
+};
+using PublicValues = std::shared_ptr<const std::vector<BigInt>>;  // one for all rows, or one per row
+struct Constant {
+  PublicValues values;
+};
+struct EvaluateCircuit {
+  std::shared_ptr<const CircuitSchedule> schedule;
+};
+struct Linear {
+  std::vector<BigInt> coefficients;  // one per operand
+  BigInt constant;
+};
+// Multiplies each row by its own public factor.
+struct ScaleRows {
+  PublicValues factors;
+};
+// Operands 2i and 2i + 1 are pair i. Rows are summed as by RowSum if the result has fewer rows.
+struct Products {};
+struct RowSum {};
+struct PrefixSum {};
+struct Addends {};
+struct ToArithmetic {
+  bool is_signed = false;
+  std::shared_ptr<const CircuitSchedule> adder;  // if null, each plane is converted separately
+};
+// RowSegment::source is an index in Operation::operands.
+struct Rows {
+  std::vector<RowSegment> segments;
+};
+struct Sort {
+  size_t limit = 0;
+};
+struct Placement {};
+// The operands are the permutation and the value.
+struct Permute {
+  bool is_inverse = false;
+};
+// Converts the operand to the result's Sharing, with fresh randomness.
+struct Reshare {};
+struct Exchange {};
+struct Broadcast {};
+
+}  // namespace operation
+
+using OperationParameters =
+    std::variant<operation::Input, operation::Constant, operation::EvaluateCircuit, operation::Linear,
+                 operation::ScaleRows, operation::Products, operation::RowSum, operation::PrefixSum,
+                 operation::Addends, operation::ToArithmetic, operation::Rows, operation::Sort,
+                 operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
+                 operation::Broadcast>;
+
+struct Operation {
+  OperationParameters parameters;
+  std::vector<ValueId> operands;  // indexes of earlier operations
+  ShareKind kind = ShareKind::kArithmetic;
+  Shape shape;
+  // Boolean: the number of planes. Arithmetic: the ring is Z/2^bit_width. Permutation: bits of a row index.
+  size_t bit_width = 0;
+  Sharing sharing;
+  // A permutation is a product of two or three factors, each known to one pair, in order of application.
+  std::vector<PairRotation> factor_pairs;
+
+  template <typename Parameters>
+  bool Is() const {
+    return std::holds_alternative<Parameters>(parameters);
+  }
+};
+
+}  // namespace tercet
