@@ -1,0 +1,24 @@
+// What the log fixed when it accepted a batch, as one organization sees it.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "compiler/compiler.h"
+#include "local/snapshot/snapshot.h"
+
+namespace tercet {
+
+struct BatchSpec {
+  std::string batch_id;
+  // The arguments of CompileBatch, equal at all organizations.
+  Catalog catalog;
+  std::vector<QueryText> queries;
+  CompileOptions options;
+  // By table: this organization's pinned snapshots. They never leave the organization.
+  std::map<std::string, Snapshot> snapshots;
+};
+
+}  // namespace tercet

@@ -1,0 +1,112 @@
+// The coordinator's part of the runtime: it tracks the organization's workers, and schedules local jobs and
+// batches on them (docs/runtime.md). It stores nothing: after a restart, start the unfinished batches again.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "local/job.h"
+#include "mpc/share_message.h"
+#include "runtime/batch_spec.h"
+#include "runtime/timeouts.h"
+#include "runtime/worker_file.h"
+
+namespace tercet {
+
+class Transport;
+
+struct WorkerStatus {
+  std::string name;
+  std::string address;
+  bool is_live = false;
+  size_t thread_count = 0;
+  uint64_t memory_budget_bytes = 0;
+  std::set<std::string> segments;  // IDs, as of the last heartbeat
+};
+
+// One computing party's shares of one query's output. All three parties hold this attempt.
+struct QueryOutput {
+  std::string batch_id;
+  size_t query = 0;  // index in BatchSpec::queries
+  std::string attempt_id;
+  ShareMessage shares;  // of SerializeShares
+  // The measured longest chain of data-dependent messages between organizations; equal at all parties.
+  uint64_t round_count = 0;
+};
+
+struct QueryFailure {
+  std::string batch_id;
+  size_t query = 0;
+  std::string error;  // public; equal at all parties
+};
+
+// Public metadata only.
+struct BatchProgress {
+  uint64_t finished_task_count = 0;
+  uint64_t task_count = 0;
+  std::vector<std::string> waiting_for;  // one phrase for each node or organization that delays the batch
+};
+
+struct RuntimeCoordinatorOptions {
+  // Called at each computing party, on threads that may block, and again later if they throw. They may call
+  // the coordinator. Until FinishQuery, a lost checkpoint or a restart can deliver a query again, with the same
+  // or another attempt; all three parties eventually receive the same last attempt.
+  std::function<void(const QueryOutput&)> on_output;
+  std::function<void(const QueryFailure&)> on_failure;
+  RuntimeTimeouts timeouts;
+};
+
+struct LocalJobRequest {
+  std::string job_id;  // unique in the organization
+  // Each worker builds its copy of `job` by RuntimeWorkerOptions::job_factories[kind](parameters).
+  std::shared_ptr<const LocalJob> job;
+  std::string kind;
+  std::string parameters;
+  std::vector<LocalOutput> outputs;
+  std::vector<std::string> source_file_workers;  // worker names, indexed by LocalTask::source_file
+};
+
+// Thread-safe. Stop the transport before destroying this object.
+class RuntimeCoordinator {
+ public:
+  // Registers handlers, so construct it before Transport::StartServing.
+  RuntimeCoordinator(Transport& transport, Federation federation, RuntimeCoordinatorOptions options);
+  ~RuntimeCoordinator();
+
+  // Nothing runs, and no file is deleted, before this call. After it, workers delete the files of every batch
+  // that is not started: first call StartBatch and FinishQuery for the log's unfinished batches. Idempotent.
+  void BeginScheduling();
+
+  // Starts or resumes a batch, and returns at once. Every organization calls it; one without a part in the
+  // plan does nothing. `plan` is this process's CompileBatch of `spec`. Idempotent.
+  void StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan);
+  // The query has a committed outcome, cancellation included. Tasks that only it needs stop. Idempotent.
+  void FinishQuery(const std::string& batch_id, size_t query);
+  // Stops the batch's tasks in this organization and deletes its files. Idempotent.
+  void ReleaseBatch(const std::string& batch_id);
+  // std::nullopt unless the batch is started.
+  std::optional<BatchProgress> GetProgress(const std::string& batch_id) const;
+
+  // Every worker that has sent a heartbeat to this process, by name.
+  std::vector<WorkerStatus> ListWorkers() const;
+
+  // Runs the tasks that `request.outputs` depend on, and returns those outputs' files, which exist until
+  // ReleaseLocalJob. Outputs of one task come from one attempt. Retries on other workers after a failure of
+  // the environment. Throws a task's UserError or InternalError, or EnvironmentError on a stop request.
+  // Calling it again with the same request recomputes the outputs that were lost in the meantime.
+  std::vector<WorkerFile> RunLocalJob(const LocalJobRequest& request, const std::stop_token& stop_token);
+  // Call it after RunLocalJob has thrown, too. Idempotent.
+  void ReleaseLocalJob(const std::string& job_id);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tercet

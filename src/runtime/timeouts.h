@@ -1,0 +1,18 @@
+// The runtime's failure detection. No value affects an answer: a false suspicion only repeats work.
+#pragma once
+
+#include <chrono>
+
+namespace tercet {
+
+using RuntimeClock = std::chrono::steady_clock;
+
+struct RuntimeTimeouts {
+  std::chrono::milliseconds heartbeat_interval{250};
+  // A node without a heartbeat for this long is down, and a worker's tasks move to other workers.
+  std::chrono::milliseconds heartbeat_timeout{5'000};
+  // How long a coordinator that resumes batches waits for its workers to report their checkpoints.
+  std::chrono::milliseconds recovery_delay{2'000};
+};
+
+}  // namespace tercet
