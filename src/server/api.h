@@ -9,14 +9,11 @@
 
 #include "catalog/catalog.h"
 #include "compiler/compiler.h"
+#include "log/records.h"
 
 namespace tercet {
 
-// Snapshot versions by table, then owner (the publisher, for a public table). A version is the index of
-// the snapshot's log entry.
-using SnapshotVersions = std::map<std::string, std::map<std::string, uint64_t>>;
-
-struct SnapshotRequest {
+struct AddSnapshotRequest {
   std::string table;
   std::vector<std::string> files;  // on the client's machine; uploaded to the workers
   // Glob patterns that each worker expands on its own machine, below its import directory.
@@ -30,7 +27,7 @@ struct SnapshotInfo {
   std::string owner;
   Manifest manifest;
   int64_t unix_time = 0;
-  bool is_pinned = false;  // by an unfinished batch or an approval
+  bool is_pinned = false;  // by an unfinished batch
 };
 
 struct ApprovalRequest {

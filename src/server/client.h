@@ -27,7 +27,7 @@ class Client {
 
   // Returns once the snapshot is stored on its replicas and its manifest is committed. A failure stores
   // nothing.
-  SnapshotInfo AddSnapshot(const SnapshotRequest& request);
+  SnapshotInfo AddSnapshot(const AddSnapshotRequest& request);
   std::vector<SnapshotInfo> ListSnapshots();
   void DropSnapshot(uint64_t version);
 

@@ -1,0 +1,87 @@
+#include "log/entry.h"
+
+#include <format>
+
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+// Each signed or hashed text starts with its purpose, so that none is valid for another one.
+std::string FormatSignedStatement(const Statement& statement) {
+  return "tercet statement 1\n" + statement.ComputeId();
+}
+
+std::string FormatSignedPosition(uint64_t epoch, const LogPosition& position) {
+  return std::format("tercet commit 1\n{}\n{}\n{}", epoch, position.index, position.hash);
+}
+
+LogPosition ComputeNextPosition(const LogPosition& previous, int64_t unix_time, const Statement& statement) {
+  const uint64_t index = previous.index + 1;
+  return {index, ComputeSha256Hex(std::format("tercet entry 1\n{}\n{}\n{}\n{}\n{}", index, previous.hash,
+                                              unix_time, statement.ComputeId(), statement.signature))};
+}
+
+void VerifyCoordinatorSignature(const std::string& organization, std::string_view bytes,
+                                std::string_view signature, const TrustStore& trust_store) {
+  const Peer signer = trust_store.VerifySignature(bytes, signature);
+  if (signer.organization != organization || signer.role != Role::kCoordinator) {
+    throw UserError(std::format("expected a signature by the coordinator of {}, found one by {}",
+                                organization, DescribePeer(signer)));
+  }
+}
+
+}  // namespace
+
+std::string Statement::ComputeId() const {
+  Sha256 digest;
+  digest.Update(std::format("{}:{}", author.size(), author));
+  digest.Update(text);
+  return EncodeHex(digest.Finish());
+}
+
+Statement SignStatement(const Identity& identity, std::string text) {
+  Statement statement{.author = identity.GetPeer().organization, .text = std::move(text)};
+  statement.signature = identity.Sign(FormatSignedStatement(statement));
+  return statement;
+}
+
+void VerifyStatement(const Statement& statement, const TrustStore& trust_store) {
+  if (statement.text.size() > kMaxStatementBytes) {
+    throw UserError(std::format("the log statement has {} bytes; the limit is {}", statement.text.size(),
+                                kMaxStatementBytes));
+  }
+  VerifyCoordinatorSignature(statement.author, FormatSignedStatement(statement), statement.signature,
+                             trust_store);
+}
+
+LogEntry MakeNextEntry(const LogPosition& previous, int64_t unix_time, Statement statement) {
+  LogPosition position = ComputeNextPosition(previous, unix_time, statement);
+  return {std::move(position), unix_time, std::move(statement)};
+}
+
+LogPosition VerifyChain(const LogPosition& previous, std::span<const LogEntry> entries) {
+  LogPosition position = previous;
+  for (const LogEntry& entry : entries) {
+    position = ComputeNextPosition(position, entry.unix_time, entry.statement);
+    if (position != entry.position) {
+      throw EnvironmentError(std::format("the log's hash chain is broken at index {}", position.index));
+    }
+  }
+  return position;
+}
+
+std::string SignPosition(const Identity& identity, uint64_t epoch, const LogPosition& position) {
+  return identity.Sign(FormatSignedPosition(epoch, position));
+}
+
+void VerifyCommitCertificate(const CommitCertificate& certificate, const ComputingParties& parties,
+                             const TrustStore& trust_store) {
+  const std::string bytes = FormatSignedPosition(certificate.epoch, certificate.position);
+  for (size_t party = 0; party < parties.size(); ++party) {
+    VerifyCoordinatorSignature(parties[party], bytes, certificate.signatures[party], trust_store);
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,67 @@
+// The hash chain and its signatures (docs/log.md).
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <span>
+#include <string>
+
+#include "net/identity.h"
+
+namespace tercet {
+
+// The first party is the sequencer.
+using ComputingParties = std::array<std::string, 3>;
+
+inline constexpr size_t kMaxStatementBytes = size_t{64} << 20;
+
+// What one organization adds to the log. The chain treats `text` as opaque; LogState interprets it.
+struct Statement {
+  std::string author;  // an organization
+  std::string text;
+  std::string signature;  // by the author's coordinator
+
+  // Equal for the copies that a retry appends.
+  std::string ComputeId() const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Statement, author, text, signature)
+
+Statement SignStatement(const Identity& identity, std::string text);
+// Throws UserError unless the author's coordinator signed the text and it has at most kMaxStatementBytes.
+void VerifyStatement(const Statement& statement, const TrustStore& trust_store);
+
+// Identifies an entry and, through the chain, all earlier ones. The empty log has index 0 and no hash.
+struct LogPosition {
+  uint64_t index = 0;
+  std::string hash;
+
+  bool operator==(const LogPosition&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, index, hash)
+
+struct LogEntry {
+  LogPosition position;
+  int64_t unix_time = 0;  // by the sequencer's clock; informative only
+  Statement statement;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, position, unix_time, statement)
+
+LogEntry MakeNextEntry(const LogPosition& previous, int64_t unix_time, Statement statement);
+// Returns the last position. Throws EnvironmentError unless `entries` continue the chain from `previous`.
+LogPosition VerifyChain(const LogPosition& previous, std::span<const LogEntry> entries);
+
+// Proves that all three computing parties synced the chain up to `position` within one epoch.
+struct CommitCertificate {
+  uint64_t epoch = 0;
+  LogPosition position;
+  std::array<std::string, 3> signatures;  // parallel to ComputingParties
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitCertificate, epoch, position, signatures)
+
+std::string SignPosition(const Identity& identity, uint64_t epoch, const LogPosition& position);
+// Throws UserError unless each party's coordinator made its signature.
+void VerifyCommitCertificate(const CommitCertificate& certificate, const ComputingParties& parties,
+                             const TrustStore& trust_store);
+
+}  // namespace tercet

@@ -1,0 +1,141 @@
+#include "log/log_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <format>
+#include <limits>
+
+#include "common/crypto.h"
+#include "common/files.h"
+
+namespace tercet {
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr size_t kChunkBytes = size_t{4} << 20;
+
+constexpr std::string_view kSchema = R"(
+  CREATE TABLE entries (
+    log_index INTEGER PRIMARY KEY, hash TEXT NOT NULL, unix_time INTEGER NOT NULL,
+    author TEXT NOT NULL, text TEXT NOT NULL, signature TEXT NOT NULL);
+  CREATE TABLE metadata (id INTEGER PRIMARY KEY CHECK (id = 0), json TEXT NOT NULL, checksum TEXT NOT NULL);)";
+
+int64_t ReadFormatVersion(const SqliteDatabase& database) {
+  SqliteStatement statement = database.PrepareStatement("PRAGMA user_version");
+  statement.FetchRow();
+  return statement.GetInteger(0);
+}
+
+}  // namespace
+
+LogStore::LogStore(const std::filesystem::path& directory) {
+  try {
+    OpenDatabase(directory);
+  } catch (const CorruptDatabaseError& error) {
+    database_.reset();
+    const std::string backup = directory.string() + ".corrupt-" + EncodeHex(GenerateRandomBytes(4));
+    spdlog::error("event=log_corrupt moved_to={} cause=\"{}\"", backup, error.what());
+    GetSystemFileSystem().Rename(directory, backup);
+    OpenDatabase(directory);
+  }
+}
+
+void LogStore::OpenDatabase(const std::filesystem::path& directory) {
+  GetSystemFileSystem().CreateDirectories(directory);
+  database_ = std::make_unique<SqliteDatabase>(directory / "log.sqlite");
+  // The exclusive lock keeps a second process out of the state directory.
+  database_->ExecuteScript("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL");
+  const int64_t version = ReadFormatVersion(*database_);
+  if (version == 0) {
+    database_->ExecuteScript(std::format("BEGIN; {} PRAGMA user_version = {}; COMMIT", kSchema, kFormatVersion));
+    GetSystemFileSystem().Sync(directory);
+  } else if (version != kFormatVersion) {
+    throw EnvironmentError(std::format("{} has log format {}; this program reads format {}",
+                                       directory.string(), version, kFormatVersion));
+  }
+  LoadContent();
+}
+
+void LogStore::LoadContent() {
+  metadata_ = {};
+  last_position_ = {};
+  SqliteStatement row = database_->PrepareStatement("SELECT json, checksum FROM metadata");
+  if (row.FetchRow()) {
+    if (ComputeSha256Hex(row.GetText(0)) != row.GetText(1)) {
+      throw CorruptDatabaseError("the log's metadata does not match its checksum");
+    }
+    metadata_ = nlohmann::json::parse(row.GetText(0));
+  }
+  ScanEntries(std::numeric_limits<int64_t>::max(), [this](std::span<const LogEntry> entries) {
+    try {
+      last_position_ = VerifyChain(last_position_, entries);
+    } catch (const EnvironmentError& error) {
+      throw CorruptDatabaseError(error.what());
+    }
+  });
+  const LogPosition& committed = metadata_.certificate.position;
+  if (FindPosition(committed.index) != committed) {
+    throw CorruptDatabaseError(std::format("the committed log entry {} is missing", committed.index));
+  }
+}
+
+std::optional<LogPosition> LogStore::FindPosition(uint64_t index) const {
+  if (index == 0) return LogPosition{};
+  SqliteStatement row = database_->PrepareStatement("SELECT hash FROM entries WHERE log_index = ?");
+  if (!row.BindInteger(index).FetchRow()) return std::nullopt;
+  return LogPosition{index, row.GetText(0)};
+}
+
+std::vector<LogEntry> LogStore::ReadEntries(uint64_t first_index, uint64_t last_index) const {
+  SqliteStatement row = database_->PrepareStatement(
+      "SELECT log_index, hash, unix_time, author, text, signature FROM entries "
+      "WHERE log_index BETWEEN ? AND ? ORDER BY log_index");
+  row.BindInteger(first_index).BindInteger(last_index);
+  std::vector<LogEntry> entries;
+  for (size_t byte_count = 0; byte_count < kChunkBytes && row.FetchRow();) {
+    entries.push_back({.position = {static_cast<uint64_t>(row.GetInteger(0)), row.GetText(1)},
+                       .unix_time = row.GetInteger(2),
+                       .statement = {row.GetText(3), row.GetText(4), row.GetText(5)}});
+    byte_count += entries.back().statement.text.size() + entries.back().statement.signature.size();
+  }
+  return entries;
+}
+
+void LogStore::ScanEntries(uint64_t last_index,
+                           const std::function<void(std::span<const LogEntry>)>& visit) const {
+  for (std::vector<LogEntry> entries = ReadEntries(1, last_index); !entries.empty();
+       entries = ReadEntries(entries.back().position.index + 1, last_index)) {
+    visit(entries);
+  }
+}
+
+void LogStore::WriteUpdate(uint64_t kept_index, std::span<const LogEntry> entries, const LogMetadata& metadata) {
+  LogPosition last_position = entries.empty() ? FindPosition(kept_index).value() : entries.back().position;
+  const std::string metadata_text = nlohmann::json(metadata).dump();
+  try {
+    database_->ExecuteScript("BEGIN");
+    database_->PrepareStatement("DELETE FROM entries WHERE log_index > ?").BindInteger(kept_index).FetchRow();
+    for (const LogEntry& entry : entries) {
+      database_->PrepareStatement("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?)")
+          .BindInteger(entry.position.index)
+          .BindText(entry.position.hash)
+          .BindInteger(entry.unix_time)
+          .BindText(entry.statement.author)
+          .BindText(entry.statement.text)
+          .BindText(entry.statement.signature)
+          .FetchRow();
+    }
+    database_->PrepareStatement("INSERT OR REPLACE INTO metadata VALUES (0, ?, ?)")
+        .BindText(metadata_text)
+        .BindText(ComputeSha256Hex(metadata_text))
+        .FetchRow();
+    database_->ExecuteScript("COMMIT");
+  } catch (const EnvironmentError&) {
+    database_->RollBackTransaction();
+    throw;
+  }
+  metadata_ = metadata;
+  last_position_ = std::move(last_position);
+}
+
+}  // namespace tercet

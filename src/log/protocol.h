@@ -1,0 +1,96 @@
+// The messages that replicate the log (docs/log.md). All of them carry public metadata only.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "log/entry.h"
+#include "net/message_type.h"
+
+namespace tercet {
+
+constexpr MessageType MakeLogMessageType(std::string_view name) {
+  return {.name = name,
+          .sender_roles = {Role::kCoordinator},
+          .request_class = EgressClass::kControl,
+          .response_class = EgressClass::kControl,
+          .has_public_errors = true};
+}
+
+// From the sequencer to a computing party.
+inline constexpr MessageType kProbeReplica = MakeLogMessageType("log.probe");     // null -> ReplicaSummary
+inline constexpr MessageType kPromiseEpoch = MakeLogMessageType("log.promise");   // -> ReplicaSummary
+inline constexpr MessageType kReadTail = MakeLogMessageType("log.read_tail");     // first index -> entries
+inline constexpr MessageType kAppendEntries = MakeLogMessageType("log.append");  // -> signature
+// From any coordinator to the sequencer.
+inline constexpr MessageType kProposeStatement = MakeLogMessageType("log.propose");  // -> committed index
+inline constexpr MessageType kFollowLog = MakeLogMessageType("log.follow");          // -> FollowResponse
+inline constexpr MessageType kGetCommittedIndex = MakeLogMessageType("log.committed_index");
+
+inline constexpr std::array kLogMessageTypes = {kProbeReplica, kPromiseEpoch, kReadTail, kAppendEntries,
+                                                kProposeStatement, kFollowLog, kGetCommittedIndex};
+
+struct ReplicaSummary {
+  std::string incarnation;  // random for each start of the process
+  uint64_t promised_epoch = 0;
+  uint64_t synced_epoch = 0;
+  LogPosition committed;
+  LogPosition last;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicaSummary, incarnation, promised_epoch, synced_epoch, committed, last)
+
+struct PromiseRequest {
+  // From the probe. A replica that lost its disk has forgotten its promises, so it must reject every message
+  // that was sent before it started.
+  std::string incarnation;
+  uint64_t epoch = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseRequest, incarnation, epoch)
+
+struct AppendRequest {
+  std::string incarnation;
+  uint64_t epoch = 0;
+  LogPosition previous;
+  std::vector<LogEntry> entries;
+  bool is_complete = true;  // `entries` reach the end of the sequencer's log
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AppendRequest, incarnation, epoch, previous, entries, is_complete)
+
+struct FollowRequest {
+  LogPosition known;         // the end of the follower's verified prefix
+  bool is_long_poll = true;  // wait for a later entry, up to LogTimeouts::poll_interval
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowRequest, known, is_long_poll)
+
+struct FollowResponse {
+  std::vector<LogEntry> entries;  // after FollowRequest::known; they may end before the certificate
+  CommitCertificate certificate;  // the latest
+  std::string stall_reason;       // empty if the log can commit
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FollowResponse, entries, certificate, stall_reason)
+
+struct LogTimeouts {
+  std::chrono::milliseconds call_timeout = std::chrono::seconds(20);  // expiry causes a retry
+  std::chrono::milliseconds retry_interval{50};
+  std::chrono::milliseconds poll_interval{1000};  // also the period of the sequencer's heartbeats
+};
+
+// Calls the coordinator of `organization`. Throws EnvironmentError after `timeout` or a stop request.
+using LogCall =
+    std::function<nlohmann::json(const std::string& organization, const MessageType& type,
+                                 const nlohmann::json& request, std::chrono::milliseconds timeout,
+                                 const std::stop_token& stop_token)>;
+
+// What all parts of one coordinator's log share.
+struct LogContext {
+  Identity identity;
+  TrustStore trust_store;
+  ComputingParties parties;
+  LogCall call;
+  LogTimeouts timeouts;
+};
+
+}  // namespace tercet

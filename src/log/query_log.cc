@@ -1,0 +1,162 @@
+#include "log/query_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <format>
+
+#include "common/error.h"
+#include "common/threads.h"
+
+namespace tercet {
+
+using Clock = std::chrono::steady_clock;
+
+QueryLog::QueryLog(LogContext context, const std::filesystem::path& directory)
+    : context_(std::move(context)), replica_(context_, directory), state_(context_.parties) {
+  if (context_.identity.GetPeer().organization == context_.parties[0]) {
+    sequencer_ = std::make_unique<Sequencer>(context_, replica_);
+  }
+  ApplyCommittedEntries();
+}
+
+QueryLog::~QueryLog() { Stop(); }
+
+void QueryLog::Start() {
+  last_response_time_ = Clock::now();
+  if (sequencer_) sequencer_->Start();
+  follower_thread_ = std::jthread([this] { FollowSequencer(); });
+}
+
+void QueryLog::Stop() {
+  stop_source_.request_stop();
+  if (sequencer_) sequencer_->Stop();
+}
+
+nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageType& type,
+                                       const nlohmann::json& request) {
+  if (type.name == kProposeStatement.name) return GetSequencer().CommitStatement(request);
+  if (type.name == kFollowLog.name) return GetSequencer().ReadCommitted(request);
+  if (type.name == kGetCommittedIndex.name) return GetSequencer().GetCommittedIndex();
+  if (sender != context_.parties[0]) {
+    throw UserError(std::format("only the sequencer, {}, may send {}", context_.parties[0], type.name));
+  }
+  if (type.name == kProbeReplica.name) return replica_.GetSummary();
+  if (type.name == kPromiseEpoch.name) return replica_.PromiseEpoch(request);
+  if (type.name == kReadTail.name) return replica_.ReadEntries(request, replica_.GetSummary().last.index);
+  Check(type.name == kAppendEntries.name, "the message type does not belong to the log");
+  return replica_.AppendEntries(request);
+}
+
+Sequencer& QueryLog::GetSequencer() {
+  if (!sequencer_) throw UserError(std::format("the log's sequencer is {}", context_.parties[0]));
+  return *sequencer_;
+}
+
+void QueryLog::FollowSequencer() {
+  const std::stop_token stop_token = stop_source_.get_token();
+  while (!stop_token.stop_requested()) {
+    try {
+      FetchEntries();
+      if (!IsReady()) SleepFor(context_.timeouts.retry_interval, stop_token);
+    } catch (const std::exception& error) {
+      {
+        const std::scoped_lock lock(mutex_);
+        stall_reason_ = std::format("the log's sequencer at {} ({})", context_.parties[0], error.what());
+        last_response_time_ = Clock::now();
+      }
+      SleepFor(context_.timeouts.retry_interval, stop_token);
+    }
+  }
+}
+
+void QueryLog::FetchEntries() {
+  const LogPosition committed = replica_.GetCertificate().position;
+  const bool is_reconciled = std::ranges::count(context_.parties, context_.identity.GetPeer().organization) == 0 ||
+                             replica_.HasReconciled();
+  FollowRequest request{.known = committed, .is_long_poll = IsReady()};
+  FollowResponse response;
+  std::vector<LogEntry> entries;
+  do {
+    response = context_.call(context_.parties[0], kFollowLog, request, context_.timeouts.call_timeout,
+                             stop_source_.get_token());
+    request = {.known = VerifyChain(request.known, response.entries), .is_long_poll = false};
+    std::ranges::move(response.entries, std::back_inserter(entries));
+  } while (request.known.index < response.certificate.position.index);
+  if (!entries.empty()) replica_.CommitEntries(committed, entries, response.certificate);
+  ApplyCommittedEntries();
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!is_ready_ && is_reconciled) spdlog::info("event=log_ready index={}", state_.GetIndex());
+    is_ready_ = is_reconciled;
+    stall_reason_ = response.stall_reason;
+    last_response_time_ = Clock::now();
+  }
+  changed_.notify_all();
+}
+
+void QueryLog::ApplyCommittedEntries() {
+  const uint64_t committed_index = replica_.GetCertificate().position.index;
+  const std::scoped_lock lock(mutex_);
+  while (state_.GetIndex() < committed_index) {
+    const std::vector<LogEntry> entries = replica_.ReadEntries(state_.GetIndex() + 1, committed_index);
+    if (entries.empty()) throw EnvironmentError("the log's database lacks a committed entry");
+    for (const LogEntry& entry : entries) state_.ApplyEntry(entry);
+  }
+}
+
+bool QueryLog::IsReady() const {
+  const std::scoped_lock lock(mutex_);
+  return is_ready_;
+}
+
+std::string QueryLog::GetStallReason() const {
+  const std::scoped_lock lock(mutex_);
+  if (Clock::now() - last_response_time_ > 3 * context_.timeouts.poll_interval) {
+    return std::format("the log's sequencer at {} (no response)", context_.parties[0]);
+  }
+  return stall_reason_.empty() && !is_ready_ ? "the log's reconciliation" : stall_reason_;
+}
+
+void QueryLog::CommitRecord(const Record& record, std::chrono::milliseconds timeout) {
+  const Statement statement = SignStatement(context_.identity, SerializeRecord(record));
+  CallSequencer(kProposeStatement, statement, timeout);
+  const std::string statement_id = statement.ComputeId();
+  const auto rejection = ReadState([&](const LogState& state) { return state.GetRejection(statement_id); });
+  if (rejection) throw UserError(*rejection);
+}
+
+void QueryLog::CatchUp(std::chrono::milliseconds timeout) {
+  CallSequencer(kGetCommittedIndex, nullptr, timeout);
+}
+
+void QueryLog::CallSequencer(const MessageType& type, const nlohmann::json& request,
+                             std::chrono::milliseconds timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  const auto get_remaining_time = [&] {
+    return std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  };
+  std::string cause = "the timeout expired";
+  do {
+    try {
+      const uint64_t index = context_.call(context_.parties[0], type, request,
+                                           std::min(get_remaining_time(), context_.timeouts.call_timeout),
+                                           stop_source_.get_token());
+      if (WaitForState([&](const LogState& state) { return state.GetIndex() >= index; }, get_remaining_time())) {
+        return;
+      }
+    } catch (const EnvironmentError& error) {
+      cause = error.what();
+    }
+  } while (SleepFor(context_.timeouts.retry_interval, stop_source_.get_token()) && Clock::now() < deadline);
+  const std::string stall_reason = GetStallReason();
+  throw EnvironmentError(stall_reason.empty() ? "the log is unavailable: " + cause : "waiting for " + stall_reason);
+}
+
+bool QueryLog::WaitForState(const std::function<bool(const LogState&)>& condition,
+                            std::chrono::milliseconds timeout) const {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_for(lock, stop_source_.get_token(), timeout, [&] { return is_ready_ && condition(state_); });
+}
+
+}  // namespace tercet

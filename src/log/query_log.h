@@ -1,0 +1,80 @@
+// One coordinator's view of the federation's log: it follows the committed entries and proposes new ones.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <thread>
+
+#include "log/log_state.h"
+#include "log/protocol.h"
+#include "log/replica.h"
+#include "log/sequencer.h"
+
+namespace tercet {
+
+// Thread-safe. A method that needs the computing parties retries until its `timeout`, or until Stop, and then
+// throws an EnvironmentError that names what it waited for.
+class QueryLog {
+ public:
+  QueryLog(LogContext context, const std::filesystem::path& directory);
+  ~QueryLog();
+
+  // Starts the threads. From now on LogContext::call must reach HandleRequest at this organization too.
+  void Start();
+  // Fails blocked and later calls, those of HandleRequest included.
+  void Stop();
+  // Serves the message types of log/protocol.h for the coordinator of the organization `sender`. May block.
+  nlohmann::json HandleRequest(const std::string& sender, const MessageType& type, const nlohmann::json& request);
+
+  // Whether the state includes every entry that was committed before this process started, and a computing
+  // party's copy has been reconciled. Until then the state may be stale, and must not be acted on.
+  bool IsReady() const;
+  // What the log is waiting for; empty if it can commit.
+  std::string GetStallReason() const;
+
+  // Returns once the record is committed and applied. Throws UserError if LogState rejects it. After an
+  // EnvironmentError it may still commit, once.
+  void CommitRecord(const Record& record, std::chrono::milliseconds timeout);
+  // Returns once the state includes every entry that was committed before this call. Costs one round trip.
+  void CatchUp(std::chrono::milliseconds timeout);
+
+  // `function` runs under a lock, so it must not block or call this object.
+  template <typename Function>
+  auto ReadState(const Function& function) const {
+    const std::scoped_lock lock(mutex_);
+    return function(state_);
+  }
+  // Waits until the log is ready and `condition` holds. Returns false after a timeout or a stop.
+  bool WaitForState(const std::function<bool(const LogState&)>& condition, std::chrono::milliseconds timeout) const;
+
+  // As LogReplica::AuditLog.
+  LogPosition AuditLog() const { return replica_.AuditLog(); }
+
+ private:
+  void FollowSequencer();
+  // Fetches, stores and applies the entries up to the sequencer's latest certificate.
+  void FetchEntries();
+  void ApplyCommittedEntries();
+  // Repeats `request` until the sequencer answers, then waits for the log index in the response.
+  void CallSequencer(const MessageType& type, const nlohmann::json& request, std::chrono::milliseconds timeout);
+  Sequencer& GetSequencer();
+
+  const LogContext context_;
+  LogReplica replica_;
+  std::stop_source stop_source_;
+  std::unique_ptr<Sequencer> sequencer_;  // at the first computing party
+
+  mutable std::mutex mutex_;
+  mutable std::condition_variable_any changed_;
+  LogState state_;
+  bool is_ready_ = false;
+  std::string stall_reason_;
+  std::chrono::steady_clock::time_point last_response_time_;
+  std::jthread follower_thread_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,42 @@
+// The JSON form of the log's records. Field names are part of the stored format.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "catalog/serialization.h"
+#include "log/records.h"
+
+template <>
+struct nlohmann::adl_serializer<tercet::SqlValue> {
+  static void to_json(json& document, const tercet::SqlValue& value) { document = tercet::SerializeValue(value); }
+  static void from_json(const json& document, tercet::SqlValue& value) {
+    value = tercet::DeserializeValue(document);
+  }
+};
+
+template <typename Value>
+struct nlohmann::adl_serializer<std::optional<Value>> {
+  static void to_json(json& document, const std::optional<Value>& value) {
+    document = value ? json(*value) : json();
+  }
+  static void from_json(const json& document, std::optional<Value>& value) {
+    value = document.is_null() ? std::nullopt : std::optional(document.get<Value>());
+  }
+};
+
+namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRecord, snapshot_id, policy_hash, table, manifest, public_rows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DropRecord, snapshot_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovedQuery, name, sql_hash, required_versions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRecord, policy_hash, recipient, queries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRecord, recipient, sql_hashes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchQuery, name, sql, refusal, tables, shared_rows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchRecord, batch_id, request_hash, policy_hash, recipient, hash_seed,
+                                   versions, queries, plan_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredOutput, query, attempt_id, rounds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminationRecord, batch_id, queries, failure)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OverflowRecord, batch_id)
+
+}  // namespace tercet

@@ -1,0 +1,53 @@
+#include "log/records.h"
+
+#include <array>
+#include <format>
+
+#include "common/crypto.h"
+#include "common/error.h"
+#include "log/record_json.h"
+
+namespace tercet {
+namespace {
+
+constexpr int kFormatVersion = 1;
+// Parallel to the alternatives of Record.
+constexpr std::array<std::string_view, std::variant_size_v<Record>> kTypeNames = {
+    "snapshot", "drop", "approval", "revocation", "batch", "output", "termination", "overflow"};
+
+template <size_t Index = 0>
+Record ParseBody(const std::string& type_name, const nlohmann::json& body) {
+  if constexpr (Index == kTypeNames.size()) {
+    throw UserError(std::format("the record type \"{}\" is unknown", type_name));
+  } else {
+    if (type_name == kTypeNames[Index]) return body.get<std::variant_alternative_t<Index, Record>>();
+    return ParseBody<Index + 1>(type_name, body);
+  }
+}
+
+}  // namespace
+
+std::string SerializeRecord(const Record& record) {
+  const nlohmann::json document = {
+      {"format", kFormatVersion},
+      {"nonce", EncodeHex(GenerateRandomBytes(16))},
+      {"type", kTypeNames[record.index()]},
+      {"body", std::visit([](const auto& body) { return nlohmann::json(body); }, record)}};
+  // Only a refused query can hold invalid UTF-8.
+  return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+Record ParseRecord(std::string_view text) {
+  try {
+    const nlohmann::json document = nlohmann::json::parse(text);
+    if (const int format = document.at("format"); format != kFormatVersion) {
+      throw EnvironmentError(std::format("a log record has format {}; this program reads format {}: upgrade it",
+                                         format, kFormatVersion));
+    }
+    return ParseBody(document.at("type"), document.at("body"));
+  } catch (const nlohmann::json::exception& error) {
+    throw UserError(std::format("the record is malformed: {}", error.what()));
+  }
+}
+
+}  // namespace tercet

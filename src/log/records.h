@@ -1,0 +1,106 @@
+// What the log's statements say (docs/log.md). Every field is public metadata (I6). A record speaks for its
+// statement's author: nobody can add a snapshot, approve or confirm in another organization's name.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "catalog/catalog.h"
+
+namespace tercet {
+
+// Snapshot versions by table, then owner (the publisher, for a public table). A version is the index of
+// the snapshot's log entry.
+using SnapshotVersions = std::map<std::string, std::map<std::string, uint64_t>>;
+
+// A new version of the author's part of a table.
+struct SnapshotRecord {
+  std::string snapshot_id;  // random: no content hash is published (I2)
+  std::string policy_hash;  // of the declarations against which the data was validated
+  std::string table;
+  Manifest manifest;
+  std::optional<std::vector<SqlRow>> public_rows;  // for a public table
+};
+
+// Drops one of the author's snapshots. If it has not been added yet, it never can be.
+struct DropRecord {
+  std::string snapshot_id;
+};
+
+struct ApprovedQuery {
+  std::string name;  // informative
+  std::string sql_hash;
+  SnapshotVersions required_versions;  // empty: any
+};
+
+struct ApprovalRecord {
+  std::string policy_hash;
+  std::string recipient;
+  std::vector<ApprovedQuery> queries;
+};
+
+// Withdraws the author's approvals under every policy.
+struct RevocationRecord {
+  std::string recipient;
+  std::vector<std::string> sql_hashes;
+};
+
+struct BatchQuery {
+  std::string name;
+  std::string sql;
+  std::optional<std::string> refusal;  // a refused query is listed, but is not part of the plan
+  // The submitter's claims. Each organization compares them with its own plan before it runs the batch.
+  std::vector<std::string> tables;
+  uint64_t shared_rows = 0;
+};
+
+// The acceptance of a batch (I10): every input of its compilation.
+struct BatchRecord {
+  std::string batch_id;
+  std::string request_hash;  // tells a repeated submission from other content with the same ID
+  std::string policy_hash;
+  std::string recipient;
+  uint64_t hash_seed = 0;
+  SnapshotVersions versions;
+  std::vector<BatchQuery> queries;
+  std::string plan_hash;
+};
+
+struct StoredOutput {
+  size_t query = 0;        // index in BatchRecord::queries
+  std::string attempt_id;  // names one sharing of the output (I11)
+  uint64_t rounds = 0;     // measured
+};
+
+// The author, a computing party, has synced its shares of these outputs.
+struct OutputRecord {
+  std::string batch_id;
+  std::vector<StoredOutput> outputs;
+};
+
+// Ends those of `queries` that have no outcome yet.
+struct TerminationRecord {
+  std::string batch_id;
+  std::vector<size_t> queries;
+  std::optional<std::string> failure;  // std::nullopt: a cancellation
+};
+
+// The recipient of a batch saw a partition overflow, so later batches use another hash seed.
+struct OverflowRecord {
+  std::string batch_id;
+};
+
+using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord,
+                            OutputRecord, TerminationRecord, OverflowRecord>;
+
+// Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
+std::string SerializeRecord(const Record& record);
+// Throws UserError if `text` is malformed, and EnvironmentError if a later program version wrote it.
+Record ParseRecord(std::string_view text);
+
+}  // namespace tercet

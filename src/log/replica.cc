@@ -1,0 +1,118 @@
+#include "log/replica.h"
+
+#include <format>
+
+#include "common/crypto.h"
+
+namespace tercet {
+
+LogReplica::LogReplica(const LogContext& context, const std::filesystem::path& directory)
+    : context_(context), incarnation_(EncodeHex(GenerateRandomBytes(16))), store_(directory) {}
+
+ReplicaSummary LogReplica::GetSummary() const {
+  const std::scoped_lock lock(mutex_);
+  return MakeSummary();
+}
+
+ReplicaSummary LogReplica::MakeSummary() const {
+  const LogMetadata& metadata = store_.GetMetadata();
+  return {incarnation_, metadata.promised_epoch, metadata.synced_epoch, metadata.certificate.position,
+          store_.GetLastPosition()};
+}
+
+ReplicaSummary LogReplica::PromiseEpoch(const PromiseRequest& request) {
+  const std::scoped_lock lock(mutex_);
+  LogMetadata metadata = store_.GetMetadata();
+  // Each epoch is promised once, so two incarnations of the sequencer never both obtain it.
+  if (request.incarnation != incarnation_ || request.epoch <= metadata.promised_epoch) {
+    throw EnvironmentError(std::format("epoch {} is obsolete", request.epoch));
+  }
+  metadata.promised_epoch = request.epoch;
+  store_.WriteUpdate(store_.GetLastPosition().index, {}, metadata);
+  return MakeSummary();
+}
+
+std::string LogReplica::AppendEntries(const AppendRequest& request) {
+  const std::scoped_lock lock(mutex_);
+  LogMetadata metadata = store_.GetMetadata();
+  if (request.incarnation != incarnation_ || request.epoch != metadata.promised_epoch) {
+    throw EnvironmentError(std::format("epoch {} is obsolete", request.epoch));
+  }
+  const LogPosition last = VerifyChain(request.previous, request.entries);
+  // The first complete append of an epoch discards what earlier epochs left beyond it.
+  const bool completes_reconciliation = request.is_complete && metadata.synced_epoch != request.epoch;
+  if (completes_reconciliation) metadata.synced_epoch = request.epoch;
+  const bool is_heartbeat = !completes_reconciliation && request.entries.empty() && last == store_.GetLastPosition();
+  if (!is_heartbeat) MergeEntries(request.previous, request.entries, completes_reconciliation, metadata);
+  if (!request.is_complete) return {};
+  has_reconciled_ = true;
+  return SignPosition(context_.identity, request.epoch, last);
+}
+
+bool LogReplica::HasReconciled() const {
+  const std::scoped_lock lock(mutex_);
+  return has_reconciled_;
+}
+
+void LogReplica::CommitEntries(const LogPosition& previous, std::span<const LogEntry> entries,
+                               const CommitCertificate& certificate) {
+  VerifyCommitCertificate(certificate, context_.parties, context_.trust_store);
+  if (VerifyChain(previous, entries) != certificate.position) {
+    throw EnvironmentError(
+        std::format("the certificate of index {} does not cover its entries", certificate.position.index));
+  }
+  const std::scoped_lock lock(mutex_);
+  LogMetadata metadata = store_.GetMetadata();
+  if (certificate.position.index <= metadata.certificate.position.index) return;
+  metadata.certificate = certificate;
+  MergeEntries(previous, entries, /*drops_suffix=*/false, metadata);
+}
+
+void LogReplica::MergeEntries(const LogPosition& previous, std::span<const LogEntry> entries,
+                              bool drops_suffix, const LogMetadata& metadata) {
+  if (store_.FindPosition(previous.index) != previous) {
+    throw EnvironmentError(std::format("this copy of the log differs at index {}", previous.index));
+  }
+  uint64_t kept_index = previous.index;
+  while (!entries.empty() && store_.FindPosition(kept_index + 1) == entries.front().position) {
+    ++kept_index;
+    entries = entries.subspan(1);
+  }
+  if (entries.empty() && !drops_suffix) kept_index = store_.GetLastPosition().index;
+  if (kept_index < store_.GetMetadata().certificate.position.index) {
+    throw EnvironmentError(std::format("refusing to replace the committed log entry {}", kept_index + 1));
+  }
+  for (const LogEntry& entry : entries) VerifyStatement(entry.statement, context_.trust_store);
+  store_.WriteUpdate(kept_index, entries, metadata);
+}
+
+std::vector<LogEntry> LogReplica::ReadEntries(uint64_t first_index, uint64_t last_index) const {
+  const std::scoped_lock lock(mutex_);
+  return store_.ReadEntries(first_index, last_index);
+}
+
+std::optional<LogPosition> LogReplica::FindPosition(uint64_t index) const {
+  const std::scoped_lock lock(mutex_);
+  return store_.FindPosition(index);
+}
+
+CommitCertificate LogReplica::GetCertificate() const {
+  const std::scoped_lock lock(mutex_);
+  return store_.GetMetadata().certificate;
+}
+
+LogPosition LogReplica::AuditLog() const {
+  const CommitCertificate certificate = GetCertificate();
+  LogPosition position;
+  while (position.index < certificate.position.index) {
+    const std::vector<LogEntry> entries = ReadEntries(position.index + 1, certificate.position.index);
+    if (entries.empty()) break;
+    position = VerifyChain(position, entries);
+    for (const LogEntry& entry : entries) VerifyStatement(entry.statement, context_.trust_store);
+  }
+  if (position != certificate.position) throw EnvironmentError("the log does not end at its certificate");
+  if (position.index > 0) VerifyCommitCertificate(certificate, context_.parties, context_.trust_store);
+  return position;
+}
+
+}  // namespace tercet

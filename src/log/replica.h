@@ -1,0 +1,52 @@
+// The rules by which a coordinator changes its copy of the log.
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "log/log_store.h"
+#include "log/protocol.h"
+
+namespace tercet {
+
+// Thread-safe. A change is durable before its method returns. A committed entry is never replaced. A request
+// that does not apply throws EnvironmentError, and an invalid signature UserError; both change nothing.
+class LogReplica {
+ public:
+  LogReplica(const LogContext& context, const std::filesystem::path& directory);
+
+  // The acceptor's side, at computing parties only.
+  ReplicaSummary GetSummary() const;
+  ReplicaSummary PromiseEpoch(const PromiseRequest& request);
+  // Returns this party's signature of the last position if request.is_complete, else an empty string.
+  std::string AppendEntries(const AppendRequest& request);
+  // Whether this incarnation has received the whole log of an epoch.
+  bool HasReconciled() const;
+
+  // The follower's side. `entries` lead from the committed position to the certificate's.
+  void CommitEntries(const LogPosition& previous, std::span<const LogEntry> entries,
+                     const CommitCertificate& certificate);
+
+  // As LogStore::ReadEntries.
+  std::vector<LogEntry> ReadEntries(uint64_t first_index, uint64_t last_index) const;
+  std::optional<LogPosition> FindPosition(uint64_t index) const;
+  CommitCertificate GetCertificate() const;
+  // Verifies the stored committed prefix anew: every hash, every signature and the certificate.
+  LogPosition AuditLog() const;
+
+ private:
+  ReplicaSummary MakeSummary() const;
+  // Stores `entries` after `previous`. Later entries remain unless they conflict or `drops_suffix`.
+  void MergeEntries(const LogPosition& previous, std::span<const LogEntry> entries, bool drops_suffix,
+                    const LogMetadata& metadata);
+
+  const LogContext& context_;
+  const std::string incarnation_;
+  mutable std::mutex mutex_;
+  LogStore store_;
+  bool has_reconciled_ = false;
+};
+
+}  // namespace tercet

@@ -1,0 +1,216 @@
+#include "log/sequencer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <format>
+
+#include "common/error.h"
+#include "common/threads.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxGroupBytes = size_t{4} << 20;
+
+// Runs `function` for the three parties concurrently.
+template <typename Function>
+auto MapParties(const Function& function) {
+  std::array<decltype(function(0)), 3> results;
+  RunInParallel(results.size(), [&](size_t party) { results[party] = function(party); });
+  return results;
+}
+
+int64_t GetUnixTime() { return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()); }
+
+}  // namespace
+
+Sequencer::Sequencer(const LogContext& context, const LogReplica& replica)
+    : context_(context), replica_(replica) {}
+
+Sequencer::~Sequencer() { Stop(); }
+
+void Sequencer::Start() {
+  thread_ = std::jthread([this] { RunEpochs(stop_source_.get_token()); });
+}
+
+void Sequencer::Stop() {
+  stop_source_.request_stop();
+  ReportStall("the log's sequencer, which is stopping");
+}
+
+uint64_t Sequencer::CommitStatement(Statement statement) {
+  VerifyStatement(statement, context_.trust_store);
+  std::future<uint64_t> committed_index;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!stall_reason_.empty()) throw EnvironmentError("waiting for " + stall_reason_);
+    committed_index = proposals_.emplace_back(std::move(statement)).committed_index.get_future();
+  }
+  changed_.notify_all();
+  try {
+    return committed_index.get();
+  } catch (const std::future_error&) {
+    throw EnvironmentError("the log's epoch ended before the statement was committed");
+  }
+}
+
+uint64_t Sequencer::GetCommittedIndex() {
+  const std::scoped_lock lock(mutex_);
+  if (!certificate_) throw EnvironmentError("waiting for " + stall_reason_);
+  return certificate_->position.index;
+}
+
+FollowResponse Sequencer::ReadCommitted(const FollowRequest& request) {
+  FollowResponse response;
+  {
+    std::unique_lock lock(mutex_);
+    if (request.is_long_poll) {
+      changed_.wait_for(lock, stop_source_.get_token(), context_.timeouts.poll_interval,
+                        [&] { return certificate_ && certificate_->position.index > request.known.index; });
+    }
+    if (!certificate_ || stop_source_.stop_requested()) throw EnvironmentError("waiting for " + DescribeStall());
+    response.certificate = *certificate_;
+    response.stall_reason = DescribeStall();
+  }
+  const uint64_t committed_index = response.certificate.position.index;
+  if (request.known.index > committed_index || replica_.FindPosition(request.known.index) != request.known) {
+    throw EnvironmentError(std::format(
+        "the sequencer's log lacks the follower's entry {}: restore a computing party's log from a backup",
+        request.known.index));
+  }
+  response.entries = replica_.ReadEntries(request.known.index + 1, committed_index);
+  return response;
+}
+
+void Sequencer::RunEpochs(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    try {
+      Epoch epoch = StartEpoch();
+      spdlog::info("event=log_epoch epoch={} last_index={}", epoch.number, epoch.last.index);
+      while (!stop_token.stop_requested()) CommitNextGroup(epoch);
+    } catch (const std::exception& error) {
+      ReportStall(error.what());
+      SleepFor(context_.timeouts.retry_interval, stop_token);
+    }
+  }
+}
+
+Sequencer::Epoch Sequencer::StartEpoch() {
+  const auto probes =
+      MapParties([&](size_t party) -> ReplicaSummary { return CallParty(party, kProbeReplica, nullptr); });
+  Epoch epoch{.number = std::ranges::max(probes, {}, &ReplicaSummary::promised_epoch).promised_epoch + 1};
+  epoch.replicas = MapParties([&](size_t party) -> ReplicaSummary {
+    return CallParty(party, kPromiseEpoch, PromiseRequest{probes[party].incarnation, epoch.number});
+  });
+  // Every committed entry is in the longest log of the highest synced epoch, unless all three lost it.
+  const auto source = std::ranges::max_element(epoch.replicas, {}, [](const ReplicaSummary& replica) {
+    return std::pair(replica.synced_epoch, replica.last.index);
+  });
+  epoch.last = source->last;
+  const auto signatures =
+      MapParties([&](size_t party) { return CopyLog(epoch, source - epoch.replicas.begin(), party); });
+  PublishCertificate({epoch.number, epoch.last, signatures});
+  return epoch;
+}
+
+std::string Sequencer::CopyLog(const Epoch& epoch, size_t source, size_t target) {
+  const ReplicaSummary& replica = epoch.replicas[target];
+  AppendRequest request{.incarnation = replica.incarnation,
+                        .epoch = epoch.number,
+                        .previous = replica.last == epoch.last ? replica.last : replica.committed};
+  while (true) {
+    request.entries.clear();
+    if (request.previous != epoch.last) {
+      request.entries = CallParty(source, kReadTail, request.previous.index + 1);
+      if (request.entries.empty()) {
+        throw EnvironmentError(std::format("a repair of the log: {} has committed entries that {} lacks",
+                                           context_.parties[target], context_.parties[source]));
+      }
+    }
+    const LogPosition last = request.entries.empty() ? request.previous : request.entries.back().position;
+    request.is_complete = last == epoch.last;
+    std::string signature = CallParty(target, kAppendEntries, request);
+    if (request.is_complete) return signature;
+    request.previous = last;
+  }
+}
+
+void Sequencer::CommitNextGroup(Epoch& epoch) {
+  // Without proposals this is a heartbeat, which detects a restarted party. After an exception, the destroyed
+  // promises fail their proposals.
+  std::vector<Proposal> proposals = TakeProposals();
+  const LogPosition previous = epoch.last;
+  std::vector<LogEntry> entries;
+  for (Proposal& proposal : proposals) {
+    entries.push_back(MakeNextEntry(epoch.last, GetUnixTime(), std::move(proposal.statement)));
+    epoch.last = entries.back().position;
+  }
+  const auto signatures = MapParties([&](size_t party) -> std::string {
+    return CallParty(party, kAppendEntries,
+                     AppendRequest{epoch.replicas[party].incarnation, epoch.number, previous, entries});
+  });
+  if (entries.empty()) return;
+  PublishCertificate({epoch.number, epoch.last, signatures});
+  for (Proposal& proposal : proposals) proposal.committed_index.set_value(epoch.last.index);
+}
+
+std::vector<Sequencer::Proposal> Sequencer::TakeProposals() {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, stop_source_.get_token(), context_.timeouts.poll_interval,
+                    [this] { return !proposals_.empty(); });
+  std::vector<Proposal> group;
+  for (size_t byte_count = 0; byte_count < kMaxGroupBytes && !proposals_.empty(); proposals_.pop_front()) {
+    byte_count += proposals_.front().statement.text.size();
+    group.push_back(std::move(proposals_.front()));
+  }
+  return group;
+}
+
+void Sequencer::PublishCertificate(CommitCertificate certificate) {
+  {
+    const std::scoped_lock lock(mutex_);
+    certificate_ = std::move(certificate);
+    if (!stop_source_.stop_requested()) stall_reason_.clear();
+  }
+  changed_.notify_all();
+}
+
+void Sequencer::ReportStall(const std::string& reason) {
+  const std::scoped_lock lock(mutex_);
+  if (reason != stall_reason_ && !stop_source_.stop_requested()) {
+    spdlog::info("event=log_stalled waiting_for=\"{}\"", reason);
+  }
+  stall_reason_ = reason;
+  proposals_.clear();
+}
+
+std::string Sequencer::DescribeStall() const {
+  // A paused party is named long before its call times out.
+  const auto threshold = std::chrono::steady_clock::now() - 2 * context_.timeouts.poll_interval;
+  for (size_t party = 0; party < call_start_times_.size(); ++party) {
+    if (call_start_times_[party] && *call_start_times_[party] < threshold) {
+      return std::format("the coordinator of {} (no response)", context_.parties[party]);
+    }
+  }
+  return stall_reason_;
+}
+
+nlohmann::json Sequencer::CallParty(size_t party, const MessageType& type, const nlohmann::json& request) {
+  const auto set_start_time = [&](std::optional<std::chrono::steady_clock::time_point> time) {
+    const std::scoped_lock lock(mutex_);
+    call_start_times_[party] = time;
+  };
+  set_start_time(std::chrono::steady_clock::now());
+  try {
+    nlohmann::json response = context_.call(context_.parties[party], type, request,
+                                            context_.timeouts.call_timeout, stop_source_.get_token());
+    set_start_time(std::nullopt);
+    return response;
+  } catch (const std::exception& error) {
+    set_start_time(std::nullopt);
+    throw EnvironmentError(std::format("the coordinator of {} ({})", context_.parties[party], error.what()));
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,71 @@
+// Orders statements and commits them at all three computing parties. Runs at the first party.
+//
+// Each start, and each failure of a party, begins a new epoch: all three promise it, the log of the highest
+// synced epoch is copied to all three, and only then are statements appended. This is the recovery of Zab
+// (Junqueira, Reed and Serafini, 2011) with a fixed leader and a quorum of all.
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <future>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "log/protocol.h"
+#include "log/replica.h"
+
+namespace tercet {
+
+// Thread-safe. It reaches all three replicas through LogContext::call, and reads entries from the local one.
+class Sequencer {
+ public:
+  Sequencer(const LogContext& context, const LogReplica& replica);
+  ~Sequencer();
+
+  void Start();
+  // Blocks until `statement` is committed, and returns an index at or after its entry. Statements that arrive
+  // during one round trip commit together in the next. After an EnvironmentError it may still commit.
+  uint64_t CommitStatement(Statement statement);
+  // Both throw EnvironmentError until the first reconciliation is complete.
+  uint64_t GetCommittedIndex();
+  FollowResponse ReadCommitted(const FollowRequest& request);
+  // Fails all blocked and later calls.
+  void Stop();
+
+ private:
+  struct Proposal {
+    Statement statement;
+    std::promise<uint64_t> committed_index;
+  };
+  struct Epoch {
+    uint64_t number = 0;
+    std::array<ReplicaSummary, 3> replicas;  // as of their promises
+    LogPosition last;
+  };
+
+  void RunEpochs(const std::stop_token& stop_token);
+  Epoch StartEpoch();
+  std::string CopyLog(const Epoch& epoch, size_t source, size_t target);
+  void CommitNextGroup(Epoch& epoch);
+  std::vector<Proposal> TakeProposals();
+  void PublishCertificate(CommitCertificate certificate);
+  void ReportStall(const std::string& reason);
+  std::string DescribeStall() const;  // requires mutex_
+  nlohmann::json CallParty(size_t party, const MessageType& type, const nlohmann::json& request);
+
+  const LogContext& context_;
+  const LogReplica& replica_;
+  std::stop_source stop_source_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::deque<Proposal> proposals_;
+  std::optional<CommitCertificate> certificate_;
+  std::string stall_reason_ = "the log's first reconciliation";
+  std::array<std::optional<std::chrono::steady_clock::time_point>, 3> call_start_times_;
+  std::jthread thread_;
+};
+
+}  // namespace tercet
