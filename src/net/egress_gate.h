@@ -36,12 +36,12 @@ class EgressGate {
   void AllowBatch(const std::string& batch_id, const std::vector<EgressRule>& rules);
   void RevokeBatch(const std::string& batch_id);
 
-  // Records the message in the ledger, or throws EgressDenied.
+  // Throws EgressDenied unless a message with `key` may leave now.
+  void CheckMessage(const EgressKey& key) const;
+  // Checks the message and records it in the ledger.
   void AdmitMessage(const EgressKey& key, uint64_t byte_count);
 
  private:
-  bool IsAllowed(const EgressKey& key) const;
-
   EgressLedger& ledger_;
   mutable std::shared_mutex mutex_;
   std::set<EgressKey> allowed_keys_;

@@ -1,7 +1,6 @@
 // A node's record of what it sent to other organizations (format: docs/operations.md).
 #pragma once
 
-#include <condition_variable>
 #include <cstdint>
 #include <filesystem>
 #include <map>

@@ -18,6 +18,7 @@ enum class Role {
   kAnalyst,  // a user who submits queries and fetches answers
 };
 
+inline bool IsNodeRole(Role role) { return role == Role::kCoordinator || role == Role::kWorker; }
 std::string_view GetRoleName(Role role);
 // Throws UserError for an unknown name.
 Role ParseRole(std::string_view name);

@@ -14,7 +14,7 @@ inline constexpr size_t kMaxHeaderBytes = size_t{16} << 20;
 inline constexpr size_t kMaxPayloadBytes = size_t{1} << 30;
 
 struct Message {
-  // Sent as CBOR, so strings may hold any bytes. Assign with `=`: braces around a json make an array.
+  // Sent as MessagePack, so strings may hold any bytes. Assign with `=`: braces around a json make an array.
   nlohmann::json header;
   Payload payload;
   // For the sender's egress gate and ledger; not transmitted. Required for the classes that need an

@@ -22,6 +22,7 @@ struct NodeConfig {
   std::filesystem::path federation_file;
   CredentialFiles credentials;
   std::filesystem::path state_directory;
+  std::filesystem::path import_directory;      // optional: where a worker may read files for a snapshot
   size_t thread_count = 1;                     // threads for tasks; default: the machine's cores
   uint64_t memory_budget_bytes = 0;            // key memory_budget_mib; default: 3/4 of the machine's memory
   std::map<std::string, std::string> proxies;  // by organization: dial it through this HTTP CONNECT proxy
@@ -34,6 +35,10 @@ struct ClientConfig {
   std::filesystem::path federation_file;
   CredentialFiles credentials;  // of a Role::kOwner or Role::kAnalyst
 };
+
+// This machine's resources, from which the defaults derive.
+size_t GetCoreCount();
+uint64_t GetPhysicalMemoryBytes();
 
 // Both throw UserError naming the file and key of any unknown, missing or invalid entry.
 NodeConfig LoadNodeConfig(const std::filesystem::path& path);

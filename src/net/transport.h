@@ -42,8 +42,8 @@ TransportOptions MakeTransportOptions(const NodeConfig& config, const Federation
 TransportOptions MakeTransportOptions(const ClientConfig& config, const Federation& federation);
 
 // Receives either an exception, or null and the response. Called exactly once, on an I/O thread or before the
-// initiating call returns. It must not block or throw. A handler's UserError and InternalError keep their
-// class; every other failure is an EnvironmentError.
+// initiating call returns. It must not block or throw. A handler's UserError stays one, its other runtime
+// errors and all network failures are EnvironmentErrors, and its remaining exceptions are InternalErrors.
 using ResponseCallback = std::function<void(std::exception_ptr error, Message response)>;
 
 // Completes one request, from any thread, at any time, even after the transport stops. Copies share their

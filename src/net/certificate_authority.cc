@@ -1,0 +1,80 @@
+#include "net/certificate_authority.h"
+
+#include <openssl/x509v3.h>
+
+#include <format>
+
+#include "common/crypto.h"
+#include "common/error.h"
+#include "net/openssl.h"
+
+namespace tercet {
+namespace {
+
+constexpr int kValidityDays = 3650;
+constexpr int kClockSkewDays = 1;
+
+KeyPtr GenerateKey() {
+  KeyPtr key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+  CheckOpenSsl(key != nullptr, "EVP_PKEY_Q_keygen");
+  return key;
+}
+
+CertificatePtr CreateUnsignedCertificate(EVP_PKEY& key) {
+  CertificatePtr certificate(X509_new());
+  uint64_t serial_number = 0;
+  FillRandomBytes(std::as_writable_bytes(std::span(&serial_number, 1)));
+  CheckOpenSsl(certificate && X509_set_version(certificate.get(), X509_VERSION_3) &&
+                   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial_number) &&
+                   X509_time_adj_ex(X509_getm_notBefore(certificate.get()), -kClockSkewDays, 0, nullptr) &&
+                   X509_time_adj_ex(X509_getm_notAfter(certificate.get()), kValidityDays, 0, nullptr) &&
+                   X509_set_pubkey(certificate.get(), &key),
+               "creating a certificate");
+  return certificate;
+}
+
+void AddSubjectAttribute(X509& certificate, int nid, std::string_view value) {
+  if (X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), nid, MBSTRING_UTF8,
+                                 GetUnsignedData(value), static_cast<int>(value.size()), -1, 0) != 1) {
+    throw UserError(std::format("'{}' is not a valid name in a certificate: {}", value, TakeOpenSslError()));
+  }
+}
+
+void AddExtension(X509& certificate, int nid, const char* value) {
+  const OpenSslPtr<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_nconf_nid(nullptr, nullptr, nid, value));
+  CheckOpenSsl(extension && X509_add_ext(&certificate, extension.get(), -1), "X509_add_ext");
+}
+
+void SignCertificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_key) {
+  CheckOpenSsl(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)), "X509_set_issuer_name");
+  CheckOpenSsl(X509_sign(&certificate, &issuer_key, nullptr), "X509_sign");
+}
+
+}  // namespace
+
+Credentials CreateCertificateAuthority(const std::string& organization) {
+  const KeyPtr key = GenerateKey();
+  const CertificatePtr certificate = CreateUnsignedCertificate(*key);
+  AddSubjectAttribute(*certificate, NID_organizationName, organization);
+  AddSubjectAttribute(*certificate, NID_commonName, "Tercet CA");
+  AddExtension(*certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  AddExtension(*certificate, NID_key_usage, "critical,keyCertSign");
+  SignCertificate(*certificate, *certificate, *key);
+  return {.certificate = EncodePemCertificate(*certificate), .private_key = EncodePemPrivateKey(*key)};
+}
+
+Credentials IssueCredentials(const Credentials& authority, Role role, const std::string& name) {
+  const CertificatePtr issuer = ParsePemCertificate(authority.certificate);
+  const KeyPtr key = GenerateKey();
+  const CertificatePtr certificate = CreateUnsignedCertificate(*key);
+  AddSubjectAttribute(*certificate, NID_organizationName, GetSubjectAttribute(*issuer, NID_organizationName));
+  AddSubjectAttribute(*certificate, NID_organizationalUnitName, GetRoleName(role));
+  AddSubjectAttribute(*certificate, NID_commonName, name);
+  AddExtension(*certificate, NID_basic_constraints, "critical,CA:FALSE");
+  AddExtension(*certificate, NID_key_usage, "critical,digitalSignature");
+  SignCertificate(*certificate, *issuer, *ParsePemPrivateKey(authority.private_key));
+  return {.certificate = EncodePemCertificate(*certificate), .private_key = EncodePemPrivateKey(*key)};
+}
+
+}  // namespace tercet

@@ -1,0 +1,306 @@
+#include "net/connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/co_spawn.hpp>
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+#include <asio/use_awaitable.hpp>
+#include <format>
+
+#include "net/sockets.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::chrono::seconds kHandshakeTimeout(20);
+
+// The type of errors about requests that reach no handler.
+constexpr MessageType kRejection{
+    .name = "transport.rejection", .sender_roles = {}, .has_public_errors = true};
+
+std::string GetErrorText(const std::exception_ptr& error) {
+  try {
+    std::rethrow_exception(error);
+  } catch (const std::exception& exception) {
+    return exception.what();
+  }
+}
+
+OutgoingFrame EncodeReply(const MessageType& type, std::exception_ptr error, Message response,
+                          bool is_foreign) {
+  try {
+    if (!error) return EncodeFrame(FrameKind::kResponse, type, std::move(response));
+  } catch (const UserError&) {
+    error = std::current_exception();
+  }
+  return EncodeErrorFrame(type, error, is_foreign);
+}
+
+}  // namespace
+
+ConnectionContext::ConnectionContext(TransportOptions transport_options)
+    : options(std::move(transport_options)),
+      tls_context(CreateTlsContext(options.identity, options.trust_store)),
+      ledger(options.ledger_file),
+      gate(ledger),
+      dispatcher(GetOrganization()) {}
+
+Connection::Connection(std::shared_ptr<ConnectionContext> context, asio::ip::tcp::socket socket)
+    : context_(std::move(context)),
+      socket_(std::move(socket)),
+      strand_(socket_.get_executor()),
+      resolver_(strand_),
+      handshake_timer_(strand_) {}
+
+// Lifetime.
+
+bool Connection::PostToStrand(std::function<void()> function) {
+  const std::lock_guard lock(close_mutex_);
+  if (is_closed_) return false;
+  asio::post(strand_, [self = shared_from_this(), function = std::move(function)] { function(); });
+  return true;
+}
+
+void Connection::SpawnCoroutine(asio::awaitable<void> coroutine) {
+  asio::co_spawn(strand_, std::move(coroutine), [self = shared_from_this()](const std::exception_ptr& error) {
+    if (error) self->Close(GetErrorText(error));
+  });
+}
+
+void Connection::RequestClose(std::string cause) {
+  PostToStrand([this, cause = std::move(cause)] { Close(cause); });
+}
+
+void Connection::Close(const std::string& cause) {
+  {
+    const std::lock_guard lock(close_mutex_);
+    if (is_closed_) return;
+    close_cause_ = cause;
+    is_closed_ = true;
+  }
+  spdlog::debug("connection with {} closed: {}", description_, cause);
+  CloseSocket(socket_);
+  resolver_.cancel();
+  handshake_timer_.cancel();
+  write_queue_.clear();
+  while (!pending_calls_.empty()) CompleteCall(pending_calls_.begin()->first, MakeError(cause));
+}
+
+std::exception_ptr Connection::MakeError(std::string_view cause) const {
+  return std::make_exception_ptr(EnvironmentError(std::format("call to {} failed: {}", description_, cause)));
+}
+
+// Handshake.
+
+void Connection::StartDialing(const Endpoint& endpoint) {
+  description_ = std::format("{} at {}", endpoint.organization, endpoint.address);
+  PostToStrand([this, endpoint] { SpawnCoroutine(Dial(endpoint)); });
+}
+
+void Connection::StartAccepting() {
+  std::error_code ignored;
+  description_ = FormatEndpoint(socket_.remote_endpoint(ignored));
+  PostToStrand([this] { SpawnCoroutine(Accept()); });
+}
+
+asio::awaitable<void> Connection::Dial(Endpoint endpoint) {
+  StartHandshakeTimer();
+  const auto proxy = context_->options.proxies.find(endpoint.organization);
+  const bool has_proxy = proxy != context_->options.proxies.end();
+  const std::string first_hop = has_proxy ? proxy->second : endpoint.address;
+  const auto addresses = co_await ResolveAddress(resolver_, first_hop);
+  if (is_closed_) co_return;
+  co_await asio::async_connect(socket_, addresses, asio::use_awaitable);
+  if (has_proxy) co_await RequestTunnel(socket_, endpoint.address);
+  Peer peer = co_await Authenticate(TlsStream::Side::kClient);
+  if (peer.organization != endpoint.organization || !IsNodeRole(peer.role)) {
+    throw EnvironmentError(
+        std::format("expected a node of {}, but {} answered", endpoint.organization, DescribePeer(peer)));
+  }
+  StartTransfer(std::move(peer));
+}
+
+asio::awaitable<void> Connection::Accept() {
+  StartHandshakeTimer();
+  try {
+    StartTransfer(co_await Authenticate(TlsStream::Side::kServer));
+    co_return;
+  } catch (const std::runtime_error& error) {
+    if (!is_closed_) spdlog::info("handshake with {} failed: {}", description_, error.what());
+  }
+  co_await DrainSocket(socket_);  // so that the client receives the TLS alert, which names the cause
+  Close("the handshake failed");
+}
+
+void Connection::StartHandshakeTimer() {
+  handshake_timer_.expires_after(kHandshakeTimeout);
+  handshake_timer_.async_wait([self = shared_from_this()](std::error_code error) {
+    if (!error && !self->peer_)
+      self->Close(std::format("no TLS handshake within {} s", kHandshakeTimeout.count()));
+  });
+}
+
+asio::awaitable<Peer> Connection::Authenticate(TlsStream::Side side) {
+  ConfigureSocket(socket_);
+  stream_.emplace(*context_->tls_context, socket_, side);
+  const std::string certificate = co_await stream_->PerformHandshake();
+  // OpenSSL accepts any pinned CA; the issuer must also be the CA of the organization that the subject names.
+  co_return context_->options.trust_store.VerifyCertificate(certificate);
+}
+
+void Connection::StartTransfer(Peer peer) {
+  peer_ = std::move(peer);
+  handshake_timer_.cancel();
+  is_writing_ = true;
+  SpawnCoroutine(WriteFrames());
+  SpawnCoroutine(ReadFrames());
+}
+
+// Calls.
+
+void Connection::StartCall(OutgoingFrame frame, ResponseCallback callback, CallOptions options) {
+  ++pending_call_count_;
+  const Responder completion(std::move(callback));
+  const bool is_posted =
+      PostToStrand([this, frame = std::move(frame), completion, options = std::move(options)]() mutable {
+        if (is_closed_) return completion.SendError(MakeError(close_cause_));
+        frame.prefix.call_id = ++last_call_id_;
+        RegisterCall(last_call_id_, completion, options);
+        EnqueueFrame(std::move(frame));
+      });
+  if (!is_posted) completion.SendError(MakeError(close_cause_));
+}
+
+void Connection::RegisterCall(uint64_t call_id, const Responder& completion, const CallOptions& options) {
+  PendingCall& call = pending_calls_.try_emplace(call_id, completion).first->second;
+  if (options.timeout) {
+    call.timer.emplace(strand_, *options.timeout);
+    call.timer->async_wait(
+        [self = shared_from_this(), call_id, timeout = *options.timeout](std::error_code error) {
+          if (!error) self->AbandonCall(call_id, std::format("no response within {} ms", timeout.count()));
+        });
+  }
+  if (options.stop_token.stop_possible()) {
+    call.stop_callback.emplace(options.stop_token, [this, call_id] {
+      PostToStrand([this, call_id] { AbandonCall(call_id, "the caller cancelled it"); });
+    });
+  }
+}
+
+void Connection::CompleteCall(uint64_t call_id, std::exception_ptr error, Message response) {
+  const auto entry = pending_calls_.extract(call_id);
+  if (entry.empty()) return;
+  --pending_call_count_;
+  const Responder& completion = entry.mapped().completion;
+  error ? completion.SendError(std::move(error)) : completion.SendResponse(std::move(response));
+}
+
+void Connection::AbandonCall(uint64_t call_id, std::string_view cause) {
+  std::erase_if(write_queue_, [&](const OutgoingFrame& frame) { return frame.prefix.call_id == call_id; });
+  CompleteCall(call_id, MakeError(cause));
+}
+
+// Writing.
+
+void Connection::EnqueueFrame(OutgoingFrame frame) {
+  write_queue_.push_back(std::move(frame));
+  if (peer_ && !std::exchange(is_writing_, true)) SpawnCoroutine(WriteFrames());
+}
+
+asio::awaitable<void> Connection::WriteFrames() {
+  while (!write_queue_.empty()) {
+    const OutgoingFrame frame = std::move(write_queue_.front());
+    write_queue_.pop_front();
+    if (PassEgressGate(frame)) {
+      const std::string head =
+          std::string(reinterpret_cast<const char*>(&frame.prefix), sizeof(frame.prefix)) +
+          frame.name_and_header;
+      co_await stream_->Write(head);
+      co_await stream_->Write(frame.message.payload.GetBytes());
+      if (frame.prefix.kind == FrameKind::kOneWay) CompleteCall(frame.prefix.call_id, nullptr);
+    }
+    if (write_queue_.empty()) co_await stream_->Flush();
+  }
+  is_writing_ = false;
+}
+
+bool Connection::PassEgressGate(const OutgoingFrame& frame) {
+  if (!IsPeerForeign()) return true;
+  const EgressKey key = frame.GetEgressKey(peer_->organization);
+  try {
+    context_->gate.AdmitMessage(key, frame.GetByteCount());
+  } catch (const EgressDenied&) {
+    if (frame.prefix.kind == FrameKind::kResponse) {
+      write_queue_.push_back(
+          EncodeErrorFrame(frame.type, std::current_exception(), /*leaves_organization=*/true));
+      write_queue_.back().prefix.call_id = frame.prefix.call_id;
+    } else {
+      CompleteCall(frame.prefix.call_id, std::current_exception());
+    }
+    return false;
+  }
+  if (context_->options.tap) context_->options.tap(key, frame.type.name, frame.message);
+  return true;
+}
+
+// Reading.
+
+asio::awaitable<void> Connection::ReadFrames() {
+  while (true) {
+    FramePrefix prefix;
+    co_await stream_->ReadExactly({reinterpret_cast<char*>(&prefix), sizeof(prefix)});
+    ValidatePrefix(prefix);
+    const bool is_request = prefix.kind == FrameKind::kRequest || prefix.kind == FrameKind::kOneWay;
+    if (is_request != stream_->IsServer())
+      throw EnvironmentError("the peer sent a frame in the wrong direction");
+    std::string name_and_header(size_t{prefix.name_bytes} + prefix.header_bytes, '\0');
+    co_await stream_->ReadExactly(name_and_header);
+    Message message;
+    message.header = DecodeHeader(std::string_view(name_and_header).substr(prefix.name_bytes));
+    if (prefix.payload_bytes > 0) {
+      const std::shared_ptr<char[]> storage = std::make_unique_for_overwrite<char[]>(prefix.payload_bytes);
+      co_await stream_->ReadExactly({storage.get(), prefix.payload_bytes});
+      message.payload = Payload({storage.get(), prefix.payload_bytes}, storage);
+    }
+    if (is_request) {
+      HandleRequest(prefix, name_and_header.substr(0, prefix.name_bytes), std::move(message));
+    } else if (prefix.kind == FrameKind::kError) {
+      CompleteCall(prefix.call_id, DecodeError(message.header));
+    } else {
+      CompleteCall(prefix.call_id, nullptr, std::move(message));
+    }
+  }
+}
+
+void Connection::HandleRequest(const FramePrefix& prefix, const std::string& type_name, Message message) {
+  std::optional<Responder> responder;
+  try {
+    const Dispatcher::Registration& registration = context_->dispatcher.AuthorizeRequest(*peer_, type_name);
+    responder = MakeResponder(prefix, registration.type);
+    registration.handler(Request{*peer_, std::move(message.header), std::move(message.payload)}, *responder);
+  } catch (...) {
+    if (!responder) responder = MakeResponder(prefix, kRejection);
+    responder->SendError(std::current_exception());
+  }
+}
+
+Responder Connection::MakeResponder(const FramePrefix& prefix, const MessageType& type) {
+  if (prefix.kind == FrameKind::kOneWay) {
+    return Responder([name = type.name](const std::exception_ptr& error, const Message&) {
+      if (error) spdlog::debug("one-way message {}: {}", name, GetErrorText(error));
+    });
+  }
+  return Responder([weak_self = weak_from_this(), call_id = prefix.call_id, type,
+                    is_foreign = IsPeerForeign()](std::exception_ptr error, Message response) {
+    const auto self = weak_self.lock();
+    if (!self || self->IsClosed()) return;
+    OutgoingFrame frame = EncodeReply(type, std::move(error), std::move(response), is_foreign);
+    frame.prefix.call_id = call_id;
+    self->PostToStrand([&connection = *self, frame = std::move(frame)]() mutable {
+      if (!connection.IsClosed()) connection.EnqueueFrame(std::move(frame));
+    });
+  });
+}
+
+}  // namespace tercet

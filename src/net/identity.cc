@@ -1,0 +1,149 @@
+#include "net/identity.h"
+
+#include <openssl/err.h>
+
+#include <array>
+#include <format>
+
+#include "common/crypto.h"
+#include "common/error.h"
+#include "common/files.h"
+#include "net/openssl.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+using DigestContextPtr = OpenSslPtr<EVP_MD_CTX, EVP_MD_CTX_free>;
+
+constexpr std::array<std::string_view, 4> kRoleNames = {"coordinator", "worker", "owner", "analyst"};
+constexpr size_t kSignatureBytes = 64;
+
+// The same key signs TLS handshakes, whose signed content starts with 64 spaces (RFC 8446, section 4.4.3).
+std::string PrependSignatureContext(std::string_view bytes) {
+  return std::format("tercet signature 1\n{}", bytes);
+}
+
+Peer ReadSubject(const X509& certificate) {
+  return {.organization = GetSubjectAttribute(certificate, NID_organizationName),
+          .role = ParseRole(GetSubjectAttribute(certificate, NID_organizationalUnitName)),
+          .name = GetSubjectAttribute(certificate, NID_commonName)};
+}
+
+std::map<std::string, std::string> CollectCaCertificates(const Federation& federation) {
+  std::map<std::string, std::string> certificates;
+  for (const auto& [name, organization] : federation.organizations)
+    certificates[name] = organization.ca_certificate;
+  return certificates;
+}
+
+}  // namespace
+
+std::string_view GetRoleName(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
+
+Role ParseRole(std::string_view name) {
+  for (size_t index = 0; index < kRoleNames.size(); ++index) {
+    if (kRoleNames[index] == name) return static_cast<Role>(index);
+  }
+  throw UserError(std::format("unknown role '{}'; expected coordinator, worker, owner or analyst", name));
+}
+
+std::string DescribePeer(const Peer& peer) {
+  return std::format("{} {} of {}", GetRoleName(peer.role), peer.name, peer.organization);
+}
+
+Credentials LoadCredentials(const CredentialFiles& files) {
+  Credentials credentials;
+  try {
+    credentials = {.certificate = ReadFile(files.certificate), .private_key = ReadFile(files.private_key)};
+  } catch (const EnvironmentError& error) {
+    throw UserError(error.what());
+  }
+  if ((fs::status(files.private_key).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
+      fs::perms::none) {
+    throw UserError(std::format("the private key {0} is accessible to other users; run: chmod 600 {0}",
+                                files.private_key.string()));
+  }
+  return credentials;
+}
+
+void SaveCredentials(const Credentials& credentials, const CredentialFiles& files) {
+  WriteFileAtomically(files.private_key, credentials.private_key, GetSystemFileSystem(),
+                      WriteMode::kTruncateOwnerOnly);
+  WriteFileAtomically(files.certificate, credentials.certificate);
+}
+
+Identity::Identity(Credentials credentials) : credentials_(std::move(credentials)) {
+  const CertificatePtr certificate = ParsePemCertificate(credentials_.certificate);
+  peer_ = ReadSubject(*certificate);
+  if (X509_check_private_key(certificate.get(), ParsePemPrivateKey(credentials_.private_key).get()) != 1) {
+    throw UserError(std::format("the private key does not match the certificate of {}: {}",
+                                DescribePeer(peer_), TakeOpenSslError()));
+  }
+}
+
+std::string Identity::Sign(std::string_view bytes) const {
+  const KeyPtr key = ParsePemPrivateKey(credentials_.private_key);
+  const std::string content = PrependSignatureContext(bytes);
+  std::string signature(kSignatureBytes, '\0');
+  size_t signature_size = signature.size();
+  const DigestContextPtr context(EVP_MD_CTX_new());
+  CheckOpenSsl(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()), "EVP_DigestSignInit");
+  CheckOpenSsl(EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(signature.data()),
+                              &signature_size, GetUnsignedData(content), content.size()),
+               "EVP_DigestSign");
+  return EncodeHex(signature + EncodeDerCertificate(*ParsePemCertificate(credentials_.certificate)));
+}
+
+TrustStore::TrustStore(std::map<std::string, std::string> ca_certificates)
+    : ca_certificates_(std::move(ca_certificates)) {
+  for (const auto& [organization, pem] : ca_certificates_) {
+    try {
+      if (pem.empty()) throw UserError("missing; add the lines that `tercet init` printed");
+      const std::string subject = GetSubjectAttribute(*ParsePemCertificate(pem), NID_organizationName);
+      if (subject != organization) throw UserError(std::format("it is the certificate of '{}'", subject));
+    } catch (const UserError& error) {
+      throw UserError(
+          std::format("CA certificate of '{}' in the federation file: {}", organization, error.what()));
+    }
+  }
+}
+
+TrustStore::TrustStore(const Federation& federation) : TrustStore(CollectCaCertificates(federation)) {}
+
+Peer TrustStore::VerifyCertificate(std::string_view der_certificate) const {
+  const CertificatePtr certificate = ParseDerCertificate(der_certificate);
+  Peer peer = ReadSubject(*certificate);
+  const auto authority = ca_certificates_.find(peer.organization);
+  if (authority == ca_certificates_.end()) {
+    throw UserError(std::format("the organization '{}' is not in the federation file", peer.organization));
+  }
+  if (X509_verify(certificate.get(), X509_get0_pubkey(ParsePemCertificate(authority->second).get())) != 1) {
+    ERR_clear_error();
+    throw UserError(
+        std::format("the certificate of {} was not issued by the CA that the federation file pins for {}",
+                    DescribePeer(peer), peer.organization));
+  }
+  return peer;
+}
+
+Peer TrustStore::VerifySignature(std::string_view bytes, std::string_view signature) const {
+  const std::string decoded = DecodeHex(signature);
+  if (decoded.size() <= kSignatureBytes) throw UserError("the signature is truncated");
+  const std::string_view der_certificate = std::string_view(decoded).substr(kSignatureBytes);
+  Peer signer = VerifyCertificate(der_certificate);
+  const CertificatePtr certificate = ParseDerCertificate(der_certificate);
+  const std::string content = PrependSignatureContext(bytes);
+  const DigestContextPtr context(EVP_MD_CTX_new());
+  if (EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(certificate.get())) !=
+          1 ||
+      EVP_DigestVerify(context.get(), GetUnsignedData(decoded), kSignatureBytes, GetUnsignedData(content),
+                       content.size()) != 1) {
+    ERR_clear_error();
+    throw UserError(
+        std::format("the signature of {} does not match the signed content", DescribePeer(signer)));
+  }
+  return signer;
+}
+
+}  // namespace tercet

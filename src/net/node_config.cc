@@ -1,0 +1,200 @@
+#include "net/node_config.h"
+
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <format>
+#include <set>
+#include <sstream>
+#include <thread>
+
+#include "common/error.h"
+#include "common/files.h"
+#include "net/address.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+constexpr int64_t kMaxThreadCount = 4096;
+constexpr int64_t kMaxMemoryBudgetMib = int64_t{1} << 30;
+
+// Reads the keys of one file, and remembers them so that it can reject all others.
+class ConfigReader {
+ public:
+  explicit ConfigReader(const fs::path& path) : path_(fs::absolute(path)) {
+    try {
+      table_ = toml::parse(ReadFile(path));
+    } catch (const EnvironmentError& error) {
+      throw UserError(error.what());
+    } catch (const toml::parse_error& error) {
+      throw UserError(
+          std::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+    }
+  }
+
+  bool HasKey(const std::string& key) const { return table_.contains(key); }
+
+  std::string ReadString(const std::string& key) {
+    const auto value = FindValue(key).value_exact<std::string>();
+    if (!value || value->empty()) FailKey(key, "expected a non-empty string");
+    return *value;
+  }
+
+  fs::path ReadPath(const std::string& key) {
+    return (path_.parent_path() / ReadString(key)).lexically_normal();
+  }
+
+  std::string ReadAddress(const std::string& key) { return ValidateAddress(key, ReadString(key)); }
+
+  uint64_t ReadCount(const std::string& key, int64_t maximum, uint64_t default_value) {
+    if (!HasKey(key)) return default_value;
+    const auto value = FindValue(key).value_exact<int64_t>();
+    if (!value || *value < 1 || *value > maximum)
+      FailKey(key, std::format("expected an integer from 1 to {}", maximum));
+    return *value;
+  }
+
+  std::map<std::string, std::string> ReadAddressTable(const std::string& key) {
+    std::map<std::string, std::string> addresses;
+    if (!HasKey(key)) return addresses;
+    const toml::table* table = FindValue(key).as_table();
+    if (table == nullptr) FailKey(key, "expected a table of addresses");
+    for (const auto& [name, value] : *table) {
+      addresses.emplace(name.str(),
+                        ValidateAddress(std::format("{}.{}", key, name.str()), value.value_or("")));
+    }
+    return addresses;
+  }
+
+  void RejectUnreadKeys() const {
+    for (const auto& [key, value] : table_) {
+      if (!read_keys_.contains(std::string(key.str()))) FailKey(key.str(), "unknown key");
+    }
+  }
+
+  [[noreturn]] void FailKey(std::string_view key, std::string_view cause) const {
+    throw UserError(std::format("{}: {}: {}", path_.string(), key, cause));
+  }
+
+ private:
+  const toml::node& FindValue(const std::string& key) {
+    if (!HasKey(key)) FailKey(key, "missing key");
+    read_keys_.insert(key);
+    return table_.at(key);
+  }
+
+  std::string ValidateAddress(std::string_view key, std::string address) const {
+    try {
+      ParseAddress(address);
+    } catch (const UserError& error) {
+      FailKey(key, error.what());
+    }
+    return address;
+  }
+
+  fs::path path_;
+  toml::table table_;
+  std::set<std::string> read_keys_;
+};
+
+// The keys that nodes and users have in common.
+template <typename Config>
+Config ReadCommonKeys(ConfigReader& reader) {
+  Config config;
+  config.organization = reader.ReadString("organization");
+  config.coordinator_address = reader.ReadAddress("coordinator_address");
+  config.federation_file = reader.ReadPath("federation_file");
+  config.credentials = {.certificate = reader.ReadPath("certificate_file"),
+                        .private_key = reader.ReadPath("private_key_file")};
+  return config;
+}
+
+template <typename Config>
+toml::table FormatCommonKeys(const Config& config) {
+  return toml::table{{"organization", config.organization},
+                     {"coordinator_address", config.coordinator_address},
+                     {"federation_file", config.federation_file.string()},
+                     {"certificate_file", config.credentials.certificate.string()},
+                     {"private_key_file", config.credentials.private_key.string()}};
+}
+
+void SaveTable(const toml::table& table, const fs::path& path) {
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  WriteFileAtomically(path, text.view());
+}
+
+}  // namespace
+
+uint64_t GetPhysicalMemoryBytes() {
+  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+}
+
+size_t GetCoreCount() { return std::max(1U, std::thread::hardware_concurrency()); }
+
+NodeConfig LoadNodeConfig(const fs::path& path) {
+  ConfigReader reader(path);
+  auto config = ReadCommonKeys<NodeConfig>(reader);
+  const std::string role = reader.ReadString("role");
+  if (role != GetRoleName(Role::kCoordinator) && role != GetRoleName(Role::kWorker)) {
+    reader.FailKey("role", R"(expected "coordinator" or "worker")");
+  }
+  config.role = ParseRole(role);
+  config.name = reader.ReadString("name");
+  config.listen_address = reader.ReadAddress("listen_address");
+  config.advertised_address =
+      reader.HasKey("advertised_address") ? reader.ReadAddress("advertised_address") : config.listen_address;
+  if (const std::string host = ParseAddress(config.advertised_address).host;
+      host == "0.0.0.0" || host == "::") {
+    reader.FailKey("advertised_address",
+                   std::format("other nodes cannot dial {}; give this machine's name", host));
+  }
+  config.state_directory = reader.ReadPath("state_directory");
+  if (reader.HasKey("import_directory")) config.import_directory = reader.ReadPath("import_directory");
+  config.thread_count = reader.ReadCount("thread_count", kMaxThreadCount, GetCoreCount());
+  config.memory_budget_bytes = kMebibyte * reader.ReadCount("memory_budget_mib", kMaxMemoryBudgetMib,
+                                                            GetPhysicalMemoryBytes() / kMebibyte * 3 / 4);
+  config.proxies = reader.ReadAddressTable("proxies");
+  reader.RejectUnreadKeys();
+  return config;
+}
+
+ClientConfig LoadClientConfig(const fs::path& path) {
+  ConfigReader reader(path);
+  if (reader.HasKey("listen_address")) {
+    throw UserError(
+        std::format("{} configures a node; this command needs a user's configuration", path.string()));
+  }
+  auto config = ReadCommonKeys<ClientConfig>(reader);
+  reader.RejectUnreadKeys();
+  return config;
+}
+
+void SaveNodeConfig(const NodeConfig& config, const fs::path& path) {
+  toml::table table = FormatCommonKeys(config);
+  table.insert("role", GetRoleName(config.role));
+  table.insert("name", config.name);
+  table.insert("listen_address", config.listen_address);
+  table.insert("state_directory", config.state_directory.string());
+  if (!config.advertised_address.empty()) table.insert("advertised_address", config.advertised_address);
+  if (!config.import_directory.empty()) table.insert("import_directory", config.import_directory.string());
+  if (config.thread_count > 0) table.insert("thread_count", static_cast<int64_t>(config.thread_count));
+  if (config.memory_budget_bytes > 0) {
+    table.insert("memory_budget_mib", static_cast<int64_t>(config.memory_budget_bytes / kMebibyte));
+  }
+  if (!config.proxies.empty()) {
+    toml::table proxies;
+    proxies.insert(config.proxies.begin(), config.proxies.end());
+    table.insert("proxies", std::move(proxies));
+  }
+  SaveTable(table, path);
+}
+
+void SaveClientConfig(const ClientConfig& config, const fs::path& path) {
+  SaveTable(FormatCommonKeys(config), path);
+}
+
+}  // namespace tercet

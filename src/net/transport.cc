@@ -1,0 +1,228 @@
+#include "net/transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <asio/co_spawn.hpp>
+#include <asio/detached.hpp>
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <asio/strand.hpp>
+#include <csignal>
+#include <format>
+#include <future>
+
+#include "net/connection.h"
+#include "net/sockets.h"
+
+namespace tercet {
+namespace {
+
+using asio::ip::tcp;
+
+// One TCP connection does not fill a long link, nor one thread's TLS a fast one (journal/transport.md).
+constexpr size_t kBulkConnectionCount = 4;
+constexpr size_t kMaxSmallFrameBytes = size_t{64} << 10;
+constexpr std::string_view kStoppedCause = "this process is stopping";
+
+// The connections to one endpoint. Closed ones expire.
+struct ConnectionSet {
+  std::weak_ptr<Connection> small_frames;
+  std::array<std::weak_ptr<Connection>, kBulkConnectionCount> bulk_frames;
+};
+
+std::shared_ptr<Connection> LockIfOpen(const std::weak_ptr<Connection>& slot) {
+  auto connection = slot.lock();
+  return connection && !connection->IsClosed() ? connection : nullptr;
+}
+
+// An idle connection, or else an empty slot, or else the least busy connection.
+std::weak_ptr<Connection>& ChooseBulkSlot(ConnectionSet& connections) {
+  return *std::ranges::min_element(connections.bulk_frames, {}, [](const std::weak_ptr<Connection>& slot) {
+    const auto connection = LockIfOpen(slot);
+    return connection ? 2 * connection->GetPendingCallCount() : 1;
+  });
+}
+
+void RunIoThread(asio::io_context& io_context) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);  // OpenSSL writes without MSG_NOSIGNAL
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  while (!io_context.stopped()) {
+    try {
+      io_context.run();
+    } catch (const std::exception& error) {
+      spdlog::error("a transport callback threw: {}", error.what());
+    }
+  }
+}
+
+}  // namespace
+
+class Transport::Implementation {
+ public:
+  explicit Implementation(TransportOptions options)
+      : context_(std::make_shared<ConnectionContext>(std::move(options))),
+        work_guard_(context_->io_context.get_executor()) {
+    if (!context_->options.listen_address.empty()) {
+      acceptor_ = OpenAcceptor(MakeStrand(), context_->options.listen_address);
+      listen_address_ = FormatEndpoint(acceptor_->local_endpoint());
+    }
+    for (size_t index = 0; index < context_->options.thread_count; ++index) {
+      io_threads_.emplace_back(RunIoThread, std::ref(context_->io_context));
+    }
+  }
+
+  ConnectionContext& GetContext() const { return *context_; }
+  const std::string& GetListenAddress() const { return listen_address_; }
+
+  void StartServing() {
+    Check(acceptor_.has_value(), "StartServing requires a listen_address");
+    const auto serve = [this](tcp::socket socket) {
+      const std::lock_guard lock(mutex_);
+      if (!is_stopped_) AddConnection(std::move(socket))->StartAccepting();
+    };
+    asio::co_spawn(acceptor_->get_executor(),
+                   AcceptSockets(*acceptor_, [this] { return MakeStrand(); }, serve), asio::detached);
+  }
+
+  // Throws EgressDenied early, without dialing. The connection's own check is the binding one.
+  OutgoingFrame PrepareFrame(FrameKind kind, const Endpoint& endpoint, const MessageType& type,
+                             Message message) const {
+    OutgoingFrame frame = EncodeFrame(kind, type, std::move(message));
+    if (endpoint.organization != context_->GetOrganization()) {
+      context_->gate.CheckMessage(frame.GetEgressKey(endpoint.organization));
+    }
+    return frame;
+  }
+
+  void StartCall(const Endpoint& endpoint, OutgoingFrame frame, ResponseCallback callback,
+                 CallOptions options) {
+    const bool is_bulk = frame.type.has_bulk_response || frame.GetByteCount() > kMaxSmallFrameBytes;
+    if (const auto connection = GetConnection(endpoint, is_bulk)) {
+      connection->StartCall(std::move(frame), std::move(callback), std::move(options));
+    } else {
+      callback(std::make_exception_ptr(EnvironmentError(std::string(kStoppedCause))), {});
+    }
+  }
+
+  void Stop() {
+    std::call_once(stop_flag_, [this] {
+      CloseSockets();
+      context_->dispatcher.Stop();
+      work_guard_.reset();
+      io_threads_.clear();
+    });
+  }
+
+ private:
+  asio::any_io_executor MakeStrand() const { return asio::make_strand(context_->io_context); }
+
+  // Null once stopped.
+  std::shared_ptr<Connection> GetConnection(const Endpoint& endpoint, bool is_bulk) {
+    const std::lock_guard lock(mutex_);
+    if (is_stopped_) return nullptr;
+    ConnectionSet& connections = dialed_connections_[endpoint];
+    std::weak_ptr<Connection>& slot = is_bulk ? ChooseBulkSlot(connections) : connections.small_frames;
+    auto connection = LockIfOpen(slot);
+    if (!connection) {
+      slot = connection = AddConnection(tcp::socket(MakeStrand()));
+      connection->StartDialing(endpoint);
+    }
+    return connection;
+  }
+
+  // Requires mutex_.
+  std::shared_ptr<Connection> AddConnection(tcp::socket socket) {
+    std::erase_if(all_connections_, [](const auto& connection) { return connection.expired(); });
+    auto connection = std::make_shared<Connection>(context_, std::move(socket));
+    all_connections_.push_back(connection);
+    return connection;
+  }
+
+  void CloseSockets() {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+    if (acceptor_) asio::post(acceptor_->get_executor(), [this] { CloseSocket(*acceptor_); });
+    for (const auto& slot : all_connections_) {
+      if (const auto connection = slot.lock()) connection->RequestClose(std::string(kStoppedCause));
+    }
+  }
+
+  const std::shared_ptr<ConnectionContext> context_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard_;
+  std::optional<tcp::acceptor> acceptor_;
+  std::string listen_address_;
+  std::once_flag stop_flag_;
+
+  std::mutex mutex_;
+  bool is_stopped_ = false;
+  std::map<Endpoint, ConnectionSet> dialed_connections_;
+  std::vector<std::weak_ptr<Connection>> all_connections_;  // each is kept alive by its own coroutines
+
+  std::vector<std::jthread> io_threads_;
+};
+
+Transport::Transport(TransportOptions options)
+    : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+
+Transport::~Transport() { Stop(); }
+
+void Transport::RegisterHandler(const MessageType& type, Handler handler) {
+  implementation_->GetContext().dispatcher.RegisterBlockingHandler(type, std::move(handler));
+}
+
+void Transport::RegisterAsyncHandler(const MessageType& type, AsyncHandler handler) {
+  implementation_->GetContext().dispatcher.RegisterAsyncHandler(type, std::move(handler));
+}
+
+void Transport::StartServing() { implementation_->StartServing(); }
+
+void Transport::Stop() { implementation_->Stop(); }
+
+Message Transport::Call(const Endpoint& endpoint, const MessageType& type, Message request,
+                        CallOptions options) {
+  Check(!implementation_->GetContext().io_context.get_executor().running_in_this_thread(),
+        "a blocking call would stall an I/O thread; use CallAsync");
+  const auto promise = std::make_shared<std::promise<Message>>();
+  std::future<Message> future = promise->get_future();
+  CallAsync(
+      endpoint, type, std::move(request),
+      [promise](const std::exception_ptr& error, Message response) {
+        error ? promise->set_exception(error) : promise->set_value(std::move(response));
+      },
+      std::move(options));
+  return future.get();
+}
+
+void Transport::CallAsync(const Endpoint& endpoint, const MessageType& type, Message request,
+                          ResponseCallback callback, CallOptions options) {
+  std::optional<OutgoingFrame> frame;
+  try {
+    frame = implementation_->PrepareFrame(FrameKind::kRequest, endpoint, type, std::move(request));
+  } catch (const std::runtime_error&) {
+    return callback(std::current_exception(), {});
+  }
+  implementation_->StartCall(endpoint, std::move(*frame), std::move(callback), std::move(options));
+}
+
+void Transport::Send(const Endpoint& endpoint, const MessageType& type, Message message) {
+  implementation_->StartCall(
+      endpoint, implementation_->PrepareFrame(FrameKind::kOneWay, endpoint, type, std::move(message)),
+      [](const std::exception_ptr&, const Message&) {}, {});
+}
+
+std::string Transport::GetListenAddress() const { return implementation_->GetListenAddress(); }
+
+const Identity& Transport::GetIdentity() const { return implementation_->GetContext().options.identity; }
+
+const TrustStore& Transport::GetTrustStore() const {
+  return implementation_->GetContext().options.trust_store;
+}
+
+EgressGate& Transport::GetEgressGate() { return implementation_->GetContext().gate; }
+
+EgressLedger& Transport::GetEgressLedger() { return implementation_->GetContext().ledger; }
+
+}  // namespace tercet

@@ -1,0 +1,54 @@
+#include <algorithm>
+#include <format>
+
+#include "net/openssl.h"
+#include "net/transport.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMinIoThreadCount = 2;
+constexpr size_t kMaxIoThreadCount = 8;
+
+TransportOptions LoadOptions(const CredentialFiles& files, const std::string& organization,
+                             const Federation& federation) {
+  TransportOptions options{.identity = Identity(LoadCredentials(files)),
+                           .trust_store = TrustStore(federation)};
+  const Peer peer = options.trust_store.VerifyCertificate(
+      EncodeDerCertificate(*ParsePemCertificate(options.identity.GetCredentials().certificate)));
+  if (peer.organization != organization) {
+    throw UserError(std::format("{} identifies {}, but the configuration names the organization {}",
+                                files.certificate.string(), DescribePeer(peer), organization));
+  }
+  return options;
+}
+
+}  // namespace
+
+TransportOptions MakeTransportOptions(const NodeConfig& config, const Federation& federation) {
+  TransportOptions options = LoadOptions(config.credentials, config.organization, federation);
+  if (const Peer expected{config.organization, config.role, config.name};
+      options.identity.GetPeer() != expected) {
+    throw UserError(std::format("{} identifies {}, but the configuration is for {}",
+                                config.credentials.certificate.string(),
+                                DescribePeer(options.identity.GetPeer()), DescribePeer(expected)));
+  }
+  for (const auto& [organization, proxy] : config.proxies) {
+    if (!federation.organizations.contains(organization)) {
+      throw UserError(std::format("proxies.{}: the federation file has no such organization", organization));
+    }
+  }
+  options.listen_address = config.listen_address;
+  options.proxies = config.proxies;
+  if (config.role == Role::kWorker) {
+    options.thread_count = std::clamp(config.thread_count / 2, kMinIoThreadCount, kMaxIoThreadCount);
+  }
+  options.ledger_file = config.state_directory / "egress.ledger";
+  return options;
+}
+
+TransportOptions MakeTransportOptions(const ClientConfig& config, const Federation& federation) {
+  return LoadOptions(config.credentials, config.organization, federation);
+}
+
+}  // namespace tercet
