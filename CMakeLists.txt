@@ -17,7 +17,6 @@ find_package(CLI11 REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(hwy REQUIRED)
 find_package(GTest REQUIRED)
-find_library(ADBC_LIBRARY adbc_driver_manager REQUIRED)
 find_library(DUCKDB_LIBRARY duckdb REQUIRED)
 find_library(GMP_LIBRARY gmp REQUIRED)
 find_library(GMPXX_LIBRARY gmpxx REQUIRED)
@@ -29,7 +28,7 @@ enable_testing()
 include(cmake/modules.cmake)
 
 # Each module may depend only on the modules above it.
-add_module(common ${ADBC_LIBRARY} ${DUCKDB_LIBRARY} ${GMPXX_LIBRARY} ${GMP_LIBRARY} OpenSSL::Crypto
+add_module(common ${DUCKDB_LIBRARY} ${GMPXX_LIBRARY} ${GMP_LIBRARY} OpenSSL::Crypto
            nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)
 add_module(catalog tercet_common tomlplusplus::tomlplusplus)
 add_module(net tercet_catalog OpenSSL::SSL)
