@@ -1,0 +1,172 @@
+#include "compiler/compiler.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/crypto.h"
+#include "common/error.h"
+#include "compiler/import/importer.h"
+#include "compiler/lowering/query_lowering.h"
+#include "compiler/passes/optimizer.h"
+#include "compiler/passes/release_policy.h"
+#include "plan/plan_rewriting.h"
+#include "plan/public_database.h"
+
+namespace tercet {
+namespace {
+
+std::vector<std::string> ListTables(const PlanPtr& plan) {
+  std::set<std::string> tables;
+  for (const PlanPtr& node : ListNodes(plan)) {
+    if (const auto* scan = node->GetIf<Scan>()) tables.insert(scan->table);
+  }
+  return {tables.begin(), tables.end()};
+}
+
+// A missing owner is never omitted (I10).
+void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
+  const TableDefinition& table = catalog.federation.tables.at(table_name);
+  std::vector<std::string> missing = table.owners;
+  if (table.is_public && !catalog.public_rows.contains(table_name)) missing = {table.publisher};
+  if (const auto manifests = catalog.manifests.find(table_name);
+      !table.is_public && manifests != catalog.manifests.end()) {
+    std::erase_if(missing, [&](const std::string& owner) { return manifests->second.contains(owner); });
+  }
+  if (!missing.empty()) {
+    throw UserError(fmt::format("table {} has no snapshot of {}; each must run `tercet snapshot add` first",
+                                table_name, fmt::join(missing, ", ")));
+  }
+}
+
+void CheckLimits(const Limits& limits, const QueryCost& cost, const std::vector<std::string>& steps) {
+  const auto check = [&](const char* name, uint64_t value, uint64_t limit) {
+    if (value <= limit) return;
+    throw UserError(fmt::format(
+        "the plan needs {}, more than limits.{} = {}; aggregate before joining, declare `keys`, "
+        "`domains`, `ranges` or `unique` for its columns, or raise the limit. Its operators are:\n{}",
+        value, name, limit, fmt::join(steps, "\n")));
+  };
+  check("max_shared_rows", cost.shared_rows, limits.max_shared_rows);
+  check("max_bytes", cost.bytes, limits.max_bytes);
+  check("max_rounds", cost.rounds, limits.max_rounds);
+}
+
+class BatchCompiler {
+ public:
+  BatchCompiler(const Catalog& catalog, const CompileOptions& options)
+      : catalog_(catalog),
+        options_(options),
+        database_(catalog),
+        analyzer_(catalog, database_),
+        plan_{.recipient = options.recipient, .hash_seed = options.hash_seed},
+        registry_(catalog.federation, builder_, plan_) {}
+
+  BatchPlan Compile(const std::vector<QueryText>& queries) {
+    std::vector<OptimizedQuery> optimized(queries.size());
+    std::vector<PlannedIndex*> indexes;
+    for (size_t index = 0; index < queries.size(); ++index) {
+      QueryPlan& query = plan_.queries.emplace_back(QueryPlan{.name = queries[index].name});
+      RefuseOnError(query, [&] { optimized[index] = Optimize(queries[index].sql, query); });
+      for (PlannedIndex& planned : optimized[index].indexes) indexes.push_back(&planned);
+    }
+    AssignPartitionCounts(analyzer_, indexes, options_.partition_rows);
+    for (size_t index = 0; index < queries.size(); ++index) {
+      QueryPlan& query = plan_.queries[index];
+      if (!query.refusal) RefuseOnError(query, [&] { Lower(optimized[index], query); });
+    }
+    plan_.program = builder_.Finish(outputs_);
+    plan_.cost = ComputeCost(plan_.program, layouts_);
+    plan_.hash = ComputeHash();
+    return std::move(plan_);
+  }
+
+ private:
+  struct OptimizedQuery {
+    ResultPlan result;
+    std::vector<std::string> column_names;
+    std::vector<PlannedIndex> indexes;
+  };
+
+  // Compilation reads public metadata only, so its messages may be shown to anyone.
+  static void RefuseOnError(QueryPlan& query, const std::function<void()>& step) {
+    try {
+      step();
+    } catch (const UserError& error) {
+      query = {.name = query.name, .refusal = error.what()};
+    } catch (const std::logic_error& error) {
+      query = {.name = query.name,
+               .refusal = fmt::format("the compiler failed; please report this query: {}", error.what())};
+    }
+  }
+
+  OptimizedQuery Optimize(const std::string& sql, QueryPlan& query) {
+    const Query imported = ImportQuery(database_, catalog_, sql);
+    query.tables = ListTables(imported.root);
+    for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
+    CheckReleasePolicy(imported, options_.recipient, analyzer_);
+    const Query optimized = OptimizeQuery(imported, analyzer_, options_.disabled_passes);
+    ResultPlan result = SeparateResult(analyzer_, optimized.root);
+    std::vector<PlannedIndex> indexes = PlanKeyIndexes(analyzer_, result.rows);
+    return {std::move(result), optimized.column_names, std::move(indexes)};
+  }
+
+  void Lower(const OptimizedQuery& optimized, QueryPlan& query) {
+    SecureContext context(builder_, analyzer_, options_.hash_seed);
+    LocalTables local_tables(context, registry_, optimized.indexes, options_.partition_rows);
+    SecretOutput output =
+        QueryLowering(context, local_tables).LowerResult(optimized.result, optimized.column_names);
+    query.cost = ComputeCost(builder_.Finish({output.value}), local_tables.GetLayouts());
+    CheckLimits(catalog_.federation.limits, query.cost, context.GetSteps());
+    query.output = outputs_.size();
+    query.columns = std::move(output.columns);
+    query.steps = context.GetSteps();
+    query.disclosures.assign(local_tables.GetDisclosures().begin(), local_tables.GetDisclosures().end());
+    query.disclosures.push_back(fmt::format("{} learns the answer ({}), or the class of an error instead.",
+                                            options_.recipient, fmt::join(optimized.column_names, ", ")));
+    query.disclosures.push_back(fmt::format(
+        "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests.",
+        fmt::join(catalog_.federation.computing_parties, ", ")));
+    outputs_.push_back(output.value);
+    layouts_.insert(local_tables.GetLayouts().begin(), local_tables.GetLayouts().end());
+  }
+
+  QueryCost ComputeCost(const Program& program, const std::set<size_t>& layouts) const {
+    const ProgramCost program_cost = ComputeProgramCost(program);
+    QueryCost cost{.bytes = program_cost.total_bytes, .rounds = program_cost.round_count};
+    for (const size_t layout : layouts) cost.shared_rows += plan_.layouts[layout].shape.GetTotalRowCount();
+    return cost;
+  }
+
+  std::string ComputeHash() const {
+    std::string text = fmt::format("{}\n{}\n{}\n{}\n{}", catalog_.federation.policy_hash, plan_.recipient,
+                                   plan_.hash_seed, HashProgram(plan_.program), registry_.GetDescription());
+    for (const QueryPlan& query : plan_.queries) {
+      text += fmt::format("query {:?} {} {}\n", query.name, query.refusal.has_value(), query.output);
+      for (const OutputColumn& column : query.columns) {
+        text += fmt::format("{:?} {}\n", column.name, DescribeEncoding(column.type, column.bounds));
+      }
+    }
+    return ComputeSha256Hex(text);
+  }
+
+  const Catalog& catalog_;
+  const CompileOptions& options_;
+  PublicDatabase database_;
+  PlanAnalyzer analyzer_;
+  ProgramBuilder builder_;
+  BatchPlan plan_;
+  InputRegistry registry_;
+  std::vector<ValueId> outputs_;
+  std::set<size_t> layouts_;
+};
+
+}  // namespace
+
+BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& queries,
+                       const CompileOptions& options) {
+  return BatchCompiler(catalog, options).Compile(queries);
+}
+
+}  // namespace tercet

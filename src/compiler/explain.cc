@@ -1,0 +1,139 @@
+#include "compiler/explain.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+
+namespace tercet {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct StageSummary {
+  std::vector<std::string> queries;  // that need the stage
+  std::set<std::string> suppliers;
+  std::set<size_t> source_stages;
+  uint64_t shared_rows = 0;  // that owners supply to it
+};
+
+std::vector<StageSummary> SummarizeStages(const BatchPlan& plan) {
+  const Program& program = plan.program;
+  std::vector<StageSummary> summaries(program.stages.size());
+  for (size_t stage = 0; stage < summaries.size(); ++stage) {
+    std::set<size_t> layouts;
+    for (const StageInput& input : program.stages[stage].inputs) {
+      if (input.source != StageInput::Source::kSupplier) {
+        summaries[stage].source_stages.insert(input.source_stage);
+        continue;
+      }
+      summaries[stage].suppliers.insert(GetSupplier(plan, input.input_id));
+      if (const auto* column = std::get_if<ColumnInput>(&plan.inputs[input.input_id]))
+        layouts.insert(column->layout);
+    }
+    for (const size_t layout : layouts)
+      summaries[stage].shared_rows += plan.layouts[layout].shape.GetTotalRowCount();
+  }
+  for (const QueryPlan& query : plan.queries) {
+    if (query.refusal) continue;
+    std::set<size_t> pending = {program.outputs[query.output].stage};
+    while (!pending.empty()) {
+      StageSummary& summary = summaries[pending.extract(std::prev(pending.end())).value()];
+      summary.queries.push_back(query.name);
+      pending.insert(summary.source_stages.begin(), summary.source_stages.end());
+    }
+  }
+  return summaries;
+}
+
+std::string FormatBytes(uint64_t byte_count) {
+  auto amount = static_cast<double>(byte_count);
+  for (const char* unit : {"B", "kB", "MB", "GB"}) {
+    if (amount < 999.5) return fmt::format("{:.3g} {}", amount, unit);
+    amount /= 1000;
+  }
+  return fmt::format("{:.1f} TB", amount);
+}
+
+std::string FormatCost(const QueryCost& cost) {
+  return fmt::format("{} shared rows, {}, {} rounds", cost.shared_rows, FormatBytes(cost.bytes), cost.rounds);
+}
+
+// Indents the first line of `text` by two spaces, and the others by six.
+std::string Indent(std::string_view text) {
+  std::string indented;
+  for (const auto line : std::views::split(text, '\n')) {
+    if (!line.empty())
+      indented +=
+          fmt::format("{:{}}{}\n", "", indented.empty() ? 2 : 6, std::string_view(line.begin(), line.end()));
+  }
+  return indented;
+}
+
+std::string FormatQuery(const QueryPlan& query) {
+  if (query.refusal) return fmt::format("{}: refused\n{}", query.name, Indent(*query.refusal));
+  std::string text = fmt::format("{}: {}\n", query.name, FormatCost(query.cost));
+  for (const std::string& step : query.steps) text += Indent(step);
+  for (const std::string& disclosure : query.disclosures) text += Indent("discloses: " + disclosure);
+  return text;
+}
+
+Json ConvertCost(const QueryCost& cost) {
+  return {{"shared_rows", cost.shared_rows}, {"bytes", cost.bytes}, {"rounds", cost.rounds}};
+}
+
+}  // namespace
+
+std::string FormatPlanText(const Catalog& catalog, const BatchPlan& plan) {
+  std::string text;
+  for (const QueryPlan& query : plan.queries) text += FormatQuery(query) + "\n";
+  const std::vector<StageSummary> summaries = SummarizeStages(plan);
+  if (summaries.empty()) return text;
+  constexpr std::string_view kRowFormat = "{:>5}  {:>5}  {:>11}  {:>8}  {:>6}  {}\n";
+  text += fmt::format("Secret stages, at {}:\n", fmt::join(catalog.federation.computing_parties, ", "));
+  text += fmt::format(kRowFormat, "stage", "tasks", "shared rows", "bytes", "rounds", "queries");
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    const Stage& stage = plan.program.stages[index];
+    const std::vector<std::string>& queries = summaries[index].queries;
+    text +=
+        fmt::format(kRowFormat, index, stage.partition_count, summaries[index].shared_rows,
+                    FormatBytes(stage.task_bytes * stage.partition_count), stage.round_count,
+                    queries.size() == 1 ? queries.front()
+                                        : fmt::format("{} and {} more", queries.front(), queries.size() - 1));
+  }
+  return text + fmt::format("\nBatch: {}\nPlan hash: {}\n", FormatCost(plan.cost), plan.hash);
+}
+
+std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan) {
+  Json result = ConvertCost(plan.cost);
+  result.update({{"plan_hash", plan.hash},
+                 {"recipient", plan.recipient},
+                 {"queries", Json::array()},
+                 {"stages", Json::array()}});
+  for (const QueryPlan& query : plan.queries) {
+    Json& entry = result["queries"].emplace_back(Json{{"name", query.name}, {"refusal", nullptr}});
+    if (query.refusal) entry["refusal"] = *query.refusal;
+    entry.update(ConvertCost(query.cost));
+    entry.update({{"tables", query.tables}, {"steps", query.steps}, {"disclosures", query.disclosures}});
+  }
+  const std::vector<StageSummary> summaries = SummarizeStages(plan);
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    const Stage& stage = plan.program.stages[index];
+    Json& entry = result["stages"].emplace_back(Json{{"stage", index},
+                                                     {"location", catalog.federation.computing_parties},
+                                                     {"suppliers", summaries[index].suppliers},
+                                                     {"source_stages", summaries[index].source_stages},
+                                                     {"queries", summaries[index].queries},
+                                                     {"tasks", stage.partition_count},
+                                                     {"task_memory_bytes", stage.peak_memory_bytes}});
+    entry.update(ConvertCost(
+        {summaries[index].shared_rows, stage.task_bytes * stage.partition_count, stage.round_count}));
+  }
+  return result.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace tercet

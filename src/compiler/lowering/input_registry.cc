@@ -1,0 +1,87 @@
+#include "compiler/lowering/input_registry.h"
+
+#include <algorithm>
+#include <format>
+
+#include "plan/canonical_plan.h"
+
+namespace tercet {
+namespace {
+
+std::string DescribeColumn(const ColumnInput& input) {
+  return std::format("column {} {} {} {} {}", input.layout, input.relation, GetFingerprint(input.selector),
+                     GetFingerprint(input.value), DescribeEncoding(input.value->type, input.bounds));
+}
+
+}  // namespace
+
+std::string DescribeEncoding(const SqlType& type, const ValueBounds& bounds) {
+  const Range range = GetEncodedRange(type, bounds);
+  std::string text = std::format("{} {} {}", type.name, range.minimum.get_str(16), range.maximum.get_str(16));
+  if (type.kind == TypeKind::kVarchar && bounds.domain) {
+    for (const SqlValue& value : *bounds.domain) text += QuoteString(std::get<std::string>(value)) + ",";
+  }
+  return text;
+}
+
+template <typename Entry>
+size_t InputRegistry::Intern(const std::string& description, std::vector<Entry>& entries,
+                             const Entry& entry) {
+  const auto [found, is_new] = indexes_.emplace(description, entries.size());
+  if (is_new) {
+    entries.push_back(entry);
+    description_ += description + "\n";
+  }
+  return found->second;
+}
+
+size_t InputRegistry::AddRelation(const PlanPtr& plan, size_t key_count) {
+  return Intern(std::format("relation {} {}", key_count, GetFingerprint(plan)), plan_.relations,
+                {plan, key_count});
+}
+
+size_t InputRegistry::AddLayout(const RowLayout& layout) {
+  return Intern(std::format("layout {} {} {} {}", layout.keys, layout.shape.partition_count,
+                            layout.shape.row_count, layout.owner),
+                plan_.layouts, layout);
+}
+
+size_t InputRegistry::AddHybridIndex(const HybridIndex& index) {
+  std::string description = "hybrid index " + index.organization;
+  for (const HybridIndex::Part& part : index.parts) {
+    for (const ColumnInput& column : part.key_columns) description += " " + DescribeColumn(column);
+  }
+  return Intern(description, plan_.hybrid_indexes, index);
+}
+
+ValueId InputRegistry::AddColumn(const ColumnInput& input, ShareKind kind) {
+  const size_t bit_width =
+      kind == ShareKind::kBoolean ? GetEncodedRange(input.value->type, input.bounds).GetBitWidth() : 0;
+  return AddInput(std::format("{} {}", DescribeColumn(input), bit_width), input, kind,
+                  plan_.layouts[input.layout].shape, bit_width);
+}
+
+ValueId InputRegistry::AddErrorWord(const ErrorInput& input) {
+  std::string description = std::format("errors {}", input.layout);
+  for (const size_t relation : input.relations) description += std::format(" {}", relation);
+  return AddInput(description, input, ShareKind::kBoolean,
+                  {plan_.layouts[input.layout].shape.partition_count, 1}, kErrorClassCount);
+}
+
+ValueId InputRegistry::AddIndexValue(const IndexInput& input, Shape shape) {
+  const bool is_bit = input.kind == IndexInput::Kind::kIsGroupEnd;
+  return AddInput(std::format("index value {} {}", input.index, static_cast<int>(input.kind)), input,
+                  is_bit ? ShareKind::kBoolean : ShareKind::kPermutation, shape, is_bit ? 1 : 0);
+}
+
+ValueId InputRegistry::AddInput(const std::string& description, const InputSource& source, ShareKind kind,
+                                Shape shape, size_t bit_width) {
+  const size_t input_id = Intern(description, plan_.inputs, source);
+  const auto& parties = federation_.computing_parties;
+  const auto party = std::ranges::find(parties, GetSupplier(plan_, input_id));
+  const std::optional<int> supplier_party =
+      party == parties.end() ? std::nullopt : std::optional<int>(party - parties.begin());
+  return builder_.AddInput(input_id, supplier_party, kind, shape, bit_width);
+}
+
+}  // namespace tercet

@@ -1,0 +1,50 @@
+// Collects what owners compute and share for a batch. Equal requests of different queries get one entry.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "catalog/federation.h"
+#include "plan/batch_plan.h"
+
+namespace tercet {
+
+// Appends to the relations, layouts, hybrid indexes and inputs of `plan`. The arguments must outlive it.
+class InputRegistry {
+ public:
+  InputRegistry(const Federation& federation, ProgramBuilder& builder, BatchPlan& plan)
+      : federation_(federation), builder_(builder), plan_(plan) {}
+
+  const BatchPlan& GetPlan() const { return plan_; }
+
+  // Each returns the index of the entry. `plan` is canonical.
+  size_t AddRelation(const PlanPtr& plan, size_t key_count);
+  size_t AddLayout(const RowLayout& layout);
+  size_t AddHybridIndex(const HybridIndex& index);
+
+  // Each returns the program's value for the input.
+  ValueId AddColumn(const ColumnInput& input, ShareKind kind);
+  ValueId AddErrorWord(const ErrorInput& input);
+  ValueId AddIndexValue(const IndexInput& input, Shape shape);
+
+  // Text that identifies all entries, for the plan's hash.
+  const std::string& GetDescription() const { return description_; }
+
+ private:
+  template <typename Entry>
+  size_t Intern(const std::string& description, std::vector<Entry>& entries, const Entry& entry);
+  ValueId AddInput(const std::string& description, const InputSource& source, ShareKind kind, Shape shape,
+                   size_t bit_width);
+
+  const Federation& federation_;
+  ProgramBuilder& builder_;
+  BatchPlan& plan_;
+  std::map<std::string, size_t> indexes_;
+  std::string description_;
+};
+
+// Text that is equal exactly for equal encodings of `type`.
+std::string DescribeEncoding(const SqlType& type, const ValueBounds& bounds);
+
+}  // namespace tercet

@@ -1,0 +1,178 @@
+#include "compiler/lowering/keyed_relation.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "plan/canonical_plan.h"
+#include "plan/plan_rewriting.h"
+#include "secure/block.h"
+
+namespace tercet {
+namespace {
+
+// Unfiltered keys are shared by all queries, which is worth this many times the rows of a query's own list.
+constexpr uint64_t kMaxUnfilteredKeyRatio = 4;
+
+ColumnSet Unite(const std::vector<ColumnId>& first, const std::vector<ColumnId>& second) {
+  ColumnSet columns(first.begin(), first.end());
+  columns.insert(second.begin(), second.end());
+  return columns;
+}
+
+// Ties in a limit or a window may be broken differently in two plans that keep different columns, so the
+// columns of such a plan must come from one evaluation.
+bool DependsOnTies(const PlanPtr& plan) {
+  return std::ranges::any_of(ListNodes(plan), [](const PlanPtr& node) {
+    return node->GetIf<Sort>() != nullptr || node->GetIf<Window>() != nullptr;
+  });
+}
+
+// Removes from `columns`, last first, all that `plan` does not need to be unique per owner with `fixed`.
+std::vector<ColumnId> MinimizeKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
+                                  const std::vector<ColumnId>& fixed, std::vector<ColumnId> columns) {
+  for (size_t index = columns.size(); index-- > 0;) {
+    std::vector<ColumnId> others = columns;
+    others.erase(others.begin() + static_cast<ptrdiff_t>(index));
+    if (analyzer.IsUniquePerOwner(plan, Unite(fixed, others))) columns = std::move(others);
+  }
+  return columns;
+}
+
+PlanPtr SelectDistinct(const PlanPtr& plan) {
+  Aggregate aggregate;
+  for (const PlanColumn& column : plan->columns) aggregate.groups.push_back(MakeColumn(column));
+  return MakeNode(std::move(aggregate), {plan}, plan->columns);
+}
+
+PlanPtr ListUnfilteredKeys(const Federation& federation, const std::vector<KeyOrigin>& origins) {
+  ColumnId next_id = 0;
+  const auto make_columns = [&](const KeyOrigin& origin) {
+    std::vector<PlanColumn> columns;
+    columns.reserve(origin.column_indexes.size());
+    for (const size_t index : origin.column_indexes) {
+      columns.push_back({next_id++, federation.tables.at(origin.table).columns[index].type});
+    }
+    return columns;
+  };
+  std::vector<PlanPtr> lists;
+  lists.reserve(origins.size());
+  for (const KeyOrigin& origin : origins) {
+    lists.push_back(
+        SelectDistinct(MakeNode(Scan{origin.table, origin.column_indexes}, {}, make_columns(origin))));
+  }
+  return Canonicalize(lists.size() == 1
+                          ? lists.front()
+                          : SelectDistinct(MakeNode(Union{}, lists, make_columns(origins.front()))));
+}
+
+PlanPtr AppendColumn(const PlanPtr& plan, const ExpressionPtr& expression) {
+  Project project;
+  std::vector<PlanColumn> columns = plan->columns;
+  for (const PlanColumn& column : columns) project.expressions.push_back(MakeColumn(column));
+  project.expressions.push_back(expression);
+  columns.push_back({GetUnusedColumnId(plan), expression->type});
+  return MakeNode(std::move(project), {plan}, std::move(columns));
+}
+
+// Appends a column that tells equal rows of one owner apart. An owner evaluates it on its own rows only.
+PlanPtr NumberDuplicates(const PlanPtr& plan) {
+  Window window{.calls = {{.call = {.function = "row_number"}}}};
+  std::vector<PlanColumn> columns = plan->columns;
+  for (const PlanColumn& column : columns) window.partitions.push_back(MakeColumn(column));
+  columns.push_back({GetUnusedColumnId(plan), kBigintType});
+  return MakeNode(std::move(window), {plan}, std::move(columns));
+}
+
+bool CanSeeKeys(const TableDefinition& table, const KeyOrigin& origin, const std::string& organization) {
+  return table.owners == std::vector{organization} ||
+         std::ranges::all_of(origin.column_indexes, [&](size_t index) {
+           return table.columns[index].visible_to.contains(organization);
+         });
+}
+
+}  // namespace
+
+bool HasFewValues(const ValueBounds& bounds) {
+  return bounds.domain && bounds.domain->size() <= kMaxPivotValues;
+}
+
+std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
+                                         const std::vector<ColumnId>& key) {
+  const ColumnSet key_set(key.begin(), key.end());
+  const auto is_double = [&](ColumnId column) {
+    return FindColumn(plan, column).type.kind == TypeKind::kDouble;
+  };
+  if (key_set.size() < key.size() || std::ranges::any_of(key, is_double) || DependsOnTies(plan))
+    return std::nullopt;
+
+  const PlanProperties& properties = analyzer.GetProperties(plan);
+  const auto count_values = [&](ColumnId column) {
+    return ListPossibleValues(properties.columns.at(column).bounds).size();
+  };
+  std::vector<ColumnId> candidates;
+  for (const PlanColumn& column : plan->columns) {
+    if (!key_set.contains(column.id) && properties.columns.at(column.id).bounds.domain)
+      candidates.push_back(column.id);
+  }
+  if (!analyzer.IsUniquePerOwner(plan, Unite(key, candidates))) return std::nullopt;
+  std::ranges::stable_sort(candidates, {}, count_values);
+  KeyedRelation relation{.plan = plan, .key = key, .pivots = MinimizeKey(analyzer, plan, key, candidates)};
+  for (const ColumnId pivot : relation.pivots) {
+    relation.pivot_block_count *= count_values(pivot);
+    if (relation.pivot_block_count > kMaxPivotBlocks) return std::nullopt;
+  }
+
+  const PlanPtr own_keys = PruneColumns(plan, key);
+  relation.key_list = Canonicalize(relation.pivots.empty() ? own_keys : SelectDistinct(own_keys));
+  if (std::vector<KeyOrigin> origins = analyzer.TraceOrigins(plan, key); !origins.empty()) {
+    const PlanPtr unfiltered_keys = ListUnfilteredKeys(analyzer.GetCatalog().federation, origins);
+    if (CountListedKeys(analyzer, unfiltered_keys) / kMaxUnfilteredKeyRatio <=
+        CountListedKeys(analyzer, relation.key_list)) {
+      relation.key_list = unfiltered_keys;
+      relation.origins = std::move(origins);
+    }
+  }
+  return relation;
+}
+
+KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan) {
+  KeyedRelation relation{.plan = plan, .key = GetColumnIds(plan->columns)};
+  if (!analyzer.IsUniquePerOwner(plan, GetColumns(plan))) {
+    relation.plan = NumberDuplicates(plan);
+    relation.key.push_back(relation.plan->columns.back().id);
+  } else if (!DependsOnTies(plan)) {
+    relation.key = MinimizeKey(analyzer, plan, {}, relation.key);
+  }
+  if (relation.key.empty()) {
+    relation.plan = AppendColumn(plan, MakeBoolean(true));
+    relation.key = {relation.plan->columns.back().id};
+  }
+  relation.key_list = Canonicalize(PruneColumns(relation.plan, relation.key));
+  return relation;
+}
+
+uint64_t CountListedKeys(PlanAnalyzer& analyzer, const PlanPtr& key_list) {
+  uint64_t key_count = 0;
+  for (const std::string& owner : analyzer.GetProperties(key_list).owners) {
+    key_count += std::min(analyzer.GetRowBound(key_list, owner), UINT64_MAX - key_count);
+  }
+  return key_count;
+}
+
+std::optional<std::string> FindIndexBuilder(const Federation& federation,
+                                            const std::vector<KeyedRelation>& relations) {
+  std::vector<std::string> candidates(federation.computing_parties.begin(),
+                                      federation.computing_parties.end());
+  std::ranges::copy(std::views::keys(federation.organizations), std::back_inserter(candidates));
+  for (const std::string& organization : candidates) {
+    const auto can_see = [&](const KeyedRelation& relation) {
+      return !relation.origins.empty() && std::ranges::all_of(relation.origins, [&](const KeyOrigin& origin) {
+        return CanSeeKeys(federation.tables.at(origin.table), origin, organization);
+      });
+    };
+    if (std::ranges::all_of(relations, can_see)) return organization;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tercet

@@ -1,0 +1,43 @@
+// How owners lay out the rows of a local subplan: over which list of keys, and pivoted by which columns.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "plan/properties.h"
+
+namespace tercet {
+
+// The most values of one column, and of all columns together, that a relation is pivoted by.
+inline constexpr size_t kMaxPivotValues = 32;
+inline constexpr size_t kMaxPivotBlocks = 128;
+
+struct KeyedRelation {
+  PlanPtr plan;  // of Placement::kLocal; unique per owner on `key` and `pivots` together
+  std::vector<ColumnId> key;
+  std::vector<ColumnId> pivots;  // columns with few possible values; each combination is one block
+  size_t pivot_block_count = 1;
+  // Canonical: distinct values of the key, among them all that `plan` has.
+  PlanPtr key_list;
+  // If not empty, `key_list` is the unfiltered keys of these tables, and so independent of the query.
+  std::vector<KeyOrigin> origins;
+};
+
+bool HasFewValues(const ValueBounds& bounds);
+
+// Lays out `plan` by `key`; std::nullopt if an owner's rows per key cannot be pivoted into few blocks.
+std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
+                                         const std::vector<ColumnId>& key);
+
+// Lays out any local `plan` as one block per owner. The result's plan may have extra columns.
+KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan);
+
+// The keys of all owners together, counting a key once per owner.
+uint64_t CountListedKeys(PlanAnalyzer& analyzer, const PlanPtr& key_list);
+
+// An organization that may see the key lists of all `relations` (I3), preferably a computing party.
+std::optional<std::string> FindIndexBuilder(const Federation& federation,
+                                            const std::vector<KeyedRelation>& relations);
+
+}  // namespace tercet

@@ -1,0 +1,207 @@
+#include "compiler/lowering/local_tables.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "compiler/lowering/owner_blocks.h"
+#include "plan/canonical_plan.h"
+#include "plan/plan_formatter.h"
+#include "secure/partition_capacity.h"
+
+namespace tercet {
+namespace {
+
+std::string FormatColumns(const PlanPtr& plan, const std::vector<ColumnId>& columns,
+                          const Federation& federation) {
+  const ColumnNames names = InferColumnNames(plan, federation);
+  std::vector<std::string> texts;
+  texts.reserve(columns.size());
+  for (const ColumnId column : columns)
+    texts.push_back(FormatExpression(MakeColumn(FindColumn(plan, column)), names));
+  return fmt::format("{}", fmt::join(texts, ", "));
+}
+
+}  // namespace
+
+LocalTables::LocalTables(SecureContext& context, InputRegistry& registry,
+                         const std::vector<PlannedIndex>& indexes, uint64_t partition_rows)
+    : context_(context),
+      analyzer_(context.GetAnalyzer()),
+      registry_(registry),
+      planned_indexes_(indexes),
+      partition_rows_(partition_rows) {}
+
+SecretTable LocalTables::ShareRelation(const PlanPtr& plan) {
+  const auto share = [&] {
+    for (const PlannedIndex& planned : planned_indexes_) {
+      const auto relation = std::ranges::find(planned.relations, plan, &KeyedRelation::plan);
+      if (relation != planned.relations.end()) return ShareByIndex(*relation, planned);
+    }
+    return ShareRows(plan);
+  };
+  SecretTable table = share();
+  DescribeRelation(plan, table);
+  return table;
+}
+
+std::vector<size_t> LocalTables::AddLayouts(
+    const PlanPtr& key_list, const std::set<std::string>& owners, size_t partition_count,
+    const std::function<uint64_t(const std::string&)>& get_key_bound) {
+  const Federation& federation = analyzer_.GetCatalog().federation;
+  const size_t keys = registry_.AddRelation(key_list, key_list->columns.size());
+  std::vector<size_t> layouts;
+  for (const std::string& owner : owners) {
+    const uint64_t key_bound = get_key_bound(owner);
+    if (key_bound > federation.limits.max_shared_rows) {
+      throw UserError(
+          fmt::format("{} would share up to {} rows, more than limits.max_shared_rows = {}; aggregate before "
+                      "the join, or declare "
+                      "the grouping columns under `keys` or `domains`. The rows are those of:\n{}",
+                      owner, key_bound, federation.limits.max_shared_rows,
+                      FormatPlan(key_list, InferColumnNames(key_list, federation))));
+    }
+    layouts.push_back(registry_.AddLayout(
+        {owner, keys, {partition_count, GetPartitionCapacity(key_bound, partition_count)}}));
+    layouts_.insert(layouts.back());
+  }
+  return layouts;
+}
+
+std::vector<size_t> LocalTables::AddIndexLayouts(const KeyedRelation& relation, size_t partition_count) {
+  return AddLayouts(
+      relation.key_list, analyzer_.GetProperties(relation.key_list).owners, partition_count,
+      [&](const std::string& owner) { return analyzer_.GetRowBound(relation.key_list, owner); });
+}
+
+const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned) {
+  if (const auto found = built_indexes_.find(&planned); found != built_indexes_.end()) return found->second;
+  // Sorted parts make equal indexes of different queries the same operations.
+  std::set<size_t> layouts;
+  std::vector<ValueBounds> key_bounds;
+  for (const KeyedRelation& relation : planned.relations) {
+    std::ranges::copy(AddIndexLayouts(relation, planned.partition_count),
+                      std::inserter(layouts, layouts.end()));
+    for (size_t position = 0; position < relation.key.size(); ++position) {
+      const ValueBounds& bounds = analyzer_.GetProperties(relation.key_list)
+                                      .columns.at(relation.key_list->columns[position].id)
+                                      .bounds;
+      if (position == key_bounds.size()) key_bounds.push_back(bounds);
+      key_bounds[position] = UniteBounds(key_bounds[position], bounds);
+    }
+  }
+  // A last key column tells listed keys from padding, so a listed key has at most one row per part.
+  key_bounds.push_back({.is_nullable = false});
+  std::vector<Block> keys;
+  for (const size_t layout : layouts) {
+    Block& part = keys.emplace_back(Block{.shape = registry_.GetPlan().layouts[layout].shape});
+    for (size_t position = 0; position < key_bounds.size(); ++position) {
+      part.columns[position] = ShareColumn(
+          context_, registry_, MakeKeyInput(registry_.GetPlan(), layout, position, key_bounds[position]));
+    }
+  }
+
+  const Federation& federation = analyzer_.GetCatalog().federation;
+  const KeyedRelation& first = planned.relations.front();
+  const std::string key_text = FormatColumns(first.plan, first.key, federation);
+  BuiltIndex built{.layouts = {layouts.begin(), layouts.end()}};
+  if (const std::optional<std::string> organization = FindIndexBuilder(federation, planned.relations)) {
+    built.index = std::make_shared<const KeyIndex>(
+        context_.GetBuilder(), keys, RequestHybridGrouping(*organization, built.layouts, key_bounds),
+        "hybrid key index of " + key_text);
+    DescribeHybridIndex(*organization, planned);
+    context_.AddStep(fmt::format("hybrid: {} sorts {} padded keys in cleartext and shares the {}",
+                                 *organization, CountRows(keys), built.index->GetName()));
+  } else {
+    built.index = BuildObliviousIndex(context_, keys, keys.size(), "oblivious key index of " + key_text);
+    context_.AddStep(
+        fmt::format("secret: sort {} padded keys into the {}", CountRows(keys), built.index->GetName()));
+  }
+  return built_indexes_[&planned] = std::move(built);
+}
+
+Grouping LocalTables::RequestHybridGrouping(const std::string& organization,
+                                            const std::vector<size_t>& layouts,
+                                            const std::vector<ValueBounds>& key_bounds) {
+  const BatchPlan& plan = registry_.GetPlan();
+  HybridIndex index{.organization = organization};
+  Shape shape{plan.layouts[layouts.front()].shape.partition_count, 0};
+  for (const size_t layout : layouts) {
+    shape.row_count += plan.layouts[layout].shape.row_count;
+    HybridIndex::Part& part = index.parts.emplace_back(HybridIndex::Part{.layout = layout});
+    for (size_t position = 0; position < key_bounds.size(); ++position) {
+      part.key_columns.push_back(MakeKeyInput(plan, layout, position, key_bounds[position]));
+      if (key_bounds[position].is_nullable)
+        part.key_columns.push_back(MakeNotNullInput(part.key_columns.back()));
+    }
+    for (const ColumnInput& column : part.key_columns) {
+      part.bit_widths.push_back(GetEncodedRange(column.value->type, column.bounds).GetBitWidth());
+    }
+  }
+  const size_t index_id = registry_.AddHybridIndex(index);
+  const ValueId sort = registry_.AddIndexValue({index_id, IndexInput::Kind::kSort}, shape);
+  const ValueId is_group_end = registry_.AddIndexValue({index_id, IndexInput::Kind::kIsGroupEnd}, shape);
+  const ValueId compaction = registry_.AddIndexValue({index_id, IndexInput::Kind::kCompaction}, shape);
+  return {context_.GetBuilder(), sort, is_group_end, compaction, layouts.size()};
+}
+
+void LocalTables::DescribeHybridIndex(const std::string& organization, const PlannedIndex& planned) {
+  for (const KeyedRelation& relation : planned.relations) {
+    for (const KeyOrigin& origin : relation.origins) {
+      const TableDefinition& table = analyzer_.GetCatalog().federation.tables.at(origin.table);
+      std::vector<std::string> owners = table.owners;
+      std::erase(owners, organization);
+      if (owners.empty()) continue;
+      std::vector<std::string> columns;
+      columns.reserve(origin.column_indexes.size());
+      for (const size_t index : origin.column_indexes)
+        columns.push_back(table.name + "." + table.columns[index].name);
+      disclosures_.insert(
+          fmt::format("{} learns all distinct values of {} at each of {}, and which owner has which.",
+                      organization, fmt::join(columns, ", "), fmt::join(owners, ", ")));
+    }
+  }
+}
+
+SecretTable LocalTables::ShareByIndex(const KeyedRelation& relation, const PlannedIndex& planned) {
+  const BuiltIndex& built = GetIndex(planned);
+  SecretTable table{.index = built.index};
+  for (const ColumnId column : relation.key) table.key_columns.push_back({column});
+  const OwnerBlockBuilder block_builder(context_, registry_, relation, relation.plan);
+  for (const size_t layout : AddIndexLayouts(relation, planned.partition_count)) {
+    if (!analyzer_.GetProperties(relation.plan).owners.contains(registry_.GetPlan().layouts[layout].owner))
+      continue;
+    for (Block& block : block_builder.BuildBlocks(layout)) {
+      block.space = std::ranges::find(built.layouts, layout) - built.layouts.begin();
+      for (size_t position = 0; position < relation.key.size(); ++position) {
+        block.columns[relation.key[position]] = built.index->GetKey(block.space, position);
+      }
+      table.blocks.push_back(std::move(block));
+    }
+  }
+  return table;
+}
+
+SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
+  const KeyedRelation relation = LayOutRows(analyzer_, plan);
+  const size_t partition_count = ChoosePartitionCount(CountListedKeys(analyzer_, plan), partition_rows_);
+  const OwnerBlockBuilder block_builder(context_, registry_, relation, plan);
+  SecretTable table;
+  for (const size_t layout :
+       AddLayouts(relation.key_list, analyzer_.GetProperties(plan).owners, partition_count,
+                  [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); })) {
+    std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(table.blocks));
+  }
+  return table;
+}
+
+void LocalTables::DescribeRelation(const PlanPtr& plan, const SecretTable& table) {
+  context_.AddStep(fmt::format("local at {}: share {} padded rows in {} blocks of\n{}",
+                               fmt::join(analyzer_.GetProperties(plan).owners, ", "), CountRows(table.blocks),
+                               table.blocks.size(),
+                               FormatPlan(plan, InferColumnNames(plan, analyzer_.GetCatalog().federation))));
+}
+
+}  // namespace tercet

@@ -1,0 +1,61 @@
+// The boundary between the local and the secret stage of one query: turns local subplans into secret tables.
+//
+// Owners send shares, padded to sizes that follow from manifests (I2). For a hybrid index they also send
+// their unfiltered distinct keys to the organization that the annotations name (I3).
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "compiler/lowering/input_registry.h"
+#include "compiler/lowering/key_planner.h"
+#include "secure/key_index.h"
+
+namespace tercet {
+
+// The arguments must outlive the object.
+class LocalTables {
+ public:
+  LocalTables(SecureContext& context, InputRegistry& registry, const std::vector<PlannedIndex>& indexes,
+              uint64_t partition_rows);
+
+  // Throws UserError if the rows of `plan` exceed limits.max_shared_rows.
+  SecretTable ShareRelation(const PlanPtr& plan);
+
+  // What has been shared and disclosed so far.
+  const std::set<size_t>& GetLayouts() const { return layouts_; }
+  const std::set<std::string>& GetDisclosures() const { return disclosures_; }
+
+ private:
+  struct BuiltIndex {
+    std::shared_ptr<const KeyIndex> index;
+    std::vector<size_t> layouts;  // by part
+  };
+
+  // One layout for each owner of `key_list`.
+  std::vector<size_t> AddLayouts(const PlanPtr& key_list, const std::set<std::string>& owners,
+                                 size_t partition_count,
+                                 const std::function<uint64_t(const std::string&)>& get_key_bound);
+  std::vector<size_t> AddIndexLayouts(const KeyedRelation& relation, size_t partition_count);
+  const BuiltIndex& GetIndex(const PlannedIndex& planned);
+  Grouping RequestHybridGrouping(const std::string& organization, const std::vector<size_t>& layouts,
+                                 const std::vector<ValueBounds>& key_bounds);
+  void DescribeHybridIndex(const std::string& organization, const PlannedIndex& planned);
+  SecretTable ShareByIndex(const KeyedRelation& relation, const PlannedIndex& planned);
+  SecretTable ShareRows(const PlanPtr& plan);
+  void DescribeRelation(const PlanPtr& plan, const SecretTable& table);
+
+  SecureContext& context_;
+  PlanAnalyzer& analyzer_;
+  InputRegistry& registry_;
+  const std::vector<PlannedIndex>& planned_indexes_;
+  uint64_t partition_rows_;
+  std::map<const PlannedIndex*, BuiltIndex> built_indexes_;
+  std::set<size_t> layouts_;
+  std::set<std::string> disclosures_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,126 @@
+#include "compiler/lowering/query_lowering.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "plan/public_database.h"
+#include "secure/operators/aggregate.h"
+#include "secure/operators/join.h"
+#include "secure/operators/row_operators.h"
+#include "secure/operators/sort.h"
+#include "secure/operators/window.h"
+
+namespace tercet {
+namespace {
+
+// A public table of at most this many rows becomes one block of constants per row.
+constexpr size_t kMaxConstantRows = 32;
+
+uint64_t AddSaturating(uint64_t left, uint64_t right) { return left + std::min(right, UINT64_MAX - left); }
+
+std::vector<ExpressionPtr> MakeColumns(const PlanPtr& plan) {
+  std::vector<ExpressionPtr> columns;
+  columns.reserve(plan->columns.size());
+  for (const PlanColumn& column : plan->columns) columns.push_back(MakeColumn(column));
+  return columns;
+}
+
+}  // namespace
+
+SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std::string>& column_names) {
+  PlanAnalyzer& analyzer = context_.GetAnalyzer();
+  const uint64_t max_result_rows = analyzer.GetCatalog().federation.limits.max_result_rows;
+  const SecretTable& table = Lower(result.rows);
+  std::vector<Block> blocks;
+  if (result.sort.limit.value_or(UINT64_MAX) <= max_result_rows) {
+    blocks = {ConcatenateBlocks(context_.GetBuilder(), table.blocks)};
+  } else {
+    const uint64_t row_bound =
+        std::min(analyzer.GetRowBound(result.rows), AddSaturating(max_result_rows, result.sort.offset));
+    blocks = {CompactRows(context_, table, row_bound)};
+  }
+  MaterializeSortKeys(result, blocks);
+  return BuildOutput(context_, ApplySort(blocks, result.sort), result.outputs, column_names);
+}
+
+// Computes each sort key once, also where it is an output.
+void QueryLowering::MaterializeSortKeys(ResultPlan& result, std::vector<Block>& blocks) {
+  ColumnId next_id = GetUnusedColumnId(result.rows);
+  for (SortKey& key : result.sort.keys) {
+    for (Block& block : blocks) block.columns[next_id] = context_.Evaluate(block, key.expression);
+    const ExpressionPtr column = MakeColumn(next_id++, key.expression->type);
+    std::ranges::replace_if(
+        result.outputs, [&](const ExpressionPtr& output) { return AreEqual(output, key.expression); },
+        column);
+    key.expression = column;
+  }
+}
+
+const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
+  if (const auto found = tables_.find(plan); found != tables_.end()) return found->second;
+  const Placement placement = context_.GetAnalyzer().GetProperties(plan).placement;
+  SecretTable table = placement == Placement::kSecret  ? LowerSecret(plan)
+                      : placement == Placement::kLocal ? local_tables_.ShareRelation(plan)
+                                                       : LowerPublic(plan);
+  std::erase_if(table.blocks, [](const Block& block) { return block.is_valid.is_false; });
+  if (table.blocks.empty()) table = {.blocks = {MakeEmptyBlock(plan->columns)}};
+  return tables_[plan] = std::move(table);
+}
+
+SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
+  const SecretTable& input = Lower(plan->inputs.front());
+  if (const auto* filter = plan->GetIf<Filter>()) return FilterTable(context_, input, filter->predicate);
+  if (const auto* project = plan->GetIf<Project>())
+    return ProjectTable(context_, input, project->expressions, plan->columns);
+  if (plan->GetIf<Join>() != nullptr) return JoinTables(context_, plan, {input, Lower(plan->inputs.back())});
+  if (plan->GetIf<Aggregate>() != nullptr) return AggregateTable(context_, plan, input);
+  if (plan->GetIf<Window>() != nullptr) return EvaluateWindow(context_, plan, input);
+  if (plan->GetIf<Union>() != nullptr) return LowerUnion(plan);
+  Check(plan->GetIf<Sort>() != nullptr, "a scan cannot be secret");
+  return LowerSort(plan);
+}
+
+SecretTable QueryLowering::LowerPublic(const PlanPtr& plan) {
+  const std::vector<SqlRow>& rows = context_.GetAnalyzer().GetDatabase().EvaluatePlan(plan);
+  const bool has_constant_blocks = rows.size() <= kMaxConstantRows;
+  SecretTable table{.blocks = has_constant_blocks ? std::vector<Block>(rows.size())
+                                                  : std::vector<Block>{{.shape = {1, rows.size()}}}};
+  for (size_t index = 0; index < plan->columns.size(); ++index) {
+    const PlanColumn& column = plan->columns[index];
+    std::vector<SqlValue> values;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      values.push_back(rows[row][index]);
+      if (has_constant_blocks)
+        table.blocks[row].columns[column.id] = MakeConstantValue(values.back(), column.type);
+    }
+    if (!has_constant_blocks) {
+      table.blocks.front().columns[column.id] =
+          MakePublicValue(context_.GetBuilder(), {1, rows.size()}, column.type, values);
+    }
+  }
+  return table;
+}
+
+SecretTable QueryLowering::LowerUnion(const PlanPtr& plan) {
+  std::vector<SecretTable> inputs;
+  inputs.reserve(plan->inputs.size());
+  for (const PlanPtr& input : plan->inputs)
+    inputs.push_back(ProjectTable(context_, Lower(input), MakeColumns(input), plan->columns));
+  return UniteTables(inputs);
+}
+
+SecretTable QueryLowering::LowerSort(const PlanPtr& plan) {
+  const PlanPtr& input = plan->inputs.front();
+  Sort sort = *plan->GetIf<Sort>();
+  if (!sort.limit && sort.offset == 0) return Lower(input);
+  sort.keys = BreakTies(context_.GetAnalyzer(), input, sort.keys, MakeColumns(input));
+  return {.blocks = {ApplySort(Lower(input).blocks, sort)}};
+}
+
+Block QueryLowering::ApplySort(const std::vector<Block>& blocks, const Sort& sort) {
+  const std::optional<uint64_t> end =
+      sort.limit ? std::optional(AddSaturating(*sort.limit, sort.offset)) : std::nullopt;
+  return SkipRows(context_.GetBuilder(), SortRows(context_, blocks, sort.keys, end), sort.offset);
+}
+
+}  // namespace tercet

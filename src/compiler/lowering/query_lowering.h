@@ -1,0 +1,38 @@
+// Turns the plan of one query into operations of the batch's program.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "compiler/lowering/local_tables.h"
+#include "compiler/lowering/result_plan.h"
+#include "secure/operators/output.h"
+
+namespace tercet {
+
+// The arguments must outlive the object.
+class QueryLowering {
+ public:
+  QueryLowering(SecureContext& context, LocalTables& local_tables)
+      : context_(context), local_tables_(local_tables) {}
+
+  // Throws UserError if an operator has no affordable form on shares.
+  SecretOutput LowerResult(ResultPlan result, const std::vector<std::string>& column_names);
+
+ private:
+  // Lowers each node once. The result has at least one block.
+  const SecretTable& Lower(const PlanPtr& plan);
+  SecretTable LowerSecret(const PlanPtr& plan);
+  SecretTable LowerPublic(const PlanPtr& plan);
+  SecretTable LowerUnion(const PlanPtr& plan);
+  SecretTable LowerSort(const PlanPtr& plan);
+  Block ApplySort(const std::vector<Block>& blocks, const Sort& sort);
+  void MaterializeSortKeys(ResultPlan& result, std::vector<Block>& blocks);
+
+  SecureContext& context_;
+  LocalTables& local_tables_;
+  std::map<PlanPtr, SecretTable> tables_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,83 @@
+#include "compiler/lowering/result_plan.h"
+
+#include <algorithm>
+
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+bool IsSorted(const PlanPtr& plan) {
+  return plan->GetIf<Project>() != nullptr ? IsSorted(plan->inputs.front()) : plan->GetIf<Sort>() != nullptr;
+}
+
+void MapResultExpressions(ResultPlan& result, const ExpressionMapper& mapper) {
+  for (ExpressionPtr& output : result.outputs) output = mapper(output);
+  for (SortKey& key : result.sort.keys) key.expression = mapper(key.expression);
+}
+
+// Moves the Project at the top of `result.rows` into the result's expressions.
+void AbsorbProjection(ResultPlan& result) {
+  Substitution definitions;
+  for (size_t index = 0; index < result.rows->columns.size(); ++index) {
+    definitions[result.rows->columns[index].id] = result.rows->GetIf<Project>()->expressions[index];
+  }
+  MapResultExpressions(result,
+                       [&](const ExpressionPtr& expression) { return Substitute(expression, definitions); });
+  result.rows = result.rows->inputs.front();
+}
+
+// Moves the result's expressions into a Project at the top of `result.rows`.
+void PushExpressions(ResultPlan& result) {
+  Project project;
+  std::vector<PlanColumn> columns;
+  ColumnId next_id = GetUnusedColumnId(result.rows);
+  MapResultExpressions(result, [&](const ExpressionPtr& expression) {
+    const auto is_equal = [&](const ExpressionPtr& other) { return AreEqual(other, expression); };
+    const size_t index = std::ranges::find_if(project.expressions, is_equal) - project.expressions.begin();
+    if (index == columns.size()) {
+      project.expressions.push_back(expression);
+      columns.push_back({next_id++, expression->type});
+    }
+    return MakeColumn(columns[index]);
+  });
+  result.rows = MakeNode(std::move(project), {result.rows}, std::move(columns));
+}
+
+}  // namespace
+
+ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
+  ResultPlan result{.rows = root};
+  for (const PlanColumn& column : root->columns) result.outputs.push_back(MakeColumn(column));
+  const auto is_secret = [&] { return analyzer.GetProperties(result.rows).placement == Placement::kSecret; };
+  if (IsSorted(root)) {
+    while (result.rows->GetIf<Project>() != nullptr) AbsorbProjection(result);
+    const Sort sort = *result.rows->GetIf<Sort>();
+    // A limit that owners can apply stays with them.
+    const bool stays_in_cleartext = !is_secret() && (sort.limit || sort.offset > 0);
+    result.sort = stays_in_cleartext ? Sort{.keys = sort.keys} : sort;
+    if (!stays_in_cleartext) result.rows = result.rows->inputs.front();
+  }
+  while (is_secret() && result.rows->GetIf<Project>() != nullptr) AbsorbProjection(result);
+  if (!is_secret()) PushExpressions(result);
+  result.sort.keys = BreakTies(analyzer, result.rows, result.sort.keys, result.outputs);
+  return result;
+}
+
+std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std::vector<SortKey> keys,
+                               const std::vector<ExpressionPtr>& tie_breakers) {
+  for (const ExpressionPtr& tie_breaker : tie_breakers) {
+    ColumnSet columns;
+    for (const SortKey& key : keys) {
+      if (key.expression->kind == ExpressionKind::kColumn) columns.insert(key.expression->column);
+    }
+    if (analyzer.IsUnique(plan, columns)) break;
+    if (std::ranges::none_of(keys,
+                             [&](const SortKey& key) { return AreEqual(key.expression, tie_breaker); })) {
+      keys.push_back({.expression = tie_breaker});
+    }
+  }
+  return keys;
+}
+
+}  // namespace tercet

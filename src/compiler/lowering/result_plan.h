@@ -1,0 +1,24 @@
+// The top of a query: its ORDER BY, LIMIT and final projection, apart from the plan that yields the rows.
+#pragma once
+
+#include <vector>
+
+#include "plan/properties.h"
+
+namespace tercet {
+
+// The expressions read the columns of `rows`. Those above a secret plan are evaluated as late as possible,
+// after the rows have been cut to the result's bound; those above a local plan are part of `rows`.
+struct ResultPlan {
+  PlanPtr rows;
+  Sort sort;  // orders all rows that differ in an output, so that their order reveals nothing else (I5)
+  std::vector<ExpressionPtr> outputs;
+};
+
+ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root);
+
+// `keys`, followed by `tie_breakers` unless the keys already order all rows of `plan`.
+std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std::vector<SortKey> keys,
+                               const std::vector<ExpressionPtr>& tie_breakers);
+
+}  // namespace tercet

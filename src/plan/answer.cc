@@ -1,0 +1,49 @@
+#include "plan/answer.h"
+
+#include <array>
+
+namespace tercet {
+namespace {
+
+// Indexed by ErrorClass.
+constexpr std::array<const char*, kErrorClassCount> kErrorMessages = {
+    "a value is out of range or cannot be converted; cast to a wider type, or use TRY_CAST",
+    "the answer has more rows than limits.max_result_rows; add a LIMIT or a filter, or raise the limit",
+    "a padded partition overflowed; submit the query again, with a new hash seed",
+    "an owner's value exceeds the bound that the plan assumes, such as the length of a computed string; "
+    "shorten it with left() or substring()",
+};
+
+// Removes and returns the lowest `bit_count` bits.
+BigInt TakeBits(BigInt& bits, size_t bit_count) {
+  BigInt taken;
+  mpz_fdiv_r_2exp(taken.get_mpz_t(), bits.get_mpz_t(), bit_count);
+  bits >>= bit_count;
+  return taken;
+}
+
+}  // namespace
+
+Answer DecodeAnswer(const std::vector<OutputColumn>& columns, const ClearColumn& output) {
+  Answer answer;
+  for (const OutputColumn& column : columns) {
+    answer.rows.column_names.push_back(column.name);
+    answer.rows.column_types.push_back(column.type);
+  }
+  for (size_t row = 0; row < output.row_count; ++row) {
+    BigInt bits = output.GetValue(row);
+    for (const char* message : kErrorMessages) {
+      if (TakeBits(bits, 1) != 0) answer.error = message;
+    }
+    if (TakeBits(bits, 1) == 0) break;
+    SqlRow& values = answer.rows.rows.emplace_back();
+    for (const OutputColumn& column : columns) {
+      const bool is_present = TakeBits(bits, 1) != 0;
+      const BigInt encoded = TakeBits(bits, GetEncodedRange(column.type, column.bounds).GetBitWidth());
+      values.push_back(is_present ? DecodeValue(encoded, column.type, column.bounds) : SqlValue());
+    }
+  }
+  return answer;
+}
+
+}  // namespace tercet

@@ -1,0 +1,242 @@
+#include "secure/block.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/error.h"
+#include "secure/value_operations.h"
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// Orders constants by representation, so that NaN equals itself and 0.0 differs from -0.0.
+SqlValue GetComparableConstant(const SecretValue& value) {
+  const auto* real = std::get_if<double>(&*value.constant);
+  return real == nullptr ? *value.constant : SqlValue(BigInt(std::bit_cast<uint64_t>(*real)));
+}
+
+bool IsOneConstant(const std::vector<Block>& blocks, ColumnId column) {
+  return IsConstantPerBlock(blocks, column) && GroupByConstants(blocks, {column}).size() == 1;
+}
+
+// Maps the values that `get_value` gives for each block.
+template <typename Getter>
+ValueId MapEach(ProgramBuilder& builder, const std::vector<Block>& blocks, const RowMap& map,
+                const Getter& get_value) {
+  std::vector<ValueId> values;
+  values.reserve(blocks.size());
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    values.push_back(get_value(RowOperations(builder, blocks[index].shape), index));
+  }
+  return map(values);
+}
+
+// Maps each form of the column that some block already has. The program keeps only the forms in use.
+SecretValue MapColumn(ProgramBuilder& builder, const std::vector<Block>& blocks, ColumnId column,
+                      const RowMap& map, bool zeroes_invalid_rows) {
+  if (IsOneConstant(blocks, column)) return blocks.front().columns.at(column);
+  SecretValue result{.type = blocks.front().columns.at(column).type,
+                     .bounds = UniteColumnBounds(blocks, column)};
+  bool has_arithmetic = false;
+  bool has_bits = false;
+  bool has_nulls = false;
+  if (zeroes_invalid_rows) result.bounds.range = UniteRanges(result.bounds.range, {0, 0});
+  std::vector<SecretValue> values;
+  for (const Block& block : blocks) {
+    const SecretValue& value = block.columns.at(column);
+    has_arithmetic |= value.arithmetic.has_value();
+    has_bits |= value.bits.has_value();
+    has_nulls |= !value.not_null.IsTrue();
+    const RowOperations rows(builder, block.shape);
+    values.push_back(rows.Reencode(value, result.bounds));
+    if (zeroes_invalid_rows) {
+      values.back() = rows.Reencode(rows.Mask(values.back(), block.is_valid), result.bounds);
+    }
+  }
+  const auto map_values = [&](const auto& get_form) {
+    return MapEach(builder, blocks, map,
+                   [&](const RowOperations& rows, size_t index) { return get_form(rows, values[index]); });
+  };
+  if (has_arithmetic) result.arithmetic = map_values(std::mem_fn(&RowOperations::GetArithmetic));
+  if (has_bits || !has_arithmetic) result.bits = map_values(std::mem_fn(&RowOperations::GetBits));
+  if (has_nulls) {
+    result.not_null.terms = {map_values(
+        [](const RowOperations& rows, const SecretValue& value) { return rows.GetBit(value.not_null); })};
+  }
+  return result;
+}
+
+Block MapBlocks(ProgramBuilder& builder, const std::vector<Block>& blocks, Shape shape, const RowMap& map,
+                bool zeroes_invalid_rows) {
+  Block result{.shape = shape};
+  if (zeroes_invalid_rows || !std::ranges::all_of(blocks, &Condition::IsTrue, &Block::is_valid)) {
+    result.is_valid.terms = {MapEach(builder, blocks, map, [&](const RowOperations& rows, size_t index) {
+      return rows.GetBit(blocks[index].is_valid);
+    })};
+  }
+  for (const auto& [column, value] : blocks.front().columns) {
+    result.columns.emplace(column, MapColumn(builder, blocks, column, map, zeroes_invalid_rows));
+  }
+  return result;
+}
+
+}  // namespace
+
+Block MakeEmptyBlock(const std::vector<PlanColumn>& columns) {
+  Block block{.is_valid = kFalseCondition};
+  for (const PlanColumn& column : columns)
+    block.columns.emplace(column.id, MakeConstantValue({}, column.type));
+  return block;
+}
+
+SecretValue MakePublicValue(ProgramBuilder& builder, Shape shape, const SqlType& type,
+                            const std::vector<SqlValue>& values) {
+  constexpr size_t kMaxDomainSize = 4096;
+  if (std::ranges::all_of(values, IsNull)) return MakeConstantValue({}, type);
+  SecretValue result{.type = type, .bounds = {.is_nullable = std::ranges::any_of(values, IsNull)}};
+  if (type.kind != TypeKind::kDouble) {
+    std::set<SqlValue> distinct_values(values.begin(), values.end());
+    distinct_values.erase(SqlValue());
+    if (IsExactType(type)) {
+      result.bounds.range = {std::get<BigInt>(*distinct_values.begin()),
+                             std::get<BigInt>(*distinct_values.rbegin())};
+    }
+    for (const SqlValue& value : distinct_values) {
+      if (const auto* text = std::get_if<std::string>(&value)) {
+        result.bounds.max_length = std::max(result.bounds.max_length, text->size());
+      }
+    }
+    if (distinct_values.size() <= kMaxDomainSize) {
+      result.bounds.domain =
+          std::make_shared<const std::vector<SqlValue>>(distinct_values.begin(), distinct_values.end());
+    }
+  }
+  const size_t bit_width = GetEncodedRange(type, result.bounds).GetBitWidth();
+  std::vector<BigInt> codes;
+  std::vector<BigInt> not_null_bits;
+  for (const SqlValue& value : values) {
+    codes.push_back(EncodeValue(value, type, result.bounds).value());
+    not_null_bits.emplace_back(IsNull(value) ? 0 : 1);
+  }
+  if (IsExactType(type)) result.arithmetic = builder.AddConstant(ShareKind::kArithmetic, shape, codes);
+  result.bits = builder.AddConstant(ShareKind::kBoolean, shape, codes, bit_width);
+  if (result.bounds.is_nullable) {
+    result.not_null.terms = {builder.AddConstant(ShareKind::kBoolean, shape, not_null_bits, 1)};
+  }
+  return result;
+}
+
+SecretValue MakeArithmeticValue(ValueId arithmetic, const SqlType& type, const Range& range) {
+  return {.type = type, .bounds = {.is_nullable = false, .range = range}, .arithmetic = arithmetic};
+}
+
+SecretValue MakeNullUnless(ProgramBuilder& builder, Shape shape, const SecretValue& value,
+                           const Condition& condition) {
+  if (condition.IsTrue()) return value;
+  if (condition.is_false || value.not_null.is_false) return MakeConstantValue({}, value.type);
+  SecretValue result = value.constant ? RowOperations(builder, shape).Reencode(value, value.bounds) : value;
+  result.not_null = Conjoin(result.not_null, condition);
+  result.bounds.is_nullable = true;
+  return result;
+}
+
+size_t CountRows(const std::vector<Block>& blocks) {
+  size_t row_count = 0;
+  for (const Block& block : blocks) row_count += block.shape.GetTotalRowCount();
+  return row_count;
+}
+
+bool IsConstantPerBlock(const std::vector<Block>& blocks, ColumnId column) {
+  return std::ranges::all_of(
+      blocks, [&](const Block& block) { return block.columns.at(column).constant.has_value(); });
+}
+
+ValueBounds UniteColumnBounds(const std::vector<Block>& blocks, ColumnId column) {
+  ValueBounds bounds = blocks.front().columns.at(column).bounds;
+  for (const Block& block : blocks) {
+    const SecretValue& value = block.columns.at(column);
+    bounds = UniteBounds(bounds, value.bounds);
+    bounds.is_nullable |= !value.not_null.IsTrue();
+  }
+  return bounds;
+}
+
+std::vector<std::vector<size_t>> GroupByConstants(const std::vector<Block>& blocks,
+                                                  const std::vector<ColumnId>& columns) {
+  std::map<SqlRow, size_t> group_indexes;
+  std::vector<std::vector<size_t>> groups;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    SqlRow constants;
+    for (const ColumnId column : columns)
+      constants.push_back(GetComparableConstant(blocks[index].columns.at(column)));
+    const auto [entry, is_new] = group_indexes.emplace(std::move(constants), groups.size());
+    if (is_new) groups.emplace_back();
+    groups[entry->second].push_back(index);
+  }
+  return groups;
+}
+
+std::vector<SqlValue> ListPossibleValues(const ValueBounds& bounds) {
+  std::vector<SqlValue> values = *bounds.domain;
+  if (bounds.is_nullable || values.empty()) values.emplace_back();
+  return values;
+}
+
+Block MapRows(ProgramBuilder& builder, const std::vector<Block>& blocks, Shape shape, const RowMap& map) {
+  return MapBlocks(builder, blocks, shape, map, false);
+}
+
+Block SumExclusiveRows(ProgramBuilder& builder, const std::vector<Block>& blocks, Shape shape,
+                       const RowMap& map, bool is_exact) {
+  Block result = MapBlocks(builder, blocks, shape, map, true);
+  for (auto& [column, value] : result.columns) {
+    if (is_exact && !value.constant) value.zero_unless = Conjoin(result.is_valid, value.not_null);
+  }
+  return result;
+}
+
+Block SelectRows(ProgramBuilder& builder, const Block& block, RowSegment segment) {
+  return MapRows(builder, {block}, {block.shape.partition_count, segment.count},
+                 [&](const std::vector<ValueId>& values) {
+                   segment.source = values.front();
+                   return builder.AddRows({segment});
+                 });
+}
+
+Block PermuteRows(ProgramBuilder& builder, const Block& block, ValueId permutation) {
+  return MapRows(builder, {block}, block.shape, [&](const std::vector<ValueId>& values) {
+    return builder.AddPermute(permutation, values.front());
+  });
+}
+
+Block CollectRows(ProgramBuilder& builder, const Block& block) {
+  if (block.shape.partition_count == 1) return block;
+  return MapRows(builder, {block}, {1, block.shape.GetTotalRowCount()},
+                 [&](const std::vector<ValueId>& values) { return builder.AddExchange(values.front(), 1); });
+}
+
+Block BroadcastRows(ProgramBuilder& builder, const Block& block, size_t partition_count) {
+  Block collected = CollectRows(builder, block);
+  if (partition_count == 1) return collected;
+  return MapRows(builder, {collected}, {partition_count, collected.shape.row_count},
+                 [&](const std::vector<ValueId>& values) {
+                   return builder.AddBroadcast(values.front(), partition_count);
+                 });
+}
+
+Block ConcatenateBlocks(ProgramBuilder& builder, std::vector<Block> blocks) {
+  Check(!blocks.empty(), "ConcatenateBlocks needs a block");
+  if (blocks.size() == 1) return blocks.front();
+  Shape shape{blocks.front().shape.partition_count, 0};
+  if (std::ranges::any_of(
+          blocks, [&](const Block& block) { return block.shape.partition_count != shape.partition_count; })) {
+    shape.partition_count = 1;
+    for (Block& block : blocks) block = CollectRows(builder, block);
+  }
+  for (const Block& block : blocks) shape.row_count += block.shape.row_count;
+  return MapRows(builder, blocks, shape,
+                 [&](const std::vector<ValueId>& values) { return ConcatenateRows(builder, values); });
+}
+
+}  // namespace tercet

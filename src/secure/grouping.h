@@ -1,0 +1,66 @@
+// A secret assignment of rows to groups, and the linear maps between rows and groups.
+//
+// It consists of a permutation that brings the rows of each group together, a bit that marks each group's
+// last row, and a permutation that moves those rows to the front. A sum per group is then a prefix sum
+// between two permutations (Asharov et al. 2023), and copying a group's value to its rows is the transpose.
+// Either costs two uses of a permutation and opens nothing.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "secure/secure_context.h"
+
+namespace tercet {
+
+// Combines two values of one type, of which either may be NULL. Associative.
+using Combiner = std::function<SecretValue(Shape, const SecretValue& earlier, const SecretValue& later)>;
+
+// Three row orders have the shape GetShape(): the original order, the sorted order, and the group order,
+// in which the rows where IsGroup() holds come first and stand for the groups.
+class Grouping {
+ public:
+  // Without `sort`, the original order is the sorted order. No group has more than `max_group_size` rows
+  // that matter to ScanGroups.
+  Grouping(ProgramBuilder& builder, std::optional<ValueId> sort, ValueId is_group_end, ValueId compaction,
+           size_t max_group_size);
+  // Groups equal values of the Boolean `key` by an oblivious sort. Groups are in ascending order of `key`.
+  static Grouping SortByKey(ProgramBuilder& builder, ValueId key, std::optional<size_t> max_group_size = {});
+  // Groups runs of equal values of the Boolean `key`.
+  static Grouping FindRuns(ProgramBuilder& builder, ValueId key);
+
+  Shape GetShape() const { return builder_->GetShape(is_group_end_); }
+  Condition IsGroup() const { return {.terms = {TakeLast(is_group_end_)}}; }
+  // In sorted order, one plane.
+  ValueId GetGroupEnds() const { return is_group_end_; }
+
+  // From the original to the sorted order, and back.
+  ValueId Sort(ValueId value) const;
+  ValueId Unsort(ValueId sorted) const;
+  // From the sorted to the group order: the last row, or the sum, of each group. Other rows are arbitrary.
+  ValueId TakeLast(ValueId sorted) const;
+  ValueId SumGroups(ValueId sorted) const;
+  // From the group order to the sorted order. `group_value` is zero wherever IsGroup() fails.
+  ValueId SpreadGroups(ValueId group_value) const;
+  // In sorted order: each row combined with the earlier rows of its group, in log2(max_group_size) steps
+  // (Hillis and Steele).
+  SecretValue ScanGroups(const SecretValue& sorted, const Combiner& combine) const;
+
+ private:
+  ProgramBuilder* builder_;
+  std::optional<ValueId> sort_;
+  ValueId is_group_end_;
+  ValueId compaction_;
+  size_t max_group_size_;
+};
+
+// The permutation that moves the rows where the one-plane `bit` is 1 first, keeping the order of both
+// classes.
+ValueId BuildCompaction(ProgramBuilder& builder, ValueId bit);
+
+// Applies `map`, whose output rows are copies of input rows or zero, to every form of `value`.
+SecretValue MapValue(ProgramBuilder& builder, Shape shape, const SecretValue& value,
+                     const std::function<ValueId(ValueId)>& map);
+
+}  // namespace tercet

@@ -1,0 +1,123 @@
+#include "secure/key_index.h"
+
+#include <algorithm>
+#include <bit>
+#include <format>
+
+#include "common/crypto.h"
+#include "mpc/circuits/circuit_builder.h"
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// 40 bits of statistical security for a batch of up to 2^10 fingerprinted blocks.
+constexpr size_t kFingerprintSecurityBits = 50;
+
+// Multiplies the input by a Toeplitz matrix over GF(2) that `seed` selects: a universal hash.
+Circuit BuildFingerprintCircuit(uint64_t seed, size_t input_width, size_t output_width) {
+  std::string diagonals;
+  while (8 * diagonals.size() < input_width + output_width) {
+    diagonals += ComputeSha256(std::format("fingerprint {} {}", seed, diagonals.size()));
+  }
+  CircuitBuilder circuit;
+  const Word input = circuit.AddInput(input_width);
+  Word output(output_width, kFalseWire);
+  for (size_t row = 0; row < output_width; ++row) {
+    for (size_t column = 0; column < input_width; ++column) {
+      const size_t diagonal = row + column;
+      if ((static_cast<uint8_t>(diagonals[diagonal / 8]) >> (diagonal % 8) & 1) != 0) {
+        output[row] = circuit.Xor(output[row], input[column]);
+      }
+    }
+  }
+  return circuit.Finish(output);
+}
+
+}  // namespace
+
+KeyIndex::KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, const Grouping& grouping,
+                   std::string name)
+    : builder_(&builder), grouping_(grouping), name_(std::move(name)), spaces_(keys) {
+  spaces_.push_back(MapRows(builder, keys, grouping_.GetShape(), [&](const std::vector<ValueId>& values) {
+    return grouping_.TakeLast(grouping_.Sort(ConcatenateRows(builder, values)));
+  }));
+}
+
+ValueId KeyIndex::SumByKey(const std::vector<ValueId>& values, const std::vector<size_t>& spaces) const {
+  std::vector<std::vector<ValueId>> addends(GetGroupSpace() + 1);
+  for (size_t index = 0; index < values.size(); ++index) addends[spaces[index]].push_back(values[index]);
+  if (addends.back().size() < values.size()) {
+    std::vector<RowSegment> segments;
+    for (size_t part = 0; part < GetGroupSpace(); ++part) {
+      segments.push_back({.count = GetShape(part).row_count});
+      if (!addends[part].empty()) segments.back().source = AddVectors(*builder_, addends[part]);
+    }
+    addends.back().push_back(grouping_.SumGroups(grouping_.Sort(builder_->AddRows(segments))));
+  }
+  return AddVectors(*builder_, addends.back());
+}
+
+Block KeyIndex::SpreadToPart(const Block& groups, size_t space) const {
+  size_t start = 0;
+  for (size_t part = 0; part < space; ++part) start += GetShape(part).row_count;
+  const RowMap spread = [&](const std::vector<ValueId>& values) {
+    const ValueId all_parts = grouping_.Unsort(grouping_.SpreadGroups(values.front()));
+    return SliceRows(*builder_, all_parts, start, GetShape(space).row_count);
+  };
+  Block result = SumExclusiveRows(*builder_, {groups}, GetShape(space), spread, true);
+  result.space = space;
+  return result;
+}
+
+SecretValue KeyIndex::SortParts(const std::vector<std::optional<SecretValue>>& part_values,
+                                const SqlType& type) const {
+  std::vector<Block> parts;
+  for (size_t part = 0; part < part_values.size(); ++part) {
+    parts.push_back(
+        {.shape = GetShape(part), .columns = {{0, part_values[part].value_or(MakeConstantValue({}, type))}}});
+  }
+  const RowMap sort = [&](const std::vector<ValueId>& values) {
+    return grouping_.Sort(ConcatenateRows(*builder_, values));
+  };
+  return MapRows(*builder_, parts, grouping_.GetShape(), sort).columns.at(0);
+}
+
+bool SecretTable::IsKeyedWithin(const ColumnSet& columns) const {
+  return index != nullptr && std::ranges::all_of(key_columns, [&](const ColumnSet& aliases) {
+           return std::ranges::any_of(aliases, [&](ColumnId column) { return columns.contains(column); });
+         });
+}
+
+ValueId BuildEqualityKey(const SecureContext& context, const Block& block,
+                         const std::vector<ColumnId>& columns) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const RowOperations rows = context.GetRows(block.shape);
+  std::vector<ValueId> sort_keys;
+  for (const ColumnId column : columns) {
+    if (!block.columns.at(column).constant) sort_keys.push_back(rows.GetSortKey(block.columns.at(column)));
+  }
+  if (sort_keys.empty()) return rows.GetBit({});
+  const ValueId key = rows.ConcatenateBits(sort_keys);
+  const size_t key_width = builder.GetBitWidth(key);
+  const size_t fingerprint_width = kFingerprintSecurityBits + std::bit_width(block.shape.GetTotalRowCount()) +
+                                   std::bit_width(block.shape.row_count) - 1;
+  if (key_width <= fingerprint_width) return key;
+  return builder.AddCircuit(
+      std::format("fingerprint {} {}", context.GetHashSeed(), fingerprint_width), {key},
+      [&] { return BuildFingerprintCircuit(context.GetHashSeed(), key_width, fingerprint_width); });
+}
+
+std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context,
+                                                    const std::vector<Block>& keys,
+                                                    std::optional<size_t> max_group_size, std::string name) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const Block all_keys = ConcatenateBlocks(builder, keys);
+  std::vector<ColumnId> columns;
+  for (const auto& [column, value] : all_keys.columns) columns.push_back(column);
+  const Grouping grouping =
+      Grouping::SortByKey(builder, BuildEqualityKey(context, all_keys, columns), max_group_size);
+  return std::make_shared<const KeyIndex>(builder, keys, grouping, std::move(name));
+}
+
+}  // namespace tercet

@@ -1,0 +1,67 @@
+// The alignment of several lists of keys, on which joins and aggregates by that key run without sorting.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "secure/grouping.h"
+
+namespace tercet {
+
+// Groups the concatenated rows of its parts by key. Its row spaces are each part, numbered from 0, and
+// the group order, numbered GetGroupSpace(). Operators do not depend on how the grouping was built.
+class KeyIndex {
+ public:
+  // `keys` has one block per part, with equal partition counts. Key column i has the ColumnId i.
+  KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, const Grouping& grouping,
+           std::string name);
+
+  const Grouping& GetGrouping() const { return grouping_; }
+  const std::string& GetName() const { return name_; }
+  size_t GetGroupSpace() const { return spaces_.size() - 1; }
+  Shape GetShape(size_t space) const { return spaces_.at(space).shape; }
+  const SecretValue& GetKey(size_t space, size_t key_position) const {
+    return spaces_.at(space).columns.at(key_position);
+  }
+
+  // The sum, per group, of values[i] in the space spaces[i].
+  ValueId SumByKey(const std::vector<ValueId>& values, const std::vector<size_t>& spaces) const;
+  // Copies each group's row of `groups` to the group's rows in the part `space`.
+  Block SpreadToPart(const Block& groups, size_t space) const;
+  // The rows of all parts in sorted order. Parts without a value are NULL.
+  SecretValue SortParts(const std::vector<std::optional<SecretValue>>& part_values,
+                        const SqlType& type) const;
+
+ private:
+  ProgramBuilder* builder_;
+  Grouping grouping_;
+  std::string name_;
+  std::vector<Block> spaces_;  // the keys in each space
+};
+
+// A union of blocks with equal columns.
+struct SecretTable {
+  std::vector<Block> blocks;
+  // If set, each block lies in a space of `index`, has at most one valid row per key, and in valid rows
+  // each of key_columns[i] equals key column i.
+  std::shared_ptr<const KeyIndex> index;
+  std::vector<ColumnSet> key_columns;
+
+  // True if the table has an index, and `columns` include its whole key.
+  bool IsKeyedWithin(const ColumnSet& columns) const;
+};
+
+// Planes that are equal exactly in the rows of one partition that agree on `columns`, NULLs counting as
+// equal. Wide keys become a seeded linear hash, which is free on Boolean shares and has a collision in the
+// block with probability below 2^-50.
+ValueId BuildEqualityKey(const SecureContext& context, const Block& block,
+                         const std::vector<ColumnId>& columns);
+
+// Builds the index by an oblivious sort of all columns of `keys`, which has one block per part.
+std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context,
+                                                    const std::vector<Block>& keys,
+                                                    std::optional<size_t> max_group_size, std::string name);
+
+}  // namespace tercet

@@ -1,0 +1,187 @@
+#include "secure/operators/aggregate.h"
+
+#include <algorithm>
+#include <format>
+
+#include "secure/operators/measure.h"
+#include "secure/operators/reducers.h"
+#include "secure/operators/row_operators.h"
+
+namespace tercet {
+namespace {
+
+// An indicator costs about 3 words per row and group, and a sort about as much as 32 indicators. For few
+// rows bytes do not matter, and indicators save the sort's rounds.
+constexpr size_t kMaxDenseGroups = 32;
+constexpr size_t kMaxDenseGroupsOfSmallInput = 128;
+constexpr size_t kSmallInputRows = 4096;
+// The most blocks into which a block is split to keep an aggregate on its key index.
+constexpr size_t kMaxSplitCount = 16;
+
+class Aggregator {
+ public:
+  Aggregator(SecureContext& context, const PlanPtr& node)
+      : context_(context), node_(node), aggregate_(*node->GetIf<Aggregate>()) {
+    const PlanProperties& properties = context.GetAnalyzer().GetProperties(node);
+    for (size_t index = 0; index < node->columns.size(); ++index) {
+      const PlanColumn& column = node->columns[index];
+      if (index < aggregate_.groups.size()) {
+        group_columns_.push_back(column);
+      } else {
+        measures_.push_back(MakeMeasure(aggregate_.calls[index - aggregate_.groups.size()], column,
+                                        properties.columns.at(column.id).bounds));
+      }
+    }
+  }
+
+  SecretTable Run(const SecretTable& input) {
+    SecretTable table = EvaluateArguments(input);
+    ClassifyGroupColumns(table.blocks);
+    const bool is_keyed = table.IsKeyedWithin({secret_columns_.begin(), secret_columns_.end()});
+    if (is_keyed && SplitNonKeyColumns(table)) return AggregateByIndex(table);
+    if (is_keyed || !CanUseIndicators(table.blocks)) return AggregateBySort(table.blocks, is_keyed);
+    return AggregateByIndicators(table.blocks);
+  }
+
+ private:
+  // A table with the output's columns: the groups, and each row's contribution to each measure.
+  SecretTable EvaluateArguments(const SecretTable& input) {
+    SecretTable table = ProjectTable(context_, input, aggregate_.groups, group_columns_);
+    for (size_t block = 0; block < input.blocks.size(); ++block) {
+      for (size_t call = 0; call < measures_.size(); ++call) {
+        table.blocks[block].columns[measures_[call].column.id] =
+            EvaluateContribution(context_, input.blocks[block], aggregate_.calls[call], measures_[call]);
+      }
+    }
+    return table;
+  }
+
+  void ClassifyGroupColumns(const std::vector<Block>& blocks) {
+    for (const PlanColumn& column : group_columns_) {
+      // Constants are compared by representation, which differs from equality for DOUBLE.
+      const bool is_constant = column.type.kind != TypeKind::kDouble && IsConstantPerBlock(blocks, column.id);
+      (is_constant ? constant_columns_ : secret_columns_).push_back(column.id);
+    }
+  }
+
+  // Makes every secret grouping column outside the index key constant, if they have few possible values.
+  bool SplitNonKeyColumns(SecretTable& table) {
+    std::vector<ColumnId> columns = secret_columns_;
+    for (const ColumnSet& aliases : table.key_columns) {
+      std::erase_if(columns, [&](ColumnId column) { return aliases.contains(column); });
+    }
+    if (CountDenseGroups(table.blocks, columns) > kMaxSplitCount) return false;
+    for (const ColumnId column : columns) {
+      table.blocks = SplitByValue(context_, table.blocks, column);
+      constant_columns_.push_back(column);
+    }
+    return true;
+  }
+
+  bool CanUseIndicators(const std::vector<Block>& blocks) const {
+    if (secret_columns_.empty()) return true;
+    if (std::ranges::count(measures_, MeasureKind::kCombining, &Measure::kind) > 0) return false;
+    return CountDenseGroups(blocks, secret_columns_) <=
+           (CountRows(blocks) <= kSmallInputRows ? kMaxDenseGroupsOfSmallInput : kMaxDenseGroups);
+  }
+
+  // Calls `reduce` on each set of blocks that agree on the constant grouping columns.
+  std::vector<Block> ReduceEachClass(const std::vector<Block>& blocks,
+                                     const std::function<Block(const std::vector<Block>&)>& reduce) const {
+    std::vector<Block> results;
+    for (const std::vector<size_t>& indexes : GroupByConstants(blocks, constant_columns_)) {
+      std::vector<Block> members;
+      members.reserve(indexes.size());
+      for (const size_t index : indexes) members.push_back(blocks[index]);
+      Block& result = results.emplace_back(reduce(members));
+      for (const ColumnId column : constant_columns_)
+        result.columns[column] = members.front().columns.at(column);
+    }
+    return results;
+  }
+
+  SecretTable AggregateByIndex(const SecretTable& table) {
+    context_.AddStep("secret: aggregate on the " + table.index->GetName());
+    SecretTable result{.index = table.index, .key_columns = table.key_columns};
+    result.blocks = ReduceEachClass(table.blocks, [&](const std::vector<Block>& blocks) {
+      return Reduce(blocks, *MakeIndexReducer(context_, {blocks, table.index, table.key_columns}), true);
+    });
+    return result;
+  }
+
+  SecretTable AggregateByIndicators(const std::vector<Block>& input) {
+    std::vector<Block> results = ReduceEachClass(input, [&](std::vector<Block> blocks) {
+      if (CountRows(blocks) <= kSmallInputRows) blocks = {ConcatenateBlocks(context_.GetBuilder(), blocks)};
+      return Reduce(blocks, *MakeDenseReducer(context_, blocks, secret_columns_), !group_columns_.empty());
+    });
+    context_.AddStep(std::format("secret: aggregate {} rows into {} possible groups by dot products",
+                                 CountRows(input), CountRows(results)));
+    // One block lets later circuits run on all groups at once.
+    return {.blocks = {ConcatenateBlocks(context_.GetBuilder(), results)}};
+  }
+
+  // With `is_partitioned_by_groups`, no group spans two partitions.
+  SecretTable AggregateBySort(const std::vector<Block>& input, bool is_partitioned_by_groups) {
+    ProgramBuilder& builder = context_.GetBuilder();
+    const uint64_t group_bound =
+        context_.GetAnalyzer().GetDistinctBound(node_, {secret_columns_.begin(), secret_columns_.end()});
+    const auto reduce = [&](const Block& block) {
+      return Reduce({block}, *MakeSortReducer(context_, block, secret_columns_, group_bound), false);
+    };
+    context_.AddStep(std::format("secret: aggregate {} rows by an oblivious sort", CountRows(input)));
+    return {.blocks = ReduceEachClass(input, [&](const std::vector<Block>& blocks) {
+              Block block = ConcatenateBlocks(builder, blocks);
+              if (is_partitioned_by_groups) return reduce(block);
+              if (block.shape.partition_count > 1 && group_bound < block.shape.row_count / 2)
+                block = reduce(block);
+              return reduce(CollectRows(builder, block));
+            })};
+  }
+
+  // With `drops_empty_groups`, output rows without a valid input row become invalid.
+  Block Reduce(const std::vector<Block>& blocks, const Reducer& reducer, bool drops_empty_groups) const {
+    Block result = reducer.GetGroups();
+    Summation summation{.output_shape = result.shape,
+                        .max_row_count = reducer.GetMaxGroupSize(),
+                        .sum = [&](const std::vector<ValueId>& values) { return reducer.Sum(values); }};
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      summation.input_shapes.push_back(blocks[index].shape);
+      Condition& condition = summation.input_conditions.emplace_back(blocks[index].is_valid);
+      for (const ValueId term : reducer.GetAppliedCondition(index).terms) condition.terms.erase(term);
+    }
+    if (drops_empty_groups) {
+      result.is_valid =
+          Conjoin(result.is_valid, summation.TestAny(context_, std::vector<Condition>(blocks.size())));
+    }
+    for (const Measure& measure : measures_) {
+      const bool is_combining = measure.kind == MeasureKind::kCombining;
+      std::vector<SecretValue> values;
+      values.reserve(blocks.size());
+      for (const Block& block : blocks) {
+        values.push_back(MakeNullUnless(context_.GetBuilder(), block.shape,
+                                        block.columns.at(measure.column.id),
+                                        is_combining ? block.is_valid : Condition{}));
+      }
+      result.columns[measure.column.id] =
+          is_combining ? reducer.Combine(values, MakeCombiner(context_, measure))
+                       : SumMeasure(context_, measure, values, summation, !group_columns_.empty());
+    }
+    return result;
+  }
+
+  SecureContext& context_;
+  PlanPtr node_;
+  const Aggregate& aggregate_;
+  std::vector<PlanColumn> group_columns_;
+  std::vector<Measure> measures_;
+  std::vector<ColumnId> constant_columns_;
+  std::vector<ColumnId> secret_columns_;
+};
+
+}  // namespace
+
+SecretTable AggregateTable(SecureContext& context, const PlanPtr& node, const SecretTable& input) {
+  return Aggregator(context, node).Run(input);
+}
+
+}  // namespace tercet

@@ -1,0 +1,161 @@
+#include "secure/operators/join.h"
+
+#include <format>
+
+#include "common/error.h"
+#include "plan/plan_formatter.h"
+#include "secure/operators/join_methods.h"
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// The pairs of one partition must fit in the memory of one task.
+constexpr size_t kMaxNestedLoopPairs = size_t{1} << 23;
+
+// The matches of the rows of one probe block.
+struct Matches {
+  // Probe and build columns, valid where both rows are valid and match.
+  std::vector<Block> pairs;
+  // In the probe rows. Arbitrary where the probe row is invalid.
+  Condition has_match;
+  // If no probe row has two matches and the pairs lie in the probe rows: the matching build row.
+  std::optional<Block> only_match;
+};
+
+Block PairBlocks(Block probe, const Block& build) {
+  probe.is_valid = Conjoin(probe.is_valid, build.is_valid);
+  probe.columns.insert(build.columns.begin(), build.columns.end());
+  return probe;
+}
+
+Matches MatchCandidates(SecureContext& context, const ProbeBlock& block, const JoinCandidates& join) {
+  std::vector<Block> matching;
+  std::vector<Condition> conditions;
+  for (Block candidate : block.candidates) {
+    Condition is_match = context.TestConjuncts(PairBlocks(block.probe, candidate), join.residuals);
+    if (is_match.is_false) continue;
+    // Without the probe's own terms, the same candidate serves every probe block of a space.
+    for (const ValueId term : block.probe.is_valid.terms) {
+      if (!candidate.is_valid.terms.contains(term)) is_match.terms.erase(term);
+    }
+    candidate.is_valid = is_match;
+    conditions.push_back(is_match);
+    matching.push_back(std::move(candidate));
+  }
+  Matches matches{.has_match = context.GetRows(block.probe.shape).Disjoin(conditions)};
+  if (matching.size() > 1 && join.has_one_match_at_most) {
+    ProgramBuilder& builder = context.GetBuilder();
+    const RowMap add = [&](const std::vector<ValueId>& values) { return AddVectors(builder, values); };
+    matching = {SumExclusiveRows(builder, matching, block.probe.shape, add, true)};
+  }
+  if (matching.size() == 1) matches.only_match = matching.front();
+  for (const Block& candidate : matching) matches.pairs.push_back(PairBlocks(block.probe, candidate));
+  return matches;
+}
+
+Matches MatchAllPairs(SecureContext& context, const PlanPtr& node, const Block& probe,
+                      const JoinCandidates& join) {
+  const size_t probe_row_count = probe.shape.row_count;
+  const size_t build_row_count = join.nested_build->shape.row_count;
+  if (probe_row_count > kMaxNestedLoopPairs / build_row_count) {
+    const ColumnNames names = InferColumnNames(node, context.GetAnalyzer().GetCatalog().federation);
+    throw UserError(
+        std::format("the join on {} is many-to-many and would pair {} shared rows with {}; aggregate one "
+                    "side by the join "
+                    "columns first, or declare them `unique` in the federation file",
+                    FormatExpression(node->GetIf<Join>()->condition, names), probe.shape.GetTotalRowCount(),
+                    build_row_count));
+  }
+  ProgramBuilder& builder = context.GetBuilder();
+  const size_t pair_count = probe_row_count * build_row_count;
+  Block pairs =
+      PairBlocks(SelectRows(builder, probe, {.count = pair_count, .period = probe_row_count}),
+                 SelectRows(builder, *join.nested_build, {.count = pair_count, .repeat = probe_row_count}));
+  pairs.is_valid = context.TestConjuncts(pairs, join.residuals);
+  const ValueId match_count =
+      builder.AddRowSum(context.GetIndicator(pairs.shape, pairs.is_valid), probe_row_count);
+  return {.pairs = {pairs},
+          .has_match = context.GetRows(probe.shape).TestNonzero(match_count, {0, build_row_count})};
+}
+
+Block KeepUnmatched(const SecureContext& context, Block probe, const Matches& matches) {
+  probe.is_valid = Conjoin(probe.is_valid, context.GetRows(probe.shape).Negate(matches.has_match));
+  return probe;
+}
+
+Block AppendNulls(Block block, const PlanPtr& absent_side) {
+  block.columns.merge(MakeEmptyBlock(absent_side->columns).columns);
+  return block;
+}
+
+// The output blocks of the join type `type` for one probe block. kFull stands for its part that kLeft lacks.
+std::vector<Block> BuildOutput(const SecureContext& context, JoinType type, const PlanPtr& node,
+                               const PlanPtr& build_plan, Block probe, Matches matches) {
+  switch (type) {
+    case JoinType::kInner:
+      return std::move(matches.pairs);
+    case JoinType::kLeft:
+      if (!matches.only_match) {
+        matches.pairs.push_back(AppendNulls(KeepUnmatched(context, probe, matches), build_plan));
+        return std::move(matches.pairs);
+      }
+      for (const auto& [column, value] : matches.only_match->columns) {
+        probe.columns[column] =
+            MakeNullUnless(context.GetBuilder(), probe.shape, value, matches.only_match->is_valid);
+      }
+      return {probe};
+    case JoinType::kFull:
+      return {AppendNulls(KeepUnmatched(context, probe, matches), build_plan)};
+    case JoinType::kSemi:
+      probe.is_valid = Conjoin(probe.is_valid, matches.has_match);
+      return {probe};
+    case JoinType::kAnti:
+      return {KeepUnmatched(context, probe, matches)};
+    case JoinType::kMark:
+      probe.columns[node->columns.back().id] = MakeBooleanValue(context.GetBuilder(), matches.has_match);
+      return {probe};
+  }
+  FailCheck("unknown join type");
+}
+
+SecretTable ProbeSide(SecureContext& context, JoinType type, const PlanPtr& node,
+                      const std::array<SecretTable, 2>& inputs, size_t probe_side) {
+  const JoinCandidates join = JoinMethod(context, node, inputs, probe_side).FindCandidates();
+  context.AddStep("secret: join " + join.method);
+  SecretTable result;
+  for (const ProbeBlock& block : join.blocks) {
+    Matches matches = join.nested_build ? MatchAllPairs(context, node, block.probe, join)
+                                        : MatchCandidates(context, block, join);
+    std::ranges::move(
+        BuildOutput(context, type, node, node->inputs[1 - probe_side], block.probe, std::move(matches)),
+        std::back_inserter(result.blocks));
+  }
+  if (!join.keeps_probe_index) return result;
+  result.index = inputs[probe_side].index;
+  result.key_columns = inputs[probe_side].key_columns;
+  for (size_t position = 0; type == JoinType::kInner && position < join.build_key_columns.size();
+       ++position) {
+    result.key_columns[position].insert(join.build_key_columns[position].begin(),
+                                        join.build_key_columns[position].end());
+  }
+  return result;
+}
+
+}  // namespace
+
+SecretTable JoinTables(SecureContext& context, const PlanPtr& node,
+                       const std::array<SecretTable, 2>& inputs) {
+  const JoinType type = node->GetIf<Join>()->type;
+  if (type == JoinType::kFull) {
+    SecretTable result{.blocks = ProbeSide(context, JoinType::kLeft, node, inputs, 0).blocks};
+    std::ranges::move(ProbeSide(context, JoinType::kFull, node, inputs, 1).blocks,
+                      std::back_inserter(result.blocks));
+    return result;
+  }
+  const bool is_swapped = type == JoinType::kInner && JoinMethod(context, node, inputs, 1).EstimateCost() <
+                                                          JoinMethod(context, node, inputs, 0).EstimateCost();
+  return ProbeSide(context, type, node, inputs, is_swapped ? 1 : 0);
+}
+
+}  // namespace tercet

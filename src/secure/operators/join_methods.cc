@@ -1,0 +1,278 @@
+#include "secure/operators/join_methods.h"
+
+#include <algorithm>
+#include <format>
+
+#include "secure/operators/join_condition.h"
+#include "secure/operators/reducers.h"
+#include "secure/operators/row_operators.h"
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// Comparing each probe row with this many rows costs about as much as a sort.
+constexpr size_t kMaxBroadcastRows = 32;
+// The most slots into which the secret values of the build side are split.
+constexpr size_t kMaxSplitSlots = 64;
+
+// The column of which `expression` is a one-to-one function.
+std::optional<ColumnId> FindInjectiveSource(const ExpressionPtr& expression) {
+  if (expression->kind == ExpressionKind::kColumn) return expression->column;
+  if (expression->kind != ExpressionKind::kCast || !expression->function.empty()) return std::nullopt;
+  const auto is_number = [](const SqlType& type) {
+    return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
+  };
+  const ExpressionPtr& argument = expression->arguments.front();
+  const bool is_lossless = is_number(expression->type) && is_number(argument->type) &&
+                           expression->type.scale >= argument->type.scale;
+  return is_lossless ? FindInjectiveSource(argument) : std::nullopt;
+}
+
+bool IsColumnIn(const ExpressionPtr& expression, const ColumnSet& columns) {
+  return expression->kind == ExpressionKind::kColumn && columns.contains(expression->column);
+}
+
+// Moves the one valid row per key of `slot` to the space `space`.
+Block MoveToSpace(ProgramBuilder& builder, const KeyIndex& index, const std::vector<Block>& slot,
+                  size_t space) {
+  std::vector<size_t> spaces;
+  spaces.reserve(slot.size());
+  for (const Block& block : slot) spaces.push_back(block.space);
+  if (std::ranges::count(spaces, space) == std::ssize(spaces)) {
+    if (slot.size() == 1) return slot.front();
+    const RowMap add = [&](const std::vector<ValueId>& values) { return AddVectors(builder, values); };
+    return SumExclusiveRows(builder, slot, index.GetShape(space), add, true);
+  }
+  if (space != index.GetGroupSpace()) {
+    return index.SpreadToPart(MoveToSpace(builder, index, slot, index.GetGroupSpace()), space);
+  }
+  const RowMap sum_by_key = [&](const std::vector<ValueId>& values) {
+    return index.SumByKey(values, spaces);
+  };
+  Block groups = SumExclusiveRows(builder, slot, index.GetShape(space), sum_by_key, false);
+  groups.is_valid = Conjoin(groups.is_valid, index.GetGrouping().IsGroup());
+  return groups;
+}
+
+}  // namespace
+
+JoinMethod::JoinMethod(SecureContext& context, PlanPtr node, const std::array<SecretTable, 2>& inputs,
+                       size_t probe_side)
+    : context_(context),
+      node_(std::move(node)),
+      build_plan_(node_->inputs[1 - probe_side]),
+      probe_(inputs[probe_side]),
+      build_(inputs[1 - probe_side]) {
+  for (const JoinEquality& equality : FindJoinEqualities(node_)) {
+    equalities_.push_back({equality.conjunct, equality.sides[probe_side], equality.sides[1 - probe_side],
+                           equality.matches_nulls});
+  }
+  if (const std::optional<std::vector<KeyPair>> key = FindIndexKey()) {
+    kind_ = Kind::kKeyIndex;
+    key_ = *key;
+    slots_ = FormSlots(build_.blocks, key_, true).value();
+  } else if (CountRows(build_.blocks) <= kMaxBroadcastRows) {
+    kind_ = Kind::kBroadcast;
+  } else if (!equalities_.empty()) {
+    if (std::optional<std::vector<Slot>> slots =
+            FormSlots(build_.blocks, equalities_, IsBuildUniquePerOwner())) {
+      kind_ = Kind::kSort;
+      key_ = equalities_;
+      slots_ = std::move(*slots);
+    }
+  }
+}
+
+std::array<size_t, 3> JoinMethod::EstimateCost() const {
+  size_t moved_bit_count = 0;
+  for (const auto& [column, value] : build_.blocks.front().columns) {
+    const bool is_key =
+        std::ranges::any_of(key_, [&](const KeyPair& pair) { return IsColumnIn(pair.build, {column}); });
+    if (!is_key && !value.constant)
+      moved_bit_count += GetEncodedRange(value.type, value.bounds).GetBitWidth();
+  }
+  return {static_cast<size_t>(kind_), key_.empty() ? CountRows(build_.blocks) : slots_.size(),
+          moved_bit_count};
+}
+
+JoinCandidates JoinMethod::FindCandidates() const {
+  JoinCandidates result{.residuals = SplitConjunction(node_->GetIf<Join>()->condition),
+                        .has_one_match_at_most = IsBuildUnique(equalities_, {}),
+                        .keeps_probe_index = kind_ == Kind::kKeyIndex || kind_ == Kind::kBroadcast};
+  for (const KeyPair& pair : key_) std::erase(result.residuals, pair.conjunct);
+  switch (kind_) {
+    case Kind::kKeyIndex:
+      result.blocks = LookUp(*probe_.index, probe_.blocks, slots_);
+      result.build_key_columns = build_.key_columns;
+      result.method = "on the " + probe_.index->GetName();
+      break;
+    case Kind::kBroadcast:
+      result.blocks = Broadcast();
+      result.method = std::format("by a broadcast of {} rows", CountRows(build_.blocks));
+      break;
+    case Kind::kSort:
+      result.blocks = LookUpBySort();
+      result.method = std::format("by an oblivious sort of {} and {} rows", CountRows(probe_.blocks),
+                                  CountRows(build_.blocks));
+      break;
+    case Kind::kNestedLoop: {
+      ProgramBuilder& builder = context_.GetBuilder();
+      const Block probe = ConcatenateBlocks(builder, probe_.blocks);
+      result.blocks = {{.probe = probe}};
+      result.nested_build =
+          BroadcastRows(builder, ConcatenateBlocks(builder, build_.blocks), probe.shape.partition_count);
+      result.method = std::format("by a nested loop over {} and {} rows", CountRows(probe_.blocks),
+                                  CountRows(build_.blocks));
+      break;
+    }
+  }
+  return result;
+}
+
+std::optional<std::vector<JoinMethod::KeyPair>> JoinMethod::FindIndexKey() const {
+  if (probe_.index == nullptr || probe_.index != build_.index) return std::nullopt;
+  std::vector<KeyPair> key;
+  for (size_t position = 0; position < probe_.key_columns.size(); ++position) {
+    const auto pair = std::ranges::find_if(equalities_, [&](const KeyPair& equality) {
+      return IsColumnIn(equality.probe, probe_.key_columns[position]) &&
+             IsColumnIn(equality.build, build_.key_columns[position]);
+    });
+    if (pair == equalities_.end()) return std::nullopt;
+    key.push_back(*pair);
+  }
+  return key;
+}
+
+bool JoinMethod::IsBuildUnique(const std::vector<KeyPair>& key,
+                               const std::vector<ColumnId>& extra_columns) const {
+  ColumnSet columns(extra_columns.begin(), extra_columns.end());
+  for (const KeyPair& pair : key) {
+    if (const std::optional<ColumnId> column = FindInjectiveSource(pair.build)) columns.insert(*column);
+  }
+  return context_.GetAnalyzer().IsUnique(build_plan_, columns);
+}
+
+// A block of a local relation holds rows of one owner only.
+bool JoinMethod::IsBuildUniquePerOwner() const {
+  PlanAnalyzer& analyzer = context_.GetAnalyzer();
+  if (analyzer.GetProperties(build_plan_).placement != Placement::kLocal) return false;
+  ColumnSet columns;
+  for (const KeyPair& pair : equalities_) {
+    if (const std::optional<ColumnId> column = FindInjectiveSource(pair.build)) columns.insert(*column);
+  }
+  return analyzer.IsUniquePerOwner(build_plan_, columns);
+}
+
+std::optional<std::vector<JoinMethod::Slot>> JoinMethod::FormSlots(const std::vector<Block>& blocks,
+                                                                   const std::vector<KeyPair>& key,
+                                                                   bool is_unique_per_block) const {
+  // The columns whose values may tell slots apart, the ones with the most values first.
+  std::vector<ColumnId> columns;
+  for (const auto& [column, value] : blocks.front().columns) {
+    const bool can_split = !is_unique_per_block && CountDenseGroups(blocks, {column}) <= kMaxSplitSlots;
+    if (value.type.kind != TypeKind::kDouble && (can_split || IsConstantPerBlock(blocks, column)))
+      columns.push_back(column);
+  }
+  std::ranges::stable_sort(columns, std::greater(),
+                           [&](ColumnId column) { return CountDenseGroups(blocks, {column}); });
+  std::vector<Slot> slots;
+  if (!IsBuildUnique(key, columns)) {
+    if (!is_unique_per_block) return std::nullopt;
+    for (const Block& block : blocks) slots.push_back({block});
+    return slots;
+  }
+  for (const ColumnId column : std::vector(columns)) {
+    std::vector<ColumnId> others = columns;
+    std::erase(others, column);
+    if (IsBuildUnique(key, others)) columns = std::move(others);
+  }
+  if (!is_unique_per_block && CountDenseGroups(blocks, columns) > kMaxSplitSlots) return std::nullopt;
+  std::vector<Block> split_blocks = blocks;
+  for (const ColumnId column : columns) split_blocks = SplitByValue(context_, split_blocks, column);
+  for (const std::vector<size_t>& indexes : GroupByConstants(split_blocks, columns)) {
+    Slot& slot = slots.emplace_back();
+    for (const size_t index : indexes) slot.push_back(split_blocks[index]);
+  }
+  return slots;
+}
+
+std::vector<ProbeBlock> JoinMethod::LookUp(const KeyIndex& index, const std::vector<Block>& probe_blocks,
+                                           std::vector<Slot> slots) const {
+  for (Slot& slot : slots) {
+    for (Block& block : slot) {
+      for (const KeyPair& pair : key_) {
+        if (!pair.matches_nulls)
+          block.is_valid = Conjoin(block.is_valid, context_.Evaluate(block, pair.build).not_null);
+      }
+    }
+  }
+  std::map<size_t, std::vector<Block>> candidates_by_space;
+  std::vector<ProbeBlock> result;
+  for (const Block& probe : probe_blocks) {
+    const auto [candidates, is_new] = candidates_by_space.try_emplace(probe.space);
+    for (size_t slot = 0; is_new && slot < slots.size(); ++slot) {
+      candidates->second.push_back(MoveToSpace(context_.GetBuilder(), index, slots[slot], probe.space));
+    }
+    ProbeBlock& block = result.emplace_back(ProbeBlock{probe, candidates->second});
+    // A matching row's key equals the probe row's, so the key need not move.
+    for (const KeyPair& pair : key_) {
+      if (pair.build->kind != ExpressionKind::kColumn || pair.build->type.kind == TypeKind::kDouble) continue;
+      SecretValue key = context_.Evaluate(probe, pair.probe);
+      for (Block& candidate : block.candidates) candidate.columns[pair.build->column] = key;
+    }
+  }
+  return result;
+}
+
+// Builds a key index for this join alone, in which each block of either side is one part.
+std::vector<ProbeBlock> JoinMethod::LookUpBySort() const {
+  ProgramBuilder& builder = context_.GetBuilder();
+  const Shape first_shape = probe_.blocks.front().shape;
+  const bool keeps_partitions =
+      std::ranges::all_of(
+          probe_.blocks,
+          [&](const Block& block) { return block.shape.partition_count == first_shape.partition_count; }) &&
+      CountRows(build_.blocks) * first_shape.partition_count <= CountRows(probe_.blocks);
+  std::vector<Block> keys;
+  const auto add_parts = [&](std::vector<Block> blocks, ExpressionPtr KeyPair::* side) {
+    for (Block& block : blocks) {
+      if (!keeps_partitions || side == &KeyPair::build) {
+        block = BroadcastRows(builder, block, keeps_partitions ? first_shape.partition_count : 1);
+      }
+      block.space = keys.size();
+      Block& part = keys.emplace_back(Block{.shape = block.shape});
+      for (size_t position = 0; position < key_.size(); ++position) {
+        part.columns[position] = context_.Evaluate(block, key_[position].*side);
+      }
+    }
+    return blocks;
+  };
+  const std::vector<Block> probe_blocks = add_parts(probe_.blocks, &KeyPair::probe);
+  const std::vector<Block> build_blocks = add_parts(build_.blocks, &KeyPair::build);
+  return LookUp(*BuildObliviousIndex(context_, keys, std::nullopt, ""), probe_blocks,
+                FormSlots(build_blocks, key_, IsBuildUniquePerOwner()).value());
+}
+
+std::vector<ProbeBlock> JoinMethod::Broadcast() const {
+  ProgramBuilder& builder = context_.GetBuilder();
+  std::vector<Block> build_rows;
+  for (const Block& block : build_.blocks) {
+    const Block collected = CollectRows(builder, block);
+    for (size_t row = 0; row < collected.shape.row_count; ++row) {
+      build_rows.push_back(SelectRows(builder, collected, {.count = 1, .start = row}));
+    }
+  }
+  std::vector<ProbeBlock> result;
+  for (const Block& probe : probe_.blocks) {
+    const RowMap repeat = [&](const std::vector<ValueId>& values) {
+      return RepeatScalar(builder, values.front(), probe.shape);
+    };
+    ProbeBlock& block = result.emplace_back(ProbeBlock{.probe = probe});
+    for (const Block& row : build_rows)
+      block.candidates.push_back(MapRows(builder, {row}, probe.shape, repeat));
+  }
+  return result;
+}
+
+}  // namespace tercet

@@ -1,0 +1,77 @@
+// The methods by which a join finds, for each row of its probe side, the candidate rows of its build side.
+// None opens a value that depends on the data, and none reveals how many rows match.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "secure/key_index.h"
+
+namespace tercet {
+
+struct ProbeBlock {
+  Block probe;
+  // Build-side columns in the rows of `probe`: each row has at most one candidate per block.
+  std::vector<Block> candidates;
+};
+
+struct JoinCandidates {
+  std::vector<ProbeBlock> blocks;
+  // For a nested loop, instead of ProbeBlock::candidates: the whole build side in each partition.
+  std::optional<Block> nested_build;
+  // What a probe row and a candidate must still satisfy to match.
+  std::vector<ExpressionPtr> residuals;
+  bool has_one_match_at_most = false;
+  // The probe blocks lie in the spaces of the probe side's index, if it has one.
+  bool keeps_probe_index = false;
+  // If the key index was used: the build side's aliases of its key columns.
+  std::vector<ColumnSet> build_key_columns;
+  std::string method;
+};
+
+// Chooses the cheapest method for the Join `node` with input `probe_side` (0 or 1) as the probe side:
+// the inputs' common key index, a broadcast of a few rows, an oblivious sort, or a nested loop.
+class JoinMethod {
+ public:
+  // `context` and `inputs` must outlive the object.
+  JoinMethod(SecureContext& context, PlanPtr node, const std::array<SecretTable, 2>& inputs,
+             size_t probe_side);
+
+  // Orders the methods of the two choices of `probe_side`; lower is cheaper.
+  std::array<size_t, 3> EstimateCost() const;
+  JoinCandidates FindCandidates() const;
+
+ private:
+  enum class Kind { kKeyIndex, kBroadcast, kSort, kNestedLoop };
+  // Build blocks among which each key has at most one valid row.
+  using Slot = std::vector<Block>;
+  struct KeyPair {
+    ExpressionPtr conjunct;
+    ExpressionPtr probe;
+    ExpressionPtr build;
+    bool matches_nulls = false;
+  };
+
+  std::optional<std::vector<KeyPair>> FindIndexKey() const;
+  bool IsBuildUnique(const std::vector<KeyPair>& key, const std::vector<ColumnId>& extra_columns) const;
+  std::optional<std::vector<Slot>> FormSlots(const std::vector<Block>& blocks,
+                                             const std::vector<KeyPair>& key, bool is_unique_per_block) const;
+  bool IsBuildUniquePerOwner() const;
+  std::vector<ProbeBlock> LookUp(const KeyIndex& index, const std::vector<Block>& probe_blocks,
+                                 std::vector<Slot> slots) const;
+  std::vector<ProbeBlock> LookUpBySort() const;
+  std::vector<ProbeBlock> Broadcast() const;
+
+  SecureContext& context_;
+  PlanPtr node_;
+  PlanPtr build_plan_;
+  const SecretTable& probe_;
+  const SecretTable& build_;
+  std::vector<KeyPair> equalities_;
+  Kind kind_ = Kind::kNestedLoop;
+  std::vector<KeyPair> key_;  // the equalities that the method enforces
+  std::vector<Slot> slots_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,133 @@
+#include "secure/operators/measure.h"
+
+#include <algorithm>
+#include <format>
+
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
+  const std::string& function = call.function;
+  const bool is_boolean = type.kind == TypeKind::kBoolean;
+  if (!call.is_distinct) {
+    if (function == "count" || function == "count_star") return MeasureKind::kCount;
+    if (function == "sum") return IsExactType(type) ? MeasureKind::kSum : MeasureKind::kCombining;
+    if (function == "bool_or" || function == "max")
+      return is_boolean ? MeasureKind::kAny : MeasureKind::kCombining;
+    if (function == "bool_and" || function == "min")
+      return is_boolean ? MeasureKind::kAll : MeasureKind::kCombining;
+  }
+  throw UserError(std::format(
+      "the aggregate {}{} is not supported on the rows of several owners; compute it per owner (group by the "
+      "owner column), or use count, sum, avg, min, max, bool_and, bool_or, a variance or a quantile",
+      function, call.is_distinct ? "(DISTINCT ...)" : ""));
+}
+
+// Keeps only the Boolean form, which each step of a chain of comparisons would otherwise recompute.
+SecretValue KeepBits(const RowOperations& rows, SecretValue value) {
+  if (value.constant) return value;
+  value.bits = rows.GetBits(value);
+  value.arithmetic.reset();
+  return value;
+}
+
+}  // namespace
+
+Measure MakeMeasure(const AggregateCall& call, const PlanColumn& column, const ValueBounds& bounds) {
+  return {GetMeasureKind(call, column.type), call.function, column, bounds};
+}
+
+SecretValue EvaluateContribution(SecureContext& context, const Block& block, const AggregateCall& call,
+                                 const Measure& measure) {
+  const RowOperations rows = context.GetRows(block.shape);
+  Condition counts = call.filter ? rows.TestTrue(context.Evaluate(block, call.filter)) : Condition{};
+  SecretValue value = MakeConstantValue(BigInt(1), measure.column.type);
+  if (!call.arguments.empty()) {
+    const SecretValue argument = context.Evaluate(block, call.arguments.front());
+    if (measure.kind == MeasureKind::kCount) {
+      counts = Conjoin(counts, argument.not_null);
+    } else {
+      value = measure.kind == MeasureKind::kCombining ? KeepBits(rows, argument) : argument;
+    }
+  }
+  return MakeNullUnless(context.GetBuilder(), block.shape, value, counts);
+}
+
+Combiner MakeCombiner(SecureContext& context, const Measure& measure) {
+  const SqlType& type = measure.column.type;
+  const std::vector<ExpressionPtr> operands = {MakeColumn(0, type), MakeColumn(1, type)};
+  const ExpressionPtr expression =
+      measure.function == "sum"
+          ? MakeFunction("coalesce", {MakeFunction("+", operands, type), operands[0], operands[1]}, type)
+          : MakeFunction(measure.function == "min" ? "least" : "greatest", operands, type);
+  return [&context, expression](Shape shape, const SecretValue& earlier, const SecretValue& later) {
+    const Block block{.shape = shape, .columns = {{0, earlier}, {1, later}}};
+    return KeepBits(context.GetRows(shape), context.Evaluate(block, expression));
+  };
+}
+
+ValueId GetSummand(const SecureContext& context, Shape shape, const SecretValue& value,
+                   const Condition& condition) {
+  const Condition counts = Conjoin(condition, value.not_null);
+  if (counts.is_false) return context.GetIndicator(shape, counts);
+  if (value.bounds.range.minimum == value.bounds.range.maximum) {
+    return context.GetBuilder().AddLinear(
+        {{value.bounds.range.minimum, context.GetIndicator(shape, counts)}});
+  }
+  const RowOperations rows = context.GetRows(shape);
+  return rows.GetArithmetic(rows.Mask(value, condition));
+}
+
+Condition Summation::TestAny(const SecureContext& context, const std::vector<Condition>& conditions) const {
+  if (std::ranges::all_of(conditions, &Condition::is_false)) return kFalseCondition;
+  std::vector<ValueId> indicators;
+  indicators.reserve(conditions.size());
+  for (size_t input = 0; input < conditions.size(); ++input) {
+    indicators.push_back(
+        context.GetIndicator(input_shapes[input], Conjoin(input_conditions[input], conditions[input])));
+  }
+  return context.GetRows(output_shape).TestNonzero(sum(indicators), {0, max_row_count});
+}
+
+SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
+                       const std::vector<SecretValue>& contributions, const Summation& summation,
+                       bool has_rows) {
+  const bool is_logical = measure.kind == MeasureKind::kAny || measure.kind == MeasureKind::kAll;
+  std::vector<Condition> not_nulls;
+  std::vector<Condition> witnesses;  // rows that decide kAny or kAll
+  std::vector<ValueId> summands;
+  for (size_t input = 0; input < contributions.size(); ++input) {
+    const SecretValue& value = contributions[input];
+    const RowOperations rows = context.GetRows(summation.input_shapes[input]);
+    not_nulls.push_back(value.not_null);
+    if (is_logical) {
+      const Condition is_true = rows.TestTrue(value);
+      witnesses.push_back(measure.kind == MeasureKind::kAny ? is_true
+                                                            : Conjoin(value.not_null, rows.Negate(is_true)));
+    } else {
+      summands.push_back(
+          GetSummand(context, summation.input_shapes[input], value, summation.input_conditions[input]));
+    }
+  }
+  SecretValue result;
+  if (is_logical) {
+    const Condition has_witness = summation.TestAny(context, witnesses);
+    result = MakeBooleanValue(context.GetBuilder(),
+                              measure.kind == MeasureKind::kAny
+                                  ? has_witness
+                                  : context.GetRows(summation.output_shape).Negate(has_witness));
+  } else {
+    result = MakeArithmeticValue(summation.sum(summands), measure.column.type, measure.bounds.range);
+    result.bounds.domain = measure.bounds.domain;
+  }
+  if (measure.kind == MeasureKind::kCount ||
+      (has_rows && std::ranges::all_of(not_nulls, &Condition::IsTrue))) {
+    return result;
+  }
+  return MakeNullUnless(context.GetBuilder(), summation.output_shape, result,
+                        summation.TestAny(context, not_nulls));
+}
+
+}  // namespace tercet

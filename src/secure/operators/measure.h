@@ -1,0 +1,55 @@
+// Aggregate calls in a form that can be applied again to its own results.
+#pragma once
+
+#include "secure/grouping.h"
+
+namespace tercet {
+
+enum class MeasureKind {
+  kCount,      // a sum that is 0 for no rows
+  kSum,        // of an exact type
+  kAny,        // OR, or MAX of BOOLEAN
+  kAll,        // AND, or MIN of BOOLEAN
+  kCombining,  // MIN, MAX, or SUM of DOUBLE: needs a Combiner
+};
+
+struct Measure {
+  MeasureKind kind = MeasureKind::kSum;
+  std::string function;
+  PlanColumn column;
+  ValueBounds bounds;  // of the result
+};
+
+// Throws UserError if `call` has no form on shares.
+Measure MakeMeasure(const AggregateCall& call, const PlanColumn& column, const ValueBounds& bounds);
+
+// What each row of `block` contributes to `measure`, the measure of `call`. For kCount it is 1 or NULL.
+SecretValue EvaluateContribution(SecureContext& context, const Block& block, const AggregateCall& call,
+                                 const Measure& measure);
+
+// `context` must outlive the result.
+Combiner MakeCombiner(SecureContext& context, const Measure& measure);
+
+// The encoding of `value` where `condition` holds and it is not NULL, else 0. Arithmetic.
+ValueId GetSummand(const SecureContext& context, Shape shape, const SecretValue& value,
+                   const Condition& condition);
+
+// Sums one arithmetic vector per input over the rows of each group or window frame.
+struct Summation {
+  std::vector<Shape> input_shapes;
+  std::vector<Condition> input_conditions;  // the rows that count
+  Shape output_shape;
+  size_t max_row_count = 0;  // that count toward one sum
+  RowMap sum;
+
+  // Holds where some row that counts satisfies its input's entry of `conditions`.
+  Condition TestAny(const SecureContext& context, const std::vector<Condition>& conditions) const;
+};
+
+// Evaluates a measure other than kCombining on `contributions`, one per input of `summation`. With
+// `has_rows`, each output row that matters is known to have a row that counts.
+SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
+                       const std::vector<SecretValue>& contributions, const Summation& summation,
+                       bool has_rows);
+
+}  // namespace tercet

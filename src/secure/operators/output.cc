@@ -1,0 +1,102 @@
+#include "secure/operators/output.h"
+
+#include <algorithm>
+
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// Narrows an exact value to its type's range, and records an error for the rows outside it.
+SecretValue EnforceTypeRange(SecureContext& context, const Block& block, const SecretValue& value) {
+  const RowOperations rows = context.GetRows(block.shape);
+  ValueBounds bounds = value.bounds;
+  if (IsExactType(value.type)) {
+    const Range limits = GetTypeRange(value.type);
+    const auto check = [&](const std::string& comparison, const BigInt& limit) {
+      const Condition exceeds =
+          rows.TestTrue(rows.Compare(comparison, value, MakeConstantValue(limit, value.type)));
+      context.AddError({ErrorClass::kOutOfRange, block.shape, Conjoin(block.is_valid, exceeds)});
+    };
+    if (bounds.range.minimum < limits.minimum) check("<", limits.minimum);
+    if (bounds.range.maximum > limits.maximum) check(">", limits.maximum);
+    bounds.range = UniteRanges(ClampRange(bounds.range, limits), {0, 0});
+  }
+  return rows.Reencode(value, bounds);
+}
+
+// One row: whether any recorded error of `error_class` occurs in any row.
+Condition TestErrors(const SecureContext& context, ErrorClass error_class) {
+  std::map<Shape, std::set<Condition>> conditions_by_shape;
+  for (const RowError& error : context.GetErrors()) {
+    if (error.error_class == error_class && !error.condition.is_false) {
+      conditions_by_shape[error.shape].insert(error.condition);
+    }
+  }
+  ProgramBuilder& builder = context.GetBuilder();
+  const RowOperations one_row = context.GetRows({});
+  std::vector<Condition> occurrences;
+  for (const auto& [shape, conditions] : conditions_by_shape) {
+    const Condition in_row = context.GetRows(shape).Disjoin({conditions.begin(), conditions.end()});
+    if (shape == Shape{}) {
+      occurrences.push_back(in_row);
+    } else {
+      const ValueId count = SumPartitions(builder, builder.AddRowSum(context.GetIndicator(shape, in_row)));
+      occurrences.push_back(one_row.TestNonzero(count, {0, shape.GetTotalRowCount()}));
+    }
+  }
+  return one_row.Disjoin(occurrences);
+}
+
+// One condition per ErrorClass, of which at most one holds. An owner's error zeroes its inputs, which may
+// cause further errors that would tell something about the other owners' rows: only the first class counts.
+std::vector<Condition> ClassifyErrors(const SecureContext& context) {
+  const RowOperations one_row = context.GetRows({});
+  std::vector<Condition> classes(kErrorClassCount);
+  Condition has_no_earlier_class;
+  for (const ErrorClass error_class : {ErrorClass::kPartitionOverflow, ErrorClass::kBoundExceeded,
+                                       ErrorClass::kOutOfRange, ErrorClass::kTooManyRows}) {
+    const Condition occurs = TestErrors(context, error_class);
+    classes[static_cast<size_t>(error_class)] = Conjoin(has_no_earlier_class, occurs);
+    has_no_earlier_class = Conjoin(has_no_earlier_class, one_row.Negate(occurs));
+  }
+  return classes;
+}
+
+}  // namespace
+
+SecretOutput BuildOutput(SecureContext& context, const Block& block,
+                         const std::vector<ExpressionPtr>& expressions,
+                         const std::vector<std::string>& names) {
+  ProgramBuilder& builder = context.GetBuilder();
+  std::vector<SecretValue> values;
+  values.reserve(expressions.size());
+  for (const ExpressionPtr& expression : expressions) {
+    values.push_back(EnforceTypeRange(context, block, context.Evaluate(block, expression)));
+  }
+
+  const RowOperations one_row = context.GetRows({});
+  const std::vector<Condition> errors = ClassifyErrors(context);
+  const auto repeat = [&](const Condition& condition) {
+    return RepeatScalar(builder, one_row.GetBit(condition), block.shape);
+  };
+  std::vector<ValueId> planes;
+  std::ranges::transform(errors, std::back_inserter(planes), repeat);
+  const Condition is_released =
+      Conjoin(block.is_valid, {.terms = {repeat(one_row.Negate(one_row.Disjoin(errors)))}});
+
+  const RowOperations rows = context.GetRows(block.shape);
+  planes.push_back(rows.GetBit(is_released));
+  SecretOutput output;
+  for (size_t index = 0; index < values.size(); ++index) {
+    // The release does not rely on what earlier operators claim about zeros.
+    const ValueId is_present = rows.GetBit(Conjoin(is_released, values[index].not_null));
+    planes.push_back(is_present);
+    planes.push_back(builder.AddMask(is_present, rows.GetBits(values[index])));
+    output.columns.push_back({names[index], expressions[index]->type, values[index].bounds});
+  }
+  output.value = rows.ConcatenateBits(planes);
+  return output;
+}
+
+}  // namespace tercet

@@ -1,0 +1,268 @@
+#include "secure/operators/reducers.h"
+
+#include <algorithm>
+#include <span>
+
+#include "common/error.h"
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// Combines values of one shape row by row, in a balanced tree.
+SecretValue CombineAll(Shape shape, std::span<const SecretValue> values, const Combiner& combine) {
+  if (values.size() == 1) return values.front();
+  const size_t half = values.size() / 2;
+  const SecretValue earlier = CombineAll(shape, values.first(half), combine);
+  return combine(shape, earlier, CombineAll(shape, values.subspan(half), combine));
+}
+
+// Combines all rows of each partition of a block whose only column is 0.
+Block CombineRows(ProgramBuilder& builder, Block block, const Combiner& combine) {
+  while (block.shape.row_count > 1) {
+    const size_t half = block.shape.row_count / 2;
+    Block next = SelectRows(builder, block, {.count = half});
+    const Block later = SelectRows(builder, block, {.count = half, .start = half});
+    next.columns[0] = combine(next.shape, next.columns[0], later.columns.at(0));
+    if (2 * half < block.shape.row_count) {
+      next = ConcatenateBlocks(builder, {next, SelectRows(builder, block, {.count = 1, .start = 2 * half})});
+    }
+    block = std::move(next);
+  }
+  return block;
+}
+
+class DenseReducer final : public Reducer {
+ public:
+  DenseReducer(const SecureContext& context, const std::vector<Block>& blocks,
+               const std::vector<ColumnId>& columns)
+      : builder_(context.GetBuilder()),
+        row_count_(CountRows(blocks)),
+        groups_{.shape = {1, CountDenseGroups(blocks, columns)}} {
+    std::map<ColumnId, std::vector<SqlValue>> domains;
+    size_t repeat_count = groups_.shape.row_count;
+    for (const ColumnId column : columns) {
+      const std::vector<SqlValue>& domain = domains[column] =
+          ListPossibleValues(UniteColumnBounds(blocks, column));
+      repeat_count /= domain.size();
+      std::vector<SqlValue> values(groups_.shape.row_count);
+      for (size_t row = 0; row < values.size(); ++row)
+        values[row] = domain[row / repeat_count % domain.size()];
+      groups_.columns[column] =
+          MakePublicValue(builder_, groups_.shape, blocks.front().columns.at(column).type, values);
+    }
+    for (const Block& block : blocks) {
+      shapes_.push_back(block.shape);
+      applied_conditions_.push_back(FindKeyCondition(block, columns));
+      std::vector<Condition> conditions = {applied_conditions_.back()};
+      for (const ColumnId column : columns) conditions = Refine(conditions, block, column, domains[column]);
+      std::vector<ValueId>& indicators = indicators_.emplace_back();
+      for (const Condition& condition : conditions)
+        indicators.push_back(context.GetIndicator(block.shape, condition));
+    }
+  }
+
+  Block GetGroups() const override { return groups_; }
+  size_t GetMaxGroupSize() const override { return row_count_; }
+  Condition GetAppliedCondition(size_t block_index) const override {
+    return applied_conditions_[block_index];
+  }
+
+  ValueId Sum(const std::vector<ValueId>& values) const override {
+    std::map<size_t, std::vector<ValueId>> sums_by_partition_count;
+    for (size_t index = 0; index < values.size(); ++index) {
+      sums_by_partition_count[shapes_[index].partition_count].push_back(
+          groups_.columns.empty() ? builder_.AddRowSum(values[index])
+                                  : builder_.AddDotProducts(indicators_[index], values[index]));
+    }
+    std::vector<ValueId> totals;
+    totals.reserve(sums_by_partition_count.size());
+    for (const auto& [partition_count, sums] : sums_by_partition_count) {
+      totals.push_back(SumPartitions(builder_, AddVectors(builder_, sums)));
+    }
+    return AddVectors(builder_, totals);
+  }
+
+  SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
+    Check(groups_.columns.empty(), "a dense reducer with grouping columns computes only sums");
+    std::map<size_t, std::vector<Block>> blocks_by_partition_count;
+    for (size_t index = 0; index < values.size(); ++index) {
+      blocks_by_partition_count[shapes_[index].partition_count].push_back(
+          {.shape = shapes_[index], .columns = {{0, values[index]}}});
+    }
+    std::vector<Block> partial_results;
+    for (const auto& [partition_count, blocks] : blocks_by_partition_count) {
+      const Block block = ConcatenateBlocks(builder_, blocks);
+      partial_results.push_back(CollectRows(builder_, CombineRows(builder_, block, combine)));
+    }
+    return CombineRows(builder_, ConcatenateBlocks(builder_, partial_results), combine).columns.at(0);
+  }
+
+ private:
+  // The validity terms that came with the grouping columns, such as a join's match bit. Folding them into
+  // the indicators saves a mask per sum, and keeps the indicators common to all queries.
+  static Condition FindKeyCondition(const Block& block, const std::vector<ColumnId>& columns) {
+    Condition condition;
+    for (const ColumnId column : columns) {
+      std::ranges::set_intersection(block.columns.at(column).zero_unless.terms, block.is_valid.terms,
+                                    std::inserter(condition.terms, condition.terms.end()));
+    }
+    return condition;
+  }
+
+  // Splits each of `conditions` by the value of `column`.
+  std::vector<Condition> Refine(const std::vector<Condition>& conditions, const Block& block, ColumnId column,
+                                const std::vector<SqlValue>& domain) const {
+    const RowOperations rows(builder_, block.shape);
+    const SecretValue& value = block.columns.at(column);
+    std::vector<Condition> matches;
+    matches.reserve(domain.size());
+    for (const SqlValue& member : domain) {
+      matches.push_back(
+          rows.TestTrue(rows.Compare("is_not_distinct_from", value, MakeConstantValue(member, value.type))));
+    }
+    std::vector<Condition> refined;
+    for (const Condition& condition : conditions) {
+      for (const Condition& match : matches) refined.push_back(Conjoin(condition, match));
+    }
+    return refined;
+  }
+
+  ProgramBuilder& builder_;
+  size_t row_count_;
+  Block groups_;
+  std::vector<Shape> shapes_;
+  std::vector<Condition> applied_conditions_;
+  std::vector<std::vector<ValueId>> indicators_;  // by block, then group
+};
+
+class IndexReducer final : public Reducer {
+ public:
+  IndexReducer(const SecureContext& context, const SecretTable& table)
+      : builder_(context.GetBuilder()), index_(table.index) {
+    for (const Block& block : table.blocks) spaces_.push_back(block.space);
+    is_one_space_ = std::ranges::count(spaces_, spaces_.front()) == std::ssize(spaces_);
+    groups_.space = is_one_space_ ? spaces_.front() : index_->GetGroupSpace();
+    groups_.shape = index_->GetShape(groups_.space);
+    if (groups_.space == index_->GetGroupSpace()) groups_.is_valid = index_->GetGrouping().IsGroup();
+    for (size_t position = 0; position < table.key_columns.size(); ++position) {
+      for (const ColumnId column : table.key_columns[position]) {
+        groups_.columns[column] = index_->GetKey(groups_.space, position);
+      }
+    }
+  }
+
+  Block GetGroups() const override { return groups_; }
+  size_t GetMaxGroupSize() const override { return spaces_.size(); }
+
+  ValueId Sum(const std::vector<ValueId>& values) const override {
+    return is_one_space_ ? AddVectors(builder_, values) : index_->SumByKey(values, spaces_);
+  }
+
+  SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
+    if (is_one_space_) return CombineAll(groups_.shape, values, combine);
+    std::vector<std::vector<SecretValue>> values_by_space(index_->GetGroupSpace() + 1);
+    for (size_t index = 0; index < values.size(); ++index)
+      values_by_space[spaces_[index]].push_back(values[index]);
+    std::vector<std::optional<SecretValue>> part_values(index_->GetGroupSpace());
+    for (size_t part = 0; part < part_values.size(); ++part) {
+      if (values_by_space[part].empty()) continue;
+      part_values[part] = CombineAll(index_->GetShape(part), values_by_space[part], combine);
+    }
+    const Grouping& grouping = index_->GetGrouping();
+    const SecretValue scanned =
+        grouping.ScanGroups(index_->SortParts(part_values, values.front().type), combine);
+    values_by_space.back().push_back(
+        MapValue(builder_, groups_.shape, scanned, [&](ValueId value) { return grouping.TakeLast(value); }));
+    return CombineAll(groups_.shape, values_by_space.back(), combine);
+  }
+
+ private:
+  ProgramBuilder& builder_;
+  std::shared_ptr<const KeyIndex> index_;
+  std::vector<size_t> spaces_;
+  bool is_one_space_ = false;
+  Block groups_;
+};
+
+class SortReducer final : public Reducer {
+ public:
+  SortReducer(const SecureContext& context, const Block& block, const std::vector<ColumnId>& columns,
+              uint64_t group_bound)
+      : builder_(context.GetBuilder()),
+        grouping_(Grouping::SortByKey(builder_, BuildKey(context, block, columns))),
+        shape_{block.shape.partition_count, std::clamp<uint64_t>(group_bound, 1, block.shape.row_count)},
+        is_valid_(block.is_valid) {
+    Block keys{.shape = block.shape, .is_valid = block.is_valid};
+    for (const ColumnId column : columns) keys.columns[column] = block.columns.at(column);
+    groups_ = MapRows(builder_, {keys}, shape_, [&](const std::vector<ValueId>& values) {
+      return Truncate(grouping_.TakeLast(grouping_.Sort(values.front())));
+    });
+    groups_.is_valid.terms.insert(Truncate(*grouping_.IsGroup().terms.begin()));
+  }
+
+  Block GetGroups() const override { return groups_; }
+  size_t GetMaxGroupSize() const override { return grouping_.GetShape().row_count; }
+
+  // Invalid rows form groups of their own, so they need no mask.
+  Condition GetAppliedCondition(size_t /*block_index*/) const override { return is_valid_; }
+
+  ValueId Sum(const std::vector<ValueId>& values) const override {
+    return Truncate(grouping_.SumGroups(grouping_.Sort(values.front())));
+  }
+
+  SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
+    const Shape shape = grouping_.GetShape();
+    const SecretValue sorted =
+        MapValue(builder_, shape, values.front(), [&](ValueId value) { return grouping_.Sort(value); });
+    return MapValue(builder_, shape, grouping_.ScanGroups(sorted, combine),
+                    [&](ValueId value) { return Truncate(grouping_.TakeLast(value)); });
+  }
+
+ private:
+  // Invalid rows sort last, so the valid groups are the first rows of the group order.
+  static ValueId BuildKey(const SecureContext& context, const Block& block,
+                          const std::vector<ColumnId>& columns) {
+    const RowOperations rows = context.GetRows(block.shape);
+    return rows.ConcatenateBits(
+        {BuildEqualityKey(context, block, columns), rows.GetBit(rows.Negate(block.is_valid))});
+  }
+
+  ValueId Truncate(ValueId value) const { return SliceRows(builder_, value, 0, shape_.row_count); }
+
+  ProgramBuilder& builder_;
+  Grouping grouping_;
+  Shape shape_;
+  Condition is_valid_;
+  Block groups_;
+};
+
+}  // namespace
+
+size_t CountDenseGroups(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) {
+  size_t group_count = 1;
+  for (const ColumnId column : columns) {
+    const ValueBounds bounds = UniteColumnBounds(blocks, column);
+    if (!bounds.domain ||
+        __builtin_mul_overflow(group_count, ListPossibleValues(bounds).size(), &group_count)) {
+      return SIZE_MAX;
+    }
+  }
+  return group_count;
+}
+
+std::unique_ptr<Reducer> MakeDenseReducer(const SecureContext& context, const std::vector<Block>& blocks,
+                                          const std::vector<ColumnId>& columns) {
+  return std::make_unique<DenseReducer>(context, blocks, columns);
+}
+
+std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const SecretTable& table) {
+  return std::make_unique<IndexReducer>(context, table);
+}
+
+std::unique_ptr<Reducer> MakeSortReducer(const SecureContext& context, const Block& block,
+                                         const std::vector<ColumnId>& columns, uint64_t group_bound) {
+  return std::make_unique<SortReducer>(context, block, columns, group_bound);
+}
+
+}  // namespace tercet

@@ -1,0 +1,42 @@
+// The methods by which the rows of several blocks are reduced to one row per group. None opens a value.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "secure/key_index.h"
+
+namespace tercet {
+
+// Built for a list of blocks. The arguments of its functions have one entry per block.
+class Reducer {
+ public:
+  virtual ~Reducer() = default;
+
+  // One row per possible group, with the grouping columns. It is valid if it is a group's only row.
+  virtual Block GetGroups() const = 0;
+  // Bounds the number of valid rows in one group.
+  virtual size_t GetMaxGroupSize() const = 0;
+  // The terms of a block's validity that Sum applies by itself, so that the caller need not mask by them.
+  virtual Condition GetAppliedCondition(size_t /*block_index*/) const { return {}; }
+  virtual ValueId Sum(const std::vector<ValueId>& values) const = 0;
+  // `values` are NULL in invalid rows.
+  virtual SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const = 0;
+};
+
+// The number of combinations of the possible values of `columns`; SIZE_MAX if one has no domain.
+size_t CountDenseGroups(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns);
+
+// One output row per combination of the domains of `columns`. Costs one indicator per row and
+// combination, which all queries share; a sum is then a dot product. Combine needs `columns` to be empty.
+std::unique_ptr<Reducer> MakeDenseReducer(const SecureContext& context, const std::vector<Block>& blocks,
+                                          const std::vector<ColumnId>& columns);
+
+// Groups `table` by the key of its index. Free if all blocks lie in one space.
+std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const SecretTable& table);
+
+// Groups each partition of `block` by an oblivious sort. No partition has more than `group_bound` groups.
+std::unique_ptr<Reducer> MakeSortReducer(const SecureContext& context, const Block& block,
+                                         const std::vector<ColumnId>& columns, uint64_t group_bound);
+
+}  // namespace tercet

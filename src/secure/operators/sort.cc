@@ -1,0 +1,89 @@
+#include "secure/operators/sort.h"
+
+#include <algorithm>
+#include <format>
+#include <ranges>
+
+#include "secure/partition_capacity.h"
+
+namespace tercet {
+namespace {
+
+Block SortPartitions(SecureContext& context, const Block& block, const std::vector<SortKey>& keys,
+                     uint64_t limit) {
+  if (block.shape.row_count == 1) return block;
+  ProgramBuilder& builder = context.GetBuilder();
+  const size_t row_count = std::min<uint64_t>(block.shape.row_count, limit);
+  const ValueId permutation =
+      builder.AddSort(BuildSortKey(context, block, keys),
+                      row_count < block.shape.row_count ? std::optional(row_count) : std::nullopt);
+  return SelectRows(builder, PermuteRows(builder, block, permutation), {.count = row_count});
+}
+
+Block CompactPartitions(SecureContext& context, const Block& block, size_t capacity) {
+  if (block.shape.row_count <= capacity) return block;
+  ProgramBuilder& builder = context.GetBuilder();
+  const ValueId compaction = BuildCompaction(builder, context.GetRows(block.shape).GetBit(block.is_valid));
+  const Block compacted = PermuteRows(builder, block, compaction);
+  const Block first_dropped = SelectRows(builder, compacted, {.count = 1, .start = capacity});
+  context.AddError({ErrorClass::kTooManyRows, first_dropped.shape, first_dropped.is_valid});
+  return SelectRows(builder, compacted, {.count = capacity});
+}
+
+}  // namespace
+
+ValueId BuildSortKey(SecureContext& context, const Block& block, const std::vector<SortKey>& keys) {
+  const RowOperations rows = context.GetRows(block.shape);
+  std::vector<ValueId> parts;
+  for (const SortKey& key : std::views::reverse(keys)) {
+    const SecretValue value = context.Evaluate(block, key.expression);
+    if (!value.constant) parts.push_back(rows.GetSortKey(value, key.is_descending, key.are_nulls_first));
+  }
+  parts.push_back(rows.GetBit(rows.Negate(block.is_valid)));
+  return rows.ConcatenateBits(parts);
+}
+
+Block SortRows(SecureContext& context, const std::vector<Block>& blocks, const std::vector<SortKey>& keys,
+               std::optional<uint64_t> limit) {
+  ProgramBuilder& builder = context.GetBuilder();
+  if (limit == 0) {
+    Block block = SelectRows(builder, CollectRows(builder, blocks.front()), {.count = 1});
+    block.is_valid = kFalseCondition;
+    return block;
+  }
+  const uint64_t row_limit = limit.value_or(UINT64_MAX);
+  Block block = ConcatenateBlocks(builder, blocks);
+  const size_t row_count = block.shape.GetTotalRowCount();
+  context.AddStep(row_limit < row_count
+                      ? std::format("secret: select the first {} of {} rows", row_limit, row_count)
+                      : std::format("secret: sort {} rows", row_count));
+  if (block.shape.partition_count > 1 && row_limit < block.shape.row_count) {
+    block = SortPartitions(context, block, keys, row_limit);
+  }
+  return SortPartitions(context, CollectRows(builder, block), keys, row_limit);
+}
+
+Block SkipRows(ProgramBuilder& builder, const Block& block, uint64_t offset) {
+  const size_t start = std::min<uint64_t>(offset, block.shape.row_count - 1);
+  Block result = SelectRows(builder, block, {.count = block.shape.row_count - start, .start = start});
+  if (start < offset) result.is_valid = kFalseCondition;
+  return result;
+}
+
+Block CompactRows(SecureContext& context, const SecretTable& table, uint64_t row_bound) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const size_t capacity = std::max<uint64_t>(row_bound, 1);
+  if (CountRows(table.blocks) > capacity) {
+    context.AddStep(std::format("secret: compact {} rows to {}", CountRows(table.blocks), capacity));
+  }
+  std::vector<Block> blocks = table.blocks;
+  for (Block& block : blocks) {
+    // The valid rows of an indexed block have distinct keys, which the hash spreads evenly.
+    const size_t partition_count = table.index ? block.shape.partition_count : 1;
+    const size_t block_capacity = GetPartitionCapacity(capacity, partition_count);
+    if (block_capacity < block.shape.row_count / 2) block = CompactPartitions(context, block, block_capacity);
+  }
+  return CompactPartitions(context, CollectRows(builder, ConcatenateBlocks(builder, blocks)), capacity);
+}
+
+}  // namespace tercet

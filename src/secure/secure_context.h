@@ -1,0 +1,52 @@
+// The state that the secret operators of one query share.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "plan/properties.h"
+#include "secure/block.h"
+#include "secure/value_operations.h"
+
+namespace tercet {
+
+// `builder` and `analyzer` must outlive the context. Several contexts may share them.
+class SecureContext {
+ public:
+  SecureContext(ProgramBuilder& builder, PlanAnalyzer& analyzer, uint64_t hash_seed)
+      : builder_(builder), analyzer_(analyzer), hash_seed_(hash_seed) {}
+
+  ProgramBuilder& GetBuilder() const { return builder_; }
+  PlanAnalyzer& GetAnalyzer() const { return analyzer_; }
+  uint64_t GetHashSeed() const { return hash_seed_; }
+  RowOperations GetRows(Shape shape) const { return {builder_, shape}; }
+
+  // Records the expression's errors in the valid rows of `block`.
+  SecretValue Evaluate(const Block& block, const ExpressionPtr& expression);
+  // The valid rows of `block` that satisfy all `conjuncts`. Each is evaluated where the earlier ones hold.
+  Condition TestConjuncts(const Block& block, std::vector<ExpressionPtr> conjuncts);
+
+  // Lets GetIndicator drop the term `consequence` from conditions that contain the term `premise`.
+  void DeclareImplication(ValueId premise, ValueId consequence) { consequences_[premise] = consequence; }
+  // The arithmetic value that is 1 where `condition` holds, and 0 elsewhere.
+  ValueId GetIndicator(Shape shape, const Condition& condition) const;
+
+  void AddError(RowError error) { errors_.push_back(std::move(error)); }
+  const std::vector<RowError>& GetErrors() const { return errors_; }
+
+  // Describes an operator's location and method for explain.
+  void AddStep(std::string step) { steps_.push_back(std::move(step)); }
+  const std::vector<std::string>& GetSteps() const { return steps_; }
+
+ private:
+  ProgramBuilder& builder_;
+  PlanAnalyzer& analyzer_;
+  uint64_t hash_seed_;
+  std::map<ValueId, ValueId> consequences_;
+  std::vector<RowError> errors_;
+  std::vector<std::string> steps_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,72 @@
+#include "secure/vectors.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "mpc/circuits/circuit_builder.h"
+
+namespace tercet {
+
+ValueId AddVectors(ProgramBuilder& builder, const std::vector<ValueId>& values) {
+  if (values.size() == 1) return values.front();
+  if (builder.GetKind(values.front()) == ShareKind::kArithmetic) {
+    std::vector<std::pair<BigInt, ValueId>> terms;
+    terms.reserve(values.size());
+    for (const ValueId value : values) terms.emplace_back(1, value);
+    return builder.AddLinear(terms);
+  }
+  const size_t bit_width = builder.GetBitWidth(values.front());
+  return builder.AddCircuit("add_vectors", values, [&] {
+    CircuitBuilder circuit;
+    Word sum(bit_width, kFalseWire);
+    for (size_t index = 0; index < values.size(); ++index) {
+      const Word addend = circuit.AddInput(bit_width);
+      for (size_t plane = 0; plane < bit_width; ++plane) sum[plane] = circuit.Xor(sum[plane], addend[plane]);
+    }
+    return circuit.Finish(sum);
+  });
+}
+
+ValueId SubtractVectors(ProgramBuilder& builder, ValueId left, ValueId right) {
+  if (builder.GetKind(left) == ShareKind::kBoolean) return AddVectors(builder, {left, right});
+  return builder.AddLinear({{1, left}, {-1, right}});
+}
+
+ValueId ConcatenateRows(ProgramBuilder& builder, const std::vector<ValueId>& values) {
+  std::vector<RowSegment> segments;
+  segments.reserve(values.size());
+  for (const ValueId value : values) segments.push_back({value, builder.GetShape(value).row_count});
+  return builder.AddRows(segments);
+}
+
+ValueId SliceRows(ProgramBuilder& builder, ValueId value, size_t start, size_t count) {
+  return builder.AddRows({{.source = value, .count = count, .start = start}});
+}
+
+ValueId ReverseRows(ProgramBuilder& builder, ValueId value) {
+  const size_t row_count = builder.GetShape(value).row_count;
+  return builder.AddRows({{.source = value, .count = row_count, .start = row_count - 1, .stride = -1}});
+}
+
+ValueId ShiftRows(ProgramBuilder& builder, ValueId value, int64_t offset) {
+  const size_t row_count = builder.GetShape(value).row_count;
+  const size_t distance = std::min<size_t>(std::abs(offset), row_count);
+  if (distance == 0) return value;
+  if (distance == row_count) return SubtractVectors(builder, value, value);
+  const RowSegment zeros{.count = distance};
+  const RowSegment kept{.source = value, .count = row_count - distance, .start = offset > 0 ? distance : 0};
+  return offset > 0 ? builder.AddRows({kept, zeros}) : builder.AddRows({zeros, kept});
+}
+
+ValueId RepeatScalar(ProgramBuilder& builder, ValueId value, Shape shape) {
+  if (shape.partition_count > 1) value = builder.AddBroadcast(value, shape.partition_count);
+  return builder.AddRows({{.source = value, .count = shape.row_count, .stride = 0}});
+}
+
+ValueId SumPartitions(ProgramBuilder& builder, ValueId value) {
+  const Shape shape = builder.GetShape(value);
+  if (shape.partition_count == 1) return value;
+  return builder.AddRowSum(builder.AddExchange(value, 1), shape.row_count);
+}
+
+}  // namespace tercet

@@ -1,0 +1,25 @@
+// Local operations that treat arithmetic and Boolean vectors alike: for Boolean shares, addition is XOR.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "mpc/program_builder.h"
+
+namespace tercet {
+
+// Row by row; `values` is not empty.
+ValueId AddVectors(ProgramBuilder& builder, const std::vector<ValueId>& values);
+ValueId SubtractVectors(ProgramBuilder& builder, ValueId left, ValueId right);
+
+ValueId ConcatenateRows(ProgramBuilder& builder, const std::vector<ValueId>& values);
+ValueId SliceRows(ProgramBuilder& builder, ValueId value, size_t start, size_t count);
+ValueId ReverseRows(ProgramBuilder& builder, ValueId value);
+// Row i of the result is row i + offset of `value`, or zero if there is no such row.
+ValueId ShiftRows(ProgramBuilder& builder, ValueId value, int64_t offset);
+// Every row of `shape` is a copy of `value`, which has one row and one partition.
+ValueId RepeatScalar(ProgramBuilder& builder, ValueId value, Shape shape);
+// Sums an arithmetic value over its partitions, row by row.
+ValueId SumPartitions(ProgramBuilder& builder, ValueId value);
+
+}  // namespace tercet
