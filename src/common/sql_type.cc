@@ -29,12 +29,6 @@ Range GetTemporalRange(size_t bit_width) {
   return {-infinity, infinity};
 }
 
-std::string FormatScaledInteger(const BigInt& value, int scale) {
-  std::string digits = std::format("{:0>{}}", BigInt(abs(value)).get_str(), scale + 1);
-  if (scale > 0) digits.insert(digits.size() - scale, ".");
-  return value < 0 ? "-" + digits : digits;
-}
-
 // An expression that can be cast to `type` without loss.
 std::string FormatExactValue(const BigInt& value, const SqlType& type) {
   if (type.kind == TypeKind::kBoolean) return value == 0 ? "FALSE" : "TRUE";
@@ -96,6 +90,12 @@ Range GetTypeRange(const SqlType& type) {
     default:
       FailCheck("type " + type.name + " is not exact");
   }
+}
+
+std::string FormatScaledInteger(const BigInt& value, int scale) {
+  std::string digits = std::format("{:0>{}}", BigInt(abs(value)).get_str(), scale + 1);
+  if (scale > 0) digits.insert(digits.size() - scale, ".");
+  return value < 0 ? "-" + digits : digits;
 }
 
 std::string FormatLiteral(const SqlValue& value, const SqlType& type) {

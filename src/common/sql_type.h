@@ -52,6 +52,8 @@ using SqlRow = std::vector<SqlValue>;
 
 inline bool IsNull(const SqlValue& value) { return std::holds_alternative<std::monostate>(value); }
 
+// The decimal notation of `value` / 10^`scale`, such as "-0.50".
+std::string FormatScaledInteger(const BigInt& value, int scale);
 // SQL text that evaluates to exactly `value` with exactly `type`.
 std::string FormatLiteral(const SqlValue& value, const SqlType& type);
 std::string QuoteString(std::string_view text);

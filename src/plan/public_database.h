@@ -17,6 +17,10 @@ class PublicDatabase {
   explicit PublicDatabase(const Catalog& catalog);
   ~PublicDatabase();
 
+  // DuckDB's syntax tree of `sql`, as JSON text. Like SerializePlan, it reports errors inside the JSON.
+  std::string SerializeSyntaxTree(const std::string& sql);
+  // The column names of the SELECT statement `sql`, made distinct as DuckDB's COPY does. Throws UserError.
+  std::vector<std::string> GetColumnNames(const std::string& sql);
   // DuckDB's bound, unoptimized plan of `sql`, as JSON text.
   std::string SerializePlan(const std::string& sql);
   // The rows of a plan that reads no private table, in a deterministic order. Throws UserError.

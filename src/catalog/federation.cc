@@ -1,0 +1,148 @@
+#include "catalog/federation.h"
+
+#include <algorithm>
+#include <charconv>
+#include <format>
+#include <regex>
+#include <sstream>
+
+#include "catalog/schema.h"
+#include "catalog/table_declarations.h"
+#include "catalog/toml_entry.h"
+#include "common/crypto.h"
+#include "common/error.h"
+#include "common/files.h"
+
+namespace tercet {
+namespace {
+
+// A file that the user named: failing to read it is the user's error.
+std::string ReadUserFile(const std::filesystem::path& path) {
+  try {
+    return ReadFile(path);
+  } catch (const EnvironmentError& error) {
+    throw UserError(error.what());
+  }
+}
+
+std::string ReadReferencedFile(const TomlEntry& entry, const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / entry.GetString();
+  try {
+    return ReadFile(path);
+  } catch (const EnvironmentError& error) {
+    entry.Fail(error.what());
+  }
+}
+
+std::string ReadAddress(const TomlEntry& entry) {
+  std::string address = entry.GetString();
+  const size_t colon = address.rfind(':');
+  if (colon != std::string::npos && colon > 0) {
+    uint16_t port = 0;
+    const char* end = address.data() + address.size();
+    if (std::from_chars(address.data() + colon + 1, end, port).ptr == end && port != 0) return address;
+  }
+  entry.Fail(std::format("expected \"host:port\", not \"{}\"", address));
+}
+
+std::string ReadCertificate(const TomlEntry& entry, const std::filesystem::path& directory) {
+  constexpr std::string_view kPemHeader = "-----BEGIN CERTIFICATE-----";
+  std::string text = entry.GetString();
+  if (text.find(kPemHeader) == std::string::npos) text = ReadReferencedFile(entry, directory);
+  if (text.find(kPemHeader) == std::string::npos) entry.Fail("the file is not a PEM certificate");
+  return text;
+}
+
+Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::path& directory) {
+  // Names become directory names and certificate subjects.
+  constexpr size_t kMaxNameLength = 48;
+  static const std::regex kNamePattern("[A-Za-z0-9][A-Za-z0-9_-]*");
+  const std::string& name = entry.GetName();
+  if (name.size() > kMaxNameLength || !std::regex_match(name, kNamePattern) || name == "public") {
+    entry.Fail(
+        std::format("a name has 1 to {} letters, digits, '_' or '-', starts with a letter or digit, and "
+                    "is not 'public'",
+                    kMaxNameLength));
+  }
+  entry.CheckKeys({"address", "ca_certificate"});
+  Organization organization{.name = name};
+  if (const auto member = entry.FindMember("address"))
+    organization.coordinator_address = ReadAddress(*member);
+  if (const auto member = entry.FindMember("ca_certificate")) {
+    organization.ca_certificate = ReadCertificate(*member, directory);
+  }
+  return organization;
+}
+
+void ReadRoles(const TomlEntry& root, Federation& federation) {
+  const TomlEntry parties = root.GetMember("computing_parties");
+  const std::vector<std::string> names = ReadOrganizationNames(parties, federation);
+  if (names.size() != federation.computing_parties.size()) {
+    parties.Fail(std::format("expected exactly 3 organizations, not {}", names.size()));
+  }
+  std::ranges::copy(names, federation.computing_parties.begin());
+  const TomlEntry recipients = root.GetMember("recipients");
+  federation.recipients = ReadOrganizationNames(recipients, federation);
+  if (federation.recipients.empty()) recipients.Fail("expected at least one organization");
+}
+
+void ReadSchema(const TomlEntry& entry, const std::filesystem::path& directory, Federation& federation) {
+  federation.schema_sql = ReadReferencedFile(entry, directory);
+  try {
+    federation.tables = ParseSchema(federation.schema_sql);
+  } catch (const UserError& error) {
+    entry.Fail(std::format("{}: {}", entry.GetString(), error.what()));
+  }
+}
+
+Limits ReadLimits(const TomlEntry& entry) {
+  entry.CheckKeys({"max_shared_rows", "max_bytes", "max_rounds", "max_result_rows"});
+  Limits limits;
+  const auto read_limit = [&entry](std::string_view key, uint64_t& limit) {
+    if (const auto member = entry.FindMember(key)) limit = member->GetPositiveInteger();
+  };
+  read_limit("max_shared_rows", limits.max_shared_rows);
+  read_limit("max_bytes", limits.max_bytes);
+  read_limit("max_rounds", limits.max_rounds);
+  read_limit("max_result_rows", limits.max_result_rows);
+  return limits;
+}
+
+// Hashes parsed content, so that comments, key order and line endings make no difference.
+std::string ComputePolicyHash(toml::table document, const Federation& federation) {
+  toml::table schema;
+  for (const auto& [name, table] : federation.tables) {
+    toml::array columns;
+    for (const ColumnDefinition& column : table.columns) {
+      columns.push_back(toml::array{column.name, column.type.name, column.is_nullable});
+    }
+    schema.insert(name, std::move(columns));
+  }
+  toml::array organizations;
+  for (const auto& [name, organization] : federation.organizations) organizations.push_back(name);
+  document.insert_or_assign("schema", std::move(schema));
+  document.insert_or_assign("organizations", std::move(organizations));
+  std::ostringstream text;
+  text << toml::json_formatter(document);
+  return ComputeSha256Hex(text.str());
+}
+
+}  // namespace
+
+Federation LoadFederation(const std::filesystem::path& path) {
+  const toml::table document = ParseToml(ReadUserFile(path), path.string());
+  const TomlEntry root(document, path.string());
+  root.CheckKeys({"schema", "computing_parties", "recipients", "organizations", "tables", "limits"});
+  Federation federation;
+  for (const TomlEntry& entry : root.GetMember("organizations").GetMembers()) {
+    federation.organizations[entry.GetName()] = ReadOrganization(entry, path.parent_path());
+  }
+  ReadRoles(root, federation);
+  ReadSchema(root.GetMember("schema"), path.parent_path(), federation);
+  ReadTableDeclarations(root.GetMember("tables"), federation);
+  if (const auto limits = root.FindMember("limits")) federation.limits = ReadLimits(*limits);
+  federation.policy_hash = ComputePolicyHash(document, federation);
+  return federation;
+}
+
+}  // namespace tercet

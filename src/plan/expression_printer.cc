@@ -1,0 +1,85 @@
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <format>
+
+#include "plan/arithmetic_printer.h"
+#include "plan/sql_printer.h"
+
+namespace tercet {
+namespace {
+
+std::string PrintCase(const std::vector<std::string>& arguments) {
+  std::string text = "(CASE";
+  for (size_t index = 0; index + 1 < arguments.size(); index += 2) {
+    text += std::format(" WHEN {} THEN {}", arguments[index], arguments[index + 1]);
+  }
+  return std::format("{} ELSE {} END)", text, arguments.back());
+}
+
+// The predicates that SQL spells with keywords or symbols.
+std::optional<std::string> PrintPredicate(const std::string& function,
+                                          const std::vector<std::string>& arguments) {
+  static const std::map<std::string, std::string> kInfixOperators = {
+      {"and", " AND "},
+      {"or", " OR "},
+      {"=", " = "},
+      {"<>", " <> "},
+      {"<", " < "},
+      {"<=", " <= "},
+      {">", " > "},
+      {">=", " >= "},
+      {"is_distinct_from", " IS DISTINCT FROM "},
+      {"is_not_distinct_from", " IS NOT DISTINCT FROM "}};
+  if (arguments.empty() && function == "and") return "TRUE";
+  if (arguments.empty() && function == "or") return "FALSE";
+  if (const auto infix = kInfixOperators.find(function); infix != kInfixOperators.end()) {
+    return fmt::format("({})", fmt::join(arguments, infix->second));
+  }
+  if (function == "not") return std::format("(NOT {})", arguments.at(0));
+  if (function == "is_null") return std::format("({} IS NULL)", arguments.at(0));
+  if (function == "is_not_null") return std::format("({} IS NOT NULL)", arguments.at(0));
+  if (function != "in") return std::nullopt;
+  return fmt::format("({} IN ({}))", arguments.at(0),
+                     fmt::join(arguments.begin() + 1, arguments.end(), ", "));
+}
+
+std::string PrintFunction(const Expression& call, const std::vector<std::string>& arguments) {
+  if (std::optional<std::string> predicate = PrintPredicate(call.function, arguments)) return *predicate;
+  std::string text;
+  if (call.function == "exact_add" || call.function == "exact_multiply") {
+    text = PrintExactArithmetic(call, arguments);
+  } else if (call.function == "average") {
+    text = PrintAverage(call, arguments);
+  } else {
+    // DuckDB's operators are functions too, but COALESCE is only a keyword.
+    const std::string name = call.function == "coalesce" ? "COALESCE" : QuoteIdentifier(call.function);
+    text = fmt::format("{}({})", name, fmt::join(arguments, ", "));
+  }
+  return std::format("CAST({} AS {})", text, call.type.name);
+}
+
+}  // namespace
+
+std::string GetSqlColumnName(ColumnId column) { return std::format("c{}", column); }
+
+std::string PrintExpression(const ExpressionPtr& expression) {
+  std::vector<std::string> arguments;
+  std::ranges::transform(expression->arguments, std::back_inserter(arguments), PrintExpression);
+  switch (expression->kind) {
+    case ExpressionKind::kColumn:
+      return QuoteIdentifier(GetSqlColumnName(expression->column));
+    case ExpressionKind::kConstant:
+      return FormatLiteral(expression->value, expression->type);
+    case ExpressionKind::kCast:
+      return std::format("{}({} AS {})", expression->function == "try" ? "TRY_CAST" : "CAST", arguments.at(0),
+                         expression->type.name);
+    case ExpressionKind::kCase:
+      return PrintCase(arguments);
+    case ExpressionKind::kFunction:
+      break;
+  }
+  return PrintFunction(*expression, arguments);
+}
+
+}  // namespace tercet

@@ -1,0 +1,108 @@
+#include "plan/public_database.h"
+
+#include <format>
+#include <unordered_map>
+
+#include "catalog/schema.h"
+#include "common/duckdb.h"
+#include "common/error.h"
+#include "plan/sql_printer.h"
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kMemoryLimitBytes = uint64_t{2} << 30;
+
+// Private tables exist, so that queries bind, but are empty.
+DuckDbConnection CreateDatabase(const Catalog& catalog) {
+  // One thread makes row order and floating-point sums the same at every organization.
+  DuckDbConnection connection{DuckDbDatabase({.thread_count = 1, .memory_limit_bytes = kMemoryLimitBytes})};
+  for (const auto& [name, table] : catalog.federation.tables) {
+    const RowSet columns = MakeEmptyRowSet(table);
+    connection.CreateTable(name, columns);
+    if (const auto rows = catalog.public_rows.find(name); rows != catalog.public_rows.end()) {
+      connection.InsertRows(name, columns.column_types, rows->second);
+    }
+  }
+  return connection;
+}
+
+bool IsOrdered(const PlanPtr& plan) {
+  return plan->GetIf<Project>() != nullptr ? IsOrdered(plan->inputs[0]) : plan->GetIf<Sort>() != nullptr;
+}
+
+}  // namespace
+
+struct PublicDatabase::State {
+  // Throws UserError if the statement or the data is at fault.
+  std::vector<SqlRow> QueryRows(const std::string& sql) {
+    try {
+      return connection.QueryRows(sql).rows;
+    } catch (const DuckDbError& error) {
+      if (error.GetKind() == DuckDbErrorKind::kEnvironment) throw EnvironmentError(error.what());
+      // The lines after the first quote generated SQL, which the user has never seen.
+      const std::string message = error.what();
+      throw UserError(message.substr(0, message.find('\n')));
+    }
+  }
+
+  std::string QueryString(const std::string& sql) {
+    return std::get<std::string>(QueryRows(sql).at(0).at(0));
+  }
+
+  DuckDbConnection connection;
+  std::unordered_map<std::string, std::vector<SqlRow>> plan_results;                         // by SQL text
+  std::unordered_map<std::string, std::optional<std::vector<SqlValue>>> expression_results;  // by SQL text
+};
+
+PublicDatabase::PublicDatabase(const Catalog& catalog) : state_(new State{CreateDatabase(catalog)}) {}
+
+PublicDatabase::~PublicDatabase() = default;
+
+std::string PublicDatabase::SerializeSyntaxTree(const std::string& sql) {
+  return state_->QueryString(std::format("SELECT json_serialize_sql({})::VARCHAR", QuoteString(sql)));
+}
+
+std::vector<std::string> PublicDatabase::GetColumnNames(const std::string& sql) {
+  std::vector<std::string> names;
+  for (const SqlRow& column : state_->QueryRows(std::format("DESCRIBE FROM query({})", QuoteString(sql)))) {
+    names.push_back(std::get<std::string>(column[0]));
+  }
+  return names;
+}
+
+std::string PublicDatabase::SerializePlan(const std::string& sql) {
+  return state_->QueryString(
+      std::format("SELECT json_serialize_plan({}, optimize := false)::VARCHAR", QuoteString(sql)));
+}
+
+const std::vector<SqlRow>& PublicDatabase::EvaluatePlan(const PlanPtr& plan) {
+  std::string sql = PrintPlan(plan);
+  if (!IsOrdered(plan)) sql = std::format("SELECT * FROM ({}) ORDER BY ALL NULLS FIRST", sql);
+  if (const auto cached = state_->plan_results.find(sql); cached != state_->plan_results.end()) {
+    return cached->second;
+  }
+  std::vector<SqlRow> rows = state_->QueryRows(sql);
+  for (SqlRow& row : rows) row.resize(plan->columns.size());  // removes the placeholder column, if any
+  return state_->plan_results[sql] = std::move(rows);
+}
+
+std::optional<std::vector<SqlValue>> PublicDatabase::EvaluateExpression(
+    const ExpressionPtr& expression, const std::vector<PlanColumn>& columns,
+    const std::vector<SqlRow>& rows) {
+  std::string sql = std::format("SELECT CAST({} AS {})", PrintExpression(expression), expression->type.name);
+  if (!columns.empty() || rows.size() != 1)
+    sql += " FROM (" + PrintPlan(MakeNode(Values{rows}, {}, columns)) + ")";
+  if (const auto cached = state_->expression_results.find(sql); cached != state_->expression_results.end()) {
+    return cached->second;
+  }
+  std::optional<std::vector<SqlValue>> values = std::vector<SqlValue>();
+  try {
+    for (SqlRow& row : state_->QueryRows(sql)) values->push_back(std::move(row[0]));
+  } catch (const UserError&) {
+    values.reset();
+  }
+  return state_->expression_results[sql] = std::move(values);
+}
+
+}  // namespace tercet

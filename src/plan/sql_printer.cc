@@ -1,0 +1,212 @@
+#include "plan/sql_printer.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <format>
+
+#include "common/row_literal.h"
+
+namespace tercet {
+namespace {
+
+using Strings = std::vector<std::string>;
+
+std::string JoinWithCommas(const Strings& items) { return fmt::format("{}", fmt::join(items, ", ")); }
+
+Strings PrintExpressions(const std::vector<ExpressionPtr>& expressions) {
+  Strings items;
+  std::ranges::transform(expressions, std::back_inserter(items), PrintExpression);
+  return items;
+}
+
+Strings PrintColumns(const std::vector<PlanColumn>& columns) {
+  Strings names;
+  for (const PlanColumn& column : columns) names.push_back(PrintExpression(MakeColumn(column)));
+  return names;
+}
+
+std::string PrintPosition(size_t index) { return std::format("#{}", index + 1); }
+
+// "SELECT" with `items`, cast to the types of `columns` and named after them.
+std::string PrintSelectList(const Strings& items, const std::vector<PlanColumn>& columns) {
+  if (columns.empty()) return "SELECT TRUE AS \"placeholder\"";
+  Strings outputs = PrintColumns(columns);
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (items.at(index) == outputs[index]) continue;
+    outputs[index] =
+        std::format("CAST({} AS {}) AS {}", items[index], columns[index].type.name, outputs[index]);
+  }
+  return "SELECT " + JoinWithCommas(outputs);
+}
+
+// Takes the first columns of `source`, whatever their names.
+std::string PrintRenaming(const std::string& source, const std::vector<PlanColumn>& columns) {
+  Strings positions;
+  for (size_t index = 0; index < columns.size(); ++index) positions.push_back(PrintPosition(index));
+  return std::format("{} FROM {}", PrintSelectList(positions, columns), source);
+}
+
+std::string PrintOrder(const std::vector<SortKey>& keys) {
+  Strings items;
+  for (const SortKey& key : keys) {
+    items.push_back(std::format("{} {} NULLS {}", PrintExpression(key.expression),
+                                key.is_descending ? "DESC" : "ASC", key.are_nulls_first ? "FIRST" : "LAST"));
+  }
+  return items.empty() ? "" : " ORDER BY " + JoinWithCommas(items);
+}
+
+std::string PrintCall(const AggregateCall& call) {
+  std::string text =
+      call.function == "count_star"
+          ? "count(*)"
+          : std::format("{}({}{})", QuoteIdentifier(call.function), call.is_distinct ? "DISTINCT " : "",
+                        JoinWithCommas(PrintExpressions(call.arguments)));
+  if (call.filter) text += std::format(" FILTER (WHERE {})", PrintExpression(call.filter));
+  return text;
+}
+
+std::string PrintFrameBound(std::optional<int64_t> offset, const char* unbounded) {
+  if (!offset) return unbounded;
+  if (*offset == 0) return "CURRENT ROW";
+  return std::format("{} {}", std::abs(*offset), *offset < 0 ? "PRECEDING" : "FOLLOWING");
+}
+
+class PlanPrinter {
+ public:
+  explicit PlanPrinter(const SqlSources& sources) : sources_(sources) {}
+
+  std::string PrintStatement(const PlanPtr& plan) {
+    CountParents(plan);
+    const std::string body = PrintNode(plan);
+    return definitions_.empty() ? body : std::format("WITH {} {}", JoinWithCommas(definitions_), body);
+  }
+
+ private:
+  struct NodeState {
+    size_t parent_count = 0;
+    std::optional<std::string> replacement;
+    std::string shared_name;
+  };
+
+  void CountParents(const PlanPtr& plan) {
+    NodeState& state = states_[plan.get()];
+    if (state.parent_count++ > 0) return;
+    if (sources_.get_replacement) state.replacement = sources_.get_replacement(plan);
+    if (state.replacement) return;
+    for (const PlanPtr& input : plan->inputs) CountParents(input);
+  }
+
+  // A FROM item. A node with several parents becomes a common table expression.
+  std::string PrintInput(const PlanPtr& plan) {
+    NodeState& state = states_.at(plan.get());
+    if (state.parent_count == 1) return "(" + PrintNode(plan) + ")";
+    if (state.shared_name.empty()) {
+      const std::string body = PrintNode(plan);
+      state.shared_name = QuoteIdentifier(std::format("shared node {}", definitions_.size()));
+      definitions_.push_back(std::format("{} AS ({})", state.shared_name, body));
+    }
+    return state.shared_name;
+  }
+
+  std::string PrintNode(const PlanPtr& plan) {
+    if (const auto& replacement = states_.at(plan.get()).replacement)
+      return PrintRenaming(*replacement, plan->columns);
+    Strings inputs;
+    for (const PlanPtr& input : plan->inputs) inputs.push_back(PrintInput(input));
+    return std::visit([&](const auto& op) { return PrintOperator(op, *plan, inputs); }, plan->op);
+  }
+
+  static std::string PrintPassThrough(const PlanNode& node) {
+    return PrintSelectList(PrintColumns(node.columns), node.columns);
+  }
+
+  std::string PrintOperator(const Scan& scan, const PlanNode& node, const Strings& /*inputs*/) const {
+    Strings positions;
+    std::ranges::transform(scan.column_indexes, std::back_inserter(positions), PrintPosition);
+    return std::format(
+        "{} FROM {}", PrintSelectList(positions, node.columns),
+        sources_.get_table_source ? sources_.get_table_source(scan.table) : QuoteIdentifier(scan.table));
+  }
+
+  static std::string PrintOperator(const Values& values, const PlanNode& node, const Strings& /*inputs*/) {
+    if (node.columns.empty()) return PrintRenaming(std::format("range({})", values.rows.size()), {});
+    std::vector<SqlType> types;
+    std::ranges::transform(node.columns, std::back_inserter(types), &PlanColumn::type);
+    return PrintRenaming("(" + FormatRowsLiteral(types, values.rows) + ")", node.columns);
+  }
+
+  static std::string PrintOperator(const Filter& filter, const PlanNode& node, const Strings& inputs) {
+    return std::format("{} FROM {} WHERE {}", PrintPassThrough(node), inputs[0],
+                       PrintExpression(filter.predicate));
+  }
+
+  static std::string PrintOperator(const Project& project, const PlanNode& node, const Strings& inputs) {
+    return std::format("{} FROM {}", PrintSelectList(PrintExpressions(project.expressions), node.columns),
+                       inputs[0]);
+  }
+
+  static std::string PrintOperator(const Join& join, const PlanNode& node, const Strings& inputs) {
+    static const std::map<JoinType, std::string> kKeywords = {{JoinType::kInner, "INNER"},
+                                                              {JoinType::kLeft, "LEFT"},
+                                                              {JoinType::kFull, "FULL"},
+                                                              {JoinType::kSemi, "SEMI"},
+                                                              {JoinType::kAnti, "ANTI"}};
+    const std::string condition = PrintExpression(join.condition);
+    if (join.type != JoinType::kMark) {
+      return std::format("{} FROM {} AS l {} JOIN {} AS r ON {}", PrintPassThrough(node), inputs[0],
+                         kKeywords.at(join.type), inputs[1], condition);
+    }
+    Strings items = PrintColumns(node.columns);
+    items.back() = std::format("EXISTS (SELECT 1 FROM {} AS r WHERE {})", inputs[1], condition);
+    return std::format("{} FROM {} AS l", PrintSelectList(items, node.columns), inputs[0]);
+  }
+
+  static std::string PrintOperator(const Aggregate& aggregate, const PlanNode& node, const Strings& inputs) {
+    if (node.columns.empty()) return PrintSelectList({}, {});
+    Strings items = PrintExpressions(aggregate.groups);
+    Strings ordinals;
+    for (size_t index = 0; index < items.size(); ++index) ordinals.push_back(std::to_string(index + 1));
+    std::ranges::transform(aggregate.calls, std::back_inserter(items), PrintCall);
+    return std::format("{} FROM {} GROUP BY {}", PrintSelectList(items, node.columns), inputs[0],
+                       ordinals.empty() ? "()" : JoinWithCommas(ordinals));
+  }
+
+  static std::string PrintOperator(const Window& window, const PlanNode& node, const Strings& inputs) {
+    const std::string partitions =
+        window.partitions.empty() ? ""
+                                  : "PARTITION BY " + JoinWithCommas(PrintExpressions(window.partitions));
+    Strings items = PrintColumns(node.inputs[0]->columns);
+    for (const auto& [call, frame] : window.calls) {
+      items.push_back(std::format("{} OVER ({}{} {} BETWEEN {} AND {})", PrintCall(call), partitions,
+                                  PrintOrder(window.order), frame.is_range ? "RANGE" : "ROWS",
+                                  PrintFrameBound(frame.start, "UNBOUNDED PRECEDING"),
+                                  PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING")));
+    }
+    return std::format("{} FROM {}", PrintSelectList(items, node.columns), inputs[0]);
+  }
+
+  static std::string PrintOperator(const Union& /*op*/, const PlanNode& node, const Strings& inputs) {
+    return PrintRenaming(fmt::format("(SELECT * FROM {})", fmt::join(inputs, " UNION ALL SELECT * FROM ")),
+                         node.columns);
+  }
+
+  static std::string PrintOperator(const Sort& sort, const PlanNode& node, const Strings& inputs) {
+    std::string text = std::format("{} FROM {}{}", PrintPassThrough(node), inputs[0], PrintOrder(sort.keys));
+    if (sort.limit) text += std::format(" LIMIT {}", *sort.limit);
+    if (sort.offset > 0) text += std::format(" OFFSET {}", sort.offset);
+    return text;
+  }
+
+  const SqlSources& sources_;
+  std::map<const PlanNode*, NodeState> states_;
+  Strings definitions_;
+};
+
+}  // namespace
+
+std::string PrintPlan(const PlanPtr& plan, const SqlSources& sources) {
+  return PlanPrinter(sources).PrintStatement(plan);
+}
+
+}  // namespace tercet
