@@ -11,15 +11,29 @@
 
 namespace tercet {
 
+// Whether RowOperations::Compare accepts `function`.
+bool IsComparison(const std::string& function);
+
 Condition Conjoin(const Condition& left, const Condition& right);
+// The strongest conjunction that both conditions imply term by term.
+Condition GetCommonTerms(const Condition& left, const Condition& right);
+// The terms of `condition` that `known` lacks.
+Condition GetMissingTerms(const Condition& condition, const Condition& known);
+
 SecretValue MakeConstantValue(const SqlValue& value, const SqlType& type);
 // A BOOLEAN that is never NULL.
 SecretValue MakeBooleanValue(ProgramBuilder& builder, const Condition& condition);
+
+// A constant if `value` admits one value only; else `value`, with `bounds.is_nullable` set from `not_null`.
+SecretValue SimplifyValue(SecretValue value);
 
 // Operations on values of one shape. Circuits favor few gates for many rows, and few rounds for few rows.
 class RowOperations {
  public:
   RowOperations(ProgramBuilder& builder, Shape shape);
+
+  ProgramBuilder& GetBuilder() const { return builder_; }
+  Shape GetShape() const { return shape_; }
 
   // The one-plane value of `condition`.
   ValueId GetBit(const Condition& condition) const;
@@ -31,6 +45,9 @@ class RowOperations {
   Condition TestNonzero(ValueId value, const Range& range) const;
   // Holds where two Boolean values of one width are equal.
   Condition TestEqualBits(ValueId left, ValueId right) const;
+  // Compare two values of one type. The outcome is arbitrary where either is NULL.
+  Condition TestEqualValues(const SecretValue& left, const SecretValue& right) const;
+  Condition TestLessValues(const SecretValue& left, const SecretValue& right) const;
   // SQL comparison ("=", "<", "is_not_distinct_from", ...) of two values of one type.
   SecretValue Compare(const std::string& function, const SecretValue& left, const SecretValue& right) const;
 
@@ -43,6 +60,8 @@ class RowOperations {
 
   // `value` encoded by `bounds`, which admit its value in every row that matters. Never a constant.
   SecretValue Reencode(const SecretValue& value, const ValueBounds& bounds) const;
+  // `value`, but NULL where `condition` fails. Costs nothing, and leaves the encoding as it is.
+  SecretValue Restrict(const SecretValue& value, const Condition& condition) const;
   // `value`, but NULL where `condition` fails, and encoded as zero wherever it is NULL. Never a constant,
   // unless the result is NULL everywhere. The range then includes 0.
   SecretValue Mask(const SecretValue& value, const Condition& condition) const;

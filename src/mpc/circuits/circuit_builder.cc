@@ -1,6 +1,7 @@
 #include "mpc/circuits/circuit_builder.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <queue>
 #include <utility>
@@ -91,6 +92,12 @@ Wire CircuitBuilder::Select(Wire condition, Wire if_true, Wire if_false) {
 }
 
 Wire CircuitBuilder::Majority(Wire first, Wire second, Wire third) {
+  // With a constant operand, a plain AND or OR folds further than the general form.
+  std::array<Wire, 3> sorted = {first, second, third};
+  std::ranges::sort(sorted);
+  if (sorted[0] <= kTrueWire) {
+    return sorted[0] == kTrueWire ? Or(sorted[1], sorted[2]) : And(sorted[1], sorted[2]);
+  }
   return Select(Xor(first, second), third, first);
 }
 

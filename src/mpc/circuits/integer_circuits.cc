@@ -76,6 +76,18 @@ Word MakeConstantWord(const BigInt& value, size_t bit_width) {
   return word;
 }
 
+std::optional<BigInt> GetConstantValue(const Word& word) {
+  BigInt value;
+  for (size_t bit = 0; bit < word.size(); ++bit) {
+    if (word[bit] == kTrueWire) {
+      mpz_setbit(value.get_mpz_t(), bit);
+    } else if (word[bit] != kFalseWire) {
+      return std::nullopt;
+    }
+  }
+  return value;
+}
+
 Word ResizeWord(Word word, size_t bit_width, bool is_signed) {
   const Wire extension = is_signed && !word.empty() ? word.back() : kFalseWire;
   word.resize(bit_width, extension);
@@ -102,6 +114,8 @@ Word InvertWord(Word word) {
   std::ranges::transform(word, word.begin(), CircuitBuilder::Not);
   return word;
 }
+
+Word ReverseWord(const Word& word) { return {word.rbegin(), word.rend()}; }
 
 Word XorWords(CircuitBuilder& builder, const Word& left, const Word& right) {
   Word result = ResizeWord(left, std::max(left.size(), right.size()));
@@ -138,15 +152,21 @@ Word SubtractWords(CircuitBuilder& builder, const Word& left, const Word& right)
   return InvertWord(AddWords(builder, InvertWord(ResizeWord(left, bit_width)), right));
 }
 
-Word NegateWordIf(CircuitBuilder& builder, Wire condition, const Word& word) {
-  // Negation inverts every bit above the lowest 1.
-  const Word complement = InvertWord(word);
-  const Word negation = ResizeWord(AddWithCarry(builder, complement, {}, kTrueWire), word.size());
-  if (builder.GetForm() == CircuitForm::kShallow) {
-    return SelectWord(builder, condition, negation, word);
+Word IncrementWordIf(CircuitBuilder& builder, Wire carry, const Word& word) {
+  if (builder.GetForm() != CircuitForm::kShallow) {
+    return AddWithCarry(builder, word, {}, carry);
   }
+  return SelectWord(builder, carry, AddWithCarry(builder, word, {}, kTrueWire), word);
+}
+
+Word NegateWordIf(CircuitBuilder& builder, Wire condition, const Word& word) {
   const Word flipped = XorWords(builder, word, Word(word.size(), condition));
   return ResizeWord(AddWithCarry(builder, flipped, {}, condition), word.size());
+}
+
+Word ScanOr(CircuitBuilder& builder, const Word& word) {
+  // A carry passes the complement of `word` up to the lowest 1.
+  return InvertWord(ComputeCarries(builder, InvertWord(word), Word(word.size(), kFalseWire), kTrueWire));
 }
 
 Wire TestLess(CircuitBuilder& builder, const Word& left, const Word& right, bool is_signed) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <vector>
 
 #include "common/big_int.h"
@@ -12,6 +13,8 @@ namespace tercet {
 
 // `value` modulo 2^bit_width.
 Word MakeConstantWord(const BigInt& value, size_t bit_width);
+// The unsigned value of `word`, if all its wires are constants.
+std::optional<BigInt> GetConstantValue(const Word& word);
 // Truncates `word`, or extends it with zeros or with its sign.
 Word ResizeWord(Word word, size_t bit_width, bool is_signed = false);
 // Bits past the end of `word` are zero.
@@ -19,6 +22,7 @@ Word SliceWord(const Word& word, size_t first_bit, size_t bit_count);
 // The first of `words` is least significant.
 Word ConcatenateWords(const std::vector<Word>& words);
 Word InvertWord(Word word);
+Word ReverseWord(const Word& word);
 
 Word XorWords(CircuitBuilder& builder, const Word& left, const Word& right);
 // `word` if `condition` holds, else zero.
@@ -31,8 +35,13 @@ Word AddWithCarry(CircuitBuilder& builder, const Word& left, const Word& right, 
 // Modulo 2^w, where w is the width of the wider operand.
 Word AddWords(CircuitBuilder& builder, const Word& left, const Word& right);
 Word SubtractWords(CircuitBuilder& builder, const Word& left, const Word& right);
+// word + carry, with the carry-out as an additional top bit. The shallow form adds one level to a late `carry`.
+Word IncrementWordIf(CircuitBuilder& builder, Wire carry, const Word& word);
 // The two's complement of `word` if `condition` holds, else `word`.
 Word NegateWordIf(CircuitBuilder& builder, Wire condition, const Word& word);
+
+// Bit i is the OR of bits 0 to i of `word`.
+Word ScanOr(CircuitBuilder& builder, const Word& word);
 
 Wire TestLess(CircuitBuilder& builder, const Word& left, const Word& right, bool is_signed = false);
 // w - 1 gates and log2(w) levels in every form.

@@ -1,0 +1,15 @@
+// IEEE 754 arithmetic, correctly rounded to nearest even. Operands and result have one precision.
+#pragma once
+
+#include "mpc/circuits/float_format.h"
+
+namespace tercet {
+
+Float NegateFloat(Float value);
+Float AddFloats(CircuitBuilder& builder, const Float& left, const Float& right);
+// Cheaper with a constant as `right`.
+Float MultiplyFloats(CircuitBuilder& builder, const Float& left, const Float& right);
+Float DivideFloats(CircuitBuilder& builder, const Float& dividend, const Float& divisor);
+Float ComputeFloatSquareRoot(CircuitBuilder& builder, const Float& value);
+
+}  // namespace tercet

@@ -1,0 +1,231 @@
+// Walks an expression, and chooses for each node between a lookup table and a dedicated circuit.
+#include <algorithm>
+#include <array>
+#include <format>
+
+#include "common/error.h"
+#include "secure/expressions/domain_lookup.h"
+#include "secure/expressions/double_functions.h"
+#include "secure/expressions/exact_functions.h"
+#include "secure/expressions/logic_functions.h"
+#include "secure/value_operations.h"
+
+namespace tercet {
+namespace {
+
+// Whether the dedicated form of `call` is never dearer than a lookup, and folds constants without DuckDB.
+bool IsCheap(const Expression& call) {
+  const auto are_arguments = [&](bool (*predicate)(const SqlType&)) {
+    return std::ranges::all_of(call.arguments, predicate, &Expression::type);
+  };
+  const std::string& function = call.function;
+  if (call.kind == ExpressionKind::kCast) {
+    return IsExactNumber(call.type) && are_arguments(IsExactNumber) && call.type.scale >= call.arguments[0]->type.scale;
+  }
+  if (function == "+" || function == "-" || function == "*") {
+    return are_arguments(IsExactNumber);
+  }
+  static const std::set<std::string> kCheapFunctions = {"and", "or", "not", "is_null", "is_not_null", "coalesce", "exact_add", "exact_multiply"};
+  return (IsComparison(function) || kCheapFunctions.contains(function)) &&
+         are_arguments([](const SqlType& type) { return IsExactType(type) || type.kind == TypeKind::kVarchar; });
+}
+
+[[noreturn]] void RefuseCall(const Expression& call) {
+  std::string types;
+  for (const ExpressionPtr& argument : call.arguments) {
+    types += (types.empty() ? "" : ", ") + argument->type.name;
+  }
+  const std::string description = call.kind == ExpressionKind::kCast ? std::format("the cast from {} to {}", types, call.type.name)
+                                                                     : std::format("the function {}({})", call.function, types);
+  throw UserError(description +
+                  " cannot be computed on secret shares; apply it to one owner's columns before they are "
+                  "joined or aggregated across owners, or declare `domains` for its columns in the federation file");
+}
+
+// Each method takes a `guard`: the rows in which DuckDB would evaluate the expression, and may fail.
+class Evaluator {
+ public:
+  Evaluator(const RowOperations& rows, PublicDatabase& database, const std::map<ColumnId, SecretValue>& columns, std::vector<RowError>& errors)
+      : rows_(rows), database_(database), columns_(columns), errors_(errors) {}
+
+  SecretValue Evaluate(const ExpressionPtr& expression, const Condition& guard) {
+    const Expression& call = *expression;
+    if (call.kind == ExpressionKind::kConstant) {
+      return MakeConstantValue(call.value, call.type);
+    }
+    if (call.kind == ExpressionKind::kColumn) {
+      return SimplifyValue(GetColumn(call.column));
+    }
+    if (auto value = LookUpSubtree(expression, guard)) {
+      return *value;
+    }
+    if (call.kind == ExpressionKind::kCase || call.function == "coalesce") {
+      return EvaluateBranches(call, guard);
+    }
+    if (IsDoubleTerm(call)) {
+      return PackDoubleTerm(rows_, ExpandDoubleTerm(call, guard));
+    }
+    if (call.kind == ExpressionKind::kCast && call.arguments[0]->type.kind == TypeKind::kDouble && IsExactNumber(call.type)) {
+      const FallibleValue cast = CastDoubleTerm(rows_, EvaluateDoubleTerm(call.arguments[0], guard), call.type);
+      return call.function == "try" ? rows_.Restrict(cast.value, rows_.Negate(cast.fails)) : RecordFailure(cast, guard);
+    }
+    return ApplyFunction(call, EvaluateArguments(call, guard), guard);
+  }
+
+ private:
+  const SecretValue& GetColumn(ColumnId column) const {
+    const auto found = columns_.find(column);
+    if (found == columns_.end()) {
+      FailCheck(std::format("an expression reads column {}, which its input lacks", column));
+    }
+    return found->second;
+  }
+
+  void RecordError(const Condition& fails, const Condition& guard) {
+    const Condition condition = Conjoin(fails, guard);
+    if (!condition.is_false) {
+      errors_.push_back({ErrorClass::kOutOfRange, rows_.GetShape(), condition});
+    }
+  }
+
+  SecretValue RecordFailure(const FallibleValue& result, const Condition& guard) {
+    RecordError(result.fails, guard);
+    return result.value;
+  }
+
+  // A lookup for the whole of `expression`, if its columns allow one and it has no cheaper form.
+  std::optional<SecretValue> LookUpSubtree(const ExpressionPtr& expression, const Condition& guard) {
+    if (IsCheap(*expression)) {
+      return std::nullopt;
+    }
+    const ColumnSet columns = GetColumns(expression);
+    const auto is_constant = [&](ColumnId column) { return GetColumn(column).constant.has_value(); };
+    const auto lacks_bits = [&](ColumnId column) { return !is_constant(column) && !GetColumn(column).bits; };
+    const bool is_constant_subtree = std::ranges::all_of(columns, is_constant);
+    const bool is_selection = expression->kind == ExpressionKind::kCase || (expression->function == "in" && expression->arguments[0]->type.kind != TypeKind::kOther);
+    if (is_selection && (is_constant_subtree || std::ranges::any_of(columns, lacks_bits))) {
+      return std::nullopt;
+    }
+    const auto result = LookUpExpression(rows_, database_, expression, columns_, false);
+    return result ? std::optional(RecordFailure(*result, guard)) : std::nullopt;
+  }
+
+  // CASE or COALESCE. A branch that no row can reach is not evaluated.
+  SecretValue EvaluateBranches(const Expression& call, Condition guard) {
+    const size_t branch_size = call.kind == ExpressionKind::kCase ? 2 : 1;
+    std::vector<std::pair<Condition, SecretValue>> branches;
+    std::optional<SecretValue> result;
+    for (size_t index = 0; index + 1 < call.arguments.size() && !result; index += branch_size) {
+      const SecretValue first = Evaluate(call.arguments[index], guard);
+      const Condition is_taken = branch_size == 2 ? rows_.TestTrue(first) : first.not_null;
+      if (is_taken.is_false) {
+        continue;
+      }
+      const SecretValue value = branch_size == 2 ? Evaluate(call.arguments[index + 1], Conjoin(guard, is_taken)) : first;
+      if (is_taken.IsTrue()) {
+        result = value;
+      } else {
+        branches.emplace_back(is_taken, value);
+        guard = Conjoin(guard, rows_.Negate(is_taken));
+      }
+    }
+    if (!result) {
+      result = Evaluate(call.arguments.back(), guard);
+    }
+    for (; !branches.empty(); branches.pop_back()) {
+      result = rows_.Select(branches.back().first, branches.back().second, *result);
+    }
+    result->type = call.type;
+    return *result;
+  }
+
+  // AND and OR skip the arguments after one that decides them.
+  std::vector<SecretValue> EvaluateArguments(const Expression& call, Condition guard) {
+    std::vector<SecretValue> arguments;
+    for (const ExpressionPtr& argument : call.arguments) {
+      arguments.push_back(Evaluate(argument, guard));
+      if (call.function == "and" || call.function == "or") {
+        const Condition decides = call.function == "and" ? TestFalse(rows_, arguments.back()) : rows_.TestTrue(arguments.back());
+        if (decides.IsTrue()) {
+          return {arguments.back()};
+        }
+        guard = Conjoin(guard, rows_.Negate(decides));
+      }
+    }
+    return arguments;
+  }
+
+  SecretValue ApplyFunction(const Expression& call, const std::vector<SecretValue>& arguments, const Condition& guard) {
+    static constexpr std::array kFamilies = {ApplyLogicFunction, ApplyExactFunction, ApplyMixedDoubleFunction};
+    for (const auto apply : kFamilies) {
+      if (std::optional<SecretValue> result = apply(rows_, call, arguments)) {
+        result->type = call.type;
+        return *result;
+      }
+    }
+    // The arguments may have few values even though the columns below them have many.
+    Expression template_call = call;
+    std::map<ColumnId, SecretValue> parameters;
+    for (ColumnId index = 0; index < arguments.size(); ++index) {
+      const SecretValue& argument = parameters[index] = arguments[index];
+      template_call.arguments[index] = argument.constant ? MakeConstant(*argument.constant, argument.type) : MakeColumn(index, argument.type);
+    }
+    const auto result = LookUpExpression(rows_, database_, std::make_shared<const Expression>(template_call), parameters, true);
+    if (!result) {
+      RefuseCall(call);
+    }
+    return RecordFailure(*result, guard);
+  }
+
+  static bool IsDoubleTerm(const Expression& call) {
+    if (call.kind == ExpressionKind::kCast) {
+      return call.type.kind == TypeKind::kDouble && IsExactNumber(call.arguments[0]->type);
+    }
+    return call.function == "average" || IsDoubleFunction(call);
+  }
+
+  // `expression` has type DOUBLE.
+  DoubleTerm EvaluateDoubleTerm(const ExpressionPtr& expression, const Condition& guard) {
+    if (!IsDoubleTerm(*expression)) {
+      return MakeDoubleTerm(rows_, Evaluate(expression, guard));
+    }
+    const std::optional<SecretValue> value = LookUpSubtree(expression, guard);
+    return value ? MakeDoubleTerm(rows_, *value) : ExpandDoubleTerm(*expression, guard);
+  }
+
+  // IsDoubleTerm(call) holds.
+  DoubleTerm ExpandDoubleTerm(const Expression& call, const Condition& guard) {
+    if (call.kind == ExpressionKind::kCast) {
+      return MakeDoubleTerm(rows_, Evaluate(call.arguments[0], guard));
+    }
+    if (call.function == "average") {
+      const std::vector<SecretValue> arguments = EvaluateArguments(call, guard);
+      return MakeAverageTerm(rows_, arguments[0], arguments[1], arguments[2].type);
+    }
+    std::vector<DoubleTerm> arguments;
+    arguments.reserve(call.arguments.size());
+    for (const ExpressionPtr& argument : call.arguments) {
+      arguments.push_back(EvaluateDoubleTerm(argument, guard));
+    }
+    const FallibleTerm result = ApplyDoubleFunction(rows_, call, arguments);
+    RecordError(result.fails, guard);
+    return result.term;
+  }
+
+  const RowOperations& rows_;
+  PublicDatabase& database_;
+  const std::map<ColumnId, SecretValue>& columns_;
+  std::vector<RowError>& errors_;
+};
+
+}  // namespace
+
+SecretValue EvaluateExpression(ProgramBuilder& builder, PublicDatabase& database, Shape shape,
+                               const ExpressionPtr& expression,
+                               const std::map<ColumnId, SecretValue>& columns, const Condition& is_valid,
+                               std::vector<RowError>& errors) {
+  const RowOperations rows(builder, shape);
+  return Evaluator(rows, database, columns, errors).Evaluate(expression, is_valid);
+}
+
+}  // namespace tercet

@@ -1,0 +1,23 @@
+// SQL functions and casts whose arguments and result are integers, DECIMALs or BOOLEANs.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mpc/circuits/division_circuits.h"
+#include "secure/value_operations.h"
+
+namespace tercet {
+
+// BOOLEAN, an integer or DECIMAL.
+bool IsExactNumber(const SqlType& type);
+
+// The rounding of round, trunc, floor or ceil; std::nullopt for any other `function`.
+std::optional<Rounding> FindRounding(const std::string& function);
+
+// The cast or function `call` on `arguments`, or std::nullopt if it is not one of this family.
+std::optional<SecretValue> ApplyExactFunction(const RowOperations& rows, const Expression& call,
+                                              const std::vector<SecretValue>& arguments);
+
+}  // namespace tercet

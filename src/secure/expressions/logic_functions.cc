@@ -1,0 +1,94 @@
+#include "secure/expressions/logic_functions.h"
+
+#include <algorithm>
+
+#include "secure/expressions/exact_arithmetic.h"
+
+namespace tercet {
+namespace {
+
+// AND or OR. The result is known if no argument is NULL, or if one argument decides it.
+SecretValue CombineBooleans(const RowOperations& rows, const std::vector<SecretValue>& arguments, bool is_and) {
+  Condition all_true;
+  Condition all_known;
+  std::vector<Condition> decisions;
+  for (const SecretValue& argument : arguments) {
+    all_true = Conjoin(all_true, rows.TestTrue(argument));
+    all_known = Conjoin(all_known, argument.not_null);
+    decisions.push_back(is_and ? TestFalse(rows, argument) : rows.TestTrue(argument));
+  }
+  const Condition is_decided = rows.Disjoin(decisions);
+  return rows.Restrict(MakeBooleanValue(rows.GetBuilder(), is_and ? all_true : is_decided), rows.Disjoin({all_known, is_decided}));
+}
+
+SecretValue TestMembership(const RowOperations& rows, const std::vector<SecretValue>& arguments) {
+  std::vector<SecretValue> matches;
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    matches.push_back(rows.Compare("=", arguments[0], arguments[index]));
+  }
+  return CombineBooleans(rows, matches, false);
+}
+
+// GREATEST or LEAST of two values. A NULL argument is ignored.
+SecretValue SelectExtreme(const RowOperations& rows, const SecretValue& left, const SecretValue& right, bool is_greatest) {
+  if (left.constant && !right.constant) {
+    return SelectExtreme(rows, right, left, is_greatest);
+  }
+  const Condition is_left_better = is_greatest ? rows.TestLessValues(right, left) : rows.TestLessValues(left, right);
+  SecretValue result = rows.Select(Conjoin(left.not_null, rows.Disjoin({is_left_better, rows.Negate(right.not_null)})), left, right);
+  if (result.constant) {
+    return result;
+  }
+  result.not_null = rows.Disjoin({left.not_null, right.not_null});
+  if (!IsExactType(result.type)) {
+    return SimplifyValue(result);
+  }
+  Range range = result.bounds.range;
+  for (const SecretValue* argument : {&left, &right}) {
+    if (GetMissingTerms(argument->not_null, result.not_null).IsTrue()) {
+      const Range& bound = argument->bounds.range;
+      range = is_greatest ? Range{std::max(range.minimum, bound.minimum), range.maximum} : Range{range.minimum, std::min(range.maximum, bound.maximum)};
+    }
+  }
+  return SimplifyValue(NarrowValue(rows, result, range));
+}
+
+}  // namespace
+
+Condition TestFalse(const RowOperations& rows, const SecretValue& value) {
+  return Conjoin(value.not_null, rows.Negate(GetMissingTerms(rows.TestTrue(value), value.not_null)));
+}
+
+std::optional<SecretValue> ApplyLogicFunction(const RowOperations& rows, const Expression& call,
+                                              const std::vector<SecretValue>& arguments) {
+  const std::string& function = call.function;
+  if (IsComparison(function)) {
+    return rows.Compare(function, arguments[0], arguments[1]);
+  }
+  if (function == "and" || function == "or") {
+    return CombineBooleans(rows, arguments, function == "and");
+  }
+  if (function == "not") {
+    return rows.Restrict(MakeBooleanValue(rows.GetBuilder(), TestFalse(rows, arguments[0])), arguments[0].not_null);
+  }
+  if (function == "is_null" || function == "is_not_null") {
+    const Condition& not_null = arguments[0].not_null;
+    return MakeBooleanValue(rows.GetBuilder(), function == "is_null" ? rows.Negate(not_null) : not_null);
+  }
+  if (function == "in") {
+    return TestMembership(rows, arguments);
+  }
+  if (function == "nullif") {
+    return rows.Restrict(arguments[0], rows.Negate(rows.TestTrue(rows.Compare("=", arguments[0], arguments[1]))));
+  }
+  if (function == "greatest" || function == "least") {
+    SecretValue result = arguments[0];
+    for (size_t index = 1; index < arguments.size(); ++index) {
+      result = SelectExtreme(rows, result, arguments[index], function == "greatest");
+    }
+    return result;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tercet
