@@ -51,11 +51,14 @@ FlooredWord DivideWeightedBits(CircuitBuilder& builder, const std::vector<Weight
     heap.AddBit(term.bit, DivideRounded(term.weight << fraction_width, divisor, Rounding::kCeiling));
   }
   const Word sum = heap.ComputeSum();
-  return {SliceWord(sum, fraction_width, quotient_width), builder.OrAll(SliceWord(sum, error_width, divisor_width))};
+  return {SliceWord(sum, fraction_width, quotient_width),
+          builder.OrAll(SliceWord(sum, error_width, divisor_width))};
 }
 
 // The top `bit_width` bits of `word`, padded with zeros at the bottom.
-Word AlignTop(const Word& word, size_t bit_width) { return ReverseWord(ResizeWord(ReverseWord(word), bit_width)); }
+Word AlignTop(const Word& word, size_t bit_width) {
+  return ReverseWord(ResizeWord(ReverseWord(word), bit_width));
+}
 
 // A reciprocal r, with accuracy + 2 fraction bits, of the fraction d = `divisor` in [1/2, 1), such that
 // 0 < 1 - d * r < 2^-accuracy.
@@ -67,12 +70,14 @@ Word LookUpReciprocal(CircuitBuilder& builder, const Word& divisor, size_t accur
   for (size_t index = 0; index < entry_count; ++index) {
     entries.push_back({index, GetPowerOfTwo(2 * index_width + 2) / (entry_count + index + 1)});
   }
-  return LookUpWord(builder, ResizeWord(AlignTop(divisor, index_width + 1), index_width), entries, index_width + 2);
+  return LookUpWord(builder, ResizeWord(AlignTop(divisor, index_width + 1), index_width), entries,
+                    index_width + 2);
 }
 
 // The quotient of DivideNormalized, or one less: n/d = n r (1 + e)(1 + e^2)(1 + e^4)... with e = 1 - d r.
 // Every step rounds down, so that all words stay unsigned.
-Word EstimateQuotient(CircuitBuilder& builder, const Word& dividend, const Word& divisor, size_t fraction_width) {
+Word EstimateQuotient(CircuitBuilder& builder, const Word& dividend, const Word& divisor,
+                      size_t fraction_width) {
   size_t iteration_count = 0;
   size_t accuracy = fraction_width + 3;
   for (; accuracy > kMaxSeedAccuracy; ++iteration_count) {
@@ -84,7 +89,8 @@ Word EstimateQuotient(CircuitBuilder& builder, const Word& dividend, const Word&
 
   const Word reciprocal = LookUpReciprocal(builder, divisor, accuracy);
   const size_t product_width = divisor.size() + reciprocal.size() - 1;
-  Word quotient = AlignTop(MultiplyWords(builder, dividend, reciprocal, product_width + 1), working_width + 1);
+  Word quotient =
+      AlignTop(MultiplyWords(builder, dividend, reciprocal, product_width + 1), working_width + 1);
   BitHeap error_heap(builder, product_width - accuracy);
   error_heap.AddProduct(divisor, reciprocal);
   error_heap.AddConstant(-1);
@@ -116,7 +122,8 @@ Word DivideByConstant(CircuitBuilder& builder, const Word& dividend, bool is_sig
   const Wire sign = is_signed ? dividend.back() : kFalseWire;
   const Word low_bits = ResizeWord(dividend, dividend.size() - (is_signed ? 1 : 0));
   const BigInt offset = GetRoundingOffset(divisor, rounding, false);
-  const BigInt sign_weight = GetRoundingOffset(divisor, rounding, true) - offset - GetPowerOfTwo(low_bits.size());
+  const BigInt sign_weight =
+      GetRoundingOffset(divisor, rounding, true) - offset - GetPowerOfTwo(low_bits.size());
 
   // A power of two that divides both the divisor and the offset is shifted out first.
   const size_t shift = mpz_scan1(BigInt(divisor | offset).get_mpz_t(), 0);
@@ -160,8 +167,9 @@ FlooredWord DivideNormalized(CircuitBuilder& builder, const Word& dividend, cons
   heap.AddConstant(-1);
   const auto [first, second] = heap.Compress();
   const Word minus_one(bit_width, kTrueWire);
-  const Wire is_exact = builder.Or(TestSumEqual(builder, first, second, minus_one),
-                                   TestSumEqual(builder, first, second, AddWords(builder, divisor, minus_one)));
+  const Wire is_exact =
+      builder.Or(TestSumEqual(builder, first, second, minus_one),
+                 TestSumEqual(builder, first, second, AddWords(builder, divisor, minus_one)));
   const Wire is_too_small = AddWords(builder, first, second).back();
   return {ResizeWord(IncrementWordIf(builder, is_too_small, estimate), estimate.size()),
           CircuitBuilder::Not(is_exact)};
@@ -171,7 +179,8 @@ Word DivideWords(CircuitBuilder& builder, const Word& dividend, const Word& divi
   const size_t bit_width = std::max(dividend.size(), divisor.size());
   const Word shift = CountLeadingZeros(builder, divisor, divisor.size() - 1);
   const Word normalized = AlignTop(ShiftLeft(builder, divisor, shift), bit_width);
-  const Word scaled = DivideNormalized(builder, ResizeWord(dividend, bit_width), normalized, bit_width - 1).value;
+  const Word scaled =
+      DivideNormalized(builder, ResizeWord(dividend, bit_width), normalized, bit_width - 1).value;
   // `scaled` is the quotient times 2^(divisor.size() - 1 - shift).
   const size_t fraction_width = divisor.size() - 1;
   const Word shifted = ShiftLeft(builder, ResizeWord(scaled, fraction_width + dividend.size()), shift);

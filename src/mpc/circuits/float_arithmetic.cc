@@ -21,8 +21,8 @@ Word GetMagnitudeKey(const Float& value) {
 }
 
 Word GetGuardedSignificand(CircuitBuilder& builder, const Float& value) {
-  return ConcatenateWords(
-      {Word(kGuardWidth, kFalseWire), MaskWord(builder, CircuitBuilder::Not(value.is_zero), value.significand)});
+  return ConcatenateWords({Word(kGuardWidth, kFalseWire),
+                           MaskWord(builder, CircuitBuilder::Not(value.is_zero), value.significand)});
 }
 
 // The sign and flags of a product.
@@ -39,16 +39,19 @@ Float ClassifyProduct(CircuitBuilder& builder, const Float& left, const Float& r
 // The sign and flags of a sum whose operand of greater finite magnitude has `larger_sign`.
 Float ClassifySum(CircuitBuilder& builder, const Float& left, const Float& right, Wire larger_sign) {
   const Wire is_subtraction = builder.Xor(left.sign, right.sign);
-  const Wire is_nan = builder.OrAll(
-      Word{left.is_nan, right.is_nan, builder.AndAll(Word{left.is_infinite, right.is_infinite, is_subtraction})});
-  const Wire is_finite = CircuitBuilder::Not(builder.Or(TestNonfinite(builder, left), TestNonfinite(builder, right)));
-  const Wire cancels = builder.And(is_subtraction, TestEqual(builder, GetMagnitudeKey(left), GetMagnitudeKey(right)));
+  const Wire is_nan = builder.OrAll(Word{
+      left.is_nan, right.is_nan, builder.AndAll(Word{left.is_infinite, right.is_infinite, is_subtraction})});
+  const Wire is_finite =
+      CircuitBuilder::Not(builder.Or(TestNonfinite(builder, left), TestNonfinite(builder, right)));
+  const Wire cancels =
+      builder.And(is_subtraction, TestEqual(builder, GetMagnitudeKey(left), GetMagnitudeKey(right)));
   const Wire is_zero = builder.And(is_finite, builder.Or(cancels, builder.And(left.is_zero, right.is_zero)));
   const Wire finite_sign = builder.Select(is_zero, builder.And(left.sign, right.sign), larger_sign);
-  return {.sign = builder.Select(is_finite, finite_sign, builder.Select(left.is_infinite, left.sign, right.sign)),
-          .is_zero = is_zero,
-          .is_infinite = builder.Xor(CircuitBuilder::Not(is_finite), is_nan),
-          .is_nan = is_nan};
+  return {
+      .sign = builder.Select(is_finite, finite_sign, builder.Select(left.is_infinite, left.sign, right.sign)),
+      .is_zero = is_zero,
+      .is_infinite = builder.Xor(CircuitBuilder::Not(is_finite), is_nan),
+      .is_nan = is_nan};
 }
 
 }  // namespace
@@ -69,11 +72,13 @@ Float AddFloats(CircuitBuilder& builder, const Float& left, const Float& right) 
 
   const Wire is_subtraction = builder.Xor(left.sign, right.sign);
   const size_t bit_width = larger.size() + 1;
-  const Word addend = XorWords(builder, ShiftRightSticky(builder, smaller, distance), Word(bit_width, is_subtraction));
+  const Word addend =
+      XorWords(builder, ShiftRightSticky(builder, smaller, distance), Word(bit_width, is_subtraction));
 
   Float sum = ClassifySum(builder, left, right, builder.Select(is_swapped, right.sign, left.sign));
   sum.significand = ResizeWord(AddWithCarry(builder, larger, addend, is_subtraction), bit_width);
-  sum.exponent = AddWords(builder, SelectWord(builder, is_swapped, right.exponent, left.exponent), {kTrueWire});
+  sum.exponent =
+      AddWords(builder, SelectWord(builder, is_swapped, right.exponent, left.exponent), {kTrueWire});
   sum.min_exponent = std::min(left.min_exponent, right.min_exponent) + 1;
   sum.max_exponent = std::max(left.max_exponent, right.max_exponent) + 1;
   const size_t max_shift = is_subtraction == kFalseWire ? 1 : bit_width - 1;
@@ -84,7 +89,8 @@ Float MultiplyFloats(CircuitBuilder& builder, const Float& left, const Float& ri
   const size_t precision = left.significand.size();
   Float product = ClassifyProduct(builder, left, right);
   product.significand = MultiplyWords(builder, left.significand, right.significand, 2 * precision);
-  product.exponent = ResizeWord(AddWithCarry(builder, left.exponent, right.exponent, kTrueWire), kExponentWidth);
+  product.exponent =
+      ResizeWord(AddWithCarry(builder, left.exponent, right.exponent, kTrueWire), kExponentWidth);
   product.min_exponent = left.min_exponent + right.min_exponent + 1;
   product.max_exponent = left.max_exponent + right.max_exponent + 1;
   return RoundFloat(builder, NormalizeFloat(builder, product, 1), precision);
@@ -92,8 +98,12 @@ Float MultiplyFloats(CircuitBuilder& builder, const Float& left, const Float& ri
 
 Float DivideFloats(CircuitBuilder& builder, const Float& dividend, const Float& divisor) {
   const size_t precision = dividend.significand.size();
-  const Float reciprocal_class = {.sign = divisor.sign, .is_zero = divisor.is_infinite, .is_infinite = divisor.is_zero, .is_nan = divisor.is_nan};
-  const FlooredWord digits = DivideNormalized(builder, dividend.significand, divisor.significand, precision + 1);
+  const Float reciprocal_class = {.sign = divisor.sign,
+                                  .is_zero = divisor.is_infinite,
+                                  .is_infinite = divisor.is_zero,
+                                  .is_nan = divisor.is_nan};
+  const FlooredWord digits =
+      DivideNormalized(builder, dividend.significand, divisor.significand, precision + 1);
   Float quotient = ClassifyProduct(builder, dividend, reciprocal_class);
   quotient.significand = ConcatenateWords({{digits.is_inexact}, digits.value});
   quotient.exponent = SubtractWords(builder, dividend.exponent, divisor.exponent);
@@ -106,7 +116,8 @@ Float ComputeFloatSquareRoot(CircuitBuilder& builder, const Float& value) {
   const size_t precision = value.significand.size();
   // An odd exponent doubles the radicand. The root has precision + 1 bits.
   const Word radicand = ConcatenateWords({Word(precision + 1, kFalseWire), value.significand, {kFalseWire}});
-  const FlooredWord digits = ComputeSquareRoot(builder, ShiftLeft(builder, radicand, {value.exponent.front()}));
+  const FlooredWord digits =
+      ComputeSquareRoot(builder, ShiftLeft(builder, radicand, {value.exponent.front()}));
   Float root = value;
   root.is_nan = builder.Or(value.is_nan, builder.And(value.sign, CircuitBuilder::Not(value.is_zero)));
   root.is_infinite = builder.And(value.is_infinite, CircuitBuilder::Not(value.sign));

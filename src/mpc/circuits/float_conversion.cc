@@ -37,7 +37,8 @@ FixedPoint ConvertToFixedPoint(CircuitBuilder& builder, const Float& value, size
   const size_t bit_width = integer_width + fraction_width;
   const size_t padding_width = std::max(bit_width, value.significand.size()) - value.significand.size();
   const Wire is_nonzero = CircuitBuilder::Not(value.is_zero);
-  Word aligned = ConcatenateWords({Word(padding_width, kFalseWire), MaskWord(builder, is_nonzero, value.significand)});
+  Word aligned =
+      ConcatenateWords({Word(padding_width, kFalseWire), MaskWord(builder, is_nonzero, value.significand)});
   const size_t excess_width = aligned.size() - bit_width;
   aligned[excess_width] = builder.OrAll(SliceWord(aligned, 0, excess_width + 1));
 
@@ -48,7 +49,8 @@ FixedPoint ConvertToFixedPoint(CircuitBuilder& builder, const Float& value, size
                               builder.Or(value.is_zero, TestExponentBelow(builder, value, limit)))};
 }
 
-CheckedWord ConvertToInteger(CircuitBuilder& builder, const Float& value, const Range& range, Rounding rounding) {
+CheckedWord ConvertToInteger(CircuitBuilder& builder, const Float& value, const Range& range,
+                             Rounding rounding) {
   constexpr size_t kFractionWidth = 2;
   const size_t integer_width = GetBitLength(range.GetMagnitude());
   const FixedPoint fixed = ConvertToFixedPoint(builder, value, integer_width, kFractionWidth);

@@ -31,6 +31,7 @@ struct CheckedWord {
 
 // `value` rounded to an integer of range.GetBitWidth() bits, which is valid if it lies in `range`. The
 // range includes 0.
-CheckedWord ConvertToInteger(CircuitBuilder& builder, const Float& value, const Range& range, Rounding rounding);
+CheckedWord ConvertToInteger(CircuitBuilder& builder, const Float& value, const Range& range,
+                             Rounding rounding);
 
 }  // namespace tercet

@@ -18,7 +18,8 @@ constexpr int kMaxExponent = 1023;  // also the bias
 constexpr int kMinNormalExponent = -1022;
 constexpr int kMinSubnormalExponent = -1074;
 
-Wire DecideRoundUp(CircuitBuilder& builder, const Word& word, const Word& is_dropped, Rounding rounding, Wire sign) {
+Wire DecideRoundUp(CircuitBuilder& builder, const Word& word, const Word& is_dropped, Rounding rounding,
+                   Wire sign) {
   if (rounding == Rounding::kTowardZero) {
     return kFalseWire;
   }
@@ -33,7 +34,8 @@ Wire DecideRoundUp(CircuitBuilder& builder, const Word& word, const Word& is_dro
       decision = builder.And(decision, builder.Or(has_lower_one[bit], is_top ? kFalseWire : word[bit + 1]));
     } else if (rounding != Rounding::kHalfAwayFromZero) {
       is_selected = is_top ? is_dropped[bit] : is_selected;
-      decision = builder.And(has_lower_one[bit + 1], rounding == Rounding::kFloor ? sign : CircuitBuilder::Not(sign));
+      decision = builder.And(has_lower_one[bit + 1],
+                             rounding == Rounding::kFloor ? sign : CircuitBuilder::Not(sign));
     }
     rounds_up = builder.Xor(rounds_up, builder.And(is_selected, decision));
   }
@@ -46,7 +48,8 @@ Float RoundSignificand(CircuitBuilder& builder, const Float& value, size_t preci
   const size_t bit_width = value.significand.size();
   Word is_dropped(bit_width + 1, kTrueWire);
   for (size_t bit = bit_width - precision; bit <= bit_width; ++bit) {
-    is_dropped[bit] = TestExponentBelow(builder, value, lowest_exponent + static_cast<int>(bit_width - bit) - 1);
+    is_dropped[bit] =
+        TestExponentBelow(builder, value, lowest_exponent + static_cast<int>(bit_width - bit) - 1);
   }
   const Word rounded = RoundWord(builder, value.significand, is_dropped, rounding, value.sign);
   const Wire carry = rounded.back();
@@ -57,7 +60,8 @@ Float RoundSignificand(CircuitBuilder& builder, const Float& value, size_t preci
   result.significand.back() = kTrueWire;
   result.exponent = SelectWord(builder, is_all_dropped, MakeExponent(lowest_exponent),
                                ResizeWord(IncrementWordIf(builder, carry, value.exponent), kExponentWidth));
-  const Word underflow_terms = {is_all_dropped, CircuitBuilder::Not(carry), CircuitBuilder::Not(TestNonfinite(builder, value))};
+  const Word underflow_terms = {is_all_dropped, CircuitBuilder::Not(carry),
+                                CircuitBuilder::Not(TestNonfinite(builder, value))};
   result.is_zero = builder.Or(value.is_zero, builder.AndAll(underflow_terms));
   result.min_exponent = std::max(value.min_exponent, lowest_exponent);
   result.max_exponent = std::max(value.max_exponent + 1, lowest_exponent);
@@ -65,7 +69,8 @@ Float RoundSignificand(CircuitBuilder& builder, const Float& value, size_t preci
 }
 
 Float ApplyOverflow(CircuitBuilder& builder, Float value) {
-  const Word overflow_terms = {TestExponentBelow(builder, value, kMaxExponent + 1), value.is_zero, value.is_nan};
+  const Word overflow_terms = {TestExponentBelow(builder, value, kMaxExponent + 1), value.is_zero,
+                               value.is_nan};
   value.is_infinite = builder.Or(value.is_infinite, CircuitBuilder::Not(builder.OrAll(overflow_terms)));
   value.min_exponent = std::min(value.min_exponent, kMaxExponent);
   value.max_exponent = std::min(value.max_exponent, kMaxExponent);
@@ -83,7 +88,9 @@ Wire TestExponentBelow(CircuitBuilder& builder, const Float& value, int limit) {
   return TestLess(builder, value.exponent, MakeExponent(limit), true);
 }
 
-Wire TestNonfinite(CircuitBuilder& builder, const Float& value) { return builder.Xor(value.is_infinite, value.is_nan); }
+Wire TestNonfinite(CircuitBuilder& builder, const Float& value) {
+  return builder.Xor(value.is_infinite, value.is_nan);
+}
 
 Float SelectFloat(CircuitBuilder& builder, Wire condition, const Float& if_true, const Float& if_false) {
   return {.sign = builder.Select(condition, if_true.sign, if_false.sign),
@@ -124,12 +131,14 @@ Float UnpackDouble(CircuitBuilder& builder, const Word& bits) {
 }
 
 Word PackDouble(CircuitBuilder& builder, const Float& value) {
-  Check(value.significand.size() == kDoublePrecision, "PackDouble needs a significand of kDoublePrecision bits");
+  Check(value.significand.size() == kDoublePrecision,
+        "PackDouble needs a significand of kDoublePrecision bits");
   const Wire is_subnormal = TestExponentBelow(builder, value, kMinNormalExponent);
   const Word deficit = SubtractWords(builder, MakeExponent(kMinNormalExponent), value.exponent);
   const Word shift = MaskWord(builder, is_subnormal, ResizeWord(deficit, std::bit_width(kFractionWidth)));
   const Word shifted = ReverseWord(ShiftLeft(builder, ReverseWord(value.significand), shift));
-  const Word biased = ResizeWord(AddWords(builder, value.exponent, MakeExponent(kMaxExponent)), kBiasedExponentWidth);
+  const Word biased =
+      ResizeWord(AddWords(builder, value.exponent, MakeExponent(kMaxExponent)), kBiasedExponentWidth);
   const Word regular = ConcatenateWords(
       {ResizeWord(shifted, kFractionWidth), MaskWord(builder, CircuitBuilder::Not(is_subnormal), biased)});
 
@@ -145,8 +154,8 @@ Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits) {
   const Float value = UnpackDouble(builder, bits);
   const Wire is_negative = builder.And(value.sign, CircuitBuilder::Not(value.is_zero));
   const Word magnitude = SliceWord(bits, 0, bits.size() - 1);
-  const Word key = ConcatenateWords(
-      {XorWords(builder, magnitude, Word(magnitude.size(), is_negative)), {CircuitBuilder::Not(is_negative)}});
+  const Word key = ConcatenateWords({XorWords(builder, magnitude, Word(magnitude.size(), is_negative)),
+                                     {CircuitBuilder::Not(is_negative)}});
   return SelectWord(builder, value.is_nan, Word(key.size(), kTrueWire), key);
 }
 
@@ -155,7 +164,8 @@ Float NormalizeFloat(CircuitBuilder& builder, Float value, size_t max_shift) {
   value.significand = ShiftLeft(builder, value.significand, shift);
   value.significand.back() = kTrueWire;
   value.exponent = max_shift == 1
-                       ? SelectWord(builder, shift.front(), AddWords(builder, value.exponent, MakeExponent(-1)), value.exponent)
+                       ? SelectWord(builder, shift.front(),
+                                    AddWords(builder, value.exponent, MakeExponent(-1)), value.exponent)
                        : SubtractWords(builder, value.exponent, shift);
   value.min_exponent -= static_cast<int>(max_shift);
   return value;
@@ -169,7 +179,8 @@ Float RoundFloat(CircuitBuilder& builder, Float value, size_t precision) {
     const int lowest_exponent = value.min_exponent - static_cast<int>(precision);
     return RoundSignificand(builder, value, precision, lowest_exponent, Rounding::kHalfToEven);
   }
-  return ApplyOverflow(builder, RoundSignificand(builder, value, precision, kMinSubnormalExponent, Rounding::kHalfToEven));
+  return ApplyOverflow(
+      builder, RoundSignificand(builder, value, precision, kMinSubnormalExponent, Rounding::kHalfToEven));
 }
 
 Float RoundFloatToIntegral(CircuitBuilder& builder, const Float& value, Rounding rounding) {
@@ -178,7 +189,8 @@ Float RoundFloatToIntegral(CircuitBuilder& builder, const Float& value, Rounding
   return result;
 }
 
-Word RoundWord(CircuitBuilder& builder, const Word& word, const Word& is_dropped, Rounding rounding, Wire sign) {
+Word RoundWord(CircuitBuilder& builder, const Word& word, const Word& is_dropped, Rounding rounding,
+               Wire sign) {
   // Dropped bits are set to 1, so that an increment at bit 0 reaches the lowest bit that is kept.
   Word filled = word;
   for (size_t bit = 0; bit < word.size(); ++bit) {

@@ -52,6 +52,7 @@ Float RoundFloatToIntegral(CircuitBuilder& builder, const Float& value, Rounding
 
 // Rounds the magnitude `word` of a number with `sign`, and clears the bits where `is_dropped` holds.
 // `is_dropped` is a run of ones from bit 0. It and the result are one bit wider than `word`.
-Word RoundWord(CircuitBuilder& builder, const Word& word, const Word& is_dropped, Rounding rounding, Wire sign);
+Word RoundWord(CircuitBuilder& builder, const Word& word, const Word& is_dropped, Rounding rounding,
+               Wire sign);
 
 }  // namespace tercet

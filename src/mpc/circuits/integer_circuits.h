@@ -35,7 +35,8 @@ Word AddWithCarry(CircuitBuilder& builder, const Word& left, const Word& right, 
 // Modulo 2^w, where w is the width of the wider operand.
 Word AddWords(CircuitBuilder& builder, const Word& left, const Word& right);
 Word SubtractWords(CircuitBuilder& builder, const Word& left, const Word& right);
-// word + carry, with the carry-out as an additional top bit. The shallow form adds one level to a late `carry`.
+// word + carry, with the carry-out as an additional top bit. The shallow form adds one level to a late
+// `carry`.
 Word IncrementWordIf(CircuitBuilder& builder, Wire carry, const Word& word);
 // The two's complement of `word` if `condition` holds, else `word`.
 Word NegateWordIf(CircuitBuilder& builder, Wire condition, const Word& word);

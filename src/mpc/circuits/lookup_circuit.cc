@@ -30,7 +30,8 @@ std::vector<size_t> FindDistinguishingBits(const std::vector<LookupEntry>& entri
 }
 
 // Whether `key` equals `expected` at `positions`. Splitting in halves lets different keys share gates.
-Wire MatchKey(CircuitBuilder& builder, const Word& key, const BigInt& expected, std::span<const size_t> positions) {
+Wire MatchKey(CircuitBuilder& builder, const Word& key, const BigInt& expected,
+              std::span<const size_t> positions) {
   if (positions.empty()) {
     return kTrueWire;
   }
@@ -84,9 +85,11 @@ Word LookUpWord(CircuitBuilder& builder, const Word& key, const std::vector<Look
     for (const LookupEntry* entry : group) {
       const Wire match = builder.And(MatchKey(builder, key, entry->key, low_positions),
                                      is_applied_to_entries ? high_match : kTrueWire);
-      difference = XorWords(builder, difference, MaskWord(builder, match, MakeConstantWord(entry->value ^ base, value_width)));
+      difference = XorWords(builder, difference,
+                            MaskWord(builder, match, MakeConstantWord(entry->value ^ base, value_width)));
     }
-    result = XorWords(builder, result, MaskWord(builder, is_applied_to_entries ? kTrueWire : high_match, difference));
+    result = XorWords(builder, result,
+                      MaskWord(builder, is_applied_to_entries ? kTrueWire : high_match, difference));
   }
   return result;
 }

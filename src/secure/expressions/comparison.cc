@@ -27,17 +27,21 @@ ValueId ExtractSign(const RowOperations& rows, ValueId value, const Range& range
   const size_t bit_width = range.GetBitWidth();
   return ApplyCircuit(rows, "sign of addends", {{rows.GetBuilder().AddAddends(value, bit_width)}},
                       [&](CircuitBuilder& builder, auto words) {
-    return Word{AddWords(builder, SliceWord(words[0], 0, bit_width), SliceWord(words[0], bit_width, bit_width)).back()};
-  });
+                        return Word{AddWords(builder, SliceWord(words[0], 0, bit_width),
+                                             SliceWord(words[0], bit_width, bit_width))
+                                        .back()};
+                      });
 }
 
 // Whether `value`, which lies in `range`, is zero.
 ValueId ExtractZero(const RowOperations& rows, ValueId value, const Range& range) {
   const size_t bit_width = GetBitLength(range.GetMagnitude());
-  return ApplyCircuit(rows, "zero test of addends", {{rows.GetBuilder().AddAddends(value, bit_width)}},
-                      [&](CircuitBuilder& builder, auto words) {
-    return Word{TestSumEqual(builder, SliceWord(words[0], 0, bit_width), SliceWord(words[0], bit_width, bit_width), Word(bit_width, kFalseWire))};
-  });
+  return ApplyCircuit(
+      rows, "zero test of addends", {{rows.GetBuilder().AddAddends(value, bit_width)}},
+      [&](CircuitBuilder& builder, auto words) {
+        return Word{TestSumEqual(builder, SliceWord(words[0], 0, bit_width),
+                                 SliceWord(words[0], bit_width, bit_width), Word(bit_width, kFalseWire))};
+      });
 }
 
 // Whether `planes` hold `code`. All codes share the one-hot forms of the two halves of `planes`, after
@@ -50,25 +54,34 @@ ValueId MatchCode(const RowOperations& rows, ValueId planes, const BigInt& code)
   if (bit_width == 1 && index == 1) {
     return planes;
   }
-  const ValueId halves = ApplyCircuit(rows, "decode halves", {{planes}}, [&](CircuitBuilder& builder, auto words) {
-    const Word low = DecodeWord(builder, SliceWord(words[0], 0, low_width));
-    return ConcatenateWords({low, DecodeWord(builder, SliceWord(words[0], low_width, bit_width - low_width))});
-  });
-  return ApplyCircuit(rows, std::format("match code {} {}", bit_width, index), {{halves}}, [&](CircuitBuilder& builder, auto words) {
-    const Wire high_match = low_width == bit_width ? kTrueWire : words[0][low_count + index / low_count];
-    return Word{builder.And(words[0][index % low_count], high_match)};
-  });
+  const ValueId halves =
+      ApplyCircuit(rows, "decode halves", {{planes}}, [&](CircuitBuilder& builder, auto words) {
+        const Word low = DecodeWord(builder, SliceWord(words[0], 0, low_width));
+        return ConcatenateWords(
+            {low, DecodeWord(builder, SliceWord(words[0], low_width, bit_width - low_width))});
+      });
+  return ApplyCircuit(rows, std::format("match code {} {}", bit_width, index), {{halves}},
+                      [&](CircuitBuilder& builder, auto words) {
+                        const Wire high_match =
+                            low_width == bit_width ? kTrueWire : words[0][low_count + index / low_count];
+                        return Word{builder.And(words[0][index % low_count], high_match)};
+                      });
 }
 
-ValueId CompareOperands(const RowOperations& rows, Relation relation, const Operand& left, const Operand& right, bool is_double) {
-  const std::string name = std::format("{} {}", relation == Relation::kEqual ? "equal" : "less", is_double ? "double" : "integer");
+ValueId CompareOperands(const RowOperations& rows, Relation relation, const Operand& left,
+                        const Operand& right, bool is_double) {
+  const std::string name =
+      std::format("{} {}", relation == Relation::kEqual ? "equal" : "less", is_double ? "double" : "integer");
   return ApplyCircuit(rows, name, {left, right}, [&](CircuitBuilder& builder, auto words) {
     const bool is_signed = left.is_signed || right.is_signed;
     const size_t bit_width = std::max(words[0].size() + (is_signed && !left.is_signed ? 1 : 0),
                                       words[1].size() + (is_signed && !right.is_signed ? 1 : 0));
-    const Word first = is_double ? GetDoubleOrderKey(builder, words[0]) : ResizeWord(words[0], bit_width, left.is_signed);
-    const Word second = is_double ? GetDoubleOrderKey(builder, words[1]) : ResizeWord(words[1], bit_width, right.is_signed);
-    return Word{relation == Relation::kEqual ? TestEqual(builder, first, second) : TestLess(builder, first, second, is_signed)};
+    const Word first =
+        is_double ? GetDoubleOrderKey(builder, words[0]) : ResizeWord(words[0], bit_width, left.is_signed);
+    const Word second =
+        is_double ? GetDoubleOrderKey(builder, words[1]) : ResizeWord(words[1], bit_width, right.is_signed);
+    return Word{relation == Relation::kEqual ? TestEqual(builder, first, second)
+                                             : TestLess(builder, first, second, is_signed)};
   });
 }
 
@@ -88,7 +101,8 @@ Condition GetImpliedTerms(Relation relation, const SecretValue& left, const Secr
   return relation == Relation::kLess ? GetCommonTerms(left.zero_unless, right.zero_unless) : Condition{};
 }
 
-ValueId CompareEncodings(const RowOperations& rows, Relation relation, const SecretValue& left, const SecretValue& right) {
+ValueId CompareEncodings(const RowOperations& rows, Relation relation, const SecretValue& left,
+                         const SecretValue& right) {
   if (relation == Relation::kEqual && right.constant && left.bits &&
       left.bounds.range.GetBitWidth() <= kMaxDecodedWidth) {
     return MatchCode(rows, *left.bits, right.bounds.range.minimum);
@@ -100,10 +114,12 @@ ValueId CompareEncodings(const RowOperations& rows, Relation relation, const Sec
   }
   const ValueId difference = rows.GetArithmetic(CombineLinear(rows, {{1, left}, {-1, right}}, kHugeintType));
   const Range range = GetStoredRange(left) - GetStoredRange(right);
-  return relation == Relation::kEqual ? ExtractZero(rows, difference, range) : ExtractSign(rows, difference, range);
+  return relation == Relation::kEqual ? ExtractZero(rows, difference, range)
+                                      : ExtractSign(rows, difference, range);
 }
 
-Condition CompareExact(const RowOperations& rows, Relation relation, const SecretValue& left, const SecretValue& right) {
+Condition CompareExact(const RowOperations& rows, Relation relation, const SecretValue& left,
+                       const SecretValue& right) {
   if (relation == Relation::kEqual && left.constant && !right.constant) {
     return CompareExact(rows, relation, right, left);
   }
@@ -112,7 +128,8 @@ Condition CompareExact(const RowOperations& rows, Relation relation, const Secre
     return {.is_false = difference.minimum >= 0};
   }
   if (relation == Relation::kEqual) {
-    const bool is_outside_domain = right.constant && left.bounds.domain && !std::ranges::binary_search(*left.bounds.domain, *right.constant);
+    const bool is_outside_domain = right.constant && left.bounds.domain &&
+                                   !std::ranges::binary_search(*left.bounds.domain, *right.constant);
     if (is_outside_domain || !difference.Contains({0, 0})) {
       return kFalseCondition;
     }
@@ -120,7 +137,8 @@ Condition CompareExact(const RowOperations& rows, Relation relation, const Secre
       return {};
     }
   }
-  return Conjoin({.terms = {CompareEncodings(rows, relation, left, right)}}, GetImpliedTerms(relation, left, right));
+  return Conjoin({.terms = {CompareEncodings(rows, relation, left, right)}},
+                 GetImpliedTerms(relation, left, right));
 }
 
 // The encoding of a string, as an integer.
@@ -142,10 +160,12 @@ Condition CompareWithDictionary(const RowOperations& rows, Relation relation, co
     return is_constant_left ? CompareExact(rows, relation, make_code(last - domain.begin() - 1), codes)
                             : CompareExact(rows, relation, codes, make_code(first - domain.begin()));
   }
-  return first == last ? kFalseCondition : CompareExact(rows, relation, codes, make_code(first - domain.begin()));
+  return first == last ? kFalseCondition
+                       : CompareExact(rows, relation, codes, make_code(first - domain.begin()));
 }
 
-Condition CompareStrings(const RowOperations& rows, Relation relation, const SecretValue& left, const SecretValue& right) {
+Condition CompareStrings(const RowOperations& rows, Relation relation, const SecretValue& left,
+                         const SecretValue& right) {
   if (left.constant && right.constant) {
     return {.is_false = !TestRelation(relation, *left.constant, *right.constant)};
   }
@@ -156,10 +176,12 @@ Condition CompareStrings(const RowOperations& rows, Relation relation, const Sec
     return CompareWithDictionary(rows, relation, right, *left.constant, true);
   }
   const ValueBounds bounds = UniteBounds(left.bounds, right.bounds);
-  return {.terms = {CompareOperands(rows, relation, GetOperand(rows, left, bounds), GetOperand(rows, right, bounds), false)}};
+  return {.terms = {CompareOperands(rows, relation, GetOperand(rows, left, bounds),
+                                    GetOperand(rows, right, bounds), false)}};
 }
 
-Condition CompareDoubles(const RowOperations& rows, Relation relation, const SecretValue& left, const SecretValue& right) {
+Condition CompareDoubles(const RowOperations& rows, Relation relation, const SecretValue& left,
+                         const SecretValue& right) {
   const Operand first = GetOperand(rows, left);
   const Operand second = GetOperand(rows, right);
   if (first.planes || second.planes) {
@@ -167,12 +189,14 @@ Condition CompareDoubles(const RowOperations& rows, Relation relation, const Sec
   }
   const auto get_key = [](const Operand& operand) {
     CircuitBuilder folder;
-    return GetConstantValue(GetDoubleOrderKey(folder, MakeConstantWord(operand.constant, operand.constant_width)));
+    return GetConstantValue(
+        GetDoubleOrderKey(folder, MakeConstantWord(operand.constant, operand.constant_width)));
   };
   return {.is_false = !TestRelation(relation, get_key(first), get_key(second))};
 }
 
-Condition CompareValues(const RowOperations& rows, Relation relation, const SecretValue& left, const SecretValue& right) {
+Condition CompareValues(const RowOperations& rows, Relation relation, const SecretValue& left,
+                        const SecretValue& right) {
   if (left.not_null.is_false || right.not_null.is_false) {
     return kFalseCondition;
   }
@@ -180,20 +204,24 @@ Condition CompareValues(const RowOperations& rows, Relation relation, const Secr
     return CompareExact(rows, relation, left, right);
   }
   if (left.type.kind == TypeKind::kOther) {
-    throw UserError("values of type " + left.type.name + " cannot be compared on secret shares; compare numbers, dates or strings instead");
+    throw UserError("values of type " + left.type.name +
+                    " cannot be compared on secret shares; compare numbers, dates or strings instead");
   }
-  return left.type.kind == TypeKind::kDouble ? CompareDoubles(rows, relation, left, right) : CompareStrings(rows, relation, left, right);
+  return left.type.kind == TypeKind::kDouble ? CompareDoubles(rows, relation, left, right)
+                                             : CompareStrings(rows, relation, left, right);
 }
 
 Condition TestNotDistinct(const RowOperations& rows, const SecretValue& left, const SecretValue& right) {
-  const Condition are_equal = Conjoin(rows.TestEqualValues(left, right), Conjoin(left.not_null, right.not_null));
+  const Condition are_equal =
+      Conjoin(rows.TestEqualValues(left, right), Conjoin(left.not_null, right.not_null));
   return rows.Disjoin({are_equal, rows.Negate(rows.Disjoin({left.not_null, right.not_null}))});
 }
 
 }  // namespace
 
 bool IsComparison(const std::string& function) {
-  static const std::set<std::string> kComparisons = {"=", "<>", "<", "<=", ">", ">=", "is_distinct_from", "is_not_distinct_from"};
+  static const std::set<std::string> kComparisons = {
+      "=", "<>", "<", "<=", ">", ">=", "is_distinct_from", "is_not_distinct_from"};
   return kComparisons.contains(function);
 }
 
@@ -208,7 +236,8 @@ Condition RowOperations::TestEqualBits(ValueId left, ValueId right) const {
   if (left == right) {
     return {};
   }
-  return {.terms = {CompareOperands(*this, Relation::kEqual, {std::min(left, right)}, {std::max(left, right)}, false)}};
+  return {.terms = {CompareOperands(*this, Relation::kEqual, {std::min(left, right)}, {std::max(left, right)},
+                                    false)}};
 }
 
 Condition RowOperations::TestEqualValues(const SecretValue& left, const SecretValue& right) const {
@@ -219,7 +248,8 @@ Condition RowOperations::TestLessValues(const SecretValue& left, const SecretVal
   return CompareValues(*this, Relation::kLess, left, right);
 }
 
-SecretValue RowOperations::Compare(const std::string& function, const SecretValue& left, const SecretValue& right) const {
+SecretValue RowOperations::Compare(const std::string& function, const SecretValue& left,
+                                   const SecretValue& right) const {
   Check(IsComparison(function), "unknown comparison " + function);
   if (function.starts_with("is_")) {
     const Condition not_distinct = TestNotDistinct(*this, left, right);
@@ -232,7 +262,8 @@ SecretValue RowOperations::Compare(const std::string& function, const SecretValu
     holds = function == "<" || function == ">=" ? TestLessValues(left, right) : TestLessValues(right, left);
   }
   const bool is_negated = function.size() == 2;
-  return Restrict(MakeBooleanValue(builder_, is_negated ? Negate(holds) : holds), Conjoin(left.not_null, right.not_null));
+  return Restrict(MakeBooleanValue(builder_, is_negated ? Negate(holds) : holds),
+                  Conjoin(left.not_null, right.not_null));
 }
 
 }  // namespace tercet

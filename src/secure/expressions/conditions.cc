@@ -45,7 +45,8 @@ Condition GetMissingTerms(const Condition& condition, const Condition& known) {
     return {};
   }
   Condition missing{.is_false = condition.is_false};
-  std::ranges::set_difference(condition.terms, known.terms, std::inserter(missing.terms, missing.terms.end()));
+  std::ranges::set_difference(condition.terms, known.terms,
+                              std::inserter(missing.terms, missing.terms.end()));
   return missing;
 }
 
@@ -53,7 +54,8 @@ SecretValue MakeBooleanValue(ProgramBuilder& builder, const Condition& condition
   if (condition.is_false || condition.IsTrue()) {
     return MakeConstantValue(BigInt(condition.is_false ? 0 : 1), kBooleanType);
   }
-  static const Domain kBothValues = std::make_shared<const std::vector<SqlValue>>(std::vector<SqlValue>{BigInt(0), BigInt(1)});
+  static const Domain kBothValues =
+      std::make_shared<const std::vector<SqlValue>>(std::vector<SqlValue>{BigInt(0), BigInt(1)});
   return {.type = kBooleanType,
           .bounds = {.is_nullable = false, .range = {0, 1}, .domain = kBothValues},
           .bits = ConjoinTerms(builder, condition),

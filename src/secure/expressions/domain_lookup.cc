@@ -23,7 +23,8 @@ std::optional<std::vector<SqlValue>> ListMembers(const SecretValue& value, bool 
   std::vector<SqlValue> members;
   if (value.bounds.domain && value.bounds.domain->size() <= kMaxCombinationCount) {
     members = *value.bounds.domain;
-  } else if (IsExactType(value.type) && range.maximum - range.minimum < (enumerates_ranges ? kMaxCombinationCount : 2)) {
+  } else if (IsExactType(value.type) &&
+             range.maximum - range.minimum < (enumerates_ranges ? kMaxCombinationCount : 2)) {
     for (BigInt member = range.minimum; member <= range.maximum; ++member) {
       members.emplace_back(member);
     }
@@ -36,7 +37,8 @@ std::optional<std::vector<SqlValue>> ListMembers(const SecretValue& value, bool 
   return members;
 }
 
-std::optional<std::vector<SqlRow>> ListCombinations(const std::vector<SecretValue>& inputs, bool enumerates_ranges) {
+std::optional<std::vector<SqlRow>> ListCombinations(const std::vector<SecretValue>& inputs,
+                                                    bool enumerates_ranges) {
   std::vector<std::vector<SqlValue>> member_lists;
   size_t combination_count = 1;
   for (const SecretValue& input : inputs) {
@@ -59,17 +61,21 @@ std::optional<std::vector<SqlRow>> ListCombinations(const std::vector<SecretValu
 }
 
 // Appends the outcome of each combination, and isolates those that fail by bisection.
-void EvaluateCombinations(PublicDatabase& database, const ExpressionPtr& expression, const std::vector<PlanColumn>& columns,
-                          std::span<const SqlRow> combinations, std::vector<Outcome>& outcomes) {
-  if (const auto results = database.EvaluateExpression(expression, columns, {combinations.begin(), combinations.end()})) {
+void EvaluateCombinations(PublicDatabase& database, const ExpressionPtr& expression,
+                          const std::vector<PlanColumn>& columns, std::span<const SqlRow> combinations,
+                          std::vector<Outcome>& outcomes) {
+  if (const auto results =
+          database.EvaluateExpression(expression, columns, {combinations.begin(), combinations.end()})) {
     for (size_t index = 0; index < combinations.size(); ++index) {
       outcomes.push_back({combinations[index], (*results)[index]});
     }
   } else if (combinations.size() == 1) {
     outcomes.push_back({combinations.front(), std::nullopt});
   } else {
-    EvaluateCombinations(database, expression, columns, combinations.first(combinations.size() / 2), outcomes);
-    EvaluateCombinations(database, expression, columns, combinations.subspan(combinations.size() / 2), outcomes);
+    EvaluateCombinations(database, expression, columns, combinations.first(combinations.size() / 2),
+                         outcomes);
+    EvaluateCombinations(database, expression, columns, combinations.subspan(combinations.size() / 2),
+                         outcomes);
   }
 }
 
@@ -112,7 +118,9 @@ class LookupTable {
       codes.push_back(*EncodeValue(outcome.result.value_or(SqlValue{}), type, value.bounds));
     }
     value.bits = LookUpCodes(codes, GetEncodedRange(type, value.bounds).GetBitWidth());
-    value.not_null = Conjoin(not_null_, TestOutcome([](const Outcome& outcome) { return !outcome.result || !IsNull(*outcome.result); }));
+    value.not_null = Conjoin(not_null_, TestOutcome([](const Outcome& outcome) {
+                               return !outcome.result || !IsNull(*outcome.result);
+                             }));
     return SimplifyValue(value);
   }
 
@@ -161,7 +169,8 @@ class LookupTable {
     }
     for (size_t row = 0; row < outcomes_.size(); ++row) {
       const SqlValue& member = outcomes_[row].inputs[index];
-      const BigInt code = EncodeValue(member, input.type, input.bounds).value_or(0) & (GetPowerOfTwo(bit_width) - 1);
+      const BigInt code =
+          EncodeValue(member, input.type, input.bounds).value_or(0) & (GetPowerOfTwo(bit_width) - 1);
       keys_[row] += (code + (BigInt(IsNull(member) ? 0 : null_width) << bit_width)) << key_width_;
     }
     key_width_ += bit_width + null_width;
@@ -202,7 +211,8 @@ class LookupTable {
 
 std::optional<FallibleValue> LookUpExpression(const RowOperations& rows, PublicDatabase& database,
                                               const ExpressionPtr& expression,
-                                              const std::map<ColumnId, SecretValue>& columns, bool enumerates_ranges) {
+                                              const std::map<ColumnId, SecretValue>& columns,
+                                              bool enumerates_ranges) {
   std::vector<PlanColumn> plan_columns;
   std::vector<SecretValue> inputs;
   for (const ColumnId column : GetColumns(expression)) {

@@ -20,6 +20,7 @@ struct FallibleValue {
 // combinations, or if the result's type has no encoding.
 std::optional<FallibleValue> LookUpExpression(const RowOperations& rows, PublicDatabase& database,
                                               const ExpressionPtr& expression,
-                                              const std::map<ColumnId, SecretValue>& columns, bool enumerates_ranges);
+                                              const std::map<ColumnId, SecretValue>& columns,
+                                              bool enumerates_ranges);
 
 }  // namespace tercet

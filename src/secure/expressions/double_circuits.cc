@@ -30,14 +30,18 @@ Float CastHugeintToDouble(CircuitBuilder& builder, const IntegerWord& value) {
   const Word lower = XorWords(builder, SliceWord(wide, 0, kLimbWidth), Word(kLimbWidth, is_complemented));
 
   const Word rounded_lower = RoundToPrecision(builder, lower, false, kDoublePrecision);
-  const Word rounded_upper = MaskWord(builder, CircuitBuilder::Not(is_complemented), RoundToPrecision(builder, upper, value.is_signed, kDoublePrecision));
-  const Word sum = ConcatenateWords({ResizeWord(rounded_lower, kLimbWidth),
-                                     ResizeWord(IncrementWordIf(builder, rounded_lower.back(), rounded_upper), rounded_upper.size())});
-  return ConvertToFloat(builder, XorWords(builder, sum, Word(sum.size(), is_complemented)), value.is_signed, kDoublePrecision);
+  const Word rounded_upper = MaskWord(builder, CircuitBuilder::Not(is_complemented),
+                                      RoundToPrecision(builder, upper, value.is_signed, kDoublePrecision));
+  const Word sum = ConcatenateWords(
+      {ResizeWord(rounded_lower, kLimbWidth),
+       ResizeWord(IncrementWordIf(builder, rounded_lower.back(), rounded_upper), rounded_upper.size())});
+  return ConvertToFloat(builder, XorWords(builder, sum, Word(sum.size(), is_complemented)), value.is_signed,
+                        kDoublePrecision);
 }
 
 Float CastIntegerToDouble(CircuitBuilder& builder, const IntegerWord& value, bool is_hugeint) {
-  return is_hugeint ? CastHugeintToDouble(builder, value) : ConvertToFloat(builder, value.bits, value.is_signed, kDoublePrecision);
+  return is_hugeint ? CastHugeintToDouble(builder, value)
+                    : ConvertToFloat(builder, value.bits, value.is_signed, kDoublePrecision);
 }
 
 // Whether |value| <= 2^53.
@@ -46,7 +50,8 @@ Wire TestExactlyRepresentable(CircuitBuilder& builder, const IntegerWord& value)
   const Word wide = ResizeWord(value.bits, bit_width, value.is_signed);
   const BigInt limit = GetPowerOfTwo(kDoublePrecision);
   const Wire is_above = TestLess(builder, MakeConstantWord(limit, bit_width), wide, true);
-  return CircuitBuilder::Not(builder.Or(is_above, TestLess(builder, wide, MakeConstantWord(-limit, bit_width), true)));
+  return CircuitBuilder::Not(
+      builder.Or(is_above, TestLess(builder, wide, MakeConstantWord(-limit, bit_width), true)));
 }
 
 // value / 10^scale if `value` is exactly representable; else integer part + fraction digits / 10^scale.
@@ -59,13 +64,17 @@ Float CastDecimalToDouble(CircuitBuilder& builder, const IntegerWord& value, int
   const Wire is_exact = TestExactlyRepresentable(builder, value);
   const BigInt power = GetPowerOfTen(scale);
   const Word quotient = DivideByConstant(builder, value.bits, value.is_signed, power, Rounding::kTowardZero);
-  const Word remainder = ComputeRemainder(builder, value.bits, quotient, value.is_signed, power, GetBitLength(power) + sign_width);
+  const Word remainder = ComputeRemainder(builder, value.bits, quotient, value.is_signed, power,
+                                          GetBitLength(power) + sign_width);
   const size_t bit_width = std::max(remainder.size(), kDoublePrecision + 1 + sign_width);
-  const Word digits = SelectWord(builder, is_exact, ResizeWord(value.bits, bit_width, value.is_signed), ResizeWord(remainder, bit_width, value.is_signed));
+  const Word digits = SelectWord(builder, is_exact, ResizeWord(value.bits, bit_width, value.is_signed),
+                                 ResizeWord(remainder, bit_width, value.is_signed));
 
-  Float whole = CastIntegerToDouble(builder, {MaskWord(builder, CircuitBuilder::Not(is_exact), quotient), value.is_signed}, is_hugeint);
+  Float whole = CastIntegerToDouble(
+      builder, {MaskWord(builder, CircuitBuilder::Not(is_exact), quotient), value.is_signed}, is_hugeint);
   const bool may_round = GetBitLength(power) > kDoublePrecision;
-  Float fraction = DivideFloats(builder, CastIntegerToDouble(builder, {digits, value.is_signed}, is_hugeint && may_round), divisor);
+  Float fraction = DivideFloats(
+      builder, CastIntegerToDouble(builder, {digits, value.is_signed}, is_hugeint && may_round), divisor);
   // With one wire for both signs, the adder needs no gates for cancellation.
   whole.sign = fraction.sign = value.is_signed ? value.bits.back() : kFalseWire;
   return AddFloats(builder, whole, fraction);
@@ -74,8 +83,10 @@ Float CastDecimalToDouble(CircuitBuilder& builder, const IntegerWord& value, int
 }  // namespace
 
 Float CastToDouble(CircuitBuilder& builder, const IntegerWord& value, const SqlType& type) {
-  const bool is_hugeint = type.kind == TypeKind::kDecimal ? type.precision > kMaxInt64Precision : type.name.ends_with("HUGEINT");
-  return type.scale == 0 ? CastIntegerToDouble(builder, value, is_hugeint) : CastDecimalToDouble(builder, value, type.scale, is_hugeint);
+  const bool is_hugeint =
+      type.kind == TypeKind::kDecimal ? type.precision > kMaxInt64Precision : type.name.ends_with("HUGEINT");
+  return type.scale == 0 ? CastIntegerToDouble(builder, value, is_hugeint)
+                         : CastDecimalToDouble(builder, value, type.scale, is_hugeint);
 }
 
 CheckedWord CastFromDouble(CircuitBuilder& builder, const Float& value, const SqlType& type) {
@@ -84,31 +95,38 @@ CheckedWord CastFromDouble(CircuitBuilder& builder, const Float& value, const Sq
   }
   const Range range = GetTypeRange(type);
   if (type.kind == TypeKind::kDecimal) {
-    const Float scaled = type.scale == 0 ? value : MultiplyFloats(builder, value, MakeConstantFloat(GetDoublePowerOfTen(type.scale)));
+    const Float scaled =
+        type.scale == 0 ? value
+                        : MultiplyFloats(builder, value, MakeConstantFloat(GetDoublePowerOfTen(type.scale)));
     const BigInt limit = std::min<BigInt>(BigInt(GetDoublePowerOfTen(type.precision)) - 1, range.maximum);
     return ConvertToInteger(builder, scaled, {-limit, limit}, Rounding::kHalfAwayFromZero);
   }
   // DuckDB compares with the minimum before rounding. HUGEINT's minimum is itself out of range.
   CheckedWord result = ConvertToInteger(builder, value, range, Rounding::kHalfToEven);
   const Range floor_range = {range.minimum + (type.name == "HUGEINT" ? 1 : 0), range.maximum};
-  result.is_valid = builder.And(result.is_valid, ConvertToInteger(builder, value, floor_range, Rounding::kFloor).is_valid);
+  result.is_valid =
+      builder.And(result.is_valid, ConvertToInteger(builder, value, floor_range, Rounding::kFloor).is_valid);
   return result;
 }
 
 Float RoundToDigits(CircuitBuilder& builder, const Float& value, int digit_count, Rounding rounding) {
   const Float factor = MakeConstantFloat(std::pow(10.0, std::abs(static_cast<double>(digit_count))));
   if (digit_count < 0) {
-    const Float result = MultiplyFloats(builder, RoundFloatToIntegral(builder, DivideFloats(builder, value, factor), rounding), factor);
+    const Float result = MultiplyFloats(
+        builder, RoundFloatToIntegral(builder, DivideFloats(builder, value, factor), rounding), factor);
     const Float fallback = rounding == Rounding::kTowardZero ? value : MakeConstantFloat(0);
     return SelectFloat(builder, TestNonfinite(builder, result), fallback, result);
   }
-  const Float result = DivideFloats(builder, RoundFloatToIntegral(builder, MultiplyFloats(builder, value, factor), rounding), factor);
+  const Float result = DivideFloats(
+      builder, RoundFloatToIntegral(builder, MultiplyFloats(builder, value, factor), rounding), factor);
   return SelectFloat(builder, TestNonfinite(builder, result), value, result);
 }
 
-Float ComputeAverage(CircuitBuilder& builder, const IntegerWord& sum, const IntegerWord& count, const SqlType& argument_type) {
+Float ComputeAverage(CircuitBuilder& builder, const IntegerWord& sum, const IntegerWord& count,
+                     const SqlType& argument_type) {
   // Arguments of up to 16 bits are averaged in double, and all others in long double.
-  const bool is_narrow = argument_type.kind == TypeKind::kDecimal ? argument_type.precision <= kMaxInt16Precision
+  const bool is_narrow = argument_type.kind == TypeKind::kDecimal
+                             ? argument_type.precision <= kMaxInt16Precision
                              : Range{INT16_MIN, INT16_MAX}.Contains(GetTypeRange(argument_type));
   const size_t precision = is_narrow ? kDoublePrecision : kExtendedPrecision;
   Float divisor = ConvertToFloat(builder, count.bits, count.is_signed, precision);
@@ -117,7 +135,9 @@ Float ComputeAverage(CircuitBuilder& builder, const IntegerWord& sum, const Inte
     const Float scale = CastHugeintToDouble(builder, {MakeConstantWord(power, GetBitLength(power))});
     divisor = MultiplyFloats(builder, divisor, RoundFloat(builder, scale, precision));
   }
-  return RoundFloat(builder, DivideFloats(builder, ConvertToFloat(builder, sum.bits, sum.is_signed, precision), divisor), kDoublePrecision);
+  return RoundFloat(
+      builder, DivideFloats(builder, ConvertToFloat(builder, sum.bits, sum.is_signed, precision), divisor),
+      kDoublePrecision);
 }
 
 }  // namespace tercet

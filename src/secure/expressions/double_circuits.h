@@ -20,6 +20,7 @@ CheckedWord CastFromDouble(CircuitBuilder& builder, const Float& value, const Sq
 // round(value, digit_count) or trunc(value, digit_count).
 Float RoundToDigits(CircuitBuilder& builder, const Float& value, int digit_count, Rounding rounding);
 // The average of `count` values of `argument_type` whose unscaled integers add up to `sum`.
-Float ComputeAverage(CircuitBuilder& builder, const IntegerWord& sum, const IntegerWord& count, const SqlType& argument_type);
+Float ComputeAverage(CircuitBuilder& builder, const IntegerWord& sum, const IntegerWord& count,
+                     const SqlType& argument_type);
 
 }  // namespace tercet

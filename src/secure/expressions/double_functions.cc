@@ -23,7 +23,9 @@ Float ClearSign(CircuitBuilder&, const Floats& values) {
   return result;
 }
 
-Float Divide(CircuitBuilder& builder, const Floats& values) { return DivideFloats(builder, values[0], values[1]); }
+Float Divide(CircuitBuilder& builder, const Floats& values) {
+  return DivideFloats(builder, values[0], values[1]);
+}
 
 struct DoubleFunction {
   FloatOperation operation;
@@ -37,22 +39,37 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"-", 1}, {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
       {{"abs", 1}, {ClearSign}},
       {{"@", 1}, {ClearSign}},
-      {{"sqrt", 1}, {[](CircuitBuilder& builder, const Floats& values) { return ComputeFloatSquareRoot(builder, values[0]); }, TestNegative}},
-      {{"+", 2}, {[](CircuitBuilder& builder, const Floats& values) { return AddFloats(builder, values[0], values[1]); }}},
-      {{"-", 2}, {[](CircuitBuilder& builder, const Floats& values) { return AddFloats(builder, values[0], NegateFloat(values[1])); }}},
-      {{"*", 2}, {[](CircuitBuilder& builder, const Floats& values) { return MultiplyFloats(builder, values[0], values[1]); }}},
+      {{"sqrt", 1},
+       {[](CircuitBuilder& builder, const Floats& values) {
+          return ComputeFloatSquareRoot(builder, values[0]);
+        },
+        TestNegative}},
+      {{"+", 2}, {[](CircuitBuilder& builder, const Floats& values) {
+         return AddFloats(builder, values[0], values[1]);
+       }}},
+      {{"-", 2}, {[](CircuitBuilder& builder, const Floats& values) {
+         return AddFloats(builder, values[0], NegateFloat(values[1]));
+       }}},
+      {{"*", 2}, {[](CircuitBuilder& builder, const Floats& values) {
+         return MultiplyFloats(builder, values[0], values[1]);
+       }}},
       {{"/", 2}, {Divide}},
       {{"//", 2}, {Divide}},
   };
   if (const auto rounding = FindRounding(call.function); rounding && call.arguments.size() == 1) {
-    return DoubleFunction{[rounding](CircuitBuilder& builder, const Floats& values) { return RoundFloatToIntegral(builder, values[0], *rounding); }};
+    return DoubleFunction{[rounding](CircuitBuilder& builder, const Floats& values) {
+      return RoundFloatToIntegral(builder, values[0], *rounding);
+    }};
   }
   const auto found = kFunctions.find({call.function, call.arguments.size()});
   return found == kFunctions.end() ? std::nullopt : std::optional(found->second);
 }
 
-Condition TestTerm(const RowOperations& rows, const DoubleTerm& term, const std::string& name, Wire (*test)(CircuitBuilder&, const Float&)) {
-  return {.terms = {ApplyDoubleTerm(rows, term, name, [&](CircuitBuilder& builder, const Float& value) { return Word{test(builder, value)}; })}};
+Condition TestTerm(const RowOperations& rows, const DoubleTerm& term, const std::string& name,
+                   Wire (*test)(CircuitBuilder&, const Float&)) {
+  return {.terms = {ApplyDoubleTerm(rows, term, name, [&](CircuitBuilder& builder, const Float& value) {
+            return Word{test(builder, value)};
+          })}};
 }
 
 // The planes of sign(value), isnan(value), isinf(value) or isfinite(value).
@@ -69,19 +86,27 @@ Word ClassifyFloat(CircuitBuilder& builder, const std::string& function, const F
 }  // namespace
 
 bool IsDoubleFunction(const Expression& call) {
-  const auto is_double = [](const ExpressionPtr& argument) { return argument->type.kind == TypeKind::kDouble; };
-  return call.kind == ExpressionKind::kFunction && std::ranges::all_of(call.arguments, is_double) && FindDoubleFunction(call);
+  const auto is_double = [](const ExpressionPtr& argument) {
+    return argument->type.kind == TypeKind::kDouble;
+  };
+  return call.kind == ExpressionKind::kFunction && std::ranges::all_of(call.arguments, is_double) &&
+         FindDoubleFunction(call);
 }
 
-FallibleTerm ApplyDoubleFunction(const RowOperations& rows, const Expression& call, const std::vector<DoubleTerm>& arguments) {
+FallibleTerm ApplyDoubleFunction(const RowOperations& rows, const Expression& call,
+                                 const std::vector<DoubleTerm>& arguments) {
   const DoubleFunction function = *FindDoubleFunction(call);
   FallibleTerm result{CombineDoubleTerms(call.function, arguments, function.operation)};
   if (function.test_error != nullptr) {
-    result.fails = Conjoin(result.term.not_null, TestTerm(rows, arguments[0], "error in " + call.function, function.test_error));
+    result.fails = Conjoin(result.term.not_null,
+                           TestTerm(rows, arguments[0], "error in " + call.function, function.test_error));
   }
   if (call.function == "//") {
-    const auto test_nonzero = [](CircuitBuilder&, const Float& value) { return CircuitBuilder::Not(value.is_zero); };
-    result.term.not_null = Conjoin(result.term.not_null, TestTerm(rows, arguments[1], "nonzero", test_nonzero));
+    const auto test_nonzero = [](CircuitBuilder&, const Float& value) {
+      return CircuitBuilder::Not(value.is_zero);
+    };
+    result.term.not_null =
+        Conjoin(result.term.not_null, TestTerm(rows, arguments[1], "nonzero", test_nonzero));
   }
   return result;
 }
@@ -93,17 +118,26 @@ std::optional<SecretValue> ApplyMixedDoubleFunction(const RowOperations& rows, c
   }
   const std::string& function = call.function;
   const DoubleTerm term = MakeDoubleTerm(rows, arguments[0]);
-  if (const auto rounding = FindRounding(function); rounding && arguments.size() == 2 && arguments[1].constant) {
+  if (const auto rounding = FindRounding(function);
+      rounding && arguments.size() == 2 && arguments[1].constant) {
     const int digit_count = static_cast<int>(arguments[1].bounds.range.minimum.get_si());
-    const DoubleTerm rounded = CombineDoubleTerms(std::format("{} {}", function, digit_count), {term},
-        [&](CircuitBuilder& builder, const Floats& values) { return RoundToDigits(builder, values[0], digit_count, *rounding); });
+    const DoubleTerm rounded =
+        CombineDoubleTerms(std::format("{} {}", function, digit_count), {term},
+                           [&](CircuitBuilder& builder, const Floats& values) {
+                             return RoundToDigits(builder, values[0], digit_count, *rounding);
+                           });
     return rows.Restrict(PackDoubleTerm(rows, rounded), arguments[1].not_null);
   }
   if (function != "sign" && function != "isnan" && function != "isinf" && function != "isfinite") {
     return std::nullopt;
   }
-  const ValueId bits = ApplyDoubleTerm(rows, term, function, [&](CircuitBuilder& builder, const Float& value) { return ClassifyFloat(builder, function, value); });
-  return SimplifyValue({.type = call.type, .bounds = {.range = {function == "sign" ? -1 : 0, 1}}, .bits = bits, .not_null = term.not_null});
+  const ValueId bits = ApplyDoubleTerm(
+      rows, term, function,
+      [&](CircuitBuilder& builder, const Float& value) { return ClassifyFloat(builder, function, value); });
+  return SimplifyValue({.type = call.type,
+                        .bounds = {.range = {function == "sign" ? -1 : 0, 1}},
+                        .bits = bits,
+                        .not_null = term.not_null});
 }
 
 }  // namespace tercet

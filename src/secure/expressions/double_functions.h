@@ -17,7 +17,8 @@ struct FallibleTerm {
 
 // Whether ApplyDoubleFunction accepts `call`, all of whose arguments are then DOUBLEs.
 bool IsDoubleFunction(const Expression& call);
-FallibleTerm ApplyDoubleFunction(const RowOperations& rows, const Expression& call, const std::vector<DoubleTerm>& arguments);
+FallibleTerm ApplyDoubleFunction(const RowOperations& rows, const Expression& call,
+                                 const std::vector<DoubleTerm>& arguments);
 
 // round or trunc with a number of digits, and the functions that map a DOUBLE to another type: sign, isnan,
 // isinf and isfinite. Else std::nullopt.

@@ -25,11 +25,13 @@ struct DoubleTerm {
 // A DOUBLE `value`, or an exact number cast to DOUBLE.
 DoubleTerm MakeDoubleTerm(const RowOperations& rows, const SecretValue& value);
 // The function `average`.
-DoubleTerm MakeAverageTerm(const RowOperations& rows, const SecretValue& sum, const SecretValue& count, const SqlType& argument_type);
+DoubleTerm MakeAverageTerm(const RowOperations& rows, const SecretValue& sum, const SecretValue& count,
+                           const SqlType& argument_type);
 
 using FloatOperation = std::function<Float(CircuitBuilder&, const std::vector<Float>&)>;
 // `name` identifies `operation`. The result is NULL where any argument is.
-DoubleTerm CombineDoubleTerms(const std::string& name, const std::vector<DoubleTerm>& arguments, const FloatOperation& operation);
+DoubleTerm CombineDoubleTerms(const std::string& name, const std::vector<DoubleTerm>& arguments,
+                              const FloatOperation& operation);
 
 // Adds the circuit of `term`, followed by `finish`, which `name` identifies.
 ValueId ApplyDoubleTerm(const RowOperations& rows, const DoubleTerm& term, const std::string& name,

@@ -20,14 +20,17 @@ bool IsCheap(const Expression& call) {
   };
   const std::string& function = call.function;
   if (call.kind == ExpressionKind::kCast) {
-    return IsExactNumber(call.type) && are_arguments(IsExactNumber) && call.type.scale >= call.arguments[0]->type.scale;
+    return IsExactNumber(call.type) && are_arguments(IsExactNumber) &&
+           call.type.scale >= call.arguments[0]->type.scale;
   }
   if (function == "+" || function == "-" || function == "*") {
     return are_arguments(IsExactNumber);
   }
-  static const std::set<std::string> kCheapFunctions = {"and", "or", "not", "is_null", "is_not_null", "coalesce", "exact_add", "exact_multiply"};
+  static const std::set<std::string> kCheapFunctions = {
+      "and", "or", "not", "is_null", "is_not_null", "coalesce", "exact_add", "exact_multiply"};
   return (IsComparison(function) || kCheapFunctions.contains(function)) &&
-         are_arguments([](const SqlType& type) { return IsExactType(type) || type.kind == TypeKind::kVarchar; });
+         are_arguments(
+             [](const SqlType& type) { return IsExactType(type) || type.kind == TypeKind::kVarchar; });
 }
 
 [[noreturn]] void RefuseCall(const Expression& call) {
@@ -35,17 +38,20 @@ bool IsCheap(const Expression& call) {
   for (const ExpressionPtr& argument : call.arguments) {
     types += (types.empty() ? "" : ", ") + argument->type.name;
   }
-  const std::string description = call.kind == ExpressionKind::kCast ? std::format("the cast from {} to {}", types, call.type.name)
-                                                                     : std::format("the function {}({})", call.function, types);
-  throw UserError(description +
-                  " cannot be computed on secret shares; apply it to one owner's columns before they are "
-                  "joined or aggregated across owners, or declare `domains` for its columns in the federation file");
+  const std::string description = call.kind == ExpressionKind::kCast
+                                      ? std::format("the cast from {} to {}", types, call.type.name)
+                                      : std::format("the function {}({})", call.function, types);
+  throw UserError(
+      description +
+      " cannot be computed on secret shares; apply it to one owner's columns before they are "
+      "joined or aggregated across owners, or declare `domains` for its columns in the federation file");
 }
 
 // Each method takes a `guard`: the rows in which DuckDB would evaluate the expression, and may fail.
 class Evaluator {
  public:
-  Evaluator(const RowOperations& rows, PublicDatabase& database, const std::map<ColumnId, SecretValue>& columns, std::vector<RowError>& errors)
+  Evaluator(const RowOperations& rows, PublicDatabase& database,
+            const std::map<ColumnId, SecretValue>& columns, std::vector<RowError>& errors)
       : rows_(rows), database_(database), columns_(columns), errors_(errors) {}
 
   SecretValue Evaluate(const ExpressionPtr& expression, const Condition& guard) {
@@ -65,9 +71,12 @@ class Evaluator {
     if (IsDoubleTerm(call)) {
       return PackDoubleTerm(rows_, ExpandDoubleTerm(call, guard));
     }
-    if (call.kind == ExpressionKind::kCast && call.arguments[0]->type.kind == TypeKind::kDouble && IsExactNumber(call.type)) {
-      const FallibleValue cast = CastDoubleTerm(rows_, EvaluateDoubleTerm(call.arguments[0], guard), call.type);
-      return call.function == "try" ? rows_.Restrict(cast.value, rows_.Negate(cast.fails)) : RecordFailure(cast, guard);
+    if (call.kind == ExpressionKind::kCast && call.arguments[0]->type.kind == TypeKind::kDouble &&
+        IsExactNumber(call.type)) {
+      const FallibleValue cast =
+          CastDoubleTerm(rows_, EvaluateDoubleTerm(call.arguments[0], guard), call.type);
+      return call.function == "try" ? rows_.Restrict(cast.value, rows_.Negate(cast.fails))
+                                    : RecordFailure(cast, guard);
     }
     return ApplyFunction(call, EvaluateArguments(call, guard), guard);
   }
@@ -102,7 +111,9 @@ class Evaluator {
     const auto is_constant = [&](ColumnId column) { return GetColumn(column).constant.has_value(); };
     const auto lacks_bits = [&](ColumnId column) { return !is_constant(column) && !GetColumn(column).bits; };
     const bool is_constant_subtree = std::ranges::all_of(columns, is_constant);
-    const bool is_selection = expression->kind == ExpressionKind::kCase || (expression->function == "in" && expression->arguments[0]->type.kind != TypeKind::kOther);
+    const bool is_selection =
+        expression->kind == ExpressionKind::kCase ||
+        (expression->function == "in" && expression->arguments[0]->type.kind != TypeKind::kOther);
     if (is_selection && (is_constant_subtree || std::ranges::any_of(columns, lacks_bits))) {
       return std::nullopt;
     }
@@ -121,7 +132,8 @@ class Evaluator {
       if (is_taken.is_false) {
         continue;
       }
-      const SecretValue value = branch_size == 2 ? Evaluate(call.arguments[index + 1], Conjoin(guard, is_taken)) : first;
+      const SecretValue value =
+          branch_size == 2 ? Evaluate(call.arguments[index + 1], Conjoin(guard, is_taken)) : first;
       if (is_taken.IsTrue()) {
         result = value;
       } else {
@@ -145,7 +157,8 @@ class Evaluator {
     for (const ExpressionPtr& argument : call.arguments) {
       arguments.push_back(Evaluate(argument, guard));
       if (call.function == "and" || call.function == "or") {
-        const Condition decides = call.function == "and" ? TestFalse(rows_, arguments.back()) : rows_.TestTrue(arguments.back());
+        const Condition decides =
+            call.function == "and" ? TestFalse(rows_, arguments.back()) : rows_.TestTrue(arguments.back());
         if (decides.IsTrue()) {
           return {arguments.back()};
         }
@@ -155,8 +168,10 @@ class Evaluator {
     return arguments;
   }
 
-  SecretValue ApplyFunction(const Expression& call, const std::vector<SecretValue>& arguments, const Condition& guard) {
-    static constexpr std::array kFamilies = {ApplyLogicFunction, ApplyExactFunction, ApplyMixedDoubleFunction};
+  SecretValue ApplyFunction(const Expression& call, const std::vector<SecretValue>& arguments,
+                            const Condition& guard) {
+    static constexpr std::array kFamilies = {ApplyLogicFunction, ApplyExactFunction,
+                                             ApplyMixedDoubleFunction};
     for (const auto apply : kFamilies) {
       if (std::optional<SecretValue> result = apply(rows_, call, arguments)) {
         result->type = call.type;
@@ -168,9 +183,11 @@ class Evaluator {
     std::map<ColumnId, SecretValue> parameters;
     for (ColumnId index = 0; index < arguments.size(); ++index) {
       const SecretValue& argument = parameters[index] = arguments[index];
-      template_call.arguments[index] = argument.constant ? MakeConstant(*argument.constant, argument.type) : MakeColumn(index, argument.type);
+      template_call.arguments[index] = argument.constant ? MakeConstant(*argument.constant, argument.type)
+                                                         : MakeColumn(index, argument.type);
     }
-    const auto result = LookUpExpression(rows_, database_, std::make_shared<const Expression>(template_call), parameters, true);
+    const auto result = LookUpExpression(rows_, database_, std::make_shared<const Expression>(template_call),
+                                         parameters, true);
     if (!result) {
       RefuseCall(call);
     }

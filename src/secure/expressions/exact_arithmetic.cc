@@ -14,7 +14,8 @@ namespace {
 constexpr size_t kMaxDerivedDomainSize = 256;
 
 // The results of `operation` on all pairs of members, or null if they are unknown or many.
-Domain CombineDomains(const Domain& left, const Domain& right, const std::function<BigInt(const BigInt&, const BigInt&)>& operation) {
+Domain CombineDomains(const Domain& left, const Domain& right,
+                      const std::function<BigInt(const BigInt&, const BigInt&)>& operation) {
   if (!left || !right || left->size() * right->size() > kMaxDerivedDomainSize) {
     return nullptr;
   }
@@ -34,7 +35,11 @@ SecretValue ChangeType(SecretValue value, const SqlType& type) {
 
 // The result of a circuit that maps the zero of `source` to zero.
 SecretValue DeriveValue(const SecretValue& source, const SqlType& type, const Range& range, ValueId bits) {
-  return {.type = type, .bounds = {.range = range}, .bits = bits, .not_null = source.not_null, .zero_unless = source.zero_unless};
+  return {.type = type,
+          .bounds = {.range = range},
+          .bits = bits,
+          .not_null = source.not_null,
+          .zero_unless = source.zero_unless};
 }
 
 // The range of a remainder of `dividend` by a divisor of at most `magnitude`.
@@ -42,7 +47,8 @@ Range GetRemainderRange(const Range& dividend, const BigInt& magnitude) {
   return ClampRange(UniteRanges(dividend, {0, 0}), {1 - magnitude, magnitude - 1});
 }
 
-DivisionResult DivideByConstantValue(const RowOperations& rows, const SecretValue& dividend, const BigInt& divisor, const SqlType& type) {
+DivisionResult DivideByConstantValue(const RowOperations& rows, const SecretValue& dividend,
+                                     const BigInt& divisor, const SqlType& type) {
   const SecretValue quotient = DivideValue(rows, dividend, abs(divisor), Rounding::kTowardZero, type);
   DivisionResult result{.quotient = CombineLinear(rows, {{sgn(divisor), quotient}}, type)};
   if (dividend.constant) {
@@ -51,39 +57,53 @@ DivisionResult DivideByConstantValue(const RowOperations& rows, const SecretValu
   }
   const Range range = GetRemainderRange(dividend.bounds.range, abs(divisor));
   const std::vector<Operand> operands = {GetOperand(rows, dividend), GetOperand(rows, quotient)};
-  const ValueId bits = ApplyCircuit(rows, std::format("remainder {} {}", divisor.get_str(), range.GetBitWidth()), operands,
-                                    [&](CircuitBuilder& builder, auto words) {
-    const size_t bit_width = range.GetBitWidth();
-    return ComputeRemainder(builder, ResizeWord(words[0], bit_width, operands[0].is_signed),
-                            ResizeWord(words[1], bit_width, operands[1].is_signed), false, abs(divisor), bit_width);
-  });
+  const ValueId bits =
+      ApplyCircuit(rows, std::format("remainder {} {}", divisor.get_str(), range.GetBitWidth()), operands,
+                   [&](CircuitBuilder& builder, auto words) {
+                     const size_t bit_width = range.GetBitWidth();
+                     return ComputeRemainder(builder, ResizeWord(words[0], bit_width, operands[0].is_signed),
+                                             ResizeWord(words[1], bit_width, operands[1].is_signed), false,
+                                             abs(divisor), bit_width);
+                   });
   result.remainder = SimplifyValue(DeriveValue(dividend, type, range, bits));
   return result;
 }
 
-DivisionResult DivideBySecretValue(const RowOperations& rows, const SecretValue& dividend, const SecretValue& divisor, const SqlType& type) {
-  const Range quotient_range = UniteRanges(dividend.bounds.range, {0, 0}) * ClampRange(divisor.bounds.range, {-1, 1});
-  const Range remainder_range = GetRemainderRange(dividend.bounds.range, std::max<BigInt>(divisor.bounds.range.GetMagnitude(), 1));
+DivisionResult DivideBySecretValue(const RowOperations& rows, const SecretValue& dividend,
+                                   const SecretValue& divisor, const SqlType& type) {
+  const Range quotient_range =
+      UniteRanges(dividend.bounds.range, {0, 0}) * ClampRange(divisor.bounds.range, {-1, 1});
+  const Range remainder_range =
+      GetRemainderRange(dividend.bounds.range, std::max<BigInt>(divisor.bounds.range.GetMagnitude(), 1));
   std::vector<Operand> operands = {GetOperand(rows, dividend), GetOperand(rows, divisor)};
-  const ValueId quotient = ApplyCircuit(rows, std::format("quotient {}", quotient_range.GetBitWidth()), operands,
-                                        [&](CircuitBuilder& builder, auto words) {
-    const Wire dividend_sign = operands[0].is_signed ? words[0].back() : kFalseWire;
-    const Wire divisor_sign = operands[1].is_signed ? words[1].back() : kFalseWire;
-    const Word numerator = NegateWordIf(builder, dividend_sign, words[0]);
-    const Word magnitude = DivideWords(builder, numerator, NegateWordIf(builder, divisor_sign, words[1]));
-    return NegateWordIf(builder, builder.Xor(dividend_sign, divisor_sign), ResizeWord(magnitude, quotient_range.GetBitWidth()));
-  }, CircuitForm::kBlocked);
+  const ValueId quotient = ApplyCircuit(
+      rows, std::format("quotient {}", quotient_range.GetBitWidth()), operands,
+      [&](CircuitBuilder& builder, auto words) {
+        const Wire dividend_sign = operands[0].is_signed ? words[0].back() : kFalseWire;
+        const Wire divisor_sign = operands[1].is_signed ? words[1].back() : kFalseWire;
+        const Word numerator = NegateWordIf(builder, dividend_sign, words[0]);
+        const Word magnitude = DivideWords(builder, numerator, NegateWordIf(builder, divisor_sign, words[1]));
+        return NegateWordIf(builder, builder.Xor(dividend_sign, divisor_sign),
+                            ResizeWord(magnitude, quotient_range.GetBitWidth()));
+      },
+      CircuitForm::kBlocked);
 
   operands.push_back({.planes = quotient, .is_signed = quotient_range.IsSigned()});
   const size_t bit_width = remainder_range.GetBitWidth();
-  const ValueId remainder = ApplyCircuit(rows, std::format("remainder {}", bit_width), operands, [&](CircuitBuilder& builder, auto words) {
-    const auto extend = [&](size_t index) { return ResizeWord(words[index], bit_width, operands[index].is_signed); };
-    return SubtractWords(builder, extend(0), MultiplyWords(builder, extend(1), extend(2), bit_width));
-  });
+  const ValueId remainder = ApplyCircuit(
+      rows, std::format("remainder {}", bit_width), operands, [&](CircuitBuilder& builder, auto words) {
+        const auto extend = [&](size_t index) {
+          return ResizeWord(words[index], bit_width, operands[index].is_signed);
+        };
+        return SubtractWords(builder, extend(0), MultiplyWords(builder, extend(1), extend(2), bit_width));
+      });
 
-  const Condition not_null = Conjoin(Conjoin(dividend.not_null, divisor.not_null), rows.Negate(rows.TestEqualValues(divisor, MakeInteger(0))));
-  return {SimplifyValue({.type = type, .bounds = {.range = quotient_range}, .bits = quotient, .not_null = not_null}),
-          SimplifyValue({.type = type, .bounds = {.range = remainder_range}, .bits = remainder, .not_null = not_null})};
+  const Condition not_null = Conjoin(Conjoin(dividend.not_null, divisor.not_null),
+                                     rows.Negate(rows.TestEqualValues(divisor, MakeInteger(0))));
+  return {SimplifyValue(
+              {.type = type, .bounds = {.range = quotient_range}, .bits = quotient, .not_null = not_null}),
+          SimplifyValue(
+              {.type = type, .bounds = {.range = remainder_range}, .bits = remainder, .not_null = not_null})};
 }
 
 }  // namespace
@@ -101,7 +121,8 @@ SecretValue CombineLinear(const RowOperations& rows, const std::vector<std::pair
   for (const auto& [coefficient, value] : terms) {
     result.not_null = Conjoin(result.not_null, value.not_null);
     result.bounds.range = result.bounds.range + Range{coefficient, coefficient} * value.bounds.range;
-    result.bounds.domain = CombineDomains(result.bounds.domain, value.bounds.domain,
+    result.bounds.domain = CombineDomains(
+        result.bounds.domain, value.bounds.domain,
         [&](const BigInt& sum, const BigInt& member) -> BigInt { return sum + coefficient * member; });
     if (value.constant) {
       constant += coefficient * value.bounds.range.minimum;
@@ -120,7 +141,8 @@ SecretValue CombineLinear(const RowOperations& rows, const std::vector<std::pair
   return SimplifyValue(result);
 }
 
-SecretValue MultiplyValues(const RowOperations& rows, const SecretValue& left, const SecretValue& right, const SqlType& type) {
+SecretValue MultiplyValues(const RowOperations& rows, const SecretValue& left, const SecretValue& right,
+                           const SqlType& type) {
   const Condition not_null = Conjoin(left.not_null, right.not_null);
   if (left.constant || right.constant) {
     const BigInt& factor = (left.constant ? left : right).bounds.range.minimum;
@@ -128,10 +150,13 @@ SecretValue MultiplyValues(const RowOperations& rows, const SecretValue& left, c
   }
   SecretValue result{.type = type,
                      .bounds = {.range = left.bounds.range * right.bounds.range,
-                                .domain = CombineDomains(left.bounds.domain, right.bounds.domain, std::multiplies<BigInt>())},
+                                .domain = CombineDomains(left.bounds.domain, right.bounds.domain,
+                                                         std::multiplies<BigInt>())},
                      .not_null = not_null,
                      .zero_unless = Conjoin(left.zero_unless, right.zero_unless)};
-  const auto is_bit = [](const SecretValue& value) { return !value.arithmetic && Range{0, 1}.Contains(value.bounds.range); };
+  const auto is_bit = [](const SecretValue& value) {
+    return !value.arithmetic && Range{0, 1}.Contains(value.bounds.range);
+  };
   ProgramBuilder& program = rows.GetBuilder();
   if (is_bit(left) || is_bit(right)) {
     const ValueId bit = rows.GetBits(is_bit(left) ? left : right);
@@ -151,9 +176,13 @@ SecretValue MultiplyValues(const RowOperations& rows, const SecretValue& left, c
   return SimplifyValue(result);
 }
 
-SecretValue DivideValue(const RowOperations& rows, const SecretValue& value, const BigInt& divisor, Rounding rounding, const SqlType& type) {
-  const auto divide = [&](const BigInt& dividend, const BigInt& by) { return DivideRounded(dividend, by, rounding); };
-  const Range range = {divide(value.bounds.range.minimum, divisor), divide(value.bounds.range.maximum, divisor)};
+SecretValue DivideValue(const RowOperations& rows, const SecretValue& value, const BigInt& divisor,
+                        Rounding rounding, const SqlType& type) {
+  const auto divide = [&](const BigInt& dividend, const BigInt& by) {
+    return DivideRounded(dividend, by, rounding);
+  };
+  const Range range = {divide(value.bounds.range.minimum, divisor),
+                       divide(value.bounds.range.maximum, divisor)};
   if (divisor == 1) {
     return ChangeType(value, type);
   }
@@ -161,21 +190,26 @@ SecretValue DivideValue(const RowOperations& rows, const SecretValue& value, con
     return rows.Restrict(MakeConstantValue(range.minimum, type), value.not_null);
   }
   const Operand operand = GetOperand(rows, value);
-  const std::string name = std::format("divide {} {} {}", divisor.get_str(), static_cast<int>(rounding), range.GetBitWidth());
+  const std::string name =
+      std::format("divide {} {} {}", divisor.get_str(), static_cast<int>(rounding), range.GetBitWidth());
   const ValueId bits = ApplyCircuit(rows, name, {operand}, [&](CircuitBuilder& builder, auto words) {
-    return ResizeWord(DivideByConstant(builder, words[0], operand.is_signed, divisor, rounding), range.GetBitWidth(), operand.is_signed);
+    return ResizeWord(DivideByConstant(builder, words[0], operand.is_signed, divisor, rounding),
+                      range.GetBitWidth(), operand.is_signed);
   });
   SecretValue result = DeriveValue(value, type, range, bits);
   result.bounds.domain = CombineDomains(value.bounds.domain, GetConstantBounds(divisor).domain, divide);
   return SimplifyValue(result);
 }
 
-SecretValue RescaleValue(const RowOperations& rows, const SecretValue& value, int exponent, Rounding rounding, const SqlType& type) {
+SecretValue RescaleValue(const RowOperations& rows, const SecretValue& value, int exponent, Rounding rounding,
+                         const SqlType& type) {
   const BigInt factor = GetPowerOfTen(std::abs(exponent));
-  return exponent >= 0 ? CombineLinear(rows, {{factor, value}}, type) : DivideValue(rows, value, factor, rounding, type);
+  return exponent >= 0 ? CombineLinear(rows, {{factor, value}}, type)
+                       : DivideValue(rows, value, factor, rounding, type);
 }
 
-DivisionResult DivideValues(const RowOperations& rows, const SecretValue& dividend, const SecretValue& divisor, const SqlType& type) {
+DivisionResult DivideValues(const RowOperations& rows, const SecretValue& dividend,
+                            const SecretValue& divisor, const SqlType& type) {
   if (dividend.not_null.is_false || divisor.bounds.range == Range{0, 0}) {
     return {MakeConstantValue({}, type), MakeConstantValue({}, type)};
   }
@@ -190,7 +224,8 @@ SecretValue NarrowValue(const RowOperations& rows, const SecretValue& value, con
   ValueBounds bounds = value.bounds;
   bounds.range = ClampRange(bounds.range, range);
   if (bounds.domain) {
-    bounds.domain = std::make_shared<const std::vector<SqlValue>>(std::ranges::lower_bound(*bounds.domain, SqlValue(range.minimum)),
+    bounds.domain = std::make_shared<const std::vector<SqlValue>>(
+        std::ranges::lower_bound(*bounds.domain, SqlValue(range.minimum)),
         std::ranges::upper_bound(*bounds.domain, SqlValue(range.maximum)));
   }
   return SimplifyValue(rows.Reencode(value, bounds));

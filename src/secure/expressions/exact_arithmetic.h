@@ -15,11 +15,14 @@ SecretValue MakeInteger(const BigInt& value);
 // offset + the sum of coefficient * value. Local for arithmetic operands.
 SecretValue CombineLinear(const RowOperations& rows, const std::vector<std::pair<BigInt, SecretValue>>& terms,
                           const SqlType& type, const BigInt& offset = 0);
-SecretValue MultiplyValues(const RowOperations& rows, const SecretValue& left, const SecretValue& right, const SqlType& type);
+SecretValue MultiplyValues(const RowOperations& rows, const SecretValue& left, const SecretValue& right,
+                           const SqlType& type);
 // `value` over the positive `divisor`.
-SecretValue DivideValue(const RowOperations& rows, const SecretValue& value, const BigInt& divisor, Rounding rounding, const SqlType& type);
+SecretValue DivideValue(const RowOperations& rows, const SecretValue& value, const BigInt& divisor,
+                        Rounding rounding, const SqlType& type);
 // value * 10^exponent.
-SecretValue RescaleValue(const RowOperations& rows, const SecretValue& value, int exponent, Rounding rounding, const SqlType& type);
+SecretValue RescaleValue(const RowOperations& rows, const SecretValue& value, int exponent, Rounding rounding,
+                         const SqlType& type);
 
 struct DivisionResult {
   SecretValue quotient;   // rounded toward zero
@@ -27,7 +30,8 @@ struct DivisionResult {
 };
 
 // Both results are NULL where `divisor` is zero. The result that is not used costs nothing.
-DivisionResult DivideValues(const RowOperations& rows, const SecretValue& dividend, const SecretValue& divisor, const SqlType& type);
+DivisionResult DivideValues(const RowOperations& rows, const SecretValue& dividend,
+                            const SecretValue& divisor, const SqlType& type);
 
 // `value`, which lies in `range` in every row that matters, with bounds that say so.
 SecretValue NarrowValue(const RowOperations& rows, const SecretValue& value, const Range& range);

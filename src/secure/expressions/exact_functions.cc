@@ -11,11 +11,13 @@ namespace {
 // No exact type has this many digits.
 constexpr int kMaxDigitCount = 80;
 
-SecretValue CastNumber(const RowOperations& rows, const SecretValue& value, const SqlType& type, bool is_try) {
+SecretValue CastNumber(const RowOperations& rows, const SecretValue& value, const SqlType& type,
+                       bool is_try) {
   if (type.kind == TypeKind::kBoolean) {
     return rows.Compare("<>", value, MakeInteger(0));
   }
-  SecretValue result = RescaleValue(rows, value, type.scale - value.type.scale, Rounding::kHalfAwayFromZero, type);
+  SecretValue result =
+      RescaleValue(rows, value, type.scale - value.type.scale, Rounding::kHalfAwayFromZero, type);
   if (!is_try) {
     return result;
   }
@@ -24,27 +26,34 @@ SecretValue CastNumber(const RowOperations& rows, const SecretValue& value, cons
 }
 
 // `value` rounded to `digit_count` decimal places, which may be negative.
-SecretValue RoundNumber(const RowOperations& rows, const SecretValue& value, int digit_count, Rounding rounding, const SqlType& type) {
+SecretValue RoundNumber(const RowOperations& rows, const SecretValue& value, int digit_count,
+                        Rounding rounding, const SqlType& type) {
   // DuckDB returns 0 if `digit_count` removes every digit of the type, even where rounding would carry.
-  if (value.type.kind == TypeKind::kDecimal && digit_count < 0 && -digit_count >= value.type.precision - value.type.scale) {
+  if (value.type.kind == TypeKind::kDecimal && digit_count < 0 &&
+      -digit_count >= value.type.precision - value.type.scale) {
     return rows.Restrict(MakeConstantValue(BigInt(0), type), value.not_null);
   }
   const int scale = std::min(digit_count, value.type.scale);
-  return RescaleValue(rows, RescaleValue(rows, value, scale - value.type.scale, rounding, type), type.scale - scale, rounding, type);
+  return RescaleValue(rows, RescaleValue(rows, value, scale - value.type.scale, rounding, type),
+                      type.scale - scale, rounding, type);
 }
 
 SecretValue ComputeAbsolute(const RowOperations& rows, const SecretValue& value) {
   const SecretValue negation = CombineLinear(rows, {{-1, value}}, value.type);
-  return NarrowValue(rows, rows.Select(rows.TestLessValues(value, MakeInteger(0)), negation, value), {0, value.bounds.range.GetMagnitude()});
+  return NarrowValue(rows, rows.Select(rows.TestLessValues(value, MakeInteger(0)), negation, value),
+                     {0, value.bounds.range.GetMagnitude()});
 }
 
 SecretValue ComputeSign(const RowOperations& rows, const SecretValue& value, const SqlType& type) {
   const auto make_sign = [&](int sign) { return MakeConstantValue(BigInt(sign), type); };
-  const SecretValue otherwise = rows.Select(rows.TestLessValues(MakeInteger(0), value), make_sign(1), make_sign(0));
-  return rows.Restrict(rows.Select(rows.TestLessValues(value, MakeInteger(0)), make_sign(-1), otherwise), value.not_null);
+  const SecretValue otherwise =
+      rows.Select(rows.TestLessValues(MakeInteger(0), value), make_sign(1), make_sign(0));
+  return rows.Restrict(rows.Select(rows.TestLessValues(value, MakeInteger(0)), make_sign(-1), otherwise),
+                       value.not_null);
 }
 
-std::optional<SecretValue> ApplyRounding(const RowOperations& rows, const Expression& call, const std::vector<SecretValue>& arguments) {
+std::optional<SecretValue> ApplyRounding(const RowOperations& rows, const Expression& call,
+                                         const std::vector<SecretValue>& arguments) {
   const std::optional<Rounding> rounding = FindRounding(call.function);
   if (!rounding || (arguments.size() > 1 && !arguments[1].constant)) {
     return std::nullopt;
@@ -52,11 +61,15 @@ std::optional<SecretValue> ApplyRounding(const RowOperations& rows, const Expres
   if (arguments.size() == 1) {
     return RoundNumber(rows, arguments[0], 0, *rounding, call.type);
   }
-  const BigInt digit_count = std::clamp<BigInt>(arguments[1].bounds.range.minimum, -kMaxDigitCount, kMaxDigitCount);
-  return rows.Restrict(RoundNumber(rows, arguments[0], static_cast<int>(digit_count.get_si()), *rounding, call.type), arguments[1].not_null);
+  const BigInt digit_count =
+      std::clamp<BigInt>(arguments[1].bounds.range.minimum, -kMaxDigitCount, kMaxDigitCount);
+  return rows.Restrict(
+      RoundNumber(rows, arguments[0], static_cast<int>(digit_count.get_si()), *rounding, call.type),
+      arguments[1].not_null);
 }
 
-std::optional<SecretValue> ApplyUnary(const RowOperations& rows, const Expression& call, const SecretValue& value) {
+std::optional<SecretValue> ApplyUnary(const RowOperations& rows, const Expression& call,
+                                      const SecretValue& value) {
   if (call.function == "+" || call.function == "-") {
     return CombineLinear(rows, {{call.function == "+" ? 1 : -1, value}}, call.type);
   }
@@ -69,7 +82,8 @@ std::optional<SecretValue> ApplyUnary(const RowOperations& rows, const Expressio
   return std::nullopt;
 }
 
-std::optional<SecretValue> ApplyBinary(const RowOperations& rows, const Expression& call, const SecretValue& left, const SecretValue& right) {
+std::optional<SecretValue> ApplyBinary(const RowOperations& rows, const Expression& call,
+                                       const SecretValue& left, const SecretValue& right) {
   const std::string& function = call.function;
   if (function == "*" || function == "exact_multiply") {
     return MultiplyValues(rows, left, right, call.type);
@@ -78,7 +92,8 @@ std::optional<SecretValue> ApplyBinary(const RowOperations& rows, const Expressi
     return CombineLinear(rows, {{1, left}, {1, right}}, call.type);
   }
   const auto align = [&](const SecretValue& value) {
-    return RescaleValue(rows, value, call.type.scale - value.type.scale, Rounding::kHalfAwayFromZero, call.type);
+    return RescaleValue(rows, value, call.type.scale - value.type.scale, Rounding::kHalfAwayFromZero,
+                        call.type);
   };
   if (function == "+" || function == "-") {
     return CombineLinear(rows, {{1, align(left)}, {function == "+" ? 1 : -1, align(right)}}, call.type);
@@ -95,12 +110,16 @@ std::optional<SecretValue> ApplyBinary(const RowOperations& rows, const Expressi
 }  // namespace
 
 bool IsExactNumber(const SqlType& type) {
-  return type.kind == TypeKind::kBoolean || type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
+  return type.kind == TypeKind::kBoolean || type.kind == TypeKind::kInteger ||
+         type.kind == TypeKind::kDecimal;
 }
 
 std::optional<Rounding> FindRounding(const std::string& function) {
-  static const std::map<std::string, Rounding> kRoundings = {{"round", Rounding::kHalfAwayFromZero}, {"trunc", Rounding::kTowardZero},
-      {"floor", Rounding::kFloor}, {"ceil", Rounding::kCeiling}, {"ceiling", Rounding::kCeiling}};
+  static const std::map<std::string, Rounding> kRoundings = {{"round", Rounding::kHalfAwayFromZero},
+                                                             {"trunc", Rounding::kTowardZero},
+                                                             {"floor", Rounding::kFloor},
+                                                             {"ceil", Rounding::kCeiling},
+                                                             {"ceiling", Rounding::kCeiling}};
   const auto found = kRoundings.find(function);
   return found == kRoundings.end() ? std::nullopt : std::optional(found->second);
 }
@@ -108,7 +127,9 @@ std::optional<Rounding> FindRounding(const std::string& function) {
 std::optional<SecretValue> ApplyExactFunction(const RowOperations& rows, const Expression& call,
                                               const std::vector<SecretValue>& arguments) {
   const bool is_internal = call.function.starts_with("exact_");
-  if (arguments.empty() || (!is_internal && (!IsExactNumber(call.type) || !std::ranges::all_of(arguments, IsExactNumber, &SecretValue::type)))) {
+  if (arguments.empty() ||
+      (!is_internal &&
+       (!IsExactNumber(call.type) || !std::ranges::all_of(arguments, IsExactNumber, &SecretValue::type)))) {
     return std::nullopt;
   }
   if (call.kind == ExpressionKind::kCast) {

@@ -8,7 +8,8 @@ namespace tercet {
 namespace {
 
 // AND or OR. The result is known if no argument is NULL, or if one argument decides it.
-SecretValue CombineBooleans(const RowOperations& rows, const std::vector<SecretValue>& arguments, bool is_and) {
+SecretValue CombineBooleans(const RowOperations& rows, const std::vector<SecretValue>& arguments,
+                            bool is_and) {
   Condition all_true;
   Condition all_known;
   std::vector<Condition> decisions;
@@ -18,7 +19,8 @@ SecretValue CombineBooleans(const RowOperations& rows, const std::vector<SecretV
     decisions.push_back(is_and ? TestFalse(rows, argument) : rows.TestTrue(argument));
   }
   const Condition is_decided = rows.Disjoin(decisions);
-  return rows.Restrict(MakeBooleanValue(rows.GetBuilder(), is_and ? all_true : is_decided), rows.Disjoin({all_known, is_decided}));
+  return rows.Restrict(MakeBooleanValue(rows.GetBuilder(), is_and ? all_true : is_decided),
+                       rows.Disjoin({all_known, is_decided}));
 }
 
 SecretValue TestMembership(const RowOperations& rows, const std::vector<SecretValue>& arguments) {
@@ -30,12 +32,15 @@ SecretValue TestMembership(const RowOperations& rows, const std::vector<SecretVa
 }
 
 // GREATEST or LEAST of two values. A NULL argument is ignored.
-SecretValue SelectExtreme(const RowOperations& rows, const SecretValue& left, const SecretValue& right, bool is_greatest) {
+SecretValue SelectExtreme(const RowOperations& rows, const SecretValue& left, const SecretValue& right,
+                          bool is_greatest) {
   if (left.constant && !right.constant) {
     return SelectExtreme(rows, right, left, is_greatest);
   }
-  const Condition is_left_better = is_greatest ? rows.TestLessValues(right, left) : rows.TestLessValues(left, right);
-  SecretValue result = rows.Select(Conjoin(left.not_null, rows.Disjoin({is_left_better, rows.Negate(right.not_null)})), left, right);
+  const Condition is_left_better =
+      is_greatest ? rows.TestLessValues(right, left) : rows.TestLessValues(left, right);
+  SecretValue result = rows.Select(
+      Conjoin(left.not_null, rows.Disjoin({is_left_better, rows.Negate(right.not_null)})), left, right);
   if (result.constant) {
     return result;
   }
@@ -47,7 +52,8 @@ SecretValue SelectExtreme(const RowOperations& rows, const SecretValue& left, co
   for (const SecretValue* argument : {&left, &right}) {
     if (GetMissingTerms(argument->not_null, result.not_null).IsTrue()) {
       const Range& bound = argument->bounds.range;
-      range = is_greatest ? Range{std::max(range.minimum, bound.minimum), range.maximum} : Range{range.minimum, std::min(range.maximum, bound.maximum)};
+      range = is_greatest ? Range{std::max(range.minimum, bound.minimum), range.maximum}
+                          : Range{range.minimum, std::min(range.maximum, bound.maximum)};
     }
   }
   return SimplifyValue(NarrowValue(rows, result, range));
@@ -69,7 +75,8 @@ std::optional<SecretValue> ApplyLogicFunction(const RowOperations& rows, const E
     return CombineBooleans(rows, arguments, function == "and");
   }
   if (function == "not") {
-    return rows.Restrict(MakeBooleanValue(rows.GetBuilder(), TestFalse(rows, arguments[0])), arguments[0].not_null);
+    return rows.Restrict(MakeBooleanValue(rows.GetBuilder(), TestFalse(rows, arguments[0])),
+                         arguments[0].not_null);
   }
   if (function == "is_null" || function == "is_not_null") {
     const Condition& not_null = arguments[0].not_null;
@@ -79,7 +86,8 @@ std::optional<SecretValue> ApplyLogicFunction(const RowOperations& rows, const E
     return TestMembership(rows, arguments);
   }
   if (function == "nullif") {
-    return rows.Restrict(arguments[0], rows.Negate(rows.TestTrue(rows.Compare("=", arguments[0], arguments[1]))));
+    return rows.Restrict(arguments[0],
+                         rows.Negate(rows.TestTrue(rows.Compare("=", arguments[0], arguments[1]))));
   }
   if (function == "greatest" || function == "least") {
     SecretValue result = arguments[0];

@@ -19,14 +19,15 @@ ValueId ResizeString(const RowOperations& rows, const SecretValue& value, size_t
   if (max_length == value.bounds.max_length) {
     return rows.GetBits(value);
   }
-  return ApplyCircuit(rows, std::format("resize string {} {}", value.bounds.max_length, max_length), {GetOperand(rows, value)},
-                      [&](CircuitBuilder&, auto words) {
-    const size_t length_width = std::bit_width(value.bounds.max_length);
-    const Word bytes = SliceWord(words[0], length_width, 8 * value.bounds.max_length);
-    const Word encoding = ConcatenateWords({ResizeWord(ResizeWord(words[0], length_width), std::bit_width(max_length)),
+  return ApplyCircuit(rows, std::format("resize string {} {}", value.bounds.max_length, max_length),
+                      {GetOperand(rows, value)}, [&](CircuitBuilder&, auto words) {
+                        const size_t length_width = std::bit_width(value.bounds.max_length);
+                        const Word bytes = SliceWord(words[0], length_width, 8 * value.bounds.max_length);
+                        const Word encoding = ConcatenateWords(
+                            {ResizeWord(ResizeWord(words[0], length_width), std::bit_width(max_length)),
                              ReverseWord(ResizeWord(ReverseWord(bytes), 8 * max_length))});
-    return encoding.empty() ? Word{kFalseWire} : encoding;
-  });
+                        return encoding.empty() ? Word{kFalseWire} : encoding;
+                      });
 }
 
 // Changes the encoding of a string to or from a dictionary. Sets `result.bits` and `result.zero_unless`.
@@ -46,7 +47,8 @@ void RecodeString(const RowOperations& rows, const SecretValue& value, SecretVal
   if (!has_zero_key) {
     entries.push_back({0, 0});
   }
-  result.bits = ApplyLookup(rows, rows.GetBits(value), entries, GetEncodedRange(value.type, result.bounds).GetBitWidth());
+  result.bits = ApplyLookup(rows, rows.GetBits(value), entries,
+                            GetEncodedRange(value.type, result.bounds).GetBitWidth());
   if (!keeps_zero) {
     result.zero_unless = {};
   }
@@ -55,7 +57,8 @@ void RecodeString(const RowOperations& rows, const SecretValue& value, SecretVal
 }  // namespace
 
 SecretValue RowOperations::Reencode(const SecretValue& value, const ValueBounds& bounds) const {
-  SecretValue result{.type = value.type, .bounds = bounds, .not_null = value.not_null, .zero_unless = value.zero_unless};
+  SecretValue result{
+      .type = value.type, .bounds = bounds, .not_null = value.not_null, .zero_unless = value.zero_unless};
   const size_t bit_width = GetEncodedRange(value.type, bounds).GetBitWidth();
   if (value.constant) {
     const Operand operand = GetOperand(*this, value, bounds);
@@ -85,9 +88,10 @@ ValueId RowOperations::GetSortKey(const SecretValue& value, bool is_descending, 
     return GetBits(value);
   }
   const Condition not_null = is_nullable ? value.not_null : Condition{};
-  const std::vector<Operand> operands = {encoding, GetOperand(*this, GetMissingTerms(not_null, value.zero_unless)),
-                                         GetOperand(*this, not_null)};
-  const std::string name = std::format("sort key {} {} {} {}", is_nullable, is_double, is_descending, are_nulls_first);
+  const std::vector<Operand> operands = {
+      encoding, GetOperand(*this, GetMissingTerms(not_null, value.zero_unless)), GetOperand(*this, not_null)};
+  const std::string name =
+      std::format("sort key {} {} {} {}", is_nullable, is_double, is_descending, are_nulls_first);
   return ApplyCircuit(*this, name, operands, [&](CircuitBuilder& builder, auto words) {
     Word key = MaskWord(builder, words[1][0], words[0]);
     if (is_double) {

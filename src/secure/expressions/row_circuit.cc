@@ -65,7 +65,8 @@ ValueId ApplyCircuit(const RowOperations& rows, const std::string& name, const s
   return program.AddCircuit(full_name, inputs, build);
 }
 
-ValueId ApplyLookup(const RowOperations& rows, ValueId key, const std::vector<LookupEntry>& entries, size_t value_width) {
+ValueId ApplyLookup(const RowOperations& rows, ValueId key, const std::vector<LookupEntry>& entries,
+                    size_t value_width) {
   std::string name = std::format("lookup {}", value_width);
   for (const LookupEntry& entry : entries) {
     name += " " + entry.key.get_str(16) + ":" + entry.value.get_str(16);
@@ -82,8 +83,9 @@ ValueId ResizeOperand(const RowOperations& rows, const Operand& operand, size_t 
   if (rows.GetBuilder().GetBitWidth(*operand.planes) == bit_width) {
     return *operand.planes;
   }
-  return ApplyCircuit(rows, std::format("resize {}", bit_width), {operand},
-                      [&](CircuitBuilder&, auto words) { return ResizeWord(words[0], bit_width, operand.is_signed); });
+  return ApplyCircuit(rows, std::format("resize {}", bit_width), {operand}, [&](CircuitBuilder&, auto words) {
+    return ResizeWord(words[0], bit_width, operand.is_signed);
+  });
 }
 
 }  // namespace tercet

@@ -36,7 +36,8 @@ ValueId ApplyCircuit(const RowOperations& rows, const std::string& name, const s
                      const CircuitBody& body, CircuitForm leanest_form = CircuitForm::kRipple);
 
 // LookUpWord on the planes of `key`.
-ValueId ApplyLookup(const RowOperations& rows, ValueId key, const std::vector<LookupEntry>& entries, size_t value_width);
+ValueId ApplyLookup(const RowOperations& rows, ValueId key, const std::vector<LookupEntry>& entries,
+                    size_t value_width);
 
 // The planes of `operand`, truncated or extended.
 ValueId ResizeOperand(const RowOperations& rows, const Operand& operand, size_t bit_width);

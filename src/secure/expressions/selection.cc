@@ -9,7 +9,8 @@ namespace tercet {
 namespace {
 
 ValueBounds IncludeZero(const SqlType& type, const ValueBounds& bounds) {
-  const bool has_zero = bounds.domain ? std::ranges::binary_search(*bounds.domain, SqlValue(BigInt(0))) : bounds.range.Contains({0, 0});
+  const bool has_zero = bounds.domain ? std::ranges::binary_search(*bounds.domain, SqlValue(BigInt(0)))
+                                      : bounds.range.Contains({0, 0});
   return IsExactType(type) && !has_zero ? UniteBounds(bounds, GetConstantBounds(BigInt(0))) : bounds;
 }
 
@@ -17,13 +18,15 @@ ValueBounds IncludeZero(const SqlType& type, const ValueBounds& bounds) {
 ValueId MaskArithmetic(const RowOperations& rows, const SecretValue& value, const Condition& condition) {
   ProgramBuilder& program = rows.GetBuilder();
   if (value.constant) {
-    return program.AddLinear({{std::get<BigInt>(*value.constant), program.AddArithmetic(rows.GetBit(condition), false)}});
+    return program.AddLinear(
+        {{std::get<BigInt>(*value.constant), program.AddArithmetic(rows.GetBit(condition), false)}});
   }
   return program.AddMask(rows.GetBit(condition), rows.GetArithmetic(value));
 }
 
 // `value`, encoded by `bounds`, with the encoding zero where `condition` fails. `not_null` is unchanged.
-SecretValue ZeroUnless(const RowOperations& rows, const SecretValue& value, const ValueBounds& bounds, const Condition& condition) {
+SecretValue ZeroUnless(const RowOperations& rows, const SecretValue& value, const ValueBounds& bounds,
+                       const Condition& condition) {
   SecretValue result = rows.Reencode(value, bounds);
   const Condition missing = GetMissingTerms(condition, result.zero_unless);
   result.zero_unless = Conjoin(result.zero_unless, condition);
@@ -31,8 +34,9 @@ SecretValue ZeroUnless(const RowOperations& rows, const SecretValue& value, cons
     return result;
   }
   if (value.constant) {
-    result.bits = ApplyCircuit(rows, "mask", {GetOperand(rows, missing), GetOperand(rows, value, bounds)},
-                               [](CircuitBuilder& builder, auto words) { return MaskWord(builder, words[0][0], words[1]); });
+    result.bits = ApplyCircuit(
+        rows, "mask", {GetOperand(rows, missing), GetOperand(rows, value, bounds)},
+        [](CircuitBuilder& builder, auto words) { return MaskWord(builder, words[0][0], words[1]); });
   } else if (result.bits) {
     result.bits = rows.GetBuilder().AddMask(rows.GetBit(missing), *result.bits);
   }
@@ -42,7 +46,8 @@ SecretValue ZeroUnless(const RowOperations& rows, const SecretValue& value, cons
   return result;
 }
 
-Condition SelectCondition(const RowOperations& rows, const Condition& condition, const Condition& if_true, const Condition& if_false) {
+Condition SelectCondition(const RowOperations& rows, const Condition& condition, const Condition& if_true,
+                          const Condition& if_false) {
   if (if_true == if_false) {
     return if_true;
   }
@@ -55,7 +60,8 @@ Condition SelectCondition(const RowOperations& rows, const Condition& condition,
   return rows.Disjoin({Conjoin(condition, if_true), Conjoin(rows.Negate(condition), if_false)});
 }
 
-ValueId SelectArithmetic(const RowOperations& rows, const Condition& condition, const SecretValue& if_true, const SecretValue& if_false) {
+ValueId SelectArithmetic(const RowOperations& rows, const Condition& condition, const SecretValue& if_true,
+                         const SecretValue& if_false) {
   ProgramBuilder& program = rows.GetBuilder();
   const ValueId fallback = rows.GetArithmetic(if_false);
   SecretValue difference;
@@ -78,11 +84,17 @@ SecretValue SelectEncoding(const RowOperations& rows, const Condition& condition
   if (first.zero_unless.is_false) {
     return ZeroUnless(rows, if_false, bounds, rows.Negate(condition));
   }
-  SecretValue result{.type = if_true.type, .bounds = bounds,
-                     .zero_unless = GetCommonTerms(Conjoin(first.zero_unless, condition), second.zero_unless)};
+  SecretValue result{
+      .type = if_true.type,
+      .bounds = bounds,
+      .zero_unless = GetCommonTerms(Conjoin(first.zero_unless, condition), second.zero_unless)};
   if (first.bits && second.bits) {
-    result.bits = ApplyCircuit(rows, "select", {GetOperand(rows, condition), GetOperand(rows, if_true, bounds), GetOperand(rows, if_false, bounds)},
-        [](CircuitBuilder& builder, auto words) { return SelectWord(builder, words[0][0], words[1], words[2]); });
+    result.bits = ApplyCircuit(
+        rows, "select",
+        {GetOperand(rows, condition), GetOperand(rows, if_true, bounds), GetOperand(rows, if_false, bounds)},
+        [](CircuitBuilder& builder, auto words) {
+          return SelectWord(builder, words[0][0], words[1], words[2]);
+        });
   }
   if (!result.bits || (first.arithmetic && second.arithmetic)) {
     result.arithmetic = SelectArithmetic(rows, condition, if_true, if_false);
@@ -126,7 +138,8 @@ SecretValue RowOperations::Select(const Condition& condition, const SecretValue&
   if (if_true.not_null.is_false) {
     return Restrict(if_false, Negate(condition));
   }
-  SecretValue result = SelectEncoding(*this, condition, if_true, if_false, UniteBounds(if_true.bounds, if_false.bounds));
+  SecretValue result =
+      SelectEncoding(*this, condition, if_true, if_false, UniteBounds(if_true.bounds, if_false.bounds));
   result.not_null = SelectCondition(*this, condition, if_true.not_null, if_false.not_null);
   return SimplifyValue(result);
 }

@@ -57,7 +57,8 @@ ValueId RowOperations::GetBits(const SecretValue& value) const {
   Check(value.arithmetic.has_value(), "a secret value has no form");
   return ApplyCircuit(*this, "sum addends", {{builder_.AddAddends(*value.arithmetic, bit_width)}},
                       [&](CircuitBuilder& builder, auto words) {
-                        return AddWords(builder, SliceWord(words[0], 0, bit_width), SliceWord(words[0], bit_width, bit_width));
+                        return AddWords(builder, SliceWord(words[0], 0, bit_width),
+                                        SliceWord(words[0], bit_width, bit_width));
                       });
 }
 
@@ -80,8 +81,9 @@ ValueId RowOperations::SliceBits(ValueId value, size_t first_plane, size_t plane
   if (first_plane == 0 && plane_count == builder_.GetBitWidth(value)) {
     return value;
   }
-  return ApplyCircuit(*this, std::format("slice {} {}", first_plane, plane_count), {{value}},
-                      [&](CircuitBuilder&, auto words) { return SliceWord(words[0], first_plane, plane_count); });
+  return ApplyCircuit(
+      *this, std::format("slice {} {}", first_plane, plane_count), {{value}},
+      [&](CircuitBuilder&, auto words) { return SliceWord(words[0], first_plane, plane_count); });
 }
 
 }  // namespace tercet
