@@ -33,6 +33,7 @@ add_module(common ${DUCKDB_LIBRARY} ${GMPXX_LIBRARY} ${GMP_LIBRARY} OpenSSL::Cry
 add_module(catalog tercet_common tomlplusplus::tomlplusplus)
 add_module(net tercet_catalog OpenSSL::SSL)
 add_module(mpc tercet_common hwy::hwy)
+target_compile_options(tercet_mpc PRIVATE -fopenmp-simd $<$<CONFIG:Release>:-O3>)
 add_module(plan tercet_catalog tercet_mpc)
 add_module(secure tercet_plan)
 add_module(compiler tercet_secure)

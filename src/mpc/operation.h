@@ -118,6 +118,16 @@ struct Operation {
   bool Is() const {
     return std::holds_alternative<Parameters>(parameters);
   }
+  bool IsCrossPartition() const { return Is<operation::Exchange>() || Is<operation::Broadcast>(); }
+  // Whether the operation applies to each component or addend of its operands separately.
+  bool IsLinear() const {
+    return Is<operation::Linear>() || Is<operation::ScaleRows>() || Is<operation::RowSum>() ||
+           Is<operation::PrefixSum>() || Is<operation::Rows>();
+  }
+  // The pairs that apply the first factor of this permutation, or of its inverse.
+  const PairRotation& GetFirstPairs(bool is_inverse) const {
+    return is_inverse ? factor_pairs.back() : factor_pairs.front();
+  }
 };
 
 }  // namespace tercet

@@ -42,6 +42,9 @@ struct Stage {
   uint64_t round_count = 0;
 };
 
+// The index of `value` in stage.operations, which contains it.
+size_t FindOperationIndex(const Stage& stage, ValueId value);
+
 // A Boolean value of one partition, freshly re-randomized: stages[stage].exports[export_index].
 struct ProgramOutput {
   ValueId value = 0;

@@ -8,13 +8,11 @@
 
 #include "mpc/clear_column.h"
 #include "mpc/kernels/bit_planes.h"
+#include "mpc/kernels/permutation.h"
 #include "mpc/kernels/ring_vector.h"
 #include "mpc/share_message.h"
 
 namespace tercet {
-
-// The source row of each output row. An empty permutation is the identity.
-using Permutation = std::vector<uint32_t>;
 
 // Components `party` and `party + 1` of a replicated sharing. Within a task, a sharing that is not
 // replicated (see Sharing) has its one addend in `first`.

@@ -10,20 +10,17 @@
 // All three parties run the same number of rounds, possibly none. A message may be empty.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "mpc/kernels/random_stream.h"
 #include "mpc/program.h"
 #include "mpc/shares.h"
 
 namespace tercet {
-
-// An AES-128 key that two parties share. It must be random and used for one attempt of one task (I11).
-using PairKey = std::array<uint8_t, 16>;
 
 // Calls `body(i)` for each i in [0, count), possibly concurrently, and returns after the last call.
 using ParallelFor = std::function<void(size_t count, const std::function<void(size_t)>& body)>;

@@ -30,6 +30,10 @@ inline uint64_t GetBit(const uint64_t* words, size_t index) { return words[index
 
 // The low `bit_width` bits of each row of `rows`.
 BitPlanes TransposeToPlanes(const RingVector& rows, size_t bit_width);
+// Writes row indexes[i] of `rows` to row first_row + i of the planes from `first_plane` on. `first_row` is a
+// multiple of 64, so calls for different row ranges may run concurrently.
+void GatherToPlanes(BitPlanes& target, size_t first_plane, size_t first_row, const RingVector& rows,
+                    std::span<const uint32_t> indexes);
 // The bits of the result above its bit width are zero.
 RingVector TransposeToRows(const BitPlanes& planes);
 // Appends the planes of `source`, which has the same row count, as more significant planes.

@@ -41,8 +41,8 @@ void AddCrossProducts(RingVector& target, const RingVector& a0, const RingVector
 void AccumulateRows(RingVector& vector);
 // Negates the rows whose bit in `plane` is 1.
 void NegateRows(RingVector& vector, const uint64_t* plane);
-// target += source * 2^shift, where `source` has at least target.bit_width - shift bits.
-void AddShifted(RingVector& target, const RingVector& source, size_t shift);
+// Adds to each row its bit in `plane`.
+void AddPlaneBits(RingVector& target, const uint64_t* plane);
 
 // Row i of the result is row indexes[i] of `source`.
 RingVector GatherRows(const RingVector& source, std::span<const uint32_t> indexes);

@@ -1,0 +1,137 @@
+#include "mpc/input_sharing.h"
+
+#include "common/crypto.h"
+#include "common/error.h"
+#include "mpc/kernels/bit_packing.h"
+#include "mpc/kernels/random_stream.h"
+
+namespace tercet {
+namespace {
+
+// How one component is transmitted. A neutral component is zero, or the identity permutation.
+enum class Encoding { kNeutral, kSeed, kExplicit };
+
+Encoding GetEncoding(const Operation& input, size_t partition, int component) {
+  const auto& [input_id, supplier] = std::get<operation::Input>(input.parameters);
+  if (supplier && !IsInPair(*supplier, component)) return Encoding::kNeutral;
+  const size_t turn = input_id + partition;
+  int explicit_component = static_cast<int>(supplier ? *supplier + turn % 2 : turn % kPartyCount) % kPartyCount;
+  if (input.kind == ShareKind::kPermutation) explicit_component = input.factor_pairs.back().GetPair(partition);
+  return component == explicit_component ? Encoding::kExplicit : Encoding::kSeed;
+}
+
+// The encoded form of each component.
+using EncodedComponents = std::array<std::vector<uint8_t>, kPartyCount>;
+
+RandomStream DrawSeed(std::vector<uint8_t>& encoded) {
+  RandomStream stream;
+  FillRandomBytes(std::as_writable_bytes(std::span(stream.key)));
+  encoded.assign(stream.key.begin(), stream.key.end());
+  return stream;
+}
+
+RandomStream ReadSeed(MessageReader& reader) {
+  RandomStream stream;
+  std::ranges::copy(reader.ReadBytes(stream.key.size()), stream.key.begin());
+  return stream;
+}
+
+template <typename Vector>
+EncodedComponents EncodeVector(const Operation& input, size_t partition, Vector remainder) {
+  EncodedComponents encoded;
+  int explicit_component = 0;
+  for (int component = 0; component < kPartyCount; ++component) {
+    const Encoding encoding = GetEncoding(input, partition, component);
+    if (encoding == Encoding::kExplicit) explicit_component = component;
+    if (encoding != Encoding::kSeed) continue;
+    SubtractVector(remainder,
+                   GenerateVector<Vector>(DrawSeed(encoded[component]), remainder.row_count, remainder.bit_width));
+  }
+  AppendPacked(encoded[explicit_component], remainder);
+  return encoded;
+}
+
+EncodedComponents EncodePermutation(const Operation& input, size_t partition, Permutation remainder) {
+  Check(IsPermutation(remainder), "a permutation input has a repeated or out-of-range row index");
+  EncodedComponents encoded;
+  for (const PairRotation& rotation : std::span(input.factor_pairs).first(input.factor_pairs.size() - 1)) {
+    const RandomStream seed = DrawSeed(encoded[rotation.GetPair(partition)]);
+    remainder = ComposePermutations(InvertPermutation(GeneratePermutation(seed, remainder.size())), remainder);
+  }
+  AppendPacked(encoded[input.factor_pairs.back().GetPair(partition)], ConvertToVector(remainder));
+  return encoded;
+}
+
+EncodedComponents EncodeColumn(const Operation& input, size_t partition, const ClearColumn& column) {
+  Check(column.row_count == input.shape.row_count, "an input column has the wrong row_count");
+  Check(column.bit_width >= input.bit_width, "an input column is narrower than the input's bit_width");
+  const RingVector rows{column.row_count, column.bit_width, column.limbs};
+  if (input.kind == ShareKind::kArithmetic) {
+    return EncodeVector(input, partition, TruncateVector(rows, input.bit_width));
+  }
+  if (input.kind == ShareKind::kBoolean) {
+    return EncodeVector(input, partition, TransposeToPlanes(rows, input.bit_width));
+  }
+  return EncodePermutation(input, partition, ConvertToIndexes(rows));
+}
+
+template <typename Vector>
+Vector DecodeComponent(const Operation& input, Encoding encoding, MessageReader& reader) {
+  const size_t row_count = input.shape.row_count;
+  if (encoding == Encoding::kNeutral) return Vector::MakeZeros(row_count, input.bit_width);
+  if (encoding == Encoding::kSeed) return GenerateVector<Vector>(ReadSeed(reader), row_count, input.bit_width);
+  return reader.ReadVector<Vector>(row_count, input.bit_width);
+}
+
+template <>
+Permutation DecodeComponent(const Operation& input, Encoding encoding, MessageReader& reader) {
+  if (encoding == Encoding::kNeutral) return {};
+  if (encoding == Encoding::kSeed) return GeneratePermutation(ReadSeed(reader), input.shape.row_count);
+  Permutation factor = ConvertToIndexes(reader.ReadVector<RingVector>(input.shape.row_count, input.bit_width));
+  if (!IsPermutation(factor)) throw EnvironmentError("a factor of a permutation input is not a permutation");
+  return factor;
+}
+
+template <typename Component>
+Shares DecodeShares(const Operation& input, size_t partition, int party, const ShareMessage& message) {
+  MessageReader reader(message.bytes);
+  PartyShares<Component> shares;
+  shares.first = DecodeComponent<Component>(input, GetEncoding(input, partition, party), reader);
+  shares.second = DecodeComponent<Component>(input, GetEncoding(input, partition, GetNextParty(party)), reader);
+  reader.RequireEnd();
+  return shares;
+}
+
+}  // namespace
+
+std::array<ShareMessage, kPartyCount> ShareInput(const Operation& input, size_t partition,
+                                                 const ClearColumn& column) {
+  const EncodedComponents encoded = EncodeColumn(input, partition, column);
+  std::array<ShareMessage, kPartyCount> messages;
+  for (int party = 0; party < kPartyCount; ++party) {
+    std::vector<uint8_t>& bytes = messages[party].bytes;
+    bytes.reserve(GetInputMessageSize(input, partition, party));
+    for (const int component : {party, GetNextParty(party)}) {
+      bytes.insert(bytes.end(), encoded[component].begin(), encoded[component].end());
+    }
+  }
+  return messages;
+}
+
+Shares ReceiveInput(const Operation& input, size_t partition, int party, const ShareMessage& message) {
+  if (input.kind == ShareKind::kArithmetic) return DecodeShares<RingVector>(input, partition, party, message);
+  if (input.kind == ShareKind::kBoolean) return DecodeShares<BitPlanes>(input, partition, party, message);
+  return DecodeShares<Permutation>(input, partition, party, message);
+}
+
+uint64_t GetInputMessageSize(const Operation& input, size_t partition, int party) {
+  uint64_t size = 0;
+  for (const int component : {party, GetNextParty(party)}) {
+    const Encoding encoding = GetEncoding(input, partition, component);
+    if (encoding == Encoding::kSeed) size += sizeof(PairKey);
+    if (encoding == Encoding::kExplicit) size += GetPackedSize(input.shape.row_count, input.bit_width);
+  }
+  return size;
+}
+
+}  // namespace tercet

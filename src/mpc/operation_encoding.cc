@@ -1,0 +1,76 @@
+#include "mpc/operation_encoding.h"
+
+namespace tercet {
+namespace {
+
+class OperationEncoder {
+ public:
+  OperationEncoder(std::string& output, const CircuitNumbering& number_circuit)
+      : output_(output), number_circuit_(number_circuit) {}
+
+  void Encode(const Operation& operation) {
+    EncodeAll(operation.parameters.index(), operation.operands, operation.kind, operation.shape.partition_count,
+              operation.shape.row_count, operation.bit_width, operation.sharing.form, operation.sharing.rotation,
+              operation.factor_pairs);
+    std::visit([this](const auto& parameters) { this->Encode(parameters); }, operation.parameters);
+  }
+
+ private:
+  template <typename... Fields>
+  void EncodeAll(const Fields&... fields) {
+    (Encode(fields), ...);
+  }
+
+  template <typename Field>
+  void Encode(const Field& field) {
+    if constexpr (!std::is_empty_v<Field>) EncodeNumber(output_, static_cast<uint64_t>(field));
+  }
+  template <typename Element>
+  void Encode(const std::vector<Element>& elements) {
+    Encode(elements.size());
+    for (const Element& element : elements) Encode(element);
+  }
+  template <typename Element>
+  void Encode(const std::optional<Element>& element) {
+    EncodeAll(element.has_value(), element.value_or(0));
+  }
+  void Encode(const BigInt& value) {
+    const size_t limb_count = mpz_size(value.get_mpz_t());
+    EncodeAll(value < 0, limb_count);
+    for (size_t i = 0; i < limb_count; ++i) Encode(mpz_getlimbn(value.get_mpz_t(), static_cast<mp_size_t>(i)));
+  }
+  void Encode(const PairRotation& rotation) { output_.append(rotation.pairs.begin(), rotation.pairs.end()); }
+  void Encode(const std::shared_ptr<const CircuitSchedule>& schedule) {
+    EncodeAll(schedule != nullptr, schedule ? number_circuit_(*schedule) : 0);
+  }
+  void Encode(const RowSegment& segment) {
+    EncodeAll(segment.source, segment.count, segment.start, segment.stride, segment.repeat, segment.period);
+  }
+
+  void Encode(const operation::Input& input) { EncodeAll(input.input_id, input.supplier_party); }
+  void Encode(const operation::Constant& constant) { Encode(*constant.values); }
+  void Encode(const operation::EvaluateCircuit& circuit) { Encode(circuit.schedule); }
+  void Encode(const operation::Linear& linear) { EncodeAll(linear.coefficients, linear.constant); }
+  void Encode(const operation::ScaleRows& scale) { Encode(*scale.factors); }
+  void Encode(const operation::ToArithmetic& conversion) { EncodeAll(conversion.is_signed, conversion.adder); }
+  void Encode(const operation::Rows& rows) { Encode(rows.segments); }
+  void Encode(const operation::Sort& sort) { Encode(sort.limit); }
+  void Encode(const operation::Permute& permute) { Encode(permute.is_inverse); }
+
+  std::string& output_;
+  const CircuitNumbering& number_circuit_;
+};
+
+}  // namespace
+
+// LEB128.
+void EncodeNumber(std::string& output, uint64_t number) {
+  for (; number >= 0x80; number >>= 7) output.push_back(static_cast<char>(number | 0x80));
+  output.push_back(static_cast<char>(number));
+}
+
+void EncodeOperation(std::string& output, const Operation& operation, const CircuitNumbering& number_circuit) {
+  OperationEncoder(output, number_circuit).Encode(operation);
+}
+
+}  // namespace tercet

@@ -1,0 +1,84 @@
+#include <algorithm>
+#include <optional>
+
+#include "mpc/planning/plan_program.h"
+#include "mpc/protocols/roles.h"
+
+namespace tercet {
+namespace {
+
+// A computing party that supplies a permutation may know both factors, so two suffice.
+std::optional<int> GetSupplierParty(const Operation& permutation) {
+  const auto* input = std::get_if<operation::Input>(&permutation.parameters);
+  return input != nullptr ? input->supplier_party : std::nullopt;
+}
+
+// The pairs of all factors, given those of the first. Empty if the supplier is outside one of `first`.
+std::vector<PairRotation> CompleteFactorPairs(const PairRotation& first, std::optional<int> supplier) {
+  std::vector<PairRotation> factor_pairs(supplier ? 2 : 3, first);
+  for (size_t partition = 0; partition < PairRotation::kPeriod; ++partition) {
+    const int pair = first.GetPair(partition);
+    if (supplier && !IsInPair(*supplier, pair)) return {};
+    const bool is_ascending = supplier ? pair == *supplier : partition % 2 == 0;
+    const int second = is_ascending ? GetNextParty(pair) : GetPreviousParty(pair);
+    factor_pairs[1].pairs[partition] = second;
+    if (!supplier) factor_pairs[2].pairs[partition] = GetThirdParty(pair, second);
+  }
+  return factor_pairs;
+}
+
+// Assigns default pairs to `permutation` unless it has pairs.
+void RequireFactorPairs(std::vector<Operation>& operations, ValueId permutation) {
+  Operation& operation = operations[permutation];
+  if (!operation.factor_pairs.empty()) return;
+  const std::optional<int> supplier = GetSupplierParty(operation);
+  PairRotation first;
+  for (size_t partition = 0; partition < PairRotation::kPeriod; ++partition) {
+    first.pairs[partition] = supplier ? (*supplier + (permutation + partition) % 2) % kPartyCount
+                                      : Turn{permutation, partition}.ChoosePair();
+  }
+  operation.factor_pairs = CompleteFactorPairs(first, supplier);
+}
+
+// Every partition receives the shares of partition 0, and with them its roles.
+void InheritFactorPairs(std::vector<Operation>& operations, Operation& broadcast) {
+  RequireFactorPairs(operations, broadcast.operands[0]);
+  for (const PairRotation& source : operations[broadcast.operands[0]].factor_pairs) {
+    broadcast.factor_pairs.emplace_back().pairs.fill(source.GetPair(0));
+  }
+}
+
+bool IsInverse(const Operation& permute) { return std::get<operation::Permute>(permute.parameters).is_inverse; }
+
+// Makes the permutation of `later` start where that of `earlier` ends, unless it already has pairs.
+void ChainPermutes(std::vector<Operation>& operations, const Operation& earlier, const Operation& later) {
+  RequireFactorPairs(operations, earlier.operands[0]);
+  Operation& permutation = operations[later.operands[0]];
+  if (!permutation.factor_pairs.empty()) return;
+  permutation.factor_pairs = CompleteFactorPairs(operations[earlier.operands[0]].GetFirstPairs(!IsInverse(earlier)),
+                                                 GetSupplierParty(permutation));
+  if (IsInverse(later)) std::ranges::reverse(permutation.factor_pairs);
+}
+
+}  // namespace
+
+void AssignFactorPairs(std::vector<Operation>& operations) {
+  // The last Permute from which each value derives through linear operations.
+  std::vector<const Operation*> origins(operations.size());
+  for (ValueId value = 0; value < operations.size(); ++value) {
+    Operation& operation = operations[value];
+    if (operation.Is<operation::Permute>()) {
+      if (const Operation* origin = origins[operation.operands[1]]) ChainPermutes(operations, *origin, operation);
+      origins[value] = &operation;
+    } else if (operation.IsLinear()) {
+      for (const ValueId operand : operation.operands) origins[value] = std::max(origins[value], origins[operand], std::less<>());
+    } else if (operation.IsCrossPartition() && operation.kind == ShareKind::kPermutation) {
+      InheritFactorPairs(operations, operation);
+    }
+  }
+  for (ValueId value = 0; value < operations.size(); ++value) {
+    if (operations[value].kind == ShareKind::kPermutation) RequireFactorPairs(operations, value);
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,181 @@
+// The estimate is the area flow of technology mapping (Manohararajah, Brown and Vranesic, IEEE TCAD 25(11),
+// 2006): a linear operation divides its eventual resharing cost among its additive operands, and a value
+// stays additive if its consumers' parts total no more than replicating it.
+#include <algorithm>
+#include <limits>
+#include <optional>
+
+#include "mpc/planning/plan_program.h"
+#include "mpc/protocols/roles.h"
+
+namespace tercet {
+namespace {
+
+using Form = Sharing::Form;
+
+constexpr double kInfiniteCost = std::numeric_limits<double>::infinity();
+// A tie, up to rounding errors, favors the later resharing: its ring is never wider.
+constexpr double kTieTolerance = 1.001;
+
+// The sharing of a linear combination. Replicated shares convert to any form locally.
+Sharing JoinSharings(const Sharing& left, const Sharing& right) {
+  if (left.IsReplicated()) return right;
+  return right.IsReplicated() || left == right ? left : Sharing{Form::kThreeParty};
+}
+
+// Conversions of one shape use the same pairs, so that their sum is still a two-party sharing. With too few
+// partitions to load all links evenly, the pairs vary by operation instead.
+PairRotation ChooseConversionPairs(ValueId value, size_t partition_count) {
+  const bool is_balanced = partition_count % kPartyCount == 0 || partition_count > 2 * PairRotation::kPeriod;
+  PairRotation rotation;
+  for (size_t partition = 0; partition < PairRotation::kPeriod; ++partition) {
+    rotation.pairs[partition] = Turn{is_balanced ? 0 : value, partition}.ChoosePair();
+  }
+  return rotation;
+}
+
+double CountBits(const Operation& operation) { return static_cast<double>(operation.shape.row_count * operation.bit_width); }
+
+class SharingPlanner {
+ public:
+  explicit SharingPlanner(OperationGraph graph)
+      : graph_(std::move(graph)), levels_(ComputeLevels(graph_.operations)), values_(graph_.operations.size()) {}
+
+  OperationGraph Plan() && {
+    for (ValueId value = 0; value < values_.size(); ++value) values_[value].first_pairs = GetFirstPairs(graph_.operations[value]);
+    for (ValueId value = values_.size(); value-- > 0;) PropagatePreferredPairs(value);
+    for (ValueId value = 0; value < values_.size(); ++value) values_[value].lazy_sharing = GetLazySharing(value);
+    for (ValueId value = values_.size(); value-- > 0;) PropagateCost(value);
+    result_.operations.reserve(values_.size() + values_.size() / 2);
+    for (ValueId value = 0; value < values_.size(); ++value) EmitOperation(value);
+    for (const ValueId output : graph_.outputs) result_.outputs.push_back(values_[output].forms[0]);
+    return std::move(result_);
+  }
+
+ private:
+  struct ValueState {
+    std::optional<PairRotation> first_pairs;      // of a Permute or Placement: who must hold its last operand
+    std::optional<PairRotation> preferred_pairs;  // the first pairs of a permutation that the value flows into
+    Sharing lazy_sharing;                         // if no ancestor is replicated before it has to be
+    double consumer_cost = 0;                     // in bits, if consumers read the additive shares
+    bool stays_additive = false;
+    std::vector<ValueId> forms;  // in the result: the operation itself, then its Reshare operations
+  };
+
+  std::optional<PairRotation> GetFirstPairs(const Operation& operation) const {
+    if (const auto* permute = std::get_if<operation::Permute>(&operation.parameters)) {
+      return graph_.operations[operation.operands[0]].GetFirstPairs(permute->is_inverse);
+    }
+    if (operation.Is<operation::Placement>()) return operation.GetFirstPairs(false);
+    return std::nullopt;
+  }
+
+  void PropagatePreferredPairs(ValueId value) {
+    const Operation& operation = graph_.operations[value];
+    const ValueState& state = values_[value];
+    if (state.first_pairs) values_[operation.operands.back()].preferred_pairs = state.first_pairs;
+    if (!operation.IsLinear() || !state.preferred_pairs) return;
+    for (const ValueId operand : operation.operands) values_[operand].preferred_pairs = state.preferred_pairs;
+  }
+
+  // Additive shares cannot cross a stage boundary, since they could not be repaired.
+  bool IsAdditiveOperand(ValueId consumer, ValueId operand) const {
+    return !values_[operand].lazy_sharing.IsReplicated() && levels_[operand] == levels_[consumer];
+  }
+
+  Sharing GetLazySharing(ValueId value) const {
+    const Operation& operation = graph_.operations[value];
+    if (operation.Is<operation::Products>()) return {Form::kThreeParty};
+    if (operation.Is<operation::ToArithmetic>()) {
+      return {Form::kTwoParty, values_[value].preferred_pairs.value_or(ChooseConversionPairs(value, operation.shape.partition_count))};
+    }
+    if (const auto* permute = std::get_if<operation::Permute>(&operation.parameters)) {
+      return {Form::kTwoParty, graph_.operations[operation.operands[0]].GetFirstPairs(!permute->is_inverse)};
+    }
+    Sharing sharing;
+    for (const ValueId operand : operation.operands) {
+      if (operation.IsLinear() && IsAdditiveOperand(value, operand)) sharing = JoinSharings(sharing, values_[operand].lazy_sharing);
+    }
+    return sharing;
+  }
+
+  // What a consumer that is not linear pays for reading additive instead of replicated shares.
+  double GetAdditiveSurcharge(ValueId consumer, ValueId operand) const {
+    const Operation& operation = graph_.operations[consumer];
+    const Sharing& sharing = values_[operand].lazy_sharing;
+    if (const std::optional<PairRotation>& pairs = values_[consumer].first_pairs) {
+      return sharing == Sharing{Form::kTwoParty, *pairs} ? 0 : CountBits(operation);
+    }
+    if (operation.Is<operation::Addends>()) return CountBits(operation) / (sharing.form == Form::kTwoParty ? 2 : 1);
+    return kInfiniteCost;
+  }
+
+  void PropagateCost(ValueId value) {
+    const Operation& operation = graph_.operations[value];
+    ValueState& state = values_[value];
+    const double replication_cost = CountBits(operation) * (state.lazy_sharing.form == Form::kTwoParty ? 2 : 3);
+    state.stays_additive = state.consumer_cost <= kTieTolerance * replication_cost;
+    double additive_row_count = 0;
+    for (const ValueId operand : operation.operands) {
+      if (IsAdditiveOperand(value, operand)) additive_row_count += GetRowCount(operand);
+    }
+    for (const ValueId operand : operation.operands) {
+      double cost = kInfiniteCost;
+      if (IsAdditiveOperand(value, operand)) {
+        cost = operation.IsLinear()
+                   ? std::min(state.consumer_cost, replication_cost) * GetRowCount(operand) / additive_row_count
+                   : GetAdditiveSurcharge(value, operand);
+      }
+      values_[operand].consumer_cost += cost;
+    }
+  }
+
+  double GetRowCount(ValueId value) const { return static_cast<double>(graph_.operations[value].shape.row_count); }
+
+  // The operation of the result that holds `value` in `sharing`.
+  ValueId RequireForm(ValueId value, const Sharing& sharing) {
+    std::vector<ValueId>& forms = values_[value].forms;
+    for (const ValueId form : forms) {
+      if (result_.operations[form].sharing == sharing) return form;
+    }
+    const Operation& source = result_.operations[forms[0]];
+    Operation reshare{operation::Reshare{}, {forms[0]}, source.kind, source.shape, source.bit_width, sharing};
+    result_.operations.push_back(std::move(reshare));
+    return forms.emplace_back(result_.operations.size() - 1);
+  }
+
+  ValueId ResolveOperand(ValueId consumer, bool is_addends, ValueId operand) {
+    const ValueId original = values_[operand].forms[0];
+    const Sharing sharing = result_.operations[original].sharing;
+    if (sharing.IsReplicated() || !values_[operand].stays_additive) return RequireForm(operand, {});
+    if (const std::optional<PairRotation>& pairs = values_[consumer].first_pairs) {
+      return RequireForm(operand, {Form::kTwoParty, *pairs});
+    }
+    if (is_addends && sharing.form == Form::kThreeParty) {
+      return RequireForm(operand, {Form::kTwoParty, ChooseConversionPairs(operand, 1)});
+    }
+    return original;
+  }
+
+  void EmitOperation(ValueId value) {
+    Operation& operation = graph_.operations[value];
+    if (!operation.IsLinear()) operation.sharing = values_[value].lazy_sharing;
+    for (ValueId& operand : operation.operands) {
+      operand = ResolveOperand(value, operation.Is<operation::Addends>(), operand);
+      if (operation.IsLinear()) operation.sharing = JoinSharings(operation.sharing, result_.operations[operand].sharing);
+    }
+    values_[value].forms.push_back(result_.operations.size());
+    result_.operations.push_back(std::move(operation));
+  }
+
+  OperationGraph graph_;
+  std::vector<uint32_t> levels_;
+  std::vector<ValueState> values_;
+  OperationGraph result_;
+};
+
+}  // namespace
+
+OperationGraph AssignSharings(OperationGraph graph) { return SharingPlanner(std::move(graph)).Plan(); }
+
+}  // namespace tercet

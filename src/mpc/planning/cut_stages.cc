@@ -1,0 +1,181 @@
+// An operation is either pinned to one stage or recomputed by every stage that needs it. The recomputed ones
+// are constants, small inputs, the results of exchanges, and local operations on those or on earlier levels.
+// They therefore neither join the stages of different queries nor form stages of their own.
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "mpc/circuit_schedule.h"
+#include "mpc/planning/plan_program.h"
+#include "mpc/protocols/dispatch.h"
+
+namespace tercet {
+namespace {
+
+// An input of one partition and at most this size is shared again for each stage that reads it.
+constexpr uint64_t kSmallInputBytes = 4096;
+// A partitioned component with less traffic per task joins another one instead of adding tasks.
+constexpr uint64_t kSmallTaskBytes = uint64_t{256} << 10;
+
+bool IsLocalAndReplicated(const Operation& operation) {
+  if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) {
+    return circuit->schedule->GetAndCounts().empty();
+  }
+  return operation.Is<operation::Constant>() || (operation.IsLinear() && operation.sharing.IsReplicated());
+}
+
+// Moves each input, and local operations on inputs alone, to the level of its first consumer.
+void SinkInputs(std::span<const Operation> operations, std::vector<uint32_t>& levels) {
+  std::vector<bool> is_movable;
+  for (const Operation& operation : operations) {
+    const bool has_movable_operands = std::ranges::all_of(operation.operands, [&](ValueId operand) { return is_movable[operand]; });
+    is_movable.push_back(operation.Is<operation::Input>() || (IsLocalAndReplicated(operation) && has_movable_operands));
+    if (is_movable.back()) levels[is_movable.size() - 1] = UINT32_MAX;
+  }
+  for (size_t value = operations.size(); value-- > 0;) {
+    const uint32_t operand_level = levels[value] - (operations[value].IsCrossPartition() ? 1 : 0);
+    for (const ValueId operand : operations[value].operands) {
+      if (is_movable[operand]) levels[operand] = std::min(levels[operand], operand_level);
+    }
+  }
+}
+
+class StageCutter {
+ public:
+  explicit StageCutter(OperationGraph graph)
+      : outputs_(std::move(graph.outputs)),
+        program_{std::move(graph.operations)},
+        levels_(ComputeLevels(program_.operations)),
+        is_pinned_(levels_.size()),
+        parents_(levels_.size()),
+        homes_(levels_.size(), kNone),
+        export_indexes_(levels_.size(), kNone),
+        last_stages_(levels_.size(), kNone) {
+    std::iota(parents_.begin(), parents_.end(), 0);
+  }
+
+  Program Cut() && {
+    SinkInputs(program_.operations, levels_);
+    PinOperations();
+    CreateStages(MergeSmallComponents());
+    for (uint32_t stage = 0; stage < program_.stages.size(); ++stage) AddDependencies(stage);
+    for (const ValueId output : outputs_) program_.outputs.push_back({output, homes_[output], ExportValue(output)});
+    return std::move(program_);
+  }
+
+ private:
+  static constexpr uint32_t kNone = UINT32_MAX;
+  // The root of each component, by (level, partition count).
+  using ComponentGroups = std::map<std::pair<uint32_t, size_t>, std::vector<ValueId>>;
+
+  ValueId FindRoot(ValueId value) {
+    while (parents_[value] != value) value = parents_[value] = parents_[parents_[value]];
+    return value;
+  }
+
+  void PinOperations() {
+    for (const Operation& operation : program_.operations) {
+      if (operation.IsCrossPartition()) is_pinned_[operation.operands[0]] = true;
+    }
+    for (ValueId value = 0; value < levels_.size(); ++value) {
+      const Operation& operation = program_.operations[value];
+      const bool is_small_input = operation.Is<operation::Input>() && operation.shape.partition_count == 1 &&
+                                  GetPackedSize(operation.shape.row_count, operation.bit_width) <= kSmallInputBytes;
+      if (!is_small_input && !operation.IsCrossPartition() && !IsLocalAndReplicated(operation)) is_pinned_[value] = true;
+      for (const ValueId operand : operation.operands) {
+        if (!is_pinned_[operand] || levels_[operand] != levels_[value]) continue;
+        is_pinned_[value] = true;
+        parents_[FindRoot(value)] = FindRoot(operand);
+      }
+    }
+  }
+
+  // Components of one level do not depend on each other, so merging them creates no cycle.
+  ComponentGroups MergeSmallComponents() {
+    ComponentGroups groups;
+    std::vector<uint64_t> task_bytes(levels_.size());
+    for (ValueId value = 0; value < levels_.size(); ++value) {
+      if (!is_pinned_[value]) continue;
+      const size_t partition_count = program_.operations[value].shape.partition_count;
+      if (FindRoot(value) == value) groups[{levels_[value], partition_count}].push_back(value);
+      if (partition_count > 1) task_bytes[FindRoot(value)] += DeclareOperation(program_.operations, {value, 0}).GetTotalBytes();
+    }
+    for (auto& [key, roots] : groups) {
+      if (key.second == 1) continue;
+      const ValueId largest = std::ranges::max(roots, {}, [&](ValueId root) { return task_bytes[root]; });
+      for (const ValueId root : roots) {
+        if (task_bytes[root] < kSmallTaskBytes) parents_[root] = largest;
+      }
+      std::erase_if(roots, [&](ValueId root) { return parents_[root] != root; });
+    }
+    return groups;
+  }
+
+  void CreateStages(const ComponentGroups& groups) {
+    for (const auto& [key, roots] : groups) {
+      for (const ValueId root : roots) {
+        homes_[root] = program_.stages.size();
+        program_.stages.push_back({.partition_count = key.second});
+      }
+    }
+    for (ValueId value = 0; value < levels_.size(); ++value) {
+      if (!is_pinned_[value]) continue;
+      last_stages_[value] = homes_[value] = homes_[FindRoot(value)];
+      program_.stages[homes_[value]].operations.push_back(value);
+    }
+  }
+
+  size_t ExportValue(ValueId value) {
+    std::vector<ValueId>& exports = program_.stages[homes_[value]].exports;
+    if (export_indexes_[value] == kNone) {
+      export_indexes_[value] = exports.size();
+      exports.push_back(value);
+    }
+    return export_indexes_[value];
+  }
+
+  // How a stage obtains `value`, or nothing if it computes it.
+  std::optional<StageInput> DescribeInput(uint32_t stage, ValueId value) {
+    using Source = StageInput::Source;
+    const Operation& operation = program_.operations[value];
+    if (is_pinned_[value] && homes_[value] != stage) return StageInput{value, Source::kSamePartition, 0, homes_[value], ExportValue(value)};
+    if (const auto* input = std::get_if<operation::Input>(&operation.parameters)) {
+      return StageInput{value, Source::kSupplier, input->input_id};
+    }
+    if (!operation.IsCrossPartition()) return std::nullopt;
+    const ValueId source = operation.operands[0];
+    return StageInput{value, operation.Is<operation::Exchange>() ? Source::kExchange : Source::kBroadcast, 0, homes_[source], ExportValue(source)};
+  }
+
+  // Adds the stage's inputs and the operations that it recomputes.
+  void AddDependencies(uint32_t index) {
+    Stage& stage = program_.stages[index];
+    for (size_t i = 0; i < stage.operations.size(); ++i) {
+      const ValueId value = stage.operations[i];
+      if (const std::optional<StageInput> input = DescribeInput(index, value)) {
+        stage.inputs.push_back(*input);
+        continue;
+      }
+      for (const ValueId operand : program_.operations[value].operands) {
+        if (std::exchange(last_stages_[operand], index) != index) stage.operations.push_back(operand);
+      }
+    }
+    std::ranges::sort(stage.operations);
+    std::ranges::sort(stage.inputs, {}, &StageInput::value);
+  }
+
+  std::vector<ValueId> outputs_;
+  Program program_;
+  std::vector<uint32_t> levels_;
+  std::vector<bool> is_pinned_;
+  std::vector<ValueId> parents_;  // a disjoint-set forest of pinned operations
+  std::vector<uint32_t> homes_;   // the stage of a pinned operation
+  std::vector<uint32_t> export_indexes_;
+  std::vector<uint32_t> last_stages_;  // the last stage that listed the operation
+};
+
+}  // namespace
+
+Program CutStages(OperationGraph graph) { return StageCutter(std::move(graph)).Cut(); }
+
+}  // namespace tercet

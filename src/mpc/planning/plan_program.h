@@ -1,0 +1,34 @@
+// Turns a builder's graph into a Program: the passes behind ProgramBuilder::Finish.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "mpc/program.h"
+
+namespace tercet {
+
+// Operations in topological order.
+struct OperationGraph {
+  std::vector<Operation> operations;
+  std::vector<ValueId> outputs;
+};
+
+Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs);
+
+// The number of Exchange and Broadcast operations on the longest path to each value, itself included.
+std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations);
+
+// Chooses the pairs that know each permutation's factors. Where the result of one permutation flows through
+// linear operations into another, the second starts at the pair at which the first ends.
+void AssignFactorPairs(std::vector<Operation>& operations);
+
+// Chooses each value's Sharing and inserts the Reshare operations that consumers need. Needs ring widths
+// and factor pairs. Products, conversions and permutations leave additive shares, which linear operations and
+// further permutations accept; a value is replicated where that is estimated to send the fewest bytes.
+OperationGraph AssignSharings(OperationGraph graph);
+
+// Groups operations into stages, by level and connected component, and links the stages. Sets no estimates.
+Program CutStages(OperationGraph graph);
+
+}  // namespace tercet

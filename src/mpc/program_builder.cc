@@ -1,0 +1,337 @@
+#include "mpc/program_builder.h"
+
+#include <algorithm>
+#include <map>
+#include <unordered_map>
+
+#include "common/error.h"
+#include "mpc/circuit_schedule.h"
+#include "mpc/circuits/integer_circuits.h"
+#include "mpc/kernels/permutation.h"
+#include "mpc/operation_encoding.h"
+#include "mpc/planning/plan_program.h"
+#include "mpc/planning/radix_sort.h"
+
+namespace tercet {
+namespace {
+
+// AddRowSum recomputes its operand's products if that leaves at most one in this many rows to reshare.
+constexpr size_t kDotProductMinimumLength = 8;
+
+void CheckSegmentBounds(const RowSegment& segment, size_t source_row_count) {
+  Check(segment.repeat > 0 && segment.period > 0, "a row segment's repeat or period is 0");
+  const auto last_step = static_cast<int64_t>(std::min((segment.count - 1) / segment.repeat, segment.period - 1));
+  const int64_t last_row = static_cast<int64_t>(segment.start) + last_step * segment.stride;
+  Check(segment.start < source_row_count && last_row >= 0 && static_cast<size_t>(last_row) < source_row_count,
+        "a row segment reads outside its source");
+}
+
+bool IsIdentitySegment(const RowSegment& segment, size_t source_row_count) {
+  return segment.count == source_row_count &&
+         (segment.count == 1 || (segment.start == 0 && segment.stride == 1 && segment.repeat == 1 && segment.period >= segment.count));
+}
+
+}  // namespace
+
+struct ProgramBuilder::State {
+  // Invalidates references to operations.
+  ValueId InternOperation(Operation operation) {
+    Check(operation.shape.partition_count > 0 && operation.shape.row_count > 0 && operation.shape.row_count <= UINT32_MAX,
+          "a value's partition_count or row_count is out of range");
+    if (operation.kind == ShareKind::kArithmetic) operation.bit_width = 0;
+    if (operation.kind == ShareKind::kPermutation) operation.bit_width = GetIndexBitWidth(operation.shape.row_count);
+    std::string key;
+    EncodeOperation(key, operation, [](const CircuitSchedule& schedule) { return reinterpret_cast<uintptr_t>(&schedule); });
+    const auto [entry, is_new] = operation_index.try_emplace(std::move(key), operations.size());
+    if (is_new) operations.push_back(std::move(operation));
+    return entry->second;
+  }
+
+  // An operation whose result has the kind, shape and bit width of its last operand.
+  Operation DeriveOperation(OperationParameters parameters, std::vector<ValueId> operands) const {
+    const Operation& model = operations.at(operands.back());
+    return {std::move(parameters), std::move(operands), model.kind, model.shape, model.bit_width};
+  }
+
+  void CheckOperand(ValueId value, ShareKind kind, Shape shape) const {
+    Check(operations.at(value).kind == kind, "an operand has the wrong ShareKind");
+    Check(operations[value].shape == shape, "operands differ in shape");
+  }
+  void CheckKind(ValueId value, ShareKind kind) const { CheckOperand(value, kind, operations.at(value).shape); }
+  void CheckVector(ValueId value) const {
+    Check(operations.at(value).kind != ShareKind::kPermutation, "expected an arithmetic or Boolean operand");
+  }
+
+  // Null unless `value` is a constant.
+  operation::PublicValues GetPublicValues(ValueId value) const {
+    const auto* constant = std::get_if<operation::Constant>(&operations.at(value).parameters);
+    return constant != nullptr ? constant->values : nullptr;
+  }
+  // Null unless `value` is a constant that is equal in all rows.
+  const BigInt* GetUniformValue(ValueId value) const {
+    const operation::PublicValues values = GetPublicValues(value);
+    return values && values->size() == 1 ? values->data() : nullptr;
+  }
+
+  std::vector<Operation> operations;
+  std::unordered_map<std::string, ValueId> operation_index;
+  std::unordered_map<std::string, std::shared_ptr<const CircuitSchedule>> circuits;
+  std::unordered_map<ValueId, ValueId> arithmetic_equivalents;
+};
+
+ProgramBuilder::ProgramBuilder() : state_(std::make_unique<State>()) {}
+ProgramBuilder::~ProgramBuilder() = default;
+
+ShareKind ProgramBuilder::GetKind(ValueId value) const { return state_->operations.at(value).kind; }
+Shape ProgramBuilder::GetShape(ValueId value) const { return state_->operations.at(value).shape; }
+
+size_t ProgramBuilder::GetBitWidth(ValueId boolean) const {
+  state_->CheckKind(boolean, ShareKind::kBoolean);
+  return state_->operations[boolean].bit_width;
+}
+
+ValueId ProgramBuilder::AddInput(size_t input_id, std::optional<int> supplier_party, ShareKind kind, Shape shape,
+                                 size_t bit_width) {
+  Check(supplier_party.value_or(0) >= 0 && supplier_party.value_or(0) < kPartyCount, "supplier_party is out of range");
+  return state_->InternOperation({operation::Input{input_id, supplier_party}, {}, kind, shape, bit_width});
+}
+
+ValueId ProgramBuilder::AddConstant(ShareKind kind, Shape shape, std::vector<BigInt> values, size_t bit_width) {
+  Check(kind != ShareKind::kPermutation, "a constant is arithmetic or Boolean");
+  Check(values.size() == 1 || values.size() == shape.row_count, "a constant needs one value, or one per row");
+  if (kind == ShareKind::kBoolean) {
+    for (BigInt& value : values) mpz_fdiv_r_2exp(value.get_mpz_t(), value.get_mpz_t(), bit_width);
+  }
+  if (std::ranges::adjacent_find(values, std::not_equal_to<>()) == values.end()) values.resize(1);
+  const operation::Constant constant{std::make_shared<std::vector<BigInt>>(std::move(values))};
+  return state_->InternOperation({constant, {}, kind, shape, bit_width});
+}
+
+ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<ValueId>& inputs,
+                                   const std::function<Circuit()>& build) {
+  Check(!inputs.empty(), "a circuit has no inputs");
+  std::string key;
+  size_t input_count = 0;
+  EncodeNumber(key, inputs.size());
+  for (const ValueId input : inputs) {
+    state_->CheckOperand(input, ShareKind::kBoolean, GetShape(inputs[0]));
+    EncodeNumber(key, GetBitWidth(input));
+    input_count += GetBitWidth(input);
+  }
+  std::shared_ptr<const CircuitSchedule>& schedule = state_->circuits[key + name];
+  if (!schedule) schedule = std::make_shared<CircuitSchedule>(build());
+  Check(schedule->GetCircuit().input_count == input_count, "a circuit's input_count differs from its operands' planes");
+  return state_->InternOperation({operation::EvaluateCircuit{schedule}, inputs, ShareKind::kBoolean, GetShape(inputs[0]),
+                                  schedule->GetCircuit().outputs.size()});
+}
+
+// Folds constants and nested one-term combinations. Longer ones stay: they may be reshared once for all users.
+ValueId ProgramBuilder::AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms, const BigInt& constant) {
+  Check(!terms.empty(), "terms is empty");
+  const Shape shape = GetShape(terms[0].second);
+  operation::Linear linear{{}, constant};
+  std::map<ValueId, BigInt> coefficients;
+  for (const auto& [coefficient, value] : terms) {
+    state_->CheckOperand(value, ShareKind::kArithmetic, shape);
+    const Operation& term = state_->operations[value];
+    const auto* nested = std::get_if<operation::Linear>(&term.parameters);
+    if (const BigInt* uniform = state_->GetUniformValue(value)) {
+      linear.constant += coefficient * *uniform;
+    } else if (nested != nullptr && term.operands.size() == 1) {
+      linear.constant += coefficient * nested->constant;
+      coefficients[term.operands[0]] += coefficient * nested->coefficients[0];
+    } else {
+      coefficients[value] += coefficient;
+    }
+  }
+  std::vector<ValueId> operands;
+  for (auto& [value, coefficient] : coefficients) {
+    if (coefficient == 0) continue;
+    operands.push_back(value);
+    linear.coefficients.push_back(std::move(coefficient));
+  }
+  if (operands.empty()) return AddConstant(ShareKind::kArithmetic, shape, {linear.constant});
+  if (operands.size() == 1 && linear.coefficients[0] == 1 && linear.constant == 0) return operands[0];
+  return state_->InternOperation(state_->DeriveOperation(std::move(linear), std::move(operands)));
+}
+
+ValueId ProgramBuilder::AddProducts(const std::vector<std::pair<ValueId, ValueId>>& pairs) {
+  Check(!pairs.empty(), "pairs is empty");
+  std::vector<std::pair<BigInt, ValueId>> terms;
+  std::vector<std::pair<ValueId, ValueId>> secret_pairs;
+  for (auto [left, right] : pairs) {
+    state_->CheckOperand(left, ShareKind::kArithmetic, GetShape(pairs[0].first));
+    state_->CheckOperand(right, ShareKind::kArithmetic, GetShape(left));
+    if (state_->GetUniformValue(right) != nullptr || !state_->GetPublicValues(left)) std::swap(left, right);
+    const operation::PublicValues factors = state_->GetPublicValues(left);
+    if (!factors) {
+      secret_pairs.emplace_back(std::minmax(left, right));
+    } else if (factors->size() == 1) {
+      terms.emplace_back(factors->front(), right);
+    } else {
+      terms.emplace_back(1, state_->InternOperation(state_->DeriveOperation(operation::ScaleRows{factors}, {right})));
+    }
+  }
+  if (!secret_pairs.empty()) {
+    std::ranges::sort(secret_pairs);
+    std::vector<ValueId> operands;
+    for (const auto& [left, right] : secret_pairs) operands.insert(operands.end(), {left, right});
+    terms.emplace_back(1, state_->InternOperation(state_->DeriveOperation(operation::Products{}, std::move(operands))));
+  }
+  return AddLinear(terms);
+}
+
+// An arithmetic mask converts the bit once, for all the values that it masks.
+ValueId ProgramBuilder::AddMask(ValueId bit, ValueId value) {
+  Check(GetBitWidth(bit) == 1, "the bit of a mask has more than one plane");
+  if (GetKind(value) == ShareKind::kArithmetic) return AddProducts({{AddArithmetic(bit, false), value}});
+  const size_t bit_width = GetBitWidth(value);
+  if (const BigInt* uniform = state_->GetUniformValue(bit)) {
+    return *uniform != 0 ? value : AddConstant(ShareKind::kBoolean, GetShape(value), {0}, bit_width);
+  }
+  return AddCircuit("builtin mask", {bit, value}, [bit_width] {
+    CircuitBuilder circuit;
+    const Wire condition = circuit.AddInput(1)[0];
+    return circuit.Finish(MaskWord(circuit, condition, circuit.AddInput(bit_width)));
+  });
+}
+
+ValueId ProgramBuilder::AddRowSum(ValueId value, size_t row_count) {
+  state_->CheckKind(value, ShareKind::kArithmetic);
+  const Operation& source = state_->operations[value];
+  if (row_count == source.shape.row_count) return value;
+  const bool is_dot_product = source.Is<operation::Products>() && GetShape(source.operands[0]) == source.shape &&
+                              row_count * kDotProductMinimumLength <= source.shape.row_count;
+  Operation sum = is_dot_product ? source : state_->DeriveOperation(operation::RowSum{}, {value});
+  sum.shape.row_count = row_count;
+  return state_->InternOperation(std::move(sum));
+}
+
+ValueId ProgramBuilder::AddDotProducts(const std::vector<ValueId>& weights, ValueId value) {
+  std::vector<RowSegment> segments;
+  segments.reserve(weights.size());
+  for (const ValueId weight : weights) segments.push_back({AddRowSum(AddProducts({{weight, value}})), 1});
+  return AddRows(segments);
+}
+
+ValueId ProgramBuilder::AddPrefixSum(ValueId value) {
+  state_->CheckVector(value);
+  if (GetShape(value).row_count == 1) return value;
+  return state_->InternOperation(state_->DeriveOperation(operation::PrefixSum{}, {value}));
+}
+
+ValueId ProgramBuilder::AddAddends(ValueId value, size_t bit_width) {
+  state_->CheckKind(value, ShareKind::kArithmetic);
+  Check(bit_width > 0, "the bit_width of addends is 0");
+  if (const operation::PublicValues values = state_->GetPublicValues(value)) {
+    std::vector<BigInt> addends = *values;
+    for (BigInt& addend : addends) addend <<= bit_width;
+    return AddConstant(ShareKind::kBoolean, GetShape(value), std::move(addends), 2 * bit_width);
+  }
+  return state_->InternOperation({operation::Addends{}, {value}, ShareKind::kBoolean, GetShape(value), 2 * bit_width});
+}
+
+ValueId ProgramBuilder::AddArithmetic(ValueId value, bool is_signed) {
+  const size_t bit_width = GetBitWidth(value);
+  if (const auto entry = state_->arithmetic_equivalents.find(value); entry != state_->arithmetic_equivalents.end()) {
+    return entry->second;
+  }
+  if (const operation::PublicValues values = state_->GetPublicValues(value)) {
+    std::vector<BigInt> integers = *values;
+    for (BigInt& integer : integers) {
+      if (is_signed && integer != 0 && GetBitLength(integer) == bit_width) integer -= GetPowerOfTwo(bit_width);
+    }
+    return AddConstant(ShareKind::kArithmetic, GetShape(value), std::move(integers));
+  }
+  return state_->InternOperation({operation::ToArithmetic{is_signed}, {value}, ShareKind::kArithmetic, GetShape(value)});
+}
+
+void ProgramBuilder::DeclareEquivalent(ValueId boolean, ValueId arithmetic) {
+  state_->CheckOperand(boolean, ShareKind::kBoolean, GetShape(arithmetic));
+  state_->CheckKind(arithmetic, ShareKind::kArithmetic);
+  state_->arithmetic_equivalents.try_emplace(boolean, arithmetic);
+}
+
+ValueId ProgramBuilder::AddRows(const std::vector<RowSegment>& segments) {
+  const auto model = std::ranges::find_if(segments, [](const RowSegment& segment) { return segment.source.has_value(); });
+  Check(model != segments.end(), "no row segment has a source");
+  state_->CheckVector(*model->source);
+  Operation result = state_->DeriveOperation(operation::Rows{}, {*model->source});
+  result.operands.clear();
+  result.shape.row_count = 0;
+  std::vector<RowSegment>& kept = std::get<operation::Rows>(result.parameters).segments;
+  std::unordered_map<ValueId, ValueId> operand_indexes;
+  for (const RowSegment& segment : segments) {
+    if (segment.count == 0) continue;
+    result.shape.row_count += segment.count;
+    kept.push_back(segment);
+    if (!segment.source) continue;
+    const Operation& source = state_->operations.at(*segment.source);
+    Check(source.kind == result.kind && source.bit_width == result.bit_width &&
+              source.shape.partition_count == result.shape.partition_count,
+          "the sources of row segments differ in kind, bit width or partition count");
+    CheckSegmentBounds(segment, source.shape.row_count);
+    const auto [entry, is_new] = operand_indexes.try_emplace(*segment.source, result.operands.size());
+    if (is_new) result.operands.push_back(*segment.source);
+    kept.back().source = entry->second;
+  }
+  if (result.operands.empty()) return AddConstant(result.kind, result.shape, {0}, result.bit_width);
+  if (kept.size() == 1) {
+    if (IsIdentitySegment(kept[0], GetShape(result.operands[0]).row_count)) return result.operands[0];
+    if (const BigInt* uniform = state_->GetUniformValue(result.operands[0])) {
+      return AddConstant(result.kind, result.shape, {*uniform}, result.bit_width);
+    }
+  }
+  return state_->InternOperation(std::move(result));
+}
+
+ValueId ProgramBuilder::AddSort(ValueId key, std::optional<size_t> limit) {
+  const size_t row_count = GetShape(key).row_count;
+  const Operation sort{operation::Sort{std::min(limit.value_or(row_count), row_count)}, {key}, ShareKind::kPermutation,
+                       GetShape(key), GetIndexBitWidth(row_count)};
+  return IsRadixSortCheaper(GetBitWidth(key), sort) ? AddRadixSort(*this, key) : state_->InternOperation(sort);
+}
+
+ValueId ProgramBuilder::AddPlacement(ValueId destinations) {
+  state_->CheckKind(destinations, ShareKind::kArithmetic);
+  return state_->InternOperation({operation::Placement{}, {destinations}, ShareKind::kPermutation, GetShape(destinations)});
+}
+
+ValueId ProgramBuilder::AddPermute(ValueId permutation, ValueId value, bool is_inverse) {
+  state_->CheckOperand(permutation, ShareKind::kPermutation, GetShape(value));
+  state_->CheckVector(value);
+  if (GetShape(value).row_count == 1 || state_->GetUniformValue(value) != nullptr) return value;
+  const Operation& source = state_->operations[value];
+  const auto* earlier = std::get_if<operation::Permute>(&source.parameters);
+  if (earlier != nullptr && source.operands[0] == permutation && earlier->is_inverse != is_inverse) return source.operands[1];
+  return state_->InternOperation(state_->DeriveOperation(operation::Permute{is_inverse}, {permutation, value}));
+}
+
+ValueId ProgramBuilder::AddExchange(ValueId value, size_t partition_count) {
+  state_->CheckVector(value);
+  const Shape shape = GetShape(value);
+  Check(partition_count > 0 && shape.row_count % partition_count == 0, "partition_count does not divide row_count");
+  if (shape.partition_count == 1 && partition_count == 1) return value;
+  Operation exchange = state_->DeriveOperation(operation::Exchange{}, {value});
+  exchange.shape = {partition_count, shape.GetTotalRowCount() / partition_count};
+  if (const BigInt* uniform = state_->GetUniformValue(value)) {
+    return AddConstant(exchange.kind, exchange.shape, {*uniform}, exchange.bit_width);
+  }
+  return state_->InternOperation(std::move(exchange));
+}
+
+ValueId ProgramBuilder::AddBroadcast(ValueId value, size_t partition_count) {
+  Check(GetShape(value).partition_count == 1, "the source of a broadcast has several partitions");
+  if (partition_count == 1) return value;
+  Operation broadcast = state_->GetPublicValues(value) ? state_->operations[value]
+                                                       : state_->DeriveOperation(operation::Broadcast{}, {value});
+  broadcast.shape.partition_count = partition_count;
+  return state_->InternOperation(std::move(broadcast));
+}
+
+Program ProgramBuilder::Finish(const std::vector<ValueId>& outputs) const {
+  for (const ValueId output : outputs) state_->CheckOperand(output, ShareKind::kBoolean, {1, GetShape(output).row_count});
+  return PlanProgram(state_->operations, outputs);
+}
+
+}  // namespace tercet

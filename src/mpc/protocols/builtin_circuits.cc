@@ -1,0 +1,47 @@
+#include "mpc/protocols/builtin_circuits.h"
+
+#include <format>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "mpc/circuits/integer_circuits.h"
+
+namespace tercet {
+namespace {
+
+std::shared_ptr<const CircuitSchedule> GetCachedCircuit(const std::string& name, CircuitForm form,
+                                                        const std::function<Word(CircuitBuilder&)>& build) {
+  static std::mutex mutex;
+  static std::map<std::pair<std::string, CircuitForm>, std::shared_ptr<const CircuitSchedule>> cache;
+  const std::lock_guard lock(mutex);
+  std::shared_ptr<const CircuitSchedule>& schedule = cache[{name, form}];
+  if (!schedule) {
+    CircuitBuilder builder(form);
+    const Word outputs = build(builder);
+    schedule = std::make_shared<CircuitSchedule>(builder.Finish(outputs));
+  }
+  return schedule;
+}
+
+}  // namespace
+
+std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, CircuitForm form) {
+  return GetCachedCircuit(std::format("less {}", bit_width), form, [&](CircuitBuilder& builder) {
+    const Word left = builder.AddInput(bit_width);
+    const Word right = builder.AddInput(bit_width);
+    return Word{TestLess(builder, left, right)};
+  });
+}
+
+std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_signed, size_t ring_width,
+                                                    CircuitForm form) {
+  const std::string name = std::format("add {} {} {}", value_width, is_signed, ring_width);
+  return GetCachedCircuit(name, form, [&](CircuitBuilder& builder) {
+    const Word value = builder.AddInput(value_width);
+    const Word mask = builder.AddInput(ring_width);
+    return AddWords(builder, ResizeWord(value, ring_width, is_signed), mask);
+  });
+}
+
+}  // namespace tercet

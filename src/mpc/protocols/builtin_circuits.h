@@ -1,0 +1,18 @@
+// The circuits that protocols use internally. Each is built once per process. Thread-safe.
+#pragma once
+
+#include <memory>
+
+#include "mpc/circuit_schedule.h"
+#include "mpc/circuits/circuit_builder.h"
+
+namespace tercet {
+
+// Inputs: two unsigned words of `bit_width` bits. Output: whether the first is less than the second.
+std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, CircuitForm form);
+
+// Inputs: a word of `value_width` bits and a mask of `ring_width` bits. Output: their sum in the ring.
+std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_signed, size_t ring_width,
+                                                    CircuitForm form);
+
+}  // namespace tercet

@@ -1,0 +1,173 @@
+#include "mpc/protocols/circuit_evaluation.h"
+
+#include <memory>
+
+#include "mpc/kernels/multiversion.h"
+
+namespace tercet {
+namespace {
+
+using Instruction = CircuitSchedule::Instruction;
+
+// Blocks of rows are the unit of parallelism, and alternate between the two directions of the ring.
+constexpr size_t kBlockRowCount = 32768;
+
+// A slot holds `word_count` words of the first component, then as many of the second.
+TERCET_MULTIVERSION void RunXorGates(std::span<const Instruction> gates, uint64_t* slots, size_t word_count) {
+  const size_t stride = 2 * word_count;
+  for (const Instruction& gate : gates) {
+    uint64_t* __restrict result = slots + gate.result * stride;
+    const uint64_t* left = slots + gate.left * stride;
+    const uint64_t* right = slots + gate.right * stride;
+#pragma omp simd
+    for (size_t i = 0; i < stride; ++i) result[i] = left[i] ^ right[i];
+  }
+}
+
+// Packs this party's unmasked addend of each gate's result into `message`.
+TERCET_MULTIVERSION void RunAndGates(std::span<const Instruction> gates, const uint64_t* slots, size_t row_count,
+                                     uint8_t* message) {
+  const size_t word_count = (row_count + 63) / 64;
+  std::array<uint64_t, kBlockRowCount / 64> addend;
+  BitWriter writer(message);
+  for (const Instruction& gate : gates) {
+    const uint64_t* left = slots + 2 * word_count * gate.left;
+    const uint64_t* right = slots + 2 * word_count * gate.right;
+#pragma omp simd
+    for (size_t i = 0; i < word_count; ++i) {
+      addend[i] = (left[i] & (right[i] ^ right[word_count + i])) ^ (left[word_count + i] & right[i]);
+    }
+    writer.WriteBits(addend.data(), row_count);
+  }
+  writer.Flush();
+}
+
+// The wires of one block of rows.
+class CircuitBlock {
+ public:
+  CircuitBlock(size_t index, size_t total_row_count, int party, Turn turn)
+      : index_(index),
+        row_count_(std::min(kBlockRowCount, total_row_count - index * kBlockRowCount)),
+        word_count_((row_count_ + 63) / 64),
+        party_(party),
+        receiver_(turn.ChooseReceiver(party, index)) {}
+
+  int GetReceiver() const { return receiver_; }
+  int GetSender() const { return GetThirdParty(party_, receiver_); }
+  size_t GetMessageSize(const CircuitSchedule::Level& level) const {
+    return GetPackedSize(row_count_, level.and_gates.size());
+  }
+
+  void LoadInputs(const CircuitSchedule::Layout& layout, std::span<const BooleanShares* const> inputs) {
+    slots_ = std::make_unique_for_overwrite<uint64_t[]>(2 * word_count_ * layout.slot_count);
+    std::fill_n(GetComponent(0, false), 4 * word_count_, 0);
+    if (IsInPair(party_, 0)) std::fill_n(GetComponent(1, party_ != 0), word_count_, UINT64_MAX);
+    auto slot = layout.input_slots.begin();
+    for (const BooleanShares* input : inputs) {
+      for (size_t plane = 0; plane < input->first.bit_width; ++plane, ++slot) {
+        if (*slot == CircuitSchedule::kNoSlot) continue;
+        std::copy_n(input->first.GetPlane(plane) + GetFirstWord(), word_count_, GetComponent(*slot, false));
+        std::copy_n(input->second.GetPlane(plane) + GetFirstWord(), word_count_, GetComponent(*slot, true));
+      }
+    }
+  }
+
+  // Runs the level's gates, and writes this party's masked component of the AND gates to `message`.
+  void StartLevel(const CircuitSchedule::Level& level, PartyShares<RandomStream> masks, std::span<uint8_t> message) {
+    RunXorGates(level.xor_gates, slots_.get(), word_count_);
+    RunAndGates(level.and_gates, slots_.get(), row_count_, message.data());
+    masks.first.substream = masks.second.substream = index_;
+    XorKeystream(masks.first, message);
+    XorKeystream(masks.second, message);
+    StoreResults(level, receiver_, message);
+  }
+
+  // Stores the component of the level's AND gates that this party shares with `peer`.
+  void StoreResults(const CircuitSchedule::Level& level, int peer, std::span<const uint8_t> message) {
+    BitReader reader(message);
+    const bool is_second = peer == GetNextParty(party_);
+    for (const Instruction& gate : level.and_gates) reader.ReadBits(GetComponent(gate.result, is_second), row_count_);
+  }
+
+  void StoreOutputs(const CircuitSchedule::Layout& layout, BooleanShares& outputs) {
+    RunXorGates(layout.levels.back().xor_gates, slots_.get(), word_count_);
+    for (size_t plane = 0; plane < layout.output_slots.size(); ++plane) {
+      const uint32_t slot = layout.output_slots[plane];
+      std::copy_n(GetComponent(slot, false), word_count_, outputs.first.GetPlane(plane) + GetFirstWord());
+      std::copy_n(GetComponent(slot, true), word_count_, outputs.second.GetPlane(plane) + GetFirstWord());
+    }
+    slots_.reset();
+  }
+
+ private:
+  size_t GetFirstWord() const { return index_ * (kBlockRowCount / 64); }
+  uint64_t* GetComponent(size_t slot, bool is_second) {
+    return slots_.get() + (2 * slot + (is_second ? 1 : 0)) * word_count_;
+  }
+
+  size_t index_;
+  size_t row_count_;
+  size_t word_count_;
+  int party_;
+  int receiver_;
+  std::unique_ptr<uint64_t[]> slots_;
+};
+
+void SendLevel(ProtocolContext& context, const CircuitSchedule::Level& level, std::span<CircuitBlock> blocks) {
+  std::array<size_t, kPartyCount> sizes{};
+  std::vector<size_t> offsets;
+  for (const CircuitBlock& block : blocks) {
+    offsets.push_back(sizes[block.GetReceiver()]);
+    sizes[block.GetReceiver()] += block.GetMessageSize(level);
+  }
+  std::array<std::span<uint8_t>, kPartyCount> messages;
+  for (int peer = 0; peer < kPartyCount; ++peer) messages[peer] = context.ReserveBytes(peer, sizes[peer]);
+  const PartyShares<RandomStream> masks = context.DrawStreams();
+  context.RunInParallel(blocks.size(), [&](size_t i) {
+    blocks[i].StartLevel(level, masks, messages[blocks[i].GetReceiver()].subspan(offsets[i], blocks[i].GetMessageSize(level)));
+  });
+}
+
+void ReceiveLevel(ProtocolContext& context, const CircuitSchedule::Level& level, std::span<CircuitBlock> blocks) {
+  std::vector<std::span<const uint8_t>> messages;
+  for (const CircuitBlock& block : blocks) {
+    messages.push_back(context.ReceiveBytes(block.GetSender(), block.GetMessageSize(level)));
+  }
+  context.RunInParallel(blocks.size(), [&](size_t i) { blocks[i].StoreResults(level, blocks[i].GetSender(), messages[i]); });
+}
+
+}  // namespace
+
+Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const CircuitSchedule& schedule,
+                                              std::span<const BooleanShares* const> inputs, size_t row_count) {
+  const CircuitSchedule::Layout& layout = schedule.GetLayout();
+  std::vector<CircuitBlock> blocks;
+  while (blocks.size() * kBlockRowCount < row_count) {
+    blocks.emplace_back(blocks.size(), row_count, context.GetParty(), context.GetTurn());
+  }
+  context.RunInParallel(blocks.size(), [&](size_t i) { blocks[i].LoadInputs(layout, inputs); });
+  for (size_t level = 0; level + 1 < layout.levels.size(); ++level) {
+    SendLevel(context, layout.levels[level], blocks);
+    co_await context.AwaitRound();
+    ReceiveLevel(context, layout.levels[level], blocks);
+  }
+  BooleanShares outputs{BitPlanes::MakeZeros(row_count, layout.output_slots.size()),
+                        BitPlanes::MakeZeros(row_count, layout.output_slots.size())};
+  context.RunInParallel(blocks.size(), [&](size_t i) { blocks[i].StoreOutputs(layout, outputs); });
+  co_return outputs;
+}
+
+ProtocolCost DeclareCircuit(Turn turn, const CircuitSchedule& schedule, size_t row_count) {
+  const size_t full_block_count = row_count / kBlockRowCount;
+  const uint64_t full_size = schedule.GetMessageBytes(kBlockRowCount);
+  const uint64_t last_size = schedule.GetMessageBytes(row_count % kBlockRowCount);
+  ProtocolCost cost{.round_count = schedule.GetAndCounts().size()};
+  for (int party = 0; party < kPartyCount; ++party) {
+    cost.AddMessage(party, turn.ChooseReceiver(party, 0), (full_block_count + 1) / 2 * full_size);
+    cost.AddMessage(party, turn.ChooseReceiver(party, 1), full_block_count / 2 * full_size);
+    cost.AddMessage(party, turn.ChooseReceiver(party, full_block_count), last_size);
+  }
+  return cost;
+}
+
+}  // namespace tercet

@@ -1,0 +1,133 @@
+#include "mpc/protocols/local_operations.h"
+
+#include <deque>
+
+#include "common/error.h"
+#include "mpc/protocols/reshare.h"
+
+namespace tercet {
+namespace {
+
+// One component or addend of each operand, and whether public constants are added to this component.
+template <typename Vector>
+struct ComponentOperands {
+  std::vector<const Vector*> vectors;
+  bool holds_constants = false;
+};
+
+template <typename Vector>
+void CopySegment(Vector& target, size_t target_row, const Vector& source, const RowSegment& segment) {
+  constexpr size_t kMinimumRunLength = 64;
+  const size_t run_length = std::min(segment.period, segment.count);
+  if (segment.stride == 1 && segment.repeat == 1 && run_length >= std::min(segment.count, kMinimumRunLength)) {
+    for (size_t row = 0; row < segment.count; row += run_length) {
+      CopyRows(target, target_row + row, source, segment.start, std::min(run_length, segment.count - row));
+    }
+    return;
+  }
+  std::vector<uint32_t> indexes(segment.count);
+  size_t step = 0;
+  for (size_t row = 0; row < segment.count; row += segment.repeat) {
+    std::fill_n(&indexes[row], std::min(segment.repeat, segment.count - row), segment.start + step * segment.stride);
+    if (++step == segment.period) step = 0;
+  }
+  CopyRows(target, target_row, GatherRows(source, indexes), 0, segment.count);
+}
+
+template <typename Vector>
+Vector ConcatenateSegments(const Operation& operation, const ComponentOperands<Vector>& operands) {
+  Vector result = Vector::MakeZeros(operation.shape.row_count, operation.bit_width);
+  size_t row = 0;
+  for (const RowSegment& segment : std::get<operation::Rows>(operation.parameters).segments) {
+    if (segment.source) CopySegment(result, row, *operands.vectors[*segment.source], segment);
+    row += segment.count;
+  }
+  return result;
+}
+
+RingVector ComputeRingComponent(const Operation& operation, const ComponentOperands<RingVector>& operands) {
+  const size_t row_count = operation.shape.row_count;
+  const auto* linear = std::get_if<operation::Linear>(&operation.parameters);
+  RingVector result = linear != nullptr && linear->constant != 0 && operands.holds_constants
+                          ? RingVector::MakeFromValues(row_count, operation.bit_width, {&linear->constant, 1})
+                          : RingVector::MakeZeros(row_count, operation.bit_width);
+  if (linear != nullptr) {
+    for (size_t i = 0; i < operands.vectors.size(); ++i) AddMultiple(result, linear->coefficients[i], *operands.vectors[i]);
+  } else if (const auto* scale = std::get_if<operation::ScaleRows>(&operation.parameters)) {
+    AddRowProducts(result, RingVector::MakeFromValues(row_count, operation.bit_width, *scale->factors), *operands.vectors[0]);
+  } else {
+    Check(operation.Is<operation::RowSum>(), "expected a linear operation");
+    AddVector(result, *operands.vectors[0]);
+  }
+  return result;
+}
+
+template <typename Vector>
+Vector ComputeComponent(const Operation& operation, const ComponentOperands<Vector>& operands) {
+  if (const auto* constant = std::get_if<operation::Constant>(&operation.parameters)) {
+    return operands.holds_constants
+               ? Vector::MakeFromValues(operation.shape.row_count, operation.bit_width, *constant->values)
+               : Vector::MakeZeros(operation.shape.row_count, operation.bit_width);
+  }
+  if (operation.Is<operation::PrefixSum>()) {
+    Vector result = TruncateVector(*operands.vectors[0], operation.bit_width);
+    AccumulateRows(result);
+    return result;
+  }
+  if constexpr (std::is_same_v<Vector, RingVector>) {
+    if (!operation.Is<operation::Rows>()) return ComputeRingComponent(operation, operands);
+  }
+  return ConcatenateSegments(operation, operands);
+}
+
+template <typename Vector>
+Vector ComputeAddend(const ProtocolContext& context, const Operation& operation, std::span<const Operand> operands) {
+  const int pair = operation.sharing.rotation.GetPair(context.GetPartition());
+  const bool is_two_party = operation.sharing.form == Sharing::Form::kTwoParty;
+  if (is_two_party && !IsInPair(context.GetParty(), pair)) {
+    return Vector::MakeZeros(operation.shape.row_count, operation.bit_width);
+  }
+  ComponentOperands<Vector> addends{.holds_constants = context.GetParty() == pair};
+  std::deque<Vector> converted;
+  for (const Operand& operand : operands) {
+    const Vector* addend = &operand.GetShares<Vector>().first;
+    if (is_two_party && operand.definition->sharing.IsReplicated()) {
+      addend = &converted.emplace_back(
+          ExtractAddend(context, operand.GetShares<Vector>(), {}, operation.sharing, operation.bit_width));
+    }
+    addends.vectors.push_back(addend);
+  }
+  return ComputeComponent(operation, addends);
+}
+
+template <typename Vector>
+Shares ComputeShares(const ProtocolContext& context, const Operation& operation, std::span<const Operand> operands) {
+  if (!operation.sharing.IsReplicated()) return PartyShares<Vector>{ComputeAddend<Vector>(context, operation, operands), {}};
+  ComponentOperands<Vector> first{.holds_constants = context.GetParty() == 0};
+  ComponentOperands<Vector> second{.holds_constants = GetNextParty(context.GetParty()) == 0};
+  for (const Operand& operand : operands) {
+    first.vectors.push_back(&operand.GetShares<Vector>().first);
+    second.vectors.push_back(&operand.GetShares<Vector>().second);
+  }
+  return PartyShares<Vector>{ComputeComponent(operation, first), ComputeComponent(operation, second)};
+}
+
+}  // namespace
+
+Shares EvaluateLinearOperation(const ProtocolContext& context, const Operation& operation,
+                               std::span<const Operand> operands) {
+  return operation.kind == ShareKind::kArithmetic ? ComputeShares<RingVector>(context, operation, operands)
+                                                  : ComputeShares<BitPlanes>(context, operation, operands);
+}
+
+RingVector EvaluateProducts(const Operation& operation, std::span<const Operand> operands) {
+  RingVector sum = RingVector::MakeZeros(operation.shape.row_count, operation.bit_width);
+  for (size_t i = 0; i < operands.size(); i += 2) {
+    const ArithmeticShares& left = operands[i].GetShares<RingVector>();
+    const ArithmeticShares& right = operands[i + 1].GetShares<RingVector>();
+    AddCrossProducts(sum, left.first, left.second, right.first, right.second);
+  }
+  return sum;
+}
+
+}  // namespace tercet

@@ -1,0 +1,35 @@
+// Shared permutations (Mohassel, Rindal and Rosulek, CCS 2020; Asharov et al., CCS 2022).
+//
+// A shared permutation is a product of factors, each known to one pair. Every party but its supplier lacks
+// one uniformly random factor. A pair applies its factor to a two-party sharing locally, so moving the
+// sharing from one pair to the next is the only traffic.
+#pragma once
+
+#include <vector>
+
+#include "mpc/protocols/context.h"
+
+namespace tercet {
+
+// The pairs that apply the factors of `permutation`, or of its inverse, in order.
+std::vector<int> ListFactorPairs(const Operation& permutation, size_t partition, bool is_inverse = false);
+
+// Three uniformly random factors. Local.
+PermutationShares DrawShuffle(ProtocolContext& context, size_t row_count);
+
+// Permutes a two-party sharing of pairs.front() into one of pairs.back(). Reveals nothing. One round, and one
+// word per row for each factor after the first.
+template <typename Vector>
+Protocol<Vector> ApplyPermutation(ProtocolContext& context, const PermutationShares& factors,
+                                  const std::vector<int>& pairs, bool is_inverse, Vector addend);
+ProtocolCost DeclareApplyPermutation(const std::vector<int>& pairs, uint64_t vector_size);
+
+// The permutation that moves row i to destinations[i], from a two-party sharing of pairs.front(). Shuffles
+// the destinations by two random factors and opens them to the last pair, which keeps their inverse as its
+// factor. Each member lacks one of the two factors, so it sees a uniform permutation. Four words per row, two
+// rounds. Throws InternalError if the destinations are not a permutation.
+Protocol<PermutationShares> BuildPlacement(ProtocolContext& context, const std::vector<int>& pairs,
+                                           RingVector destinations);
+ProtocolCost DeclareBuildPlacement(const std::vector<int>& pairs, size_t row_count);
+
+}  // namespace tercet

@@ -1,0 +1,40 @@
+// Conversions between the forms of Sharing, for RingVector and BitPlanes. Every message is masked by a
+// stream that its receiver does not know, so nothing is revealed.
+//
+//   three-party -> replicated   3 words per row, 1 round (Araki et al., CCS 2016)
+//   two-party -> replicated     2 words per row, 1 round
+//   any -> two-party            1 word per row, 1 round; free from replicated shares
+#pragma once
+
+#include "mpc/protocols/context.h"
+
+namespace tercet {
+
+// This party's addend, truncated to `bit_width`, in the two-party or three-party sharing `target`. Local:
+// `source` is replicated, equals `target`, or `target` is three-party.
+template <typename Vector>
+Vector ExtractAddend(const ProtocolContext& context, const PartyShares<Vector>& shares, const Sharing& source,
+                     const Sharing& target, size_t bit_width);
+
+// From the addends of a two-party sharing of `pair` to replicated shares.
+template <typename Vector>
+Protocol<PartyShares<Vector>> ReplicateFromPair(ProtocolContext& context, int pair, Vector addend);
+ProtocolCost DeclareReplicateFromPair(int pair, uint64_t vector_size);
+
+// From any sharing to a replicated or two-party one, with fresh randomness.
+template <typename Vector>
+Protocol<PartyShares<Vector>> Reshare(ProtocolContext& context, const PartyShares<Vector>& shares,
+                                      const Sharing& source, const Sharing& target, size_t bit_width);
+ProtocolCost DeclareReshare(Turn turn, const Sharing& source, const Sharing& target, uint64_t vector_size);
+
+// Adds the mask of `stream` to `vector`, or subtracts it.
+template <typename Vector>
+void AddMask(Vector& vector, const RandomStream& stream) {
+  AddVector(vector, GenerateVector<Vector>(stream, vector.row_count, vector.bit_width));
+}
+template <typename Vector>
+void SubtractMask(Vector& vector, const RandomStream& stream) {
+  SubtractVector(vector, GenerateVector<Vector>(stream, vector.row_count, vector.bit_width));
+}
+
+}  // namespace tercet
