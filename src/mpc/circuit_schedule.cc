@@ -74,7 +74,8 @@ Layout BuildLayout(const Circuit& circuit, size_t round_count) {
   });
   SlotAllocator allocator(circuit);
   for (uint32_t wire = kConstantCount; wire < kConstantCount + circuit.input_count; ++wire) {
-    layout.input_slots.push_back(allocator.IsUsed(wire) ? allocator.DefineWire(wire) : CircuitSchedule::kNoSlot);
+    layout.input_slots.push_back(allocator.IsUsed(wire) ? allocator.DefineWire(wire)
+                                                        : CircuitSchedule::kNoSlot);
   }
   for (CircuitSchedule::Level& level : layout.levels) {
     for (Instruction& gate : level.xor_gates) {
@@ -99,7 +100,8 @@ CircuitSchedule::CircuitSchedule(Circuit circuit) : circuit_(std::move(circuit))
     ++and_count_;
   });
   for (const uint64_t and_count : and_counts_) {
-    for (size_t rows = 0; rows < padding_bits_.size(); ++rows) padding_bits_[rows] += (0 - and_count * rows) % 8;
+    for (size_t rows = 0; rows < padding_bits_.size(); ++rows)
+      padding_bits_[rows] += (0 - and_count * rows) % 8;
   }
 }
 

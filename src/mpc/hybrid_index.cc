@@ -51,7 +51,8 @@ void SortEntries(const KeyDigits& digits, size_t level, std::span<SortEntry> ent
     std::ranges::stable_sort(entries, {}, &SortEntry::digit);
   }
   while (!entries.empty()) {
-    const auto end = std::ranges::find_if(entries, [&](const SortEntry& entry) { return entry.digit != entries[0].digit; });
+    const auto end = std::ranges::find_if(
+        entries, [&](const SortEntry& entry) { return entry.digit != entries[0].digit; });
     SortEntries(digits, level + 1, {entries.begin(), end});
     entries = {end, entries.end()};
   }

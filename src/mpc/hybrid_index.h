@@ -1,4 +1,5 @@
-// The cleartext computation of one partition of a hybrid key index, by the organization that may see the keys.
+// The cleartext computation of one partition of a hybrid key index, by the organization that may see the
+// keys.
 #pragma once
 
 #include <vector>

@@ -15,8 +15,10 @@ Encoding GetEncoding(const Operation& input, size_t partition, int component) {
   const auto& [input_id, supplier] = std::get<operation::Input>(input.parameters);
   if (supplier && !IsInPair(*supplier, component)) return Encoding::kNeutral;
   const size_t turn = input_id + partition;
-  int explicit_component = static_cast<int>(supplier ? *supplier + turn % 2 : turn % kPartyCount) % kPartyCount;
-  if (input.kind == ShareKind::kPermutation) explicit_component = input.factor_pairs.back().GetPair(partition);
+  int explicit_component =
+      static_cast<int>(supplier ? *supplier + turn % 2 : turn % kPartyCount) % kPartyCount;
+  if (input.kind == ShareKind::kPermutation)
+    explicit_component = input.factor_pairs.back().GetPair(partition);
   return component == explicit_component ? Encoding::kExplicit : Encoding::kSeed;
 }
 
@@ -44,8 +46,8 @@ EncodedComponents EncodeVector(const Operation& input, size_t partition, Vector 
     const Encoding encoding = GetEncoding(input, partition, component);
     if (encoding == Encoding::kExplicit) explicit_component = component;
     if (encoding != Encoding::kSeed) continue;
-    SubtractVector(remainder,
-                   GenerateVector<Vector>(DrawSeed(encoded[component]), remainder.row_count, remainder.bit_width));
+    SubtractVector(remainder, GenerateVector<Vector>(DrawSeed(encoded[component]), remainder.row_count,
+                                                     remainder.bit_width));
   }
   AppendPacked(encoded[explicit_component], remainder);
   return encoded;
@@ -56,7 +58,8 @@ EncodedComponents EncodePermutation(const Operation& input, size_t partition, Pe
   EncodedComponents encoded;
   for (const PairRotation& rotation : std::span(input.factor_pairs).first(input.factor_pairs.size() - 1)) {
     const RandomStream seed = DrawSeed(encoded[rotation.GetPair(partition)]);
-    remainder = ComposePermutations(InvertPermutation(GeneratePermutation(seed, remainder.size())), remainder);
+    remainder =
+        ComposePermutations(InvertPermutation(GeneratePermutation(seed, remainder.size())), remainder);
   }
   AppendPacked(encoded[input.factor_pairs.back().GetPair(partition)], ConvertToVector(remainder));
   return encoded;
@@ -79,7 +82,8 @@ template <typename Vector>
 Vector DecodeComponent(const Operation& input, Encoding encoding, MessageReader& reader) {
   const size_t row_count = input.shape.row_count;
   if (encoding == Encoding::kNeutral) return Vector::MakeZeros(row_count, input.bit_width);
-  if (encoding == Encoding::kSeed) return GenerateVector<Vector>(ReadSeed(reader), row_count, input.bit_width);
+  if (encoding == Encoding::kSeed)
+    return GenerateVector<Vector>(ReadSeed(reader), row_count, input.bit_width);
   return reader.ReadVector<Vector>(row_count, input.bit_width);
 }
 
@@ -87,7 +91,8 @@ template <>
 Permutation DecodeComponent(const Operation& input, Encoding encoding, MessageReader& reader) {
   if (encoding == Encoding::kNeutral) return {};
   if (encoding == Encoding::kSeed) return GeneratePermutation(ReadSeed(reader), input.shape.row_count);
-  Permutation factor = ConvertToIndexes(reader.ReadVector<RingVector>(input.shape.row_count, input.bit_width));
+  Permutation factor =
+      ConvertToIndexes(reader.ReadVector<RingVector>(input.shape.row_count, input.bit_width));
   if (!IsPermutation(factor)) throw EnvironmentError("a factor of a permutation input is not a permutation");
   return factor;
 }
@@ -97,7 +102,8 @@ Shares DecodeShares(const Operation& input, size_t partition, int party, const S
   MessageReader reader(message.bytes);
   PartyShares<Component> shares;
   shares.first = DecodeComponent<Component>(input, GetEncoding(input, partition, party), reader);
-  shares.second = DecodeComponent<Component>(input, GetEncoding(input, partition, GetNextParty(party)), reader);
+  shares.second =
+      DecodeComponent<Component>(input, GetEncoding(input, partition, GetNextParty(party)), reader);
   reader.RequireEnd();
   return shares;
 }

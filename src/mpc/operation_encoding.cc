@@ -9,9 +9,9 @@ class OperationEncoder {
       : output_(output), number_circuit_(number_circuit) {}
 
   void Encode(const Operation& operation) {
-    EncodeAll(operation.parameters.index(), operation.operands, operation.kind, operation.shape.partition_count,
-              operation.shape.row_count, operation.bit_width, operation.sharing.form, operation.sharing.rotation,
-              operation.factor_pairs);
+    EncodeAll(operation.parameters.index(), operation.operands, operation.kind,
+              operation.shape.partition_count, operation.shape.row_count, operation.bit_width,
+              operation.sharing.form, operation.sharing.rotation, operation.factor_pairs);
     std::visit([this](const auto& parameters) { this->Encode(parameters); }, operation.parameters);
   }
 
@@ -37,7 +37,8 @@ class OperationEncoder {
   void Encode(const BigInt& value) {
     const size_t limb_count = mpz_size(value.get_mpz_t());
     EncodeAll(value < 0, limb_count);
-    for (size_t i = 0; i < limb_count; ++i) Encode(mpz_getlimbn(value.get_mpz_t(), static_cast<mp_size_t>(i)));
+    for (size_t i = 0; i < limb_count; ++i)
+      Encode(mpz_getlimbn(value.get_mpz_t(), static_cast<mp_size_t>(i)));
   }
   void Encode(const PairRotation& rotation) { output_.append(rotation.pairs.begin(), rotation.pairs.end()); }
   void Encode(const std::shared_ptr<const CircuitSchedule>& schedule) {
@@ -52,7 +53,9 @@ class OperationEncoder {
   void Encode(const operation::EvaluateCircuit& circuit) { Encode(circuit.schedule); }
   void Encode(const operation::Linear& linear) { EncodeAll(linear.coefficients, linear.constant); }
   void Encode(const operation::ScaleRows& scale) { Encode(*scale.factors); }
-  void Encode(const operation::ToArithmetic& conversion) { EncodeAll(conversion.is_signed, conversion.adder); }
+  void Encode(const operation::ToArithmetic& conversion) {
+    EncodeAll(conversion.is_signed, conversion.adder);
+  }
   void Encode(const operation::Rows& rows) { Encode(rows.segments); }
   void Encode(const operation::Sort& sort) { Encode(sort.limit); }
   void Encode(const operation::Permute& permute) { Encode(permute.is_inverse); }
@@ -69,7 +72,8 @@ void EncodeNumber(std::string& output, uint64_t number) {
   output.push_back(static_cast<char>(number));
 }
 
-void EncodeOperation(std::string& output, const Operation& operation, const CircuitNumbering& number_circuit) {
+void EncodeOperation(std::string& output, const Operation& operation,
+                     const CircuitNumbering& number_circuit) {
   OperationEncoder(output, number_circuit).Encode(operation);
 }
 

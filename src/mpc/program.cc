@@ -31,7 +31,8 @@ void AddStageTraffic(const Program& program, const Stage& stage, size_t partitio
     }
   }
   for (size_t i = 0; i < stage.operations.size(); ++i) {
-    if (!is_input[i]) links.AddCost(DeclareOperation(program.operations, {stage.operations[i], partition}), count);
+    if (!is_input[i])
+      links.AddCost(DeclareOperation(program.operations, {stage.operations[i], partition}), count);
   }
 }
 
@@ -74,7 +75,8 @@ ProgramCost ComputeProgramCost(const Program& program) {
   ProgramCost cost{.round_count = CountRounds(program)};
   ProtocolCost links;
   for (const Stage& stage : program.stages) {
-    for (size_t partition = 0; partition < std::min(stage.partition_count, PairRotation::kPeriod); ++partition) {
+    for (size_t partition = 0; partition < std::min(stage.partition_count, PairRotation::kPeriod);
+         ++partition) {
       const uint64_t count = (stage.partition_count - partition - 1) / PairRotation::kPeriod + 1;
       AddStageTraffic(program, stage, partition, count, links, cost.total_bytes, cost.input_bytes);
     }

@@ -20,7 +20,8 @@ constexpr size_t kDotProductMinimumLength = 8;
 
 void CheckSegmentBounds(const RowSegment& segment, size_t source_row_count) {
   Check(segment.repeat > 0 && segment.period > 0, "a row segment's repeat or period is 0");
-  const auto last_step = static_cast<int64_t>(std::min((segment.count - 1) / segment.repeat, segment.period - 1));
+  const auto last_step =
+      static_cast<int64_t>(std::min((segment.count - 1) / segment.repeat, segment.period - 1));
   const int64_t last_row = static_cast<int64_t>(segment.start) + last_step * segment.stride;
   Check(segment.start < source_row_count && last_row >= 0 && static_cast<size_t>(last_row) < source_row_count,
         "a row segment reads outside its source");
@@ -28,7 +29,8 @@ void CheckSegmentBounds(const RowSegment& segment, size_t source_row_count) {
 
 bool IsIdentitySegment(const RowSegment& segment, size_t source_row_count) {
   return segment.count == source_row_count &&
-         (segment.count == 1 || (segment.start == 0 && segment.stride == 1 && segment.repeat == 1 && segment.period >= segment.count));
+         (segment.count == 1 || (segment.start == 0 && segment.stride == 1 && segment.repeat == 1 &&
+                                 segment.period >= segment.count));
 }
 
 }  // namespace
@@ -36,12 +38,15 @@ bool IsIdentitySegment(const RowSegment& segment, size_t source_row_count) {
 struct ProgramBuilder::State {
   // Invalidates references to operations.
   ValueId InternOperation(Operation operation) {
-    Check(operation.shape.partition_count > 0 && operation.shape.row_count > 0 && operation.shape.row_count <= UINT32_MAX,
+    Check(operation.shape.partition_count > 0 && operation.shape.row_count > 0 &&
+              operation.shape.row_count <= UINT32_MAX,
           "a value's partition_count or row_count is out of range");
     if (operation.kind == ShareKind::kArithmetic) operation.bit_width = 0;
-    if (operation.kind == ShareKind::kPermutation) operation.bit_width = GetIndexBitWidth(operation.shape.row_count);
+    if (operation.kind == ShareKind::kPermutation)
+      operation.bit_width = GetIndexBitWidth(operation.shape.row_count);
     std::string key;
-    EncodeOperation(key, operation, [](const CircuitSchedule& schedule) { return reinterpret_cast<uintptr_t>(&schedule); });
+    EncodeOperation(key, operation,
+                    [](const CircuitSchedule& schedule) { return reinterpret_cast<uintptr_t>(&schedule); });
     const auto [entry, is_new] = operation_index.try_emplace(std::move(key), operations.size());
     if (is_new) operations.push_back(std::move(operation));
     return entry->second;
@@ -57,7 +62,9 @@ struct ProgramBuilder::State {
     Check(operations.at(value).kind == kind, "an operand has the wrong ShareKind");
     Check(operations[value].shape == shape, "operands differ in shape");
   }
-  void CheckKind(ValueId value, ShareKind kind) const { CheckOperand(value, kind, operations.at(value).shape); }
+  void CheckKind(ValueId value, ShareKind kind) const {
+    CheckOperand(value, kind, operations.at(value).shape);
+  }
   void CheckVector(ValueId value) const {
     Check(operations.at(value).kind != ShareKind::kPermutation, "expected an arithmetic or Boolean operand");
   }
@@ -90,13 +97,15 @@ size_t ProgramBuilder::GetBitWidth(ValueId boolean) const {
   return state_->operations[boolean].bit_width;
 }
 
-ValueId ProgramBuilder::AddInput(size_t input_id, std::optional<int> supplier_party, ShareKind kind, Shape shape,
-                                 size_t bit_width) {
-  Check(supplier_party.value_or(0) >= 0 && supplier_party.value_or(0) < kPartyCount, "supplier_party is out of range");
+ValueId ProgramBuilder::AddInput(size_t input_id, std::optional<int> supplier_party, ShareKind kind,
+                                 Shape shape, size_t bit_width) {
+  Check(supplier_party.value_or(0) >= 0 && supplier_party.value_or(0) < kPartyCount,
+        "supplier_party is out of range");
   return state_->InternOperation({operation::Input{input_id, supplier_party}, {}, kind, shape, bit_width});
 }
 
-ValueId ProgramBuilder::AddConstant(ShareKind kind, Shape shape, std::vector<BigInt> values, size_t bit_width) {
+ValueId ProgramBuilder::AddConstant(ShareKind kind, Shape shape, std::vector<BigInt> values,
+                                    size_t bit_width) {
   Check(kind != ShareKind::kPermutation, "a constant is arithmetic or Boolean");
   Check(values.size() == 1 || values.size() == shape.row_count, "a constant needs one value, or one per row");
   if (kind == ShareKind::kBoolean) {
@@ -120,13 +129,16 @@ ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<Va
   }
   std::shared_ptr<const CircuitSchedule>& schedule = state_->circuits[key + name];
   if (!schedule) schedule = std::make_shared<CircuitSchedule>(build());
-  Check(schedule->GetCircuit().input_count == input_count, "a circuit's input_count differs from its operands' planes");
-  return state_->InternOperation({operation::EvaluateCircuit{schedule}, inputs, ShareKind::kBoolean, GetShape(inputs[0]),
-                                  schedule->GetCircuit().outputs.size()});
+  Check(schedule->GetCircuit().input_count == input_count,
+        "a circuit's input_count differs from its operands' planes");
+  return state_->InternOperation({operation::EvaluateCircuit{schedule}, inputs, ShareKind::kBoolean,
+                                  GetShape(inputs[0]), schedule->GetCircuit().outputs.size()});
 }
 
-// Folds constants and nested one-term combinations. Longer ones stay: they may be reshared once for all users.
-ValueId ProgramBuilder::AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms, const BigInt& constant) {
+// Folds constants and nested one-term combinations. Longer ones stay: they may be reshared once for all
+// users.
+ValueId ProgramBuilder::AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms,
+                                  const BigInt& constant) {
   Check(!terms.empty(), "terms is empty");
   const Shape shape = GetShape(terms[0].second);
   operation::Linear linear{{}, constant};
@@ -169,14 +181,16 @@ ValueId ProgramBuilder::AddProducts(const std::vector<std::pair<ValueId, ValueId
     } else if (factors->size() == 1) {
       terms.emplace_back(factors->front(), right);
     } else {
-      terms.emplace_back(1, state_->InternOperation(state_->DeriveOperation(operation::ScaleRows{factors}, {right})));
+      terms.emplace_back(
+          1, state_->InternOperation(state_->DeriveOperation(operation::ScaleRows{factors}, {right})));
     }
   }
   if (!secret_pairs.empty()) {
     std::ranges::sort(secret_pairs);
     std::vector<ValueId> operands;
     for (const auto& [left, right] : secret_pairs) operands.insert(operands.end(), {left, right});
-    terms.emplace_back(1, state_->InternOperation(state_->DeriveOperation(operation::Products{}, std::move(operands))));
+    terms.emplace_back(
+        1, state_->InternOperation(state_->DeriveOperation(operation::Products{}, std::move(operands))));
   }
   return AddLinear(terms);
 }
@@ -200,7 +214,8 @@ ValueId ProgramBuilder::AddRowSum(ValueId value, size_t row_count) {
   state_->CheckKind(value, ShareKind::kArithmetic);
   const Operation& source = state_->operations[value];
   if (row_count == source.shape.row_count) return value;
-  const bool is_dot_product = source.Is<operation::Products>() && GetShape(source.operands[0]) == source.shape &&
+  const bool is_dot_product = source.Is<operation::Products>() &&
+                              GetShape(source.operands[0]) == source.shape &&
                               row_count * kDotProductMinimumLength <= source.shape.row_count;
   Operation sum = is_dot_product ? source : state_->DeriveOperation(operation::RowSum{}, {value});
   sum.shape.row_count = row_count;
@@ -228,22 +243,26 @@ ValueId ProgramBuilder::AddAddends(ValueId value, size_t bit_width) {
     for (BigInt& addend : addends) addend <<= bit_width;
     return AddConstant(ShareKind::kBoolean, GetShape(value), std::move(addends), 2 * bit_width);
   }
-  return state_->InternOperation({operation::Addends{}, {value}, ShareKind::kBoolean, GetShape(value), 2 * bit_width});
+  return state_->InternOperation(
+      {operation::Addends{}, {value}, ShareKind::kBoolean, GetShape(value), 2 * bit_width});
 }
 
 ValueId ProgramBuilder::AddArithmetic(ValueId value, bool is_signed) {
   const size_t bit_width = GetBitWidth(value);
-  if (const auto entry = state_->arithmetic_equivalents.find(value); entry != state_->arithmetic_equivalents.end()) {
+  if (const auto entry = state_->arithmetic_equivalents.find(value);
+      entry != state_->arithmetic_equivalents.end()) {
     return entry->second;
   }
   if (const operation::PublicValues values = state_->GetPublicValues(value)) {
     std::vector<BigInt> integers = *values;
     for (BigInt& integer : integers) {
-      if (is_signed && integer != 0 && GetBitLength(integer) == bit_width) integer -= GetPowerOfTwo(bit_width);
+      if (is_signed && integer != 0 && GetBitLength(integer) == bit_width)
+        integer -= GetPowerOfTwo(bit_width);
     }
     return AddConstant(ShareKind::kArithmetic, GetShape(value), std::move(integers));
   }
-  return state_->InternOperation({operation::ToArithmetic{is_signed}, {value}, ShareKind::kArithmetic, GetShape(value)});
+  return state_->InternOperation(
+      {operation::ToArithmetic{is_signed}, {value}, ShareKind::kArithmetic, GetShape(value)});
 }
 
 void ProgramBuilder::DeclareEquivalent(ValueId boolean, ValueId arithmetic) {
@@ -253,7 +272,8 @@ void ProgramBuilder::DeclareEquivalent(ValueId boolean, ValueId arithmetic) {
 }
 
 ValueId ProgramBuilder::AddRows(const std::vector<RowSegment>& segments) {
-  const auto model = std::ranges::find_if(segments, [](const RowSegment& segment) { return segment.source.has_value(); });
+  const auto model =
+      std::ranges::find_if(segments, [](const RowSegment& segment) { return segment.source.has_value(); });
   Check(model != segments.end(), "no row segment has a source");
   state_->CheckVector(*model->source);
   Operation result = state_->DeriveOperation(operation::Rows{}, {*model->source});
@@ -287,14 +307,19 @@ ValueId ProgramBuilder::AddRows(const std::vector<RowSegment>& segments) {
 
 ValueId ProgramBuilder::AddSort(ValueId key, std::optional<size_t> limit) {
   const size_t row_count = GetShape(key).row_count;
-  const Operation sort{operation::Sort{std::min(limit.value_or(row_count), row_count)}, {key}, ShareKind::kPermutation,
-                       GetShape(key), GetIndexBitWidth(row_count)};
-  return IsRadixSortCheaper(GetBitWidth(key), sort) ? AddRadixSort(*this, key) : state_->InternOperation(sort);
+  const Operation sort{operation::Sort{std::min(limit.value_or(row_count), row_count)},
+                       {key},
+                       ShareKind::kPermutation,
+                       GetShape(key),
+                       GetIndexBitWidth(row_count)};
+  return IsRadixSortCheaper(GetBitWidth(key), sort) ? AddRadixSort(*this, key)
+                                                    : state_->InternOperation(sort);
 }
 
 ValueId ProgramBuilder::AddPlacement(ValueId destinations) {
   state_->CheckKind(destinations, ShareKind::kArithmetic);
-  return state_->InternOperation({operation::Placement{}, {destinations}, ShareKind::kPermutation, GetShape(destinations)});
+  return state_->InternOperation(
+      {operation::Placement{}, {destinations}, ShareKind::kPermutation, GetShape(destinations)});
 }
 
 ValueId ProgramBuilder::AddPermute(ValueId permutation, ValueId value, bool is_inverse) {
@@ -303,14 +328,17 @@ ValueId ProgramBuilder::AddPermute(ValueId permutation, ValueId value, bool is_i
   if (GetShape(value).row_count == 1 || state_->GetUniformValue(value) != nullptr) return value;
   const Operation& source = state_->operations[value];
   const auto* earlier = std::get_if<operation::Permute>(&source.parameters);
-  if (earlier != nullptr && source.operands[0] == permutation && earlier->is_inverse != is_inverse) return source.operands[1];
-  return state_->InternOperation(state_->DeriveOperation(operation::Permute{is_inverse}, {permutation, value}));
+  if (earlier != nullptr && source.operands[0] == permutation && earlier->is_inverse != is_inverse)
+    return source.operands[1];
+  return state_->InternOperation(
+      state_->DeriveOperation(operation::Permute{is_inverse}, {permutation, value}));
 }
 
 ValueId ProgramBuilder::AddExchange(ValueId value, size_t partition_count) {
   state_->CheckVector(value);
   const Shape shape = GetShape(value);
-  Check(partition_count > 0 && shape.row_count % partition_count == 0, "partition_count does not divide row_count");
+  Check(partition_count > 0 && shape.row_count % partition_count == 0,
+        "partition_count does not divide row_count");
   if (shape.partition_count == 1 && partition_count == 1) return value;
   Operation exchange = state_->DeriveOperation(operation::Exchange{}, {value});
   exchange.shape = {partition_count, shape.GetTotalRowCount() / partition_count};
@@ -323,14 +351,16 @@ ValueId ProgramBuilder::AddExchange(ValueId value, size_t partition_count) {
 ValueId ProgramBuilder::AddBroadcast(ValueId value, size_t partition_count) {
   Check(GetShape(value).partition_count == 1, "the source of a broadcast has several partitions");
   if (partition_count == 1) return value;
-  Operation broadcast = state_->GetPublicValues(value) ? state_->operations[value]
-                                                       : state_->DeriveOperation(operation::Broadcast{}, {value});
+  Operation broadcast = state_->GetPublicValues(value)
+                            ? state_->operations[value]
+                            : state_->DeriveOperation(operation::Broadcast{}, {value});
   broadcast.shape.partition_count = partition_count;
   return state_->InternOperation(std::move(broadcast));
 }
 
 Program ProgramBuilder::Finish(const std::vector<ValueId>& outputs) const {
-  for (const ValueId output : outputs) state_->CheckOperand(output, ShareKind::kBoolean, {1, GetShape(output).row_count});
+  for (const ValueId output : outputs)
+    state_->CheckOperand(output, ShareKind::kBoolean, {1, GetShape(output).row_count});
   return PlanProgram(state_->operations, outputs);
 }
 

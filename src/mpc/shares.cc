@@ -21,7 +21,8 @@ struct ComponentHeader {
 
 template <typename Vector>
 void WriteComponent(ShareMessage& message, size_t kind, const Vector& vector) {
-  const ComponentHeader header{kFormatVersion, static_cast<uint32_t>(kind), static_cast<uint32_t>(vector.row_count),
+  const ComponentHeader header{kFormatVersion, static_cast<uint32_t>(kind),
+                               static_cast<uint32_t>(vector.row_count),
                                static_cast<uint32_t>(vector.bit_width)};
   std::memcpy(ExtendBuffer(message.bytes, sizeof(header)).data(), &header, sizeof(header));
   AppendPacked(message.bytes, vector);
@@ -113,7 +114,8 @@ Shares DeserializeShares(std::span<const uint8_t> bytes) {
 
 Shares SliceCell(const Shares& shares, size_t cell, size_t cell_count) {
   return VisitVectorShares(shares, [&]<typename Vector>(const PartyShares<Vector>& source) -> Shares {
-    Check(cell < cell_count && source.first.row_count % cell_count == 0, "cell_count does not divide row_count");
+    Check(cell < cell_count && source.first.row_count % cell_count == 0,
+          "cell_count does not divide row_count");
     const size_t row_count = source.first.row_count / cell_count;
     PartyShares<Vector> slice{Vector::MakeZeros(row_count, source.first.bit_width),
                               Vector::MakeZeros(row_count, source.first.bit_width)};

@@ -13,7 +13,9 @@ namespace {
 struct RunningOperation {
   RunningOperation(uint32_t operation_index, const ProtocolContext& new_context, const Operation& operation,
                    std::vector<Operand> operands)
-      : index(operation_index), context(new_context), protocol(EvaluateOperation(context, operation, std::move(operands))) {}
+      : index(operation_index),
+        context(new_context),
+        protocol(EvaluateOperation(context, operation, std::move(operands))) {}
 
   uint32_t index;
   ProtocolContext context;
@@ -22,11 +24,14 @@ struct RunningOperation {
 
 template <typename Vector>
 bool HasShape(const PartyShares<Vector>& shares, const Operation& definition) {
-  return shares.first.row_count == definition.shape.row_count && shares.first.bit_width == definition.bit_width;
+  return shares.first.row_count == definition.shape.row_count &&
+         shares.first.bit_width == definition.bit_width;
 }
 
 bool HasShape(const PermutationShares& shares, const Operation& definition) {
-  const auto has_rows = [&](const Permutation& factor) { return factor.empty() || factor.size() == definition.shape.row_count; };
+  const auto has_rows = [&](const Permutation& factor) {
+    return factor.empty() || factor.size() == definition.shape.row_count;
+  };
   return has_rows(shares.first) && has_rows(shares.second);
 }
 
@@ -77,21 +82,25 @@ class TaskEvaluator::State {
     ++statistics_.round_count;
     statistics_.bytes_to_previous += buffers_.outgoing[previous].size();
     statistics_.bytes_to_next += buffers_.outgoing[next].size();
-    return RoundMessages{{std::exchange(buffers_.outgoing[previous], {})}, {std::exchange(buffers_.outgoing[next], {})}};
+    return RoundMessages{{std::exchange(buffers_.outgoing[previous], {})},
+                         {std::exchange(buffers_.outgoing[next], {})}};
   }
 
   std::vector<Shares> TakeExports() {
     Check(std::exchange(is_complete_, false), "the task is not complete, or its exports were already taken");
     std::vector<Shares> exports;
     exports.reserve(stage_.exports.size());
-    for (const ValueId value : stage_.exports) exports.push_back(std::move(values_[FindOperationIndex(stage_, value)]));
+    for (const ValueId value : stage_.exports)
+      exports.push_back(std::move(values_[FindOperationIndex(stage_, value)]));
     return exports;
   }
 
   const TaskStatistics& GetStatistics() const { return statistics_; }
 
  private:
-  const Operation& GetDefinition(uint32_t index) const { return program_.operations[stage_.operations[index]]; }
+  const Operation& GetDefinition(uint32_t index) const {
+    return program_.operations[stage_.operations[index]];
+  }
 
   void StartOperation(uint32_t index) {
     if (input_indexes_[index]) {
@@ -99,9 +108,11 @@ class TaskEvaluator::State {
       return;
     }
     std::vector<Operand> operands;
-    for (const uint32_t operand : scheduler_.GetOperands(index)) operands.push_back({&GetDefinition(operand), &values_[operand]});
-    RunningOperation& operation = running_.emplace_back(index, ProtocolContext(task_, buffers_, stage_.operations[index]),
-                                                        GetDefinition(index), std::move(operands));
+    for (const uint32_t operand : scheduler_.GetOperands(index))
+      operands.push_back({&GetDefinition(operand), &values_[operand]});
+    RunningOperation& operation =
+        running_.emplace_back(index, ProtocolContext(task_, buffers_, stage_.operations[index]),
+                              GetDefinition(index), std::move(operands));
     operation.protocol.GetHandle().resume();
     if (CollectResult(operation)) running_.pop_back();
   }

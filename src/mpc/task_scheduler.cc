@@ -16,7 +16,9 @@ constexpr uint64_t kEarlyStartMemoryLimit = uint64_t{48} << 20;
 // A due operation that needs less memory than this starts even in a full round.
 constexpr uint64_t kSmallOperationBytes = uint64_t{64} << 10;
 
-uint64_t GetPlaneBytes(size_t row_count, size_t plane_count) { return (row_count + 63) / 64 * 8 * plane_count; }
+uint64_t GetPlaneBytes(size_t row_count, size_t plane_count) {
+  return (row_count + 63) / 64 * 8 * plane_count;
+}
 
 uint64_t GetComponentBytes(const Operation& operation) {
   const size_t row_count = operation.shape.row_count;
@@ -26,18 +28,22 @@ uint64_t GetComponentBytes(const Operation& operation) {
 }
 
 // The memory that an operation holds between rounds, besides its result and its messages.
-uint64_t EstimateTemporaryBytes(const Program& program, const Operation& operation, const ProtocolCost& cost) {
+uint64_t EstimateTemporaryBytes(const Program& program, const Operation& operation,
+                                const ProtocolCost& cost) {
   const size_t row_count = operation.shape.row_count;
   const CircuitSchedule* schedule = nullptr;
-  if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) schedule = circuit->schedule.get();
-  if (const auto* conversion = std::get_if<operation::ToArithmetic>(&operation.parameters)) schedule = conversion->adder.get();
+  if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters))
+    schedule = circuit->schedule.get();
+  if (const auto* conversion = std::get_if<operation::ToArithmetic>(&operation.parameters))
+    schedule = conversion->adder.get();
   if (schedule != nullptr) {
     const std::vector<uint32_t>& and_counts = schedule->GetAndCounts();
     const size_t widest_level = and_counts.empty() ? 0 : std::ranges::max(and_counts);
     return 2 * GetPlaneBytes(row_count, schedule->GetCircuit().input_count + 2 * widest_level);
   }
   if (operation.Is<operation::Sort>()) {
-    const uint64_t key_bytes = GetPlaneBytes(row_count, program.operations[operation.operands[0]].bit_width + operation.bit_width);
+    const uint64_t key_bytes =
+        GetPlaneBytes(row_count, program.operations[operation.operands[0]].bit_width + operation.bit_width);
     return 16 * key_bytes + 64 * row_count + 16 * cost.GetTotalBytes() / cost.round_count;
   }
   return GetComponentBytes(operation);
@@ -97,7 +103,8 @@ void TaskScheduler::EnqueueReady(uint32_t index) {
   for (const uint32_t operand : node.operands) {
     if (nodes_[operand].pending_use_count == 1) freed_bytes += nodes_[operand].value_bytes;
   }
-  if (freed_bytes >= node.value_bytes || node.value_bytes + node.temporary_bytes < kSmallOperationBytes / 16) {
+  if (freed_bytes >= node.value_bytes ||
+      node.value_bytes + node.temporary_bytes < kSmallOperationBytes / 16) {
     EnqueueDue(index);
   } else {
     deferred_.emplace(node.latest_start_round, index);
@@ -111,8 +118,10 @@ void TaskScheduler::EnqueueDue(uint32_t index) {
 
 TaskScheduler::Queue* TaskScheduler::SelectQueue() {
   // A sort may complete earlier than declared. No round is spent on waiting for the schedule.
-  if (running_count_ == 0 && due_.empty() && !deferred_.empty()) round_ = std::max(round_, deferred_.top().first);
-  for (; !deferred_.empty() && deferred_.top().first <= round_; deferred_.pop()) EnqueueDue(deferred_.top().second);
+  if (running_count_ == 0 && due_.empty() && !deferred_.empty())
+    round_ = std::max(round_, deferred_.top().first);
+  for (; !deferred_.empty() && deferred_.top().first <= round_; deferred_.pop())
+    EnqueueDue(deferred_.top().second);
   const bool is_round_full = running_bytes_per_round_ >= kRoundTrafficLimit;
   if (!due_.empty() && (!is_round_full || due_.top().first == 0)) return &due_;
   if (!deferred_.empty() && !is_round_full && memory_bytes_ < kEarlyStartMemoryLimit) return &deferred_;
@@ -172,7 +181,8 @@ void EstimateStage(const Program& program, Stage& stage) {
   for (const StageInput& input : stage.inputs) {
     const Operation& definition = program.operations[input.value];
     const uint64_t component_count = input.source == StageInput::Source::kSupplier ? 1 : 2;
-    stage.peak_memory_bytes += component_count * GetPackedSize(definition.shape.row_count, definition.bit_width);
+    stage.peak_memory_bytes +=
+        component_count * GetPackedSize(definition.shape.row_count, definition.bit_width);
   }
 }
 

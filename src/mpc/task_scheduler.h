@@ -2,8 +2,9 @@
 //
 // Decisions depend only on the Program and on the rounds in which operations complete, so the three parties
 // agree without communicating, and Finish can simulate a task. An operation is due once a later start would
-// lengthen the task, or if it frees memory. Due operations start in program order, which is depth-first, until
-// the round carries enough traffic to hide its latency. Others start early only while little memory is in use.
+// lengthen the task, or if it frees memory. Due operations start in program order, which is depth-first,
+// until the round carries enough traffic to hide its latency. Others start early only while little memory is
+// in use.
 #pragma once
 
 #include <cstdint>

@@ -36,8 +36,10 @@ class ProgramGenerator {
 
   ValueId AddSource(ShareKind kind, Shape shape, size_t bit_width = 0) {
     if (bit_width == 0) bit_width = DrawWidth();
-    if (kind == kPermutation || program_.DrawBelow(5) > 0) return program_.AddRandomInput(kind, shape, bit_width, DrawSupplier());
-    return program_.AddConstant(kind, shape, program_.DrawRows(DrawBool() ? 1 : shape.row_count, bit_width), bit_width);
+    if (kind == kPermutation || program_.DrawBelow(5) > 0)
+      return program_.AddRandomInput(kind, shape, bit_width, DrawSupplier());
+    return program_.AddConstant(kind, shape, program_.DrawRows(DrawBool() ? 1 : shape.row_count, bit_width),
+                                bit_width);
   }
 
   // An existing value of this kind and shape, or a new one.
@@ -73,7 +75,9 @@ class ProgramGenerator {
         {{std::nullopt, 1}, {value, row_count - 1}, {value, 0}},
         {{value, row_count, row_count - 1, -1}},
         {{value, start + 1}},
-        {{value, 70, start, 0}, {value, 30, 0, 1, 2, row_count}, {value, 130, start, 1, 1, row_count - start}},
+        {{value, 70, start, 0},
+         {value, 30, 0, 1, 2, row_count},
+         {value, 130, start, 1, 1, row_count - start}},
     }));
   }
 
@@ -119,7 +123,8 @@ class ProgramGenerator {
       case 5:
         return AddCrossPartition(value);
       default:
-        return builder_.GetKind(value) == kBoolean ? program_.AddArithmetic(value, DrawBool()) : AddArithmeticConsumer(value);
+        return builder_.GetKind(value) == kBoolean ? program_.AddArithmetic(value, DrawBool())
+                                                   : AddArithmeticConsumer(value);
     }
   }
 
@@ -137,7 +142,9 @@ TEST(RandomProgramTest, MatchesCleartextAndDeclaredCost) {
 }
 
 TEST(RandomProgramTest, HashDependsOnlyOnTheProgram) {
-  const auto hash_program = [](uint64_t seed) { return HashProgram(ProgramGenerator(seed).Generate(30).Finish()); };
+  const auto hash_program = [](uint64_t seed) {
+    return HashProgram(ProgramGenerator(seed).Generate(30).Finish());
+  };
   EXPECT_EQ(hash_program(1), hash_program(1));
   EXPECT_NE(hash_program(1), hash_program(2));
 }

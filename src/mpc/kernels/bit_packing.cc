@@ -51,7 +51,8 @@ std::span<const uint8_t> MessageReader::ReadBytes(size_t size) {
 }
 
 void MessageReader::RequireEnd() const {
-  if (!bytes_.empty()) throw EnvironmentError(std::format("a share message is {} bytes too long", bytes_.size()));
+  if (!bytes_.empty())
+    throw EnvironmentError(std::format("a share message is {} bytes too long", bytes_.size()));
 }
 
 }  // namespace tercet

@@ -14,7 +14,9 @@ namespace tercet {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr uint64_t GetPackedSize(uint64_t row_count, uint64_t bit_width) { return (row_count * bit_width + 7) / 8; }
+constexpr uint64_t GetPackedSize(uint64_t row_count, uint64_t bit_width) {
+  return (row_count * bit_width + 7) / 8;
+}
 
 // Appends bit strings to a buffer that has room for them. Flush writes the last partial word.
 class BitWriter {

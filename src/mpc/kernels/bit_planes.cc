@@ -33,8 +33,8 @@ TERCET_MULTIVERSION void TransposeTile(Tile& tile) {
 
 // Writes the low `bit_width` bits of get_row(0) to get_row(row_count - 1) into `target`.
 template <typename GetRow>
-void TransposeRows(BitPlanes& target, size_t first_plane, size_t first_row, size_t row_count, size_t bit_width,
-                   GetRow get_row) {
+void TransposeRows(BitPlanes& target, size_t first_plane, size_t first_row, size_t row_count,
+                   size_t bit_width, GetRow get_row) {
   alignas(64) Tile tile{};
   for (size_t start = 0; start < row_count; start += kTileRowCount) {
     const size_t length = std::min(kTileRowCount, row_count - start);
@@ -102,8 +102,9 @@ BitPlanes BitPlanes::MakeFromValues(size_t row_count, size_t bit_width, std::spa
 BitPlanes TransposeToPlanes(const RingVector& rows, size_t bit_width) {
   Check(bit_width <= rows.bit_width, "bit_width exceeds the width of the rows");
   BitPlanes planes = BitPlanes::MakeZeros(rows.row_count, bit_width);
-  TransposeRows(planes, 0, 0, rows.row_count, bit_width,
-                [words = rows.words.data(), stride = rows.GetLimbCount()](size_t row) { return words + row * stride; });
+  TransposeRows(
+      planes, 0, 0, rows.row_count, bit_width,
+      [words = rows.words.data(), stride = rows.GetLimbCount()](size_t row) { return words + row * stride; });
   return planes;
 }
 
@@ -163,7 +164,8 @@ void AccumulateRows(BitPlanes& planes) {
 BitPlanes GatherRows(const BitPlanes& source, std::span<const uint32_t> indexes) {
   BitPlanes result = BitPlanes::MakeZeros(indexes.size(), source.bit_width);
   // Transposing one limb of a row takes about as long as gathering two bits.
-  const size_t transposed_limbs = (source.row_count + indexes.size() + kTileRowCount) * (source.bit_width / 64 + 1);
+  const size_t transposed_limbs =
+      (source.row_count + indexes.size() + kTileRowCount) * (source.bit_width / 64 + 1);
   if (indexes.size() * source.bit_width > 2 * transposed_limbs) {
     GatherToPlanes(result, 0, 0, TransposeToRows(source), indexes);
     return result;
@@ -174,7 +176,8 @@ BitPlanes GatherRows(const BitPlanes& source, std::span<const uint32_t> indexes)
   return result;
 }
 
-void CopyRows(BitPlanes& target, size_t target_row, const BitPlanes& source, size_t source_row, size_t count) {
+void CopyRows(BitPlanes& target, size_t target_row, const BitPlanes& source, size_t source_row,
+              size_t count) {
   for (size_t plane = 0; plane < target.bit_width; ++plane) {
     CopyBits(target.GetPlane(plane), target_row, source.GetPlane(plane), source_row, count);
   }

@@ -24,7 +24,8 @@ Permutation ComposePermutations(const Permutation& first, const Permutation& sec
 
 bool IsPermutation(const Permutation& indexes) {
   std::vector<uint8_t> is_used(indexes.size());
-  return std::ranges::all_of(indexes, [&](uint32_t index) { return index < is_used.size() && is_used[index]++ == 0; });
+  return std::ranges::all_of(indexes,
+                             [&](uint32_t index) { return index < is_used.size() && is_used[index]++ == 0; });
 }
 
 RingVector ConvertToVector(const Permutation& permutation) {

@@ -14,7 +14,9 @@ namespace tercet {
 using Permutation = std::vector<uint32_t>;
 
 // The bits of an index below `row_count`; at least 1.
-constexpr size_t GetIndexBitWidth(size_t row_count) { return std::max<size_t>(std::bit_width(row_count - 1), 1); }
+constexpr size_t GetIndexBitWidth(size_t row_count) {
+  return std::max<size_t>(std::bit_width(row_count - 1), 1);
+}
 
 Permutation MakeIdentityPermutation(size_t row_count);
 Permutation InvertPermutation(const Permutation& permutation);

@@ -113,15 +113,17 @@ RingVector TruncateVector(const RingVector& source, size_t bit_width) {
 }
 
 void AddVector(RingVector& target, const RingVector& source) {
-  UpdateRows(target, source.row_count, [rows = RowReader(source, target)](uint64_t* sum, size_t row, auto count) {
-    AddLimbs(sum, rows[row], count);
-  });
+  UpdateRows(target, source.row_count,
+             [rows = RowReader(source, target)](uint64_t* sum, size_t row, auto count) {
+               AddLimbs(sum, rows[row], count);
+             });
 }
 
 void SubtractVector(RingVector& target, const RingVector& source) {
-  UpdateRows(target, source.row_count, [rows = RowReader(source, target)](uint64_t* sum, size_t row, auto count) {
-    AddLimbs(sum, rows[row], count, UINT64_MAX);
-  });
+  UpdateRows(target, source.row_count,
+             [rows = RowReader(source, target)](uint64_t* sum, size_t row, auto count) {
+               AddLimbs(sum, rows[row], count, UINT64_MAX);
+             });
 }
 
 void AddMultiple(RingVector& target, const BigInt& coefficient, const RingVector& source) {

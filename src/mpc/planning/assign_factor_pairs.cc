@@ -48,15 +48,17 @@ void InheritFactorPairs(std::vector<Operation>& operations, Operation& broadcast
   }
 }
 
-bool IsInverse(const Operation& permute) { return std::get<operation::Permute>(permute.parameters).is_inverse; }
+bool IsInverse(const Operation& permute) {
+  return std::get<operation::Permute>(permute.parameters).is_inverse;
+}
 
 // Makes the permutation of `later` start where that of `earlier` ends, unless it already has pairs.
 void ChainPermutes(std::vector<Operation>& operations, const Operation& earlier, const Operation& later) {
   RequireFactorPairs(operations, earlier.operands[0]);
   Operation& permutation = operations[later.operands[0]];
   if (!permutation.factor_pairs.empty()) return;
-  permutation.factor_pairs = CompleteFactorPairs(operations[earlier.operands[0]].GetFirstPairs(!IsInverse(earlier)),
-                                                 GetSupplierParty(permutation));
+  permutation.factor_pairs = CompleteFactorPairs(
+      operations[earlier.operands[0]].GetFirstPairs(!IsInverse(earlier)), GetSupplierParty(permutation));
   if (IsInverse(later)) std::ranges::reverse(permutation.factor_pairs);
 }
 
@@ -68,10 +70,12 @@ void AssignFactorPairs(std::vector<Operation>& operations) {
   for (ValueId value = 0; value < operations.size(); ++value) {
     Operation& operation = operations[value];
     if (operation.Is<operation::Permute>()) {
-      if (const Operation* origin = origins[operation.operands[1]]) ChainPermutes(operations, *origin, operation);
+      if (const Operation* origin = origins[operation.operands[1]])
+        ChainPermutes(operations, *origin, operation);
       origins[value] = &operation;
     } else if (operation.IsLinear()) {
-      for (const ValueId operand : operation.operands) origins[value] = std::max(origins[value], origins[operand], std::less<>());
+      for (const ValueId operand : operation.operands)
+        origins[value] = std::max(origins[value], origins[operand], std::less<>());
     } else if (operation.IsCrossPartition() && operation.kind == ShareKind::kPermutation) {
       InheritFactorPairs(operations, operation);
     }

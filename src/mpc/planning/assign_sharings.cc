@@ -34,17 +34,23 @@ PairRotation ChooseConversionPairs(ValueId value, size_t partition_count) {
   return rotation;
 }
 
-double CountBits(const Operation& operation) { return static_cast<double>(operation.shape.row_count * operation.bit_width); }
+double CountBits(const Operation& operation) {
+  return static_cast<double>(operation.shape.row_count * operation.bit_width);
+}
 
 class SharingPlanner {
  public:
   explicit SharingPlanner(OperationGraph graph)
-      : graph_(std::move(graph)), levels_(ComputeLevels(graph_.operations)), values_(graph_.operations.size()) {}
+      : graph_(std::move(graph)),
+        levels_(ComputeLevels(graph_.operations)),
+        values_(graph_.operations.size()) {}
 
   OperationGraph Plan() && {
-    for (ValueId value = 0; value < values_.size(); ++value) values_[value].first_pairs = GetFirstPairs(graph_.operations[value]);
+    for (ValueId value = 0; value < values_.size(); ++value)
+      values_[value].first_pairs = GetFirstPairs(graph_.operations[value]);
     for (ValueId value = values_.size(); value-- > 0;) PropagatePreferredPairs(value);
-    for (ValueId value = 0; value < values_.size(); ++value) values_[value].lazy_sharing = GetLazySharing(value);
+    for (ValueId value = 0; value < values_.size(); ++value)
+      values_[value].lazy_sharing = GetLazySharing(value);
     for (ValueId value = values_.size(); value-- > 0;) PropagateCost(value);
     result_.operations.reserve(values_.size() + values_.size() / 2);
     for (ValueId value = 0; value < values_.size(); ++value) EmitOperation(value);
@@ -54,10 +60,11 @@ class SharingPlanner {
 
  private:
   struct ValueState {
-    std::optional<PairRotation> first_pairs;      // of a Permute or Placement: who must hold its last operand
-    std::optional<PairRotation> preferred_pairs;  // the first pairs of a permutation that the value flows into
-    Sharing lazy_sharing;                         // if no ancestor is replicated before it has to be
-    double consumer_cost = 0;                     // in bits, if consumers read the additive shares
+    std::optional<PairRotation> first_pairs;  // of a Permute or Placement: who must hold its last operand
+    std::optional<PairRotation>
+        preferred_pairs;       // the first pairs of a permutation that the value flows into
+    Sharing lazy_sharing;      // if no ancestor is replicated before it has to be
+    double consumer_cost = 0;  // in bits, if consumers read the additive shares
     bool stays_additive = false;
     std::vector<ValueId> forms;  // in the result: the operation itself, then its Reshare operations
   };
@@ -87,14 +94,16 @@ class SharingPlanner {
     const Operation& operation = graph_.operations[value];
     if (operation.Is<operation::Products>()) return {Form::kThreeParty};
     if (operation.Is<operation::ToArithmetic>()) {
-      return {Form::kTwoParty, values_[value].preferred_pairs.value_or(ChooseConversionPairs(value, operation.shape.partition_count))};
+      return {Form::kTwoParty, values_[value].preferred_pairs.value_or(
+                                   ChooseConversionPairs(value, operation.shape.partition_count))};
     }
     if (const auto* permute = std::get_if<operation::Permute>(&operation.parameters)) {
       return {Form::kTwoParty, graph_.operations[operation.operands[0]].GetFirstPairs(!permute->is_inverse)};
     }
     Sharing sharing;
     for (const ValueId operand : operation.operands) {
-      if (operation.IsLinear() && IsAdditiveOperand(value, operand)) sharing = JoinSharings(sharing, values_[operand].lazy_sharing);
+      if (operation.IsLinear() && IsAdditiveOperand(value, operand))
+        sharing = JoinSharings(sharing, values_[operand].lazy_sharing);
     }
     return sharing;
   }
@@ -106,14 +115,16 @@ class SharingPlanner {
     if (const std::optional<PairRotation>& pairs = values_[consumer].first_pairs) {
       return sharing == Sharing{Form::kTwoParty, *pairs} ? 0 : CountBits(operation);
     }
-    if (operation.Is<operation::Addends>()) return CountBits(operation) / (sharing.form == Form::kTwoParty ? 2 : 1);
+    if (operation.Is<operation::Addends>())
+      return CountBits(operation) / (sharing.form == Form::kTwoParty ? 2 : 1);
     return kInfiniteCost;
   }
 
   void PropagateCost(ValueId value) {
     const Operation& operation = graph_.operations[value];
     ValueState& state = values_[value];
-    const double replication_cost = CountBits(operation) * (state.lazy_sharing.form == Form::kTwoParty ? 2 : 3);
+    const double replication_cost =
+        CountBits(operation) * (state.lazy_sharing.form == Form::kTwoParty ? 2 : 3);
     state.stays_additive = state.consumer_cost <= kTieTolerance * replication_cost;
     double additive_row_count = 0;
     for (const ValueId operand : operation.operands) {
@@ -122,15 +133,17 @@ class SharingPlanner {
     for (const ValueId operand : operation.operands) {
       double cost = kInfiniteCost;
       if (IsAdditiveOperand(value, operand)) {
-        cost = operation.IsLinear()
-                   ? std::min(state.consumer_cost, replication_cost) * GetRowCount(operand) / additive_row_count
-                   : GetAdditiveSurcharge(value, operand);
+        cost = operation.IsLinear() ? std::min(state.consumer_cost, replication_cost) * GetRowCount(operand) /
+                                          additive_row_count
+                                    : GetAdditiveSurcharge(value, operand);
       }
       values_[operand].consumer_cost += cost;
     }
   }
 
-  double GetRowCount(ValueId value) const { return static_cast<double>(graph_.operations[value].shape.row_count); }
+  double GetRowCount(ValueId value) const {
+    return static_cast<double>(graph_.operations[value].shape.row_count);
+  }
 
   // The operation of the result that holds `value` in `sharing`.
   ValueId RequireForm(ValueId value, const Sharing& sharing) {
@@ -162,7 +175,8 @@ class SharingPlanner {
     if (!operation.IsLinear()) operation.sharing = values_[value].lazy_sharing;
     for (ValueId& operand : operation.operands) {
       operand = ResolveOperand(value, operation.Is<operation::Addends>(), operand);
-      if (operation.IsLinear()) operation.sharing = JoinSharings(operation.sharing, result_.operations[operand].sharing);
+      if (operation.IsLinear())
+        operation.sharing = JoinSharings(operation.sharing, result_.operations[operand].sharing);
     }
     values_[value].forms.push_back(result_.operations.size());
     result_.operations.push_back(std::move(operation));

@@ -28,8 +28,10 @@ bool IsLocalAndReplicated(const Operation& operation) {
 void SinkInputs(std::span<const Operation> operations, std::vector<uint32_t>& levels) {
   std::vector<bool> is_movable;
   for (const Operation& operation : operations) {
-    const bool has_movable_operands = std::ranges::all_of(operation.operands, [&](ValueId operand) { return is_movable[operand]; });
-    is_movable.push_back(operation.Is<operation::Input>() || (IsLocalAndReplicated(operation) && has_movable_operands));
+    const bool has_movable_operands =
+        std::ranges::all_of(operation.operands, [&](ValueId operand) { return is_movable[operand]; });
+    is_movable.push_back(operation.Is<operation::Input>() ||
+                         (IsLocalAndReplicated(operation) && has_movable_operands));
     if (is_movable.back()) levels[is_movable.size() - 1] = UINT32_MAX;
   }
   for (size_t value = operations.size(); value-- > 0;) {
@@ -59,7 +61,8 @@ class StageCutter {
     PinOperations();
     CreateStages(MergeSmallComponents());
     for (uint32_t stage = 0; stage < program_.stages.size(); ++stage) AddDependencies(stage);
-    for (const ValueId output : outputs_) program_.outputs.push_back({output, homes_[output], ExportValue(output)});
+    for (const ValueId output : outputs_)
+      program_.outputs.push_back({output, homes_[output], ExportValue(output)});
     return std::move(program_);
   }
 
@@ -79,9 +82,11 @@ class StageCutter {
     }
     for (ValueId value = 0; value < levels_.size(); ++value) {
       const Operation& operation = program_.operations[value];
-      const bool is_small_input = operation.Is<operation::Input>() && operation.shape.partition_count == 1 &&
-                                  GetPackedSize(operation.shape.row_count, operation.bit_width) <= kSmallInputBytes;
-      if (!is_small_input && !operation.IsCrossPartition() && !IsLocalAndReplicated(operation)) is_pinned_[value] = true;
+      const bool is_small_input =
+          operation.Is<operation::Input>() && operation.shape.partition_count == 1 &&
+          GetPackedSize(operation.shape.row_count, operation.bit_width) <= kSmallInputBytes;
+      if (!is_small_input && !operation.IsCrossPartition() && !IsLocalAndReplicated(operation))
+        is_pinned_[value] = true;
       for (const ValueId operand : operation.operands) {
         if (!is_pinned_[operand] || levels_[operand] != levels_[value]) continue;
         is_pinned_[value] = true;
@@ -98,7 +103,8 @@ class StageCutter {
       if (!is_pinned_[value]) continue;
       const size_t partition_count = program_.operations[value].shape.partition_count;
       if (FindRoot(value) == value) groups[{levels_[value], partition_count}].push_back(value);
-      if (partition_count > 1) task_bytes[FindRoot(value)] += DeclareOperation(program_.operations, {value, 0}).GetTotalBytes();
+      if (partition_count > 1)
+        task_bytes[FindRoot(value)] += DeclareOperation(program_.operations, {value, 0}).GetTotalBytes();
     }
     for (auto& [key, roots] : groups) {
       if (key.second == 1) continue;
@@ -138,13 +144,15 @@ class StageCutter {
   std::optional<StageInput> DescribeInput(uint32_t stage, ValueId value) {
     using Source = StageInput::Source;
     const Operation& operation = program_.operations[value];
-    if (is_pinned_[value] && homes_[value] != stage) return StageInput{value, Source::kSamePartition, 0, homes_[value], ExportValue(value)};
+    if (is_pinned_[value] && homes_[value] != stage)
+      return StageInput{value, Source::kSamePartition, 0, homes_[value], ExportValue(value)};
     if (const auto* input = std::get_if<operation::Input>(&operation.parameters)) {
       return StageInput{value, Source::kSupplier, input->input_id};
     }
     if (!operation.IsCrossPartition()) return std::nullopt;
     const ValueId source = operation.operands[0];
-    return StageInput{value, operation.Is<operation::Exchange>() ? Source::kExchange : Source::kBroadcast, 0, homes_[source], ExportValue(source)};
+    return StageInput{value, operation.Is<operation::Exchange>() ? Source::kExchange : Source::kBroadcast, 0,
+                      homes_[source], ExportValue(source)};
   }
 
   // Adds the stage's inputs and the operations that it recomputes.

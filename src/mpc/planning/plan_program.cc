@@ -25,12 +25,16 @@ OperationGraph ExtractGraph(std::span<const Operation> operations, const std::ve
         continue;
       }
       new_ids[value] = graph.operations.size();
-      for (ValueId& operand : graph.operations.emplace_back(operations[value]).operands) operand = new_ids[operand];
+      for (ValueId& operand : graph.operations.emplace_back(operations[value]).operands)
+        operand = new_ids[operand];
       stack.pop_back();
     }
     // Re-randomizes the output (I5).
     graph.outputs.push_back(graph.operations.size());
-    graph.operations.push_back({operation::Reshare{}, {new_ids[output]}, ShareKind::kBoolean, operations[output].shape,
+    graph.operations.push_back({operation::Reshare{},
+                                {new_ids[output]},
+                                ShareKind::kBoolean,
+                                operations[output].shape,
                                 operations[output].bit_width});
   }
   return graph;

@@ -16,7 +16,8 @@ ValueId AddDigit(ProgramBuilder& builder, ValueId key, size_t first_bit) {
   const size_t key_width = builder.GetBitWidth(key);
   return builder.AddCircuit(std::format("radix digit {}", first_bit), {key}, [&] {
     CircuitBuilder circuit;
-    return circuit.Finish(SliceWord(circuit.AddInput(key_width), first_bit, std::min(kDigitWidth, key_width - first_bit)));
+    return circuit.Finish(
+        SliceWord(circuit.AddInput(key_width), first_bit, std::min(kDigitWidth, key_width - first_bit)));
   });
 }
 
@@ -25,7 +26,8 @@ ValueId AddIndicator(ProgramBuilder& builder, ValueId digit, size_t value) {
   const size_t bit_width = builder.GetBitWidth(digit);
   const ValueId is_equal = builder.AddCircuit(std::format("radix indicator {}", value), {digit}, [&] {
     CircuitBuilder circuit;
-    return circuit.Finish({TestEqual(circuit, circuit.AddInput(bit_width), MakeConstantWord(value, bit_width))});
+    return circuit.Finish(
+        {TestEqual(circuit, circuit.AddInput(bit_width), MakeConstantWord(value, bit_width))});
   });
   return builder.AddArithmetic(is_equal, false);
 }
@@ -41,7 +43,8 @@ ValueId AddDestinations(ProgramBuilder& builder, ValueId digit) {
   }
   segments[0].source = builder.AddLinear(other_indicators, 1);
   const ValueId indicators = builder.AddRows(segments);
-  const ValueId ranks = builder.AddRowSum(builder.AddProducts({{indicators, builder.AddPrefixSum(indicators)}}), row_count);
+  const ValueId ranks =
+      builder.AddRowSum(builder.AddProducts({{indicators, builder.AddPrefixSum(indicators)}}), row_count);
   return builder.AddLinear({{1, ranks}}, -1);
 }
 
@@ -51,8 +54,9 @@ bool IsRadixSortCheaper(size_t key_width, Operation sort) {
   if (key_width == 0) return false;
   sort.factor_pairs = {PairRotation{{0}}, PairRotation{{1}}, PairRotation{{2}}};
   const ProtocolCost sort_cost = DeclareSortByKey({}, key_width, sort);
-  const uint64_t digit_cost = GetPackedSize(sort.shape.GetTotalRowCount(), kIndexesPerDigit * sort.bit_width) +
-                              kRoundsPerDigit * kBytesPerRound;
+  const uint64_t digit_cost =
+      GetPackedSize(sort.shape.GetTotalRowCount(), kIndexesPerDigit * sort.bit_width) +
+      kRoundsPerDigit * kBytesPerRound;
   return key_width * digit_cost / kDigitWidth <
          sort_cost.GetTotalBytes() * sort.shape.partition_count + sort_cost.round_count * kBytesPerRound;
 }
@@ -60,7 +64,8 @@ bool IsRadixSortCheaper(size_t key_width, Operation sort) {
 ValueId AddRadixSort(ProgramBuilder& builder, ValueId key) {
   ValueId permutation = builder.AddPlacement(AddDestinations(builder, AddDigit(builder, key, 0)));
   for (size_t bit = kDigitWidth; bit < builder.GetBitWidth(key); bit += kDigitWidth) {
-    const ValueId destinations = AddDestinations(builder, builder.AddPermute(permutation, AddDigit(builder, key, bit)));
+    const ValueId destinations =
+        AddDestinations(builder, builder.AddPermute(permutation, AddDigit(builder, key, bit)));
     permutation = builder.AddPlacement(builder.AddPermute(permutation, destinations, true));
   }
   return permutation;

@@ -25,8 +25,8 @@ TERCET_MULTIVERSION void RunXorGates(std::span<const Instruction> gates, uint64_
 }
 
 // Packs this party's unmasked addend of each gate's result into `message`.
-TERCET_MULTIVERSION void RunAndGates(std::span<const Instruction> gates, const uint64_t* slots, size_t row_count,
-                                     uint8_t* message) {
+TERCET_MULTIVERSION void RunAndGates(std::span<const Instruction> gates, const uint64_t* slots,
+                                     size_t row_count, uint8_t* message) {
   const size_t word_count = (row_count + 63) / 64;
   std::array<uint64_t, kBlockRowCount / 64> addend;
   BitWriter writer(message);
@@ -73,7 +73,8 @@ class CircuitBlock {
   }
 
   // Runs the level's gates, and writes this party's masked component of the AND gates to `message`.
-  void StartLevel(const CircuitSchedule::Level& level, PartyShares<RandomStream> masks, std::span<uint8_t> message) {
+  void StartLevel(const CircuitSchedule::Level& level, PartyShares<RandomStream> masks,
+                  std::span<uint8_t> message) {
     RunXorGates(level.xor_gates, slots_.get(), word_count_);
     RunAndGates(level.and_gates, slots_.get(), row_count_, message.data());
     masks.first.substream = masks.second.substream = index_;
@@ -86,7 +87,8 @@ class CircuitBlock {
   void StoreResults(const CircuitSchedule::Level& level, int peer, std::span<const uint8_t> message) {
     BitReader reader(message);
     const bool is_second = peer == GetNextParty(party_);
-    for (const Instruction& gate : level.and_gates) reader.ReadBits(GetComponent(gate.result, is_second), row_count_);
+    for (const Instruction& gate : level.and_gates)
+      reader.ReadBits(GetComponent(gate.result, is_second), row_count_);
   }
 
   void StoreOutputs(const CircuitSchedule::Layout& layout, BooleanShares& outputs) {
@@ -113,7 +115,8 @@ class CircuitBlock {
   std::unique_ptr<uint64_t[]> slots_;
 };
 
-void SendLevel(ProtocolContext& context, const CircuitSchedule::Level& level, std::span<CircuitBlock> blocks) {
+void SendLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
+               std::span<CircuitBlock> blocks) {
   std::array<size_t, kPartyCount> sizes{};
   std::vector<size_t> offsets;
   for (const CircuitBlock& block : blocks) {
@@ -124,22 +127,26 @@ void SendLevel(ProtocolContext& context, const CircuitSchedule::Level& level, st
   for (int peer = 0; peer < kPartyCount; ++peer) messages[peer] = context.ReserveBytes(peer, sizes[peer]);
   const PartyShares<RandomStream> masks = context.DrawStreams();
   context.RunInParallel(blocks.size(), [&](size_t i) {
-    blocks[i].StartLevel(level, masks, messages[blocks[i].GetReceiver()].subspan(offsets[i], blocks[i].GetMessageSize(level)));
+    blocks[i].StartLevel(
+        level, masks, messages[blocks[i].GetReceiver()].subspan(offsets[i], blocks[i].GetMessageSize(level)));
   });
 }
 
-void ReceiveLevel(ProtocolContext& context, const CircuitSchedule::Level& level, std::span<CircuitBlock> blocks) {
+void ReceiveLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
+                  std::span<CircuitBlock> blocks) {
   std::vector<std::span<const uint8_t>> messages;
   for (const CircuitBlock& block : blocks) {
     messages.push_back(context.ReceiveBytes(block.GetSender(), block.GetMessageSize(level)));
   }
-  context.RunInParallel(blocks.size(), [&](size_t i) { blocks[i].StoreResults(level, blocks[i].GetSender(), messages[i]); });
+  context.RunInParallel(blocks.size(),
+                        [&](size_t i) { blocks[i].StoreResults(level, blocks[i].GetSender(), messages[i]); });
 }
 
 }  // namespace
 
 Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const CircuitSchedule& schedule,
-                                              std::span<const BooleanShares* const> inputs, size_t row_count) {
+                                              std::span<const BooleanShares* const> inputs,
+                                              size_t row_count) {
   const CircuitSchedule::Layout& layout = schedule.GetLayout();
   std::vector<CircuitBlock> blocks;
   while (blocks.size() * kBlockRowCount < row_count) {

@@ -44,9 +44,13 @@ class ProtocolContext {
   }
 
   // The result is valid until the next message to `receiver` is written.
-  std::span<uint8_t> ReserveBytes(int receiver, size_t size) { return ExtendBuffer(buffers_.outgoing[receiver], size); }
+  std::span<uint8_t> ReserveBytes(int receiver, size_t size) {
+    return ExtendBuffer(buffers_.outgoing[receiver], size);
+  }
   // The result is valid until the next AwaitRound.
-  std::span<const uint8_t> ReceiveBytes(int sender, size_t size) { return buffers_.incoming[sender].ReadBytes(size); }
+  std::span<const uint8_t> ReceiveBytes(int sender, size_t size) {
+    return buffers_.incoming[sender].ReadBytes(size);
+  }
 
   template <typename Vector>
   void SendVector(int receiver, const Vector& vector) {

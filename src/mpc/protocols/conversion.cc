@@ -16,7 +16,9 @@ struct Transfer {
   int GetMaskPair() const { return GetPairOf(sender, GetHelper()); }
 };
 
-Transfer GetOutsiderTransfer(Turn turn, int pair) { return {GetOutsider(pair), turn.ChooseReceiver(GetOutsider(pair))}; }
+Transfer GetOutsiderTransfer(Turn turn, int pair) {
+  return {GetOutsider(pair), turn.ChooseReceiver(GetOutsider(pair))};
+}
 
 std::vector<Transfer> ListAddendTransfers(Turn turn, const Sharing& source) {
   if (source.IsReplicated()) return {GetOutsiderTransfer(turn, turn.ChoosePair())};
@@ -35,10 +37,12 @@ BooleanShares MakeZeroShares(size_t row_count, size_t bit_width) {
 }
 
 // A sharing of random planes that the transfer's sender and helper know.
-BooleanShares DrawMaskShares(ProtocolContext& context, Transfer transfer, size_t row_count, size_t bit_width) {
+BooleanShares DrawMaskShares(ProtocolContext& context, Transfer transfer, size_t row_count,
+                             size_t bit_width) {
   BooleanShares shares = MakeZeroShares(row_count, bit_width);
   if (const std::optional<RandomStream> stream = context.DrawStream(transfer.GetMaskPair())) {
-    XorKeystream(*stream, GetBytes(SelectComponent(shares, context.GetParty(), transfer.GetMaskPair()).words));
+    XorKeystream(*stream,
+                 GetBytes(SelectComponent(shares, context.GetParty(), transfer.GetMaskPair()).words));
   }
   return shares;
 }
@@ -65,8 +69,8 @@ void AddPlaneTerm(RingVector& sum, RingVector term, size_t plane, bool is_negati
 }
 
 // With b the outsider's bit, c the pair's bit and r a mask: b XOR c = (b + r)(1 - 2c) + c - r(1 - 2c).
-Protocol<RingVector> ConvertPlanes(ProtocolContext& context, const BooleanShares& value, bool is_signed, int pair,
-                                   size_t ring_width) {
+Protocol<RingVector> ConvertPlanes(ProtocolContext& context, const BooleanShares& value, bool is_signed,
+                                   int pair, size_t ring_width) {
   const int party = context.GetParty();
   const Transfer transfer = GetOutsiderTransfer(context.GetTurn(), pair);
   const size_t row_count = value.first.row_count;
@@ -90,8 +94,9 @@ Protocol<RingVector> ConvertPlanes(ProtocolContext& context, const BooleanShares
   if (party == transfer.sender) co_return sum;
   const bool is_receiver = party == transfer.receiver;
   for (size_t plane = 0; plane < plane_count; ++plane) {
-    RingVector term = is_receiver ? context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width - plane)
-                                  : generate_mask(plane);
+    RingVector term = is_receiver
+                          ? context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width - plane)
+                          : generate_mask(plane);
     const uint64_t* pair_bits = SelectComponent(value, party, pair).GetPlane(plane);
     NegateRows(term, pair_bits);
     if (is_receiver) AddPlaneBits(term, pair_bits);
@@ -109,7 +114,8 @@ Protocol<RingVector> ConvertWithAdder(ProtocolContext& context, const BooleanSha
   const BooleanShares mask = DrawMaskShares(context, transfer, row_count, ring_width);
   const std::array<const BooleanShares*, 2> inputs = {&value, &mask};
   BooleanShares sum = co_await EvaluateSharedCircuit(context, adder, inputs, row_count);
-  if (party == transfer.sender) context.SendVector(transfer.receiver, SelectComponent(sum, party, transfer.GetMaskPair()));
+  if (party == transfer.sender)
+    context.SendVector(transfer.receiver, SelectComponent(sum, party, transfer.GetMaskPair()));
   co_await context.AwaitRound();
   if (party == transfer.receiver) {
     AddVector(sum.first, sum.second);
@@ -123,22 +129,24 @@ Protocol<RingVector> ConvertWithAdder(ProtocolContext& context, const BooleanSha
   co_return addend;
 }
 
-ProtocolCost DeclareConversion(Turn turn, size_t value_width, const Operation& conversion, const CircuitSchedule* adder) {
+ProtocolCost DeclareConversion(Turn turn, size_t value_width, const Operation& conversion,
+                               const CircuitSchedule* adder) {
   const Transfer transfer = GetOutsiderTransfer(turn, conversion.sharing.rotation.GetPair(turn.partition));
   const size_t row_count = conversion.shape.row_count;
   ProtocolCost cost{.round_count = 1};
   if (adder != nullptr) cost.AddCost(DeclareCircuit(turn, *adder, row_count));
   const size_t message_count = adder != nullptr ? 1 : std::min(value_width, conversion.bit_width);
   for (size_t plane = 0; plane < message_count; ++plane) {
-    cost.AddMessage(transfer.sender, transfer.receiver, GetPackedSize(row_count, conversion.bit_width - plane));
+    cost.AddMessage(transfer.sender, transfer.receiver,
+                    GetPackedSize(row_count, conversion.bit_width - plane));
   }
   return cost;
 }
 
 }  // namespace
 
-Protocol<BooleanShares> ShareAddends(ProtocolContext& context, const ArithmeticShares& value, const Sharing& source,
-                                     size_t bit_width) {
+Protocol<BooleanShares> ShareAddends(ProtocolContext& context, const ArithmeticShares& value,
+                                     const Sharing& source, size_t bit_width) {
   const int party = context.GetParty();
   const size_t row_count = value.first.row_count;
   const std::vector<Transfer> transfers = ListAddendTransfers(context.GetTurn(), source);
@@ -161,7 +169,8 @@ Protocol<BooleanShares> ShareAddends(ProtocolContext& context, const ArithmeticS
     const int pair = context.GetTurn().ChoosePair();
     addends[1] = MakeZeroShares(row_count, bit_width);
     if (IsInPair(party, pair)) {
-      SelectComponent(addends[1], party, pair) = TransposeToPlanes(SelectComponent(value, party, pair), bit_width);
+      SelectComponent(addends[1], party, pair) =
+          TransposeToPlanes(SelectComponent(value, party, pair), bit_width);
     }
   }
   AppendPlanes(addends[0].first, addends[1].first);
@@ -190,7 +199,8 @@ ProtocolCost DeclareConvertToArithmetic(Turn turn, size_t value_width, const Ope
                            std::get<operation::ToArithmetic>(conversion.parameters).adder.get());
 }
 
-std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width, const Operation& conversion) {
+std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width,
+                                                             const Operation& conversion) {
   const auto weigh_cost = [&](const CircuitSchedule* adder) {
     const ProtocolCost cost = DeclareConversion({}, value_width, conversion, adder);
     return cost.GetTotalBytes() * conversion.shape.partition_count + cost.round_count * kBytesPerRound;
@@ -201,7 +211,8 @@ std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width,
   if (value_width <= 4 || best_cost < 4 * kBytesPerRound) return nullptr;
   const bool is_signed = std::get<operation::ToArithmetic>(conversion.parameters).is_signed;
   for (const CircuitForm form : {CircuitForm::kShallow, CircuitForm::kBlocked, CircuitForm::kRipple}) {
-    std::shared_ptr<const CircuitSchedule> adder = GetMaskAdder(value_width, is_signed, conversion.bit_width, form);
+    std::shared_ptr<const CircuitSchedule> adder =
+        GetMaskAdder(value_width, is_signed, conversion.bit_width, form);
     if (const uint64_t cost = weigh_cost(adder.get()); cost < best_cost) {
       best_cost = cost;
       best_adder = std::move(adder);

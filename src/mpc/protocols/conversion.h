@@ -10,11 +10,12 @@ namespace tercet {
 
 // Boolean shares of two addends of `bit_width` bits each. Reveals nothing. One round; one word per row from
 // replicated shares, in which a pair already knows one addend, and two words from two-party shares.
-Protocol<BooleanShares> ShareAddends(ProtocolContext& context, const ArithmeticShares& value, const Sharing& source,
-                                     size_t bit_width);
+Protocol<BooleanShares> ShareAddends(ProtocolContext& context, const ArithmeticShares& value,
+                                     const Sharing& source, size_t bit_width);
 ProtocolCost DeclareShareAddends(Turn turn, const Sharing& source, uint64_t vector_size);
 
-// Evaluates the operation::ToArithmetic `conversion`, and returns this party's addend of its two-party result.
+// Evaluates the operation::ToArithmetic `conversion`, and returns this party's addend of its two-party
+// result.
 //
 // Without an adder: the outsider knows the XOR of two components of each bit and shares it arithmetically;
 // the pair knows the third and applies it locally. Plane i costs ring_width - i bits per row, in one round.

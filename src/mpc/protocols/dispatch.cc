@@ -19,7 +19,8 @@ Vector ExtractPairAddend(const ProtocolContext& context, const Operand& operand,
 
 // Evaluates a Reshare or a Permute, the two protocols that apply to both kinds of vector.
 template <typename Vector>
-Protocol<Shares> MoveVector(ProtocolContext& context, const Operation& operation, std::span<const Operand> operands) {
+Protocol<Shares> MoveVector(ProtocolContext& context, const Operation& operation,
+                            std::span<const Operand> operands) {
   if (operation.Is<operation::Reshare>()) {
     co_return co_await Reshare(context, operands[0].GetShares<Vector>(), operands[0].definition->sharing,
                                operation.sharing, operation.bit_width);
@@ -30,13 +31,15 @@ Protocol<Shares> MoveVector(ProtocolContext& context, const Operation& operation
   PartyShares<Vector> result;
   result.first = co_await ApplyPermutation(
       context, operands[0].GetShares<Permutation>(), pairs, is_inverse,
-      ExtractPairAddend<Vector>(context, operands[1], permutation.GetFirstPairs(is_inverse), operation.bit_width));
+      ExtractPairAddend<Vector>(context, operands[1], permutation.GetFirstPairs(is_inverse),
+                                operation.bit_width));
   co_return result;
 }
 
 }  // namespace
 
-Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& operation, std::vector<Operand> operands) {
+Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& operation,
+                                   std::vector<Operand> operands) {
   if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) {
     std::vector<const BooleanShares*> inputs;
     inputs.reserve(operands.size());
@@ -44,25 +47,30 @@ Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& op
     co_return co_await EvaluateSharedCircuit(context, *circuit->schedule, inputs, operation.shape.row_count);
   }
   if (operation.Is<operation::Reshare>() || operation.Is<operation::Permute>()) {
-    if (operation.kind == ShareKind::kBoolean) co_return co_await MoveVector<BitPlanes>(context, operation, operands);
+    if (operation.kind == ShareKind::kBoolean)
+      co_return co_await MoveVector<BitPlanes>(context, operation, operands);
     co_return co_await MoveVector<RingVector>(context, operation, operands);
   }
   if (operation.Is<operation::Addends>()) {
-    co_return co_await ShareAddends(context, operands[0].GetShares<RingVector>(), operands[0].definition->sharing,
-                                    operation.bit_width / 2);
+    co_return co_await ShareAddends(context, operands[0].GetShares<RingVector>(),
+                                    operands[0].definition->sharing, operation.bit_width / 2);
   }
   if (operation.Is<operation::ToArithmetic>()) {
     ArithmeticShares result;
     result.first = co_await ConvertToArithmetic(context, operands[0].GetShares<BitPlanes>(), operation);
     co_return result;
   }
-  if (operation.Is<operation::Sort>()) co_return co_await SortByKey(context, operands[0].GetShares<BitPlanes>(), operation);
+  if (operation.Is<operation::Sort>())
+    co_return co_await SortByKey(context, operands[0].GetShares<BitPlanes>(), operation);
   if (operation.Is<operation::Placement>()) {
     const std::vector<int> pairs = ListFactorPairs(operation, context.GetPartition());
     co_return co_await BuildPlacement(
-        context, pairs, ExtractPairAddend<RingVector>(context, operands[0], operation.GetFirstPairs(false), operation.bit_width));
+        context, pairs,
+        ExtractPairAddend<RingVector>(context, operands[0], operation.GetFirstPairs(false),
+                                      operation.bit_width));
   }
-  if (operation.Is<operation::Products>()) co_return ArithmeticShares{EvaluateProducts(operation, operands), {}};
+  if (operation.Is<operation::Products>())
+    co_return ArithmeticShares{EvaluateProducts(operation, operands), {}};
   co_return EvaluateLinearOperation(context, operation, operands);
 }
 
@@ -75,16 +83,20 @@ ProtocolCost DeclareOperation(std::span<const Operation> operations, Turn turn) 
   if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) {
     return DeclareCircuit(turn, *circuit->schedule, row_count);
   }
-  if (operation.Is<operation::Reshare>()) return DeclareReshare(turn, operand.sharing, operation.sharing, vector_size);
+  if (operation.Is<operation::Reshare>())
+    return DeclareReshare(turn, operand.sharing, operation.sharing, vector_size);
   if (const auto* permute = std::get_if<operation::Permute>(&operation.parameters)) {
-    return DeclareApplyPermutation(ListFactorPairs(operand, turn.partition, permute->is_inverse), vector_size);
+    return DeclareApplyPermutation(ListFactorPairs(operand, turn.partition, permute->is_inverse),
+                                   vector_size);
   }
   if (operation.Is<operation::Addends>()) {
     return DeclareShareAddends(turn, operand.sharing, GetPackedSize(row_count, operation.bit_width / 2));
   }
-  if (operation.Is<operation::ToArithmetic>()) return DeclareConvertToArithmetic(turn, operand.bit_width, operation);
+  if (operation.Is<operation::ToArithmetic>())
+    return DeclareConvertToArithmetic(turn, operand.bit_width, operation);
   if (operation.Is<operation::Sort>()) return DeclareSortByKey(turn, operand.bit_width, operation);
-  if (operation.Is<operation::Placement>()) return DeclareBuildPlacement(ListFactorPairs(operation, turn.partition), row_count);
+  if (operation.Is<operation::Placement>())
+    return DeclareBuildPlacement(ListFactorPairs(operation, turn.partition), row_count);
   return {};
 }
 

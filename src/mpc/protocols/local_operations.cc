@@ -19,7 +19,8 @@ template <typename Vector>
 void CopySegment(Vector& target, size_t target_row, const Vector& source, const RowSegment& segment) {
   constexpr size_t kMinimumRunLength = 64;
   const size_t run_length = std::min(segment.period, segment.count);
-  if (segment.stride == 1 && segment.repeat == 1 && run_length >= std::min(segment.count, kMinimumRunLength)) {
+  if (segment.stride == 1 && segment.repeat == 1 &&
+      run_length >= std::min(segment.count, kMinimumRunLength)) {
     for (size_t row = 0; row < segment.count; row += run_length) {
       CopyRows(target, target_row + row, source, segment.start, std::min(run_length, segment.count - row));
     }
@@ -28,7 +29,8 @@ void CopySegment(Vector& target, size_t target_row, const Vector& source, const 
   std::vector<uint32_t> indexes(segment.count);
   size_t step = 0;
   for (size_t row = 0; row < segment.count; row += segment.repeat) {
-    std::fill_n(&indexes[row], std::min(segment.repeat, segment.count - row), segment.start + step * segment.stride);
+    std::fill_n(&indexes[row], std::min(segment.repeat, segment.count - row),
+                segment.start + step * segment.stride);
     if (++step == segment.period) step = 0;
   }
   CopyRows(target, target_row, GatherRows(source, indexes), 0, segment.count);
@@ -52,9 +54,11 @@ RingVector ComputeRingComponent(const Operation& operation, const ComponentOpera
                           ? RingVector::MakeFromValues(row_count, operation.bit_width, {&linear->constant, 1})
                           : RingVector::MakeZeros(row_count, operation.bit_width);
   if (linear != nullptr) {
-    for (size_t i = 0; i < operands.vectors.size(); ++i) AddMultiple(result, linear->coefficients[i], *operands.vectors[i]);
+    for (size_t i = 0; i < operands.vectors.size(); ++i)
+      AddMultiple(result, linear->coefficients[i], *operands.vectors[i]);
   } else if (const auto* scale = std::get_if<operation::ScaleRows>(&operation.parameters)) {
-    AddRowProducts(result, RingVector::MakeFromValues(row_count, operation.bit_width, *scale->factors), *operands.vectors[0]);
+    AddRowProducts(result, RingVector::MakeFromValues(row_count, operation.bit_width, *scale->factors),
+                   *operands.vectors[0]);
   } else {
     Check(operation.Is<operation::RowSum>(), "expected a linear operation");
     AddVector(result, *operands.vectors[0]);
@@ -81,7 +85,8 @@ Vector ComputeComponent(const Operation& operation, const ComponentOperands<Vect
 }
 
 template <typename Vector>
-Vector ComputeAddend(const ProtocolContext& context, const Operation& operation, std::span<const Operand> operands) {
+Vector ComputeAddend(const ProtocolContext& context, const Operation& operation,
+                     std::span<const Operand> operands) {
   const int pair = operation.sharing.rotation.GetPair(context.GetPartition());
   const bool is_two_party = operation.sharing.form == Sharing::Form::kTwoParty;
   if (is_two_party && !IsInPair(context.GetParty(), pair)) {
@@ -101,8 +106,10 @@ Vector ComputeAddend(const ProtocolContext& context, const Operation& operation,
 }
 
 template <typename Vector>
-Shares ComputeShares(const ProtocolContext& context, const Operation& operation, std::span<const Operand> operands) {
-  if (!operation.sharing.IsReplicated()) return PartyShares<Vector>{ComputeAddend<Vector>(context, operation, operands), {}};
+Shares ComputeShares(const ProtocolContext& context, const Operation& operation,
+                     std::span<const Operand> operands) {
+  if (!operation.sharing.IsReplicated())
+    return PartyShares<Vector>{ComputeAddend<Vector>(context, operation, operands), {}};
   ComponentOperands<Vector> first{.holds_constants = context.GetParty() == 0};
   ComponentOperands<Vector> second{.holds_constants = GetNextParty(context.GetParty()) == 0};
   for (const Operand& operand : operands) {

@@ -29,7 +29,8 @@ Protocol<Vector> ApplyPermutation(ProtocolContext& context, const PermutationSha
   const auto apply_factors = [&](size_t step) {
     for (; step < pairs.size(); ++step) {
       const Permutation& factor = party == pairs[step] ? factors.first : factors.second;
-      if (!factor.empty()) addend = is_inverse ? GatherRows(addend, InvertPermutation(factor)) : GatherRows(addend, factor);
+      if (!factor.empty())
+        addend = is_inverse ? GatherRows(addend, InvertPermutation(factor)) : GatherRows(addend, factor);
       if (step + 1 == pairs.size()) return;
       if (IsInPair(party, pairs[step + 1])) {
         SubtractMask(addend, *masks[step]);
@@ -88,7 +89,9 @@ ProtocolCost DeclareBuildPlacement(const std::vector<int>& pairs, size_t row_cou
   return cost;
 }
 
-template Protocol<RingVector> ApplyPermutation(ProtocolContext&, const PermutationShares&, const std::vector<int>&, bool, RingVector);
-template Protocol<BitPlanes> ApplyPermutation(ProtocolContext&, const PermutationShares&, const std::vector<int>&, bool, BitPlanes);
+template Protocol<RingVector> ApplyPermutation(ProtocolContext&, const PermutationShares&,
+                                               const std::vector<int>&, bool, RingVector);
+template Protocol<BitPlanes> ApplyPermutation(ProtocolContext&, const PermutationShares&,
+                                              const std::vector<int>&, bool, BitPlanes);
 
 }  // namespace tercet

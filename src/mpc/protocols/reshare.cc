@@ -12,7 +12,8 @@ std::optional<int> ChooseTransferReceiver(Turn turn, const Sharing& source, cons
 }
 
 template <typename Vector>
-Protocol<Vector> TransferToPair(ProtocolContext& context, int pair, std::optional<int> receiver, Vector addend) {
+Protocol<Vector> TransferToPair(ProtocolContext& context, int pair, std::optional<int> receiver,
+                                Vector addend) {
   const int party = context.GetParty();
   const int sender = GetOutsider(pair);
   if (receiver) {
@@ -26,7 +27,8 @@ Protocol<Vector> TransferToPair(ProtocolContext& context, int pair, std::optiona
     }
   }
   co_await context.AwaitRound();
-  if (party == receiver) AddVector(addend, context.ReceiveVector<Vector>(sender, addend.row_count, addend.bit_width));
+  if (party == receiver)
+    AddVector(addend, context.ReceiveVector<Vector>(sender, addend.row_count, addend.bit_width));
   co_return addend;
 }
 
@@ -39,7 +41,8 @@ Protocol<PartyShares<Vector>> ReplicateFromAll(ProtocolContext& context, Vector 
   SubtractMask(addend, masks.second);
   context.SendVector(receiver, addend);
   co_await context.AwaitRound();
-  Vector received = context.ReceiveVector<Vector>(GetThirdParty(party, receiver), addend.row_count, addend.bit_width);
+  Vector received =
+      context.ReceiveVector<Vector>(GetThirdParty(party, receiver), addend.row_count, addend.bit_width);
   if (receiver == GetNextParty(party)) std::swap(addend, received);
   co_return PartyShares<Vector>{std::move(addend), std::move(received)};
 }
@@ -97,7 +100,8 @@ Protocol<PartyShares<Vector>> Reshare(ProtocolContext& context, const PartyShare
   if (!target.IsReplicated()) {
     const std::optional<int> receiver = ChooseTransferReceiver(context.GetTurn(), source, target);
     PartyShares<Vector> result;
-    result.first = co_await TransferToPair(context, target.rotation.GetPair(partition), receiver, std::move(addend));
+    result.first =
+        co_await TransferToPair(context, target.rotation.GetPair(partition), receiver, std::move(addend));
     co_return result;
   }
   if (source.form == Sharing::Form::kTwoParty) {
@@ -115,15 +119,20 @@ ProtocolCost DeclareReshare(Turn turn, const Sharing& source, const Sharing& tar
   } else if (source.form == Sharing::Form::kTwoParty) {
     cost = DeclareReplicateFromPair(source.rotation.GetPair(turn.partition), vector_size);
   } else {
-    for (int party = 0; party < kPartyCount; ++party) cost.AddMessage(party, turn.ChooseReceiver(party), vector_size);
+    for (int party = 0; party < kPartyCount; ++party)
+      cost.AddMessage(party, turn.ChooseReceiver(party), vector_size);
   }
   return cost;
 }
 
-template RingVector ExtractAddend(const ProtocolContext&, const ArithmeticShares&, const Sharing&, const Sharing&, size_t);
-template BitPlanes ExtractAddend(const ProtocolContext&, const BooleanShares&, const Sharing&, const Sharing&, size_t);
+template RingVector ExtractAddend(const ProtocolContext&, const ArithmeticShares&, const Sharing&,
+                                  const Sharing&, size_t);
+template BitPlanes ExtractAddend(const ProtocolContext&, const BooleanShares&, const Sharing&, const Sharing&,
+                                 size_t);
 template Protocol<BooleanShares> ReplicateFromPair(ProtocolContext&, int, BitPlanes);
-template Protocol<ArithmeticShares> Reshare(ProtocolContext&, const ArithmeticShares&, const Sharing&, const Sharing&, size_t);
-template Protocol<BooleanShares> Reshare(ProtocolContext&, const BooleanShares&, const Sharing&, const Sharing&, size_t);
+template Protocol<ArithmeticShares> Reshare(ProtocolContext&, const ArithmeticShares&, const Sharing&,
+                                            const Sharing&, size_t);
+template Protocol<BooleanShares> Reshare(ProtocolContext&, const BooleanShares&, const Sharing&,
+                                         const Sharing&, size_t);
 
 }  // namespace tercet

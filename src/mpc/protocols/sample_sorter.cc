@@ -14,7 +14,9 @@ size_t GetPivotCount(const SortParameters& parameters, size_t active_row_count) 
 }
 
 // A sample of this size costs half as many comparisons as a pass over its segment.
-size_t GetSampleSize(size_t size, size_t pivot_count) { return static_cast<size_t>(std::sqrt(size * pivot_count)); }
+size_t GetSampleSize(size_t size, size_t pivot_count) {
+  return static_cast<size_t>(std::sqrt(size * pivot_count));
+}
 
 // Whether a pass that only sorts a sample pays off: the sample must supply the pivots of several passes.
 bool IsSamplePassUseful(size_t size, size_t pivot_count) {
@@ -23,7 +25,8 @@ bool IsSamplePassUseful(size_t size, size_t pivot_count) {
 
 // The rank of a pivot that exceeds the first `limit` of `size` rows by a margin of two standard deviations.
 size_t GetLimitRank(size_t limit, size_t size, size_t sample_size) {
-  const double mean = static_cast<double>(limit) * static_cast<double>(sample_size + 1) / static_cast<double>(size);
+  const double mean =
+      static_cast<double>(limit) * static_cast<double>(sample_size + 1) / static_cast<double>(size);
   return static_cast<size_t>(mean + 2 * std::sqrt(mean) + 1);
 }
 
@@ -35,7 +38,8 @@ SampleSorter::SampleSorter(const SortParameters& parameters)
 }
 
 void SampleSorter::AddSegment(size_t begin, size_t size, size_t sample_size) {
-  if (size > 1 && sample_size < size && begin < parameters_.limit) segments_.push_back({begin, size, sample_size});
+  if (size > 1 && sample_size < size && begin < parameters_.limit)
+    segments_.push_back({begin, size, sample_size});
 }
 
 void SampleSorter::ChoosePivots(Segment& segment, size_t pivot_count) const {
@@ -52,13 +56,15 @@ void SampleSorter::ChoosePivots(Segment& segment, size_t pivot_count) const {
     }
     segment.sample_size = pivot_count;
   }
-  const size_t limit_rank = GetLimitRank(parameters_.limit - segment.begin, segment.size, segment.sample_size);
+  const size_t limit_rank =
+      GetLimitRank(parameters_.limit - segment.begin, segment.size, segment.sample_size);
   if (!segment.is_sample_new && limit_rank < segment.sample_size / (pivot_count + 1)) {
     segment.pivot_ranks = {limit_rank};
     return;
   }
   const size_t count = std::min(pivot_count, segment.sample_size);
-  for (size_t i = 1; i <= count; ++i) segment.pivot_ranks.push_back(i * (segment.sample_size + 1) / (count + 1) - 1);
+  for (size_t i = 1; i <= count; ++i)
+    segment.pivot_ranks.push_back(i * (segment.sample_size + 1) / (count + 1) - 1);
 }
 
 Comparisons SampleSorter::PlanPass() {
@@ -91,10 +97,12 @@ void SampleSorter::SortSample(const Segment& segment, const uint64_t* is_less, s
   for (size_t i = 0; i < ranks.size(); ++i) rows[ranks[i]] = sample[i];
 }
 
-// Each bucket receives its part of the sample, then its other rows in their old, random order, then its pivot.
+// Each bucket receives its part of the sample, then its other rows in their old, random order, then its
+// pivot.
 void SampleSorter::SplitSegment(const Segment& segment, const uint64_t* is_less, size_t& position) {
   const size_t pivot_count = segment.pivot_ranks.size();
-  const std::vector<uint32_t> rows(order_.data() + segment.begin, order_.data() + segment.begin + segment.size);
+  const std::vector<uint32_t> rows(order_.data() + segment.begin,
+                                   order_.data() + segment.begin + segment.size);
   std::vector<uint32_t> buckets(segment.size);
   std::vector<size_t> cursors(pivot_count + 1);
   for (size_t i = segment.sample_size; i < segment.size; ++i) {
@@ -124,7 +132,8 @@ void SampleSorter::ApplyPass(const uint64_t* is_less) {
   }
 }
 
-// Follows the segment of a typical row. The constants are fitted to measured sorts (journal/oblivious_sort.md).
+// Follows the segment of a typical row. The constants are fitted to measured sorts
+// (journal/oblivious_sort.md).
 std::vector<size_t> EstimateSortPasses(const SortParameters& parameters) {
   std::vector<size_t> passes;
   size_t size = parameters.row_count;
@@ -155,7 +164,8 @@ std::vector<size_t> EstimateSortPasses(const SortParameters& parameters) {
     active_row_count = std::min(active_row_count, parameters.limit + size);
   }
   // Segments that are larger than the typical one take further, smaller passes.
-  if (passes.size() > 1) passes.resize(passes.size() + 1 + passes.size() / 8, std::min(active_row_count, passes.back()) / 4);
+  if (passes.size() > 1)
+    passes.resize(passes.size() + 1 + passes.size() / 8, std::min(active_row_count, passes.back()) / 4);
   return passes;
 }
 

@@ -14,7 +14,8 @@ namespace tercet {
 struct SortParameters {
   size_t row_count = 0;
   size_t limit = 0;  // only the first `limit` rows need to be in order
-  // A pass compares each unfinished row with as many pivots as this number of comparisons allows, at least one.
+  // A pass compares each unfinished row with as many pivots as this number of comparisons allows, at least
+  // one.
   size_t pass_budget = 0;
 };
 

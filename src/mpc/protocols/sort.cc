@@ -14,7 +14,8 @@ constexpr size_t kGatherChunkSize = 32768;
 // The comparator with the fewest gates among those of logarithmic depth, unless one round saved outweighs it.
 const CircuitSchedule& ChooseComparator(size_t bit_width, size_t total_comparison_count) {
   const auto weigh_cost = [&](const CircuitSchedule& comparator) {
-    return kPartyCount * comparator.GetMessageBytes(total_comparison_count) + comparator.GetAndCounts().size() * kBytesPerRound;
+    return kPartyCount * comparator.GetMessageBytes(total_comparison_count) +
+           comparator.GetAndCounts().size() * kBytesPerRound;
   };
   const CircuitSchedule& shallow = *GetComparator(bit_width, CircuitForm::kShallow);
   const CircuitSchedule& blocked = *GetComparator(bit_width, CircuitForm::kBlocked);
@@ -28,17 +29,20 @@ SortParameters ChooseSortParameters(size_t bit_width, const Operation& sort) {
   const size_t limit = std::get<operation::Sort>(sort.parameters).limit;
   const uint64_t pass_bits = 8 * kBytesPerRound * (comparator.GetAndCounts().size() + 1);
   const uint64_t comparison_bits = kPartyCount * (comparator.GetMessageBytes(8) + 1);
-  return {sort.shape.row_count, limit, std::max<size_t>(pass_bits / comparison_bits / sort.shape.partition_count, limit / 2)};
+  return {sort.shape.row_count, limit,
+          std::max<size_t>(pass_bits / comparison_bits / sort.shape.partition_count, limit / 2)};
 }
 
 // This party's addend of the keys, with the row index as the least significant planes.
-BitPlanes AttachRowIndexes(const ProtocolContext& context, const BooleanShares& key, const PairRotation& rotation) {
+BitPlanes AttachRowIndexes(const ProtocolContext& context, const BooleanShares& key,
+                           const PairRotation& rotation) {
   const size_t row_count = key.first.row_count;
   const size_t index_width = GetIndexBitWidth(row_count);
   BitPlanes planes = context.GetParty() == rotation.GetPair(context.GetPartition())
                          ? TransposeToPlanes(ConvertToVector(MakeIdentityPermutation(row_count)), index_width)
                          : BitPlanes::MakeZeros(row_count, index_width);
-  AppendPlanes(planes, ExtractAddend(context, key, {}, {Sharing::Form::kTwoParty, rotation}, key.first.bit_width));
+  AppendPlanes(planes,
+               ExtractAddend(context, key, {}, {Sharing::Form::kTwoParty, rotation}, key.first.bit_width));
   return planes;
 }
 
@@ -47,7 +51,8 @@ BooleanShares GatherOperands(const ProtocolContext& context, const PartyShares<R
                              const Comparisons& comparisons) {
   const size_t count = comparisons.left_rows.size();
   const size_t bit_width = keys.first.bit_width;
-  BooleanShares operands{BitPlanes::MakeZeros(count, 2 * bit_width), BitPlanes::MakeZeros(count, 2 * bit_width)};
+  BooleanShares operands{BitPlanes::MakeZeros(count, 2 * bit_width),
+                         BitPlanes::MakeZeros(count, 2 * bit_width)};
   context.RunInParallel((count + kGatherChunkSize - 1) / kGatherChunkSize, [&](size_t chunk) {
     const size_t first = chunk * kGatherChunkSize;
     const size_t length = std::min(kGatherChunkSize, count - first);
@@ -87,11 +92,12 @@ Protocol<PartyShares<RingVector>> ShuffleKeys(ProtocolContext& context, const Pe
 
 }  // namespace
 
-Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanShares& key, const Operation& sort) {
+Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanShares& key,
+                                      const Operation& sort) {
   const std::vector<int> pairs = ListFactorPairs(sort, context.GetPartition());
   PermutationShares factors = DrawShuffle(context, sort.shape.row_count);
-  const PartyShares<RingVector> keys =
-      co_await ShuffleKeys(context, factors, pairs, AttachRowIndexes(context, key, sort.factor_pairs.front()));
+  const PartyShares<RingVector> keys = co_await ShuffleKeys(
+      context, factors, pairs, AttachRowIndexes(context, key, sort.factor_pairs.front()));
   SampleSorter sorter(ChooseSortParameters(keys.first.bit_width, sort));
   while (!sorter.IsDone()) {
     const Comparisons comparisons = sorter.PlanPass();
@@ -111,7 +117,8 @@ ProtocolCost DeclareSortByKey(Turn turn, size_t key_width, const Operation& sort
   ProtocolCost cost = DeclareApplyPermutation(pairs, GetPackedSize(sort.shape.row_count, bit_width));
   cost.AddCost(DeclareReplicateFromPair(pairs.back(), GetPackedSize(sort.shape.row_count, bit_width)));
   for (const size_t count : EstimateSortPasses(ChooseSortParameters(bit_width, sort))) {
-    cost.AddCost(DeclareCircuit(turn, ChooseComparator(bit_width, count * sort.shape.partition_count), count));
+    cost.AddCost(
+        DeclareCircuit(turn, ChooseComparator(bit_width, count * sort.shape.partition_count), count));
     ++cost.round_count;
     for (int party = 0; party < kPartyCount; ++party) {
       cost.AddMessage(party, turn.ChooseReceiver(party, 1), GetPackedSize(count, 1));

@@ -5,7 +5,8 @@
 // order whatever the keys are (I4). The opened order is merged into the shuffle's last factor.
 //
 // Cost: four words per row for the shuffle, then about 1.2 log2(row_count) comparisons per row in as many
-// passes; a pass takes the comparator's rounds plus one. With a small limit, two to three comparisons per row.
+// passes; a pass takes the comparator's rounds plus one. With a small limit, two to three comparisons per
+// row.
 #pragma once
 
 #include "mpc/protocols/context.h"
@@ -13,7 +14,8 @@
 namespace tercet {
 
 // `sort` is an operation::Sort, and `key` its replicated operand.
-Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanShares& key, const Operation& sort);
+Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanShares& key,
+                                      const Operation& sort);
 // An estimate: the number of comparisons depends on the shuffle.
 ProtocolCost DeclareSortByKey(Turn turn, size_t key_width, const Operation& sort);
 

@@ -10,7 +10,9 @@
 namespace tercet {
 namespace {
 
-BigInt ReduceToBits(const BigInt& value, size_t bit_width) { return value & BigInt(GetPowerOfTwo(bit_width) - 1); }
+BigInt ReduceToBits(const BigInt& value, size_t bit_width) {
+  return value & BigInt(GetPowerOfTwo(bit_width) - 1);
+}
 
 }  // namespace
 
@@ -49,14 +51,17 @@ ValueId CheckedProgram::RecordRows(ValueId value, const std::function<BigInt(siz
   return value;
 }
 
-ValueId CheckedProgram::AddInput(ShareKind kind, Shape shape, Rows rows, size_t bit_width, std::optional<int> supplier) {
+ValueId CheckedProgram::AddInput(ShareKind kind, Shape shape, Rows rows, size_t bit_width,
+                                 std::optional<int> supplier) {
   inputs_.push_back(builder_.AddInput(inputs_.size(), supplier, kind, shape, bit_width));
   expected_rows_[inputs_.back()] = std::move(rows);
   return inputs_.back();
 }
 
-ValueId CheckedProgram::AddRandomInput(ShareKind kind, Shape shape, size_t bit_width, std::optional<int> supplier) {
-  Rows rows = kind == ShareKind::kPermutation ? DrawPermutation(shape) : DrawRows(shape.GetTotalRowCount(), bit_width);
+ValueId CheckedProgram::AddRandomInput(ShareKind kind, Shape shape, size_t bit_width,
+                                       std::optional<int> supplier) {
+  Rows rows = kind == ShareKind::kPermutation ? DrawPermutation(shape)
+                                              : DrawRows(shape.GetTotalRowCount(), bit_width);
   if (kind == ShareKind::kArithmetic) {
     for (BigInt& row : rows) row -= GetPowerOfTwo(bit_width) / 2;
   }
@@ -64,10 +69,12 @@ ValueId CheckedProgram::AddRandomInput(ShareKind kind, Shape shape, size_t bit_w
 }
 
 ValueId CheckedProgram::AddConstant(ShareKind kind, Shape shape, const Rows& values, size_t bit_width) {
-  return RecordRows(builder_.AddConstant(kind, shape, values, bit_width), [&](size_t, size_t row) { return values[row % values.size()]; });
+  return RecordRows(builder_.AddConstant(kind, shape, values, bit_width),
+                    [&](size_t, size_t row) { return values[row % values.size()]; });
 }
 
-ValueId CheckedProgram::AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms, const BigInt& constant) {
+ValueId CheckedProgram::AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms,
+                                  const BigInt& constant) {
   return RecordRows(builder_.AddLinear(terms, constant), [&](size_t partition, size_t row) {
     BigInt sum = constant;
     for (const auto& [coefficient, value] : terms) sum += coefficient * GetRow(value, partition, row);
@@ -78,7 +85,8 @@ ValueId CheckedProgram::AddLinear(const std::vector<std::pair<BigInt, ValueId>>&
 ValueId CheckedProgram::AddProducts(const std::vector<std::pair<ValueId, ValueId>>& pairs) {
   return RecordRows(builder_.AddProducts(pairs), [&](size_t partition, size_t row) {
     BigInt sum = 0;
-    for (const auto& [left, right] : pairs) sum += GetRow(left, partition, row) * GetRow(right, partition, row);
+    for (const auto& [left, right] : pairs)
+      sum += GetRow(left, partition, row) * GetRow(right, partition, row);
     return sum;
   });
 }
@@ -106,12 +114,15 @@ ValueId CheckedProgram::AddPrefixSum(ValueId value) {
   });
 }
 
-ValueId CheckedProgram::AddCircuit(const std::string& name, const std::vector<ValueId>& inputs, const Circuit& circuit) {
-  return RecordRows(builder_.AddCircuit(name, inputs, [&] { return circuit; }), [&](size_t partition, size_t row) {
-    BigInt bits = 0;
-    for (size_t i = inputs.size(); i-- > 0;) bits = (bits << builder_.GetBitWidth(inputs[i])) + GetRow(inputs[i], partition, row);
-    return EvaluateCircuit(circuit, bits);
-  });
+ValueId CheckedProgram::AddCircuit(const std::string& name, const std::vector<ValueId>& inputs,
+                                   const Circuit& circuit) {
+  return RecordRows(builder_.AddCircuit(name, inputs, [&] { return circuit; }),
+                    [&](size_t partition, size_t row) {
+                      BigInt bits = 0;
+                      for (size_t i = inputs.size(); i-- > 0;)
+                        bits = (bits << builder_.GetBitWidth(inputs[i])) + GetRow(inputs[i], partition, row);
+                      return EvaluateCircuit(circuit, bits);
+                    });
 }
 
 ValueId CheckedProgram::AddBoolean(ValueId value, size_t bit_width) {
@@ -121,7 +132,9 @@ ValueId CheckedProgram::AddBoolean(ValueId value, size_t bit_width) {
     const Word right = circuit.AddInput(bit_width);
     return circuit.Finish(AddWords(circuit, left, right));
   });
-  return RecordRows(sum, [&](size_t partition, size_t row) { return ReduceToBits(GetRow(value, partition, row), bit_width); });
+  return RecordRows(sum, [&](size_t partition, size_t row) {
+    return ReduceToBits(GetRow(value, partition, row), bit_width);
+  });
 }
 
 ValueId CheckedProgram::AddArithmetic(ValueId value, bool is_signed) {
@@ -137,7 +150,8 @@ ValueId CheckedProgram::AddRows(const std::vector<RowSegment>& segments) {
     auto segment = segments.begin();
     for (; row >= segment->count; ++segment) row -= segment->count;
     if (!segment->source) return BigInt(0);
-    return GetRow(*segment->source, partition, segment->start + row / segment->repeat % segment->period * segment->stride);
+    return GetRow(*segment->source, partition,
+                  segment->start + row / segment->repeat % segment->period * segment->stride);
   });
 }
 
@@ -147,7 +161,8 @@ ValueId CheckedProgram::AddSort(ValueId key, std::optional<size_t> limit) {
     if (row == 0) {
       order = MakeIdentityPermutation(builder_.GetShape(key).row_count);
       const BigInt* keys = &GetRow(key, partition, 0);
-      std::ranges::stable_sort(order, [keys](uint32_t left, uint32_t right) { return keys[left] < keys[right]; });
+      std::ranges::stable_sort(order,
+                               [keys](uint32_t left, uint32_t right) { return keys[left] < keys[right]; });
     }
     return BigInt(order[row]);
   });
@@ -156,7 +171,8 @@ ValueId CheckedProgram::AddSort(ValueId key, std::optional<size_t> limit) {
 ValueId CheckedProgram::AddPlacement(ValueId destinations) {
   Permutation sources(builder_.GetShape(destinations).row_count);
   return RecordRows(builder_.AddPlacement(destinations), [&](size_t partition, size_t row) {
-    for (size_t i = 0; row == 0 && i < sources.size(); ++i) sources.at(GetRow(destinations, partition, i).get_ui()) = i;
+    for (size_t i = 0; row == 0 && i < sources.size(); ++i)
+      sources.at(GetRow(destinations, partition, i).get_ui()) = i;
     return BigInt(sources[row]);
   });
 }
@@ -180,11 +196,13 @@ ValueId CheckedProgram::AddExchange(ValueId value, size_t partition_count) {
 }
 
 ValueId CheckedProgram::AddBroadcast(ValueId value, size_t partition_count) {
-  return RecordRows(builder_.AddBroadcast(value, partition_count), [&](size_t, size_t row) { return GetRow(value, 0, row); });
+  return RecordRows(builder_.AddBroadcast(value, partition_count),
+                    [&](size_t, size_t row) { return GetRow(value, 0, row); });
 }
 
 void CheckedProgram::AddOutput(ValueId value, size_t bit_width) {
-  outputs_.push_back(AddExchange(builder_.GetKind(value) == ShareKind::kBoolean ? value : AddBoolean(value, bit_width), 1));
+  outputs_.push_back(
+      AddExchange(builder_.GetKind(value) == ShareKind::kBoolean ? value : AddBoolean(value, bit_width), 1));
 }
 
 InputProvider CheckedProgram::GetInputProvider() const {

@@ -24,7 +24,8 @@ class CheckedProgram {
   Rows DrawRows(size_t row_count, size_t bit_width);
   Rows DrawPermutation(Shape shape);
 
-  ValueId AddInput(ShareKind kind, Shape shape, Rows rows, size_t bit_width = 0, std::optional<int> supplier = {});
+  ValueId AddInput(ShareKind kind, Shape shape, Rows rows, size_t bit_width = 0,
+                   std::optional<int> supplier = {});
   // Arithmetic inputs are signed.
   ValueId AddRandomInput(ShareKind kind, Shape shape, size_t bit_width = 0, std::optional<int> supplier = {});
   ValueId AddConstant(ShareKind kind, Shape shape, const Rows& values, size_t bit_width = 0);

@@ -27,7 +27,8 @@ class ProgramRunner {
     for (size_t stage = 0; stage < program_.stages.size(); ++stage) RunStage(stage);
     for (const ProgramOutput& output : program_.outputs) {
       PerParty<Shares> shares;
-      for (int party = 0; party < kPartyCount; ++party) shares[party] = LoadExport(output.stage, 0, party, output.export_index);
+      for (int party = 0; party < kPartyCount; ++party)
+        shares[party] = LoadExport(output.stage, 0, party, output.export_index);
       result_.outputs.push_back(OpenShares(shares));
     }
     for (const ValueId input : ListInputs(program_)) {
@@ -41,7 +42,8 @@ class ProgramRunner {
     const Stage& stage = program_.stages[index];
     uint64_t start_round = 0;
     for (const StageInput& input : stage.inputs) {
-      if (input.source != StageInput::Source::kSupplier) start_round = std::max(start_round, end_rounds_.at(input.source_stage));
+      if (input.source != StageInput::Source::kSupplier)
+        start_round = std::max(start_round, end_rounds_.at(input.source_stage));
     }
     checkpoints_.emplace_back();
     uint64_t round_count = 0;
@@ -55,26 +57,32 @@ class ProgramRunner {
   // Returns the number of rounds.
   uint64_t RunTask(size_t stage, size_t partition) {
     std::vector<PerParty<ShareMessage>> supplied;
-    for (const StageInput& input : program_.stages[stage].inputs) supplied.push_back(SupplyInput(input, partition));
+    for (const StageInput& input : program_.stages[stage].inputs)
+      supplied.push_back(SupplyInput(input, partition));
     PerParty<PairKey> keys;
     for (PairKey& key : keys) std::ranges::generate(key, [&] { return static_cast<uint8_t>(random_()); });
     PerParty<std::unique_ptr<TaskEvaluator>> evaluators;
     for (int party = 0; party < kPartyCount; ++party) {
-      const auto load_input = [&, party](size_t i) { return LoadInput(program_.stages[stage].inputs[i], partition, party, supplied[i][party]); };
+      const auto load_input = [&, party](size_t i) {
+        return LoadInput(program_.stages[stage].inputs[i], partition, party, supplied[i][party]);
+      };
       evaluators[party] = std::make_unique<TaskEvaluator>(
-          program_, TaskDefinition{stage, partition, party, keys[party], keys[GetNextParty(party)], load_input, options_.parallel_for});
+          program_, TaskDefinition{stage, partition, party, keys[party], keys[GetNextParty(party)],
+                                   load_input, options_.parallel_for});
     }
     TappedMessage position{stage, partition};
     for (PerParty<RoundMessages> inboxes; RunRound(evaluators, inboxes, position);) ++position.round;
     TaskCheckpoint& checkpoint = checkpoints_[stage].emplace_back();
     for (int party = 0; party < kPartyCount; ++party) {
-      for (const Shares& shares : evaluators[party]->TakeExports()) checkpoint.exports[party].push_back(SerializeShares(shares));
+      for (const Shares& shares : evaluators[party]->TakeExports())
+        checkpoint.exports[party].push_back(SerializeShares(shares));
     }
     return position.round;
   }
 
   // Returns false once the task is complete.
-  bool RunRound(PerParty<std::unique_ptr<TaskEvaluator>>& evaluators, PerParty<RoundMessages>& inboxes, const TappedMessage& position) {
+  bool RunRound(PerParty<std::unique_ptr<TaskEvaluator>>& evaluators, PerParty<RoundMessages>& inboxes,
+                const TappedMessage& position) {
     PerParty<std::optional<RoundMessages>> sent;
     for (int party = 0; party < kPartyCount; ++party) {
       sent[party] = evaluators[party]->RunRound(std::move(inboxes[party]));
@@ -93,14 +101,16 @@ class ProgramRunner {
   void RecordMessage(const TappedMessage& position, int sender, int receiver, const ShareMessage& message) {
     result_.cost.link_bytes[sender][receiver] += message.bytes.size();
     result_.cost.total_bytes += message.bytes.size();
-    if (options_.tap) options_.tap({position.stage, position.partition, position.round, sender, receiver, &message});
+    if (options_.tap)
+      options_.tap({position.stage, position.partition, position.round, sender, receiver, &message});
   }
 
   PerParty<ShareMessage> SupplyInput(const StageInput& input, size_t partition) {
     if (input.source != StageInput::Source::kSupplier) return {};
     const Operation& definition = program_.operations[input.value];
     const std::optional<int> supplier = std::get<operation::Input>(definition.parameters).supplier_party;
-    PerParty<ShareMessage> messages = ShareInput(definition, partition, provide_input_(input.input_id, partition, definition));
+    PerParty<ShareMessage> messages =
+        ShareInput(definition, partition, provide_input_(input.input_id, partition, definition));
     for (int party = 0; party < kPartyCount; ++party) {
       if (party == supplier) continue;
       const size_t size = messages[party].bytes.size();
@@ -117,7 +127,8 @@ class ProgramRunner {
 
   Shares LoadInput(const StageInput& input, size_t partition, int party, const ShareMessage& supplied) const {
     const Operation& definition = program_.operations[input.value];
-    if (input.source == StageInput::Source::kSupplier) return ReceiveInput(definition, partition, party, supplied);
+    if (input.source == StageInput::Source::kSupplier)
+      return ReceiveInput(definition, partition, party, supplied);
     if (input.source != StageInput::Source::kExchange) {
       const size_t source_partition = input.source == StageInput::Source::kBroadcast ? 0 : partition;
       return LoadExport(input.source_stage, source_partition, party, input.export_index);
@@ -141,7 +152,8 @@ class ProgramRunner {
 
 }  // namespace
 
-HarnessResult RunProgram(const Program& program, const InputProvider& provide_input, const HarnessOptions& options) {
+HarnessResult RunProgram(const Program& program, const InputProvider& provide_input,
+                         const HarnessOptions& options) {
   return ProgramRunner(program, provide_input, options).Run();
 }
 
