@@ -45,3 +45,5 @@ add_module(cli tercet_server CLI11::CLI11)
 
 add_executable(tercet src/cli/main.cc)
 target_link_libraries(tercet PRIVATE tercet_cli)
+
+include(cmake/package.cmake)

@@ -14,6 +14,7 @@ inline constexpr int kExitUsage = 2;             // invalid command line
 inline constexpr int kExitEnvironmentError = 3;  // a retry may succeed
 inline constexpr int kExitInternalError = 4;
 
-// Declared in the order of `tercet --help`.
+void AddInitCommand(CLI::App& app);
+void AddDevCommands(CLI::App& app);
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
@@ -12,8 +13,15 @@
 namespace tercet {
 namespace {
 
-void AddCommands([[maybe_unused]] CLI::App& app) {
-  // In the order of `tercet --help`.
+// In the order of `tercet --help`.
+void AddCommands(CLI::App& app) { AddInitCommand(app); }
+
+// A worker has several connections to each worker of the other organizations.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 int ReportError(const std::exception& error, int exit_code) {
@@ -51,5 +59,6 @@ int main(int argument_count, char** arguments) {
   // Standard output carries only results. The variable SPDLOG_LEVEL sets the log level.
   spdlog::set_default_logger(spdlog::stderr_color_mt("tercet"));
   spdlog::cfg::load_env_levels();
+  tercet::RaiseOpenFileLimit();
   return tercet::RunCommandLine(argument_count, arguments);
 }

@@ -73,6 +73,10 @@ void SaveCredentials(const Credentials& credentials, const CredentialFiles& file
   WriteFileAtomically(files.certificate, credentials.certificate);
 }
 
+std::string GetCertificateOrganization(const std::string& certificate) {
+  return GetSubjectAttribute(*ParsePemCertificate(certificate), NID_organizationName);
+}
+
 Identity::Identity(Credentials credentials) : credentials_(std::move(credentials)) {
   const CertificatePtr certificate = ParsePemCertificate(credentials_.certificate);
   peer_ = ReadSubject(*certificate);
@@ -100,7 +104,7 @@ TrustStore::TrustStore(std::map<std::string, std::string> ca_certificates)
   for (const auto& [organization, pem] : ca_certificates_) {
     try {
       if (pem.empty()) throw UserError("missing; add the lines that `tercet init` printed");
-      const std::string subject = GetSubjectAttribute(*ParsePemCertificate(pem), NID_organizationName);
+      const std::string subject = GetCertificateOrganization(pem);
       if (subject != organization) throw UserError(std::format("it is the certificate of '{}'", subject));
     } catch (const UserError& error) {
       throw UserError(

@@ -51,6 +51,9 @@ Credentials LoadCredentials(const CredentialFiles& files);
 // Writes the key with owner-only permissions.
 void SaveCredentials(const Credentials& credentials, const CredentialFiles& files);
 
+// The organization that a PEM certificate names, unverified. Throws UserError if it is malformed.
+std::string GetCertificateOrganization(const std::string& certificate);
+
 // The credentials of a node or user. Immutable and thread-safe.
 class Identity {
  public:

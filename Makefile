@@ -1,0 +1,64 @@
+# Needs only make and one of micromamba, mamba or conda. Every other tool is installed into ./.env.
+
+BIN := .env/bin
+CONDA ?= $(shell command -v micromamba || command -v mamba || command -v conda)
+# One job per core, but at most one per 2 GiB of memory.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 / 2097152); \
+          print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+CPP_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
+# A regular expression: `make lint TIDY_FILES=src/net/` runs clang-tidy on that directory only.
+TIDY_FILES ?= .
+
+.PHONY: build test demo package lint format sanitize environment clean
+.NOTPARALLEL:
+
+build: build/release/build.ninja
+	$(BIN)/cmake --build build/release -j $(JOBS) --target tercet
+
+test: build/release/build.ninja
+	$(BIN)/cmake --build build/release -j $(JOBS)
+	$(BIN)/ctest --test-dir build/release -j $(JOBS) --output-on-failure
+	$(BIN)/python -m pytest
+
+demo: build
+	$(BIN)/python benchmarks/nightly.py --rows 240000 --output-directory build/demo
+
+package: build
+	$(BIN)/cpack --config build/release/CPackConfig.cmake -B build/package
+	mkdir -p dist && mv build/package/tercet-*.tar.gz dist/
+
+# The unit tests and a small end-to-end run, under AddressSanitizer and UndefinedBehaviorSanitizer.
+sanitize: build/sanitize/build.ninja
+	$(BIN)/cmake --build build/sanitize -j $(JOBS)
+	$(BIN)/ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure
+	$(BIN)/python -m pytest -m smoke --executable build/sanitize/bin/tercet
+
+lint: build/release/build.ninja
+	@$(BIN)/clang-format --dry-run --Werror $(CPP_FILES)
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/cmake --build build/release --target build.ninja
+	$(BIN)/python $(BIN)/run-clang-tidy -quiet -hide-progress -j $(JOBS) -p build/release \
+	  -clang-tidy-binary $(BIN)/clang-tidy -extra-arg=-Wno-unknown-warning-option \
+	  "-extra-arg=--gcc-toolchain=$(CURDIR)/.env" -extra-arg=--target=x86_64-conda-linux-gnu \
+	  "-extra-arg=--sysroot=$(CURDIR)/.env/x86_64-conda-linux-gnu/sysroot" '$(TIDY_FILES)'
+
+format: environment
+	@$(BIN)/clang-format -i $(CPP_FILES)
+	$(BIN)/ruff format
+
+clean:
+	rm -rf build dist
+
+build/%/build.ninja: CMakePresets.json | environment
+	$(BIN)/cmake --preset $*
+
+# A symbolic link points to an environment that several checkouts share, and is left as it is.
+environment: $(if $(shell test -L .env && echo shared),,.env/environment.yml)
+
+.env/environment.yml: environment.yml
+	$(if $(CONDA),,$(error install micromamba, mamba or conda first))
+	CONDA_ALWAYS_YES=true MAMBA_ALWAYS_YES=true "$(CONDA)" env $(if $(wildcard .env/conda-meta),update,create) \
+	  --quiet --prefix "$(CURDIR)/.env" --file environment.yml
+	cp environment.yml $@

@@ -1,0 +1,135 @@
+"""Generate nightly data, run the 30 reports with `tercet dev run`, and verify them against plain DuckDB."""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
+NIGHTLY_DIRECTORY = SOURCE_DIRECTORY / "examples" / "nightly"
+DEFAULT_EXECUTABLE = SOURCE_DIRECTORY / "build" / "release" / "bin" / "tercet"
+
+
+def list_queries(name_prefix: str = "") -> list[Path]:
+    return sorted((NIGHTLY_DIRECTORY / "queries").glob(f"{name_prefix}*.sql"))
+
+
+def run_script(name: str, *arguments: object) -> None:
+    command = [sys.executable, str(NIGHTLY_DIRECTORY / name), *map(str, arguments)]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def prepare_workload(directory: Path, row_count: int, seed: int, largest_share: float) -> tuple[Path, Path]:
+    """Return the directories of the data and of DuckDB's answers, and create them unless they exist."""
+    workload_directory = directory / f"rows{row_count}-seed{seed}-share{largest_share}"
+    if not workload_directory.exists():
+        directory.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
+            partial_directory = Path(temporary_directory) / "workload"
+            options = [f"--rows={row_count}", f"--seed={seed}", f"--largest-share={largest_share}"]
+            run_script("generate.py", *options, "--output-directory", partial_directory / "data")
+            run_script("reference.py", partial_directory / "data", partial_directory / "expected")
+            partial_directory.rename(workload_directory)
+    return workload_directory / "data", workload_directory / "expected"
+
+
+def find_wrong_answers(
+    queries: Sequence[Path], output_directory: Path, expected_directory: Path
+) -> list[str]:
+    """Return the names of the queries whose CSV file is missing or differs from DuckDB's in any byte."""
+
+    def is_correct(file_name: str) -> bool:
+        path = output_directory / file_name
+        return path.exists() and path.read_bytes() == (expected_directory / file_name).read_bytes()
+
+    return [query.stem for query in queries if not is_correct(f"{query.stem}.csv")]
+
+
+def print_summary(report: dict[str, Any], wrong_names: Sequence[str]) -> None:
+    for query in report["queries"]:
+        if query["name"] in wrong_names:
+            print(f"{query['name']}: {query['status']}: {query['error'] or 'the answer differs from DuckDB'}")
+    query_count = len(report["queries"])
+    total_bytes = sum(link["bytes"] for link in report["links"])
+    link = max(report["links"], key=lambda link: link["bytes"])
+    process = max(report["processes"], key=lambda process: process["peak_resident_bytes"])
+    summary = {
+        "answers equal to DuckDB's": f"{query_count - len(wrong_names)} of {query_count}",
+        "snapshots": f"{report['snapshot_seconds']:.1f} s",
+        "batch": f"{report['batch_seconds']:.1f} s",
+        "rounds": report["rounds"],
+        "between organizations": f"{total_bytes / 1e6:,.1f} MB",
+        "busiest link": f"{link['bytes'] / 1e6:,.1f} MB ({link['from']} to {link['to']})",
+        "peak memory": f"{process['peak_resident_bytes'] / 2**20:,.0f} MiB ({process['name']})",
+        "node restarts": sum(process["restarts"] for process in report["processes"]),
+    }
+    for name, value in summary.items():
+        print(f"{name:<27}{value}")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--rows", type=int, default=240_000, help="loan and trade rows of all banks")
+    parser.add_argument("--seed", type=int, default=1, help="of the data")
+    parser.add_argument("--largest-share", type=float, default=0.7, help="bank1's fraction of the rows")
+    parser.add_argument(
+        "--policy", choices=["hybrid", "strict"], default="hybrid", help="the federation file"
+    )
+    parser.add_argument("--workers", type=int, default=2, help="per organization")
+    parser.add_argument("--delay-ms", type=float, default=0, help="each way")
+    parser.add_argument("--bandwidth-mbit", type=float, default=0, help="per directed link; 0 is unlimited")
+    parser.add_argument("--query", default="", help="run only the queries with this name prefix")
+    parser.add_argument("--executable", type=Path, default=DEFAULT_EXECUTABLE, help="the build to measure")
+    parser.add_argument(
+        "--cache-directory", type=Path, help="keep the data and DuckDB's answers for later runs"
+    )
+    parser.add_argument("--output-directory", type=Path, help="keep the answers and report.json")
+    arguments = parser.parse_args()
+    if not list_queries(arguments.query):
+        parser.error(f"no query name starts with --query {arguments.query!r}")
+    return arguments
+
+
+def run_benchmark(arguments: argparse.Namespace, cache_directory: Path, output_directory: Path) -> bool:
+    """Return whether every answer is right."""
+    print(f"Preparing {arguments.rows:,} rows and DuckDB's answers", flush=True)
+    data_directory, expected_directory = prepare_workload(
+        cache_directory, arguments.rows, arguments.seed, arguments.largest_share
+    )
+    queries = list_queries(arguments.query)
+    print(f"Running {len(queries)} reports under {arguments.policy}.toml", flush=True)
+    report_path = output_directory / "report.json"
+    report_path.unlink(missing_ok=True)
+    options = [
+        f"--federation={NIGHTLY_DIRECTORY / arguments.policy}.toml",
+        f"--data={data_directory}",
+        f"--output-directory={output_directory}",
+        f"--workers={arguments.workers}",
+        f"--delay-ms={arguments.delay_ms}",
+        f"--bandwidth-mbit={arguments.bandwidth_mbit}",
+    ]
+    exit_code = subprocess.run([arguments.executable, "dev", "run", *options, *queries]).returncode
+    if not report_path.exists():
+        return False
+    wrong_names = find_wrong_answers(queries, output_directory, expected_directory)
+    print_summary(json.loads(report_path.read_text()), wrong_names)
+    return exit_code == 0 and not wrong_names
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with tempfile.TemporaryDirectory(prefix="tercet-nightly-") as temporary_directory:
+        cache_directory = arguments.cache_directory or Path(temporary_directory)
+        output_directory = arguments.output_directory or Path(temporary_directory) / "answers"
+        is_correct = run_benchmark(arguments, cache_directory, output_directory)
+    sys.exit(0 if is_correct else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,16 @@
+# The relocatable archive: bin/tercet, and in lib/ every library that it needs except the system's glibc.
+install(TARGETS tercet RUNTIME_DEPENDENCIES
+        PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|dl|rt|pthread|resolv|util)\\.so"
+        RUNTIME DESTINATION bin
+        LIBRARY DESTINATION lib)
+# The compiler adds the environment's own directory to the rpath, so INSTALL_RPATH cannot remove it.
+install(CODE [[file(RPATH_SET FILE "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/bin/tercet" NEW_RPATH "$ORIGIN/../lib")]])
+# Reserves room for that rpath, however short the environment's path is.
+set_target_properties(tercet PROPERTIES BUILD_RPATH "$ORIGIN/../lib")
+install(FILES README.md DESTINATION share/tercet OPTIONAL)
+install(DIRECTORY docs examples DESTINATION share/tercet PATTERN __pycache__ EXCLUDE PATTERN expected EXCLUDE)
+
+set(CPACK_GENERATOR TGZ)
+set(CPACK_SOURCE_GENERATOR "")
+set(CPACK_PACKAGE_FILE_NAME tercet-${PROJECT_VERSION}-linux-x86_64)
+include(CPack)

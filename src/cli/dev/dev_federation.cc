@@ -1,0 +1,172 @@
+#include "cli/dev/dev_federation.h"
+
+#include <sys/file.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <asio/io_context.hpp>
+#include <cstdio>
+#include <format>
+#include <sstream>
+
+#include "cli/organization_directory.h"
+#include "common/error.h"
+#include "common/files.h"
+#include "common/threads.h"
+#include "net/sockets.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kFederationFileName = "federation.toml";
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+constexpr uint64_t kMinDefaultMemoryBudgetMib = 256;
+constexpr uint64_t kMaxDefaultMemoryBudgetMib = 1536;
+
+using LockFile = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+// Null if `operation` has LOCK_NB and another process holds the lock.
+LockFile LockStateDirectory(const fs::path& state_directory, int operation) {
+  const fs::path path = state_directory / "lock";
+  LockFile file(std::fopen(path.c_str(), "ae"), std::fclose);
+  if (!file) throw std::system_error(errno, std::generic_category(), "cannot open " + path.string());
+  if (flock(fileno(file.get()), operation) != 0) file.reset();
+  return file;
+}
+
+// Organizations are rarely all busy at once, so each may use half of the cores.
+size_t ChooseThreadCount(const DevFederationOptions& options) {
+  return std::max<size_t>(1, GetCoreCount() / (2 * options.worker_count));
+}
+
+uint64_t ChooseMemoryBudgetMib(const DevFederationOptions& options, size_t organization_count) {
+  const uint64_t share =
+      GetPhysicalMemoryBytes() / kMebibyte * 3 / 4 / (organization_count * options.worker_count);
+  return std::clamp(share, kMinDefaultMemoryBudgetMib, kMaxDefaultMemoryBudgetMib);
+}
+
+// Copies the user's federation file and schema, with the addresses and certificates of `federation`.
+void WriteFederationFile(const DevFederationOptions& options, const Federation& federation) {
+  toml::table document = toml::parse(ReadFile(options.federation_file));
+  toml::table organizations;
+  for (const auto& [name, organization] : federation.organizations) {
+    organizations.insert(name, toml::table{{"address", organization.coordinator_address},
+                                           {"ca_certificate", organization.ca_certificate}});
+  }
+  document.insert_or_assign("organizations", std::move(organizations));
+  document.insert_or_assign("schema", "schema.sql");
+  std::ostringstream text;
+  text << document << '\n';
+  WriteFileAtomically(options.state_directory / "schema.sql", federation.schema_sql);
+  WriteFileAtomically(options.state_directory / kFederationFileName, text.view());
+}
+
+}  // namespace
+
+// The state directory's lock, and the nodes' ports.
+class DevFederation::Reservations {
+ public:
+  explicit Reservations(const fs::path& state_directory)
+      : lock_(LockStateDirectory(state_directory, LOCK_EX | LOCK_NB)) {
+    if (!lock_) {
+      throw UserError(
+          std::format("a federation is already running in {0}; stop it with: tercet dev down "
+                      "--state-directory {0}",
+                      state_directory.string()));
+    }
+  }
+
+  // A bound socket that does not listen keeps the kernel from assigning its port elsewhere, also while the
+  // node is down. With SO_REUSEADDR the node can still listen on it.
+  std::string ReserveAddress() {
+    auto& socket = sockets_.emplace_back(io_context_, asio::ip::tcp::v4());
+    socket.set_option(asio::socket_base::reuse_address(true));
+    socket.bind({asio::ip::address_v4::loopback(), 0});
+    return FormatEndpoint(socket.local_endpoint());
+  }
+
+ private:
+  LockFile lock_;
+  asio::io_context io_context_;
+  std::vector<asio::ip::tcp::socket> sockets_;
+};
+
+DevFederation::DevFederation(const DevFederationOptions& options,
+                             std::function<void(const std::string&)> report_failure)
+    : options_(options), federation_(LoadFederation(options.federation_file)) {
+  options_.state_directory = fs::absolute(options.state_directory).lexically_normal();
+  if (options_.thread_count == 0) options_.thread_count = ChooseThreadCount(options_);
+  if (options_.memory_budget_mib == 0) {
+    options_.memory_budget_mib = ChooseMemoryBudgetMib(options_, federation_.organizations.size());
+  }
+  if (fs::exists(options_.state_directory / kFederationFileName) &&
+      !fs::exists(options_.state_directory / "lock")) {
+    throw UserError(
+        std::format("--state-directory {} holds a {} that `tercet dev` would overwrite; use a new directory",
+                    options.state_directory.string(), kFederationFileName));
+  }
+  GetSystemFileSystem().CreateDirectories(options_.state_directory);
+  reservations_ = std::make_unique<Reservations>(options_.state_directory);
+
+  std::map<std::string, std::set<std::string>> addresses;
+  for (const auto& [name, organization] : federation_.organizations) {
+    while (addresses[name].size() < 1 + options_.worker_count)
+      addresses[name].insert(reservations_->ReserveAddress());
+  }
+  const std::chrono::duration<double, std::milli> delay(options_.delay_ms);
+  link_shaper_.emplace(addresses, LinkShape{.delay = std::chrono::round<std::chrono::microseconds>(delay),
+                                            .bytes_per_second = options_.bandwidth_mbit * 1e6 / 8});
+
+  std::vector<NodeSpecification> nodes;
+  for (auto& [name, organization] : federation_.organizations) {
+    std::ranges::move(WriteOrganization(organization, {addresses[name].begin(), addresses[name].end()}),
+                      std::back_inserter(nodes));
+  }
+  WriteFederationFile(options_, federation_);
+  supervisor_.emplace(std::move(nodes), std::move(report_failure));
+}
+
+DevFederation::~DevFederation() = default;
+
+fs::path DevFederation::GetUserConfigPath(const std::string& organization) const {
+  return GetConfigPath(options_.state_directory / organization, kOwnerUserName);
+}
+
+// The first of `addresses` is the coordinator's. Fills in `organization`.
+std::vector<NodeSpecification> DevFederation::WriteOrganization(
+    Organization& organization, const std::vector<std::string>& addresses) const {
+  const fs::path path = options_.state_directory / organization.name;
+  const OrganizationDirectory directory(path, organization.name, addresses.front(),
+                                        fs::path("..") / kFederationFileName);
+  organization.coordinator_address = addresses.front();
+  organization.ca_certificate = directory.GetCaCertificate();
+  directory.WriteUser(Role::kOwner, std::string(kOwnerUserName));
+
+  std::vector<NodeSpecification> nodes(addresses.size());
+  RunInParallel(addresses.size(), [&](size_t index) {
+    const std::string name = index == 0 ? std::string(kCoordinatorName) : GetWorkerName(index - 1);
+    directory.WriteNode({.role = index == 0 ? Role::kCoordinator : Role::kWorker,
+                         .name = name,
+                         .listen_address = addresses[index],
+                         .thread_count = options_.thread_count,
+                         .memory_budget_bytes = options_.memory_budget_mib * kMebibyte,
+                         .proxies = link_shaper_->GetProxies(organization.name)});
+    nodes[index] = {
+        .name = std::format("{}/{}", organization.name, name),
+        .address = addresses[index],
+        .command = {fs::read_symlink("/proc/self/exe"), "node", "--config", GetConfigPath(path, name)},
+        .log_file = path / (name + ".log"),
+        .state_directory = LoadNodeConfig(GetConfigPath(path, name)).state_directory};
+  });
+  return nodes;
+}
+
+bool IsLocked(const fs::path& state_directory) {
+  return !LockStateDirectory(state_directory, LOCK_SH | LOCK_NB);
+}
+
+void WaitUntilUnlocked(const fs::path& state_directory) { LockStateDirectory(state_directory, LOCK_SH); }
+
+}  // namespace tercet

@@ -1,0 +1,198 @@
+#include "cli/dev/dev_users.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <format>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "common/crypto.h"
+#include "common/error.h"
+#include "common/files.h"
+#include "common/threads.h"
+#include "server/answer_writer.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+using Json = nlohmann::ordered_json;
+
+constexpr std::chrono::seconds kProgressInterval(10);
+constexpr size_t kFetchThreadCount = 8;
+
+template <typename Function>
+double MeasureSeconds(Function function) {
+  const Clock::time_point start_time = Clock::now();
+  function();
+  return std::chrono::duration<double>(Clock::now() - start_time).count();
+}
+
+// What the shell pattern `directory`/* matches.
+std::vector<std::string> ListVisibleFiles(const fs::path& directory) {
+  std::vector<std::string> paths;
+  for (const std::string& name : GetSystemFileSystem().ListDirectory(directory)) {
+    if (!name.starts_with('.')) paths.push_back(directory / name);
+  }
+  return paths;
+}
+
+std::function<void(const BatchStatus&)> MakeProgressPrinter() {
+  return [next_time = Clock::now() + kProgressInterval](const BatchStatus& status) mutable {
+    if (Clock::now() < next_time) return;
+    next_time = Clock::now() + kProgressInterval;
+    std::string line = std::format("{} of {} tasks finished", status.finished_task_count, status.task_count);
+    for (const std::string& cause : status.waiting_for) line += "; waiting for " + cause;
+    std::cerr << line << '\n';
+  };
+}
+
+Json ReportLinks(const std::vector<LinkStatus>& before, const std::vector<LinkStatus>& after) {
+  Json links = Json::array();
+  for (size_t index = 0; index < after.size(); ++index) {
+    links.push_back({{"from", after[index].from},
+                     {"to", after[index].to},
+                     {"bytes", after[index].byte_count - before[index].byte_count}});
+  }
+  return links;
+}
+
+Json ReportQueries(const BatchStatus& status) {
+  Json queries = Json::array();
+  for (const QueryStatus& query : status.queries) {
+    const bool is_cancelled = query.state == QueryState::kCancelled;
+    queries.push_back({{"name", query.name},
+                       {"status", FormatQueryState(is_cancelled ? QueryState::kFailed : query.state)},
+                       {"error", query.error ? Json(*query.error) : Json()},
+                       {"shared_rows", query.shared_rows},
+                       {"rounds", query.rounds}});
+  }
+  return queries;
+}
+
+Json ReportProcesses(const std::vector<NodeStatus>& nodes) {
+  Json processes = Json::array();
+  for (const NodeStatus& node : nodes) {
+    processes.push_back({{"name", node.name},
+                         {"peak_resident_bytes", node.peak_resident_bytes},
+                         {"restarts", node.restart_count}});
+  }
+  processes.push_back(
+      {{"name", "dev"}, {"peak_resident_bytes", ReadPeakResidentBytes(getpid())}, {"restarts", 0}});
+  return processes;
+}
+
+fs::path GetAnswerPath(const fs::path& output_directory, const std::string& query_name) {
+  return output_directory / (query_name + ".csv");
+}
+
+// Returns the number of released queries.
+size_t WriteAnswers(Client& client, const BatchStatus& status, const fs::path& output_directory) {
+  std::vector<std::string> released_names;
+  for (const QueryStatus& query : status.queries) {
+    if (query.state == QueryState::kReleased) {
+      released_names.push_back(query.name);
+    } else {
+      std::cerr << std::format("{} {}: {}\n", query.name, FormatQueryState(query.state),
+                               query.error.value_or(""));
+    }
+  }
+  RunInParallel(
+      released_names.size(),
+      [&](size_t index) {
+        const std::string& name = released_names[index];
+        WriteAnswer(client.Fetch(status.batch_id, name), AnswerFormat::kCsv,
+                    GetAnswerPath(output_directory, name));
+      },
+      kFetchThreadCount);
+  return released_names.size();
+}
+
+}  // namespace
+
+DevUsers::DevUsers(DevFederation& federation) : federation_(federation) {
+  for (const auto& [name, organization] : federation.GetFederation().organizations) {
+    organizations_.push_back(name);
+    clients_[name] = nullptr;
+  }
+  RunInParallel(organizations_.size(), [&](size_t index) {
+    std::unique_ptr<Client>& client = clients_.at(organizations_[index]);
+    client = std::make_unique<Client>(federation.GetUserConfigPath(organizations_[index]));
+    client->WaitUntilReady(federation.GetOptions().worker_count);
+  });
+}
+
+void DevUsers::AddSnapshots(const fs::path& data_directory) {
+  snapshot_seconds_ = MeasureSeconds([&] {
+    AddTableSnapshots(data_directory, /*is_public=*/true);  // first, since domains refer to public tables
+    AddTableSnapshots(data_directory, /*is_public=*/false);
+  });
+}
+
+void DevUsers::AddTableSnapshots(const fs::path& data_directory, bool is_public) {
+  std::vector<std::pair<std::string, AddSnapshotRequest>> requests;
+  for (const auto& [name, table] : federation_.GetFederation().tables) {
+    if (table.is_public != is_public) continue;
+    for (const std::string& owner : is_public ? std::vector{table.publisher} : table.owners) {
+      const fs::path directory = data_directory / (is_public ? "public" : owner) / name;
+      if (fs::is_directory(directory)) {
+        requests.emplace_back(owner, AddSnapshotRequest{.table = name, .files = ListVisibleFiles(directory)});
+      } else {
+        spdlog::warn("{} is missing, so {} adds no snapshot of {}", directory.string(), owner, name);
+      }
+    }
+  }
+  RunInParallel(requests.size(), [&](size_t index) {
+    const auto& [owner, request] = requests[index];
+    try {
+      clients_.at(owner)->AddSnapshot(request);
+    } catch (const UserError& error) {
+      throw UserError(std::format("{} cannot add a snapshot of {}: {}", owner, request.table, error.what()));
+    }
+  });
+}
+
+void DevUsers::ApproveQueries(const std::vector<QueryText>& queries, const std::string& recipient) {
+  approval_seconds_ = MeasureSeconds([&] {
+    RunInParallel(organizations_.size(), [&](size_t index) {
+      clients_.at(organizations_[index])->Approve({.queries = queries, .recipient = recipient});
+    });
+  });
+}
+
+bool DevUsers::RunBatch(const std::vector<QueryText>& queries, const std::string& recipient,
+                        const fs::path& output_directory) {
+  Client& client =
+      *clients_.at(recipient.empty() ? federation_.GetFederation().recipients.front() : recipient);
+  // The files of an earlier run must not pass for this run's.
+  for (const QueryText& query : queries) fs::remove(GetAnswerPath(output_directory, query.name));
+  fs::remove(output_directory / "report.json");
+
+  const std::string batch_id = "dev-" + EncodeHex(GenerateRandomBytes(6));
+  const std::vector<LinkStatus> initial_links = federation_.GetLinkShaper().GetLinkStatuses();
+  BatchStatus status;
+  const double batch_seconds = MeasureSeconds([&] {
+    client.Submit({.batch_id = batch_id, .queries = queries, .recipient = recipient});
+    status = client.WaitForBatch(batch_id, MakeProgressPrinter());
+  });
+  const std::vector<LinkStatus> final_links = federation_.GetLinkShaper().GetLinkStatuses();
+  const size_t released_count = WriteAnswers(client, status, output_directory);
+
+  const Json report = {{"batch_id", batch_id},
+                       {"snapshot_seconds", snapshot_seconds_},
+                       {"approval_seconds", approval_seconds_},
+                       {"batch_seconds", batch_seconds},
+                       {"rounds", status.rounds},
+                       {"links", ReportLinks(initial_links, final_links)},
+                       {"queries", ReportQueries(status)},
+                       {"processes", ReportProcesses(federation_.GetSupervisor().GetNodeStatuses())}};
+  WriteFileAtomically(output_directory / "report.json",
+                      report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
+  std::cerr << std::format("{} of {} queries released in {:.1f} s; see {}\n", released_count, queries.size(),
+                           batch_seconds, (output_directory / "report.json").string());
+  return released_count == queries.size();
+}
+
+}  // namespace tercet

@@ -1,0 +1,51 @@
+// The directory that `tercet init` and `tercet dev` create for an organization:
+//
+//   ca.crt, ca.key                  the certificate authority
+//   NAME.toml, NAME.crt, NAME.key   a node or a user
+//   state/NAME/                     a node's state
+//
+// The configurations use relative paths, so the files NAME.* can be copied to another machine.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "net/node_config.h"
+
+namespace tercet {
+
+inline constexpr std::string_view kCoordinatorName = "coordinator";
+inline constexpr std::string_view kOwnerUserName = "user";
+
+// "worker1" for index 0.
+std::string GetWorkerName(size_t worker_index);
+std::filesystem::path GetConfigPath(const std::filesystem::path& directory, std::string_view name);
+
+// Existing keys are never replaced. Methods throw UserError if one belongs to another organization or role.
+class OrganizationDirectory {
+ public:
+  // Creates `directory` and the CA unless they exist. `federation_file` is absolute or relative to
+  // `directory`.
+  OrganizationDirectory(std::filesystem::path directory, std::string organization,
+                        std::string coordinator_address, std::filesystem::path federation_file);
+
+  const std::string& GetCaCertificate() const { return authority_.certificate; }
+
+  // Each issues missing credentials and replaces the configuration. WriteNode fills in the organization, the
+  // coordinator's address and the paths of `config`.
+  void WriteNode(NodeConfig config) const;
+  void WriteUser(Role role, const std::string& name) const;
+
+ private:
+  // Returns paths relative to the directory.
+  CredentialFiles IssueMissingCredentials(Role role, const std::string& name) const;
+  CredentialFiles GetCredentialFiles(const std::string& name) const;
+
+  std::filesystem::path directory_;
+  std::string organization_;
+  std::string coordinator_address_;
+  std::filesystem::path federation_file_;
+  Credentials authority_;
+};
+
+}  // namespace tercet
