@@ -92,6 +92,10 @@ Wire TestNonfinite(CircuitBuilder& builder, const Float& value) {
   return builder.Xor(value.is_infinite, value.is_nan);
 }
 
+Wire TestNegative(CircuitBuilder& builder, const Float& value) {
+  return builder.And(value.sign, CircuitBuilder::Not(builder.Xor(value.is_zero, value.is_nan)));
+}
+
 Float SelectFloat(CircuitBuilder& builder, Wire condition, const Float& if_true, const Float& if_false) {
   return {.sign = builder.Select(condition, if_true.sign, if_false.sign),
           .is_zero = builder.Select(condition, if_true.is_zero, if_false.is_zero),

@@ -33,6 +33,8 @@ Word MakeExponent(int exponent);
 Wire TestExponentBelow(CircuitBuilder& builder, const Float& value, int limit);
 // Holds for infinities and NaN.
 Wire TestNonfinite(CircuitBuilder& builder, const Float& value);
+// Whether `value` is below zero.
+Wire TestNegative(CircuitBuilder& builder, const Float& value);
 // The operands have one precision.
 Float SelectFloat(CircuitBuilder& builder, Wire condition, const Float& if_true, const Float& if_false);
 

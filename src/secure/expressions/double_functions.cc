@@ -5,6 +5,7 @@
 #include <map>
 
 #include "mpc/circuits/float_arithmetic.h"
+#include "mpc/circuits/float_functions.h"
 #include "secure/expressions/double_circuits.h"
 #include "secure/expressions/exact_functions.h"
 
@@ -13,8 +14,24 @@ namespace {
 
 using Floats = std::vector<Float>;
 
-Wire TestNegative(CircuitBuilder& builder, const Float& value) {
-  return builder.And(value.sign, CircuitBuilder::Not(builder.Xor(value.is_zero, value.is_nan)));
+Wire TestNonpositive(CircuitBuilder& builder, const Float& value) {
+  return builder.Xor(TestNegative(builder, value), value.is_zero);
+}
+
+FloatOperation AdaptUnary(Float (*operation)(CircuitBuilder&, const Float&)) {
+  return [operation](CircuitBuilder& builder, const Floats& values) { return operation(builder, values[0]); };
+}
+
+FloatOperation AdaptBinary(Float (*operation)(CircuitBuilder&, const Float&, const Float&)) {
+  return [operation](CircuitBuilder& builder, const Floats& values) {
+    return operation(builder, values[0], values[1]);
+  };
+}
+
+FloatOperation MakeLogarithm(int base) {
+  return [base](CircuitBuilder& builder, const Floats& values) {
+    return ComputeLogarithmToBase(builder, values[0], base);
+  };
 }
 
 Float ClearSign(CircuitBuilder&, const Floats& values) {
@@ -23,8 +40,8 @@ Float ClearSign(CircuitBuilder&, const Floats& values) {
   return result;
 }
 
-Float Divide(CircuitBuilder& builder, const Floats& values) {
-  return DivideFloats(builder, values[0], values[1]);
+Float SubtractFloats(CircuitBuilder& builder, const Float& left, const Float& right) {
+  return AddFloats(builder, left, NegateFloat(right));
 }
 
 struct DoubleFunction {
@@ -39,22 +56,21 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"-", 1}, {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
       {{"abs", 1}, {ClearSign}},
       {{"@", 1}, {ClearSign}},
-      {{"sqrt", 1},
-       {[](CircuitBuilder& builder, const Floats& values) {
-          return ComputeFloatSquareRoot(builder, values[0]);
-        },
-        TestNegative}},
-      {{"+", 2}, {[](CircuitBuilder& builder, const Floats& values) {
-         return AddFloats(builder, values[0], values[1]);
-       }}},
-      {{"-", 2}, {[](CircuitBuilder& builder, const Floats& values) {
-         return AddFloats(builder, values[0], NegateFloat(values[1]));
-       }}},
-      {{"*", 2}, {[](CircuitBuilder& builder, const Floats& values) {
-         return MultiplyFloats(builder, values[0], values[1]);
-       }}},
-      {{"/", 2}, {Divide}},
-      {{"//", 2}, {Divide}},
+      {{"sqrt", 1}, {AdaptUnary(ComputeFloatSquareRoot), TestNegative}},
+      {{"exp", 1}, {AdaptUnary(ComputeExponential)}},
+      {{"ln", 1}, {AdaptUnary(ComputeLogarithm), TestNonpositive}},
+      {{"log", 1}, {MakeLogarithm(10), TestNonpositive}},
+      {{"log10", 1}, {MakeLogarithm(10), TestNonpositive}},
+      {{"log2", 1}, {MakeLogarithm(2), TestNonpositive}},
+      {{"+", 2}, {AdaptBinary(AddFloats)}},
+      {{"-", 2}, {AdaptBinary(SubtractFloats)}},
+      {{"*", 2}, {AdaptBinary(MultiplyFloats)}},
+      {{"/", 2}, {AdaptBinary(DivideFloats)}},
+      {{"//", 2}, {AdaptBinary(DivideFloats)}},
+      {{"pow", 2}, {AdaptBinary(ComputePower)}},
+      {{"power", 2}, {AdaptBinary(ComputePower)}},
+      {{"**", 2}, {AdaptBinary(ComputePower)}},
+      {{"^", 2}, {AdaptBinary(ComputePower)}},
   };
   if (const auto rounding = FindRounding(call.function); rounding && call.arguments.size() == 1) {
     return DoubleFunction{[rounding](CircuitBuilder& builder, const Floats& values) {

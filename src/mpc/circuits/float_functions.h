@@ -1,0 +1,16 @@
+// Logarithm, exponential and power of binary64 numbers, with the special cases of C's log, exp and pow.
+// They are computed with 64-bit significands and rounded once: the relative error is below 1e-13, but the
+// last bit may differ from the C library's.
+#pragma once
+
+#include "mpc/circuits/float_format.h"
+
+namespace tercet {
+
+Float ComputeLogarithm(CircuitBuilder& builder, const Float& value);
+// The logarithm to the positive constant `base`, which is not 1.
+Float ComputeLogarithmToBase(CircuitBuilder& builder, const Float& value, int base);
+Float ComputeExponential(CircuitBuilder& builder, const Float& value);
+Float ComputePower(CircuitBuilder& builder, const Float& base, const Float& exponent);
+
+}  // namespace tercet

@@ -1,0 +1,150 @@
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <cmath>
+#include <limits>
+#include <random>
+
+#include "mpc/circuits/float_arithmetic.h"
+#include "mpc/circuits/float_conversion.h"
+#include "mpc/circuits/float_functions.h"
+#include "mpc/circuits/integer_circuits.h"
+#include "tests/mpc/support/circuit_testing.h"
+
+namespace tercet {
+namespace {
+
+using Limits = std::numeric_limits<double>;
+using UnaryOperation = std::function<Float(CircuitBuilder&, const Float&)>;
+using BinaryOperation = std::function<Float(CircuitBuilder&, const Float&, const Float&)>;
+
+BigInt EncodeDouble(double value) { return std::bit_cast<uint64_t>(value); }
+double DecodeDouble(const BigInt& bits) { return std::bit_cast<double>(uint64_t{bits.get_ui()}); }
+
+// Special values of both signs, then seeded values: ordinary, near underflow, and of any exponent.
+std::vector<double> MakeTestDoubles(size_t seeded_count) {
+  std::vector<double> values = {Limits::quiet_NaN()};
+  for (const double value : {0.0, 0.5, 1.0, 1.5, 2.0, 2.5, 0x1.fffffffffffffp-2, 0x1.0000000000001p0, 0x1p-53,
+                             0x1.fffffffffffffp51, Limits::denorm_min(), 3 * Limits::denorm_min(),
+                             Limits::min(), Limits::max(), Limits::infinity()}) {
+    values.insert(values.end(), {value, -value});
+  }
+  std::mt19937_64 random(1);
+  for (const BigInt& significand : MakeTestIntegers(54, true, seeded_count)) {
+    const std::array<uint64_t, 4> exponents = {random() % 8, random() % 64, random() % 64 - 1040,
+                                               random() % 2100 - 1050};
+    values.push_back(std::ldexp(significand.get_d(), static_cast<int>(exponents[random() % 4]) - 53));
+  }
+  return values;
+}
+
+TestCircuit MakeDoubleCircuit(const BinaryOperation& operation) {
+  return {{64, 64}, [&](auto& builder, auto& words) {
+            return PackDouble(builder, operation(builder, UnpackDouble(builder, words[0]),
+                                                 UnpackDouble(builder, words[1])));
+          }};
+}
+
+// A `tolerance` of 0 demands equal bits.
+testing::AssertionResult MatchDouble(const BigInt& bits, double expected, double tolerance) {
+  const double actual = DecodeDouble(bits);
+  const bool is_close = tolerance > 0 && std::isfinite(expected) && expected != 0 &&
+                        std::abs(actual - expected) <= tolerance * std::abs(expected) + Limits::denorm_min();
+  if (bits == EncodeDouble(expected) || (std::isnan(actual) && std::isnan(expected)) || is_close) {
+    return testing::AssertionSuccess();
+  }
+  return testing::AssertionFailure() << "actual " << actual << ", expected " << expected;
+}
+
+void ExpectUnary(const UnaryOperation& operation, double (*reference)(double), double tolerance = 0) {
+  const TestCircuit circuit =
+      MakeDoubleCircuit([&](auto& builder, auto& value, auto&) { return operation(builder, value); });
+  for (const double value : MakeTestDoubles(400)) {
+    ASSERT_TRUE(MatchDouble(circuit.Evaluate({EncodeDouble(value), 0}), reference(value), tolerance))
+        << value;
+  }
+}
+
+void ExpectBinary(const BinaryOperation& operation, const std::function<double(double, double)>& reference,
+                  double tolerance = 0) {
+  const TestCircuit circuit = MakeDoubleCircuit(operation);
+  const std::vector<double> values = MakeTestDoubles(30);
+  for (const double left : values) {
+    for (const double right : values) {
+      ASSERT_TRUE(MatchDouble(circuit.Evaluate({EncodeDouble(left), EncodeDouble(right)}),
+                              reference(left, right), tolerance))
+          << left << ", " << right;
+    }
+  }
+}
+
+TEST(FloatCircuitsTest, Adds) { ExpectBinary(AddFloats, std::plus<>()); }
+TEST(FloatCircuitsTest, Multiplies) { ExpectBinary(MultiplyFloats, std::multiplies<>()); }
+TEST(FloatCircuitsTest, Divides) { ExpectBinary(DivideFloats, std::divides<>()); }
+TEST(FloatCircuitsTest, ComputesSquareRoots) { ExpectUnary(ComputeFloatSquareRoot, std::sqrt); }
+TEST(FloatCircuitsTest, ComputesLogarithms) { ExpectUnary(ComputeLogarithm, std::log, 1e-13); }
+TEST(FloatCircuitsTest, ComputesExponentials) { ExpectUnary(ComputeExponential, std::exp, 1e-13); }
+TEST(FloatCircuitsTest, ComputesPowers) {
+  ExpectBinary(ComputePower, [](double base, double exponent) { return std::pow(base, exponent); }, 1e-13);
+}
+
+TEST(FloatCircuitsTest, DividesByAConstant) {
+  ExpectUnary([](auto& builder, auto& value) { return DivideFloats(builder, value, MakeConstantFloat(1e8)); },
+              [](double value) { return value / 1e8; });
+  ExpectUnary([](auto& builder, auto& value) { return DivideFloats(builder, value, MakeConstantFloat(2)); },
+              [](double value) { return value / 2; });
+}
+
+TEST(FloatCircuitsTest, RoundsToIntegralValues) {
+  const auto round_by = [](Rounding rounding) {
+    return [rounding](auto& builder, auto& value) { return RoundFloatToIntegral(builder, value, rounding); };
+  };
+  ExpectUnary(round_by(Rounding::kFloor), std::floor);
+  ExpectUnary(round_by(Rounding::kCeiling), std::ceil);
+  ExpectUnary(round_by(Rounding::kTowardZero), std::trunc);
+  ExpectUnary(round_by(Rounding::kHalfAwayFromZero), std::round);
+  ExpectUnary(round_by(Rounding::kHalfToEven), std::nearbyint);
+}
+
+TEST(FloatCircuitsTest, OrdersAsSqlDoes) {
+  const TestCircuit circuit({64},
+                            [](auto& builder, auto& words) { return GetDoubleOrderKey(builder, words[0]); });
+  for (const double left : MakeTestDoubles(20)) {
+    for (const double right : MakeTestDoubles(20)) {
+      const bool is_less = left < right || (std::isnan(right) && !std::isnan(left));
+      ASSERT_EQ(circuit.Evaluate({EncodeDouble(left)}) < circuit.Evaluate({EncodeDouble(right)}), is_less);
+    }
+  }
+}
+
+TEST(FloatCircuitsTest, ConvertsFromIntegers) {
+  const TestCircuit to_double({64}, [](auto& builder, auto& words) {
+    return PackDouble(builder, ConvertToFloat(builder, words[0], true, kDoublePrecision));
+  });
+  const TestCircuit in_place({64}, [](auto& builder, auto& words) {
+    return RoundToPrecision(builder, words[0], true, kDoublePrecision);
+  });
+  for (const BigInt& value : MakeTestIntegers(64, true, 1000)) {
+    const auto expected = static_cast<double>(value.get_si());
+    ASSERT_TRUE(MatchDouble(to_double.Evaluate({value}), expected, 0)) << value;
+    ASSERT_EQ(in_place.Evaluate({value}, true), BigInt(expected)) << value;
+  }
+}
+
+TEST(FloatCircuitsTest, ConvertsToIntegersWithinARange) {
+  for (const Range& range : {Range{-2, 1}, Range{0, 255}, Range{-GetPowerOfTen(18), GetPowerOfTen(18)}}) {
+    const TestCircuit circuit({64}, [&](auto& builder, auto& words) {
+      const CheckedWord result =
+          ConvertToInteger(builder, UnpackDouble(builder, words[0]), range, Rounding::kHalfAwayFromZero);
+      return ConcatenateWords({{result.is_valid}, MaskWord(builder, result.is_valid, result.value)});
+    });
+    for (const double value : MakeTestDoubles(400)) {
+      const BigInt rounded = std::isfinite(value) ? std::round(value) : Limits::max();
+      const BigInt expected = range.Contains({rounded, rounded}) ? BigInt(2 * rounded + 1) : BigInt(0);
+      ASSERT_EQ(circuit.Evaluate({EncodeDouble(value)}, range.IsSigned()), expected) << value;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tercet
