@@ -21,4 +21,8 @@ struct BatchSpec {
   std::map<std::string, Snapshot> snapshots;
 };
 
+// The bytes from which a worker of the same organization restores `spec`. They omit the federation.
+std::string SerializeBatchSpec(const BatchSpec& spec);
+BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation);
+
 }  // namespace tercet

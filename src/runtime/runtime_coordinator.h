@@ -55,8 +55,8 @@ struct BatchProgress {
 
 struct RuntimeCoordinatorOptions {
   // Called at each computing party, on threads that may block, and again later if they throw. They may call
-  // the coordinator. Until FinishQuery, a lost checkpoint or a restart can deliver a query again, with the same
-  // or another attempt; all three parties eventually receive the same last attempt.
+  // the coordinator. Until FinishQuery, a lost checkpoint or a restart can deliver a query again, with the
+  // same or another attempt; all three parties eventually receive the same last attempt.
   std::function<void(const QueryOutput&)> on_output;
   std::function<void(const QueryFailure&)> on_failure;
   RuntimeTimeouts timeouts;

@@ -1,9 +1,11 @@
 // Reads the files of a worker of the same organization: segments and the outputs of local tasks.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <stop_token>
 #include <string>
+#include <tuple>
 
 namespace tercet {
 
@@ -13,10 +15,12 @@ struct WorkerFile {
   std::string address;  // the worker's "host:port"
   std::string name;     // meaningful to that worker only
 
+  static constexpr auto kFields = std::tuple(&WorkerFile::address, &WorkerFile::name);
   bool operator==(const WorkerFile&) const = default;
 };
 
 WorkerFile GetSegmentFile(const std::string& address, const std::string& segment_id);
+WorkerFile GetLocalOutputFile(const std::string& address, uint64_t run_id, size_t output);
 
 // Both block, and throw EnvironmentError if the worker is unreachable, the file is missing, or `stop_token`
 // requests a stop. For coordinators and workers.

@@ -1,0 +1,44 @@
+#include "runtime/batch_spec.h"
+
+#include <nlohmann/json.hpp>
+
+#include "catalog/serialization.h"
+
+namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, partition_rows, disabled_passes)
+
+std::string SerializeBatchSpec(const BatchSpec& spec) {
+  nlohmann::json json;
+  json["batch_id"] = spec.batch_id;
+  json["manifests"] = spec.catalog.manifests;
+  json["options"] = spec.options;
+  for (const auto& [table, rows] : spec.catalog.public_rows) json["public_rows"][table] = SerializeRows(rows);
+  for (const auto& [table, snapshot] : spec.snapshots) json["snapshots"][table] = SerializeSnapshot(snapshot);
+  for (const QueryText& query : spec.queries)
+    json["queries"].push_back(nlohmann::json::array({query.name, query.sql}));
+  std::string bytes;
+  nlohmann::json::to_cbor(json, bytes);
+  return bytes;
+}
+
+BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation) {
+  nlohmann::json json = nlohmann::json::from_cbor(bytes);
+  BatchSpec spec;
+  spec.catalog.federation = federation;
+  json.at("batch_id").get_to(spec.batch_id);
+  json.at("manifests").get_to(spec.catalog.manifests);
+  json.at("options").get_to(spec.options);
+  for (const auto& [table, rows] : json["public_rows"].items()) {
+    spec.catalog.public_rows[table] = DeserializeRows(rows);
+  }
+  for (const auto& [table, snapshot] : json["snapshots"].items()) {
+    spec.snapshots[table] = ParseSnapshot(snapshot.get<std::string>());
+  }
+  for (const nlohmann::json& query : json["queries"]) {
+    spec.queries.push_back({.name = query.at(0), .sql = query.at(1)});
+  }
+  return spec;
+}
+
+}  // namespace tercet

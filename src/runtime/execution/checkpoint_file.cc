@@ -1,0 +1,138 @@
+#include "runtime/execution/checkpoint_file.h"
+
+#include <array>
+#include <cstddef>
+#include <cstring>
+#include <format>
+
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+using Digest = std::array<char, 32>;
+
+constexpr std::array<char, 8> kMagic = {'T', 'E', 'R', 'C', 'E', 'T', 'C', 'K'};
+constexpr uint64_t kVersion = 1;
+
+struct SectionEntry {
+  uint64_t offset = 0;
+  uint64_t byte_count = 0;
+  Digest checksum{};
+};
+
+struct Footer {
+  Digest plan_digest{};
+  uint64_t task = 0;
+  uint64_t attempt = 0;
+  uint64_t lineage = 0;
+  uint64_t round_count = 0;
+  uint64_t has_shares = 0;
+  uint64_t table_offset = 0;
+  uint64_t section_count = 0;
+  Digest checksum{};  // of the fields above
+  uint64_t version = kVersion;
+  std::array<char, 8> magic = kMagic;
+};
+
+template <typename T>
+  requires std::has_unique_object_representations_v<T>
+std::string_view ViewBytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(T)};
+}
+
+template <typename T>
+T CopyFromBytes(const std::string& bytes) {
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof(T));
+  return value;
+}
+
+Digest ComputeFooterChecksum(const Footer& footer) {
+  return CopyFromBytes<Digest>(ComputeSha256(ViewBytes(footer).substr(0, offsetof(Footer, checksum))));
+}
+
+// Covers the section's identity too, so that no other attempt's or section's bytes pass for it.
+Digest ComputeSectionChecksum(AttemptId attempt, uint64_t section, std::string_view bytes) {
+  Sha256 hash;
+  hash.Update(ViewBytes(attempt));
+  hash.Update(ViewBytes(section));
+  hash.Update(bytes);
+  return CopyFromBytes<Digest>(hash.Finish());
+}
+
+}  // namespace
+
+CheckpointWriter::CheckpointWriter(const std::filesystem::path& path, CheckpointLabel label,
+                                   FileSystem& file_system)
+    : label_(std::move(label)), file_(file_system.OpenForWriting(path, WriteMode::kTruncateOwnerOnly)) {}
+
+void CheckpointWriter::AppendSection(std::string_view section) {
+  const uint64_t index = section_table_.size() / sizeof(SectionEntry);
+  const SectionEntry entry{offset_, section.size(),
+                           ComputeSectionChecksum(label_.record.attempt, index, section)};
+  file_->Append(section);
+  section_table_ += ViewBytes(entry);
+  offset_ += section.size();
+}
+
+void CheckpointWriter::FinishFile(bool needs_sync) {
+  Footer footer{.plan_digest = CopyFromBytes<Digest>(ComputeSha256(label_.plan_hash)),
+                .task = label_.task,
+                .attempt = label_.record.attempt,
+                .lineage = label_.record.lineage,
+                .round_count = label_.record.round_count,
+                .has_shares = label_.record.has_shares ? 1U : 0U,
+                .table_offset = offset_,
+                .section_count = section_table_.size() / sizeof(SectionEntry)};
+  footer.checksum = ComputeFooterChecksum(footer);
+  file_->Append(section_table_.append(ViewBytes(footer)));
+  if (needs_sync) file_->Sync();
+}
+
+CheckpointFile::CheckpointFile(const std::filesystem::path& path)
+    : path_(path), stream_(path, std::ios::binary | std::ios::ate) {
+  if (!stream_) ThrowCorruption("cannot be opened");
+  file_size_ = static_cast<uint64_t>(stream_.tellg());
+  const auto footer = CopyFromBytes<Footer>(ReadRange(file_size_ - sizeof(Footer), sizeof(Footer)));
+  if (footer.magic != kMagic) ThrowCorruption("has no footer");
+  if (footer.version != kVersion)
+    ThrowCorruption(std::format("has version {}, not {}", footer.version, kVersion));
+  if (footer.checksum != ComputeFooterChecksum(footer)) ThrowCorruption("has a corrupt footer");
+  plan_digest_ = ViewBytes(footer.plan_digest);
+  task_ = footer.task;
+  record_ = {footer.attempt, footer.lineage, footer.round_count, footer.has_shares != 0};
+  table_offset_ = footer.table_offset;
+  section_count_ = footer.section_count;
+}
+
+bool CheckpointFile::HasPlanHash(const std::string& plan_hash) const {
+  return plan_digest_ == ComputeSha256(plan_hash);
+}
+
+std::string CheckpointFile::ReadSection(size_t section) {
+  if (section >= section_count_) ThrowCorruption(std::format("has no section {}", section));
+  const auto entry = CopyFromBytes<SectionEntry>(
+      ReadRange(table_offset_ + section * sizeof(SectionEntry), sizeof(SectionEntry)));
+  std::string bytes = ReadRange(entry.offset, entry.byte_count);
+  if (entry.checksum != ComputeSectionChecksum(record_.attempt, section, bytes)) {
+    ThrowCorruption(std::format("has a corrupt section {}", section));
+  }
+  return bytes;
+}
+
+std::string CheckpointFile::ReadRange(uint64_t offset, uint64_t byte_count) {
+  if (offset > file_size_ || byte_count > file_size_ - offset) ThrowCorruption("is truncated");
+  std::string bytes(byte_count, '\0');
+  stream_.seekg(static_cast<std::streamoff>(offset));
+  if (!stream_.read(bytes.data(), static_cast<std::streamsize>(byte_count)))
+    ThrowCorruption("cannot be read");
+  return bytes;
+}
+
+void CheckpointFile::ThrowCorruption(const std::string& cause) const {
+  throw EnvironmentError(std::format("checkpoint {} {}", path_.string(), cause));
+}
+
+}  // namespace tercet

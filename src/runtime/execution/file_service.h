@@ -1,0 +1,37 @@
+// A worker's segments and local outputs: where they are, and their service to the organization's other nodes.
+#pragma once
+
+#include <filesystem>
+#include <stop_token>
+#include <string>
+
+#include "local/snapshot/segment_store.h"
+#include "runtime/records.h"
+
+namespace tercet {
+
+// Thread-safe.
+class FileService {
+ public:
+  // Registers its handler, and empties `run_directory`: local outputs are unsynced, so they do not outlive
+  // their process.
+  FileService(Transport& transport, std::string address, std::filesystem::path run_directory,
+              const SegmentStore& segments);
+
+  // Holds the outputs and temporary files of one run.
+  std::filesystem::path GetRunDirectory(RunId run) const { return run_directory_ / std::to_string(run); }
+
+  // The path of `file` if this worker holds it. Otherwise copies it to `copy_path`, and returns that.
+  std::filesystem::path ObtainFile(const WorkerFile& file, const std::filesystem::path& copy_path,
+                                   const std::stop_token& stop_token) const;
+
+ private:
+  std::filesystem::path ResolveName(const std::string& name) const;
+
+  Transport& transport_;
+  const std::string address_;
+  const std::filesystem::path run_directory_;
+  const SegmentStore& segments_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,32 @@
+#include "runtime/execution/job_loader.h"
+
+#include "common/crypto.h"
+#include "runtime/protocol.h"
+
+namespace tercet {
+
+Routine LoadJob(WorkerServices& services, const JobEnvironment& environment,
+                std::shared_ptr<JobContent> content, std::shared_ptr<Run> run) {
+  co_await services.blocking_pool.SwitchThread();
+  Message request;
+  request.header = content->id;
+  const Message response = services.transport.Call(environment.coordinator, kReadJobDescription,
+                                                   std::move(request), {.stop_token = run->GetStopToken()});
+  if (ComputeSha256Hex(response.payload.GetBytes()) != content->fingerprint) {
+    throw EnvironmentError("the coordinator has replaced the job's description");
+  }
+  const JobDescription description = ParseJobDescription(response.payload.GetBytes());
+  if (!description.IsBatch()) {
+    content->local_job = environment.options.job_factories.at(description.kind)(description.parameters);
+    co_return;
+  }
+  const auto batch = std::make_shared<LoadedBatch>(description, environment.federation, services.organization,
+                                                   environment.options, content->checkpoint_directory);
+  run->CheckNotStopped();
+  services.transport.GetEgressGate().AllowBatch(batch->spec.batch_id,
+                                                ListEgressRules(batch->graph, services.organization));
+  content->batch = batch;
+  content->local_job = {batch, batch->query_job.get()};
+}
+
+}  // namespace tercet

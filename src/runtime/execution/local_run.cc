@@ -1,0 +1,50 @@
+#include "runtime/execution/local_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/files.h"
+
+namespace tercet {
+namespace {
+
+// The worker then stops reporting the segment, so the task moves to the other replica.
+void RemoveCorruptSegments(SegmentStore& store, const std::vector<std::string>& segments) {
+  for (const std::string& segment : segments) {
+    if (!store.HasSegment(segment) || store.VerifySegment(segment)) continue;
+    spdlog::error("segment {} is corrupt; removing it", segment);
+    store.RemoveSegment(segment);
+  }
+}
+
+}  // namespace
+
+Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const LocalJob> job, RunId id,
+                     LocalAssignment assignment, std::shared_ptr<Run> run) {
+  co_await services.local_pool.SwitchThread();
+  run->CheckNotStopped();
+  const LocalTask& task = job->GetTasks().at(assignment.task);
+  if (assignment.inputs.size() != task.inputs.size() || assignment.segments.size() != task.segments.size()) {
+    throw EnvironmentError("the assignment refers to a run that this worker has dropped");
+  }
+  LocalTaskFiles files{.output_directory = services.files.GetRunDirectory(id)};
+  const std::filesystem::path copy_directory = files.output_directory / "copies";
+  size_t file_count = 0;
+  const auto obtain_file = [&](const WorkerFile& file) {
+    return services.files.ObtainFile(file, copy_directory / std::to_string(file_count++),
+                                     run->GetStopToken());
+  };
+  for (const WorkerFile& file : assignment.inputs) files.inputs.push_back(obtain_file(file));
+  for (const WorkerFile& file : assignment.segments) files.segments.push_back(obtain_file(file));
+  run->MarkEvaluating();
+
+  try {
+    job->RunTask(assignment.task, files, run->GetStopToken());
+  } catch (const EnvironmentError&) {
+    run->CheckNotStopped();
+    RemoveCorruptSegments(services.segments, task.segments);
+    throw;
+  }
+  GetSystemFileSystem().Remove(copy_directory);
+}
+
+}  // namespace tercet

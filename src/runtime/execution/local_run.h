@@ -1,0 +1,15 @@
+// One run of a local task.
+#pragma once
+
+#include <memory>
+
+#include "local/job.h"
+#include "runtime/execution/worker_services.h"
+
+namespace tercet {
+
+// Copies the inputs that other workers hold, and leaves the outputs in the run's directory.
+Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const LocalJob> job, RunId id,
+                     LocalAssignment assignment, std::shared_ptr<Run> run);
+
+}  // namespace tercet

@@ -1,0 +1,77 @@
+// One run on one worker: its state, and the concurrent operations that it consists of.
+#pragma once
+
+#include <condition_variable>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+
+#include "common/error.h"
+#include "runtime/records.h"
+#include "runtime/support/routine.h"
+#include "runtime/timeouts.h"
+
+namespace tercet {
+
+// A local output that a run reads is missing or corrupt.
+class UnreadableInputError : public EnvironmentError {
+ public:
+  using EnvironmentError::EnvironmentError;
+};
+
+// The runs of one worker. Thread-safe.
+class RunGroup {
+ public:
+  // `on_change` is called, from any thread, when the state of a run changes. It must not block.
+  explicit RunGroup(std::function<void()> on_change) : on_change_(std::move(on_change)) {}
+
+  // Returns once no run has a pending operation.
+  void WaitUntilIdle();
+
+ private:
+  friend class Run;
+
+  const std::function<void()> on_change_;
+  std::mutex mutex_;
+  std::condition_variable idle_condition_;
+  size_t operation_count_ = 0;
+};
+
+// A run is kDone when its last operation succeeds. The first error decides its state and stops its other
+// operations. Thread-safe. Create it with std::make_shared.
+class Run : public std::enable_shared_from_this<Run> {
+ public:
+  // Reports the end of one operation, with its exception or null. Call it exactly once.
+  using Completion = std::function<void(const std::exception_ptr&)>;
+
+  // `description` is for the log.
+  Run(RunGroup& group, TaskIndex task, std::string description);
+
+  // Begin an operation before the one that causes it completes.
+  Completion BeginOperation();
+  void StartRoutine(Routine routine) { std::move(routine).Start(BeginOperation()); }
+  void MarkEvaluating();
+  void RequestStop() { stop_source_.request_stop(); }
+
+  RunStatus GetStatus() const;
+  bool HasPendingOperations() const;
+  std::stop_token GetStopToken() const { return stop_source_.get_token(); }
+  // Throws EnvironmentError after RequestStop or an error.
+  void CheckNotStopped() const;
+
+ private:
+  void FinishOperation(const std::exception_ptr& error);
+
+  RunGroup& group_;
+  const std::string description_;
+  const RuntimeClock::time_point start_time_ = RuntimeClock::now();
+  std::stop_source stop_source_;
+  mutable std::mutex mutex_;
+  RunStatus status_;
+  size_t operation_count_ = 0;
+};
+
+}  // namespace tercet

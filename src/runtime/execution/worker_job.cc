@@ -1,0 +1,113 @@
+#include "runtime/execution/worker_job.h"
+
+#include <spdlog/spdlog.h>
+
+#include <format>
+#include <ranges>
+
+#include "runtime/execution/checkpoint_repair.h"
+#include "runtime/execution/input_supply.h"
+#include "runtime/execution/local_run.h"
+#include "runtime/execution/task_evaluation.h"
+
+namespace tercet {
+namespace {
+
+// A routine, so that an error in the assignment fails the run instead of the worker's pass.
+Routine StartSecretRoutines(WorkerServices& services, std::shared_ptr<LoadedBatch> batch,
+                            SecretAssignment assignment, std::shared_ptr<Run> run) {
+  const auto context = std::make_shared<SecretRun>(services, std::move(batch), std::move(assignment), run);
+  if (!services.router.AddInbox(context->assignment.run.id, context->inbox)) {
+    throw EnvironmentError("this worker has already executed the run");
+  }
+  if (context->assignment.run.IsRepair()) {
+    run->StartRoutine(RepairCheckpoint(context));
+    co_return;
+  }
+  StartInputSupply(context);
+  if (context->party != kNoParty) run->StartRoutine(EvaluateTask(context));
+}
+
+}  // namespace
+
+WorkerJob::WorkerJob(WorkerServices& services, const JobEnvironment& environment, JobContent content)
+    : services_(services),
+      environment_(environment),
+      content_(std::make_shared<JobContent>(std::move(content))) {}
+
+WorkerJob::~WorkerJob() {
+  if (loading_ != nullptr) loading_->RequestStop();
+  for (const Runs* runs : {&local_runs_, &secret_runs_}) {
+    for (const auto& run : std::views::values(*runs)) run->RequestStop();
+  }
+  if (const auto batch = GetBatch()) services_.transport.GetEgressGate().RevokeBatch(batch->spec.batch_id);
+}
+
+JobReport WorkerJob::ApplyAssignment(const JobAssignment& assignment) {
+  JobReport report{.fingerprint = content_->fingerprint, .loading = UpdateLoading()};
+  if (!is_loaded_) return report;
+  report.local_runs = UpdateRuns(assignment.local_runs, local_runs_);
+  if (content_->batch == nullptr) return report;
+  report.secret_runs = UpdateRuns(assignment.secret_runs, secret_runs_);
+  for (const auto& [task, disposal] : assignment.disposals) {
+    try {
+      content_->batch->checkpoints.DisposeCheckpoint(task, disposal);
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("{}: {}", content_->id, error.what());
+    }
+  }
+  // Read after the runs' states, so that a run is never reported done without its checkpoint.
+  report.checkpoints = content_->batch->checkpoints.ListRecords();
+  return report;
+}
+
+// While it retries, the job keeps its failed status, so that the batch does not wait for this worker.
+RunStatus WorkerJob::UpdateLoading() {
+  const auto now = RuntimeClock::now();
+  if (loading_ != nullptr && !loading_->HasPendingOperations()) {
+    loading_status_ = std::exchange(loading_, nullptr)->GetStatus();
+    is_loaded_ = loading_status_.state == RunState::kDone;
+    if (!is_loaded_) loading_delay_.RecordFailure(now);
+  }
+  if (loading_ == nullptr && !is_loaded_ && !IsFatal(loading_status_.state) &&
+      loading_delay_.IsElapsed(now)) {
+    loading_ = std::make_shared<Run>(services_.runs, 0, content_->id + ": loading");
+    loading_->StartRoutine(LoadJob(services_, environment_, content_, loading_));
+  }
+  return loading_status_;
+}
+
+template <typename Assignment>
+std::map<RunId, RunStatus> WorkerJob::UpdateRuns(const std::map<RunId, Assignment>& assignments, Runs& runs) {
+  std::erase_if(runs, [&](const auto& entry) {
+    if (assignments.contains(entry.first)) return false;
+    entry.second->RequestStop();
+    return true;
+  });
+  std::map<RunId, RunStatus> statuses;
+  for (const auto& [id, assignment] : assignments) {
+    std::shared_ptr<Run>& run = runs[id];
+    if (run == nullptr) run = StartRun(id, assignment);
+    statuses[id] = run->GetStatus();
+  }
+  return statuses;
+}
+
+std::shared_ptr<Run> WorkerJob::StartRun(RunId id, const LocalAssignment& assignment) {
+  const std::string& name = content_->local_job->GetTasks().at(assignment.task).name;
+  auto run = std::make_shared<Run>(services_.runs, assignment.task,
+                                   std::format("{}: local run {:x} of {}", content_->id, id, name));
+  run->StartRoutine(RunLocalTask(services_, content_->local_job, id, assignment, run));
+  return run;
+}
+
+std::shared_ptr<Run> WorkerJob::StartRun(RunId id, const SecretAssignment& assignment) {
+  auto run = std::make_shared<Run>(
+      services_.runs, assignment.task,
+      std::format("{}: {} run {:x} of {}", content_->id, assignment.run.IsRepair() ? "repair" : "secret", id,
+                  content_->batch->graph.DescribeTask(assignment.task)));
+  run->StartRoutine(StartSecretRoutines(services_, content_->batch, assignment, run));
+  return run;
+}
+
+}  // namespace tercet

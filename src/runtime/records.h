@@ -1,0 +1,254 @@
+// The four states that nodes publish to each other (support/state_replication.h):
+//
+//   worker --WorkerReport--> coordinator --OrganizationReport--> leader
+//   worker <--WorkerAssignment-- coordinator <--Schedule-- leader
+//
+// The leader is the first computing party's coordinator. Its two states cross organizations, so they hold
+// public metadata only.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "runtime/worker_file.h"
+
+namespace tercet {
+
+// Of a secret task in its TaskGraph, or of a local task in its LocalJob.
+using TaskIndex = size_t;
+// A run is one execution of a local task, of a secret task, or of a repair. IDs are random; zero is "none".
+using RunId = uint64_t;
+// The run that evaluated a secret task. A repair keeps the attempt.
+using AttemptId = RunId;
+
+inline constexpr int kNoParty = -1;
+
+// One process. A run is bound to one incarnation in each organization, which executes it at most once.
+struct WorkerId {
+  std::string name;
+  std::string address;
+  uint64_t incarnation = 0;
+
+  static constexpr auto kFields = std::tuple(&WorkerId::name, &WorkerId::address, &WorkerId::incarnation);
+  bool operator==(const WorkerId&) const = default;
+};
+
+// Of a run in one organization, or of loading a job on one worker.
+enum class RunState {
+  kOffered,     // a worker is reserved, and the leader has not started the run
+  kStarted,     // reading inputs
+  kEvaluating,  // has all inputs, so the loss of their source is harmless
+  kDone,
+  kFailed,       // by the environment: another run may succeed
+  kInputFailed,  // likewise, but the local outputs that it read must be recomputed
+  kRejected,     // by a UserError
+  kBroken,       // by an InternalError
+};
+
+constexpr bool IsActive(RunState state) { return state < RunState::kDone; }
+constexpr bool IsRetryable(RunState state) {
+  return state == RunState::kFailed || state == RunState::kInputFailed;
+}
+constexpr bool IsFatal(RunState state) { return state >= RunState::kRejected; }
+
+struct CheckpointRecord {
+  AttemptId attempt = 0;
+  uint64_t lineage = 0;      // XOR of the attempts of the upstream tasks
+  uint64_t round_count = 0;  // of the longest chain of messages that ends in this task
+  bool has_shares = false;   // false once no task needs them
+
+  using Self = CheckpointRecord;
+  static constexpr auto kFields =
+      std::tuple(&Self::attempt, &Self::lineage, &Self::round_count, &Self::has_shares);
+  bool operator==(const CheckpointRecord&) const = default;
+};
+
+// ---- Worker to coordinator
+
+struct RunStatus {
+  TaskIndex task = 0;
+  RunState state = RunState::kStarted;
+  std::string error;  // may hold private values
+
+  static constexpr auto kFields = std::tuple(&RunStatus::task, &RunStatus::state, &RunStatus::error);
+  bool operator==(const RunStatus&) const = default;
+};
+
+// A job is a batch, or a LocalJobRequest.
+struct JobReport {
+  std::string fingerprint;
+  RunStatus loading;
+  std::map<RunId, RunStatus> local_runs;
+  std::map<RunId, RunStatus> secret_runs;
+  std::map<TaskIndex, CheckpointRecord> checkpoints;
+
+  using Self = JobReport;
+  static constexpr auto kFields = std::tuple(&Self::fingerprint, &Self::loading, &Self::local_runs,
+                                             &Self::secret_runs, &Self::checkpoints);
+  bool operator==(const JobReport&) const = default;
+};
+
+struct WorkerReport {
+  WorkerId id;
+  size_t thread_count = 0;
+  uint64_t memory_budget_bytes = 0;
+  std::set<std::string> segments;
+  std::map<std::string, JobReport> jobs;
+
+  using Self = WorkerReport;
+  static constexpr auto kFields =
+      std::tuple(&Self::id, &Self::thread_count, &Self::memory_budget_bytes, &Self::segments, &Self::jobs);
+  bool operator==(const WorkerReport&) const = default;
+};
+
+// ---- Leader to coordinator
+
+struct RunDirective {
+  RunId id = 0;
+  uint64_t ticket = 0;  // all parties reserve memory in the order of tickets, so they cannot deadlock
+  uint64_t lineage = 0;
+  int repaired_party = kNoParty;  // if set, the run restores that party's checkpoint instead of evaluating
+  std::map<std::string, WorkerId> participants;  // by organization; empty until the leader starts the run
+
+  using Self = RunDirective;
+  static constexpr auto kFields =
+      std::tuple(&Self::id, &Self::ticket, &Self::lineage, &Self::repaired_party, &Self::participants);
+  bool operator==(const RunDirective&) const = default;
+  bool IsStarted() const { return !participants.empty(); }
+  bool IsRepair() const { return repaired_party != kNoParty; }
+};
+
+struct TaskDirective {
+  AttemptId attempt = 0;   // the completed attempt that every consumer reads
+  bool is_needed = false;  // by an unfinished query, directly or through incomplete tasks
+  bool is_broken = false;  // an InternalError prevents completion
+  RunDirective run;
+
+  using Self = TaskDirective;
+  static constexpr auto kFields = std::tuple(&Self::attempt, &Self::is_needed, &Self::is_broken, &Self::run);
+  bool operator==(const TaskDirective&) const = default;
+  bool IsOutstanding() const { return is_needed && attempt == 0; }
+};
+
+struct BatchSchedule {
+  std::string plan_hash;
+  std::string failure;                       // if not empty, every unfinished query fails with it
+  std::map<TaskIndex, TaskDirective> tasks;  // all tasks; none until the three parties have reported
+  std::set<std::string> waiting_for;
+
+  using Self = BatchSchedule;
+  static constexpr auto kFields =
+      std::tuple(&Self::plan_hash, &Self::failure, &Self::tasks, &Self::waiting_for);
+  bool operator==(const BatchSchedule&) const = default;
+};
+
+using Schedule = std::map<std::string, BatchSchedule>;  // by batch ID
+
+// ---- Coordinator to leader
+
+// An organization's part in a run.
+struct Participation {
+  RunId run = 0;
+  RunState state = RunState::kOffered;
+  WorkerId worker;
+
+  using Self = Participation;
+  static constexpr auto kFields = std::tuple(&Self::run, &Self::state, &Self::worker);
+  bool operator==(const Participation&) const = default;
+};
+
+struct BatchReport {
+  std::string plan_hash;
+  bool is_ready = false;   // every live worker, and at least one, has reported its checkpoints
+  bool is_broken = false;  // an InternalError prevents loading the batch
+  // The outstanding tasks whose inputs this organization can supply (kOffered), or never will (kBroken).
+  std::map<TaskIndex, Participation> supplies;
+  std::map<TaskIndex, Participation> runs;
+  std::map<TaskIndex, CheckpointRecord> checkpoints;
+  std::set<std::string> waiting_for;
+
+  using Self = BatchReport;
+  static constexpr auto kFields =
+      std::tuple(&Self::plan_hash, &Self::is_ready, &Self::is_broken, &Self::supplies, &Self::runs,
+                 &Self::checkpoints, &Self::waiting_for);
+  bool operator==(const BatchReport&) const = default;
+};
+
+using OrganizationReport = std::map<std::string, BatchReport>;  // by batch ID
+
+// ---- Coordinator to worker
+
+// The lists are parallel to those of the LocalTask, and are omitted once the worker has reported the run.
+struct LocalAssignment {
+  TaskIndex task = 0;
+  std::vector<WorkerFile> inputs;
+  std::vector<WorkerFile> segments;
+
+  using Self = LocalAssignment;
+  static constexpr auto kFields = std::tuple(&Self::task, &Self::inputs, &Self::segments);
+  bool operator==(const LocalAssignment&) const = default;
+};
+
+struct CheckpointSource {
+  std::string address;
+  CheckpointRecord record;
+
+  static constexpr auto kFields = std::tuple(&CheckpointSource::address, &CheckpointSource::record);
+  bool operator==(const CheckpointSource&) const = default;
+};
+
+struct SecretAssignment {
+  TaskIndex task = 0;
+  RunDirective run;
+  std::map<TaskIndex, CheckpointSource> checkpoints;  // of the upstream tasks, or of the task to repair
+  std::map<size_t, WorkerFile> partition_files;       // by layout
+
+  using Self = SecretAssignment;
+  static constexpr auto kFields =
+      std::tuple(&Self::task, &Self::run, &Self::checkpoints, &Self::partition_files);
+  bool operator==(const SecretAssignment&) const = default;
+};
+
+struct CheckpointDisposal {
+  AttemptId attempt = 0;
+  bool keeps_record = false;
+
+  using Self = CheckpointDisposal;
+  static constexpr auto kFields = std::tuple(&Self::attempt, &Self::keeps_record);
+  bool operator==(const CheckpointDisposal&) const = default;
+};
+
+// A worker stops each run that is not listed, and deletes its local outputs.
+struct JobAssignment {
+  std::string fingerprint;
+  std::map<RunId, LocalAssignment> local_runs;
+  std::map<RunId, SecretAssignment> secret_runs;
+  std::map<TaskIndex, CheckpointDisposal> disposals;
+
+  using Self = JobAssignment;
+  static constexpr auto kFields =
+      std::tuple(&Self::fingerprint, &Self::local_runs, &Self::secret_runs, &Self::disposals);
+  bool operator==(const JobAssignment&) const = default;
+};
+
+// A worker deletes all files of each job that is not listed.
+struct WorkerAssignment {
+  uint64_t incarnation = 0;  // any other incarnation ignores the assignment
+  std::map<std::string, JobAssignment> jobs;
+
+  static constexpr auto kFields = std::tuple(&WorkerAssignment::incarnation, &WorkerAssignment::jobs);
+  bool operator==(const WorkerAssignment&) const = default;
+};
+
+// The value of `key`, or null.
+template <typename Map>
+auto* FindValue(Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+}  // namespace tercet

@@ -1,0 +1,160 @@
+#include "runtime/runtime_worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+#include <ranges>
+
+#include "common/crypto.h"
+#include "common/files.h"
+#include "runtime/execution/worker_job.h"
+#include "runtime/protocol.h"
+#include "runtime/support/byte_list.h"
+#include "runtime/support/reconcile_loop.h"
+#include "runtime/support/state_replication.h"
+
+namespace tercet {
+namespace {
+
+// A message may reach a worker before its run does. If the run never comes, the sender's run fails.
+constexpr std::chrono::seconds kEarlyMessageTimeout{30};
+constexpr uint64_t kCheckpointResponseBytes = uint64_t{16} << 20;
+
+// Job IDs are chosen by users, so they are not used as file names.
+std::string GetDirectoryName(const std::string& job_id) { return ComputeSha256Hex(job_id); }
+
+}  // namespace
+
+class RuntimeWorker::Implementation {
+ public:
+  Implementation(Transport& transport, const NodeConfig& config, Federation federation,
+                 SegmentStore& segments, RuntimeWorkerOptions options)
+      : environment_{
+            std::move(federation), std::move(options), {config.organization, config.coordinator_address}},
+        checkpoint_directory_(config.state_directory / "runtime" / "checkpoints"),
+        run_directory_(config.state_directory / "runtime" / "runs"),
+        report_{.id = {config.name,
+                       config.advertised_address.empty() ? transport.GetListenAddress()
+                                                         : config.advertised_address,
+                       GenerateRandomId()},
+                .thread_count = config.thread_count,
+                .memory_budget_bytes = config.memory_budget_bytes},
+        publisher_(std::make_shared<StatePublisher<WorkerReport>>(
+            transport, environment_.coordinator, kUpdateWorkerReport, environment_.options.timeouts)),
+        services_(transport, report_.id, run_directory_, config.thread_count, segments,
+                  [this] { loop_.RequestPass(); }) {
+    transport.RegisterHandler(kUpdateWorkerAssignment, [this](const Request& request) {
+      const std::lock_guard lock(mutex_);
+      return assignment_.ApplyUpdate(request.header, [this] { loop_.RequestPass(); });
+    });
+    transport.RegisterHandler(kReadCheckpoints,
+                              [this](const Request& request) { return ReadCheckpoints(request); });
+    loop_.Start(environment_.options.timeouts.heartbeat_interval, [this] { RunPass(); });
+    cleanup_loop_.Start(environment_.options.timeouts.heartbeat_interval * 4,
+                        [this] { RemoveUnassignedFiles(); });
+  }
+
+  ~Implementation() {
+    cleanup_loop_.Stop();
+    loop_.Stop();
+    jobs_.clear();
+    services_.runs.WaitUntilIdle();
+  }
+
+ private:
+  Message ReadCheckpoints(const Request& request) {
+    const auto section_request = DecodeValue<SectionRequest>(request.header);
+    std::unique_lock lock(mutex_);
+    const WorkerJob* job = FindValue(jobs_, section_request.job_id);
+    const std::shared_ptr<LoadedBatch> batch = job == nullptr ? nullptr : job->GetBatch();
+    lock.unlock();
+    if (batch == nullptr) throw EnvironmentError("this worker has not loaded " + section_request.job_id);
+    std::string list;
+    for (const Payload& section :
+         batch->checkpoints.ReadSections(section_request.sections, kCheckpointResponseBytes)) {
+      AppendToByteList(section.GetBytes(), list);
+    }
+    return {.payload = Payload(std::move(list))};
+  }
+
+  // Null until the coordinator has addressed this process.
+  const WorkerAssignment* FindAssignment() const {
+    const WorkerAssignment& assignment = assignment_.GetState();
+    return assignment_.HasState() && assignment.incarnation == report_.id.incarnation ? &assignment : nullptr;
+  }
+
+  void RunPass() {
+    const auto now = RuntimeClock::now();
+    const std::vector<std::string> segments = services_.segments.ListSegments();
+    report_.segments = {segments.begin(), segments.end()};
+    services_.router.ExpireMessages(now - kEarlyMessageTimeout);
+    {
+      const std::lock_guard lock(mutex_);
+      if (const WorkerAssignment* assignment = FindAssignment()) ApplyAssignment(*assignment);
+    }
+    publisher_->PublishState(std::make_shared<const WorkerReport>(report_));
+  }
+
+  void ApplyAssignment(const WorkerAssignment& assignment) {
+    std::erase_if(jobs_, [&](const auto& entry) {
+      const JobAssignment* job = FindValue(assignment.jobs, entry.first);
+      return job == nullptr || job->fingerprint != entry.second.GetFingerprint();
+    });
+    report_.jobs.clear();
+    for (const auto& [job_id, job] : assignment.jobs) {
+      if (job.fingerprint.empty()) continue;
+      if (!jobs_.contains(job_id)) {
+        jobs_.try_emplace(
+            job_id, services_, environment_,
+            JobContent{job_id, job.fingerprint, checkpoint_directory_ / GetDirectoryName(job_id)});
+      }
+      report_.jobs[job_id] = jobs_.at(job_id).ApplyAssignment(job);
+    }
+  }
+
+  // Lists the directories before it reads the assignment: a directory that existed then, and is not assigned
+  // now, is not in use. A stopped run that writes a late file loses it in the next pass.
+  void RemoveUnassignedFiles() {
+    FileSystem& file_system = GetSystemFileSystem();
+    std::set<std::filesystem::path> unassigned_paths;
+    for (const std::filesystem::path& parent : {checkpoint_directory_, run_directory_}) {
+      for (const std::string& name : file_system.ListDirectory(parent))
+        unassigned_paths.insert(parent / name);
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      const WorkerAssignment* assignment = FindAssignment();
+      if (assignment == nullptr) return;
+      for (const auto& [job_id, job] : assignment->jobs) {
+        unassigned_paths.erase(checkpoint_directory_ / GetDirectoryName(job_id));
+        for (const RunId id : std::views::keys(job.local_runs))
+          unassigned_paths.erase(services_.files.GetRunDirectory(id));
+        for (const RunId id : std::views::keys(job.secret_runs))
+          unassigned_paths.erase(services_.files.GetRunDirectory(id));
+      }
+    }
+    for (const std::filesystem::path& path : unassigned_paths) file_system.Remove(path);
+  }
+
+  const JobEnvironment environment_;
+  const std::filesystem::path checkpoint_directory_;
+  const std::filesystem::path run_directory_;
+  WorkerReport report_;  // only RunPass changes it
+  const std::shared_ptr<StatePublisher<WorkerReport>> publisher_;
+  ReconcileLoop loop_;
+  ReconcileLoop cleanup_loop_;  // separate, so that deleting large files delays no heartbeat
+  WorkerServices services_;
+
+  std::mutex mutex_;
+  StateMirror<WorkerAssignment> assignment_;
+  std::map<std::string, WorkerJob> jobs_;
+};
+
+RuntimeWorker::RuntimeWorker(Transport& transport, const NodeConfig& config, Federation federation,
+                             SegmentStore& segments, RuntimeWorkerOptions options)
+    : implementation_(std::make_unique<Implementation>(transport, config, std::move(federation), segments,
+                                                       std::move(options))) {}
+
+RuntimeWorker::~RuntimeWorker() = default;
+
+}  // namespace tercet

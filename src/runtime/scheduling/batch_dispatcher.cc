@@ -1,0 +1,248 @@
+#include "runtime/scheduling/batch_dispatcher.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tercet {
+namespace {
+
+// Added to each run's estimate, for its messages and bookkeeping.
+constexpr uint64_t kRunOverheadBytes = uint64_t{1} << 20;
+
+}  // namespace
+
+BatchDispatcher::BatchDispatcher(JobKey key, std::shared_ptr<const TaskGraph> graph, std::string organization,
+                                 std::shared_ptr<const QueryJob> query_job)
+    : key_(std::move(key)),
+      graph_(std::move(graph)),
+      organization_(std::move(organization)),
+      party_(graph_->FindParty(organization_)),
+      query_job_(std::move(query_job)),
+      is_outstanding_(graph_->GetTaskCount(), true) {
+  if (query_job_ != nullptr) local_scheduler_.emplace(key_, query_job_, std::vector<std::string>());
+}
+
+void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers& workers,
+                                     RuntimeClock::time_point now) {
+  schedule_ = schedule;
+  previous_runs_ = std::move(report_.runs);
+  report_ = {.plan_hash = graph_->GetPlan().hash};
+  checkpoints_.clear();
+  ObserveLoading(workers);
+  for (LiveWorker& worker : std::views::values(workers)) ObserveCheckpoints(worker);
+  if (local_scheduler_) local_scheduler_->ObserveWorkers(workers, now);
+
+  std::map<TaskIndex, StartedRun> old_runs = std::exchange(started_runs_, {});
+  if (schedule_ == nullptr) return;
+  for (const auto& [task, directive] : schedule_->tasks) {
+    is_outstanding_.at(task) = directive.IsOutstanding();
+    if (!directive.run.participants.contains(organization_)) continue;
+    StartedRun* old_run = FindValue(old_runs, task);
+    const bool is_known = old_run != nullptr && old_run->participation.run == directive.run.id;
+    StartedRun& run = started_runs_[task] = is_known ? std::move(*old_run) : CreateRun(task, directive.run);
+    ObserveRun(task, run, workers);
+  }
+}
+
+void BatchDispatcher::ObserveLoading(const LiveWorkers& workers) {
+  bool is_loading = false;
+  for (const auto& [name, worker] : workers) {
+    const JobReport* job = worker.FindJob(key_);
+    const RunState state = job == nullptr ? RunState::kStarted : job->loading.state;
+    is_loading |= IsActive(state);
+    report_.is_ready |= state == RunState::kDone;
+    report_.is_broken |= IsFatal(state);
+  }
+  report_.is_ready &= !is_loading;
+}
+
+// Collects the worker's checkpoints, and has it delete those that the leader has superseded or released.
+void BatchDispatcher::ObserveCheckpoints(LiveWorker& worker) {
+  const JobReport* job = worker.FindLoadedJob(key_);
+  if (job == nullptr) return;
+  auto& disposals = worker.assignment.jobs[key_.id].disposals;
+  for (const auto& [task, record] : job->checkpoints) {
+    if (const TaskDirective* directive = FindDirective(task)) {
+      if (record.attempt != directive->attempt && record.attempt != directive->run.id) {
+        disposals[task] = {.attempt = record.attempt};
+        continue;
+      }
+      if (!directive->is_needed && record.has_shares) {
+        disposals[task] = {.attempt = record.attempt, .keeps_record = true};
+      }
+    }
+    HeldCheckpoint& held = checkpoints_[task];
+    if (!held.record.has_shares) held = {worker.GetId(), record};
+  }
+}
+
+// The run is kFailed if an input no longer exists.
+BatchDispatcher::StartedRun BatchDispatcher::CreateRun(TaskIndex task, const RunDirective& directive) const {
+  StartedRun run{
+      .participation = {directive.id, RunState::kStarted, directive.participants.at(organization_)},
+      .assignment = {.task = task, .run = directive}};
+  std::vector<TaskIndex> source_tasks;
+  if (party_ != kNoParty && party_ != directive.repaired_party) {
+    source_tasks = directive.IsRepair() ? std::vector{task} : graph_->ListUpstreamTasks(task);
+  }
+  for (const TaskIndex source_task : source_tasks) {
+    if (const HeldCheckpoint* held = FindShares(source_task)) {
+      run.assignment.checkpoints[source_task] = {held->worker.address, held->record};
+      if (std::ranges::count(run.sources, held->worker) == 0) run.sources.push_back(held->worker);
+    } else {
+      run.participation.state = RunState::kFailed;
+    }
+  }
+  if (directive.IsRepair()) return run;
+  for (const auto& [layout, output] : ListPartitionOutputs(task)) {
+    if (const auto held = local_scheduler_->FindOutput(output)) {
+      run.assignment.partition_files[layout] = held->file;
+      run.sources.push_back(held->worker);
+    } else {
+      run.participation.state = RunState::kFailed;
+    }
+  }
+  return run;
+}
+
+void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& workers) {
+  RunState& state = run.participation.state;
+  LiveWorker* worker = FindLiveWorker(workers, run.participation.worker);
+  const JobReport* job = worker == nullptr ? nullptr : worker->FindLoadedJob(key_);
+  if (IsActive(state)) {
+    const RunStatus* status = job == nullptr ? nullptr : FindValue(job->secret_runs, run.participation.run);
+    if (status != nullptr) state = status->state;
+    const bool has_lost_source = std::ranges::any_of(
+        run.sources, [&](const WorkerId& source) { return FindLiveWorker(workers, source) == nullptr; });
+    if (job == nullptr || (state == RunState::kStarted && has_lost_source)) state = RunState::kFailed;
+    if (state == RunState::kInputFailed) {
+      for (const auto& [layout, output] : ListPartitionOutputs(task))
+        local_scheduler_->DiscardOutputs(output.task);
+    }
+  }
+  report_.runs[task] = run.participation;
+  if (worker == nullptr || state > RunState::kDone) return;
+  worker->assignment.jobs[key_.id].secret_runs[run.participation.run] = run.assignment;
+  if (IsActive(state) && party_ != kNoParty)
+    worker->secret_memory_bytes += EstimateMemory(task, run.assignment.run);
+}
+
+std::map<uint64_t, TaskIndex> BatchDispatcher::ListProposals() const {
+  std::map<uint64_t, TaskIndex> proposals;
+  if (schedule_ == nullptr || party_ == kNoParty) return proposals;
+  for (const auto& [task, directive] : schedule_->tasks) {
+    if (directive.run.id != 0 && !directive.run.IsStarted()) proposals[directive.run.ticket] = task;
+  }
+  return proposals;
+}
+
+bool BatchDispatcher::OfferWorker(TaskIndex task, LiveWorkers& workers) {
+  const RunDirective& run = FindDirective(task)->run;
+  const uint64_t memory_bytes = EstimateMemory(task, run);
+  const Participation* previous = FindValue(previous_runs_, task);
+  const bool was_offered = previous != nullptr && previous->run == run.id;
+  const std::string preferred_worker = FindPreferredWorker(task);
+  // The leader may be starting the previous offer, so it stands if it can. Otherwise the least loaded worker
+  // wins, and the one with the task's inputs wins a tie.
+  const auto get_rank = [&](const LiveWorker& worker) {
+    return std::tuple(!was_offered || previous->worker != worker.GetId(),
+                      worker.secret_memory_bytes / worker.report->thread_count,
+                      worker.GetId().name != preferred_worker);
+  };
+  LiveWorker* best_worker = nullptr;
+  for (LiveWorker& worker : std::views::values(workers)) {
+    if (worker.FindLoadedJob(key_) == nullptr || !worker.CanAdmitSecretRun(memory_bytes)) continue;
+    if (best_worker == nullptr || get_rank(worker) < get_rank(*best_worker)) best_worker = &worker;
+  }
+  if (best_worker == nullptr) return false;
+  best_worker->secret_memory_bytes += memory_bytes;
+  report_.runs[task] = {run.id, RunState::kOffered, best_worker->GetId()};
+  return true;
+}
+
+void BatchDispatcher::ReportQueuedTask() {
+  if (report_.is_ready) report_.waiting_for.insert("free memory at " + organization_);
+}
+
+BatchReport BatchDispatcher::AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now) {
+  std::vector<const LiveWorker*> loaded_workers;
+  for (const LiveWorker& worker : std::views::values(workers)) {
+    if (worker.FindLoadedJob(key_) != nullptr) loaded_workers.push_back(&worker);
+  }
+  std::set<TaskIndex> required_tasks;
+  for (TaskIndex task = 0; task < graph_->GetTaskCount(); ++task) {
+    if (!is_outstanding_[task] || !graph_->GetStage(task).supplies.contains(organization_)) continue;
+    for (const auto& [layout, output] : ListPartitionOutputs(task)) required_tasks.insert(output.task);
+    if (!loaded_workers.empty()) ReportSupply(task, loaded_workers);
+  }
+  if (local_scheduler_) {
+    local_scheduler_->AssignRuns(required_tasks, workers, now);
+    const std::string& obstacle = local_scheduler_->GetObstacle();
+    if (!obstacle.empty()) report_.waiting_for.insert(obstacle + " at " + organization_);
+  }
+  for (const auto& [task, held] : checkpoints_) report_.checkpoints[task] = held.record;
+  return report_;
+}
+
+void BatchDispatcher::ReportSupply(TaskIndex task, const std::vector<const LiveWorker*>& loaded_workers) {
+  Participation supply{.worker = loaded_workers[task % loaded_workers.size()]->GetId()};
+  bool is_complete = true;
+  for (const auto& [layout, output] : ListPartitionOutputs(task)) {
+    if (const auto held = local_scheduler_->FindOutput(output)) {
+      supply.worker = held->worker;
+    } else if (local_scheduler_->FindFatalError(output.task) != nullptr) {
+      supply.state = RunState::kBroken;
+    } else {
+      is_complete = false;
+    }
+  }
+  if (is_complete || IsFatal(supply.state)) report_.supplies[task] = supply;
+}
+
+std::optional<CheckpointSource> BatchDispatcher::FindCompletedCheckpoint(TaskIndex task) const {
+  const HeldCheckpoint* held = FindShares(task);
+  if (held == nullptr) return std::nullopt;
+  return CheckpointSource{held->worker.address, held->record};
+}
+
+const TaskDirective* BatchDispatcher::FindDirective(TaskIndex task) const {
+  return schedule_ == nullptr ? nullptr : FindValue(schedule_->tasks, task);
+}
+
+const BatchDispatcher::HeldCheckpoint* BatchDispatcher::FindShares(TaskIndex task) const {
+  const TaskDirective* directive = FindDirective(task);
+  const HeldCheckpoint* held = FindValue(checkpoints_, task);
+  if (directive == nullptr || held == nullptr) return nullptr;
+  return held->record.attempt == directive->attempt && held->record.has_shares ? held : nullptr;
+}
+
+std::map<size_t, LocalOutput> BatchDispatcher::ListPartitionOutputs(TaskIndex task) const {
+  std::map<size_t, LocalOutput> outputs;
+  if (const StageSupply* supply = FindValue(graph_->GetStage(task).supplies, organization_)) {
+    for (const size_t layout : supply->layouts) {
+      outputs[layout] = query_job_->GetPartitionOutput(layout, graph_->GetPartition(task));
+    }
+  }
+  return outputs;
+}
+
+std::string BatchDispatcher::FindPreferredWorker(TaskIndex task) const {
+  if (const HeldCheckpoint* held = FindShares(task)) return held->worker.name;
+  for (const auto& [stage, reads_all_partitions] : graph_->GetStage(task).dependencies) {
+    if (reads_all_partitions) continue;
+    const HeldCheckpoint* held =
+        FindShares(graph_->GetStages()[stage].first_task + graph_->GetPartition(task));
+    if (held != nullptr) return held->worker.name;
+  }
+  for (const auto& [layout, output] : ListPartitionOutputs(task)) {
+    if (const auto held = local_scheduler_->FindOutput(output)) return held->worker.name;
+  }
+  return {};
+}
+
+uint64_t BatchDispatcher::EstimateMemory(TaskIndex task, const RunDirective& run) const {
+  const StageNode& stage = graph_->GetStage(task);
+  return kRunOverheadBytes + (run.IsRepair() ? 2 * stage.checkpoint_bytes : stage.memory_bytes);
+}
+
+}  // namespace tercet

@@ -1,0 +1,290 @@
+#include "runtime/scheduling/batch_leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/support/random_id.h"
+
+namespace tercet {
+namespace {
+
+// Any two parties' shares determine the third's.
+constexpr int kRepairHolderCount = 2;
+
+}  // namespace
+
+void BatchLeader::Summary::AddSummary(const Summary& other) {
+  is_complete &= other.is_complete;
+  is_available &= other.is_available;
+  is_broken |= other.is_broken;
+  lineage ^= other.lineage;
+}
+
+BatchLeader::Summary BatchLeader::Task::GetSummary() const {
+  return {.is_complete = directive.attempt != 0,
+          .is_available = holder_count == kPartyCount,
+          .is_broken = directive.is_broken,
+          .lineage = directive.attempt};
+}
+
+BatchLeader::BatchLeader(std::shared_ptr<const TaskGraph> graph)
+    : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()) {}
+
+BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
+                                          const std::set<size_t>& finished_queries,
+                                          RuntimeClock::time_point now, uint64_t& next_ticket) {
+  waiting_for_.clear();
+  late_suppliers_.clear();
+  // While a computing party is silent, its checkpoints are unknown rather than lost, so nothing changes.
+  if (CheckReports(reports)) {
+    do {
+      ObserveTasks(now);
+      has_adopted_checkpoints_ = true;
+      MarkNeededTasks(finished_queries);
+    } while (ForgetLostAttempts());
+    for (TaskIndex index = 0; index < tasks_.size(); ++index) AdvanceRun(index, now, next_ticket);
+    for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of " + supplier);
+  }
+  BatchSchedule schedule{
+      .plan_hash = graph_->GetPlan().hash, .failure = failure_, .waiting_for = waiting_for_};
+  if (has_adopted_checkpoints_ && failure_.empty()) {
+    for (TaskIndex index = 0; index < tasks_.size(); ++index) {
+      schedule.tasks.emplace_hint(schedule.tasks.end(), index, tasks_[index].directive);
+    }
+  }
+  return schedule;
+}
+
+// Returns whether scheduling can proceed.
+bool BatchLeader::CheckReports(const BatchReports& reports) {
+  reports_ = reports;
+  bool are_parties_ready = true;
+  for (const std::string& organization : graph_->GetOrganizations()) {
+    const auto entry = reports_.find(organization);
+    const BatchReport* report = entry == reports_.end() ? nullptr : entry->second;
+    if (report != nullptr && failure_.empty()) {
+      waiting_for_.insert(report->waiting_for.begin(), report->waiting_for.end());
+      if (report->plan_hash != graph_->GetPlan().hash) {
+        failure_ = organization + " and " + graph_->GetParties()[0] +
+                   " compiled different plans; check that their versions and federation files are equal";
+      } else if (report->is_broken) {
+        failure_ = "an internal error occurred at " + organization + "; its log has the details";
+      }
+    }
+    if (graph_->FindParty(organization) != kNoParty && (report == nullptr || !report->is_ready)) {
+      are_parties_ready = false;
+      AddDelay(organization, "the workers of " + organization);
+    }
+  }
+  return are_parties_ready && failure_.empty();
+}
+
+void BatchLeader::ObserveTasks(RuntimeClock::time_point now) {
+  const std::vector<StageNode>& stages = graph_->GetStages();
+  std::vector<Summary> stage_summaries(stages.size());
+  for (TaskIndex index = 0; index < tasks_.size(); ++index) {
+    Task& task = tasks_[index];
+    TaskDirective& directive = task.directive;
+    task.upstream = {};
+    for (const auto& [stage, reads_all_partitions] : graph_->GetStage(index).dependencies) {
+      task.upstream.AddSummary(
+          reads_all_partitions ? stage_summaries[stage]
+                               : tasks_[stages[stage].first_task + graph_->GetPartition(index)].GetSummary());
+    }
+    const auto is_current = [&](uint64_t lineage) {
+      return task.upstream.is_complete && lineage == task.upstream.lineage;
+    };
+    if (!is_current(task.lineage)) directive.attempt = 0;
+    if (!is_current(directive.run.lineage) || (directive.run.IsRepair() && directive.attempt == 0)) {
+      directive.run = {};
+    }
+    if (!has_adopted_checkpoints_ && task.upstream.is_complete) AdoptCheckpoints(index);
+    if (directive.run.IsStarted()) ObserveRun(index, now);
+    task.holder_count = CountHolders(index, directive.attempt);
+    const bool needs_run = directive.attempt == 0 || task.holder_count == kRepairHolderCount;
+    directive.is_broken =
+        (needs_run && task.has_internal_error) || (directive.attempt == 0 && task.upstream.is_broken);
+    stage_summaries[graph_->GetStageIndex(index)].AddSummary(task.GetSummary());
+  }
+}
+
+// After a restart: of the attempts that read the adopted upstream attempts, the one that most parties know.
+void BatchLeader::AdoptCheckpoints(TaskIndex index) {
+  Task& task = tasks_[index];
+  std::map<AttemptId, int> record_counts;
+  for (const std::string& party : graph_->GetParties()) {
+    const CheckpointRecord* record = FindValue(reports_.at(party)->checkpoints, index);
+    if (record != nullptr && record->lineage == task.upstream.lineage) ++record_counts[record->attempt];
+  }
+  if (record_counts.empty()) return;
+  task.directive.attempt =
+      std::ranges::max_element(record_counts, {}, [](auto entry) { return entry.second; })->first;
+  task.lineage = task.upstream.lineage;
+}
+
+void BatchLeader::ObserveRun(TaskIndex index, RuntimeClock::time_point now) {
+  Task& task = tasks_[index];
+  const RunDirective& run = task.directive.run;
+  const bool have_parties_inputs = std::ranges::all_of(graph_->GetParties(), [&](const std::string& party) {
+    const Participation* participation = FindParticipation(party, index);
+    return participation != nullptr && participation->state >= RunState::kEvaluating;
+  });
+  std::string failed_organization;
+  for (const std::string& organization : std::views::keys(run.participants)) {
+    const Participation* participation = FindParticipation(organization, index);
+    if (participation == nullptr || participation->state <= RunState::kDone) continue;
+    if (have_parties_inputs && graph_->FindParty(organization) == kNoParty) continue;
+    failed_organization = organization;
+    task.has_internal_error |= IsFatal(participation->state);
+  }
+
+  const AttemptId attempt = run.IsRepair() ? task.directive.attempt : run.id;
+  const int holder_count = CountHolders(index, attempt);
+  if (holder_count < kPartyCount) {
+    if (failed_organization.empty()) return;
+    spdlog::warn("run {:x} of {} failed at {}", run.id, graph_->DescribeTask(index), failed_organization);
+    task.retry_delay.RecordFailure(now);
+  } else {
+    task.retry_delay = {};
+  }
+  if (holder_count >= kRepairHolderCount) {
+    task.directive.attempt = attempt;
+    task.lineage = run.lineage;
+  }
+  task.directive.run = {};
+}
+
+void BatchLeader::MarkNeededTasks(const std::set<size_t>& finished_queries) {
+  const std::vector<StageNode>& stages = graph_->GetStages();
+  std::vector<bool> is_read(tasks_.size());
+  std::vector<bool> is_stage_read(stages.size());
+  for (const auto& [query, output] : graph_->GetOutputs()) {
+    if (!finished_queries.contains(query)) is_read[output.task] = true;
+  }
+  for (TaskIndex index = tasks_.size(); index-- > 0;) {
+    TaskDirective& directive = tasks_[index].directive;
+    directive.is_needed =
+        (is_read[index] || is_stage_read[graph_->GetStageIndex(index)]) && !directive.is_broken;
+    if (!directive.IsOutstanding()) continue;
+    for (const auto& [stage, reads_all_partitions] : graph_->GetStage(index).dependencies) {
+      if (reads_all_partitions) {
+        is_stage_read[stage] = true;
+      } else {
+        is_read[stages[stage].first_task + graph_->GetPartition(index)] = true;
+      }
+    }
+  }
+}
+
+// Returns whether any needed attempt is beyond repair.
+bool BatchLeader::ForgetLostAttempts() {
+  bool has_lost_attempt = false;
+  for (TaskIndex index = 0; index < tasks_.size(); ++index) {
+    TaskDirective& directive = tasks_[index].directive;
+    if (!directive.is_needed || directive.attempt == 0 || tasks_[index].holder_count >= kRepairHolderCount)
+      continue;
+    spdlog::warn("fewer than two parties hold the checkpoint of {}; recomputing it",
+                 graph_->DescribeTask(index));
+    directive.attempt = 0;
+    has_lost_attempt = true;
+  }
+  return has_lost_attempt;
+}
+
+bool BatchLeader::CanRun(TaskIndex index, RuntimeClock::time_point now) {
+  Task& task = tasks_[index];
+  bool has_inputs = true;
+  if (task.directive.attempt == 0) {
+    has_inputs = task.upstream.is_available;
+    for (const std::string& supplier : std::views::keys(graph_->GetStage(index).supplies)) {
+      const Participation* supply = FindSupply(supplier, index);
+      if (supply == nullptr) late_suppliers_.insert(supplier);
+      task.has_internal_error |= supply != nullptr && IsFatal(supply->state);
+      has_inputs &= supply != nullptr;
+    }
+  }
+  if (task.retry_delay.GetFailureCount() > 1)
+    waiting_for_.insert("a retry of stage " + std::to_string(graph_->GetStageIndex(index)));
+  return has_inputs && !task.has_internal_error && task.retry_delay.IsElapsed(now);
+}
+
+void BatchLeader::AdvanceRun(TaskIndex index, RuntimeClock::time_point now, uint64_t& next_ticket) {
+  Task& task = tasks_[index];
+  RunDirective& run = task.directive.run;
+  if (!task.directive.is_needed || task.holder_count == kPartyCount) {
+    run = {};
+  } else if (run.IsStarted()) {
+    for (const std::string& organization : std::views::keys(run.participants)) {
+      if (!reports_.contains(organization)) late_suppliers_.insert(organization);
+    }
+  } else if (CanRun(index, now)) {
+    int repaired_party = kNoParty;
+    for (int party = 0; party < kPartyCount && task.directive.attempt != 0; ++party) {
+      if (FindCheckpoint(party, index, task.directive.attempt) == nullptr) repaired_party = party;
+    }
+    if (run.id == 0 || run.repaired_party != repaired_party) {
+      run = {GenerateRandomId(), next_ticket++, task.upstream.lineage, repaired_party};
+    }
+    StartRun(index);
+  } else {
+    run = {};
+  }
+}
+
+// Fixes the participants, if every computing party has offered a worker.
+void BatchLeader::StartRun(TaskIndex index) {
+  RunDirective& run = tasks_[index].directive.run;
+  std::map<std::string, WorkerId> participants;
+  for (const std::string& party : graph_->GetParties()) {
+    const Participation* offer = FindParticipation(party, index);
+    if (offer == nullptr) return;
+    participants[party] = offer->worker;
+  }
+  if (!run.IsRepair()) {
+    for (const std::string& supplier : std::views::keys(graph_->GetStage(index).supplies)) {
+      participants.emplace(supplier, FindSupply(supplier, index)->worker);
+    }
+  }
+  run.participants = std::move(participants);
+}
+
+const CheckpointRecord* BatchLeader::FindCheckpoint(int party, TaskIndex index, AttemptId attempt) const {
+  const CheckpointRecord* record = FindValue(reports_.at(graph_->GetParties()[party])->checkpoints, index);
+  return record != nullptr && record->attempt == attempt && record->has_shares ? record : nullptr;
+}
+
+int BatchLeader::CountHolders(TaskIndex index, AttemptId attempt) const {
+  int holder_count = 0;
+  for (int party = 0; party < kPartyCount && attempt != 0; ++party) {
+    holder_count += FindCheckpoint(party, index, attempt) != nullptr ? 1 : 0;
+  }
+  return holder_count;
+}
+
+const Participation* BatchLeader::FindSupply(const std::string& organization, TaskIndex index) const {
+  const BatchReport* const* report = FindValue(reports_, organization);
+  return report != nullptr && *report != nullptr ? FindValue((*report)->supplies, index) : nullptr;
+}
+
+// Null unless `organization` has reported on the task's current run.
+const Participation* BatchLeader::FindParticipation(const std::string& organization, TaskIndex index) const {
+  const BatchReport* const* report = FindValue(reports_, organization);
+  if (report == nullptr || *report == nullptr) return nullptr;
+  const Participation* participation = FindValue((*report)->runs, index);
+  return participation != nullptr && participation->run == tasks_[index].directive.run.id ? participation
+                                                                                          : nullptr;
+}
+
+void BatchLeader::AddDelay(const std::string& organization, const std::string& default_cause) {
+  const BatchReport* const* report = FindValue(reports_, organization);
+  if (report == nullptr) {
+    waiting_for_.insert("the coordinator of " + organization + ", which does not respond");
+  } else {
+    waiting_for_.insert(*report == nullptr ? organization + ", which has not started the batch"
+                                           : default_cause);
+  }
+}
+
+}  // namespace tercet

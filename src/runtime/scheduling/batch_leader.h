@@ -1,0 +1,84 @@
+// Decides, for all organizations, which attempt of each secret task counts and which runs start (I11).
+//
+// The decisions follow from the organizations' reports, so a restarted leader needs no stored state, and
+// recovery is the same code as normal operation. Each pass establishes:
+//   - A task is complete only if its attempt read exactly the completed attempts of its upstream tasks.
+//   - Needed shares that one party has lost are repaired from the other two. If two have lost them, the task
+//     runs again, which invalidates everything that depends on it.
+//   - A run is proposed once its inputs exist, and started once each computing party has offered a worker.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/records.h"
+#include "runtime/support/retry_delay.h"
+#include "runtime/task_graph.h"
+
+namespace tercet {
+
+// By organization. One whose coordinator is down is absent; one that has not started the batch is null.
+using BatchReports = std::map<std::string, const BatchReport*>;
+
+// Does no I/O. Not thread-safe.
+class BatchLeader {
+ public:
+  explicit BatchLeader(std::shared_ptr<const TaskGraph> graph);
+
+  // `next_ticket` is shared by all batches.
+  BatchSchedule UpdateSchedule(const BatchReports& reports, const std::set<size_t>& finished_queries,
+                               RuntimeClock::time_point now, uint64_t& next_ticket);
+
+ private:
+  // The conjunction, and XOR of the attempts, of a set of tasks.
+  struct Summary {
+    bool is_complete = true;
+    bool is_available = true;  // all three parties hold the shares
+    bool is_broken = false;
+    uint64_t lineage = 0;
+
+    void AddSummary(const Summary& other);
+  };
+
+  struct Task {
+    TaskDirective directive;
+    uint64_t lineage = 0;  // of the completed attempt
+    bool has_internal_error = false;
+    RetryDelay retry_delay;
+    // Derived in each pass.
+    Summary upstream;
+    int holder_count = 0;
+
+    Summary GetSummary() const;
+  };
+
+  bool CheckReports(const BatchReports& reports);
+  void AdoptCheckpoints(TaskIndex index);
+  void ObserveRun(TaskIndex index, RuntimeClock::time_point now);
+  void ObserveTasks(RuntimeClock::time_point now);
+  void MarkNeededTasks(const std::set<size_t>& finished_queries);
+  bool ForgetLostAttempts();
+  bool CanRun(TaskIndex index, RuntimeClock::time_point now);
+  void AdvanceRun(TaskIndex index, RuntimeClock::time_point now, uint64_t& next_ticket);
+  void StartRun(TaskIndex index);
+
+  const CheckpointRecord* FindCheckpoint(int party, TaskIndex index, AttemptId attempt) const;
+  int CountHolders(TaskIndex index, AttemptId attempt) const;
+  const Participation* FindSupply(const std::string& organization, TaskIndex index) const;
+  const Participation* FindParticipation(const std::string& organization, TaskIndex index) const;
+  void AddDelay(const std::string& organization, const std::string& default_cause);
+
+  const std::shared_ptr<const TaskGraph> graph_;
+  std::vector<Task> tasks_;
+  bool has_adopted_checkpoints_ = false;
+  std::string failure_;
+  // Valid during one pass.
+  BatchReports reports_;
+  std::set<std::string> waiting_for_;
+  std::set<std::string> late_suppliers_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,129 @@
+#include "runtime/scheduling/batch_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "net/transport.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kDeliveryThreadCount = 4;
+
+}  // namespace
+
+BatchSet::BatchSet(Transport& transport, const RuntimeCoordinatorOptions& options, JobDirectory& jobs)
+    : transport_(transport),
+      options_(options),
+      jobs_(jobs),
+      organization_(transport.GetIdentity().GetPeer().organization),
+      delivery_pool_(kDeliveryThreadCount) {}
+
+void BatchSet::AddBatch(BatchSpec spec, std::shared_ptr<const TaskGraph> graph) {
+  const auto [entry, is_new] = batches_.try_emplace(spec.batch_id);
+  if (!is_new) return;
+  auto& [batch_id, batch] = *entry;
+  batch.spec = std::move(spec);
+  batch.graph = std::move(graph);
+  if (batch.graph->FindParty(organization_) != kNoParty) {
+    batch.delivery.emplace(transport_, delivery_pool_, options_, batch_id, batch.graph);
+  }
+  jobs_.ListJob(GetBatchJobId(batch_id));
+}
+
+void BatchSet::FinishQuery(const std::string& batch_id, size_t query) {
+  Batch* batch = FindValue(batches_, batch_id);
+  if (batch != nullptr && batch->delivery) batch->delivery->FinishQuery(query);
+}
+
+void BatchSet::RemoveBatch(const std::string& batch_id) {
+  batches_.erase(batch_id);
+  jobs_.RemoveJob(GetBatchJobId(batch_id));
+}
+
+std::optional<BatchProgress> BatchSet::GetProgress(const std::string& batch_id,
+                                                   const Schedule& schedule) const {
+  const Batch* batch = FindValue(batches_, batch_id);
+  if (batch == nullptr) return std::nullopt;
+  BatchProgress progress{.task_count = batch->graph->GetTaskCount()};
+  if (const BatchSchedule* batch_schedule = FindValue(schedule, batch_id)) {
+    for (const TaskDirective& directive : std::views::values(batch_schedule->tasks)) {
+      progress.finished_task_count += directive.IsOutstanding() ? 0 : 1;
+    }
+    progress.waiting_for.assign(batch_schedule->waiting_for.begin(), batch_schedule->waiting_for.end());
+  }
+  return progress;
+}
+
+void BatchSet::ObserveWorkers(const Schedule& schedule, size_t worker_count, LiveWorkers& workers,
+                              RuntimeClock::time_point now) {
+  for (auto& [batch_id, batch] : batches_) {
+    const bool has_part = batch.graph->GetOrganizations().contains(organization_);
+    if (has_part && worker_count > 0 && !batch.dispatcher && !batch.is_broken)
+      CreateDispatcher(batch, worker_count);
+    if (!batch.dispatcher) continue;
+    // No data moves unless the leader compiled the same plan.
+    const BatchSchedule* batch_schedule = FindValue(schedule, batch_id);
+    if (batch_schedule != nullptr && batch_schedule->plan_hash != batch.graph->GetPlan().hash) {
+      batch_schedule = nullptr;
+    }
+    batch.dispatcher->ObserveWorkers(batch_schedule, workers, now);
+  }
+}
+
+void BatchSet::CreateDispatcher(Batch& batch, size_t worker_count) {
+  try {
+    auto query_job = CreateQueryJob(*batch.graph, batch.spec, organization_, worker_count);
+    const JobDescription description{.parameters = SerializeBatchSpec(batch.spec),
+                                     .plan_hash = batch.graph->GetPlan().hash,
+                                     .worker_count = worker_count};
+    batch.dispatcher.emplace(jobs_.DescribeJob(GetBatchJobId(batch.spec.batch_id), description), batch.graph,
+                             organization_, std::move(query_job));
+  } catch (const std::exception& error) {
+    spdlog::error("batch {}: cannot plan the local stage: {}", batch.spec.batch_id, error.what());
+    batch.is_broken = true;
+  }
+}
+
+// Stops at the first ticket that does not fit. The earliest ticket therefore gets memory at all three
+// parties.
+void BatchSet::OfferWorkers(LiveWorkers& workers) {
+  std::map<uint64_t, std::pair<BatchDispatcher*, TaskIndex>> proposals;
+  for (Batch& batch : std::views::values(batches_)) {
+    if (!batch.dispatcher) continue;
+    for (const auto& [ticket, task] : batch.dispatcher->ListProposals())
+      proposals[ticket] = {&*batch.dispatcher, task};
+  }
+  bool has_memory = true;
+  for (const auto& [dispatcher, task] : std::views::values(proposals)) {
+    has_memory = has_memory && dispatcher->OfferWorker(task, workers);
+    if (!has_memory) dispatcher->ReportQueuedTask();
+  }
+}
+
+OrganizationReport BatchSet::AssignRuns(const Schedule& schedule,
+                                        const std::vector<std::string>& silent_workers, LiveWorkers& workers,
+                                        RuntimeClock::time_point now) {
+  OfferWorkers(workers);
+  OrganizationReport reports;
+  for (auto& [batch_id, batch] : batches_) {
+    BatchReport& report = reports[batch_id];
+    report = batch.dispatcher
+                 ? batch.dispatcher->AssignRuns(workers, now)
+                 : BatchReport{.plan_hash = batch.graph->GetPlan().hash, .is_broken = batch.is_broken};
+    if (workers.empty() || !report.waiting_for.empty()) {
+      for (const std::string& name : silent_workers) {
+        report.waiting_for.insert(DescribePeer({organization_, Role::kWorker, name}) +
+                                  ", which does not respond");
+      }
+    }
+    const BatchSchedule* batch_schedule = FindValue(schedule, batch_id);
+    if (batch.delivery && batch_schedule != nullptr) {
+      batch.delivery->DeliverResults(*batch_schedule, batch.dispatcher ? &*batch.dispatcher : nullptr);
+    }
+  }
+  return reports;
+}
+
+}  // namespace tercet

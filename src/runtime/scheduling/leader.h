@@ -1,0 +1,46 @@
+// The first computing party's additional role: it collects every organization's report, and publishes the
+// schedule of all batches.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "catalog/federation.h"
+#include "runtime/scheduling/batch_leader.h"
+#include "runtime/support/state_replication.h"
+
+namespace tercet {
+
+// Not thread-safe.
+class Leader {
+ public:
+  Leader(Transport& transport, const Federation& federation, RuntimeTimeouts timeouts);
+
+  Message ApplyReport(const Request& request, const std::function<void()>& on_change);
+  void AddBatch(const std::string& batch_id, std::shared_ptr<const TaskGraph> graph);
+  void FinishQuery(const std::string& batch_id, size_t query);
+  void RemoveBatch(const std::string& batch_id);
+
+  // A coordinator whose last heartbeat is older than `cutoff` is down.
+  void PublishSchedule(RuntimeClock::time_point now, RuntimeClock::time_point cutoff);
+
+ private:
+  struct Follower {
+    StateMirror<OrganizationReport> report;
+    std::shared_ptr<StatePublisher<Schedule>> publisher;
+  };
+
+  struct Batch {
+    BatchLeader leader;
+    std::set<size_t> finished_queries;
+  };
+
+  std::map<std::string, Follower> followers_;  // by organization, this one included
+  std::map<std::string, Batch> batches_;
+  uint64_t next_ticket_ = 0;
+};
+
+}  // namespace tercet

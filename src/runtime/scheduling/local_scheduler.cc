@@ -1,0 +1,220 @@
+#include "runtime/scheduling/local_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/support/random_id.h"
+
+namespace tercet {
+namespace {
+
+// A run is slow after this multiple of the mean duration of the job's runs, and no sooner than the minimum.
+constexpr int kSlowRunFactor = 3;
+constexpr RuntimeClock::duration kMinSlowRunDuration = std::chrono::seconds(10);
+// After each this many failures of a task, its inputs are suspected to be corrupt.
+constexpr size_t kFailuresPerInputDiscard = 3;
+
+}  // namespace
+
+LocalScheduler::LocalScheduler(JobKey key, std::shared_ptr<const LocalJob> job,
+                               std::vector<std::string> source_file_workers)
+    : key_(std::move(key)), job_(std::move(job)), source_file_workers_(std::move(source_file_workers)) {
+  for (const LocalTask& task : job_->GetTasks()) {
+    std::set<TaskIndex> input_tasks;
+    for (const LocalOutput& input : task.inputs) input_tasks.insert(input.task);
+    tasks_.push_back({.input_tasks = {input_tasks.begin(), input_tasks.end()}});
+  }
+}
+
+void LocalScheduler::ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now) {
+  for (const LiveWorker& worker : std::views::values(workers)) AdoptRuns(worker, now);
+  for (TaskIndex index = 0; index < tasks_.size(); ++index) {
+    Task& task = tasks_[index];
+    std::vector<Run> runs;
+    for (Run& run : task.runs) {
+      if (ObserveRun(index, run, workers, now)) runs.push_back(std::move(run));
+    }
+    const auto done_run = std::ranges::find(runs, RunState::kDone, &Run::state);
+    task.runs = done_run == runs.end() ? std::move(runs) : std::vector{std::move(*done_run)};
+    if (task.IsDone()) continue;
+    for (const Run& run : task.runs) ++workers.at(run.worker.name).local_run_count;
+    for (const TaskIndex input : task.input_tasks) {
+      if (task.fatal_error == nullptr) task.fatal_error = tasks_[input].fatal_error;
+    }
+  }
+}
+
+// Takes over the runs of an earlier coordinator process, and those of a worker that was silent for a while.
+void LocalScheduler::AdoptRuns(const LiveWorker& worker, RuntimeClock::time_point now) {
+  const JobReport* report = worker.FindLoadedJob(key_);
+  if (report == nullptr) return;
+  for (const auto& [id, status] : report->local_runs) {
+    if (!known_runs_.insert(id).second) continue;
+    tasks_.at(status.task)
+        .runs.push_back({.id = id,
+                         .worker = worker.GetId(),
+                         .state = status.state,
+                         .assignment = {status.task},
+                         .start_time = now});
+  }
+}
+
+// Returns whether the run is still of use.
+bool LocalScheduler::ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers,
+                                RuntimeClock::time_point now) {
+  const LiveWorker* worker = FindLiveWorker(workers, run.worker);
+  const JobReport* report = worker == nullptr ? nullptr : worker->FindLoadedJob(key_);
+  if (report == nullptr) {
+    known_runs_.erase(run.id);
+    return false;
+  }
+  if (const RunStatus* status = FindValue(report->local_runs, run.id)) {
+    if (status->state > RunState::kDone) {
+      HandleFailure(index, *status, now);
+      return false;
+    }
+    if (status->state == RunState::kDone && run.state != RunState::kDone) {
+      total_run_duration_ += now - run.start_time;
+      ++finished_run_count_;
+    }
+    run.state = status->state;
+    run.assignment = {.task = index};
+  } else if (run.state != RunState::kStarted) {
+    return false;
+  }
+  return run.state != RunState::kStarted || std::ranges::all_of(run.sources, [&](const WorkerId& source) {
+           return FindLiveWorker(workers, source) != nullptr;
+         });
+}
+
+void LocalScheduler::HandleFailure(TaskIndex index, const RunStatus& status, RuntimeClock::time_point now) {
+  Task& task = tasks_[index];
+  spdlog::warn("{}: task \"{}\" failed: {}", key_.id, job_->GetTasks()[index].name, status.error);
+  if (IsFatal(status.state)) {
+    task.fatal_error = std::make_shared<const RunStatus>(status);
+    return;
+  }
+  task.retry_delay.RecordFailure(now);
+  if (task.retry_delay.GetFailureCount() % kFailuresPerInputDiscard == 0) {
+    for (const TaskIndex input : task.input_tasks) DiscardOutputs(input);
+  }
+}
+
+void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveWorkers& workers,
+                                RuntimeClock::time_point now) {
+  // Intermediate outputs are retained with the outputs made from them, which makes a retry cheap.
+  std::vector<bool> is_retained(tasks_.size());
+  for (const TaskIndex index : required_tasks) is_retained.at(index) = true;
+  std::vector<bool> is_needed = is_retained;
+  for (TaskIndex index = tasks_.size(); index-- > 0;) {
+    Task& task = tasks_[index];
+    if (!is_retained[index]) task.runs.clear();
+    is_needed[index] = is_needed[index] && !task.IsDone() && task.fatal_error == nullptr;
+    for (const TaskIndex input : task.input_tasks) {
+      if (is_retained[index]) is_retained[input] = true;
+      if (is_needed[index]) is_needed[input] = true;
+    }
+  }
+
+  obstacle_.clear();
+  const auto is_ready = [&](TaskIndex index) {
+    return is_needed[index] && tasks_[index].retry_delay.IsElapsed(now) &&
+           std::ranges::any_of(std::views::values(workers), &LiveWorker::CanAdmitLocalRun) &&
+           std::ranges::all_of(tasks_[index].input_tasks,
+                               [&](TaskIndex input) { return tasks_[input].IsDone(); });
+  };
+  for (TaskIndex index = 0; index < tasks_.size(); ++index) {
+    if (tasks_[index].runs.empty() && is_ready(index)) StartRun(index, workers, now);
+  }
+  for (TaskIndex index = 0; index < tasks_.size(); ++index) {
+    const Task& task = tasks_[index];
+    if (IsSlow(task, now) && is_ready(index)) StartRun(index, workers, now);
+    if (is_needed[index] && task.retry_delay.GetFailureCount() > 1) obstacle_ = "a retry of a local task";
+    for (const Run& run : task.runs) {
+      workers.at(run.worker.name).assignment.jobs[key_.id].local_runs[run.id] = run.assignment;
+    }
+  }
+}
+
+bool LocalScheduler::IsSlow(const Task& task, RuntimeClock::time_point now) const {
+  if (task.runs.size() != 1 || task.IsDone() || finished_run_count_ == 0) return false;
+  const RuntimeClock::duration mean_duration =
+      total_run_duration_ / static_cast<int64_t>(finished_run_count_);
+  return now - task.runs[0].start_time > std::max(kMinSlowRunDuration, kSlowRunFactor * mean_duration);
+}
+
+// Of the workers with the most of the task's segments, a free one with the least load and the most inputs.
+LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers) {
+  const LocalTask& definition = job_->GetTasks()[index];
+  const Task& task = tasks_[index];
+  std::map<ptrdiff_t, std::vector<LiveWorker*>> workers_by_segment_count;
+  for (auto& [name, worker] : workers) {
+    if (definition.source_file && name != source_file_workers_.at(*definition.source_file)) continue;
+    const JobReport* report = worker.FindJob(key_);
+    if (report != nullptr && report->loading.state > RunState::kDone) continue;
+    const auto has_segment = [&](const std::string& id) { return worker.report->segments.contains(id); };
+    workers_by_segment_count[std::ranges::count_if(definition.segments, has_segment)].push_back(&worker);
+  }
+  if (workers_by_segment_count.empty()) {
+    obstacle_ = "a worker that can run a local task";
+    return nullptr;
+  }
+  std::vector<LiveWorker*>& candidates = workers_by_segment_count.rbegin()->second;
+  std::erase_if(candidates, [&](const LiveWorker* worker) {
+    return !worker->CanAdmitLocalRun() || worker->FindLoadedJob(key_) == nullptr ||
+           (!task.runs.empty() && task.runs[0].worker == worker->GetId());
+  });
+  if (candidates.empty()) return nullptr;
+  // A retry starts its search elsewhere, in case the failure was the worker's.
+  if (const size_t failure_count = task.retry_delay.GetFailureCount()) {
+    return candidates[failure_count % candidates.size()];
+  }
+  return std::ranges::min(candidates, {}, [&](const LiveWorker* worker) {
+    const auto is_held = [&](TaskIndex input) { return tasks_[input].runs[0].worker == worker->GetId(); };
+    return std::pair(worker->local_run_count, -std::ranges::count_if(task.input_tasks, is_held));
+  });
+}
+
+void LocalScheduler::StartRun(TaskIndex index, LiveWorkers& workers, RuntimeClock::time_point now) {
+  LiveWorker* worker = ChooseWorker(index, workers);
+  if (worker == nullptr) return;
+  const LocalTask& definition = job_->GetTasks()[index];
+  Run run{
+      .id = GenerateRandomId(), .worker = worker->GetId(), .assignment = {.task = index}, .start_time = now};
+  for (const std::string& segment : definition.segments) {
+    const LiveWorker* holder = worker;
+    for (const LiveWorker& other : std::views::values(workers)) {
+      if (!holder->report->segments.contains(segment)) holder = &other;
+    }
+    if (!holder->report->segments.contains(segment)) {
+      obstacle_ = "a worker that holds a snapshot segment";
+      return;
+    }
+    run.assignment.segments.push_back(GetSegmentFile(holder->GetId().address, segment));
+    run.sources.push_back(holder->GetId());
+  }
+  for (const LocalOutput& input : definition.inputs) run.assignment.inputs.push_back(FindOutput(input)->file);
+  for (const TaskIndex input : tasks_[index].input_tasks) run.sources.push_back(tasks_[input].runs[0].worker);
+  ++worker->local_run_count;
+  known_runs_.insert(run.id);
+  tasks_[index].runs.push_back(std::move(run));
+}
+
+std::optional<LocalScheduler::HeldOutput> LocalScheduler::FindOutput(const LocalOutput& output) const {
+  const Task& task = tasks_.at(output.task);
+  if (!task.IsDone()) return std::nullopt;
+  const Run& run = task.runs[0];
+  return HeldOutput{run.worker, GetLocalOutputFile(run.worker.address, run.id, output.output)};
+}
+
+const RunStatus* LocalScheduler::FindFatalError(TaskIndex task) const {
+  return tasks_.at(task).fatal_error.get();
+}
+
+void LocalScheduler::DiscardOutputs(TaskIndex task) {
+  if (tasks_.at(task).IsDone()) tasks_[task].runs.clear();
+}
+
+}  // namespace tercet

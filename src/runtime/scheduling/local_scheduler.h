@@ -1,0 +1,81 @@
+// Schedules one LocalJob on the organization's workers.
+//
+// A task runs when a required output depends on it and no live worker holds its outputs, so the loss of a
+// worker needs no separate handling. It runs on a worker that has its segments and a free thread. When no
+// other task is ready, a slow task is duplicated on another worker, and the first run to finish counts.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "local/job.h"
+#include "runtime/scheduling/live_worker.h"
+#include "runtime/support/retry_delay.h"
+
+namespace tercet {
+
+// Does no I/O. Not thread-safe. Each pass calls ObserveWorkers, then AssignRuns.
+class LocalScheduler {
+ public:
+  struct HeldOutput {
+    WorkerId worker;
+    WorkerFile file;
+  };
+
+  LocalScheduler(JobKey key, std::shared_ptr<const LocalJob> job,
+                 std::vector<std::string> source_file_workers);
+
+  // Updates the runs from the reports, and adds them to the workers' load.
+  void ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now);
+  // Starts what `required_tasks` depend on, and drops all other runs with their outputs.
+  void AssignRuns(const std::set<TaskIndex>& required_tasks, LiveWorkers& workers,
+                  RuntimeClock::time_point now);
+
+  std::optional<HeldOutput> FindOutput(const LocalOutput& output) const;
+  // The UserError or InternalError of `task`, or of a task that it depends on. Null if there is none.
+  const RunStatus* FindFatalError(TaskIndex task) const;
+  // Makes `task` run again, because its outputs are unreadable.
+  void DiscardOutputs(TaskIndex task);
+  // Why the last AssignRuns could not start a ready task, as a phrase without private values, or empty.
+  const std::string& GetObstacle() const { return obstacle_; }
+
+ private:
+  struct Run {
+    RunId id = 0;
+    WorkerId worker;
+    RunState state = RunState::kStarted;
+    LocalAssignment assignment;
+    std::vector<WorkerId> sources;  // the workers that it copies files from
+    RuntimeClock::time_point start_time;
+  };
+
+  struct Task {
+    std::vector<TaskIndex> input_tasks;
+    std::vector<Run> runs;  // once one is done, only that one
+    RetryDelay retry_delay;
+    std::shared_ptr<const RunStatus> fatal_error;
+
+    bool IsDone() const { return !runs.empty() && runs[0].state == RunState::kDone; }
+  };
+
+  void AdoptRuns(const LiveWorker& worker, RuntimeClock::time_point now);
+  bool ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers, RuntimeClock::time_point now);
+  void HandleFailure(TaskIndex index, const RunStatus& status, RuntimeClock::time_point now);
+  bool IsSlow(const Task& task, RuntimeClock::time_point now) const;
+  LiveWorker* ChooseWorker(TaskIndex index, LiveWorkers& workers);
+  void StartRun(TaskIndex index, LiveWorkers& workers, RuntimeClock::time_point now);
+
+  const JobKey key_;
+  const std::shared_ptr<const LocalJob> job_;
+  const std::vector<std::string> source_file_workers_;
+  std::vector<Task> tasks_;
+  std::set<RunId> known_runs_;  // a worker's report of a run that was dropped must not revive it
+  RuntimeClock::duration total_run_duration_{};
+  size_t finished_run_count_ = 0;
+  std::string obstacle_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,32 @@
+// A LocalJobRequest at the coordinator.
+#pragma once
+
+#include <exception>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "runtime/runtime_coordinator.h"
+#include "runtime/scheduling/local_scheduler.h"
+
+namespace tercet {
+
+// Not thread-safe. Each pass calls ObserveWorkers, then AssignRuns.
+class StandaloneJob {
+ public:
+  StandaloneJob(const JobKey& key, const LocalJobRequest& request);
+
+  void ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now);
+  void AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now);
+  // The requested outputs, once all exist. Throws the UserError or InternalError that prevents one.
+  std::optional<std::vector<WorkerFile>> FindOutputs() const;
+
+ private:
+  const JobKey key_;
+  const std::vector<LocalOutput> outputs_;
+  std::set<TaskIndex> required_tasks_;
+  LocalScheduler scheduler_;
+  std::optional<RunStatus> loading_error_;
+};
+
+}  // namespace tercet

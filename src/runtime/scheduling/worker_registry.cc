@@ -1,0 +1,61 @@
+#include "runtime/scheduling/worker_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/protocol.h"
+
+namespace tercet {
+
+Message WorkerRegistry::ApplyReport(const Request& request, const std::function<void()>& on_change) {
+  return workers_[request.peer.name].report.ApplyUpdate(request.header, on_change);
+}
+
+std::vector<WorkerStatus> WorkerRegistry::ListWorkers(RuntimeClock::time_point cutoff) const {
+  std::vector<WorkerStatus> statuses;
+  for (const auto& [name, worker] : workers_) {
+    if (!worker.report.HasState()) continue;
+    const WorkerReport& report = worker.report.GetState();
+    statuses.push_back({.name = name,
+                        .address = report.id.address,
+                        .is_live = worker.report.IsUpdatedSince(cutoff),
+                        .thread_count = report.thread_count,
+                        .memory_budget_bytes = report.memory_budget_bytes,
+                        .segments = report.segments});
+  }
+  return statuses;
+}
+
+LiveWorkers WorkerRegistry::GetLiveWorkers(RuntimeClock::time_point cutoff) {
+  LiveWorkers live_workers;
+  for (auto& [name, worker] : workers_) {
+    const bool was_live = std::exchange(worker.is_live, worker.report.IsUpdatedSince(cutoff));
+    if (was_live && !worker.is_live) spdlog::warn("worker {} missed its heartbeats", name);
+    if (!worker.is_live) continue;
+    if (!was_live) spdlog::info("worker {} is live", name);
+    const WorkerReport& report = worker.report.GetState();
+    live_workers[name] = {.report = &report, .assignment = {.incarnation = report.id.incarnation}};
+  }
+  return live_workers;
+}
+
+std::vector<std::string> WorkerRegistry::ListSilentWorkers() const {
+  std::vector<std::string> names;
+  for (const auto& [name, worker] : workers_) {
+    if (!worker.is_live) names.push_back(name);
+  }
+  return names;
+}
+
+void WorkerRegistry::PublishAssignments(LiveWorkers workers) {
+  for (auto& [name, worker] : workers) {
+    const Endpoint endpoint{transport_.GetIdentity().GetPeer().organization, worker.GetId().address};
+    auto& publisher = workers_.at(name).publisher;
+    if (publisher == nullptr || publisher->GetEndpoint() != endpoint) {
+      publisher = std::make_shared<StatePublisher<WorkerAssignment>>(transport_, endpoint,
+                                                                     kUpdateWorkerAssignment, timeouts_);
+    }
+    publisher->PublishState(std::make_shared<const WorkerAssignment>(std::move(worker.assignment)));
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,45 @@
+// The workers of the coordinator's organization. A worker joins by sending its first report.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/records.h"
+#include "runtime/runtime_coordinator.h"
+#include "runtime/scheduling/live_worker.h"
+#include "runtime/support/state_replication.h"
+
+namespace tercet {
+
+// A worker is live if its last heartbeat is not older than the `cutoff` argument. Not thread-safe.
+class WorkerRegistry {
+ public:
+  WorkerRegistry(Transport& transport, RuntimeTimeouts timeouts)
+      : transport_(transport), timeouts_(timeouts) {}
+
+  Message ApplyReport(const Request& request, const std::function<void()>& on_change);
+  std::vector<WorkerStatus> ListWorkers(RuntimeClock::time_point cutoff) const;
+  size_t GetWorkerCount() const { return workers_.size(); }
+
+  // With empty assignments. The result refers to the reports until the next ApplyReport.
+  LiveWorkers GetLiveWorkers(RuntimeClock::time_point cutoff);
+  // The names of the other workers, as of the last GetLiveWorkers.
+  std::vector<std::string> ListSilentWorkers() const;
+  void PublishAssignments(LiveWorkers workers);
+
+ private:
+  struct Worker {
+    StateMirror<WorkerReport> report;
+    std::shared_ptr<StatePublisher<WorkerAssignment>> publisher;
+    bool is_live = false;
+  };
+
+  Transport& transport_;
+  const RuntimeTimeouts timeouts_;
+  std::map<std::string, Worker> workers_;
+};
+
+}  // namespace tercet

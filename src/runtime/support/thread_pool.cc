@@ -1,0 +1,68 @@
+#include "runtime/support/thread_pool.h"
+
+#include <algorithm>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <atomic>
+#include <latch>
+#include <mutex>
+
+namespace tercet {
+namespace {
+
+// Outlives RunInParallel, because a helper may start after the last iteration has ended.
+class ParallelLoop {
+ public:
+  ParallelLoop(size_t count, const std::function<void(size_t)>& body)
+      : count_(count), body_(body), remaining_(static_cast<ptrdiff_t>(count)) {}
+
+  void RunIterations() {
+    for (size_t index = next_index_++; index < count_; index = next_index_++) {
+      try {
+        body_(index);
+      } catch (...) {
+        std::call_once(error_flag_, [this] { error_ = std::current_exception(); });
+      }
+      remaining_.count_down();
+    }
+  }
+
+  void WaitForIterations() const {
+    remaining_.wait();
+    if (error_) std::rethrow_exception(error_);
+  }
+
+ private:
+  const size_t count_;
+  const std::function<void(size_t)>& body_;
+  std::atomic<size_t> next_index_ = 0;
+  std::latch remaining_;
+  std::once_flag error_flag_;
+  std::exception_ptr error_;
+};
+
+}  // namespace
+
+struct ThreadPool::State : asio::thread_pool {
+  using asio::thread_pool::thread_pool;
+};
+
+ThreadPool::ThreadPool(size_t thread_count)
+    : thread_count_(thread_count), state_(std::make_unique<State>(thread_count)) {}
+
+ThreadPool::~ThreadPool() { state_->join(); }
+
+void ThreadPool::PostFunction(std::function<void()> function) {
+  asio::post(state_->get_executor(), std::move(function));
+}
+
+void ThreadPool::RunInParallel(size_t count, const std::function<void(size_t)>& body) {
+  const auto loop = std::make_shared<ParallelLoop>(count, body);
+  for (size_t helper = 1; helper < std::min(count, thread_count_); ++helper) {
+    PostFunction([loop] { loop->RunIterations(); });
+  }
+  loop->RunIterations();
+  loop->WaitForIterations();
+}
+
+}  // namespace tercet

@@ -1,0 +1,38 @@
+// A fixed number of threads with a first-in, first-out queue.
+#pragma once
+
+#include <coroutine>
+#include <cstddef>
+#include <functional>
+#include <memory>
+
+namespace tercet {
+
+// Thread-safe. The destructor runs what is queued, and what that posts.
+class ThreadPool {
+ public:
+  explicit ThreadPool(size_t thread_count);
+  ~ThreadPool();
+
+  // `function` must not throw.
+  void PostFunction(std::function<void()> function);
+  // Calls `body(i)` for each i in [0, count), on the calling thread and on idle threads of the pool.
+  // Rethrows an exception of `body` after the last call.
+  void RunInParallel(size_t count, const std::function<void(size_t)>& body);
+
+  // `co_await pool.SwitchThread()` continues a coroutine on the pool.
+  auto SwitchThread() {
+    struct Awaiter : std::suspend_always {
+      ThreadPool* pool;
+      void await_suspend(std::coroutine_handle<> coroutine) const { pool->PostFunction(coroutine); }
+    };
+    return Awaiter{{}, this};
+  }
+
+ private:
+  struct State;
+  const size_t thread_count_;
+  const std::unique_ptr<State> state_;
+};
+
+}  // namespace tercet
