@@ -41,6 +41,10 @@ const PlanColumn& FindColumn(const PlanPtr& plan, ColumnId column) {
   return *found;
 }
 
+bool IsOrdered(const PlanPtr& plan) {
+  return plan->GetIf<Project>() != nullptr ? IsOrdered(plan->inputs[0]) : plan->GetIf<Sort>() != nullptr;
+}
+
 ColumnId GetUnusedColumnId(const PlanPtr& plan) {
   ColumnId unused = 0;
   std::set<const PlanNode*> visited;

@@ -131,6 +131,8 @@ PlanPtr SelectColumns(PlanPtr input, const std::vector<ColumnId>& columns);
 ExpressionPtr MakeColumn(const PlanColumn& column);
 ColumnSet GetColumns(const PlanPtr& plan);
 const PlanColumn& FindColumn(const PlanPtr& plan, ColumnId column);
+// True if `plan` is a Sort, or Project nodes over one.
+bool IsOrdered(const PlanPtr& plan);
 // A ColumnId above every one that occurs in `plan` or its descendants.
 ColumnId GetUnusedColumnId(const PlanPtr& plan);
 

@@ -27,10 +27,6 @@ DuckDbConnection CreateDatabase(const Catalog& catalog) {
   return connection;
 }
 
-bool IsOrdered(const PlanPtr& plan) {
-  return plan->GetIf<Project>() != nullptr ? IsOrdered(plan->inputs[0]) : plan->GetIf<Sort>() != nullptr;
-}
-
 }  // namespace
 
 struct PublicDatabase::State {

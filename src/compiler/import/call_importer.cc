@@ -1,0 +1,128 @@
+#include "compiler/import/call_importer.h"
+
+#include <map>
+
+#include "compiler/import/function_allow_list.h"
+
+namespace tercet {
+namespace {
+
+ExpressionPtr ImportQuantileFraction(const Json& data) {
+  CheckKeys(data, {"quantiles", "order", "desc", "quantile_type"});
+  if (HasValue(data, "desc"))
+    RefuseConstruct("a quantile in descending order", "negate the value, or use 1 - fraction");
+  return ImportValue(data.at("quantiles").at(0));
+}
+
+// The function and arguments, which a window aggregate has in common with a grouped one.
+AggregateCall ImportAggregateFunction(const Json& json, const ExpressionImporter& importer) {
+  AggregateCall call{ResolveAggregateFunction(GetString(json, "name")),
+                     importer.ImportExpressions(json.at("children"))};
+  if (json.at("return_type").at("id") == "LIST") {
+    RefuseConstruct(call.function + " with a list as its result", "write one call for each element");
+  }
+  if (call.function == "median") {
+    const bool is_interpolated = call.arguments.at(0)->type.kind != TypeKind::kVarchar &&
+                                 call.arguments[0]->type.kind != TypeKind::kBoolean;
+    call.function = is_interpolated ? "quantile_cont" : "quantile_disc";
+  }
+  if (call.function.starts_with("quantile_")) {
+    call.arguments.resize(1);
+    call.arguments.push_back(ImportQuantileFraction(json.at("function_data")));
+  } else if (HasValue(json, "function_data") && call.function != "mad") {
+    RefuseUnknown("function_data of " + call.function);
+  }
+  if (call.function == "count" && call.arguments.empty()) call.function = "count_star";
+  if (call.function == "any_value") call.function = "min";
+  if (call.function == "count_if") call = {"sum", {MakeCast(call.arguments.at(0), ParseType("INTEGER"))}};
+  return call;
+}
+
+int64_t ImportRowOffset(const Json& json, const ExpressionImporter& importer) {
+  const ExpressionPtr offset = importer.ImportExpression(json);
+  const auto* value = std::get_if<BigInt>(&offset->value);
+  if (value == nullptr || *value < 0 || !value->fits_slong_p()) {
+    RefuseConstruct("a frame offset that is negative, NULL or not constant", "write a non-negative integer");
+  }
+  return value->get_si();
+}
+
+std::optional<int64_t> ImportFrameBound(const Json& json, const std::string& side,
+                                        const ExpressionImporter& importer) {
+  const std::string& bound = GetString(json, side);
+  if (bound == (side == "start" ? "UNBOUNDED_PRECEDING" : "UNBOUNDED_FOLLOWING")) return std::nullopt;
+  if (bound.starts_with("CURRENT_ROW_")) return 0;
+  if (bound == "EXPR_PRECEDING_ROWS") return -ImportRowOffset(json.at(side + "_expr"), importer);
+  if (bound == "EXPR_FOLLOWING_ROWS") return ImportRowOffset(json.at(side + "_expr"), importer);
+  RefuseConstruct("a RANGE or GROUPS frame with an offset", "use a ROWS frame, or a join");
+}
+
+WindowFrame ImportFrame(const Json& json, const ExpressionImporter& importer) {
+  if (GetString(json, "exclude_clause") != "NO_OTHER") {
+    RefuseConstruct("EXCLUDE in a window frame", "subtract the current row's value from the aggregate");
+  }
+  return {
+      .is_range = !GetString(json, "start").ends_with("_ROWS") && !GetString(json, "end").ends_with("_ROWS"),
+      .start = ImportFrameBound(json, "start", importer),
+      .end = ImportFrameBound(json, "end", importer)};
+}
+
+AggregateCall ImportWindowFunction(const Json& json, const ExpressionImporter& importer) {
+  static const std::map<std::string, std::string> kFunctions = {{"WINDOW_ROW_NUMBER", "row_number"},
+                                                                {"WINDOW_RANK", "rank"},
+                                                                {"WINDOW_RANK_DENSE", "dense_rank"},
+                                                                {"WINDOW_PERCENT_RANK", "percent_rank"},
+                                                                {"WINDOW_CUME_DIST", "cume_dist"},
+                                                                {"WINDOW_NTILE", "ntile"},
+                                                                {"WINDOW_LAG", "lag"},
+                                                                {"WINDOW_LEAD", "lead"},
+                                                                {"WINDOW_FIRST_VALUE", "first_value"},
+                                                                {"WINDOW_LAST_VALUE", "last_value"},
+                                                                {"WINDOW_NTH_VALUE", "nth_value"}};
+  const std::string& kind = GetString(json, "type");
+  if (kind == "WINDOW_AGGREGATE") return ImportAggregateFunction(json, importer);
+  if (!kFunctions.contains(kind)) RefuseUnknown(kind);
+  AggregateCall call{kFunctions.at(kind), importer.ImportExpressions(json.at("children"))};
+  if (call.function == "lag" || call.function == "lead") {
+    call.arguments.push_back(HasValue(json, "offset_expr") ? importer.ImportExpression(json.at("offset_expr"))
+                                                           : MakeConstant(BigInt(1), kBigintType));
+    call.arguments.push_back(HasValue(json, "default_expr")
+                                 ? importer.ImportExpression(json.at("default_expr"))
+                                 : MakeConstant({}, call.arguments[0]->type));
+  }
+  return call;
+}
+
+[[noreturn]] void RefuseOrderedArguments() {
+  RefuseConstruct("ORDER BY among the arguments of an aggregate or window function",
+                  "remove it, or move it into OVER (...)");
+}
+
+}  // namespace
+
+TypedCall ImportAggregateCall(const Json& json, const ExpressionImporter& importer) {
+  AggregateCall call = ImportAggregateFunction(json, importer);
+  if (HasValue(json, "order_bys")) RefuseOrderedArguments();
+  CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
+                   "function_data", "aggregate_type", "filter"});
+  call.is_distinct = GetString(json, "aggregate_type") == "DISTINCT";
+  if (HasValue(json, "filter")) call.filter = importer.ImportExpression(json.at("filter"));
+  return {std::move(call), ImportType(json.at("return_type"))};
+}
+
+Window ImportWindowCall(const Json& json, const ExpressionImporter& importer) {
+  if (HasValue(json, "ignore_nulls"))
+    RefuseConstruct("IGNORE NULLS", "filter out the NULL values in a subquery");
+  if (HasValue(json, "arg_orders")) RefuseOrderedArguments();
+  CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
+                   "function_data", "partitions", "orders", "filters", "start", "end", "start_expr",
+                   "end_expr", "offset_expr", "default_expr", "exclude_clause", "distinct"});
+  AggregateCall call = ImportWindowFunction(json, importer);
+  call.is_distinct = HasValue(json, "distinct");
+  if (HasValue(json, "filters")) call.filter = importer.ImportExpression(json.at("filters"));
+  return {importer.ImportExpressions(json.at("partitions")),
+          importer.ImportOrder(json.at("orders")),
+          {{std::move(call), ImportFrame(json, importer)}}};
+}
+
+}  // namespace tercet

@@ -1,0 +1,312 @@
+#include "compiler/import/correlation.h"
+
+#include <algorithm>
+
+#include "compiler/import/set_operations.h"
+
+namespace tercet {
+namespace {
+
+// A placeholder is a Scan without a table name, whose only column index is the domain's ID.
+bool IsPlaceholder(const PlanPtr& plan, const Domain& domain) {
+  const auto* scan = plan->GetIf<Scan>();
+  return scan != nullptr && scan->table.empty() && scan->column_indexes.at(0) == domain.id;
+}
+
+// Which side an expression reads, relative to the columns of a pulled subquery.
+struct ColumnUse {
+  bool reads_inner = false;
+  bool reads_outer = false;
+};
+
+ColumnUse GetColumnUse(const ExpressionPtr& expression, const PlanPtr& inner) {
+  const ColumnSet inner_columns = inner != nullptr ? GetColumns(inner) : ColumnSet();
+  ColumnUse use;
+  for (const ColumnId column : GetColumns(expression)) {
+    (inner_columns.contains(column) ? use.reads_inner : use.reads_outer) = true;
+  }
+  return use;
+}
+
+bool ReadsOuter(const Operator& op, const PlanPtr& inner) {
+  return std::ranges::any_of(GetExpressions(op), [&](const auto& expression) {
+    return GetColumnUse(expression, inner).reads_outer;
+  });
+}
+
+bool IsCall(const ExpressionPtr& expression, std::string_view function) {
+  return expression->kind == ExpressionKind::kFunction && expression->function == function;
+}
+
+// True for `row_number <= 1`, which is how DuckDB flattens LIMIT 1.
+bool SelectsOneRowNumber(const ExpressionPtr& predicate, const ColumnSet& row_numbers) {
+  return (IsCall(predicate, "<=") || IsCall(predicate, "=")) &&
+         predicate->arguments[0]->kind == ExpressionKind::kColumn &&
+         row_numbers.contains(predicate->arguments[0]->column) &&
+         predicate->arguments[1]->value == SqlValue(BigInt(1));
+}
+
+void AddPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate) {
+  std::vector<ExpressionPtr> uncorrelated;
+  for (const ExpressionPtr& conjunct : SplitConjunction(Substitute(predicate, subquery.computed))) {
+    if (IsCall(conjunct, "is_not_distinct_from") && AreEqual(conjunct->arguments[0], conjunct->arguments[1]))
+      continue;
+    if (SelectsOneRowNumber(conjunct, subquery.row_numbers)) subquery.has_at_most_one_row = true;
+    const bool is_correlated = subquery.plan == nullptr || GetColumnUse(conjunct, subquery.plan).reads_outer;
+    (is_correlated ? subquery.predicates : uncorrelated).push_back(conjunct);
+  }
+  if (!uncorrelated.empty())
+    subquery.plan = MakeFilter(subquery.plan, MakeConjunction(std::move(uncorrelated)));
+}
+
+// The predicates of a subquery, if each either is an equality between the two sides or reads only the outer
+// row.
+struct KeyPredicates {
+  std::vector<ExpressionPtr> equalities;  // the inner side is the second argument
+  std::vector<ExpressionPtr> outer_predicates;
+};
+
+std::optional<KeyPredicates> SplitKeyPredicates(const PulledSubquery& subquery) {
+  KeyPredicates result;
+  for (const ExpressionPtr& predicate : subquery.predicates) {
+    if (!GetColumnUse(predicate, subquery.plan).reads_inner) {
+      result.outer_predicates.push_back(predicate);
+      continue;
+    }
+    if (!IsCall(predicate, "=") && !IsCall(predicate, "is_not_distinct_from")) return std::nullopt;
+    std::vector<ExpressionPtr> sides = predicate->arguments;
+    if (GetColumnUse(sides[0], subquery.plan).reads_inner) std::swap(sides[0], sides[1]);
+    if (GetColumnUse(sides[0], subquery.plan).reads_inner ||
+        GetColumnUse(sides[1], subquery.plan).reads_outer)
+      return std::nullopt;
+    result.equalities.push_back(MakePredicate(predicate->function, std::move(sides)));
+  }
+  return result;
+}
+
+class PredicatePuller {
+ public:
+  using Result = std::optional<PulledSubquery>;
+
+  PredicatePuller(PlanBuilder& builder, PlanPtr outer, const Domain& domain, const PlanPtr& subquery)
+      : builder_(builder), outer_(std::move(outer)), domain_(domain) {
+    for (const PlanPtr& node : ListNodes(subquery)) {
+      const auto is_correlated = [this](const PlanPtr& input) { return correlated_.contains(input); };
+      if (IsPlaceholder(node, domain) || std::ranges::any_of(node->inputs, is_correlated))
+        correlated_.insert(node);
+    }
+  }
+
+  const PlanPtr& GetOuter() const { return outer_; }
+
+  Result PullNode(const PlanPtr& node) {
+    if (!correlated_.contains(node))
+      return PulledSubquery{.plan = node, .has_at_most_one_row = HasAtMostOneRow(node)};
+    if (node->inputs.empty()) return PullPlaceholder(*node);
+    if (const auto* join = node->GetIf<Join>()) return PullJoin(*join, *node);
+    if (node->GetIf<Union>() != nullptr || node->GetIf<Sort>() != nullptr) return std::nullopt;
+    Result input = PullNode(node->inputs[0]);
+    if (!input) return std::nullopt;
+    if (const auto* filter = node->GetIf<Filter>()) {
+      AddPredicate(*input, filter->predicate);
+      return input;
+    }
+    const Operator op = MapExpressions(
+        node->op, [&](const auto& expression) { return Substitute(expression, input->computed); });
+    if (const auto* project = std::get_if<Project>(&op))
+      return PullProject(*project, *node, *std::move(input));
+    const std::optional<KeyPredicates> keys = SplitKeyPredicates(*input);
+    if (!keys || input->plan == nullptr) return std::nullopt;
+    if (const auto* window = std::get_if<Window>(&op))
+      return PullWindow(*window, *node, *std::move(input), *keys);
+    return PullAggregate(std::get<Aggregate>(op), *node, input->plan, *keys);
+  }
+
+ private:
+  PulledSubquery PullPlaceholder(const PlanNode& node) const {
+    PulledSubquery result{.has_at_most_one_row = true};
+    for (size_t index = 0; index < node.columns.size(); ++index)
+      result.computed[node.columns[index].id] = domain_.values[index];
+    return result;
+  }
+
+  // Passes every input column through, because the pulled predicates may read any of them.
+  static PulledSubquery PullProject(const Project& project, const PlanNode& node, PulledSubquery input) {
+    std::vector<PlanColumn> columns = input.plan != nullptr ? input.plan->columns : std::vector<PlanColumn>();
+    Project inner{MakeColumns(columns)};
+    for (size_t index = 0; index < project.expressions.size(); ++index) {
+      const ExpressionPtr& expression = project.expressions[index];
+      if (input.plan == nullptr || expression->kind == ExpressionKind::kColumn ||
+          GetColumnUse(expression, input.plan).reads_outer) {
+        input.computed[node.columns[index].id] = expression;
+      } else {
+        inner.expressions.push_back(expression);
+        columns.push_back(node.columns[index]);
+      }
+    }
+    std::erase_if(input.computed, [](const auto& entry) {
+      return entry.second->kind == ExpressionKind::kColumn && entry.second->column == entry.first;
+    });
+    if (input.plan != nullptr && columns.size() > input.plan->columns.size()) {
+      input.plan = MakeNode(std::move(inner), {input.plan}, std::move(columns));
+    }
+    return input;
+  }
+
+  Result PullAggregate(const Aggregate& aggregate, const PlanNode& node, const PlanPtr& input,
+                       const KeyPredicates& keys) {
+    PulledSubquery result{.predicates = keys.outer_predicates, .has_at_most_one_row = true};
+    Aggregate inner{.calls = aggregate.calls};
+    std::vector<PlanColumn> columns;
+    const auto add_group = [&](const ExpressionPtr& group) {
+      const auto same =
+          std::ranges::find_if(inner.groups, [&](const auto& other) { return AreEqual(group, other); });
+      if (same != inner.groups.end()) return MakeColumn(columns[same - inner.groups.begin()]);
+      inner.groups.push_back(group);
+      return MakeColumn(columns.emplace_back(builder_.CreateColumn(group->type)));
+    };
+    for (const ExpressionPtr& equality : keys.equalities) {
+      result.predicates.push_back(
+          MakePredicate(equality->function, {equality->arguments[0], add_group(equality->arguments[1])}));
+    }
+    const size_t key_count = inner.groups.size();
+    for (size_t index = 0; index < aggregate.groups.size(); ++index) {
+      const ExpressionPtr& group = aggregate.groups[index];
+      result.computed[node.columns[index].id] =
+          GetColumnUse(group, input).reads_inner ? add_group(group) : group;
+    }
+    result.has_at_most_one_row = inner.groups.size() == key_count;
+    if (inner.groups.empty()) add_group(MakeBoolean(true));  // keeps the result empty for an empty input
+    if (ReadsOuter(inner, input)) return std::nullopt;
+    columns.insert(columns.end(), node.columns.end() - std::ssize(inner.calls), node.columns.end());
+    result.plan = MakeNode(std::move(inner), {input}, std::move(columns));
+    return result;
+  }
+
+  static Result PullWindow(Window window, const PlanNode& node, PulledSubquery input,
+                           const KeyPredicates& keys) {
+    std::erase_if(window.partitions,
+                  [&](const auto& partition) { return !GetColumnUse(partition, input.plan).reads_inner; });
+    std::vector<PlanColumn> columns = input.plan->columns;
+    for (size_t index = 0; index < window.calls.size(); ++index) {
+      columns.push_back(node.columns[node.inputs[0]->columns.size() + index]);
+      if (window.partitions.empty() && window.calls[index].call.function == "row_number")
+        input.row_numbers.insert(columns.back().id);
+    }
+    for (const ExpressionPtr& equality : keys.equalities) window.partitions.push_back(equality->arguments[1]);
+    if (ReadsOuter(window, input.plan)) return std::nullopt;
+    input.plan = MakeNode(std::move(window), {input.plan}, std::move(columns));
+    return input;
+  }
+
+  Result PullJoin(const Join& join, const PlanNode& node) {
+    Result left = PullNode(node.inputs[0]);
+    Result right = PullNode(node.inputs[1]);
+    if (!left || !right || join.type == JoinType::kFull) return std::nullopt;
+    if (join.type == JoinType::kInner)
+      return PullInnerJoin(join.condition, *std::move(left), *std::move(right));
+    const ExpressionPtr condition = Substitute(join.condition, left->computed);
+    if (left->plan == nullptr) {
+      // DuckDB joins the domain with an ungrouped aggregate, so that an empty input has a row too. That join
+      // keeps the number of rows, so it can be applied to the outer plan itself.
+      AddPredicate(*right, condition);
+      if (join.type != JoinType::kLeft || !right->has_at_most_one_row) return std::nullopt;
+      JoinResult extended = BuildLeftJoin(builder_, {outer_, *std::move(right)});
+      outer_ = extended.plan;
+      left->computed.merge(extended.computed);
+      return left;
+    }
+    if (correlated_.contains(node.inputs[1])) return std::nullopt;
+    std::vector<PlanColumn> columns = left->plan->columns;
+    columns.insert(columns.end(), node.columns.begin() + std::ssize(node.inputs[0]->columns),
+                   node.columns.end());
+    ColumnSet readable = GetColumns(left->plan);
+    readable.merge(GetColumns(right->plan));
+    if (!std::ranges::includes(readable, GetColumns(condition))) return std::nullopt;
+    left->plan = MakeNode(Join{join.type, condition}, {left->plan, right->plan}, std::move(columns));
+    if (join.type == JoinType::kLeft && !right->has_at_most_one_row) {
+      left->has_at_most_one_row = false;
+      left->row_numbers.clear();
+    }
+    return left;
+  }
+
+  PulledSubquery PullInnerJoin(const ExpressionPtr& condition, PulledSubquery left, PulledSubquery right) {
+    if (left.plan != nullptr && right.plan != nullptr) {
+      left.plan = builder_.AddJoin(JoinType::kInner, left.plan, right.plan, MakeBoolean(true));
+    } else if (left.plan == nullptr) {
+      left.plan = right.plan;
+    }
+    std::ranges::copy(right.predicates, std::back_inserter(left.predicates));
+    left.computed.merge(right.computed);
+    left.has_at_most_one_row = left.has_at_most_one_row && right.has_at_most_one_row;
+    left.row_numbers.clear();
+    AddPredicate(left, condition);
+    return left;
+  }
+
+  PlanBuilder& builder_;
+  PlanPtr outer_;
+  const Domain& domain_;
+  std::set<PlanPtr> correlated_;  // the nodes with a placeholder below them
+};
+
+// Skips the joins of earlier subqueries, which add columns but no values, so that copies do not nest.
+PlanPtr FindDomainSource(const PlanPtr& outer, const Domain& domain) {
+  const auto* join = outer->GetIf<Join>();
+  const bool keeps_left_rows =
+      join != nullptr && (join->type == JoinType::kLeft || join->type == JoinType::kMark ||
+                          join->type == JoinType::kSemi || join->type == JoinType::kAnti);
+  if (!keeps_left_rows || ReadsOuter(Project{domain.values}, outer->inputs[0])) return outer;
+  return FindDomainSource(outer->inputs[0], domain);
+}
+
+PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const Domain& domain,
+                           const PlanPtr& subquery) {
+  const PlanPtr values = builder.AddProject(FindDomainSource(outer, domain), domain.values);
+  return TransformBottomUp(subquery, [&](const PlanPtr& node) {
+    if (!IsPlaceholder(node, domain)) return node;
+    const PlanPtr distinct = RemoveDuplicates(builder, builder.CopyPlan(values));
+    return MakeNode(Project{MakeColumns(distinct->columns)}, {distinct}, node->columns);
+  });
+}
+
+}  // namespace
+
+PlanPtr AddDomainPlaceholder(PlanBuilder& builder, const Domain& domain) {
+  std::vector<SqlType> types;
+  std::ranges::transform(domain.values, std::back_inserter(types), &Expression::type);
+  return builder.AddLeaf(Scan{"", {domain.id}}, types);
+}
+
+Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const Domain& domain,
+                          const PlanPtr& subquery, const ExpressionPtr& condition) {
+  PredicatePuller puller(builder, outer, domain, subquery);
+  std::optional<PulledSubquery> pulled = puller.PullNode(subquery);
+  Decorrelation result =
+      pulled ? Decorrelation{puller.GetOuter(), *std::move(pulled)}
+             : Decorrelation{outer, {.plan = ExpandPlaceholders(builder, outer, domain, subquery)}};
+  AddPredicate(result.subquery, condition);
+  return result;
+}
+
+JoinResult BuildLeftJoin(PlanBuilder& builder, const Decorrelation& decorrelation) {
+  const PulledSubquery& subquery = decorrelation.subquery;
+  JoinResult result{decorrelation.outer, subquery.computed};
+  ExpressionPtr is_matched = MakeConjunction(subquery.predicates);
+  if (subquery.plan != nullptr) {
+    std::vector<ExpressionPtr> columns = MakeColumns(subquery.plan->columns);
+    columns.push_back(MakeBoolean(true));
+    const PlanPtr marked = builder.AddProject(subquery.plan, std::move(columns));
+    result.plan = builder.AddJoin(JoinType::kLeft, decorrelation.outer, marked, is_matched);
+    is_matched = MakeColumn(marked->columns.back());
+  }
+  if (SplitConjunction(is_matched).empty()) return result;
+  for (auto& [column, value] : result.computed) {
+    if (value->kind == ExpressionKind::kColumn && GetColumnUse(value, subquery.plan).reads_inner) continue;
+    value = MakeCase({is_matched, value, MakeConstant({}, value->type)});
+  }
+  return result;
+}
+
+}  // namespace tercet

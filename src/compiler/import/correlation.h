@@ -1,0 +1,56 @@
+// Removes a subquery's dependence on its outer rows.
+//
+// DuckDB flattens a correlated subquery as in Neumann and Kemper, "Unnesting Arbitrary Queries" (2015): the
+// subquery reads the *domain*, which is the distinct correlated values of the outer rows, and passes the
+// domain's columns up to a join with the outer rows. On shares, the domain costs a secret DISTINCT and a
+// second join. So the importer puts a placeholder in its stead, and tries to pull the correlated predicates
+// up:
+//
+//   Join(outer, Aggregate[d](Filter[t.k = d](t x domain)), outer.k = d)
+//     => Join(outer, Aggregate[t.k](t), outer.k = t.k)
+//
+// Any predicate passes filters, projections and inner joins, and equalities pass aggregates and windows.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "compiler/import/plan_builder.h"
+
+namespace tercet {
+
+struct Domain {
+  size_t id = 0;                      // unique within the query
+  std::vector<ExpressionPtr> values;  // over the outer plan; empty for an uncorrelated subquery
+};
+
+// A leaf with one column per value of `domain`. It must not survive the import.
+PlanPtr AddDomainPlaceholder(PlanBuilder& builder, const Domain& domain);
+
+// For one outer row, the subquery's rows are the rows of `plan` that satisfy `predicates`.
+struct PulledSubquery {
+  PlanPtr plan;  // reads nothing of the outer row; null stands for one row without columns
+  std::vector<ExpressionPtr> predicates;  // over `plan` and the outer plan
+  Substitution computed;                  // likewise; the subquery's columns that `plan` does not output
+  bool has_at_most_one_row = false;       // for each outer row
+  ColumnSet row_numbers;                  // columns that number the rows of each outer row from 1
+};
+
+struct Decorrelation {
+  PlanPtr outer;  // the same rows as before, possibly with more columns
+  PulledSubquery subquery;
+};
+
+// Pulls up `condition`, which is over `outer` and `subquery`, together with the subquery's own correlated
+// predicates. Where that is impossible, replaces the placeholders by the real domain instead.
+Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const Domain& domain,
+                          const PlanPtr& subquery, const ExpressionPtr& condition);
+
+struct JoinResult {
+  PlanPtr plan;
+  Substitution computed;  // the subquery's columns that `plan` does not output
+};
+
+JoinResult BuildLeftJoin(PlanBuilder& builder, const Decorrelation& decorrelation);
+
+}  // namespace tercet

@@ -1,0 +1,171 @@
+#include "compiler/import/expression_importer.h"
+
+#include <algorithm>
+#include <map>
+
+#include "compiler/import/function_allow_list.h"
+
+namespace tercet {
+namespace {
+
+bool IsConstant(const ExpressionPtr& expression) { return expression->kind == ExpressionKind::kConstant; }
+
+bool IsNumber(const SqlType& type) {
+  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
+}
+
+// The casts that the binder wraps around most literals, without a query to DuckDB. Null for the others.
+ExpressionPtr FoldLosslessCast(const ExpressionPtr& constant, const SqlType& type) {
+  if (IsNull(constant->value)) return MakeConstant({}, type);
+  if (!IsNumber(constant->type) || !IsNumber(type) || type.scale < constant->type.scale) return nullptr;
+  const BigInt value = std::get<BigInt>(constant->value) * GetPowerOfTen(type.scale - constant->type.scale);
+  return GetTypeRange(type).Contains({value, value}) ? MakeConstant(value, type) : nullptr;
+}
+
+bool HasNullType(const Json& json) {
+  return json.contains("return_type") && json.at("return_type").at("id") == "NULL";
+}
+
+}  // namespace
+
+const std::string& ImportComparison(const std::string& name) {
+  static const std::map<std::string, std::string> kComparisons = {
+      {"COMPARE_EQUAL", "="},
+      {"COMPARE_NOTEQUAL", "<>"},
+      {"COMPARE_LESSTHAN", "<"},
+      {"COMPARE_LESSTHANOREQUALTO", "<="},
+      {"COMPARE_GREATERTHAN", ">"},
+      {"COMPARE_GREATERTHANOREQUALTO", ">="},
+      {"COMPARE_DISTINCT_FROM", "is_distinct_from"},
+      {"COMPARE_NOT_DISTINCT_FROM", "is_not_distinct_from"}};
+  const auto comparison = kComparisons.find(name);
+  if (comparison == kComparisons.end()) RefuseUnknown(name);
+  return comparison->second;
+}
+
+ExpressionPtr ExpressionImporter::ImportExpression(const Json& json) const {
+  const std::string& kind = GetString(json, "expression_class");
+  if (kind == "BOUND_REF") return ImportReference(json);
+  if (kind == "BOUND_CAST") return ImportCast(json);
+  if (kind == "BOUND_CASE") return ImportCase(json);
+  if (kind == "BOUND_BETWEEN") return ImportBetween(json);
+  if (kind == "BOUND_OPERATOR" || kind == "BOUND_CONJUNCTION") return ImportOperator(json);
+  if (kind == "BOUND_FUNCTION") return ImportFunction(json);
+  if (kind == "BOUND_CONSTANT") {
+    CheckKeys(json, {"value"});
+    return ImportValue(json.at("value"));
+  }
+  if (kind != "BOUND_COMPARISON") RefuseUnknown(kind);
+  CheckKeys(json, {"left", "right"});
+  return FoldConstants(
+      MakePredicate(ImportComparison(GetString(json, "type")),
+                    {ImportExpression(json.at("left")), ImportExpression(json.at("right"))}));
+}
+
+std::vector<ExpressionPtr> ExpressionImporter::ImportExpressions(const Json& array) const {
+  std::vector<ExpressionPtr> expressions;
+  for (const Json& element : array) expressions.push_back(ImportExpression(element));
+  return expressions;
+}
+
+std::vector<SortKey> ExpressionImporter::ImportOrder(const Json& array) const {
+  std::vector<SortKey> keys;
+  for (const Json& key : array) {
+    CheckKeys(key, {"null_order", "expression"});
+    const std::string& direction = GetString(key, "type");
+    const std::string& null_order = GetString(key, "null_order");
+    if (direction != "ASCENDING" && direction != "DESCENDING") RefuseUnknown(direction);
+    if (null_order != "NULLS FIRST" && null_order != "NULLS LAST") RefuseUnknown(null_order);
+    ExpressionPtr expression = ImportExpression(key.at("expression"));
+    if (IsConstant(expression)) continue;
+    keys.push_back({std::move(expression), direction == "DESCENDING", null_order == "NULLS FIRST"});
+  }
+  return keys;
+}
+
+ExpressionPtr ExpressionImporter::ImportReference(const Json& json) const {
+  CheckKeys(json, {"index"});
+  const ExpressionPtr& input = inputs_.at(json.at("index").get<size_t>());
+  if (input == nullptr) RefuseConstruct("rowid", "use a key column of the table");
+  return MakeCast(input, ImportType(json.at("return_type")));
+}
+
+ExpressionPtr ExpressionImporter::ImportCast(const Json& json) const {
+  CheckKeys(json, {"child", "try_cast"});
+  ExpressionPtr argument = ImportExpression(json.at("child"));
+  const SqlType type = ImportType(json.at("return_type"));
+  if (HasNullType(json.at("child"))) return MakeConstant({}, type);
+  if (argument->type == type) return argument;
+  if (IsConstant(argument)) {
+    if (ExpressionPtr folded = FoldLosslessCast(argument, type)) return folded;
+  }
+  Expression cast = *MakeCast(std::move(argument), type);
+  if (HasValue(json, "try_cast")) cast.function = "try";
+  return FoldConstants(std::make_shared<const Expression>(std::move(cast)));
+}
+
+ExpressionPtr ExpressionImporter::ImportCase(const Json& json) const {
+  CheckKeys(json, {"case_checks", "else_expr"});
+  const SqlType type = ImportType(json.at("return_type"));
+  std::vector<ExpressionPtr> arguments;
+  for (const Json& check : json.at("case_checks")) {
+    CheckKeys(check, {"when_expr", "then_expr"});
+    arguments.push_back(ImportExpression(check.at("when_expr")));
+    arguments.push_back(FoldConstants(MakeCast(ImportExpression(check.at("then_expr")), type)));
+  }
+  arguments.push_back(FoldConstants(MakeCast(ImportExpression(json.at("else_expr")), type)));
+  return FoldConstants(MakeCase(std::move(arguments)));
+}
+
+ExpressionPtr ExpressionImporter::ImportBetween(const Json& json) const {
+  CheckKeys(json, {"input", "lower", "upper", "lower_inclusive", "upper_inclusive"});
+  const ExpressionPtr input = ImportExpression(json.at("input"));
+  const auto compare = [&](const char* comparison, const char* bound) {
+    return FoldConstants(MakePredicate(comparison, {input, ImportExpression(json.at(bound))}));
+  };
+  return FoldConstants(MakeConjunction({compare(HasValue(json, "lower_inclusive") ? ">=" : ">", "lower"),
+                                        compare(HasValue(json, "upper_inclusive") ? "<=" : "<", "upper")}));
+}
+
+ExpressionPtr ExpressionImporter::ImportOperator(const Json& json) const {
+  static const std::map<std::string, std::string> kOperators = {{"CONJUNCTION_AND", "and"},
+                                                                {"CONJUNCTION_OR", "or"},
+                                                                {"OPERATOR_NOT", "not"},
+                                                                {"OPERATOR_IS_NULL", "is_null"},
+                                                                {"OPERATOR_IS_NOT_NULL", "is_not_null"},
+                                                                {"OPERATOR_COALESCE", "coalesce"},
+                                                                {"COMPARE_IN", "in"},
+                                                                {"COMPARE_NOT_IN", "in"}};
+  const std::string& name = GetString(json, "type");
+  if (name == "OPERATOR_TRY") RefuseConstruct("TRY(...)", "use TRY_CAST, or guard the expression with CASE");
+  if (!kOperators.contains(name)) RefuseUnknown(name);
+  CheckKeys(json, {});
+  const SqlType type = json.contains("return_type") ? ImportType(json.at("return_type")) : kBooleanType;
+  ExpressionPtr result =
+      FoldConstants(MakeFunction(kOperators.at(name), ImportExpressions(json.at("children")), type));
+  return name == "COMPARE_NOT_IN" ? FoldConstants(MakePredicate("not", {result})) : result;
+}
+
+ExpressionPtr ExpressionImporter::ImportFunction(const Json& json) const {
+  std::string name = ResolveScalarFunction(GetString(json, "name"));
+  // The function_data of the allowed functions follows from their arguments, unless the binder removed some.
+  CheckKeys(json, {"name", "arguments", "catalog_name", "schema_name", "has_serialize", "function_data",
+                   "is_operator"});
+  return FoldConstants(MakeFunction(std::move(name), ImportExpressions(json.at("children")),
+                                    ImportType(json.at("return_type"))));
+}
+
+ExpressionPtr ExpressionImporter::FoldConstants(ExpressionPtr expression) const {
+  const auto is_literal = [](const ExpressionPtr& argument) {
+    return IsConstant(argument) || (argument->type.kind == TypeKind::kOther && GetColumns(argument).empty());
+  };
+  // A list stays an expression, because its elements would be ambiguous as text.
+  if (IsConstant(expression) || expression->kind == ExpressionKind::kColumn ||
+      expression->type.name.ends_with("[]") || !std::ranges::all_of(expression->arguments, is_literal)) {
+    return expression;
+  }
+  const auto values = database_.EvaluateExpression(expression, {}, {SqlRow()});
+  return values ? MakeConstant(values->front(), expression->type) : expression;
+}
+
+}  // namespace tercet

@@ -1,0 +1,42 @@
+// Imports DuckDB's bound scalar expressions, and folds their constant subexpressions.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "compiler/import/bound_json.h"
+#include "plan/plan.h"
+#include "plan/public_database.h"
+
+namespace tercet {
+
+// The name in plan/expression.h of one of DuckDB's COMPARE_* operators.
+const std::string& ImportComparison(const std::string& name);
+
+// Every method throws UserError for a construct outside the allow-list. A constant subexpression that raises
+// an error is kept, because the query fails only if a row evaluates it.
+class ExpressionImporter {
+ public:
+  // A BOUND_REF with index i stands for `inputs[i]`.
+  ExpressionImporter(PublicDatabase& database, std::vector<ExpressionPtr> inputs)
+      : database_(database), inputs_(std::move(inputs)) {}
+
+  ExpressionPtr ImportExpression(const Json& json) const;
+  std::vector<ExpressionPtr> ImportExpressions(const Json& array) const;
+  // Omits constant keys.
+  std::vector<SortKey> ImportOrder(const Json& array) const;
+
+ private:
+  ExpressionPtr ImportReference(const Json& json) const;
+  ExpressionPtr ImportCast(const Json& json) const;
+  ExpressionPtr ImportCase(const Json& json) const;
+  ExpressionPtr ImportBetween(const Json& json) const;
+  ExpressionPtr ImportOperator(const Json& json) const;
+  ExpressionPtr ImportFunction(const Json& json) const;
+  ExpressionPtr FoldConstants(ExpressionPtr expression) const;
+
+  PublicDatabase& database_;
+  std::vector<ExpressionPtr> inputs_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,24 @@
+#include "compiler/import/importer.h"
+
+#include "common/error.h"
+#include "compiler/import/operator_importer.h"
+#include "compiler/import/statement_check.h"
+
+namespace tercet {
+
+Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql) {
+  Query query;
+  try {
+    CheckStatement(database, sql);
+    const Json document = ParseSerializerOutput(database.SerializePlan(sql), sql);
+    query.root = OperatorImporter(database, catalog.federation).ImportPlan(document.at("plans").at(0));
+  } catch (const Json::exception& error) {
+    RefuseUnknown(std::string("a plan of an unexpected shape (") + error.what() + ")");
+  }
+  query.column_names = database.GetColumnNames(sql);
+  Check(query.column_names.size() == query.root->columns.size(),
+        "the imported plan has the wrong column count");
+  return query;
+}
+
+}  // namespace tercet

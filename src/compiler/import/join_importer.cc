@@ -1,0 +1,86 @@
+#include <algorithm>
+
+#include "compiler/import/operator_importer.h"
+#include "compiler/import/subquery_joins.h"
+
+namespace tercet {
+
+Relation OperatorImporter::ImportJoin(const Json& json, const RequiredMarks& required) {
+  static const std::map<std::string, JoinType> kTypes = {
+      {"INNER", JoinType::kInner}, {"LEFT", JoinType::kLeft}, {"RIGHT", JoinType::kLeft},
+      {"FULL", JoinType::kFull},   {"SEMI", JoinType::kSemi}, {"ANTI", JoinType::kAnti}};
+  CheckKeys(json, {"join_type", "mark_index", "mark_types", "conditions", "condition", "predicate",
+                   "duplicate_eliminated_columns"});
+  const std::string name = json.value("join_type", "INNER");
+  const bool extends_left = name == "RIGHT" || name == "FULL";
+  // The left columns keep their indexes, so a filter on one of them applies to the left input too.
+  Relation left = ImportUnorderedChild(json, 0, extends_left ? RequiredMarks() : required);
+  if (json.at("type") == "LOGICAL_DELIM_JOIN" || name == "MARK")
+    return ImportSubqueryJoin(json, std::move(left), required);
+  if (!kTypes.contains(name)) RefuseUnknown(name + " join");
+  Relation right = ImportUnorderedChild(json, 1);
+  if (extends_left) left = builder_.Materialize(std::move(left));
+  if (name == "LEFT" || name == "FULL") right = builder_.Materialize(std::move(right));
+
+  Relation result = left;
+  std::ranges::copy(right.columns, std::back_inserter(result.columns));
+  std::vector<ExpressionPtr> conjuncts = ImportComparisons(json, left, right);
+  for (const char* key : {"condition", "predicate"}) {
+    if (HasValue(json, key)) conjuncts.push_back(MakeImporter(result).ImportExpression(json.at(key)));
+  }
+  if (name == "SEMI" || name == "ANTI") result.columns = left.columns;
+  if (name == "RIGHT") std::swap(left, right);
+  result.plan =
+      builder_.AddJoin(kTypes.at(name), left.plan, right.plan, MakeConjunction(std::move(conjuncts)));
+  return result;
+}
+
+Relation OperatorImporter::ImportSubqueryJoin(const Json& json, Relation outer,
+                                              const RequiredMarks& required) {
+  CheckKeys(json, {"join_type", "mark_index", "mark_types", "conditions", "duplicate_eliminated_columns"});
+  Subquery subquery{.outer = std::move(outer)};
+  subquery.domain = {domain_count_++,
+                     MakeImporter(subquery.outer).ImportExpressions(json.at("duplicate_eliminated_columns"))};
+  const bool is_correlated = !subquery.domain.values.empty();
+  if (is_correlated) domains_.push_back(subquery.domain);
+  subquery.inner = builder_.Materialize(ImportUnorderedChild(json, 1));
+  if (is_correlated) domains_.pop_back();
+  for (const ExpressionPtr& comparison : ImportComparisons(json, subquery.outer, subquery.inner)) {
+    (comparison->function == "is_not_distinct_from" ? subquery.keys : subquery.comparisons)
+        .push_back(comparison);
+  }
+
+  const std::string& name = GetString(json, "join_type");
+  if (name == "MARK") {
+    const auto mark = required.find(subquery.outer.columns.size());
+    return BuildMarkJoin(builder_, subquery,
+                         mark != required.end() ? std::optional(mark->second) : std::nullopt);
+  }
+  if (name == "SINGLE" && subquery.comparisons.empty()) return BuildScalarJoin(builder_, subquery);
+  if (name != "INNER" && name != "LEFT") RefuseUnknown("lateral " + name + " join");
+  return BuildLateralJoin(builder_, subquery, name == "LEFT" ? JoinType::kLeft : JoinType::kInner);
+}
+
+Relation OperatorImporter::ImportDomainReference(const Json& json) {
+  CheckKeys(json, {"chunk_types"});
+  if (domains_.empty() || !std::ranges::equal(json.at("chunk_types"), domains_.back().values, {}, ImportType,
+                                              &Expression::type)) {
+    RefuseConstruct("this form of correlated subquery", "rewrite it as a join");
+  }
+  return MakeRelation(AddDomainPlaceholder(builder_, domains_.back()));
+}
+
+std::vector<ExpressionPtr> OperatorImporter::ImportComparisons(const Json& json, const Relation& left,
+                                                               const Relation& right) const {
+  std::vector<ExpressionPtr> comparisons;
+  if (!HasValue(json, "conditions")) return comparisons;
+  for (const Json& condition : json.at("conditions")) {
+    CheckKeys(condition, {"left", "right", "comparison"});
+    comparisons.push_back(MakePredicate(ImportComparison(GetString(condition, "comparison")),
+                                        {MakeImporter(left).ImportExpression(condition.at("left")),
+                                         MakeImporter(right).ImportExpression(condition.at("right"))}));
+  }
+  return comparisons;
+}
+
+}  // namespace tercet

@@ -1,0 +1,314 @@
+#include "compiler/import/operator_importer.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "compiler/import/call_importer.h"
+#include "compiler/import/grouping_sets.h"
+#include "compiler/import/ordering.h"
+#include "compiler/import/set_operations.h"
+#include "compiler/import/subquery_joins.h"
+
+namespace tercet {
+namespace {
+
+[[noreturn]] void RefuseOperator(const std::string& name) {
+  if (name == "LOGICAL_ASOF_JOIN") RefuseConstruct("ASOF JOIN", "use a join with row_number()");
+  if (name == "LOGICAL_POSITIONAL_JOIN") RefuseConstruct("POSITIONAL JOIN", "join on a key column");
+  if (name == "LOGICAL_UNNEST") RefuseConstruct("UNNEST or UNPIVOT", "use UNION ALL or a VALUES list");
+  RefuseUnknown(name);
+}
+
+// DuckDB wraps an uncorrelated scalar subquery as CASE WHEN count(*) > 1 THEN error(...) ELSE first(x) END.
+// Unlike a call that the user wrote, these functions were not looked up in a catalog.
+bool IsScalarSubquery(const Json& projection) {
+  const Json& aggregate = projection.at("children").at(0);
+  if (aggregate.at("type") != "LOGICAL_AGGREGATE_AND_GROUP_BY" || HasValue(aggregate, "groups") ||
+      aggregate.at("expressions").size() != 2 || projection.at("expressions").size() != 1) {
+    return false;
+  }
+  const Json& value = projection.at("expressions").at(0);
+  if (aggregate.at("expressions").at(0).at("name") != "first" || value.at("type") != "CASE_EXPR")
+    return false;
+  const Json& failure = value.at("case_checks").at(0).at("then_expr");
+  return failure.value("name", "") == "error" && !HasValue(failure, "catalog_name");
+}
+
+std::optional<uint64_t> ImportLimitValue(const Json& json) {
+  if (json.at("type") == "UNSET") return std::nullopt;
+  if (json.at("type") != "CONSTANT_VALUE") {
+    RefuseConstruct("a LIMIT or OFFSET that is a percentage or a subquery",
+                    "write an integer, or filter on row_number()");
+  }
+  // LIMIT NULL and LIMIT ALL are bound to the largest BIGINT.
+  const auto value = json.at("constant_integer").get<uint64_t>();
+  return value < INT64_MAX ? std::optional(value) : std::nullopt;
+}
+
+bool HaveEqualWindows(const Window& left, const Window& right) {
+  const auto are_keys_equal = [](const SortKey& first, const SortKey& second) {
+    return AreEqual(first.expression, second.expression) && first.is_descending == second.is_descending &&
+           first.are_nulls_first == second.are_nulls_first;
+  };
+  return std::ranges::equal(left.partitions, right.partitions, AreEqual) &&
+         std::ranges::equal(left.order, right.order, are_keys_equal);
+}
+
+bool DependsOnInputOrder(const Window& window) {
+  static const std::set<std::string> kFunctions = {"row_number",  "ntile",      "lag",      "lead",
+                                                   "first_value", "last_value", "nth_value"};
+  const auto& [call, frame] = window.calls.front();
+  return window.order.empty() &&
+         (kFunctions.contains(call.function) || (!frame.is_range && (frame.start || frame.end)));
+}
+
+}  // namespace
+
+PlanPtr OperatorImporter::ImportPlan(const Json& json) { return ProjectColumns(ImportOperator(json)); }
+
+Relation OperatorImporter::ImportOperator(const Json& json, const RequiredMarks& required) {
+  static const std::map<std::string, Relation (OperatorImporter::*)(const Json&)> kImporters = {
+      {"LOGICAL_GET", &OperatorImporter::ImportScan},
+      {"LOGICAL_DUMMY_SCAN", &OperatorImporter::ImportDummyScan},
+      {"LOGICAL_EXPRESSION_GET", &OperatorImporter::ImportValues},
+      {"LOGICAL_PROJECTION", &OperatorImporter::ImportProjection},
+      {"LOGICAL_FILTER", &OperatorImporter::ImportFilter},
+      {"LOGICAL_AGGREGATE_AND_GROUP_BY", &OperatorImporter::ImportAggregate},
+      {"LOGICAL_DISTINCT", &OperatorImporter::ImportDistinct},
+      {"LOGICAL_WINDOW", &OperatorImporter::ImportWindow},
+      {"LOGICAL_ORDER_BY", &OperatorImporter::ImportOrder},
+      {"LOGICAL_LIMIT", &OperatorImporter::ImportLimit},
+      {"LOGICAL_UNION", &OperatorImporter::ImportSetOperation},
+      {"LOGICAL_INTERSECT", &OperatorImporter::ImportSetOperation},
+      {"LOGICAL_EXCEPT", &OperatorImporter::ImportSetOperation},
+      {"LOGICAL_MATERIALIZED_CTE", &OperatorImporter::ImportCte},
+      {"LOGICAL_CTE_REF", &OperatorImporter::ImportCteReference},
+      {"LOGICAL_DELIM_GET", &OperatorImporter::ImportDomainReference}};
+  static const std::set<std::string> kJoins = {"LOGICAL_CROSS_PRODUCT", "LOGICAL_COMPARISON_JOIN",
+                                               "LOGICAL_ANY_JOIN", "LOGICAL_DELIM_JOIN"};
+  const std::string& name = GetString(json, "type");
+  if (kJoins.contains(name)) return ImportJoin(json, required);
+  if (!kImporters.contains(name)) RefuseOperator(name);
+  return (this->*kImporters.at(name))(json);
+}
+
+Relation OperatorImporter::ImportUnorderedChild(const Json& json, size_t index,
+                                                const RequiredMarks& required) {
+  Relation child = ImportOperator(json.at("children").at(index), required);
+  child.plan = RemoveOrder(child.plan);
+  return child;
+}
+
+PlanPtr OperatorImporter::ProjectColumns(const Relation& relation) {
+  if (std::ranges::count(relation.columns, nullptr) > 0)
+    RefuseConstruct("this form of subquery", "rewrite it as a join");
+  return builder_.AddProject(relation.plan, relation.columns);
+}
+
+Relation OperatorImporter::ImportScan(const Json& json) {
+  const auto table = json.at("name") == "seq_scan"
+                         ? federation_.tables.find(GetString(json.at("function_data"), "table"))
+                         : federation_.tables.end();
+  if (table == federation_.tables.end()) {
+    RefuseConstruct("table function " + GetString(json, "name"),
+                    "read the tables of the federation's schema");
+  }
+  CheckKeys(json, {"returned_types", "names", "table_filters", "name", "has_serialize", "function_data",
+                   "column_indexes", "extra_info", "ordinality_idx"});
+  CheckKeys(json.at("table_filters"), {});
+  Scan scan{table->first};
+  std::vector<SqlType> types;
+  std::vector<bool> is_rowid;
+  for (const Json& column : json.at("column_indexes")) {
+    CheckKeys(column, {"index", "index_type", "has_index"});
+    const auto index = column.at("index").get<uint64_t>();
+    is_rowid.push_back(index >= table->second.columns.size());
+    if (is_rowid.back()) continue;
+    scan.column_indexes.push_back(index);
+    types.push_back(table->second.columns[index].type);
+  }
+  Relation result = MakeRelation(builder_.AddLeaf(std::move(scan), types));
+  for (size_t index = 0; index < is_rowid.size(); ++index) {
+    if (is_rowid[index])
+      result.columns.insert(result.columns.begin() + static_cast<ptrdiff_t>(index), nullptr);
+  }
+  // DuckDB gives a scan without columns one for the rowid.
+  if (result.columns.empty()) result.columns.emplace_back();
+  return result;
+}
+
+Relation OperatorImporter::ImportDummyScan(const Json& json) {
+  CheckKeys(json, {});
+  return MakeRelation(builder_.AddLeaf(Values{{{BigInt(0)}}}, {ParseType("INTEGER")}));
+}
+
+Relation OperatorImporter::ImportValues(const Json& json) {
+  CheckKeys(json, {"expr_types", "expressions"});
+  const Relation input = ImportUnorderedChild(json, 0);
+  std::vector<SqlType> types;
+  std::ranges::transform(json.at("expr_types"), std::back_inserter(types), ImportType);
+  Values values;
+  std::vector<PlanPtr> branches;  // one for each row that is not constant
+  for (const Json& row : json.at("expressions")) {
+    std::vector<ExpressionPtr> expressions = MakeImporter(input).ImportExpressions(row);
+    if (input.plan->GetIf<Values>() != nullptr &&
+        std::ranges::count(expressions, ExpressionKind::kConstant, &Expression::kind) ==
+            std::ssize(expressions)) {
+      std::ranges::transform(expressions, std::back_inserter(values.rows.emplace_back()), &Expression::value);
+    } else {
+      branches.push_back(builder_.CopyPlan(builder_.AddProject(input.plan, std::move(expressions))));
+    }
+  }
+  if (!values.rows.empty()) branches.push_back(builder_.AddLeaf(std::move(values), types));
+  return MakeRelation(builder_.AddUnion(std::move(branches)));
+}
+
+Relation OperatorImporter::ImportProjection(const Json& json) {
+  CheckKeys(json, {"expressions"});
+  const Json& child = json.at("children").at(0);
+  if (IsScalarSubquery(json)) {
+    const Relation input = ImportUnorderedChild(child, 0);
+    const Json& value = child.at("expressions").at(0).at("children").at(0);
+    return BuildScalarValue(builder_, input.plan, MakeImporter(input).ImportExpression(value));
+  }
+  const Relation input = ImportOperator(child);
+  return MakeRelation(
+      builder_.AddProject(input.plan, MakeImporter(input).ImportExpressions(json.at("expressions"))));
+}
+
+Relation OperatorImporter::ImportFilter(const Json& json) {
+  CheckKeys(json, {"expressions"});
+  RequiredMarks required;
+  for (const Json& conjunct : json.at("expressions")) {
+    const bool is_negated = conjunct.at("type") == "OPERATOR_NOT";
+    const Json& operand = is_negated ? conjunct.at("children").at(0) : conjunct;
+    if (operand.at("type") == "BOUND_REF") required[operand.at("index").get<size_t>()] = !is_negated;
+  }
+  Relation result = ImportUnorderedChild(json, 0, required);
+  const ExpressionPtr predicate =
+      MakeConjunction(MakeImporter(result).ImportExpressions(json.at("expressions")));
+  result.plan = MakeFilter(result.plan, MakeConjunction(SplitConjunction(predicate)));
+  return result;
+}
+
+Relation OperatorImporter::ImportAggregate(const Json& json) {
+  CheckKeys(json, {"expressions", "group_index", "aggregate_index", "groupings_index", "groups",
+                   "grouping_sets", "grouping_functions", "distinct_validity"});
+  const Relation input = ImportUnorderedChild(json, 0);
+  const ExpressionImporter importer = MakeImporter(input);
+  GroupingSets grouping{.groups = importer.ImportExpressions(json.at("groups"))};
+  for (const Json& call : json.at("expressions"))
+    grouping.calls.push_back(ImportAggregateCall(call, importer));
+  json.at("grouping_sets").get_to(grouping.sets);
+  json.at("grouping_functions").get_to(grouping.grouping_functions);
+  if (grouping.sets.empty()) {
+    std::vector<size_t>& set = grouping.sets.emplace_back(grouping.groups.size());
+    std::iota(set.begin(), set.end(), 0);
+  }
+  return MakeRelation(ExpandGroupingSets(builder_, input.plan, grouping));
+}
+
+Relation OperatorImporter::ImportDistinct(const Json& json) {
+  CheckKeys(json, {"distinct_type", "distinct_targets", "order_by"});
+  Relation input = ImportUnorderedChild(json, 0);
+  const ExpressionImporter importer = MakeImporter(input);
+  const std::vector<ExpressionPtr> targets = importer.ImportExpressions(json.at("distinct_targets"));
+  const auto is_target = [&targets](const ExpressionPtr& column) {
+    return std::ranges::any_of(targets,
+                               [&column](const ExpressionPtr& target) { return AreEqual(column, target); });
+  };
+  if (std::ranges::all_of(input.columns, is_target))
+    return MakeRelation(RemoveDuplicates(builder_, ProjectColumns(input)));
+  // DISTINCT ON, or DISTINCT with an ORDER BY expression that is not selected: keeps each group's first row.
+  std::vector<SortKey> order;
+  if (HasValue(json, "order_by")) order = importer.ImportOrder(json.at("order_by").at("orders"));
+  const PlanPtr numbered = builder_.AddRowNumber(input.plan, targets, std::move(order));
+  input.plan = MakeFilter(numbered, MakePredicate("<=", {MakeColumn(numbered->columns.back()),
+                                                         MakeConstant(BigInt(1), kBigintType)}));
+  return input;
+}
+
+Relation OperatorImporter::ImportWindow(const Json& json) {
+  CheckKeys(json, {"window_index", "expressions"});
+  Relation result = ImportOperator(json.at("children").at(0));
+  const ExpressionImporter importer = MakeImporter(result);
+  struct WindowGroup {
+    Window window;
+    std::vector<SqlType> types;
+    std::vector<size_t> output_indexes;
+  };
+  std::vector<WindowGroup> groups;
+  for (const Json& call : json.at("expressions")) {
+    const Window window = ImportWindowCall(call, importer);
+    if (IsOrdered(result.plan) && DependsOnInputOrder(window)) {
+      RefuseConstruct("a window function that relies on the ORDER BY of a subquery",
+                      "repeat the ORDER BY inside OVER (...)");
+    }
+    auto group = std::ranges::find_if(
+        groups, [&](const WindowGroup& other) { return HaveEqualWindows(window, other.window); });
+    if (group == groups.end()) group = groups.insert(group, {{window.partitions, window.order}});
+    group->window.calls.push_back(window.calls.front());
+    group->types.push_back(ImportType(call.at("return_type")));
+    group->output_indexes.push_back(result.columns.size());
+    result.columns.emplace_back();
+  }
+  result.plan = RemoveOrder(result.plan);
+  for (const WindowGroup& group : groups) {
+    size_t column = result.plan->columns.size();
+    result.plan = builder_.AddWindow(result.plan, group.window, group.types);
+    for (const size_t index : group.output_indexes)
+      result.columns[index] = MakeColumn(result.plan->columns[column++]);
+  }
+  return result;
+}
+
+Relation OperatorImporter::ImportOrder(const Json& json) {
+  CheckKeys(json, {"orders"});
+  Relation result = ImportUnorderedChild(json, 0);
+  result.plan = MakeNode(Sort{MakeImporter(result).ImportOrder(json.at("orders"))}, {result.plan},
+                         result.plan->columns);
+  return result;
+}
+
+Relation OperatorImporter::ImportLimit(const Json& json) {
+  CheckKeys(json, {"limit_val", "offset_val"});
+  Relation result = ImportOperator(json.at("children").at(0));
+  result.plan = ApplyLimit(result.plan, ImportLimitValue(json.at("limit_val")),
+                           ImportLimitValue(json.at("offset_val")).value_or(0));
+  return result;
+}
+
+Relation OperatorImporter::ImportSetOperation(const Json& json) {
+  CheckKeys(json, {"column_count", "setop_all", "allow_out_of_order"});
+  std::vector<PlanPtr> inputs;
+  for (size_t index = 0; index < json.at("children").size(); ++index) {
+    inputs.push_back(ProjectColumns(ImportUnorderedChild(json, index)));
+  }
+  const bool keeps_duplicates = HasValue(json, "setop_all");
+  if (json.at("type") == "LOGICAL_UNION") {
+    const PlanPtr all_rows = builder_.AddUnion(std::move(inputs));
+    return MakeRelation(keeps_duplicates ? all_rows : RemoveDuplicates(builder_, all_rows));
+  }
+  if (inputs.size() != 2) RefuseUnknown("an n-ary " + GetString(json, "type"));
+  const SetOperation operation =
+      json.at("type") == "LOGICAL_EXCEPT" ? SetOperation::kExcept : SetOperation::kIntersect;
+  return BuildSetOperation(builder_, operation, keeps_duplicates, inputs[0], inputs[1]);
+}
+
+Relation OperatorImporter::ImportCte(const Json& json) {
+  CheckKeys(json, {"column_count", "ctename", "materialize"});
+  PlanPtr definition = ProjectColumns(ImportOperator(json.at("children").at(0)));
+  ctes_[json.at("table_index").get<uint64_t>()] = std::move(definition);
+  return ImportOperator(json.at("children").at(1));
+}
+
+Relation OperatorImporter::ImportCteReference(const Json& json) {
+  CheckKeys(json, {"cte_index", "chunk_types", "bound_columns"});
+  const PlanPtr& definition = ctes_.at(json.at("cte_index").get<uint64_t>());
+  if (definition->columns.size() != json.at("chunk_types").size()) {
+    RefuseConstruct("this form of correlated CTE", "rewrite it as a join");
+  }
+  return MakeRelation(builder_.CopyPlan(definition));
+}
+
+}  // namespace tercet

@@ -1,0 +1,60 @@
+// Imports the operators of DuckDB's bound, unoptimized plan.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "compiler/import/correlation.h"
+#include "compiler/import/expression_importer.h"
+
+namespace tercet {
+
+// Imports one query. operator_importer.cc defines the methods, except for those on joins, which
+// join_importer.cc defines.
+class OperatorImporter {
+ public:
+  OperatorImporter(PublicDatabase& database, const Federation& federation)
+      : database_(database), federation_(federation) {}
+
+  // Throws UserError for a construct outside the allow-list.
+  PlanPtr ImportPlan(const Json& json);
+
+ private:
+  // The Boolean columns, by index, that a filter above requires to be TRUE or FALSE.
+  using RequiredMarks = std::map<size_t, bool>;
+
+  Relation ImportOperator(const Json& json, const RequiredMarks& required = {});
+  // A child of `json`, without an ORDER BY that has no effect.
+  Relation ImportUnorderedChild(const Json& json, size_t index, const RequiredMarks& required = {});
+  PlanPtr ProjectColumns(const Relation& relation);
+  ExpressionImporter MakeImporter(const Relation& input) const { return {database_, input.columns}; }
+
+  Relation ImportScan(const Json& json);
+  Relation ImportDummyScan(const Json& json);
+  Relation ImportValues(const Json& json);
+  Relation ImportProjection(const Json& json);
+  Relation ImportFilter(const Json& json);
+  Relation ImportAggregate(const Json& json);
+  Relation ImportDistinct(const Json& json);
+  Relation ImportWindow(const Json& json);
+  Relation ImportOrder(const Json& json);
+  Relation ImportLimit(const Json& json);
+  Relation ImportSetOperation(const Json& json);
+  Relation ImportCte(const Json& json);
+  Relation ImportCteReference(const Json& json);
+
+  Relation ImportJoin(const Json& json, const RequiredMarks& required);
+  Relation ImportSubqueryJoin(const Json& json, Relation outer, const RequiredMarks& required);
+  Relation ImportDomainReference(const Json& json);
+  std::vector<ExpressionPtr> ImportComparisons(const Json& json, const Relation& left,
+                                               const Relation& right) const;
+
+  PublicDatabase& database_;
+  const Federation& federation_;
+  PlanBuilder builder_;
+  std::map<uint64_t, PlanPtr> ctes_;  // by DuckDB's table index
+  std::vector<Domain> domains_;       // of the enclosing correlated subqueries, innermost last
+  size_t domain_count_ = 0;
+};
+
+}  // namespace tercet

@@ -1,0 +1,128 @@
+#include "compiler/import/statement_check.h"
+
+#include <algorithm>
+#include <format>
+#include <map>
+
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+[[noreturn]] void RefuseNesting() {
+  throw UserError(std::format("the query is nested more than {} levels deep; simplify it", kMaxNestingDepth));
+}
+
+std::string FormatPosition(const Json& error, std::string_view sql) {
+  if (!HasValue(error, "position")) return "";
+  const std::string_view prefix = sql.substr(0, std::stoul(GetString(error, "position")));
+  return std::format(" at line {}, column {}", std::ranges::count(prefix, '\n') + 1,
+                     prefix.size() - (prefix.rfind('\n') + 1) + 1);
+}
+
+std::string ConvertToLowerCase(std::string text) {
+  std::ranges::transform(text, text.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  return text;
+}
+
+void CheckConstruct(const Json& node, std::string_view type) {
+  constexpr std::string_view kTableRemedy = "read the tables of the federation's schema, or a VALUES list";
+  if (type == "TABLE_FUNCTION") {
+    RefuseConstruct(std::format("table function {}", node.at("function").value("function_name", "")),
+                    kTableRemedy);
+  }
+  if (type == "SHOW_REF") RefuseConstruct("SHOW, DESCRIBE or SUMMARIZE", "submit a SELECT statement");
+  if (type == "COLLATE") RefuseConstruct("COLLATE", "compare lower(...) of the strings instead");
+  if (type == "VALUE_PARAMETER") RefuseConstruct("a query parameter", "write its value as a literal");
+  if (type == "RECURSIVE_CTE_NODE") RefuseConstruct("a recursive CTE", "write a fixed number of joins");
+  if (type == "LAMBDA") RefuseConstruct("a lambda function", "use scalar functions and joins");
+  if (HasValue(node, "sample")) RefuseConstruct("sampling", "filter on a column instead");
+}
+
+class SyntaxTreeChecker {
+ public:
+  // Returns an estimate of the expression nodes that the binder makes of `node`.
+  size_t CheckNode(const Json& node, size_t depth) {
+    if (!node.is_structured()) return 0;
+    const bool has_type = node.is_object() && node.contains("type") && node.at("type").is_string();
+    const std::string type = has_type ? GetString(node, "type") : "";
+    if (has_type) {
+      CheckConstruct(node, type);
+      if (++depth > kMaxNestingDepth) RefuseNesting();
+      if ((type == "BASE_TABLE" || type == "SUBQUERY") && ++relation_count_ > kMaxRelationCount) {
+        throw UserError(std::format("the query has more than {} table references and subqueries; split it",
+                                    kMaxRelationCount));
+      }
+    }
+    // Aliases are defined in the select list and used in the other clauses.
+    const auto outer_alias_sizes =
+        type == "SELECT_NODE" ? std::optional(std::exchange(alias_sizes_, {})) : std::nullopt;
+    size_t size = outer_alias_sizes ? CheckNode(node.at("select_list"), depth) : 0;
+    for (const auto& [key, child] : node.items()) {
+      if (key != "select_list") size += CheckNode(child, depth);
+    }
+    if (outer_alias_sizes) alias_sizes_ = *outer_alias_sizes;
+    if (has_type && node.contains("class")) size = ExpandExpression(node, type, size + 1);
+    if (size > kMaxExpressionCount) {
+      throw UserError(
+          std::format("the query expands to more than {} expression nodes; move repeated expressions "
+                      "into a subquery, and long lists into a public table",
+                      kMaxExpressionCount));
+    }
+    return size;
+  }
+
+ private:
+  // The binder copies the definition of an alias for each use, and the first operand of BETWEEN and NULLIF.
+  size_t ExpandExpression(const Json& node, std::string_view type, size_t size) {
+    if (type == "COLUMN_REF") {
+      const auto alias =
+          alias_sizes_.find(ConvertToLowerCase(node.at("column_names").back().get<std::string>()));
+      if (alias != alias_sizes_.end()) size = alias->second;
+    }
+    if (type == "COMPARE_BETWEEN" || node.value("function_name", "") == "nullif") size *= 2;
+    if (HasValue(node, "alias")) alias_sizes_[ConvertToLowerCase(GetString(node, "alias"))] = size;
+    return size;
+  }
+
+  size_t relation_count_ = 0;
+  std::map<std::string, size_t> alias_sizes_;
+};
+
+}  // namespace
+
+Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
+  Json document = Json::parse(output, nullptr, /*allow_exceptions=*/false);
+  if (document.is_discarded())
+    RefuseConstruct("a number outside the range of DOUBLE", "write 'infinity'::DOUBLE");
+  if (!document.at("error").get<bool>()) return document;
+  const std::string& message = GetString(document, "error_message");
+  if (message.starts_with("Only SELECT statements")) {
+    RefuseConstruct("a statement other than SELECT", "submit exactly one SELECT statement per query");
+  }
+  if (message.starts_with("Max expression depth") || message.starts_with("memory exhausted")) RefuseNesting();
+  if (GetString(document, "error_type") == "permission") {
+    RefuseConstruct("file access", "read the tables of the federation's schema");
+  }
+  throw UserError(std::format("{} error{}: {}", GetString(document, "error_type"),
+                              FormatPosition(document, sql), message));
+}
+
+void CheckStatement(PublicDatabase& database, const std::string& sql) {
+  if (sql.size() > kMaxSqlBytes) {
+    throw UserError(
+        std::format("the query has {} bytes, above the limit of {}; move long lists into a public table",
+                    sql.size(), kMaxSqlBytes));
+  }
+  if (sql.find('\0') != std::string::npos) {
+    throw UserError("the query contains a NUL byte; save it as UTF-8");
+  }
+  const Json statements = ParseSerializerOutput(database.SerializeSyntaxTree(sql), sql).at("statements");
+  if (statements.size() != 1) {
+    throw UserError(std::format("the query has {} statements; submit exactly one SELECT statement per query",
+                                statements.size()));
+  }
+  SyntaxTreeChecker().CheckNode(statements, 0);
+}
+
+}  // namespace tercet

@@ -1,0 +1,28 @@
+// The checks on a query that precede binding, which can be slow and can try to open files.
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "compiler/import/bound_json.h"
+#include "plan/public_database.h"
+
+namespace tercet {
+
+inline constexpr size_t kMaxSqlBytes = size_t{256} << 10;
+// Of expressions, joins, set operations and subqueries together.
+inline constexpr size_t kMaxNestingDepth = 200;
+// Table references and subqueries.
+inline constexpr size_t kMaxRelationCount = 300;
+// Expression nodes, after DuckDB has expanded aliases, BETWEEN and NULLIF.
+inline constexpr size_t kMaxExpressionCount = 100'000;
+
+// Throws UserError unless `sql` is one SELECT statement within the limits above, without table functions,
+// sampling or collations.
+void CheckStatement(PublicDatabase& database, const std::string& sql);
+
+// Parses the output of one of DuckDB's json_serialize functions for `sql`. Throws UserError, with the line
+// and column, if it reports an error.
+Json ParseSerializerOutput(const std::string& output, const std::string& sql);
+
+}  // namespace tercet
