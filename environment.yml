@@ -15,6 +15,7 @@ dependencies:
   - libsqlite=3.54
   - libhwy=1.4
   - gmp=6.3
+  - xxhash=0.8
   - nlohmann_json=3.12
   - cli11=2.7
   - spdlog=1.17

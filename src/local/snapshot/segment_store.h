@@ -5,16 +5,18 @@
 #include <string>
 #include <vector>
 
+#include "common/files.h"
+
 namespace tercet {
 
-// The ID that the content of `file` has as a segment.
+// The ID that the content of `file` has as a segment. Throws EnvironmentError.
 std::string ComputeSegmentId(const std::filesystem::path& file);
 
 // Thread-safe. Every method throws EnvironmentError if the disk fails or `id` is malformed.
 class SegmentStore {
  public:
   // Creates `directory` if it is missing.
-  explicit SegmentStore(std::filesystem::path directory);
+  explicit SegmentStore(std::filesystem::path directory, FileSystem& file_system = GetSystemFileSystem());
 
   // Moves `file`, which is on the store's file system, into the store, and replaces an earlier copy. The
   // segment is durable on return. Throws, and stores nothing, unless the content of `file` matches `id`.
@@ -30,6 +32,7 @@ class SegmentStore {
 
  private:
   std::filesystem::path directory_;
+  FileSystem* file_system_;
 };
 
 }  // namespace tercet

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +29,8 @@ struct Snapshot {
   std::vector<Segment> segments;
   // If not empty, segment i holds the rows whose values of these columns hash to bucket i.
   std::vector<size_t> cluster_columns;
+  // By column: HashDomain of the domain against which it was validated. A public table may change later.
+  std::map<size_t, std::string> domain_hashes;
 };
 
 // Versioned JSON text. ParseSnapshot throws EnvironmentError on malformed text or an unknown version.

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/federation.h"
+#include "catalog/catalog.h"
 
 namespace tercet {
 

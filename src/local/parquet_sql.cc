@@ -1,0 +1,63 @@
+#include "local/parquet_sql.h"
+
+#include <format>
+
+namespace tercet {
+namespace {
+
+// SQL has no empty select list.
+constexpr std::string_view kPlaceholderColumn = "TRUE AS placeholder";
+
+bool IsStoredAsText(const SqlType& type) {
+  return type.kind == TypeKind::kOther || type.name == "HUGEINT" || type.name == "UHUGEINT";
+}
+
+std::string FormatSelectList(const std::vector<std::string>& items) {
+  return items.empty() ? std::string(kPlaceholderColumn) : JoinSql(items);
+}
+
+}  // namespace
+
+std::string JoinSql(const std::vector<std::string>& items, std::string_view separator) {
+  std::string text;
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (i > 0) text += separator;
+    text += items[i];
+  }
+  return text;
+}
+
+std::string QuoteInputPath(const std::filesystem::path& path) {
+  std::string pattern;
+  for (const char character : std::filesystem::absolute(path).string()) {
+    const bool is_wildcard = character == '*' || character == '?' || character == '[';
+    pattern += is_wildcard ? std::string{'[', character, ']'} : std::string{character};
+  }
+  return QuoteString(pattern);
+}
+
+std::string FormatStoredColumns(const std::vector<NamedColumn>& columns) {
+  std::vector<std::string> items;
+  for (const NamedColumn& column : columns) {
+    const std::string name = QuoteIdentifier(column.name);
+    items.push_back(IsStoredAsText(column.type) ? std::format("CAST({0} AS VARCHAR) AS {0}", name) : name);
+  }
+  return FormatSelectList(items);
+}
+
+std::string FormatParquetSource(const std::vector<std::filesystem::path>& files,
+                                const std::vector<NamedColumn>& columns) {
+  std::vector<std::string> items;
+  for (const NamedColumn& column : columns) {
+    const std::string name = QuoteIdentifier(column.name);
+    items.push_back(std::format("CAST({} AS {}) AS {}", files.empty() ? "NULL" : name, column.type.name, name));
+  }
+  if (files.empty()) return std::format("(SELECT {} WHERE FALSE)", FormatSelectList(items));
+  std::vector<std::string> paths;
+  paths.reserve(files.size());
+  for (const auto& file : files) paths.push_back(QuoteInputPath(file));
+  return std::format("(SELECT {} FROM read_parquet([{}], hive_partitioning = false))", FormatSelectList(items),
+                     JoinSql(paths));
+}
+
+}  // namespace tercet

@@ -1,0 +1,72 @@
+// Cuts plans into fragments that tasks evaluate independently, with exchanges between them.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "local/query/partial_aggregation.h"
+#include "local/query/size_estimator.h"
+
+namespace tercet {
+
+// A plan that `task_count` tasks evaluate. Task i reads segment i of each private table, and what was sent
+// to it for each receiver.
+struct Fragment {
+  PlanPtr plan;
+  size_t level = 0;  // the length of the longest chain of exchanges below
+  size_t task_count = 1;
+  // If not empty, each row is at the task that FormatHashBucket gives for these columns.
+  std::vector<ColumnId> hash_columns;
+  // Every task of any stage would compute the same rows, so they count once. Then task_count is 1.
+  bool is_replicated = false;
+  bool reads_shared_scan = false;
+};
+
+// A relation, as the UNION ALL of the rows of all tasks of all fragments. Each has the relation's columns.
+using Fragments = std::vector<Fragment>;
+
+struct Exchange {
+  size_t id = 0;
+  Fragments senders;
+  std::vector<ExpressionPtr> keys;  // to hash; if empty, every receiving task gets every row
+};
+
+class Distributor {
+ public:
+  // `partial_aggregates` are nodes that each task evaluates on its own rows alone.
+  Distributor(const OwnerData& data, size_t worker_count, bool use_clustering,
+              std::set<PlanPtr> partial_aggregates, SizeEstimator& estimator, ColumnAllocator& allocator);
+
+  // A node that several plans share gets the same fragments for each.
+  const Fragments& DistributePlan(const PlanPtr& plan);
+
+  // By receiver: the Values node that stands for the received rows.
+  const std::map<PlanPtr, Exchange>& GetExchanges() const { return exchanges_; }
+
+ private:
+  Fragments DistributeNode(const PlanPtr& plan);
+  Fragment DistributeScan(const PlanPtr& plan) const;
+  Fragments DistributeUnion(const PlanPtr& plan);
+  Fragment DistributeAggregate(const PlanPtr& plan);
+  Fragments DistributeSort(const PlanPtr& plan);
+  Fragments DistributeJoin(const PlanPtr& plan);
+  Fragments JoinWithReplica(const PlanPtr& plan, size_t replicated_side);
+  Fragment JoinFragments(const PlanPtr& plan, Fragment left, Fragment right);
+
+  // The rows of `input`, such that rows with equal `keys` are at one task. Without keys, all are.
+  Fragment GroupRows(const PlanPtr& input, const std::vector<ExpressionPtr>& keys);
+  Fragment ExchangeRows(Fragments senders, std::vector<ExpressionPtr> keys, size_t task_count);
+  size_t ChooseTaskCount(const PlanPtr& plan);
+
+  const OwnerData& data_;
+  size_t worker_count_;
+  bool use_clustering_;
+  std::set<PlanPtr> partial_aggregates_;
+  SizeEstimator& estimator_;
+  ColumnAllocator& allocator_;
+  std::map<PlanPtr, Fragments> fragments_;
+  std::map<PlanPtr, Exchange> exchanges_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,46 @@
+#include "local/query/layout_columns.h"
+
+#include <format>
+
+namespace tercet {
+
+LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>& input_ids, const std::string& owner) {
+  const auto is_owned = [&](size_t layout) { return plan.layouts.at(layout).owner == owner; };
+  LayoutColumns layouts;
+  std::set<size_t> indexes;
+  for (const size_t input_id : std::set(input_ids.begin(), input_ids.end())) {
+    const InputSource& source = plan.inputs.at(input_id);
+    if (const auto* column = std::get_if<ColumnInput>(&source)) {
+      if (is_owned(column->layout)) layouts[column->layout].push_back({GetInputSection(input_id), column});
+    } else if (const auto* error = std::get_if<ErrorInput>(&source)) {
+      if (is_owned(error->layout)) layouts.try_emplace(error->layout);
+    } else {
+      indexes.insert(std::get<IndexInput>(source).index);
+    }
+  }
+  for (const size_t index : indexes) {
+    const auto& parts = plan.hybrid_indexes.at(index).parts;
+    for (size_t part = 0; part < parts.size(); ++part) {
+      if (!is_owned(parts[part].layout)) continue;
+      std::vector<LayoutColumn>& columns = layouts[parts[part].layout];
+      for (size_t i = 0; i < parts[part].key_columns.size(); ++i) {
+        columns.push_back({GetKeyColumnSection(index, part, i), &parts[part].key_columns[i]});
+      }
+    }
+  }
+  return layouts;
+}
+
+std::set<size_t> GetLayoutRelations(const RowLayout& layout, const std::vector<LayoutColumn>& columns) {
+  std::set<size_t> relations = {layout.keys};
+  for (const LayoutColumn& column : columns) relations.insert(column.input->relation);
+  return relations;
+}
+
+std::string GetInputSection(size_t input_id) { return std::format("input/{}", input_id); }
+
+std::string GetKeyColumnSection(size_t index, size_t part, size_t column) {
+  return std::format("key/{}/{}/{}", index, part, column);
+}
+
+}  // namespace tercet

@@ -1,0 +1,138 @@
+#include "local/query/layout_encoder.h"
+
+#include <algorithm>
+#include <format>
+
+#include "local/binary_format.h"
+#include "local/query/key_encoding.h"
+#include "local/query/sparse_column.h"
+#include "plan/sql_printer.h"
+
+namespace tercet {
+namespace {
+
+// A select list that has each distinct expression once.
+class SelectList {
+ public:
+  // Returns its position.
+  size_t AddExpression(const ExpressionPtr& expression) {
+    const auto [entry, is_new] = positions_.emplace(PrintExpression(expression), items_.size());
+    if (is_new) items_.push_back(std::format("{} AS output_{}", entry->first, entry->second));
+    return entry->second;
+  }
+
+  std::string FormatItems() const { return items_.empty() ? "TRUE" : JoinSql(items_); }
+
+ private:
+  std::map<std::string, size_t> positions_;
+  std::vector<std::string> items_;
+};
+
+std::vector<uint32_t> FindSelectedRows(const ResultColumn& selector, size_t row_count) {
+  std::vector<uint32_t> rows(row_count);
+  size_t selected_count = 0;
+  for (size_t row = 0; row < row_count; ++row) {
+    rows[selected_count] = row;
+    selected_count += !selector.IsNull(row) && selector.GetInteger(row) != 0;
+  }
+  rows.resize(selected_count);
+  return rows;
+}
+
+}  // namespace
+
+std::string GetCellSection(size_t layout) { return std::format("cell/{}", layout); }
+
+bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation, const std::string& rows_sql) {
+  const LocalRelation& definition = plan_.batch.relations[relation];
+  SelectList select_list;
+  for (size_t i = 0; i < definition.key_count; ++i) {
+    const ExpressionPtr key = MakeColumn(definition.plan->columns[i]);
+    const size_t position = select_list.AddExpression(key->type.kind == TypeKind::kOther ? MakeCast(key, kVarcharType) : key);
+    Check(position == i, "a relation has a key column twice");
+  }
+  std::map<size_t, std::vector<ColumnTarget>> targets;  // by layout
+  for (const auto& [layout, columns] : plan_.layout_columns) {
+    if (plan_.batch.layouts[layout].keys == relation) targets.try_emplace(layout);
+    for (size_t i = 0; i < columns.size(); ++i) {
+      const ColumnInput& input = *columns[i].input;
+      if (input.relation != relation) continue;
+      targets[layout].push_back({i, select_list.AddExpression(input.selector ? input.selector : MakeBoolean(true)),
+                                 select_list.AddExpression(input.value), ValueEncoder(input.value->type, input.bounds)});
+    }
+  }
+  ResultStream stream = connection.StreamQuery(std::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql));
+  while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
+    for (const auto& [layout, layout_targets] : targets) {
+      if (!AddValues(layout, layout_targets, *batch, AddKeys(layout, relation, *batch))) return false;
+    }
+  }
+  return true;
+}
+
+LayoutEncoder::LayoutRows& LayoutEncoder::GetLayoutRows(size_t layout) {
+  LayoutRows& rows = layouts_[layout];
+  if (rows.cells.empty()) {
+    const Cell empty_cell{.columns = std::vector<std::string>(plan_.layout_columns.at(layout).size())};
+    rows.cells.resize(plan_.stages[plan_.assembly_stages.at(layout)].task_count, empty_cell);
+  }
+  return rows;
+}
+
+std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, size_t relation, const ResultBatch& batch) {
+  const RowLayout& definition = plan_.batch.layouts[layout];
+  const size_t partition_count = definition.shape.partition_count;
+  const size_t key_count = plan_.batch.relations[relation].key_count;
+  LayoutRows& rows = GetLayoutRows(layout);
+  std::vector<KeyPosition> positions(batch.GetRowCount());
+  std::string key;
+  for (size_t row = 0; row < positions.size(); ++row) {
+    key.clear();
+    for (size_t i = 0; i < key_count; ++i) AppendKeyValue(key, batch.GetColumn(i), row);
+    const auto [entry, is_new] = rows.positions.try_emplace(key);
+    KeyPosition& position = entry->second;
+    if (is_new) {
+      const size_t partition = GetKeyPartition(key, plan_.batch.hash_seed, partition_count);
+      position.cell = GetAssemblyTask(partition, rows.cells.size(), partition_count);
+      position.index = rows.cells[position.cell].keys.size();
+      rows.cells[position.cell].keys.push_back('\0' + key);
+    }
+    if (relation == definition.keys) rows.cells[position.cell].keys[position.index][0] = 1;
+    positions[row] = position;
+  }
+  return positions;
+}
+
+bool LayoutEncoder::AddValues(size_t layout, const std::vector<ColumnTarget>& targets, const ResultBatch& batch,
+                              const std::vector<KeyPosition>& positions) {
+  std::vector<Cell>& cells = GetLayoutRows(layout).cells;
+  std::map<size_t, std::vector<uint32_t>> selected_rows;  // by selector
+  for (const ColumnTarget& target : targets) {
+    const auto [rows, is_new] = selected_rows.try_emplace(target.selector);
+    if (is_new) rows->second = FindSelectedRows(batch.GetColumn(target.selector), positions.size());
+    const ResultColumn& values = batch.GetColumn(target.value);
+    std::string value(target.encoder.GetByteWidth(), '\0');
+    for (const uint32_t row : rows->second) {
+      if (values.IsNull(row)) continue;
+      if (!target.encoder.EncodeRow(values, row, value.data())) return false;
+      if (value.find_first_not_of('\0') == std::string::npos) continue;
+      AppendSparseValue(cells[positions[row].cell].columns[target.column], positions[row].index, value);
+    }
+  }
+  return true;
+}
+
+void LayoutEncoder::MoveCells(size_t stage, size_t task, Bundle& bundle) {
+  for (const size_t layout : plan_.stages[stage].layouts) {
+    if (!layouts_.contains(layout)) continue;
+    const Cell cell = std::move(layouts_.at(layout).cells[task]);
+    if (cell.keys.empty()) continue;
+    std::string content;
+    AppendInteger(content, cell.keys.size());
+    for (const std::string& key : cell.keys) AppendString(content, key);
+    for (const std::string& column : cell.columns) AppendString(content, column);
+    bundle.emplace(GetCellSection(layout), std::move(content));
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,63 @@
+// Encodes the rows that a SQL task computes, and groups them by the assembly task that needs them.
+#pragma once
+
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "common/duckdb.h"
+#include "local/bundle.h"
+#include "local/query/stage_plan.h"
+#include "local/query/value_encoder.h"
+
+namespace tercet {
+
+// The section that one SQL task sends to one assembly task for `layout`. It holds the number of keys; each
+// key, after a byte that is 1 if it is a row of the layout's keys; and a sparse column for each of the
+// layout's columns, whose row indexes refer to those keys.
+std::string GetCellSection(size_t layout);
+
+class LayoutEncoder {
+ public:
+  explicit LayoutEncoder(const StagePlan& plan) : plan_(plan) {}
+
+  // Runs the query `rows_sql`, which outputs rows of `relation`, and encodes every column that reads it.
+  // Returns false if a value lies outside its bounds. After that, or an exception, the relation's columns
+  // are incomplete.
+  bool EncodeRelation(DuckDbConnection& connection, size_t relation, const std::string& rows_sql);
+
+  // Moves the cells for one task of the assembly `stage` into `bundle`.
+  void MoveCells(size_t stage, size_t task, Bundle& bundle);
+
+ private:
+  struct Cell {
+    std::vector<std::string> keys;  // each after its flag byte
+    std::vector<std::string> columns;
+  };
+  struct KeyPosition {
+    uint32_t cell = 0;
+    uint32_t index = 0;
+  };
+  struct LayoutRows {
+    std::unordered_map<std::string, KeyPosition> positions;
+    std::vector<Cell> cells;  // by assembly task
+  };
+  // A column of a layout, and the result columns of its selector and value.
+  struct ColumnTarget {
+    size_t column = 0;
+    size_t selector = 0;
+    size_t value = 0;
+    ValueEncoder encoder;
+  };
+
+  LayoutRows& GetLayoutRows(size_t layout);
+  std::vector<KeyPosition> AddKeys(size_t layout, size_t relation, const ResultBatch& batch);
+  bool AddValues(size_t layout, const std::vector<ColumnTarget>& targets, const ResultBatch& batch,
+                 const std::vector<KeyPosition>& positions);
+
+  const StagePlan& plan_;
+  std::map<size_t, LayoutRows> layouts_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,30 @@
+// Aggregation in two steps: each part of the input is aggregated alone, and the results are combined.
+#pragma once
+
+#include "plan/plan.h"
+
+namespace tercet {
+
+// Hands out ColumnIds that no plan of a batch uses.
+class ColumnAllocator {
+ public:
+  explicit ColumnAllocator(ColumnId first_unused) : next_(first_unused) {}
+  PlanColumn AllocateColumn(const SqlType& type) { return {next_++, type}; }
+
+ private:
+  ColumnId next_;
+};
+
+// True if each call's result follows from its own results on the parts of any split of the input.
+bool IsDecomposable(const Aggregate& aggregate);
+
+// For a decomposable `call`: the call that combines its partial results `partial`, the type of that call,
+// and the expression that turns its result `combined` into that of `call`, which has `type`.
+AggregateCall MakeCombiningCall(const AggregateCall& call, ExpressionPtr partial);
+SqlType GetCombinedType(const AggregateCall& call, const SqlType& type);
+ExpressionPtr FinishCombinedResult(const AggregateCall& call, const PlanColumn& combined, const SqlType& type);
+
+// The rows and columns of the decomposable `aggregate`, from `partials`, which has its columns by position.
+PlanPtr CombinePartials(const PlanPtr& aggregate, const PlanPtr& partials, ColumnAllocator& allocator);
+
+}  // namespace tercet

@@ -1,0 +1,179 @@
+#include "local/query/sql_task.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <format>
+
+#include "local/query/layout_encoder.h"
+#include "local/query/relation_errors.h"
+#include "local/snapshot/row_validation.h"
+#include "local/snapshot/table_columns.h"
+#include "plan/sql_printer.h"
+
+namespace tercet {
+namespace {
+
+std::vector<NamedColumn> GetNamedColumns(const PlanPtr& plan) {
+  std::vector<NamedColumn> columns;
+  for (const PlanColumn& column : plan->columns) columns.push_back({GetSqlColumnName(column.id), column.type});
+  return columns;
+}
+
+std::string GetPublicTableName(const std::string& table) { return "public " + table; }
+
+// DuckDB's message if `run_sql` fails because of the data.
+std::optional<std::string> CatchDataError(const std::function<void()>& run_sql) {
+  try {
+    run_sql();
+    return std::nullopt;
+  } catch (const DuckDbError& error) {
+    if (error.GetKind() != DuckDbErrorKind::kData) throw;
+    return error.what();
+  }
+}
+
+class SqlTask {
+ public:
+  SqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage, const LocalTaskFiles& files)
+      : database_(database), plan_(plan), stage_(stage), files_(files), reader_(database), writer_(database), encoder_(plan) {}
+
+  void Run() {
+    for (const auto& input : files_.inputs) {
+      const Bundle bundle = ReadBundle(input);
+      errors_.MergeSection(bundle);
+      reader_.AddBundle(bundle);
+    }
+    for (const std::string& table : stage_.public_tables) LoadPublicTable(table);
+    for (const ChangedDomain& domain : plan_.changed_domains) CheckDomain(domain);
+    for (const Materialization& materialization : stage_.materializations) Materialize(materialization);
+    for (const Send& send : stage_.sends) SendRows(send);
+    for (const Emission& emission : stage_.emissions) EmitRows(emission);
+    WriteOutputs();
+  }
+
+ private:
+  const TableDefinition& GetTable(const std::string& table) const { return plan_.data.catalog.federation.tables.at(table); }
+
+  std::string GetTableSource(const std::string& table) const {
+    if (GetTable(table).is_public) return QuoteIdentifier(GetPublicTableName(table));
+    std::vector<std::filesystem::path> segments;
+    for (size_t i = 0; i < stage_.segment_tables.size(); ++i) {
+      if (stage_.segment_tables[i] == table) segments.push_back(files_.segments[i]);
+    }
+    return FormatParquetSource(segments, GetSegmentColumns(GetTable(table)));
+  }
+
+  std::optional<std::string> GetReplacement(const PlanPtr& node) const {
+    if (const auto table = materialized_.find(node); table != materialized_.end()) return table->second;
+    const auto exchange = plan_.receivers.find(node);
+    if (exchange == plan_.receivers.end()) return std::nullopt;
+    return reader_.GetSource(std::to_string(exchange->second), GetNamedColumns(node));
+  }
+
+  std::string FormatQuery(const PlanPtr& plan) const {
+    return PrintPlan(plan, {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
+                            .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); }});
+  }
+
+  void FailRelations(const std::set<size_t>& relations, ErrorClass error_class, const std::string& cause) {
+    spdlog::warn("a data-dependent error fails {} local relations: {}", relations.size(), cause);
+    errors_.AddError(relations, error_class);
+  }
+
+  // Returns false, and fails `relations`, if `run_sql` fails because of the data.
+  bool TrySql(const std::set<size_t>& relations, const std::function<void()>& run_sql) {
+    const std::optional<std::string> error = CatchDataError(run_sql);
+    if (error) FailRelations(relations, ErrorClass::kOutOfRange, *error);
+    return !error;
+  }
+
+  void LoadPublicTable(const std::string& table) {
+    RowSet rows{.rows = plan_.data.catalog.public_rows.at(table)};
+    for (const ColumnDefinition& column : GetTable(table).columns) {
+      rows.column_names.push_back(column.name);
+      rows.column_types.push_back(column.type);
+    }
+    database_.GetConnection().CreateTable(GetPublicTableName(table), rows);
+  }
+
+  void CheckDomain(const ChangedDomain& changed) {
+    const std::string& table = changed.column.table;
+    if (std::ranges::count(stage_.segment_tables, table) == 0) return;
+    const ColumnDefinition& column = GetTable(table).columns[changed.column.column];
+    const std::string violation = FormatDomainViolation(database_, QuoteIdentifier(column.name), column.type, changed.domain);
+    const std::string sql = std::format("SELECT 1 FROM {} WHERE {} LIMIT 1", GetTableSource(table), violation);
+    if (database_.GetConnection().QueryRows(sql).rows.empty()) return;
+    FailRelations(changed.relations, ErrorClass::kBoundExceeded,
+                  std::format("{}.{} has a value that its domain no longer contains", table, column.name));
+  }
+
+  void Materialize(const Materialization& materialization) {
+    const std::string table = std::format("materialized_{}", materialized_.size());
+    const auto store_query = [&](const std::string& query) {
+      database_.GetConnection().Execute(std::format("CREATE OR REPLACE TABLE {} AS {}", table, query));
+    };
+    const auto store_plan = [&](const PlanPtr& plan) { store_query(FormatQuery(plan)); };
+    bool is_stored = false;
+    if (!materialization.shared_scan) {
+      is_stored = TrySql(materialization.relations, [&] { store_plan(materialization.plan); });
+    } else if (is_stored = !CatchDataError([&] { store_plan(materialization.plan); }); !is_stored) {
+      const SharedScan& scan = plan_.shared_scans[*materialization.shared_scan];
+      std::set<size_t> valid_members;
+      for (size_t i = 0; i < scan.GetMembers().size(); ++i) {
+        if (TrySql(scan.GetMembers()[i].relations, [&] { store_plan(scan.BuildGuardedPlan({i})); })) valid_members.insert(i);
+      }
+      is_stored = TrySql(materialization.relations, [&] { store_plan(scan.BuildGuardedPlan(valid_members)); });
+    }
+    if (!is_stored) store_query("FROM " + FormatParquetSource({}, GetNamedColumns(materialization.plan)));
+    materialized_[materialization.plan] = table;
+  }
+
+  void SendRows(const Send& send) {
+    const OutputRange outputs = stage_.outputs.at(send.receiving_stage);
+    std::vector<std::string> keys(send.keys.size());
+    std::ranges::transform(send.keys, keys.begin(), PrintExpression);
+    TrySql(send.relations, [&] {
+      writer_.SendRows(std::to_string(send.exchange), "(" + FormatQuery(send.plan) + ")", GetNamedColumns(send.plan),
+                       keys.empty() ? "" : FormatHashBucket(keys, outputs.count), outputs);
+    });
+  }
+
+  void EmitRows(const Emission& emission) {
+    if (errors_.HasError(emission.relation)) return;
+    TrySql({emission.relation}, [&] {
+      if (encoder_.EncodeRelation(database_.GetConnection(), emission.relation, FormatQuery(emission.plan))) return;
+      FailRelations({emission.relation}, ErrorClass::kBoundExceeded, "a value lies outside the plan's bounds");
+    });
+  }
+
+  void WriteOutputs() {
+    for (const auto& [receiving_stage, outputs] : stage_.outputs) {
+      for (size_t task = 0; task < outputs.count; ++task) {
+        ThrowIfStopped(database_.GetStopToken());
+        Bundle bundle = writer_.BuildBundle(outputs.first + task);
+        encoder_.MoveCells(receiving_stage, task, bundle);
+        errors_.WriteSection(bundle);
+        WriteBundle(GetOutputPath(files_.output_directory, outputs.first + task), bundle);
+      }
+    }
+  }
+
+  TaskDatabase& database_;
+  const StagePlan& plan_;
+  const LocalStage& stage_;
+  const LocalTaskFiles& files_;
+  ExchangeReader reader_;
+  ExchangeWriter writer_;
+  LayoutEncoder encoder_;
+  RelationErrors errors_;
+  std::map<PlanPtr, std::string> materialized_;  // table names
+};
+
+}  // namespace
+
+void RunSqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage, const LocalTaskFiles& files) {
+  SqlTask(database, plan, stage, files).Run();
+}
+
+}  // namespace tercet

@@ -1,0 +1,200 @@
+#include "local/query/stage_plan.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "local/query/distributor.h"
+#include "local/query/scan_merging.h"
+#include "local/snapshot/row_validation.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+// The padded rows, over all layouts, that one assembly task holds in memory.
+constexpr size_t kAssemblyRows = 128 << 10;
+
+// Level and task count. In this order, senders come before their receivers.
+using StageKey = std::pair<size_t, size_t>;
+
+StageKey GetStageKey(const Fragment& fragment) { return {fragment.level, fragment.task_count}; }
+
+bool IsBlocking(const PlanPtr& node) { return node->GetIf<Aggregate>() || node->GetIf<Window>() || node->GetIf<Sort>(); }
+
+// Assigns fragments to SQL stages. A stage evaluates each of its fragments down to the scans and receivers.
+class SqlStageBuilder {
+ public:
+  SqlStageBuilder(StagePlan& plan, const std::map<PlanPtr, Exchange>& exchanges) : plan_(plan), exchanges_(exchanges) {}
+
+  void AddRelation(size_t relation, const Fragments& fragments) {
+    for (const Fragment& fragment : fragments) {
+      MarkUses(fragment, relation);
+      emissions_.emplace_back(GetStageKey(fragment), Emission{fragment.plan, relation});
+    }
+  }
+
+  void BuildStages() {
+    for (auto& [key, index] : stage_indexes_) {
+      index = plan_.stages.size();
+      plan_.stages.push_back({.task_count = key.second});
+    }
+    for (const auto& [key, emission] : emissions_) plan_.stages[stage_indexes_.at(key)].emissions.push_back(emission);
+    // A stage's sends are known once all later stages are complete.
+    for (size_t stage = plan_.stages.size(); stage-- > 0;) CompleteStage(stage);
+  }
+
+ private:
+  void MarkUses(const Fragment& fragment, size_t relation) {
+    stage_indexes_.try_emplace(GetStageKey(fragment));
+    for (const PlanPtr& node : ListNodes(fragment.plan)) {
+      const auto exchange = exchanges_.find(node);
+      if (!relations_[node].insert(relation).second || exchange == exchanges_.end()) continue;
+      for (const Fragment& sender : exchange->second.senders) MarkUses(sender, relation);
+    }
+  }
+
+  void CompleteStage(size_t index) {
+    LocalStage& stage = plan_.stages[index];
+    std::vector<PlanPtr> roots;
+    for (const Send& send : stage.sends) roots.push_back(send.plan);
+    for (const Emission& emission : stage.emissions) roots.push_back(emission.plan);
+    std::vector<PlanPtr> nodes;
+    std::map<PlanPtr, size_t> reader_counts;
+    for (const PlanPtr& root : roots) {
+      for (const PlanPtr& node : ListNodes(root)) {
+        if (!reader_counts.emplace(node, 0).second) continue;
+        nodes.push_back(node);
+        for (const PlanPtr& input : node->inputs) ++reader_counts[input];
+      }
+      ++reader_counts[root];
+    }
+    for (const PlanPtr& node : nodes) {
+      if (const auto* scan = node->GetIf<Scan>()) AddTable(stage, scan->table);
+      if (exchanges_.contains(node)) AddSends(node, index);
+      const auto shared_scan = FindSharedScan(node);
+      if (shared_scan || (reader_counts[node] > 1 && std::ranges::any_of(ListNodes(node), IsBlocking))) {
+        stage.materializations.push_back({node, shared_scan, relations_.at(node)});
+      }
+    }
+  }
+
+  void AddTable(LocalStage& stage, const std::string& table) const {
+    if (plan_.data.catalog.federation.tables.at(table).is_public) {
+      stage.public_tables.insert(table);
+    } else if (plan_.data.snapshots.contains(table) && std::ranges::count(stage.segment_tables, table) == 0) {
+      Check(plan_.data.snapshots.at(table).segments.size() == stage.task_count, "a stage needs one task per segment");
+      stage.segment_tables.push_back(table);
+    }
+  }
+
+  void AddSends(const PlanPtr& receiver, size_t receiving_stage) {
+    const Exchange& exchange = exchanges_.at(receiver);
+    plan_.receivers[receiver] = exchange.id;
+    for (const Fragment& sender : exchange.senders) {
+      const size_t sending_stage = stage_indexes_.at(GetStageKey(sender));
+      plan_.stages[sending_stage].sends.push_back({sender.plan, exchange.id, exchange.keys, receiving_stage, relations_.at(receiver)});
+      plan_.stages[receiving_stage].sending_stages.insert(sending_stage);
+    }
+  }
+
+  std::optional<size_t> FindSharedScan(const PlanPtr& node) const {
+    const auto found = std::ranges::find(plan_.shared_scans, node, &SharedScan::GetNarrowPlan);
+    if (found == plan_.shared_scans.end()) return std::nullopt;
+    return found - plan_.shared_scans.begin();
+  }
+
+  StagePlan& plan_;
+  const std::map<PlanPtr, Exchange>& exchanges_;
+  std::map<StageKey, size_t> stage_indexes_;
+  std::vector<std::pair<StageKey, Emission>> emissions_;
+  std::map<PlanPtr, std::set<size_t>> relations_;  // by node: those that depend on it
+};
+
+void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations, const QueryJobOptions& options) {
+  ColumnId first_unused = 0;
+  for (const auto& [relation, root] : relations) first_unused = std::max(first_unused, GetUnusedColumnId(root));
+  // The sources of shared scans number their columns from zero.
+  ColumnAllocator allocator(std::max<ColumnId>(first_unused, 1 << 20));
+  SizeEstimator estimator(plan.data);
+  if (options.share_scans) plan.shared_scans = MergeScans(relations, plan.data.catalog.federation, estimator, allocator);
+  std::set<PlanPtr> narrow_plans;
+  for (const SharedScan& scan : plan.shared_scans) narrow_plans.insert(scan.GetNarrowPlan());
+  Distributor distributor(plan.data, options.worker_count, options.use_clustering, std::move(narrow_plans), estimator, allocator);
+  SqlStageBuilder builder(plan, distributor.GetExchanges());
+  for (const auto& [relation, root] : relations) builder.AddRelation(relation, distributor.DistributePlan(root));
+  builder.BuildStages();
+}
+
+void AddAssemblyStages(StagePlan& plan, size_t worker_count) {
+  std::map<size_t, std::vector<size_t>> layouts;  // by partition count
+  for (const auto& [layout, columns] : plan.layout_columns) {
+    layouts[plan.batch.layouts[layout].shape.partition_count].push_back(layout);
+  }
+  for (const auto& [partition_count, stage_layouts] : layouts) {
+    size_t row_count = 0;
+    std::set<size_t> relations;
+    for (const size_t layout : stage_layouts) {
+      plan.assembly_stages[layout] = plan.stages.size();
+      row_count += plan.batch.layouts[layout].shape.GetTotalRowCount();
+      relations.merge(GetLayoutRelations(plan.batch.layouts[layout], plan.layout_columns.at(layout)));
+    }
+    LocalStage stage{.task_count = std::min(partition_count, std::max(row_count / kAssemblyRows + 1, worker_count)),
+                     .layouts = stage_layouts};
+    const auto is_needed = [&](const Emission& emission) { return relations.contains(emission.relation); };
+    for (size_t sender = 0; sender < plan.stages.size(); ++sender) {
+      if (std::ranges::any_of(plan.stages[sender].emissions, is_needed)) stage.sending_stages.insert(sender);
+    }
+    plan.stages.push_back(std::move(stage));
+  }
+}
+
+void AssignOutputs(std::vector<LocalStage>& stages) {
+  std::vector<size_t> output_counts(stages.size());
+  for (size_t receiver = 0; receiver < stages.size(); ++receiver) {
+    for (const size_t sender : stages[receiver].sending_stages) {
+      stages[sender].outputs[receiver] = {output_counts[sender], stages[receiver].task_count};
+      output_counts[sender] += stages[receiver].task_count;
+    }
+  }
+}
+
+std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data, const std::map<size_t, PlanPtr>& relations) {
+  std::map<ColumnReference, std::set<size_t>> readers;
+  for (const auto& [relation, root] : relations) {
+    for (const PlanPtr& node : ListNodes(root)) {
+      const auto* scan = node->GetIf<Scan>();
+      if (!scan || !data.snapshots.contains(scan->table)) continue;
+      for (const size_t column : scan->column_indexes) readers[{scan->table, column}].insert(relation);
+    }
+  }
+  std::vector<ChangedDomain> changed_domains;
+  for (const auto& [column, column_readers] : readers) {
+    const auto& source = data.catalog.federation.tables.at(column.table).columns[column.column].domain_source;
+    if (source && !data.catalog.public_rows.contains(source->table)) continue;
+    auto domain = data.catalog.GetDomain(column);
+    const auto& hashes = data.snapshots.at(column.table).domain_hashes;
+    if (!domain || (hashes.contains(column.column) && hashes.at(column.column) == HashDomain(*domain))) continue;
+    changed_domains.push_back({column, std::move(*domain), column_readers});
+  }
+  return changed_domains;
+}
+
+}  // namespace
+
+StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layout_columns,
+                     const QueryJobOptions& options) {
+  StagePlan plan{.batch = batch, .data = std::move(data), .layout_columns = std::move(layout_columns)};
+  std::map<size_t, PlanPtr> relations;
+  for (const auto& [layout, columns] : plan.layout_columns) {
+    for (const size_t relation : GetLayoutRelations(batch.layouts[layout], columns)) {
+      relations[relation] = batch.relations.at(relation).plan;
+    }
+  }
+  plan.changed_domains = FindChangedDomains(plan.data, relations);
+  AddSqlStages(plan, std::move(relations), options);
+  AddAssemblyStages(plan, options.worker_count);
+  AssignOutputs(plan.stages);
+  return plan;
+}
+
+}  // namespace tercet

@@ -1,0 +1,86 @@
+// The stages of one owner's part of a batch. SQL stages evaluate fragments and encode the relations' rows;
+// assembly stages align those to the layouts' keys.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "local/exchange.h"
+#include "local/query/layout_columns.h"
+#include "local/query/query_job.h"
+#include "local/query/shared_scan.h"
+#include "local/query/size_estimator.h"
+
+namespace tercet {
+
+// A node that a task stores in a table, because it is read several times.
+struct Materialization {
+  PlanPtr plan;
+  std::optional<size_t> shared_scan;  // index in StagePlan::shared_scans, if `plan` is its narrow plan
+  std::set<size_t> relations;         // that depend on it
+};
+
+struct Send {
+  PlanPtr plan;
+  size_t exchange = 0;
+  std::vector<ExpressionPtr> keys;  // as in Exchange
+  size_t receiving_stage = 0;
+  std::set<size_t> relations;  // that depend on it
+};
+
+// Rows of a relation.
+struct Emission {
+  PlanPtr plan;
+  size_t relation = 0;
+};
+
+struct LocalStage {
+  size_t task_count = 1;
+  std::set<size_t> sending_stages;
+  // By receiving stage: the outputs of each task of this stage, one per receiving task.
+  std::map<size_t, OutputRange> outputs;
+
+  // A SQL stage:
+  std::vector<std::string> segment_tables;  // parallel to LocalTask::segments
+  std::set<std::string> public_tables;
+  std::vector<Materialization> materializations;  // inputs first
+  std::vector<Send> sends;
+  std::vector<Emission> emissions;
+
+  // An assembly stage has these layouts, which have one partition count.
+  std::vector<size_t> layouts;
+};
+
+// A domain that has changed since the snapshot was validated, so that tasks must check the column again.
+struct ChangedDomain {
+  ColumnReference column;
+  std::vector<SqlValue> domain;
+  std::set<size_t> relations;  // that read the column
+};
+
+struct StagePlan {
+  const BatchPlan& batch;
+  OwnerData data;
+  LayoutColumns layout_columns;
+  std::map<size_t, size_t> assembly_stages;  // by layout
+  std::vector<SharedScan> shared_scans;
+  std::map<PlanPtr, size_t> receivers;  // the exchange whose rows a Values node stands for
+  std::vector<ChangedDomain> changed_domains;
+  std::vector<LocalStage> stages;  // senders first
+};
+
+StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layout_columns,
+                     const QueryJobOptions& options);
+
+// Task i of an assembly stage produces the partitions from GetFirstPartition(i) to before
+// GetFirstPartition(i + 1). GetAssemblyTask is the inverse.
+inline size_t GetFirstPartition(size_t task, size_t task_count, size_t partition_count) {
+  return (task * partition_count + task_count - 1) / task_count;
+}
+inline size_t GetAssemblyTask(size_t partition, size_t task_count, size_t partition_count) {
+  return partition * task_count / partition_count;
+}
+
+}  // namespace tercet

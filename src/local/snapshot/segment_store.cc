@@ -1,0 +1,73 @@
+#include "local/snapshot/segment_store.h"
+
+#include <format>
+#include <fstream>
+
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::string_view kExtension = ".parquet";
+constexpr size_t kIdLength = 64;
+constexpr size_t kReadBufferBytes = 1 << 20;
+
+bool IsSegmentId(std::string_view id) {
+  return id.size() == kIdLength && id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+}  // namespace
+
+std::string ComputeSegmentId(const std::filesystem::path& file) {
+  std::ifstream stream(file, std::ios::binary);
+  std::string buffer(kReadBufferBytes, '\0');
+  Sha256 hash;
+  while (stream) {
+    stream.read(buffer.data(), static_cast<std::streamsize>(buffer.size()));
+    hash.Update(std::string_view(buffer).substr(0, stream.gcount()));
+  }
+  if (stream.bad() || !stream.eof()) throw EnvironmentError(std::format("cannot read {}", file.string()));
+  return EncodeHex(hash.Finish());
+}
+
+SegmentStore::SegmentStore(std::filesystem::path directory, FileSystem& file_system)
+    : directory_(std::move(directory)), file_system_(&file_system) {
+  file_system_->CreateDirectories(directory_);
+}
+
+void SegmentStore::AddSegment(const std::string& id, const std::filesystem::path& file) {
+  const std::filesystem::path path = GetSegmentPath(id);
+  if (ComputeSegmentId(file) != id) {
+    throw EnvironmentError(std::format("{} does not match the checksum of its segment", file.string()));
+  }
+  file_system_->Sync(file);
+  file_system_->Rename(file, path);
+  file_system_->Sync(directory_);
+}
+
+bool SegmentStore::HasSegment(const std::string& id) const { return file_system_->Exists(GetSegmentPath(id)); }
+
+bool SegmentStore::VerifySegment(const std::string& id) const {
+  return HasSegment(id) && ComputeSegmentId(GetSegmentPath(id)) == id;
+}
+
+std::filesystem::path SegmentStore::GetSegmentPath(const std::string& id) const {
+  if (!IsSegmentId(id)) throw EnvironmentError("a segment ID must be 64 lower-case hexadecimal digits");
+  return directory_ / (id + std::string(kExtension));
+}
+
+std::vector<std::string> SegmentStore::ListSegments() const {
+  std::vector<std::string> ids;
+  for (const std::filesystem::path name : file_system_->ListDirectory(directory_)) {
+    if (name.extension() == kExtension && IsSegmentId(name.stem().string())) ids.push_back(name.stem());
+  }
+  return ids;
+}
+
+void SegmentStore::RemoveSegment(const std::string& id) {
+  file_system_->Remove(GetSegmentPath(id));
+  file_system_->Sync(directory_);
+}
+
+}  // namespace tercet

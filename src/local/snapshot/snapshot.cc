@@ -1,0 +1,43 @@
+#include "local/snapshot/snapshot.h"
+
+#include <bit>
+#include <format>
+#include <nlohmann/json.hpp>
+
+#include "catalog/serialization.h"
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+constexpr int kSnapshotVersion = 1;
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Segment, id, row_count, byte_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Snapshot, table, manifest, segments, cluster_columns, domain_hashes)
+
+std::string SerializeSnapshot(const Snapshot& snapshot) {
+  nlohmann::json json = snapshot;
+  json["version"] = kSnapshotVersion;
+  return json.dump();
+}
+
+Snapshot ParseSnapshot(std::string_view text) {
+  try {
+    const auto json = nlohmann::json::parse(text);
+    if (json.at("version") != kSnapshotVersion) {
+      throw EnvironmentError(std::format("the snapshot has format version {}, but this build reads version {}",
+                                         json.at("version").dump(), kSnapshotVersion));
+    }
+    auto snapshot = json.get<Snapshot>();
+    if (!std::has_single_bit(snapshot.segments.size())) {
+      throw EnvironmentError("the snapshot's segment count is not a power of two");
+    }
+    return snapshot;
+  } catch (const nlohmann::json::exception& error) {
+    throw EnvironmentError(std::format("the snapshot's segment list is malformed: {}", error.what()));
+  }
+}
+
+}  // namespace tercet

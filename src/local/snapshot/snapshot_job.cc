@@ -1,0 +1,128 @@
+#include "local/snapshot/snapshot_job.h"
+
+#include <algorithm>
+#include <format>
+
+#include "common/error.h"
+#include "local/exchange.h"
+#include "local/snapshot/segment_summary.h"
+#include "local/snapshot/snapshot_tasks.h"
+
+namespace tercet {
+namespace {
+
+// A split task buffers its rows in memory. A multiple of DuckDB's default row group size.
+constexpr uint64_t kMaxSplitRows = 17 * 122'880;
+
+void CheckOwnership(const Federation& federation, const SnapshotRequest& request) {
+  const auto table = federation.tables.find(request.table);
+  if (table == federation.tables.end()) {
+    throw UserError(std::format("the federation has no table {}", request.table));
+  }
+  if (!table->second.is_public && std::ranges::count(table->second.owners, request.owner) == 0) {
+    throw UserError(std::format("{} is not an owner of table {}", request.owner, request.table));
+  }
+}
+
+uint64_t CountSourceRows(const std::vector<SourceFile>& files) {
+  uint64_t row_count = 0;
+  for (const SourceFile& file : files) row_count += file.row_count;
+  return row_count;
+}
+
+// Clustering by a key with few or very uneven values would leave most rows in one segment.
+std::vector<size_t> ChooseClusterColumns(const TableDefinition& table, const std::vector<SourceFile>& files) {
+  uint64_t clusterable_row_count = 0;
+  for (const SourceFile& file : files) clusterable_row_count += file.is_clusterable ? file.row_count : 0;
+  if (table.keys.empty() || 2 * clusterable_row_count < CountSourceRows(files)) return {};
+  return table.keys[0];
+}
+
+}  // namespace
+
+struct SnapshotJob::State {
+  SnapshotSpecification specification;
+  std::vector<RowRange> split_ranges;  // the split tasks come first
+  std::vector<LocalTask> tasks;
+
+  void AddSplitTasks(size_t file_index) {
+    const SourceFile& file = specification.files[file_index];
+    const uint64_t step = IsCsvFile(file.path) ? file.row_count : kMaxSplitRows;
+    for (uint64_t first = 0; first < file.row_count; first += step) {
+      split_ranges.push_back({first, std::min(step, file.row_count - first)});
+      tasks.push_back({.name = std::format("split {} {}", specification.rules.table.name, tasks.size()),
+                       .source_file = file_index,
+                       .output_count = specification.bucket_count});
+    }
+  }
+
+  void AddMergeTask(size_t bucket) {
+    LocalTask task{.name = std::format("merge {} {}", specification.rules.table.name, bucket),
+                   .output_count = kMergeOutputCount};
+    for (size_t split = 0; split < split_ranges.size(); ++split) task.inputs.push_back({split, bucket});
+    tasks.push_back(std::move(task));
+  }
+
+  std::vector<LocalOutput> GetMergeOutputs(size_t output) const {
+    std::vector<LocalOutput> outputs;
+    for (size_t task = split_ranges.size(); task < tasks.size(); ++task) outputs.push_back({task, output});
+    return outputs;
+  }
+};
+
+SnapshotJob::SnapshotJob(const Catalog& catalog, SnapshotRequest request) {
+  CheckOwnership(catalog.federation, request);
+  auto state = std::make_unique<State>();
+  SnapshotSpecification& specification = state->specification;
+  specification.rules = GetTableRules(catalog, request.table, request.owner);
+  specification.files = std::move(request.files);
+  specification.cluster_columns = ChooseClusterColumns(specification.rules.table, specification.files);
+  specification.bucket_count = ChooseBucketCount(CountSourceRows(specification.files), request.worker_count);
+  for (size_t i = 0; i < specification.files.size(); ++i) state->AddSplitTasks(i);
+  for (size_t i = 0; i < specification.bucket_count; ++i) state->AddMergeTask(i);
+  state_ = std::move(state);
+}
+
+SnapshotJob::~SnapshotJob() = default;
+
+const std::vector<LocalTask>& SnapshotJob::GetTasks() const { return state_->tasks; }
+
+void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token stop_token) const {
+  const LocalTask& description = state_->tasks.at(task);
+  Check(files.inputs.size() == description.inputs.size(), "files.inputs is not parallel to the task's inputs");
+  RunWithDatabase(files.output_directory, stop_token, [&](TaskDatabase& database) {
+    if (description.source_file) {
+      RunSplitTask(database, state_->specification, *description.source_file, state_->split_ranges[task], files);
+    } else {
+      RunMergeTask(database, state_->specification, files);
+    }
+  });
+}
+
+std::vector<LocalOutput> SnapshotJob::GetSegmentOutputs() const { return state_->GetMergeOutputs(kSegmentOutput); }
+
+std::vector<LocalOutput> SnapshotJob::GetSummaryOutputs() const { return state_->GetMergeOutputs(kSummaryOutput); }
+
+Snapshot SnapshotJob::BuildSnapshot(const std::vector<std::string>& summaries,
+                                    const ManifestFloors& floors) const {
+  const SnapshotSpecification& specification = state_->specification;
+  const TableDefinition& table = specification.rules.table;
+  Check(summaries.size() == specification.bucket_count, "summaries is not parallel to GetSummaryOutputs()");
+  Snapshot snapshot{.table = table.name, .cluster_columns = specification.cluster_columns};
+  std::vector<SegmentSummary> parsed_summaries;
+  uint64_t row_count = 0;
+  for (const std::string& text : summaries) {
+    parsed_summaries.push_back(ParseSummary(text));
+    snapshot.segments.push_back(parsed_summaries.back().segment);
+    row_count += snapshot.segments.back().row_count;
+  }
+  if (row_count != CountSourceRows(specification.files)) {
+    throw UserError(std::format("the files of table {} changed while they were read: they had {} rows, then {}",
+                                table.name, CountSourceRows(specification.files), row_count));
+  }
+  snapshot.manifest = BuildManifest(table, parsed_summaries, floors);
+  for (const auto& [column, domain] : specification.rules.domains) snapshot.domain_hashes[column] = HashDomain(domain);
+  return snapshot;
+}
+
+}  // namespace tercet

@@ -1,0 +1,22 @@
+// The names that a table's columns have in segments and in the SQL of snapshot tasks.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/federation.h"
+#include "local/parquet_sql.h"
+
+namespace tercet {
+
+// The schema's names.
+std::vector<NamedColumn> GetSegmentColumns(const TableDefinition& table);
+
+// Positional names, which need no quotes and cannot collide with the columns that tasks add.
+std::string GetPositionalName(size_t column);
+std::vector<std::string> GetPositionalNames(const std::vector<size_t>& columns);
+std::vector<NamedColumn> GetPositionalColumns(const TableDefinition& table, const std::vector<size_t>& columns);
+
+std::vector<size_t> GetAllColumnIndexes(const TableDefinition& table);
+
+}  // namespace tercet
