@@ -33,10 +33,10 @@ void ExchangeWriter::SendRows(const std::string& channel, const std::string& sou
                               OutputRange outputs) {
   const std::filesystem::path path = database_.MakeTemporaryPath();
   const bool is_broadcast = bucket.empty() || outputs.count == 1;
-  database_.GetConnection().Execute(std::format(
-      "COPY (SELECT {}{} FROM {} AS source) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false{})",
-      FormatStoredColumns(columns), is_broadcast ? "" : std::format(", {} AS bucket", bucket), source,
-      QuoteString(path.string()), is_broadcast ? "" : ", PARTITION_BY (bucket)"));
+  database_.GetConnection().Execute(
+      std::format("COPY (SELECT {}{} FROM {} AS source) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false{})",
+                  FormatStoredColumns(columns), is_broadcast ? "" : std::format(", {} AS bucket", bucket),
+                  source, QuoteString(path.string()), is_broadcast ? "" : ", PARTITION_BY (bucket)"));
   for (size_t i = 0; i < outputs.count; ++i) {
     auto& files = files_[outputs.first + i];
     if (is_broadcast) {

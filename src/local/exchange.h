@@ -31,8 +31,8 @@ class ExchangeWriter {
 
   // Sends each row of the FROM item `source` to output `outputs.first + bucket`, or to all of `outputs` if
   // the SQL `bucket` is empty. Sends nothing if it throws.
-  void SendRows(const std::string& channel, const std::string& source, const std::vector<NamedColumn>& columns,
-                const std::string& bucket, OutputRange outputs);
+  void SendRows(const std::string& channel, const std::string& source,
+                const std::vector<NamedColumn>& columns, const std::string& bucket, OutputRange outputs);
   // The sections for one output.
   Bundle BuildBundle(size_t output) const;
 

@@ -50,14 +50,15 @@ std::string FormatParquetSource(const std::vector<std::filesystem::path>& files,
   std::vector<std::string> items;
   for (const NamedColumn& column : columns) {
     const std::string name = QuoteIdentifier(column.name);
-    items.push_back(std::format("CAST({} AS {}) AS {}", files.empty() ? "NULL" : name, column.type.name, name));
+    items.push_back(
+        std::format("CAST({} AS {}) AS {}", files.empty() ? "NULL" : name, column.type.name, name));
   }
   if (files.empty()) return std::format("(SELECT {} WHERE FALSE)", FormatSelectList(items));
   std::vector<std::string> paths;
   paths.reserve(files.size());
   for (const auto& file : files) paths.push_back(QuoteInputPath(file));
-  return std::format("(SELECT {} FROM read_parquet([{}], hive_partitioning = false))", FormatSelectList(items),
-                     JoinSql(paths));
+  return std::format("(SELECT {} FROM read_parquet([{}], hive_partitioning = false))",
+                     FormatSelectList(items), JoinSql(paths));
 }
 
 }  // namespace tercet

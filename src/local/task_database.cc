@@ -20,8 +20,7 @@ TaskDatabase::TaskDatabase(const std::filesystem::path& parent_directory, const 
       stop_token_(stop_token),
       stop_callback_(stop_token, [this] { connection_.Cancel(); }) {
   // An exchange writes all of its buckets at once. The file cache would only evict hash tables.
-  connection_.Execute(
-      "SET partitioned_write_max_open_files = 256; SET enable_external_file_cache = false");
+  connection_.Execute("SET partitioned_write_max_open_files = 256; SET enable_external_file_cache = false");
 }
 
 DuckDbConnection& TaskDatabase::GetConnection() {

@@ -47,7 +47,8 @@ class LayoutAssembler {
       const std::string_view flagged_key = reader.ReadString();
       key = flagged_key.substr(1);
       if (flagged_key[0] == 0) continue;
-      partition_keys_.at(GetKeyPartition(key, hash_seed_, layout_.shape.partition_count) - first_partition_).push_back(key);
+      partition_keys_.at(GetKeyPartition(key, hash_seed_, layout_.shape.partition_count) - first_partition_)
+          .push_back(key);
     }
     while (!reader.IsAtEnd()) cell.columns.push_back(reader.ReadString());
   }
@@ -86,10 +87,12 @@ class LayoutAssembler {
     for (const Cell& cell : cells_) {
       if (errors_.HasError(input.relation)) break;
       VisitSparseValues(cell.columns.at(column), byte_width, [&](uint32_t key, std::string_view value) {
-        if (const auto& position = cell.positions.at(key)) AppendSparseValue(aligned[position->partition], position->row, value);
+        if (const auto& position = cell.positions.at(key))
+          AppendSparseValue(aligned[position->partition], position->row, value);
       });
     }
-    for (size_t i = 0; i < bundles.size(); ++i) bundles[i].emplace(columns_[column].section, std::move(aligned[i]));
+    for (size_t i = 0; i < bundles.size(); ++i)
+      bundles[i].emplace(columns_[column].section, std::move(aligned[i]));
   }
 
   uint64_t hash_seed_;
@@ -120,9 +123,11 @@ void RunAssemblyTask(const StagePlan& plan, const LocalStage& stage, size_t task
     ThrowIfStopped(stop_token);
     LayoutAssembler assembler(plan, layout, first_partition, end_partition - first_partition, errors);
     for (const Bundle& input : inputs) {
-      if (const auto cell = input.find(GetCellSection(layout)); cell != input.end()) assembler.AddCell(cell->second);
+      if (const auto cell = input.find(GetCellSection(layout)); cell != input.end())
+        assembler.AddCell(cell->second);
     }
-    for (const Bundle& bundle : assembler.BuildPartitions()) WriteBundle(GetOutputPath(files.output_directory, output++), bundle);
+    for (const Bundle& bundle : assembler.BuildPartitions())
+      WriteBundle(GetOutputPath(files.output_directory, output++), bundle);
   }
 }
 

@@ -13,7 +13,8 @@ namespace {
 constexpr double kMaxBroadcastRows = 100'000;
 
 // The position in `expressions` of each of `columns`. Empty unless all occur.
-std::vector<size_t> FindColumns(const std::vector<ColumnId>& columns, const std::vector<ExpressionPtr>& expressions) {
+std::vector<size_t> FindColumns(const std::vector<ColumnId>& columns,
+                                const std::vector<ExpressionPtr>& expressions) {
   std::vector<size_t> positions;
   for (const ColumnId column : columns) {
     const auto found = std::ranges::find_if(expressions, [&](const ExpressionPtr& expression) {
@@ -26,7 +27,8 @@ std::vector<size_t> FindColumns(const std::vector<ColumnId>& columns, const std:
 }
 
 template <typename Element>
-std::vector<Element> SelectPositions(const std::vector<Element>& elements, const std::vector<size_t>& positions) {
+std::vector<Element> SelectPositions(const std::vector<Element>& elements,
+                                     const std::vector<size_t>& positions) {
   std::vector<Element> selected;
   selected.reserve(positions.size());
   for (const size_t position : positions) selected.push_back(elements[position]);
@@ -46,7 +48,8 @@ Fragment ApplyPerTask(const PlanPtr& plan, Fragment fragment) {
   const auto* project = plan->GetIf<Project>();
   const auto* aggregate = plan->GetIf<Aggregate>();
   if (project || aggregate) {
-    const auto positions = FindColumns(fragment.hash_columns, project ? project->expressions : aggregate->groups);
+    const auto positions =
+        FindColumns(fragment.hash_columns, project ? project->expressions : aggregate->groups);
     fragment.hash_columns = SelectPositions(GetColumnIds(plan->columns), positions);
   }
   return fragment;
@@ -62,7 +65,8 @@ bool IsOneTask(const Fragments& fragments) { return fragments.size() == 1 && fra
 bool IsReplicated(const Fragments& fragments) { return fragments.size() == 1 && fragments[0].is_replicated; }
 
 bool AreRowsGrouped(const Fragments& fragments, const std::vector<ExpressionPtr>& keys) {
-  return IsOneTask(fragments) || (fragments.size() == 1 && !FindColumns(fragments[0].hash_columns, keys).empty());
+  return IsOneTask(fragments) ||
+         (fragments.size() == 1 && !FindColumns(fragments[0].hash_columns, keys).empty());
 }
 
 // For each side, the expressions that the join's condition equates.
@@ -76,7 +80,9 @@ std::array<std::vector<ExpressionPtr>, 2> FindJoinKeys(const PlanPtr& plan) {
     if (conjunct->function != "=" && conjunct->function != "is_not_distinct_from") continue;
     const auto& operands = conjunct->arguments;
     const size_t left = is_of_side(operands[0], 0) ? 0 : 1;
-    if (operands[0]->type != operands[1]->type || !is_of_side(operands[left], 0) || !is_of_side(operands[1 - left], 1)) continue;
+    if (operands[0]->type != operands[1]->type || !is_of_side(operands[left], 0) ||
+        !is_of_side(operands[1 - left], 1))
+      continue;
     keys[0].push_back(operands[left]);
     keys[1].push_back(operands[1 - left]);
   }
@@ -96,7 +102,8 @@ bool IsHashedBy(const Fragments& fragments, const std::vector<ExpressionPtr>& ke
 }  // namespace
 
 Distributor::Distributor(const OwnerData& data, size_t worker_count, bool use_clustering,
-                         std::set<PlanPtr> partial_aggregates, SizeEstimator& estimator, ColumnAllocator& allocator)
+                         std::set<PlanPtr> partial_aggregates, SizeEstimator& estimator,
+                         ColumnAllocator& allocator)
     : data_(data),
       worker_count_(worker_count),
       use_clustering_(use_clustering),
@@ -115,7 +122,8 @@ Fragments Distributor::DistributeNode(const PlanPtr& plan) {
   if (plan->GetIf<Join>()) return DistributeJoin(plan);
   if (plan->GetIf<Sort>()) return DistributeSort(plan);
   if (plan->GetIf<Aggregate>() && !partial_aggregates_.contains(plan)) return {DistributeAggregate(plan)};
-  if (const auto* window = plan->GetIf<Window>()) return {ApplyPerTask(plan, GroupRows(plan->inputs[0], window->partitions))};
+  if (const auto* window = plan->GetIf<Window>())
+    return {ApplyPerTask(plan, GroupRows(plan->inputs[0], window->partitions))};
   Fragments fragments = ApplyPerTask(plan, DistributePlan(plan->inputs[0]));
   for (Fragment& fragment : fragments) fragment.reads_shared_scan |= partial_aggregates_.contains(plan);
   return fragments;
@@ -128,7 +136,8 @@ Fragment Distributor::DistributeScan(const PlanPtr& plan) const {
   Fragment fragment{.plan = plan, .task_count = snapshot->second.segments.size()};
   for (const size_t column : snapshot->second.cluster_columns) {
     const auto found = std::ranges::find(scan->column_indexes, column);
-    if (!use_clustering_ || found == scan->column_indexes.end()) return {.plan = plan, .task_count = fragment.task_count};
+    if (!use_clustering_ || found == scan->column_indexes.end())
+      return {.plan = plan, .task_count = fragment.task_count};
     fragment.hash_columns.push_back(plan->columns[found - scan->column_indexes.begin()].id);
   }
   return fragment;
@@ -168,7 +177,8 @@ Fragment Distributor::DistributeAggregate(const PlanPtr& plan) {
     keys.push_back(MakeColumn(plan->columns[i]));
     if (estimator_.EstimateValues(plan, keys.back()) > kFewValuesBound) large_keys.push_back(keys.back());
   }
-  Fragment fragment = ExchangeRows(ApplyPerTask(plan, input), large_keys.empty() ? keys : large_keys, ChooseTaskCount(plan));
+  Fragment fragment =
+      ExchangeRows(ApplyPerTask(plan, input), large_keys.empty() ? keys : large_keys, ChooseTaskCount(plan));
   // The combination keeps the ColumnIds, and with them the hash columns.
   fragment.plan = CombinePartials(plan, fragment.plan, allocator_);
   return fragment;
@@ -190,13 +200,16 @@ Fragments Distributor::DistributeJoin(const PlanPtr& plan) {
   const JoinType type = plan->GetIf<Join>()->type;
   const std::array sides = {DistributePlan(plan->inputs[0]), DistributePlan(plan->inputs[1])};
   if (IsOneTask(sides[0]) && IsOneTask(sides[1])) return {JoinFragments(plan, sides[0][0], sides[1][0])};
-  const auto can_replicate = [&](size_t side) { return side == 1 ? type != JoinType::kFull : type == JoinType::kInner; };
+  const auto can_replicate = [&](size_t side) {
+    return side == 1 ? type != JoinType::kFull : type == JoinType::kInner;
+  };
   for (const size_t side : {1, 0}) {
     if (can_replicate(side) && IsReplicated(sides[side])) return JoinWithReplica(plan, side);
   }
 
   // The larger side stays where it is, if that is by the hash of some of its keys.
-  const size_t smaller = estimator_.EstimateRows(plan->inputs[0]) < estimator_.EstimateRows(plan->inputs[1]) ? 0 : 1;
+  const size_t smaller =
+      estimator_.EstimateRows(plan->inputs[0]) < estimator_.EstimateRows(plan->inputs[1]) ? 0 : 1;
   auto keys = FindJoinKeys(plan);
   size_t task_count = keys[0].empty() ? 1 : ChooseTaskCount(plan);
   const Fragments& larger = sides[1 - smaller];
@@ -225,7 +238,8 @@ Fragments Distributor::JoinWithReplica(const PlanPtr& plan, size_t replicated_si
   replica.hash_columns.clear();
   Fragments fragments = DistributePlan(plan->inputs[1 - replicated_side]);
   for (Fragment& fragment : fragments) {
-    fragment = replicated_side == 1 ? JoinFragments(plan, fragment, replica) : JoinFragments(plan, replica, fragment);
+    fragment = replicated_side == 1 ? JoinFragments(plan, fragment, replica)
+                                    : JoinFragments(plan, replica, fragment);
   }
   return fragments;
 }
@@ -233,9 +247,11 @@ Fragments Distributor::JoinWithReplica(const PlanPtr& plan, size_t replicated_si
 Fragment Distributor::JoinFragments(const PlanPtr& plan, Fragment left, Fragment right) {
   // The join's stage evaluates both sides. Forward a side of an earlier stage rather than repeat its scan.
   Fragment& earlier = left.level < right.level ? left : right;
-  if (left.level != right.level && earlier.reads_shared_scan && !earlier.hash_columns.empty() && !earlier.is_replicated) {
+  if (left.level != right.level && earlier.reads_shared_scan && !earlier.hash_columns.empty() &&
+      !earlier.is_replicated) {
     const auto columns = MakeColumns(earlier.plan->columns);
-    earlier = ExchangeRows({earlier}, SelectPositions(columns, FindColumns(earlier.hash_columns, columns)), earlier.task_count);
+    earlier = ExchangeRows({earlier}, SelectPositions(columns, FindColumns(earlier.hash_columns, columns)),
+                           earlier.task_count);
   }
   const JoinType type = plan->GetIf<Join>()->type;
   Fragment fragment{.plan = ReplaceInputs(plan, {left.plan, right.plan}),
@@ -244,7 +260,8 @@ Fragment Distributor::JoinFragments(const PlanPtr& plan, Fragment left, Fragment
                     .is_replicated = left.is_replicated && right.is_replicated,
                     .reads_shared_scan = left.reads_shared_scan || right.reads_shared_scan};
   if (type != JoinType::kFull) fragment.hash_columns = left.hash_columns;
-  if (type == JoinType::kInner && (left.is_replicated || left.hash_columns.empty())) fragment.hash_columns = right.hash_columns;
+  if (type == JoinType::kInner && (left.is_replicated || left.hash_columns.empty()))
+    fragment.hash_columns = right.hash_columns;
   return fragment;
 }
 

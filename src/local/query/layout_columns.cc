@@ -4,7 +4,8 @@
 
 namespace tercet {
 
-LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>& input_ids, const std::string& owner) {
+LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>& input_ids,
+                                const std::string& owner) {
   const auto is_owned = [&](size_t layout) { return plan.layouts.at(layout).owner == owner; };
   LayoutColumns layouts;
   std::set<size_t> indexes;

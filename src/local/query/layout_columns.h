@@ -19,7 +19,8 @@ struct LayoutColumn {
 using LayoutColumns = std::map<size_t, std::vector<LayoutColumn>>;
 
 // See QueryJob for what `input_ids` selects.
-LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>& input_ids, const std::string& owner);
+LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>& input_ids,
+                                const std::string& owner);
 
 // The relations that `columns` read, and the keys of `layout`.
 std::set<size_t> GetLayoutRelations(const RowLayout& layout, const std::vector<LayoutColumn>& columns);

@@ -43,12 +43,14 @@ std::vector<uint32_t> FindSelectedRows(const ResultColumn& selector, size_t row_
 
 std::string GetCellSection(size_t layout) { return std::format("cell/{}", layout); }
 
-bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation, const std::string& rows_sql) {
+bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation,
+                                   const std::string& rows_sql) {
   const LocalRelation& definition = plan_.batch.relations[relation];
   SelectList select_list;
   for (size_t i = 0; i < definition.key_count; ++i) {
     const ExpressionPtr key = MakeColumn(definition.plan->columns[i]);
-    const size_t position = select_list.AddExpression(key->type.kind == TypeKind::kOther ? MakeCast(key, kVarcharType) : key);
+    const size_t position =
+        select_list.AddExpression(key->type.kind == TypeKind::kOther ? MakeCast(key, kVarcharType) : key);
     Check(position == i, "a relation has a key column twice");
   }
   std::map<size_t, std::vector<ColumnTarget>> targets;  // by layout
@@ -57,11 +59,13 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
     for (size_t i = 0; i < columns.size(); ++i) {
       const ColumnInput& input = *columns[i].input;
       if (input.relation != relation) continue;
-      targets[layout].push_back({i, select_list.AddExpression(input.selector ? input.selector : MakeBoolean(true)),
-                                 select_list.AddExpression(input.value), ValueEncoder(input.value->type, input.bounds)});
+      targets[layout].push_back(
+          {i, select_list.AddExpression(input.selector ? input.selector : MakeBoolean(true)),
+           select_list.AddExpression(input.value), ValueEncoder(input.value->type, input.bounds)});
     }
   }
-  ResultStream stream = connection.StreamQuery(std::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql));
+  ResultStream stream =
+      connection.StreamQuery(std::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql));
   while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
     for (const auto& [layout, layout_targets] : targets) {
       if (!AddValues(layout, layout_targets, *batch, AddKeys(layout, relation, *batch))) return false;
@@ -79,7 +83,8 @@ LayoutEncoder::LayoutRows& LayoutEncoder::GetLayoutRows(size_t layout) {
   return rows;
 }
 
-std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, size_t relation, const ResultBatch& batch) {
+std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, size_t relation,
+                                                               const ResultBatch& batch) {
   const RowLayout& definition = plan_.batch.layouts[layout];
   const size_t partition_count = definition.shape.partition_count;
   const size_t key_count = plan_.batch.relations[relation].key_count;
@@ -103,8 +108,8 @@ std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, si
   return positions;
 }
 
-bool LayoutEncoder::AddValues(size_t layout, const std::vector<ColumnTarget>& targets, const ResultBatch& batch,
-                              const std::vector<KeyPosition>& positions) {
+bool LayoutEncoder::AddValues(size_t layout, const std::vector<ColumnTarget>& targets,
+                              const ResultBatch& batch, const std::vector<KeyPosition>& positions) {
   std::vector<Cell>& cells = GetLayoutRows(layout).cells;
   std::map<size_t, std::vector<uint32_t>> selected_rows;  // by selector
   for (const ColumnTarget& target : targets) {

@@ -16,20 +16,22 @@ struct LayoutPartition::State {
   Bundle bundle;
   RelationErrors errors;
 
-  ClearColumn ExpandColumn(const ColumnInput& input, size_t layout, const std::string& section, size_t bit_width) const {
+  ClearColumn ExpandColumn(const ColumnInput& input, size_t layout, const std::string& section,
+                           size_t bit_width) const {
     const ValueEncoder encoder(input.value->type, input.bounds);
     ClearColumn column = ClearColumn::MakeZeros(plan.layouts.at(layout).shape.row_count, bit_width);
     const size_t limb_count = column.GetLimbCount();
     if (limb_count == 0) return column;
     const uint64_t top_limb_mask = ~uint64_t{0} >> (64 * limb_count - bit_width);
-    VisitSparseValues(GetSection(bundle, section), encoder.GetByteWidth(), [&](uint32_t row, std::string_view value) {
-      Check(row < column.row_count, "a value lies outside its partition");
-      uint64_t* limbs = &column.limbs[row * limb_count];
-      const bool is_negative = encoder.IsSigned() && static_cast<signed char>(value.back()) < 0;
-      std::fill_n(limbs, limb_count, is_negative ? ~uint64_t{0} : 0);
-      std::memcpy(limbs, value.data(), std::min(value.size(), limb_count * sizeof(uint64_t)));
-      limbs[limb_count - 1] &= top_limb_mask;
-    });
+    VisitSparseValues(
+        GetSection(bundle, section), encoder.GetByteWidth(), [&](uint32_t row, std::string_view value) {
+          Check(row < column.row_count, "a value lies outside its partition");
+          uint64_t* limbs = &column.limbs[row * limb_count];
+          const bool is_negative = encoder.IsSigned() && static_cast<signed char>(value.back()) < 0;
+          std::fill_n(limbs, limb_count, is_negative ? ~uint64_t{0} : 0);
+          std::memcpy(limbs, value.data(), std::min(value.size(), limb_count * sizeof(uint64_t)));
+          limbs[limb_count - 1] &= top_limb_mask;
+        });
     return column;
   }
 };

@@ -16,7 +16,9 @@ bool IsDecomposableCall(const AggregateCall& call) {
 
 }  // namespace
 
-bool IsDecomposable(const Aggregate& aggregate) { return std::ranges::all_of(aggregate.calls, IsDecomposableCall); }
+bool IsDecomposable(const Aggregate& aggregate) {
+  return std::ranges::all_of(aggregate.calls, IsDecomposableCall);
+}
 
 AggregateCall MakeCombiningCall(const AggregateCall& call, ExpressionPtr partial) {
   return {.function = IsCount(call) ? "sum" : call.function, .arguments = {std::move(partial)}};
@@ -26,9 +28,11 @@ SqlType GetCombinedType(const AggregateCall& call, const SqlType& type) {
   return IsCount(call) ? kHugeintType : type;
 }
 
-ExpressionPtr FinishCombinedResult(const AggregateCall& call, const PlanColumn& combined, const SqlType& type) {
+ExpressionPtr FinishCombinedResult(const AggregateCall& call, const PlanColumn& combined,
+                                   const SqlType& type) {
   if (!IsCount(call)) return MakeColumn(combined);
-  return MakeFunction("coalesce", {MakeCast(MakeColumn(combined), type), MakeConstant(BigInt(0), type)}, type);
+  return MakeFunction("coalesce", {MakeCast(MakeColumn(combined), type), MakeConstant(BigInt(0), type)},
+                      type);
 }
 
 PlanPtr CombinePartials(const PlanPtr& aggregate, const PlanPtr& partials, ColumnAllocator& allocator) {

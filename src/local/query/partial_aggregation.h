@@ -22,7 +22,8 @@ bool IsDecomposable(const Aggregate& aggregate);
 // and the expression that turns its result `combined` into that of `call`, which has `type`.
 AggregateCall MakeCombiningCall(const AggregateCall& call, ExpressionPtr partial);
 SqlType GetCombinedType(const AggregateCall& call, const SqlType& type);
-ExpressionPtr FinishCombinedResult(const AggregateCall& call, const PlanColumn& combined, const SqlType& type);
+ExpressionPtr FinishCombinedResult(const AggregateCall& call, const PlanColumn& combined,
+                                   const SqlType& type);
 
 // The rows and columns of the decomposable `aggregate`, from `partials`, which has its columns by position.
 PlanPtr CombinePartials(const PlanPtr& aggregate, const PlanPtr& partials, ColumnAllocator& allocator);

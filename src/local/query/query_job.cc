@@ -14,13 +14,15 @@ namespace tercet {
 namespace {
 
 // Otherwise the table would silently count as empty.
-void CheckSnapshots(const BatchPlan& plan, const LayoutColumns& layouts, const OwnerData& data, const std::string& owner) {
+void CheckSnapshots(const BatchPlan& plan, const LayoutColumns& layouts, const OwnerData& data,
+                    const std::string& owner) {
   for (const auto& [layout, columns] : layouts) {
     for (const size_t relation : GetLayoutRelations(plan.layouts[layout], columns)) {
       for (const PlanPtr& node : ListNodes(plan.relations.at(relation).plan)) {
         const auto* scan = node->GetIf<Scan>();
         if (!scan) continue;
-        const bool is_owned = std::ranges::count(data.catalog.federation.tables.at(scan->table).owners, owner) > 0;
+        const bool is_owned =
+            std::ranges::count(data.catalog.federation.tables.at(scan->table).owners, owner) > 0;
         if (is_owned != data.snapshots.contains(scan->table)) {
           FailCheck(std::format("snapshots must have table {} exactly if {} owns it", scan->table, owner));
         }
@@ -35,7 +37,8 @@ std::vector<size_t> OrderTasks(const StagePlan& plan, const LocalStage& stage) {
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](size_t task) {
     uint64_t row_count = 0;
-    for (const std::string& table : stage.segment_tables) row_count += plan.data.snapshots.at(table).segments[task].row_count;
+    for (const std::string& table : stage.segment_tables)
+      row_count += plan.data.snapshots.at(table).segments[task].row_count;
     return row_count;
   });
   return order;
@@ -63,7 +66,8 @@ struct QueryJob::State {
 
   void AddTask(Position position) {
     const LocalStage& stage = plan.stages[position.stage];
-    LocalTask task{.name = std::format("{} {}.{}", stage.layouts.empty() ? "sql" : "assemble", position.stage, position.task)};
+    LocalTask task{.name = std::format("{} {}.{}", stage.layouts.empty() ? "sql" : "assemble", position.stage,
+                                       position.task)};
     for (const size_t sender : stage.sending_stages) {
       const size_t output = plan.stages[sender].outputs.at(position.stage).first + position.task;
       for (const size_t index : task_indexes[sender]) task.inputs.push_back({index, output});
@@ -72,7 +76,8 @@ struct QueryJob::State {
       task.segments.push_back(plan.data.snapshots.at(table).segments[position.task].id);
     }
     for (const auto& [receiver, outputs] : stage.outputs) task.output_count += outputs.count;
-    if (!stage.layouts.empty()) task.output_count = stage.layouts.size() * GetPartitions(stage, position.task).count;
+    if (!stage.layouts.empty())
+      task.output_count = stage.layouts.size() * GetPartitions(stage, position.task).count;
     task_indexes[position.stage][position.task] = tasks.size();
     positions.push_back(position);
     tasks.push_back(std::move(task));
@@ -80,7 +85,8 @@ struct QueryJob::State {
 };
 
 QueryJob::QueryJob(const BatchPlan& plan, const std::vector<size_t>& input_ids, const Catalog& catalog,
-                   const std::string& owner, std::map<std::string, Snapshot> snapshots, const QueryJobOptions& options) {
+                   const std::string& owner, std::map<std::string, Snapshot> snapshots,
+                   const QueryJobOptions& options) {
   OwnerData data{catalog, std::move(snapshots)};
   LayoutColumns layouts = FindLayoutColumns(plan, input_ids, owner);
   CheckSnapshots(plan, layouts, data, owner);
@@ -99,7 +105,8 @@ const std::vector<LocalTask>& QueryJob::GetTasks() const { return state_->tasks;
 
 void QueryJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token stop_token) const {
   const LocalTask& description = state_->tasks.at(task);
-  Check(files.inputs.size() == description.inputs.size() && files.segments.size() == description.segments.size(),
+  Check(files.inputs.size() == description.inputs.size() &&
+            files.segments.size() == description.segments.size(),
         "files is not parallel to the task's inputs and segments");
   for (size_t i = 0; i < files.segments.size(); ++i) {
     if (ComputeSegmentId(files.segments[i]) != description.segments[i]) {
@@ -130,7 +137,8 @@ LocalOutput QueryJob::GetPartitionOutput(size_t layout, size_t partition) const 
   const size_t task = GetAssemblyTask(partition, stage.task_count, partition_count);
   const OutputRange partitions = state_->GetPartitions(stage, task);
   const size_t layout_position = std::ranges::find(stage.layouts, layout) - stage.layouts.begin();
-  return {state_->task_indexes[stage_index][task], layout_position * partitions.count + partition - partitions.first};
+  return {state_->task_indexes[stage_index][task],
+          layout_position * partitions.count + partition - partitions.first};
 }
 
 }  // namespace tercet

@@ -30,7 +30,8 @@ class QueryJob : public LocalJob {
   // has, by table, the pinned snapshot of each table of `owner` that these read. `plan` and `catalog` must
   // outlive the job.
   QueryJob(const BatchPlan& plan, const std::vector<size_t>& input_ids, const Catalog& catalog,
-           const std::string& owner, std::map<std::string, Snapshot> snapshots, const QueryJobOptions& options = {});
+           const std::string& owner, std::map<std::string, Snapshot> snapshots,
+           const QueryJobOptions& options = {});
   ~QueryJob() override;
 
   const std::vector<LocalTask>& GetTasks() const override;

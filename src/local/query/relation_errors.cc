@@ -13,7 +13,9 @@ void RelationErrors::AddError(const std::set<size_t>& relations, ErrorClass erro
   for (const size_t relation : relations) words_[relation] |= uint64_t{1} << static_cast<int>(error_class);
 }
 
-uint64_t RelationErrors::GetErrorWord(size_t relation) const { return HasError(relation) ? words_.at(relation) : 0; }
+uint64_t RelationErrors::GetErrorWord(size_t relation) const {
+  return HasError(relation) ? words_.at(relation) : 0;
+}
 
 RelationErrors RelationErrors::SelectRelations(const std::set<size_t>& relations) const {
   RelationErrors selected = *this;

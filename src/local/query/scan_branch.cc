@@ -34,8 +34,11 @@ ScanBranch ShiftColumnIds(ScanBranch branch, ColumnId offset) {
 }
 
 // The IDs that `conjunct` equates, if one is below `boundary` and the other is not.
-std::optional<std::pair<ColumnId, ColumnId>> GetEquatedColumns(const ExpressionPtr& conjunct, ColumnId boundary) {
-  const auto is_column = [](const ExpressionPtr& argument) { return argument->kind == ExpressionKind::kColumn; };
+std::optional<std::pair<ColumnId, ColumnId>> GetEquatedColumns(const ExpressionPtr& conjunct,
+                                                               ColumnId boundary) {
+  const auto is_column = [](const ExpressionPtr& argument) {
+    return argument->kind == ExpressionKind::kColumn;
+  };
   if (conjunct->function != "=" || !std::ranges::all_of(conjunct->arguments, is_column)) return std::nullopt;
   const auto [first, second] = std::minmax(conjunct->arguments[0]->column, conjunct->arguments[1]->column);
   if (first >= boundary || second < boundary) return std::nullopt;
@@ -53,7 +56,8 @@ std::optional<ScanBranch> JoinLookup(const PlanPtr& join, size_t lookup_side, Sc
 
   branch.conjuncts.insert(branch.conjuncts.end(), lookup.conjuncts.begin(), lookup.conjuncts.end());
   std::set<std::pair<ColumnId, ColumnId>> equated_columns;
-  for (const ExpressionPtr& conjunct : SplitConjunction(Substitute(join->GetIf<Join>()->condition, outputs))) {
+  for (const ExpressionPtr& conjunct :
+       SplitConjunction(Substitute(join->GetIf<Join>()->condition, outputs))) {
     if (const auto equated = GetEquatedColumns(conjunct, boundary)) {
       equated_columns.insert(*equated);
     } else {
@@ -93,10 +97,12 @@ Branches FlattenInnerJoin(const PlanPtr& join, const std::vector<std::vector<Sca
 ScanBranch ApplyOperator(const PlanPtr& plan, const PlanPtr& input, ScanBranch branch) {
   const Substitution outputs = GetBranchOutputs(input, branch);
   if (const auto* filter = plan->GetIf<Filter>()) {
-    std::ranges::move(SplitConjunction(Substitute(filter->predicate, outputs)), std::back_inserter(branch.conjuncts));
+    std::ranges::move(SplitConjunction(Substitute(filter->predicate, outputs)),
+                      std::back_inserter(branch.conjuncts));
   } else if (const auto* project = plan->GetIf<Project>()) {
     branch.outputs.clear();
-    for (const ExpressionPtr& expression : project->expressions) branch.outputs.push_back(Substitute(expression, outputs));
+    for (const ExpressionPtr& expression : project->expressions)
+      branch.outputs.push_back(Substitute(expression, outputs));
   }
   return branch;
 }
@@ -110,7 +116,8 @@ Substitution GetBranchOutputs(const PlanPtr& plan, const ScanBranch& branch) {
 }
 
 Branches FlattenScans(const Federation& federation, const PlanPtr& plan) {
-  if (const auto* scan = plan->GetIf<Scan>()) return std::vector{FlattenScan(federation.tables.at(scan->table), *scan)};
+  if (const auto* scan = plan->GetIf<Scan>())
+    return std::vector{FlattenScan(federation.tables.at(scan->table), *scan)};
   const auto* join = plan->GetIf<Join>();
   if (join ? join->type != JoinType::kInner
            : !plan->GetIf<Filter>() && !plan->GetIf<Project>() && !plan->GetIf<Union>()) {
@@ -125,7 +132,8 @@ Branches FlattenScans(const Federation& federation, const PlanPtr& plan) {
   if (join) return FlattenInnerJoin(plan, inputs);
   std::vector<ScanBranch> branches;
   for (size_t i = 0; i < inputs.size(); ++i) {
-    for (ScanBranch& branch : inputs[i]) branches.push_back(ApplyOperator(plan, plan->inputs[i], std::move(branch)));
+    for (ScanBranch& branch : inputs[i])
+      branches.push_back(ApplyOperator(plan, plan->inputs[i], std::move(branch)));
   }
   return branches;
 }

@@ -49,7 +49,8 @@ ScanMember MakeMember(const Candidate& candidate, const ScanBranch& branch, Colu
   ScanMember member{.predicate = MakeConjunction(branch.conjuncts),
                     .aggregate = std::get<Aggregate>(MapExpressions(candidate.aggregate->op, substitute)),
                     .relations = candidate.relations};
-  for (const PlanColumn& column : candidate.aggregate->columns) member.columns.push_back(allocator.AllocateColumn(column.type));
+  for (const PlanColumn& column : candidate.aggregate->columns)
+    member.columns.push_back(allocator.AllocateColumn(column.type));
   return member;
 }
 
@@ -73,7 +74,9 @@ Family DescribeGroups(const PlanPtr& source, const ScanMember& member, SizeEstim
 // The first family that can take a member with the groups of `addition`, or a new one.
 Family& ChooseFamily(std::vector<Family>& families, Family addition) {
   for (Family& family : families) {
-    if (family.source_fingerprint != addition.source_fingerprint || family.large_groups != addition.large_groups) continue;
+    if (family.source_fingerprint != addition.source_fingerprint ||
+        family.large_groups != addition.large_groups)
+      continue;
     std::map<std::string, double> small_groups = family.small_groups;
     small_groups.insert(addition.small_groups.begin(), addition.small_groups.end());
     double group_count = 1;
@@ -130,7 +133,8 @@ std::vector<SharedScan> MergeScans(std::map<size_t, PlanPtr>& relations, const F
 
   std::map<PlanPtr, PlanPtr> replacements;
   for (const Candidate& candidate : candidates) {
-    if (!candidate.branch_results.empty()) replacements[candidate.aggregate] = CombineBranches(candidate, allocator);
+    if (!candidate.branch_results.empty())
+      replacements[candidate.aggregate] = CombineBranches(candidate, allocator);
   }
   for (auto& [relation, plan] : relations) {
     plan = TransformBottomUp(plan, [&](const PlanPtr& node) {

@@ -26,7 +26,8 @@ bool CanOverflow(const AggregateCall& call) {
 }
 
 // `value`, on those rows only that one of `members` needs it for.
-ExpressionPtr GuardValue(const ExpressionPtr& value, const std::vector<std::pair<size_t, ExpressionPtr>>& uses,
+ExpressionPtr GuardValue(const ExpressionPtr& value,
+                         const std::vector<std::pair<size_t, ExpressionPtr>>& uses,
                          const std::set<size_t>& members) {
   std::vector<ExpressionPtr> cases;
   bool is_condition = false;
@@ -78,7 +79,8 @@ SharedScan::SharedScan(PlanPtr source, std::vector<ScanMember> members, ColumnAl
     MemberResult& result = results[index];
     std::map<ColumnId, PlanColumn> groups;
     for (const ExpressionPtr& group : member.aggregate.groups) {
-      const PlanColumn column = AddSlot({.arguments = {group}}, group->type, index, member.predicate, allocator);
+      const PlanColumn column =
+          AddSlot({.arguments = {group}}, group->type, index, member.predicate, allocator);
       groups[column.id] = column;
       result.wide_key.first.insert(column.id);
       result.outputs.expressions.push_back(MakeColumn(column));
@@ -95,8 +97,10 @@ SharedScan::SharedScan(PlanPtr source, std::vector<ScanMember> members, ColumnAl
       const SqlType& type = member.columns[result.outputs.expressions.size()].type;
       const ExpressionPtr condition = GetCallCondition(member, call);
       const PlanColumn partial = AddSlot({call.function, call.arguments}, type, index, condition, allocator);
-      const ExpressionPtr argument = MakeConditional(AddCondition(condition, index, allocator), MakeColumn(partial));
-      const PlanColumn combined = wide.AddCall(MakeCombiningCall(call, argument), GetCombinedType(call, type), allocator);
+      const ExpressionPtr argument =
+          MakeConditional(AddCondition(condition, index, allocator), MakeColumn(partial));
+      const PlanColumn combined =
+          wide.AddCall(MakeCombiningCall(call, argument), GetCombinedType(call, type), allocator);
       result.outputs.expressions.push_back(FinishCombinedResult(call, combined, type));
     }
     if (!groups.empty() && !IsAlwaysTrue(member.predicate)) {
@@ -109,26 +113,32 @@ SharedScan::SharedScan(PlanPtr source, std::vector<ScanMember> members, ColumnAl
   for (const auto& [key, wide] : wides) wide_plans[key] = MakeNode(wide.aggregate, {narrow_}, wide.columns);
   for (size_t index = 0; index < members_.size(); ++index) {
     const MemberResult& result = results[index];
-    member_plans_.push_back(MakeNode(result.outputs, {MakeFilter(wide_plans.at(result.wide_key), result.is_present)},
+    member_plans_.push_back(MakeNode(result.outputs,
+                                     {MakeFilter(wide_plans.at(result.wide_key), result.is_present)},
                                      members_[index].columns));
   }
 }
 
-PlanColumn SharedScan::AddSlot(AggregateCall call, const SqlType& type, size_t member, ExpressionPtr condition,
-                               ColumnAllocator& allocator) {
-  auto slot = std::ranges::find_if(slots_, [&](const Slot& other) { return AreCallsEqual(other.call, call); });
-  if (slot == slots_.end()) slot = slots_.insert(slots_.end(), {std::move(call), allocator.AllocateColumn(type)});
+PlanColumn SharedScan::AddSlot(AggregateCall call, const SqlType& type, size_t member,
+                               ExpressionPtr condition, ColumnAllocator& allocator) {
+  auto slot =
+      std::ranges::find_if(slots_, [&](const Slot& other) { return AreCallsEqual(other.call, call); });
+  if (slot == slots_.end())
+    slot = slots_.insert(slots_.end(), {std::move(call), allocator.AllocateColumn(type)});
   slot->uses.emplace_back(member, std::move(condition));
   return slot->column;
 }
 
 // Returns `condition` in terms of the narrow plan's columns.
-ExpressionPtr SharedScan::AddCondition(const ExpressionPtr& condition, size_t member, ColumnAllocator& allocator) {
+ExpressionPtr SharedScan::AddCondition(const ExpressionPtr& condition, size_t member,
+                                       ColumnAllocator& allocator) {
   if (IsAlwaysTrue(condition)) return condition;
   return MakeColumn(AddSlot({.arguments = {condition}}, kBooleanType, member, nullptr, allocator));
 }
 
-PlanPtr SharedScan::BuildGuardedPlan(const std::set<size_t>& members) const { return BuildNarrowPlan(&members); }
+PlanPtr SharedScan::BuildGuardedPlan(const std::set<size_t>& members) const {
+  return BuildNarrowPlan(&members);
+}
 
 PlanPtr SharedScan::BuildNarrowPlan(const std::set<size_t>* guarded_members) const {
   Aggregate aggregate;

@@ -23,7 +23,8 @@ double SizeEstimator::EstimateValues(const PlanPtr& input, const ExpressionPtr& 
     value_count = EstimateValues(input, arguments.back());
     for (size_t i = 1; i < arguments.size(); i += 2) value_count += EstimateValues(input, arguments[i]);
   } else {
-    for (const ExpressionPtr& argument : expression->arguments) value_count *= EstimateValues(input, argument);
+    for (const ExpressionPtr& argument : expression->arguments)
+      value_count *= EstimateValues(input, argument);
   }
   return std::min(value_count, expression->type.kind == TypeKind::kBoolean ? 2 : kManyValues);
 }
@@ -40,7 +41,8 @@ SizeEstimator::Estimate SizeEstimator::EstimateScan(const PlanPtr& plan, const S
   Estimate estimate;
   if (snapshot == data_.snapshots.end()) {
     estimate.row_count = table.is_public ? data_.catalog.public_rows.at(scan.table).size() : 0;
-    for (const PlanColumn& column : plan->columns) estimate.value_counts[column.id] = std::max(estimate.row_count, 1.0);
+    for (const PlanColumn& column : plan->columns)
+      estimate.value_counts[column.id] = std::max(estimate.row_count, 1.0);
     return estimate;
   }
   for (const Segment& segment : snapshot->second.segments) estimate.row_count += segment.row_count;

@@ -16,7 +16,8 @@ namespace {
 
 std::vector<NamedColumn> GetNamedColumns(const PlanPtr& plan) {
   std::vector<NamedColumn> columns;
-  for (const PlanColumn& column : plan->columns) columns.push_back({GetSqlColumnName(column.id), column.type});
+  for (const PlanColumn& column : plan->columns)
+    columns.push_back({GetSqlColumnName(column.id), column.type});
   return columns;
 }
 
@@ -36,7 +37,13 @@ std::optional<std::string> CatchDataError(const std::function<void()>& run_sql) 
 class SqlTask {
  public:
   SqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage, const LocalTaskFiles& files)
-      : database_(database), plan_(plan), stage_(stage), files_(files), reader_(database), writer_(database), encoder_(plan) {}
+      : database_(database),
+        plan_(plan),
+        stage_(stage),
+        files_(files),
+        reader_(database),
+        writer_(database),
+        encoder_(plan) {}
 
   void Run() {
     for (const auto& input : files_.inputs) {
@@ -53,7 +60,9 @@ class SqlTask {
   }
 
  private:
-  const TableDefinition& GetTable(const std::string& table) const { return plan_.data.catalog.federation.tables.at(table); }
+  const TableDefinition& GetTable(const std::string& table) const {
+    return plan_.data.catalog.federation.tables.at(table);
+  }
 
   std::string GetTableSource(const std::string& table) const {
     if (GetTable(table).is_public) return QuoteIdentifier(GetPublicTableName(table));
@@ -72,8 +81,9 @@ class SqlTask {
   }
 
   std::string FormatQuery(const PlanPtr& plan) const {
-    return PrintPlan(plan, {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
-                            .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); }});
+    return PrintPlan(plan,
+                     {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
+                      .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); }});
   }
 
   void FailRelations(const std::set<size_t>& relations, ErrorClass error_class, const std::string& cause) {
@@ -101,8 +111,10 @@ class SqlTask {
     const std::string& table = changed.column.table;
     if (std::ranges::count(stage_.segment_tables, table) == 0) return;
     const ColumnDefinition& column = GetTable(table).columns[changed.column.column];
-    const std::string violation = FormatDomainViolation(database_, QuoteIdentifier(column.name), column.type, changed.domain);
-    const std::string sql = std::format("SELECT 1 FROM {} WHERE {} LIMIT 1", GetTableSource(table), violation);
+    const std::string violation =
+        FormatDomainViolation(database_, QuoteIdentifier(column.name), column.type, changed.domain);
+    const std::string sql =
+        std::format("SELECT 1 FROM {} WHERE {} LIMIT 1", GetTableSource(table), violation);
     if (database_.GetConnection().QueryRows(sql).rows.empty()) return;
     FailRelations(changed.relations, ErrorClass::kBoundExceeded,
                   std::format("{}.{} has a value that its domain no longer contains", table, column.name));
@@ -121,9 +133,11 @@ class SqlTask {
       const SharedScan& scan = plan_.shared_scans[*materialization.shared_scan];
       std::set<size_t> valid_members;
       for (size_t i = 0; i < scan.GetMembers().size(); ++i) {
-        if (TrySql(scan.GetMembers()[i].relations, [&] { store_plan(scan.BuildGuardedPlan({i})); })) valid_members.insert(i);
+        if (TrySql(scan.GetMembers()[i].relations, [&] { store_plan(scan.BuildGuardedPlan({i})); }))
+          valid_members.insert(i);
       }
-      is_stored = TrySql(materialization.relations, [&] { store_plan(scan.BuildGuardedPlan(valid_members)); });
+      is_stored =
+          TrySql(materialization.relations, [&] { store_plan(scan.BuildGuardedPlan(valid_members)); });
     }
     if (!is_stored) store_query("FROM " + FormatParquetSource({}, GetNamedColumns(materialization.plan)));
     materialized_[materialization.plan] = table;
@@ -134,16 +148,19 @@ class SqlTask {
     std::vector<std::string> keys(send.keys.size());
     std::ranges::transform(send.keys, keys.begin(), PrintExpression);
     TrySql(send.relations, [&] {
-      writer_.SendRows(std::to_string(send.exchange), "(" + FormatQuery(send.plan) + ")", GetNamedColumns(send.plan),
-                       keys.empty() ? "" : FormatHashBucket(keys, outputs.count), outputs);
+      writer_.SendRows(std::to_string(send.exchange), "(" + FormatQuery(send.plan) + ")",
+                       GetNamedColumns(send.plan), keys.empty() ? "" : FormatHashBucket(keys, outputs.count),
+                       outputs);
     });
   }
 
   void EmitRows(const Emission& emission) {
     if (errors_.HasError(emission.relation)) return;
     TrySql({emission.relation}, [&] {
-      if (encoder_.EncodeRelation(database_.GetConnection(), emission.relation, FormatQuery(emission.plan))) return;
-      FailRelations({emission.relation}, ErrorClass::kBoundExceeded, "a value lies outside the plan's bounds");
+      if (encoder_.EncodeRelation(database_.GetConnection(), emission.relation, FormatQuery(emission.plan)))
+        return;
+      FailRelations({emission.relation}, ErrorClass::kBoundExceeded,
+                    "a value lies outside the plan's bounds");
     });
   }
 
@@ -172,7 +189,8 @@ class SqlTask {
 
 }  // namespace
 
-void RunSqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage, const LocalTaskFiles& files) {
+void RunSqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage,
+                const LocalTaskFiles& files) {
   SqlTask(database, plan, stage, files).Run();
 }
 

@@ -9,6 +9,7 @@ namespace tercet {
 
 // Evaluates the stage's fragments on the task's segments and inputs, and writes one bundle per receiving
 // task. A statement that fails because of the data fails the relations that depend on it, and not the task.
-void RunSqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage, const LocalTaskFiles& files);
+void RunSqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage,
+                const LocalTaskFiles& files);
 
 }  // namespace tercet

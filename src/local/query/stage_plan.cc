@@ -19,12 +19,15 @@ using StageKey = std::pair<size_t, size_t>;
 
 StageKey GetStageKey(const Fragment& fragment) { return {fragment.level, fragment.task_count}; }
 
-bool IsBlocking(const PlanPtr& node) { return node->GetIf<Aggregate>() || node->GetIf<Window>() || node->GetIf<Sort>(); }
+bool IsBlocking(const PlanPtr& node) {
+  return node->GetIf<Aggregate>() || node->GetIf<Window>() || node->GetIf<Sort>();
+}
 
 // Assigns fragments to SQL stages. A stage evaluates each of its fragments down to the scans and receivers.
 class SqlStageBuilder {
  public:
-  SqlStageBuilder(StagePlan& plan, const std::map<PlanPtr, Exchange>& exchanges) : plan_(plan), exchanges_(exchanges) {}
+  SqlStageBuilder(StagePlan& plan, const std::map<PlanPtr, Exchange>& exchanges)
+      : plan_(plan), exchanges_(exchanges) {}
 
   void AddRelation(size_t relation, const Fragments& fragments) {
     for (const Fragment& fragment : fragments) {
@@ -38,7 +41,8 @@ class SqlStageBuilder {
       index = plan_.stages.size();
       plan_.stages.push_back({.task_count = key.second});
     }
-    for (const auto& [key, emission] : emissions_) plan_.stages[stage_indexes_.at(key)].emissions.push_back(emission);
+    for (const auto& [key, emission] : emissions_)
+      plan_.stages[stage_indexes_.at(key)].emissions.push_back(emission);
     // A stage's sends are known once all later stages are complete.
     for (size_t stage = plan_.stages.size(); stage-- > 0;) CompleteStage(stage);
   }
@@ -82,7 +86,8 @@ class SqlStageBuilder {
     if (plan_.data.catalog.federation.tables.at(table).is_public) {
       stage.public_tables.insert(table);
     } else if (plan_.data.snapshots.contains(table) && std::ranges::count(stage.segment_tables, table) == 0) {
-      Check(plan_.data.snapshots.at(table).segments.size() == stage.task_count, "a stage needs one task per segment");
+      Check(plan_.data.snapshots.at(table).segments.size() == stage.task_count,
+            "a stage needs one task per segment");
       stage.segment_tables.push_back(table);
     }
   }
@@ -92,7 +97,8 @@ class SqlStageBuilder {
     plan_.receivers[receiver] = exchange.id;
     for (const Fragment& sender : exchange.senders) {
       const size_t sending_stage = stage_indexes_.at(GetStageKey(sender));
-      plan_.stages[sending_stage].sends.push_back({sender.plan, exchange.id, exchange.keys, receiving_stage, relations_.at(receiver)});
+      plan_.stages[sending_stage].sends.push_back(
+          {sender.plan, exchange.id, exchange.keys, receiving_stage, relations_.at(receiver)});
       plan_.stages[receiving_stage].sending_stages.insert(sending_stage);
     }
   }
@@ -112,16 +118,20 @@ class SqlStageBuilder {
 
 void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations, const QueryJobOptions& options) {
   ColumnId first_unused = 0;
-  for (const auto& [relation, root] : relations) first_unused = std::max(first_unused, GetUnusedColumnId(root));
+  for (const auto& [relation, root] : relations)
+    first_unused = std::max(first_unused, GetUnusedColumnId(root));
   // The sources of shared scans number their columns from zero.
   ColumnAllocator allocator(std::max<ColumnId>(first_unused, 1 << 20));
   SizeEstimator estimator(plan.data);
-  if (options.share_scans) plan.shared_scans = MergeScans(relations, plan.data.catalog.federation, estimator, allocator);
+  if (options.share_scans)
+    plan.shared_scans = MergeScans(relations, plan.data.catalog.federation, estimator, allocator);
   std::set<PlanPtr> narrow_plans;
   for (const SharedScan& scan : plan.shared_scans) narrow_plans.insert(scan.GetNarrowPlan());
-  Distributor distributor(plan.data, options.worker_count, options.use_clustering, std::move(narrow_plans), estimator, allocator);
+  Distributor distributor(plan.data, options.worker_count, options.use_clustering, std::move(narrow_plans),
+                          estimator, allocator);
   SqlStageBuilder builder(plan, distributor.GetExchanges());
-  for (const auto& [relation, root] : relations) builder.AddRelation(relation, distributor.DistributePlan(root));
+  for (const auto& [relation, root] : relations)
+    builder.AddRelation(relation, distributor.DistributePlan(root));
   builder.BuildStages();
 }
 
@@ -138,8 +148,9 @@ void AddAssemblyStages(StagePlan& plan, size_t worker_count) {
       row_count += plan.batch.layouts[layout].shape.GetTotalRowCount();
       relations.merge(GetLayoutRelations(plan.batch.layouts[layout], plan.layout_columns.at(layout)));
     }
-    LocalStage stage{.task_count = std::min(partition_count, std::max(row_count / kAssemblyRows + 1, worker_count)),
-                     .layouts = stage_layouts};
+    LocalStage stage{
+        .task_count = std::min(partition_count, std::max(row_count / kAssemblyRows + 1, worker_count)),
+        .layouts = stage_layouts};
     const auto is_needed = [&](const Emission& emission) { return relations.contains(emission.relation); };
     for (size_t sender = 0; sender < plan.stages.size(); ++sender) {
       if (std::ranges::any_of(plan.stages[sender].emissions, is_needed)) stage.sending_stages.insert(sender);
@@ -158,7 +169,8 @@ void AssignOutputs(std::vector<LocalStage>& stages) {
   }
 }
 
-std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data, const std::map<size_t, PlanPtr>& relations) {
+std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data,
+                                              const std::map<size_t, PlanPtr>& relations) {
   std::map<ColumnReference, std::set<size_t>> readers;
   for (const auto& [relation, root] : relations) {
     for (const PlanPtr& node : ListNodes(root)) {
@@ -173,7 +185,8 @@ std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data, const std::
     if (source && !data.catalog.public_rows.contains(source->table)) continue;
     auto domain = data.catalog.GetDomain(column);
     const auto& hashes = data.snapshots.at(column.table).domain_hashes;
-    if (!domain || (hashes.contains(column.column) && hashes.at(column.column) == HashDomain(*domain))) continue;
+    if (!domain || (hashes.contains(column.column) && hashes.at(column.column) == HashDomain(*domain)))
+      continue;
     changed_domains.push_back({column, std::move(*domain), column_readers});
   }
   return changed_domains;

@@ -17,7 +17,8 @@ void ExportBytes(const BigInt& value, size_t byte_count, char* output) {
 
 void ExportBytes(__int128 value, size_t byte_count, char* output) {
   std::memcpy(output, &value, std::min(byte_count, sizeof(value)));
-  if (byte_count > sizeof(value)) std::memset(output + sizeof(value), value < 0 ? -1 : 0, byte_count - sizeof(value));
+  if (byte_count > sizeof(value))
+    std::memset(output + sizeof(value), value < 0 ? -1 : 0, byte_count - sizeof(value));
 }
 
 __int128 ConvertToInt128(const BigInt& value) {
@@ -28,7 +29,8 @@ __int128 ConvertToInt128(const BigInt& value) {
 
 }  // namespace
 
-ValueEncoder::ValueEncoder(const SqlType& type, ValueBounds bounds) : type_(type), bounds_(std::move(bounds)) {
+ValueEncoder::ValueEncoder(const SqlType& type, ValueBounds bounds)
+    : type_(type), bounds_(std::move(bounds)) {
   const Range range = GetEncodedRange(type_, bounds_);
   byte_width_ = (range.GetBitWidth() + 7) / 8;
   is_signed_ = range.IsSigned();
@@ -77,7 +79,9 @@ bool ValueEncoder::EncodeString(std::string_view text, char* output) const {
 }
 
 bool ValueEncoder::EncodeDictionaryIndex(std::string_view text, char* output) const {
-  const auto get_text = [](const SqlValue& value) -> std::string_view { return std::get<std::string>(value); };
+  const auto get_text = [](const SqlValue& value) -> std::string_view {
+    return std::get<std::string>(value);
+  };
   const auto found = std::ranges::lower_bound(*bounds_.domain, text, {}, get_text);
   if (found == bounds_.domain->end() || get_text(*found) != text) return false;
   ExportBytes(__int128{found - bounds_.domain->begin()}, byte_width_, output);

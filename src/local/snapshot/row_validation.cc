@@ -46,10 +46,11 @@ std::vector<RowCheck> GetCsvChecks(const TableDefinition& table) {
     const SqlType& type = table.columns[i].type;
     if (type.kind == TypeKind::kVarchar) continue;
     const Spelling spelling = GetCsvSpelling(type);
-    checks.push_back({i,
-                      std::format("{0} IS NOT NULL AND (TRY_CAST({0} AS {1}) IS NULL OR NOT regexp_full_match({0}, {2}))",
-                                  GetPositionalName(i), type.name, QuoteString(spelling.pattern)),
-                      std::format("is not a valid {} (expected {})", type.name, spelling.description)});
+    checks.push_back(
+        {i,
+         std::format("{0} IS NOT NULL AND (TRY_CAST({0} AS {1}) IS NULL OR NOT regexp_full_match({0}, {2}))",
+                     GetPositionalName(i), type.name, QuoteString(spelling.pattern)),
+         std::format("is not a valid {} (expected {})", type.name, spelling.description)});
   }
   return checks;
 }
@@ -69,9 +70,9 @@ std::vector<RowCheck> GetDeclarationChecks(TaskDatabase& database, const TableRu
     const std::string name = GetPositionalName(i);
     if (!column.is_nullable) checks.push_back({i, name + " IS NULL", "violates NOT NULL"});
     if (rules.owner_value && rules.table.owner_column->column == i) {
-      checks.push_back({i,
-                        std::format("{} IS DISTINCT FROM {}", name, FormatLiteral(*rules.owner_value, column.type)),
-                        "is not this organization's value of the owner column"});
+      checks.push_back(
+          {i, std::format("{} IS DISTINCT FROM {}", name, FormatLiteral(*rules.owner_value, column.type)),
+           "is not this organization's value of the owner column"});
     }
     if (const auto domain = rules.domains.find(i); domain != rules.domains.end()) {
       checks.push_back({i, FormatDomainViolation(database, name, column.type, domain->second),
@@ -79,10 +80,11 @@ std::vector<RowCheck> GetDeclarationChecks(TaskDatabase& database, const TableRu
     }
     if (column.range) {
       const Range range = ClampRange(*column.range, GetTypeRange(column.type));
-      checks.push_back({i,
-                        std::format("{} NOT BETWEEN {} AND {}", name, FormatLiteral(range.minimum, column.type),
-                                    FormatLiteral(range.maximum, column.type)),
-                        "is outside the declared range"});
+      checks.push_back(
+          {i,
+           std::format("{} NOT BETWEEN {} AND {}", name, FormatLiteral(range.minimum, column.type),
+                       FormatLiteral(range.maximum, column.type)),
+           "is outside the declared range"});
     }
   }
   return checks;
@@ -97,12 +99,13 @@ void RunChecks(TaskDatabase& database, const TableDefinition& table, const std::
                          QuoteString(std::format("column {}: the value ", table.columns[check.column].name)),
                          GetPositionalName(check.column), QuoteString(" " + check.description));
   }
-  const RowSet violations = database.GetConnection().QueryRows(
-      std::format("SELECT position + {}, message FROM (SELECT position, CASE{} END AS message FROM (SELECT *, "
-                  "row_number() OVER () AS position FROM {})) WHERE message IS NOT NULL ORDER BY position LIMIT 1",
-                  first_row, cases, source));
+  const RowSet violations = database.GetConnection().QueryRows(std::format(
+      "SELECT position + {}, message FROM (SELECT position, CASE{} END AS message FROM (SELECT *, "
+      "row_number() OVER () AS position FROM {})) WHERE message IS NOT NULL ORDER BY position LIMIT 1",
+      first_row, cases, source));
   if (violations.rows.empty()) return;
-  throw UserError(std::format("{}: row {}, {}", path.string(), std::get<BigInt>(violations.rows[0][0]).get_str(),
+  throw UserError(std::format("{}: row {}, {}", path.string(),
+                              std::get<BigInt>(violations.rows[0][0]).get_str(),
                               std::get<std::string>(violations.rows[0][1])));
 }
 
@@ -114,8 +117,8 @@ TableRules GetTableRules(const Catalog& catalog, const std::string& table, const
   for (size_t i = 0; i < rules.table.columns.size(); ++i) {
     const ColumnDefinition& column = rules.table.columns[i];
     if (column.domain_source && !catalog.public_rows.contains(column.domain_source->table)) {
-      throw UserError(std::format("the domain of {}.{} is a column of {}; add a snapshot of that table first", table,
-                                  column.name, column.domain_source->table));
+      throw UserError(std::format("the domain of {}.{} is a column of {}; add a snapshot of that table first",
+                                  table, column.name, column.domain_source->table));
     }
     if (auto domain = catalog.GetDomain({table, i})) rules.domains[i] = std::move(*domain);
   }

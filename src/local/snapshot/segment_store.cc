@@ -46,7 +46,9 @@ void SegmentStore::AddSegment(const std::string& id, const std::filesystem::path
   file_system_->Sync(directory_);
 }
 
-bool SegmentStore::HasSegment(const std::string& id) const { return file_system_->Exists(GetSegmentPath(id)); }
+bool SegmentStore::HasSegment(const std::string& id) const {
+  return file_system_->Exists(GetSegmentPath(id));
+}
 
 bool SegmentStore::VerifySegment(const std::string& id) const {
   return HasSegment(id) && ComputeSegmentId(GetSegmentPath(id)) == id;

@@ -11,8 +11,8 @@
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnSummary, max_length, values)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentSummary, segment.id, segment.row_count, segment.byte_count, key_counts,
-                                   columns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentSummary, segment.id, segment.row_count, segment.byte_count,
+                                   key_counts, columns)
 
 namespace {
 
@@ -60,8 +60,10 @@ std::vector<ColumnSummary> SummarizeColumns(TaskDatabase& database, const TableD
   std::vector<ColumnSummary> summaries;
   for (const NamedColumn& column : GetPositionalColumns(table, GetAllColumnIndexes(table))) {
     ColumnSummary& summary = summaries.emplace_back();
-    summary.values = ListDistinctValues(database, column, std::format("(FROM {} LIMIT {})", source, kSampleRows));
-    if (summary.values.size() <= kFewValuesBound) summary.values = ListDistinctValues(database, column, source);
+    summary.values =
+        ListDistinctValues(database, column, std::format("(FROM {} LIMIT {})", source, kSampleRows));
+    if (summary.values.size() <= kFewValuesBound)
+      summary.values = ListDistinctValues(database, column, source);
     if (column.type.kind != TypeKind::kVarchar) continue;
     const RowSet length = database.GetConnection().QueryRows(
         std::format("SELECT coalesce(max(strlen({})), 0) FROM {}", column.name, source));
@@ -94,7 +96,8 @@ Manifest BuildManifest(const TableDefinition& table, const std::vector<SegmentSu
   }
   manifest.row_bound = RoundCountBound(manifest.row_bound);
   std::ranges::transform(manifest.key_bounds, manifest.key_bounds.begin(), RoundCountBound);
-  for (size_t i = 0; i < table.columns.size(); ++i) manifest.columns.push_back(GetColumnBounds(table, i, summaries));
+  for (size_t i = 0; i < table.columns.size(); ++i)
+    manifest.columns.push_back(GetColumnBounds(table, i, summaries));
   if (floors.previous) RaiseBounds(manifest, *floors.previous);
   if (floors.pinned) RaiseBounds(manifest, *floors.pinned);
   return manifest;

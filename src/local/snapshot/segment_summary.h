@@ -19,7 +19,8 @@ struct ColumnSummary {
 
 struct SegmentSummary {
   Segment segment;
-  std::vector<uint64_t> key_counts;  // of the keys that hash to this bucket; parallel to TableDefinition::keys
+  std::vector<uint64_t>
+      key_counts;  // of the keys that hash to this bucket; parallel to TableDefinition::keys
   std::vector<ColumnSummary> columns;
 };
 

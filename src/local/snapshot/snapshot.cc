@@ -27,8 +27,9 @@ Snapshot ParseSnapshot(std::string_view text) {
   try {
     const auto json = nlohmann::json::parse(text);
     if (json.at("version") != kSnapshotVersion) {
-      throw EnvironmentError(std::format("the snapshot has format version {}, but this build reads version {}",
-                                         json.at("version").dump(), kSnapshotVersion));
+      throw EnvironmentError(
+          std::format("the snapshot has format version {}, but this build reads version {}",
+                      json.at("version").dump(), kSnapshotVersion));
     }
     auto snapshot = json.get<Snapshot>();
     if (!std::has_single_bit(snapshot.segments.size())) {

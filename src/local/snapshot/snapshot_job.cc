@@ -89,19 +89,25 @@ const std::vector<LocalTask>& SnapshotJob::GetTasks() const { return state_->tas
 
 void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token stop_token) const {
   const LocalTask& description = state_->tasks.at(task);
-  Check(files.inputs.size() == description.inputs.size(), "files.inputs is not parallel to the task's inputs");
+  Check(files.inputs.size() == description.inputs.size(),
+        "files.inputs is not parallel to the task's inputs");
   RunWithDatabase(files.output_directory, stop_token, [&](TaskDatabase& database) {
     if (description.source_file) {
-      RunSplitTask(database, state_->specification, *description.source_file, state_->split_ranges[task], files);
+      RunSplitTask(database, state_->specification, *description.source_file, state_->split_ranges[task],
+                   files);
     } else {
       RunMergeTask(database, state_->specification, files);
     }
   });
 }
 
-std::vector<LocalOutput> SnapshotJob::GetSegmentOutputs() const { return state_->GetMergeOutputs(kSegmentOutput); }
+std::vector<LocalOutput> SnapshotJob::GetSegmentOutputs() const {
+  return state_->GetMergeOutputs(kSegmentOutput);
+}
 
-std::vector<LocalOutput> SnapshotJob::GetSummaryOutputs() const { return state_->GetMergeOutputs(kSummaryOutput); }
+std::vector<LocalOutput> SnapshotJob::GetSummaryOutputs() const {
+  return state_->GetMergeOutputs(kSummaryOutput);
+}
 
 Snapshot SnapshotJob::BuildSnapshot(const std::vector<std::string>& summaries,
                                     const ManifestFloors& floors) const {
@@ -117,11 +123,13 @@ Snapshot SnapshotJob::BuildSnapshot(const std::vector<std::string>& summaries,
     row_count += snapshot.segments.back().row_count;
   }
   if (row_count != CountSourceRows(specification.files)) {
-    throw UserError(std::format("the files of table {} changed while they were read: they had {} rows, then {}",
-                                table.name, CountSourceRows(specification.files), row_count));
+    throw UserError(
+        std::format("the files of table {} changed while they were read: they had {} rows, then {}",
+                    table.name, CountSourceRows(specification.files), row_count));
   }
   snapshot.manifest = BuildManifest(table, parsed_summaries, floors);
-  for (const auto& [column, domain] : specification.rules.domains) snapshot.domain_hashes[column] = HashDomain(domain);
+  for (const auto& [column, domain] : specification.rules.domains)
+    snapshot.domain_hashes[column] = HashDomain(domain);
   return snapshot;
 }
 

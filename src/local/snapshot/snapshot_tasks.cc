@@ -26,12 +26,12 @@ std::vector<NamedColumn> GetUniqueChannelColumns(const TableDefinition& table, s
 // True if rows with equal values of `key` are in one segment, so that counting them needs no exchange.
 bool IsWithinSegment(const SnapshotSpecification& specification, const std::vector<size_t>& key) {
   const auto is_in_key = [&](size_t column) { return std::ranges::count(key, column) > 0; };
-  return specification.bucket_count == 1 ||
-         (!specification.cluster_columns.empty() && std::ranges::all_of(specification.cluster_columns, is_in_key));
+  return specification.bucket_count == 1 || (!specification.cluster_columns.empty() &&
+                                             std::ranges::all_of(specification.cluster_columns, is_in_key));
 }
 
-void SendBuckets(ExchangeWriter& writer, const SnapshotSpecification& specification, const std::string& source,
-                 size_t file_index) {
+void SendBuckets(ExchangeWriter& writer, const SnapshotSpecification& specification,
+                 const std::string& source, size_t file_index) {
   const TableDefinition& table = specification.rules.table;
   const OutputRange outputs{0, specification.bucket_count};
   const auto format_bucket = [&](const std::vector<size_t>& columns) {
@@ -43,7 +43,8 @@ void SendBuckets(ExchangeWriter& writer, const SnapshotSpecification& specificat
                       : format_bucket(specification.cluster_columns),
                   outputs);
   for (size_t i = 0; i < table.unique_keys.size(); ++i) {
-    writer.SendRows(GetUniqueChannel(i), std::format("(SELECT *, {} AS file_index FROM {})", file_index, source),
+    writer.SendRows(GetUniqueChannel(i),
+                    std::format("(SELECT *, {} AS file_index FROM {})", file_index, source),
                     GetUniqueChannelColumns(table, i), format_bucket(table.unique_keys[i]), outputs);
   }
   for (size_t i = 0; i < table.keys.size(); ++i) {
@@ -65,7 +66,8 @@ void CheckUniqueKey(TaskDatabase& database, const SnapshotSpecification& specifi
     values.push_back(std::format("coalesce(CAST({} AS VARCHAR), 'NULL')", GetPositionalName(column)));
   }
   const RowSet duplicates = database.GetConnection().QueryRows(std::format(
-      "SELECT concat_ws(', ', {}), min(file_index), max(file_index) FROM {} GROUP BY {} HAVING count(*) > 1 LIMIT 1",
+      "SELECT concat_ws(', ', {}), min(file_index), max(file_index) FROM {} GROUP BY {} HAVING count(*) > 1 "
+      "LIMIT 1",
       JoinSql(values), reader.GetSource(GetUniqueChannel(key), GetUniqueChannelColumns(table, key)),
       JoinSql(GetPositionalNames(table.unique_keys[key]))));
   if (duplicates.rows.empty()) return;
@@ -73,10 +75,10 @@ void CheckUniqueKey(TaskDatabase& database, const SnapshotSpecification& specifi
   const auto get_path = [&](const SqlValue& index) {
     return specification.files.at(std::get<BigInt>(index).get_ui()).path;
   };
-  throw UserError(std::format("{}: the unique key ({}) has the value ({}) {}", get_path(duplicate[2]),
-                              JoinSql(names), std::get<std::string>(duplicate[0]),
-                              duplicate[1] == duplicate[2] ? "more than once"
-                                                           : "here and in " + get_path(duplicate[1])));
+  throw UserError(
+      std::format("{}: the unique key ({}) has the value ({}) {}", get_path(duplicate[2]), JoinSql(names),
+                  std::get<std::string>(duplicate[0]),
+                  duplicate[1] == duplicate[2] ? "more than once" : "here and in " + get_path(duplicate[1])));
 }
 
 uint64_t CountRows(TaskDatabase& database, const std::string& source) {
@@ -129,17 +131,20 @@ void RunMergeTask(TaskDatabase& database, const SnapshotSpecification& specifica
 
   const std::vector<size_t> all_columns = GetAllColumnIndexes(table);
   const std::filesystem::path path = GetOutputPath(files.output_directory, kSegmentOutput);
-  SegmentSummary summary{.segment = WriteSegment(database, specification,
-                                                 reader.GetSource(kRowChannel, GetPositionalColumns(table, all_columns)), path)};
-  const std::string rows = std::format("(FROM {} AS segment({}))", FormatParquetSource({path}, GetSegmentColumns(table)),
-                                       JoinSql(GetPositionalNames(all_columns)));
+  SegmentSummary summary{
+      .segment = WriteSegment(database, specification,
+                              reader.GetSource(kRowChannel, GetPositionalColumns(table, all_columns)), path)};
+  const std::string rows =
+      std::format("(FROM {} AS segment({}))", FormatParquetSource({path}, GetSegmentColumns(table)),
+                  JoinSql(GetPositionalNames(all_columns)));
   summary.columns = SummarizeColumns(database, table, rows);
   for (size_t i = 0; i < table.keys.size(); ++i) {
     const std::vector<size_t>& key = table.keys[i];
-    const std::string source =
-        IsWithinSegment(specification, key) ? rows : reader.GetSource(GetKeyChannel(i), GetPositionalColumns(table, key));
-    summary.key_counts.push_back(
-        CountRows(database, std::format("(SELECT DISTINCT {} FROM {})", JoinSql(GetPositionalNames(key)), source)));
+    const std::string source = IsWithinSegment(specification, key)
+                                   ? rows
+                                   : reader.GetSource(GetKeyChannel(i), GetPositionalColumns(table, key));
+    summary.key_counts.push_back(CountRows(
+        database, std::format("(SELECT DISTINCT {} FROM {})", JoinSql(GetPositionalNames(key)), source)));
   }
   GetSystemFileSystem()
       .OpenForWriting(GetOutputPath(files.output_directory, kSummaryOutput), WriteMode::kTruncate)

@@ -25,7 +25,8 @@ inline constexpr size_t kMergeOutputCount = 2;
 void RunSplitTask(TaskDatabase& database, const SnapshotSpecification& specification, size_t file_index,
                   RowRange rows, const LocalTaskFiles& files);
 
-// Reads one bucket's output of every split task, checks the unique keys, and writes the segment and its summary.
+// Reads one bucket's output of every split task, checks the unique keys, and writes the segment and its
+// summary.
 void RunMergeTask(TaskDatabase& database, const SnapshotSpecification& specification,
                   const LocalTaskFiles& files);
 

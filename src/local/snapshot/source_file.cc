@@ -16,10 +16,10 @@ constexpr size_t kSampleRows = 65'536;
 
 // True if no key value has more than a quarter of the sample, and values do not repeat 100 times on average.
 bool IsClusterable(TaskDatabase& database, const std::vector<size_t>& key, const std::string& source) {
-  const RowSet result = database.GetConnection().QueryRows(
-      std::format("SELECT 4 * max(row_count) <= sum(row_count) AND avg(row_count) < 100 FROM (SELECT count(*) AS "
-                  "row_count FROM (FROM {} LIMIT {}) GROUP BY {})",
-                  source, kSampleRows, JoinSql(GetPositionalNames(key))));
+  const RowSet result = database.GetConnection().QueryRows(std::format(
+      "SELECT 4 * max(row_count) <= sum(row_count) AND avg(row_count) < 100 FROM (SELECT count(*) AS "
+      "row_count FROM (FROM {} LIMIT {}) GROUP BY {})",
+      source, kSampleRows, JoinSql(GetPositionalNames(key))));
   return result.rows[0][0] == SqlValue(BigInt(1));
 }
 
@@ -32,7 +32,8 @@ std::vector<SqlRow> ReadValidatedRows(const Catalog& catalog, const SnapshotRequ
   for (const LocalOutput& output : job.GetSegmentOutputs()) {
     segments.push_back(GetJobOutputPath(directory.GetPath(), output));
   }
-  const std::string source = FormatParquetSource(segments, GetSegmentColumns(catalog.federation.tables.at(request.table)));
+  const std::string source =
+      FormatParquetSource(segments, GetSegmentColumns(catalog.federation.tables.at(request.table)));
   std::vector<SqlRow> rows;
   RunWithDatabase(directory.GetPath(), {}, [&](TaskDatabase& database) {
     rows = database.GetConnection().QueryRows(std::format("FROM {} ORDER BY ALL NULLS FIRST", source)).rows;

@@ -36,7 +36,8 @@ bool IsLosslessConversion(const SqlType& source, const SqlType& target) {
 }
 
 std::string FormatReaderCall(const std::filesystem::path& path) {
-  if (!IsCsvFile(path)) return std::format("read_parquet({}, hive_partitioning = false)", QuoteInputPath(path));
+  if (!IsCsvFile(path))
+    return std::format("read_parquet({}, hive_partitioning = false)", QuoteInputPath(path));
   // The sniffer finds the separator and skips a title. It must not guess types or treat rows as comments.
   return std::format(
       "read_csv({}, header = true, all_varchar = true, comment = '', quote = '\"', escape = '\"', "
@@ -47,14 +48,18 @@ std::string FormatReaderCall(const std::filesystem::path& path) {
 // By lower-case name.
 std::map<std::string, NamedColumn> DescribeColumns(TaskDatabase& database, const std::string& reader_call) {
   std::map<std::string, NamedColumn> columns;
-  for (const SqlRow& row : database.GetConnection().QueryRows("SELECT column_name, column_type FROM (DESCRIBE FROM " + reader_call + ")").rows) {
+  for (const SqlRow& row :
+       database.GetConnection()
+           .QueryRows("SELECT column_name, column_type FROM (DESCRIBE FROM " + reader_call + ")")
+           .rows) {
     const auto& name = std::get<std::string>(row[0]);
     columns[ToLowerCase(name)] = {name, ParseType(std::get<std::string>(row[1]))};
   }
   return columns;
 }
 
-std::string FormatColumn(const ColumnDefinition& column, const std::map<std::string, NamedColumn>& file_columns,
+std::string FormatColumn(const ColumnDefinition& column,
+                         const std::map<std::string, NamedColumn>& file_columns,
                          const std::filesystem::path& path) {
   const auto found = file_columns.find(ToLowerCase(column.name));
   if (found == file_columns.end()) {
@@ -68,8 +73,9 @@ std::string FormatColumn(const ColumnDefinition& column, const std::map<std::str
     return column.type.kind == TypeKind::kVarchar ? name : std::format("nullif(trim({}), '')", name);
   }
   if (!IsLosslessConversion(found->second.type, column.type)) {
-    throw UserError(std::format("{}: column {} has type {}, which does not convert to the schema's {} without loss",
-                                path.string(), column.name, found->second.type.name, column.type.name));
+    throw UserError(
+        std::format("{}: column {} has type {}, which does not convert to the schema's {} without loss",
+                    path.string(), column.name, found->second.type.name, column.type.name));
   }
   return std::format("CAST({} AS {})", name, column.type.name);
 }

@@ -1,0 +1,111 @@
+#include "tests/local/support/test_federation.h"
+
+#include <format>
+#include <functional>
+
+#include "common/duckdb.h"
+#include "local/job_runner.h"
+#include "local/parquet_sql.h"
+
+namespace tercet {
+namespace {
+
+// Writes the rows that `insert_rows` puts into the table "staged" to a Parquet file in `directory`.
+std::filesystem::path WriteSourceFile(const TableDefinition& table, const std::filesystem::path& directory,
+                                      const std::function<void(DuckDbConnection&)>& insert_rows) {
+  RowSet empty_table;
+  std::vector<std::string> items;
+  for (const ColumnDefinition& column : table.columns) {
+    empty_table.column_names.push_back(column.name);
+    empty_table.column_types.push_back(column.type);
+    const std::string name = QuoteIdentifier(column.name);
+    // DuckDB would write a HUGEINT as DOUBLE.
+    items.push_back(column.type == kHugeintType ? std::format("CAST({0} AS DECIMAL(38,0)) AS {0}", name)
+                                                : name);
+  }
+  DuckDbConnection connection(DuckDbDatabase({.enable_external_access = true}));
+  connection.CreateTable("staged", empty_table);
+  insert_rows(connection);
+  std::filesystem::path path = directory / (table.name + ".parquet");
+  connection.Execute(
+      std::format("COPY (SELECT {} FROM staged) TO {}", JoinSql(items), QuoteString(path.string())));
+  return path;
+}
+
+std::vector<std::filesystem::path> ListFiles(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  for (const std::string& name : GetSystemFileSystem().ListDirectory(directory))
+    paths.push_back(directory / name);
+  return paths;
+}
+
+}  // namespace
+
+TestFederation::TestFederation(Federation federation, size_t worker_count, size_t thread_count)
+    : catalog_{.federation = std::move(federation)},
+      worker_count_(worker_count),
+      thread_count_(thread_count),
+      store_(directory_.GetPath() / "segments") {}
+
+void TestFederation::AddFiles(const std::string& table, const std::string& owner,
+                              const std::vector<std::filesystem::path>& paths, const ManifestFloors& floors) {
+  const TableDefinition& definition = catalog_.federation.tables.at(table);
+  const TemporaryDirectory job_directory(directory_.GetPath());
+  if (definition.is_public) {
+    std::vector<SqlRow> rows = ReadPublicTable(catalog_, table, paths, job_directory.GetPath());
+    catalog_.public_rows[table] = std::move(rows);
+    return;
+  }
+  SnapshotRequest request{.table = table, .owner = owner, .worker_count = worker_count_};
+  for (const auto& path : paths) request.files.push_back(InspectSourceFile(definition, path));
+  const SnapshotJob job(catalog_, request);
+  RunJob(job, nullptr, job_directory.GetPath(), thread_count_);
+  std::vector<std::string> summaries;
+  for (const LocalOutput& output : job.GetSummaryOutputs()) {
+    summaries.push_back(ReadFile(GetJobOutputPath(job_directory.GetPath(), output)));
+  }
+  const Snapshot snapshot = job.BuildSnapshot(summaries, floors);
+  const std::vector<LocalOutput> outputs = job.GetSegmentOutputs();
+  for (size_t i = 0; i < outputs.size(); ++i) {
+    store_.AddSegment(snapshot.segments[i].id, GetJobOutputPath(job_directory.GetPath(), outputs[i]));
+  }
+  catalog_.manifests[table][owner] = snapshot.manifest;
+  snapshots_[owner][table] = snapshot;
+}
+
+void TestFederation::AddQuery(const std::string& table, const std::string& owner, const std::string& query) {
+  const TemporaryDirectory directory(directory_.GetPath());
+  const auto insert_rows = [&](DuckDbConnection& connection) {
+    connection.Execute("INSERT INTO staged " + query);
+  };
+  AddFiles(table, owner,
+           {WriteSourceFile(catalog_.federation.tables.at(table), directory.GetPath(), insert_rows)});
+}
+
+void TestFederation::AddRows(const std::string& table, const std::string& owner,
+                             const std::vector<SqlRow>& rows) {
+  const TemporaryDirectory directory(directory_.GetPath());
+  const TableDefinition& definition = catalog_.federation.tables.at(table);
+  std::vector<SqlType> types;
+  types.reserve(definition.columns.size());
+  for (const ColumnDefinition& column : definition.columns) types.push_back(column.type);
+  const auto insert_rows = [&](DuckDbConnection& connection) {
+    connection.InsertRows("staged", types, rows);
+  };
+  AddFiles(table, owner, {WriteSourceFile(definition, directory.GetPath(), insert_rows)});
+}
+
+void TestFederation::AddDirectory(const std::filesystem::path& directory) {
+  for (const auto& [name, table] : catalog_.federation.tables) {
+    if (table.is_public) AddFiles(name, table.publisher, ListFiles(directory / "public" / name));
+  }
+  for (const auto& [name, table] : catalog_.federation.tables) {
+    for (const std::string& owner : table.owners) AddFiles(name, owner, ListFiles(directory / owner / name));
+  }
+}
+
+std::map<std::string, Snapshot> TestFederation::GetSnapshots(const std::string& owner) const {
+  return snapshots_.contains(owner) ? snapshots_.at(owner) : std::map<std::string, Snapshot>{};
+}
+
+}  // namespace tercet
