@@ -68,6 +68,7 @@ void LogState::ApplyRecord(const LogEntry& entry, SnapshotRecord record) {
 
 void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
   if (const auto version = FindSnapshotVersion(entry.statement.author, record.snapshot_id)) {
+    if (record.is_abandonment) return;
     if (const auto batch_id = FindPinningBatch(*version)) {
       throw UserError(std::format("snapshot {} is pinned by the unfinished batch {}; wait for it or cancel it",
                                   *version, *batch_id));

@@ -27,7 +27,7 @@ struct nlohmann::adl_serializer<std::optional<Value>> {
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRecord, snapshot_id, policy_hash, table, manifest, public_rows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DropRecord, snapshot_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DropRecord, snapshot_id, is_abandonment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovedQuery, name, sql_hash, required_versions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRecord, policy_hash, recipient, queries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRecord, recipient, sql_hashes)

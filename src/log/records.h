@@ -30,6 +30,7 @@ struct SnapshotRecord {
 // Drops one of the author's snapshots. If it has not been added yet, it never can be.
 struct DropRecord {
   std::string snapshot_id;
+  bool is_abandonment = false;  // has no effect if the snapshot has been added
 };
 
 struct ApprovedQuery {

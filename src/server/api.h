@@ -30,6 +30,13 @@ struct SnapshotInfo {
   bool is_pinned = false;  // by an unfinished batch
 };
 
+struct AddedSnapshot {
+  SnapshotInfo info;
+  // Private to the owner. Zero if an earlier attempt of the same request added the snapshot.
+  uint64_t file_count = 0;
+  uint64_t row_count = 0;
+};
+
 struct ApprovalRequest {
   std::vector<QueryText> queries;
   std::string recipient;     // empty: the federation's default recipient
@@ -43,7 +50,7 @@ struct ApprovalReport {
   std::optional<std::string> refusal;  // why the query cannot run; it is then not approved
   bool is_required = false;            // this organization owns a table that the query reads
   std::vector<std::string> disclosures;
-  SnapshotVersions inputs;  // who controls each input, and its current version
+  SnapshotVersions inputs;  // who controls each input, and its current version; 0 if it has none
 };
 
 struct BatchRequest {
@@ -70,7 +77,7 @@ struct QueryStatus {
 struct BatchStatus {
   std::string batch_id;
   std::string recipient;
-  uint64_t log_index = 0;  // of the acceptance; 0 if every query was refused
+  uint64_t log_index = 0;  // of the acceptance
   SnapshotVersions versions;
   std::vector<QueryStatus> queries;
   uint64_t rounds = 0;  // the maximum over the queries
@@ -79,6 +86,31 @@ struct BatchStatus {
   std::vector<std::string> waiting_for;  // one phrase for each node or organization that delays the batch
 
   bool IsFinished() const;
+};
+
+// What one node sent to one organization under one rule.
+struct EgressRow {
+  std::string node;
+  std::string batch_id;
+  std::string egress_class;
+  std::string label;
+  std::string recipient;
+  uint64_t message_count = 0;
+  uint64_t byte_count = 0;
+};
+
+struct AuditReport {
+  uint64_t entry_count = 0;  // of the verified log
+  std::string last_hash;
+  std::vector<EgressRow> egress;
+  std::vector<std::string> unreachable_nodes;  // their ledgers are missing from `egress`
+};
+
+// The result of one check of `tercet doctor`.
+struct Diagnosis {
+  std::string subject;
+  bool is_healthy = false;
+  std::string detail;
 };
 
 }  // namespace tercet

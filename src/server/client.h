@@ -27,9 +27,12 @@ class Client {
 
   // Returns once the snapshot is stored on its replicas and its manifest is committed. A failure stores
   // nothing.
-  SnapshotInfo AddSnapshot(const AddSnapshotRequest& request);
+  AddedSnapshot AddSnapshot(const AddSnapshotRequest& request);
   std::vector<SnapshotInfo> ListSnapshots();
   void DropSnapshot(uint64_t version);
+
+  // The public metadata that a batch with these version overrides would be compiled against.
+  Catalog GetCatalog(const SnapshotVersions& versions = {});
 
   // Logs this organization's approval of each query that needs it and can run. A refused query is
   // reported, and does not affect the others.
@@ -37,18 +40,26 @@ class Client {
   // Withdraws the approvals for batches that are accepted later.
   void Revoke(const std::vector<QueryText>& queries, const std::string& recipient);
 
-  // Returns once the batch is durably accepted (I10). Refused queries have QueryState::kRefused.
+  // Returns once the batch is durably accepted (I10). Refused queries have QueryState::kRefused, for good:
+  // to run them, submit another batch.
   BatchStatus Submit(const BatchRequest& request);
   BatchStatus GetStatus(const std::string& batch_id);
   std::vector<BatchStatus> ListBatches();
   // Returns once every query has an outcome. Has no timeout, and outlasts restarts of the coordinator. Calls
-  // `report_progress` at least once a second; an exception from it ends the wait.
+  // `report_progress` at least every two seconds; an exception from it ends the wait.
   BatchStatus WaitForBatch(const std::string& batch_id,
                            const std::function<void(const BatchStatus&)>& report_progress = {});
   // Cancels the named queries, or all if `query_names` is empty. A query that has an outcome keeps it.
   BatchStatus Cancel(const std::string& batch_id, const std::vector<std::string>& query_names);
   // The answer of a released query. Only users of the recipient may fetch it.
   RowSet Fetch(const std::string& batch_id, const std::string& query_name);
+
+  // Verifies the coordinator's copy of the log, and collects the egress ledgers of the organization's nodes.
+  AuditReport Audit();
+  // Checks the organization's nodes, and its links to the other coordinators.
+  std::vector<Diagnosis> Diagnose();
+
+  const Federation& GetFederation() const;
 
  private:
   struct State;

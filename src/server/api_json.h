@@ -1,0 +1,32 @@
+// The JSON form of the values that nodes and clients exchange.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "log/record_json.h"
+#include "server/api.h"
+
+namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SqlType, kind, name, precision, scale)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RowSet, column_names, column_types, rows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryText, name, sql)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest, unix_time, is_pinned)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRequest, queries, recipient, pins_inputs, is_dry_run)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalReport, name, recipient, refusal, is_required, disclosures, inputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchRequest, batch_id, queries, recipient, versions)
+NLOHMANN_JSON_SERIALIZE_ENUM(QueryState, {{QueryState::kRunning, FormatQueryState(QueryState::kRunning)},
+                                          {QueryState::kReleased, FormatQueryState(QueryState::kReleased)},
+                                          {QueryState::kRefused, FormatQueryState(QueryState::kRefused)},
+                                          {QueryState::kFailed, FormatQueryState(QueryState::kFailed)},
+                                          {QueryState::kCancelled, FormatQueryState(QueryState::kCancelled)}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryStatus, name, state, error, shared_rows, rounds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchStatus, batch_id, recipient, log_index, versions, queries, rounds,
+                                   finished_task_count, task_count, waiting_for)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EgressRow, node, batch_id, egress_class, label, recipient, message_count,
+                                   byte_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReport, entry_count, last_hash, egress, unreachable_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnosis, subject, is_healthy, detail)
+
+}  // namespace tercet

@@ -1,0 +1,149 @@
+#include "server/client.h"
+
+#include <format>
+#include <thread>
+
+#include "common/crypto.h"
+#include "common/files.h"
+#include "server/file_upload.h"
+#include "server/request_validation.h"
+#include "server/user_protocol.h"
+
+namespace tercet {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+constexpr std::chrono::milliseconds kRetryInterval{50};
+constexpr std::chrono::milliseconds kStatusTimeout{2000};
+
+}  // namespace
+
+struct Client::State {
+  State(const ClientConfig& config, std::chrono::milliseconds timeout)
+      : federation(LoadFederation(config.federation_file)),
+        coordinator{config.organization, config.coordinator_address},
+        timeout(timeout),
+        transport(MakeTransportOptions(config, federation)) {}
+
+  // Repeats `function` while it throws EnvironmentError, until `timeout` after the first failure.
+  template <typename Function>
+  auto RetryCall(const Function& function) const {
+    for (std::optional<Clock::time_point> deadline;;) {
+      const Clock::time_point start_time = Clock::now();
+      try {
+        return function();
+      } catch (const EnvironmentError&) {
+        if (!deadline) deadline = start_time + timeout;
+        if (Clock::now() >= *deadline) throw;
+      }
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+
+  template <typename RequestBody, typename ResponseBody>
+  ResponseBody CallCoordinator(const Method<RequestBody, ResponseBody>& method,
+                               const std::type_identity_t<RequestBody>& request) {
+    return RetryCall([&] { return CallMethod(transport, coordinator, method, request, {.timeout = timeout}); });
+  }
+
+  const Federation federation;
+  const Endpoint coordinator;
+  const std::chrono::milliseconds timeout;
+  Transport transport;
+};
+
+Client::Client(const std::filesystem::path& config_path, std::chrono::milliseconds timeout)
+    : state_(std::make_unique<State>(LoadClientConfig(config_path), timeout)) {}
+
+Client::~Client() = default;
+
+const Federation& Client::GetFederation() const { return state_->federation; }
+
+void Client::WaitUntilReady(size_t worker_count) {
+  state_->RetryCall([&] {
+    const size_t live_count = state_->CallCoordinator(kListLiveWorkers, nullptr).size();
+    if (live_count < worker_count) {
+      throw EnvironmentError(std::format("{} of {} workers of {} are running", live_count, worker_count,
+                                         state_->coordinator.organization));
+    }
+  });
+}
+
+AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) {
+  const std::string request_id = EncodeHex(GenerateRandomBytes(16));
+  const TableDefinition& table = GetTableToPublish(state_->federation, request.table, state_->coordinator.organization);
+  return state_->RetryCall([&] {
+    std::vector<WorkerAddress> workers = state_->CallCoordinator(kListLiveWorkers, nullptr);
+    if (workers.empty()) throw EnvironmentError("waiting for a worker of " + state_->coordinator.organization);
+    if (table.is_public) workers.resize(1);  // one process reads all files
+    FileUpload upload(state_->transport, std::move(workers), state_->timeout);
+    const SnapshotImport import{request_id, table.name, upload.UploadFiles(request.files), request.worker_patterns,
+                                request.min_row_bound};
+    // Validation takes as long as the data needs.
+    return CallMethod(state_->transport, state_->coordinator, kAddSnapshot, import, {});
+  });
+}
+
+std::vector<SnapshotInfo> Client::ListSnapshots() { return state_->CallCoordinator(kListSnapshots, nullptr); }
+
+void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnapshot, version); }
+
+Catalog Client::GetCatalog(const SnapshotVersions& versions) {
+  return MakeCatalog(state_->federation, state_->CallCoordinator(kGetCatalog, {state_->federation.policy_hash, versions}));
+}
+
+std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
+  return state_->CallCoordinator(kApprove, request);
+}
+
+void Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient) {
+  state_->CallCoordinator(kRevoke, {queries, recipient});
+}
+
+BatchStatus Client::Submit(const BatchRequest& request) { return state_->CallCoordinator(kSubmit, request); }
+
+BatchStatus Client::GetStatus(const std::string& batch_id) { return state_->CallCoordinator(kGetStatus, {batch_id}); }
+
+std::vector<BatchStatus> Client::ListBatches() { return state_->CallCoordinator(kListBatches, nullptr); }
+
+BatchStatus Client::WaitForBatch(const std::string& batch_id,
+                                 const std::function<void(const BatchStatus&)>& report_progress) {
+  BatchStatus status{.batch_id = batch_id};
+  while (true) {
+    try {
+      status = CallMethod(state_->transport, state_->coordinator, kGetStatus, {batch_id, /*is_long_poll=*/true},
+                          {.timeout = kStatusTimeout});
+      if (status.IsFinished()) return status;
+    } catch (const EnvironmentError& error) {
+      status.waiting_for = {std::format("the coordinator of {} ({})", state_->coordinator.organization, error.what())};
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+    if (report_progress) report_progress(status);
+  }
+}
+
+BatchStatus Client::Cancel(const std::string& batch_id, const std::vector<std::string>& query_names) {
+  return state_->CallCoordinator(kCancel, {batch_id, query_names});
+}
+
+RowSet Client::Fetch(const std::string& batch_id, const std::string& query_name) {
+  return state_->CallCoordinator(kFetch, {batch_id, query_name});
+}
+
+AuditReport Client::Audit() { return state_->CallCoordinator(kAudit, nullptr); }
+
+std::vector<Diagnosis> Client::Diagnose() {
+  return CallMethod(state_->transport, state_->coordinator, kDiagnose, state_->federation.policy_hash,
+                    {.timeout = state_->timeout});
+}
+
+std::vector<QueryText> ReadQueryFiles(const std::vector<std::filesystem::path>& paths) {
+  std::vector<QueryText> queries;
+  for (const std::filesystem::path& path : paths) {
+    if (!std::filesystem::is_regular_file(path)) throw UserError(path.string() + " is not a file");
+    queries.push_back({path.stem().string(), ReadFile(path)});
+  }
+  return queries;
+}
+
+}  // namespace tercet

@@ -1,0 +1,31 @@
+// The arguments of CompileBatch apart from the federation, which every node loads from its own file.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "server/api_json.h"
+
+namespace tercet {
+
+struct CatalogContent {
+  std::map<std::string, std::map<std::string, Manifest>> manifests;
+  std::map<std::string, std::vector<SqlRow>> public_rows;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogContent, manifests, public_rows)
+
+inline Catalog MakeCatalog(const Federation& federation, const CatalogContent& content) {
+  return {federation, content.manifests, content.public_rows};
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, partition_rows, disabled_passes)
+
+struct CompileInput {
+  CatalogContent catalog;
+  std::vector<QueryText> queries;
+  CompileOptions options;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileInput, catalog, queries, options)
+
+}  // namespace tercet

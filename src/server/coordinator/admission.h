@@ -1,0 +1,15 @@
+// Decides which queries of a submission run, and logs the batch (I10).
+#pragma once
+
+#include "server/coordinator/context.h"
+
+namespace tercet {
+
+// Registers the handler by which this organization compiles a batch while its submitter does.
+void ServeBatchAnnouncements(const CoordinatorContext& context);
+
+// Returns once the batch is in the log. Repeating a request returns the same batch; reusing its ID for other
+// content throws UserError. A query that cannot run is refused with its cause, and does not affect the others.
+LoggedBatch AdmitBatch(const CoordinatorContext& context, const BatchRequest& request);
+
+}  // namespace tercet

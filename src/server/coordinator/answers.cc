@@ -1,0 +1,139 @@
+#include "server/coordinator/answers.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <format>
+
+#include "common/threads.h"
+#include "mpc/shares.h"
+#include "server/coordinator/release_protocol.h"
+
+namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Answer, error, rows)
+
+namespace {
+
+constexpr size_t kMaxConcurrentOpenings = 32;
+
+bool HasPartitionOverflow(const ClearColumn& output) {
+  constexpr uint64_t kOverflowMask = uint64_t{1} << static_cast<int>(ErrorClass::kPartitionOverflow);
+  for (size_t row = 0; row < output.row_count; ++row) {
+    if ((output.limbs[row * output.GetLimbCount()] & kOverflowMask) != 0) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Answers::Answers(const CoordinatorContext& context) : context_(context), store_(context.state_directory / "answers") {}
+
+bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const { return errors_.contains({batch.log_index, query}); }
+
+void Answers::OpenCommittedOutputs() {
+  const std::vector<LoggedBatch> batches =
+      context_.ListBatches([&](const LoggedBatch& batch) { return batch.record->recipient == context_.organization; });
+  std::vector<std::pair<const LoggedBatch*, size_t>> outputs;
+  for (const LoggedBatch& batch : batches) {
+    const std::scoped_lock lock(mutex_);
+    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+      if (!IsOpened(batch, query)) outputs.emplace_back(&batch, query);
+    }
+  }
+  const auto open_output = [&](size_t index) {
+    const auto [batch, query] = outputs[index];
+    std::optional<std::string> error;
+    try {
+      error = LoadAnswer(*batch, query).error;
+    } catch (const UserError& loss) {
+      error = loss.what();
+    } catch (const std::exception& failure) {
+      const std::scoped_lock lock(mutex_);
+      stall_reason_ = std::format("the release of {} ({})", batch->record->queries[query].name, failure.what());
+      throw;
+    }
+    const std::scoped_lock lock(mutex_);
+    errors_[{batch->log_index, query}] = error;
+    answer_stored_.notify_all();
+  };
+  RunInParallel(outputs.size(), open_output, kMaxConcurrentOpenings);
+  const std::scoped_lock lock(mutex_);
+  stall_reason_.clear();
+}
+
+Answer Answers::LoadAnswer(const LoggedBatch& batch, size_t query) {
+  const std::string key = std::format("{}-{}", batch.log_index, query);
+  if (auto bytes = store_.ReadValue(key)) return ConvertBody<Answer>(DecodeBody(Payload(std::move(*bytes))));
+  Answer answer = OpenOutput(batch, query);
+  store_.WriteValue(key, EncodeBody(answer).payload.GetBytes());
+  spdlog::info("event=answer_stored batch={} query={}", batch.record->batch_id, query);
+  return answer;
+}
+
+Answer Answers::OpenOutput(const LoggedBatch& batch, size_t query) const {
+  std::array<Shares, 3> shares;
+  std::vector<OutputColumn> columns;
+  RunInParallel(shares.size(), [&](size_t party) {
+    const std::string& name = context_.federation.computing_parties[party];
+    try {
+      SharedOutput output = CallMethod(context_.transport, context_.GetCoordinatorEndpoint(name), kReleaseOutput,
+                                       {batch.record->batch_id, query}, {kOutputTimeout, context_.stop_token});
+      shares[party] = DeserializeShares(output.shares.bytes);
+      if (party == 0) columns = std::move(output.columns);
+    } catch (const EnvironmentError& error) {
+      throw EnvironmentError(std::format("the coordinator of {}: {}", name, error.what()));
+    }
+  });
+  const ClearColumn output = OpenShares(shares);
+  // Before the failure is visible, so that a second submission gets another seed.
+  if (HasPartitionOverflow(output) &&
+      !context_.log.ReadState([&](const LogState& state) { return state.IsHashSeedRetired(batch.record->hash_seed); })) {
+    context_.log.CommitRecord(OverflowRecord{batch.record->batch_id}, kLogTimeout);
+  }
+  return DecodeAnswer(columns, output);
+}
+
+void Answers::FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const {
+  const std::scoped_lock lock(mutex_);
+  if (!IsOpened(batch, query)) {
+    status.state = QueryState::kRunning;
+    return;
+  }
+  status.error = errors_.at({batch.log_index, query});
+  status.state = status.error ? QueryState::kFailed : QueryState::kReleased;
+}
+
+std::string Answers::GetStallReason() const {
+  const std::scoped_lock lock(mutex_);
+  return stall_reason_;
+}
+
+void Answers::WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock::time_point deadline) const {
+  const std::vector<size_t> queries = batch.ListQueries(QueryOutcome::Kind::kCommitted);
+  std::unique_lock lock(mutex_);
+  answer_stored_.wait_until(lock, context_.stop_token, deadline, [&] {
+    return std::ranges::all_of(queries, [&](size_t query) { return IsOpened(batch, query); });
+  });
+}
+
+RowSet Answers::FetchAnswer(const FetchRequest& request) {
+  const LoggedBatch batch = context_.GetBatch(request.batch_id);
+  if (batch.record->recipient != context_.organization) {
+    throw UserError(std::format("only users of {} may fetch the answers of batch {}", batch.record->recipient, request.batch_id));
+  }
+  const size_t query = GetQueryIndex(*batch.record, request.query_name);
+  const QueryOutcome& outcome = batch.outcomes[query];
+  if (outcome.kind == QueryOutcome::Kind::kPending) {
+    throw UserError(std::format("{} is still running; see `tercet status {}`", request.query_name, request.batch_id));
+  }
+  if (outcome.kind != QueryOutcome::Kind::kCommitted) {
+    throw UserError(std::format("{} has no answer: {}", request.query_name, outcome.message));
+  }
+  Answer answer = LoadAnswer(batch, query);
+  if (answer.error) throw UserError(std::format("{} has no answer: {}", request.query_name, *answer.error));
+  return std::move(answer.rows);
+}
+
+}  // namespace tercet

@@ -1,0 +1,49 @@
+// The answers whose recipient is this organization. A stored answer is a cache of the committed output: opening
+// the same shares again gives the same rows, so losing it loses nothing (I12).
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "plan/answer.h"
+#include "server/checksummed_store.h"
+#include "server/coordinator/context.h"
+
+namespace tercet {
+
+// Thread-safe.
+class Answers {
+ public:
+  explicit Answers(const CoordinatorContext& context);
+
+  // Returns once every committed output for this organization is opened and stored. One thread calls it.
+  void OpenCommittedOutputs();
+
+  // Sets the state and error of a query whose output is committed: kRunning until its answer is stored.
+  void FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const;
+  // Why the last attempt to open an output failed; empty if it succeeded.
+  std::string GetStallReason() const;
+  // Waits until the committed outputs of `batch` are stored, or until `deadline`.
+  void WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock::time_point deadline) const;
+
+  // Throws UserError unless the query is released and this organization is its recipient.
+  RowSet FetchAnswer(const FetchRequest& request);
+
+ private:
+  bool IsOpened(const LoggedBatch& batch, size_t query) const;  // requires mutex_
+  Answer LoadAnswer(const LoggedBatch& batch, size_t query);
+  Answer OpenOutput(const LoggedBatch& batch, size_t query) const;
+
+  const CoordinatorContext& context_;
+  ChecksummedStore store_;
+  mutable std::mutex mutex_;
+  mutable std::condition_variable_any answer_stored_;
+  // Answer::error of each opened output, by the batch's log index and the query.
+  std::map<std::pair<uint64_t, size_t>, std::optional<std::string>> errors_;
+  std::string stall_reason_;
+};
+
+}  // namespace tercet

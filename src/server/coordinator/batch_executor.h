@@ -1,0 +1,50 @@
+// Keeps the runtime in step with the log: it runs exactly the accepted queries that have no outcome.
+// It stores nothing, so a start and a restart are the same.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "server/coordinator/output_shares.h"
+#include "server/coordinator/snapshot_replicas.h"
+
+namespace tercet {
+
+// Later batches wait, in the log's order, which is the same at every organization.
+inline constexpr size_t kMaxRunningBatchCount = 8;
+
+// Thread-safe.
+class BatchExecutor {
+ public:
+  BatchExecutor(const CoordinatorContext& context, SnapshotReplicas& replicas, OutputShares& output_shares);
+
+  // Starts, trims and releases batches. One thread calls it, after each change of the log.
+  void UpdateBatches();
+  BatchProgress GetProgress(const std::string& batch_id) const;
+
+  // The runtime's callbacks.
+  void HandleOutput(const QueryOutput& output);
+  void HandleFailure(const QueryFailure& failure);
+
+ private:
+  struct RunningBatch {
+    std::shared_ptr<const BatchPlan> plan;
+    std::vector<size_t> planned_queries;  // from the plan's query indexes to the log's
+  };
+
+  void UpdateBatch(const LoggedBatch& batch);
+  // Throws UserError if this organization must not run the batch.
+  void StartBatch(const BatchRecord& batch);
+  std::optional<RunningBatch> FindRunningBatch(const std::string& batch_id) const;
+
+  const CoordinatorContext& context_;
+  SnapshotReplicas& replicas_;
+  OutputShares& output_shares_;
+  mutable std::mutex mutex_;
+  std::map<std::string, RunningBatch> running_batches_;
+  std::map<std::string, std::string> wait_reasons_;  // of unfinished batches that are not running
+};
+
+}  // namespace tercet

@@ -1,0 +1,89 @@
+#include "server/coordinator/batch_status.h"
+
+#include <algorithm>
+
+namespace tercet {
+namespace {
+
+constexpr std::chrono::milliseconds kLongPollTime{250};
+
+QueryState GetQueryState(QueryOutcome::Kind kind) {
+  switch (kind) {
+    case QueryOutcome::Kind::kPending:
+      return QueryState::kRunning;
+    case QueryOutcome::Kind::kRefused:
+      return QueryState::kRefused;
+    case QueryOutcome::Kind::kCommitted:
+      return QueryState::kReleased;
+    case QueryOutcome::Kind::kFailed:
+      return QueryState::kFailed;
+    case QueryOutcome::Kind::kCancelled:
+      return QueryState::kCancelled;
+  }
+  FailCheck("unknown QueryOutcome::Kind");
+}
+
+}  // namespace
+
+QueryStatus BatchStatusService::DescribeQuery(const LoggedBatch& batch, size_t query) const {
+  const QueryOutcome& outcome = batch.outcomes[query];
+  QueryStatus status{.name = batch.record->queries[query].name,
+                     .state = GetQueryState(outcome.kind),
+                     .shared_rows = batch.record->queries[query].shared_rows};
+  if (outcome.kind == QueryOutcome::Kind::kCommitted) {
+    status.rounds = std::ranges::max(outcome.outputs, {}, &StoredOutput::rounds).rounds;
+    if (batch.record->recipient == context_.organization) answers_.FillStatus(batch, query, status);
+  } else if (outcome.kind != QueryOutcome::Kind::kPending) {
+    status.error = outcome.message;
+  }
+  return status;
+}
+
+BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
+  const BatchRecord& record = *batch.record;
+  BatchStatus status{record.batch_id, record.recipient, batch.log_index, record.versions};
+  for (size_t query = 0; query < record.queries.size(); ++query) {
+    status.queries.push_back(DescribeQuery(batch, query));
+    status.rounds = std::max(status.rounds, status.queries.back().rounds);
+  }
+  if (status.IsFinished()) return status;
+  BatchProgress progress = executor_.GetProgress(record.batch_id);
+  status.finished_task_count = progress.finished_task_count;
+  status.task_count = progress.task_count;
+  status.waiting_for = std::move(progress.waiting_for);
+  for (const std::string& reason : {context_.log.GetStallReason(), answers_.GetStallReason()}) {
+    if (!reason.empty()) status.waiting_for.push_back(reason);
+  }
+  return status;
+}
+
+BatchStatus BatchStatusService::GetStatus(const StatusRequest& request) const {
+  LoggedBatch batch = context_.GetBatch(request.batch_id);
+  if (request.is_long_poll) {
+    const auto deadline = std::chrono::steady_clock::now() + kLongPollTime;
+    context_.log.WaitForState(
+        [&](const LogState& state) { return !state.GetUnfinishedBatchIds().contains(request.batch_id); }, kLongPollTime);
+    batch = context_.GetBatch(request.batch_id);
+    if (batch.record->recipient == context_.organization) answers_.WaitForAnswers(batch, deadline);
+  }
+  return DescribeBatch(batch);
+}
+
+std::vector<BatchStatus> BatchStatusService::ListStatuses() const {
+  std::vector<BatchStatus> statuses;
+  for (const LoggedBatch& batch : context_.ListBatches([](const LoggedBatch&) { return true; })) {
+    statuses.push_back(DescribeBatch(batch));
+  }
+  return statuses;
+}
+
+BatchStatus BatchStatusService::CancelQueries(const CancelRequest& request) const {
+  const LoggedBatch batch = context_.GetBatch(request.batch_id);
+  TerminationRecord record{request.batch_id};
+  for (const std::string& name : request.query_names) record.queries.push_back(GetQueryIndex(*batch.record, name));
+  if (request.query_names.empty()) record.queries = batch.ListQueries(QueryOutcome::Kind::kPending);
+  if (!batch.IsFinished()) context_.log.CommitRecord(record, kLogTimeout);
+  return GetStatus({request.batch_id, /*is_long_poll=*/request.query_names.empty()});
+}
+
+}  // namespace tercet

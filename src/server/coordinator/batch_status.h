@@ -1,0 +1,31 @@
+// What users see of a batch, and its cancellation.
+#pragma once
+
+#include <vector>
+
+#include "server/coordinator/answers.h"
+#include "server/coordinator/batch_executor.h"
+
+namespace tercet {
+
+// Thread-safe.
+class BatchStatusService {
+ public:
+  BatchStatusService(const CoordinatorContext& context, const BatchExecutor& executor, const Answers& answers)
+      : context_(context), executor_(executor), answers_(answers) {}
+
+  BatchStatus DescribeBatch(const LoggedBatch& batch) const;
+  BatchStatus GetStatus(const StatusRequest& request) const;
+  std::vector<BatchStatus> ListStatuses() const;
+  // The log orders the cancellation against each query's output, and the earlier one is the outcome.
+  BatchStatus CancelQueries(const CancelRequest& request) const;
+
+ private:
+  QueryStatus DescribeQuery(const LoggedBatch& batch, size_t query) const;
+
+  const CoordinatorContext& context_;
+  const BatchExecutor& executor_;
+  const Answers& answers_;
+};
+
+}  // namespace tercet

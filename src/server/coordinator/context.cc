@@ -1,0 +1,60 @@
+#include "server/coordinator/context.h"
+
+#include <algorithm>
+#include <format>
+
+namespace tercet {
+
+std::optional<int> CoordinatorContext::FindParty(const std::string& name) const {
+  const auto party = std::ranges::find(federation.computing_parties, name);
+  if (party == federation.computing_parties.end()) return std::nullopt;
+  return static_cast<int>(party - federation.computing_parties.begin());
+}
+
+Endpoint CoordinatorContext::GetCoordinatorEndpoint(const std::string& name) const {
+  return {name, federation.organizations.at(name).coordinator_address};
+}
+
+std::vector<WorkerAddress> CoordinatorContext::ListLiveWorkers() const {
+  std::vector<WorkerAddress> workers;
+  for (const WorkerStatus& worker : runtime.ListWorkers()) {
+    if (worker.is_live) workers.push_back({worker.name, worker.address});
+  }
+  return workers;
+}
+
+std::optional<LoggedBatch> CoordinatorContext::FindBatch(const std::string& batch_id) const {
+  return log.ReadState([&](const LogState& state) -> std::optional<LoggedBatch> {
+    const auto batch = state.GetBatches().find(batch_id);
+    if (batch == state.GetBatches().end()) return std::nullopt;
+    return batch->second;
+  });
+}
+
+LoggedBatch CoordinatorContext::GetBatch(const std::string& batch_id) const {
+  if (auto batch = FindBatch(batch_id)) return std::move(*batch);
+  log.CatchUp(kLogTimeout);
+  if (auto batch = FindBatch(batch_id)) return std::move(*batch);
+  throw UserError(std::format("there is no batch {}; `tercet status` lists the batches", batch_id));
+}
+
+std::vector<LoggedBatch> CoordinatorContext::ListBatches(const std::function<bool(const LoggedBatch&)>& filter) const {
+  std::vector<LoggedBatch> batches;
+  log.ReadState([&](const LogState& state) {
+    for (const auto& [batch_id, batch] : state.GetBatches()) {
+      if (filter(batch)) batches.push_back(batch);
+    }
+  });
+  std::ranges::sort(batches, {}, &LoggedBatch::log_index);
+  return batches;
+}
+
+size_t GetQueryIndex(const BatchRecord& batch, const std::string& query_name) {
+  const auto query = std::ranges::find(batch.queries, query_name, &BatchQuery::name);
+  if (query == batch.queries.end()) {
+    throw UserError(std::format("batch {} has no query named {}", batch.batch_id, query_name));
+  }
+  return query - batch.queries.begin();
+}
+
+}  // namespace tercet

@@ -1,0 +1,63 @@
+// What the services of one coordinator share.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "log/query_log.h"
+#include "runtime/runtime_coordinator.h"
+#include "server/plan_cache.h"
+#include "server/user_protocol.h"
+
+namespace tercet {
+
+// After this time a request fails with what it was waiting for, and its client retries.
+inline constexpr std::chrono::seconds kLogTimeout{4};
+// For a call to another node that does little work.
+inline constexpr std::chrono::seconds kCallTimeout{10};
+// For a call that copies or reads a whole file.
+inline constexpr std::chrono::seconds kBulkCallTimeout{300};
+
+// Thread-safe.
+struct CoordinatorContext {
+  std::string organization;
+  std::filesystem::path state_directory;
+  const Federation& federation;
+  Transport& transport;
+  QueryLog& log;
+  RuntimeCoordinator& runtime;
+  PlanCache& plan_cache;
+  std::stop_token stop_token;
+
+  // The index of `name` among the computing parties.
+  std::optional<int> FindParty(const std::string& name) const;
+  Endpoint GetCoordinatorEndpoint(const std::string& name) const;
+  std::vector<WorkerAddress> ListLiveWorkers() const;
+
+  template <typename RequestBody, typename ResponseBody>
+  ResponseBody CallWorker(const WorkerAddress& worker, const Method<RequestBody, ResponseBody>& method,
+                          const std::type_identity_t<RequestBody>& request,
+                          std::chrono::milliseconds timeout = kCallTimeout) const {
+    try {
+      return CallMethod(transport, {organization, worker.address}, method, request, {timeout, stop_token});
+    } catch (const EnvironmentError& error) {
+      throw EnvironmentError("worker " + worker.name + ": " + error.what());
+    }
+  }
+
+  std::optional<LoggedBatch> FindBatch(const std::string& batch_id) const;
+  // Catches up with the log if the batch is unknown. Throws UserError if it still is.
+  LoggedBatch GetBatch(const std::string& batch_id) const;
+  // In the order of acceptance. `filter` runs under the log's lock.
+  std::vector<LoggedBatch> ListBatches(const std::function<bool(const LoggedBatch&)>& filter) const;
+};
+
+// Throws UserError if the batch has no query of that name.
+size_t GetQueryIndex(const BatchRecord& batch, const std::string& query_name);
+
+}  // namespace tercet

@@ -1,0 +1,189 @@
+#include "server/coordinator/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <format>
+#include <list>
+#include <thread>
+
+#include "common/threads.h"
+#include "server/coordinator/admission.h"
+#include "server/coordinator/approval.h"
+#include "server/coordinator/batch_status.h"
+#include "server/coordinator/diagnostics.h"
+#include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/snapshot_import.h"
+#include "server/node_report.h"
+
+namespace tercet {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kLoopInterval{500};
+constexpr milliseconds kLoopRetryInterval{100};
+// A coordinator knows its workers only from their heartbeats. It waits for this many after its start, so that
+// it neither stores a snapshot on too few workers nor overlooks one's files.
+constexpr int kStartupHeartbeatCount = 4;
+
+LogContext MakeLogContext(Transport& transport, const Federation& federation, const LogTimeouts& timeouts) {
+  LogCall call = [&](const std::string& organization, const MessageType& type, const nlohmann::json& request,
+                     milliseconds timeout, const std::stop_token& stop_token) {
+    const Endpoint endpoint{organization, federation.organizations.at(organization).coordinator_address};
+    return DecodeBody(transport.Call(endpoint, type, EncodeBody(request), {timeout, stop_token}).payload);
+  };
+  return {transport.GetIdentity(), transport.GetTrustStore(), federation.computing_parties, std::move(call), timeouts};
+}
+
+// Each service is level-triggered: a loop compares the log with the disk or the runtime, and closes the gap.
+// Recovery is therefore the first iteration of the ordinary code.
+class Coordinator : public Node {
+ public:
+  Coordinator(const NodeConfig& config, Federation federation, TransportOptions transport_options, const NodeOptions& options)
+      : federation_(std::move(federation)),
+        worker_discovery_end_(std::chrono::steady_clock::now() + kStartupHeartbeatCount * options.runtime_timeouts.heartbeat_interval),
+        transport_(std::move(transport_options)),
+        log_(MakeLogContext(transport_, federation_, options.log_timeouts), config.state_directory / "log"),
+        runtime_(std::make_unique<RuntimeCoordinator>(
+            transport_, federation_,
+            RuntimeCoordinatorOptions{[this](const QueryOutput& output) { executor_.HandleOutput(output); },
+                                      [this](const QueryFailure& failure) { executor_.HandleFailure(failure); },
+                                      options.runtime_timeouts})),
+        plan_cache_(federation_),
+        context_{config.organization, config.state_directory, federation_, transport_, log_, *runtime_, plan_cache_,
+                 stop_source_.get_token()},
+        replicas_(context_),
+        output_shares_(context_),
+        answers_(context_),
+        executor_(context_, replicas_, output_shares_),
+        status_service_(context_, executor_, answers_) {
+    ServeCoordinators();
+    ServeUsers();
+    StartLoops(options);
+    transport_.StartServing();
+    log_.Start();
+  }
+
+  ~Coordinator() override {
+    stop_source_.request_stop();
+    log_.Stop();
+    transport_.Stop();
+    loops_.clear();
+    runtime_.reset();  // its callbacks use the services
+  }
+
+ private:
+  struct Loop {
+    std::string name;
+    bool is_recovery = false;  // users wait for its first complete iteration
+    std::atomic<bool> has_completed = false;
+    std::jthread thread;
+  };
+
+  void ServeCoordinators() {
+    for (const MessageType& type : kLogMessageTypes) {
+      transport_.RegisterHandler(type, [this, &type](const Request& request) {
+        return EncodeBody(log_.HandleRequest(request.peer.organization, type, DecodeBody(request.payload)));
+      });
+    }
+    ServeBatchAnnouncements(context_);
+    ServeNodeDescription(transport_, federation_);
+  }
+
+  void ServeUsers() {
+    ServeWhenReady(kListLiveWorkers, [this](NoBody) { return context_.ListLiveWorkers(); });
+    ServeWhenReady(kAddSnapshot, [this](const SnapshotImport& request) {
+      std::this_thread::sleep_until(worker_discovery_end_);
+      return AddSnapshot(context_, replicas_, request);
+    });
+    ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
+    ServeWhenReady(kDropSnapshot, [this](uint64_t version) { DropSnapshot(context_, version); });
+    ServeWhenReady(kGetCatalog, [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
+    ServeWhenReady(kApprove, [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
+    ServeWhenReady(kRevoke, [this](const RevocationRequest& request) { RevokeQueries(context_, request); });
+    ServeWhenReady(kSubmit, [this](const BatchRequest& request) { return status_service_.DescribeBatch(AdmitBatch(context_, request)); });
+    ServeWhenReady(kGetStatus, [this](const StatusRequest& request) { return status_service_.GetStatus(request); });
+    ServeWhenReady(kListBatches, [this](NoBody) { return status_service_.ListStatuses(); });
+    ServeWhenReady(kCancel, [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
+    ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
+    ServeWhenReady(kAudit, [this](NoBody) { return AuditOrganization(context_); });
+    ServeMethod(transport_, kDiagnose,
+                [this](const std::string& policy_hash) { return DiagnoseOrganization(context_, replicas_, policy_hash); });
+  }
+
+  template <typename RequestBody, typename ResponseBody, typename Function>
+  void ServeWhenReady(const Method<RequestBody, ResponseBody>& method, Function handler) {
+    ServeMethod(transport_, method, [this, handler = std::move(handler)](const RequestBody& request) {
+      CheckReadiness();
+      return handler(request);
+    });
+  }
+
+  void CheckReadiness() const {
+    const auto fail = [&](const std::string& reason) {
+      throw EnvironmentError(std::format("the coordinator of {} is catching up, and waiting for {}", context_.organization, reason));
+    };
+    if (!log_.IsReady()) fail(log_.GetStallReason());
+    for (const Loop& loop : loops_) {
+      if (loop.is_recovery && !loop.has_completed) fail(loop.name);
+    }
+  }
+
+  void StartLoops(const NodeOptions& options) {
+    StartLoop("the update of batches", false, kLoopInterval, [this] { executor_.UpdateBatches(); });
+    StartLoop("the release of committed outputs", true, kLoopInterval, [this] { answers_.OpenCommittedOutputs(); });
+    StartLoop("the repair of snapshots", false, milliseconds(0), [this, interval = options.repair_interval] {
+      if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
+    });
+    if (!context_.FindParty(context_.organization)) return;
+    StartLoop("the confirmation of outputs", true, milliseconds(0), [this] { output_shares_.ConfirmOutputs(); });
+    StartLoop("the repair of output shares", true, kLoopInterval, [this] { output_shares_.RepairOutputs(); });
+  }
+
+  // Runs `iteration` while the log is ready: after each change of the log, and at the latest after `interval`.
+  void StartLoop(std::string name, bool is_recovery, milliseconds interval, std::function<void()> iteration) {
+    Loop& loop = loops_.emplace_back(std::move(name), is_recovery);
+    loop.thread = std::jthread([this, &loop, interval, iteration = std::move(iteration)] {
+      std::string last_error;
+      while (!stop_source_.stop_requested()) {
+        if (!log_.WaitForState([](const LogState&) { return true; }, kLoopInterval)) continue;
+        const uint64_t index = log_.ReadState([](const LogState& state) { return state.GetIndex(); });
+        try {
+          iteration();
+          loop.has_completed = true;
+          last_error.clear();
+          log_.WaitForState([&](const LogState& state) { return state.GetIndex() != index; }, interval);
+        } catch (const std::exception& error) {
+          if (!SleepFor(kLoopRetryInterval, context_.stop_token) || last_error == error.what()) continue;
+          last_error = error.what();
+          spdlog::warn("event=retrying activity=\"{}\" cause=\"{}\"", loop.name, last_error);
+        }
+      }
+    });
+  }
+
+  const Federation federation_;
+  const std::chrono::steady_clock::time_point worker_discovery_end_;
+  std::stop_source stop_source_;
+  Transport transport_;
+  QueryLog log_;
+  std::unique_ptr<RuntimeCoordinator> runtime_;
+  PlanCache plan_cache_;
+  const CoordinatorContext context_;
+  SnapshotReplicas replicas_;
+  OutputShares output_shares_;
+  Answers answers_;
+  BatchExecutor executor_;
+  BatchStatusService status_service_;
+  std::list<Loop> loops_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> StartCoordinator(const NodeConfig& config, const Federation& federation,
+                                       TransportOptions transport_options, const NodeOptions& options) {
+  return std::make_unique<Coordinator>(config, federation, std::move(transport_options), options);
+}
+
+}  // namespace tercet

@@ -1,0 +1,105 @@
+#include "server/coordinator/diagnostics.h"
+
+#include <algorithm>
+#include <format>
+
+#include "common/threads.h"
+#include "server/node_report.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::chrono::seconds kProbeTimeout{3};
+constexpr size_t kProbeBytes = size_t{4} << 20;
+
+// Seconds for one call of kDescribeNode.
+double MeasureCall(const CoordinatorContext& context, const Endpoint& endpoint, size_t byte_count) {
+  Message message = EncodeBody(std::string(byte_count, '\0'));
+  const auto start_time = std::chrono::steady_clock::now();
+  context.transport.Call(endpoint, kDescribeNode.type, std::move(message), {kCallTimeout, context.stop_token});
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+}
+
+std::string DescribeLink(const CoordinatorContext& context, const Endpoint& endpoint) {
+  const double round_trip_seconds = MeasureCall(context, endpoint, 0);
+  // The first large call may open a connection, so the faster of two counts.
+  const double transfer_seconds =
+      std::min(MeasureCall(context, endpoint, kProbeBytes), MeasureCall(context, endpoint, kProbeBytes));
+  return std::format("round trip {:.1f} ms, {} MiB in {:.0f} ms", round_trip_seconds * 1e3, kProbeBytes >> 20,
+                     transfer_seconds * 1e3);
+}
+
+Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& subject, const Endpoint& endpoint) {
+  try {
+    const NodeDescription node = CallMethod(context.transport, endpoint, kDescribeNode, "", {kProbeTimeout, context.stop_token});
+    if (node.program_version != TERCET_VERSION) {
+      return {subject, false, std::format("runs version {}, not {}", node.program_version, TERCET_VERSION)};
+    }
+    if (node.policy_hash != context.federation.policy_hash) {
+      return {subject, false, std::format("has another federation file or schema (policy hash {})", node.policy_hash)};
+    }
+    return {subject, true, endpoint.organization == context.organization ? endpoint.address : DescribeLink(context, endpoint)};
+  } catch (const std::exception& error) {
+    return {subject, false, error.what()};
+  }
+}
+
+Diagnosis DiagnoseLog(const CoordinatorContext& context) {
+  const std::string stall_reason = context.log.GetStallReason();
+  if (!stall_reason.empty()) return {"log", false, "waiting for " + stall_reason};
+  const uint64_t index = context.log.ReadState([](const LogState& state) { return state.GetIndex(); });
+  return {"log", true, std::format("{} committed entries", index)};
+}
+
+}  // namespace
+
+AuditReport AuditOrganization(const CoordinatorContext& context) {
+  AuditReport report{.egress = ReadEgressRows(context.transport)};
+  try {
+    const LogPosition position = context.log.AuditLog();
+    report.entry_count = position.index;
+    report.last_hash = position.hash;
+  } catch (const std::runtime_error& error) {
+    throw UserError(std::format("the stored log fails verification: {}", error.what()));
+  }
+  for (const WorkerStatus& worker : context.runtime.ListWorkers()) {
+    try {
+      std::ranges::move(context.CallWorker({worker.name, worker.address}, kReadLedger, nullptr), std::back_inserter(report.egress));
+    } catch (const EnvironmentError&) {
+      report.unreachable_nodes.push_back(worker.name);
+    }
+  }
+  return report;
+}
+
+std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, const SnapshotReplicas& replicas,
+                                            const std::string& client_policy_hash) {
+  const std::string& policy_hash = context.federation.policy_hash;
+  std::vector<Diagnosis> diagnoses = {
+      {"coordinator", true, "version " TERCET_VERSION},
+      {"policy", client_policy_hash == policy_hash,
+       client_policy_hash == policy_hash ? policy_hash : "the client's federation file or schema differs from the coordinator's"},
+      DiagnoseLog(context)};
+
+  std::vector<std::pair<std::string, Endpoint>> nodes;
+  const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
+  if (workers.empty()) diagnoses.push_back({"workers", false, "no worker has contacted the coordinator"});
+  for (const WorkerStatus& worker : workers) nodes.push_back({"worker " + worker.name, {context.organization, worker.address}});
+  for (const auto& [name, organization] : context.federation.organizations) {
+    if (name != context.organization) nodes.emplace_back("link to " + name, context.GetCoordinatorEndpoint(name));
+  }
+  const size_t first_index = diagnoses.size();
+  diagnoses.resize(first_index + nodes.size());
+  RunInParallel(nodes.size(), [&](size_t node) {
+    diagnoses[first_index + node] = DiagnoseNode(context, nodes[node].first, nodes[node].second);
+  });
+
+  if (const std::optional<size_t> replica_count = replicas.GetMinReplicaCount()) {
+    const size_t expected_count = std::clamp<size_t>(workers.size(), 1, kReplicaCount);
+    diagnoses.push_back({"snapshots", *replica_count >= expected_count,
+                         std::format("every segment has at least {} of {} replicas", *replica_count, expected_count)});
+  }
+  return diagnoses;
+}
+
+}  // namespace tercet

@@ -1,0 +1,17 @@
+// `tercet audit` and `tercet doctor` at the coordinator.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/coordinator/snapshot_replicas.h"
+
+namespace tercet {
+
+// Throws UserError if the stored log fails verification.
+AuditReport AuditOrganization(const CoordinatorContext& context);
+// Works while the coordinator is not ready.
+std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, const SnapshotReplicas& replicas,
+                                            const std::string& client_policy_hash);
+
+}  // namespace tercet

@@ -1,0 +1,91 @@
+#include "server/coordinator/logged_catalog.h"
+
+#include <format>
+
+#include "server/request_validation.h"
+
+namespace tercet {
+namespace {
+
+bool IsValidSnapshot(const Federation& federation, const LoggedSnapshot& snapshot) {
+  const SnapshotRecord& record = *snapshot.record;
+  const auto found = federation.tables.find(record.table);
+  if (found == federation.tables.end() || !CanPublish(found->second, snapshot.owner)) return false;
+  const TableDefinition& table = found->second;
+  if (table.is_public) {
+    return record.public_rows && std::ranges::all_of(*record.public_rows, [&](const SqlRow& row) {
+             return row.size() == table.columns.size();
+           });
+  }
+  return !record.public_rows && record.manifest.key_bounds.size() == table.keys.size() &&
+         record.manifest.columns.size() == table.columns.size();
+}
+
+}  // namespace
+
+SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides) {
+  return context.log.ReadState([&](const LogState& state) {
+    state.CheckVersions(overrides, context.federation.policy_hash);
+    SnapshotVersions versions;
+    for (const auto& [table, parts] : state.GetLatestVersions(context.federation.policy_hash)) {
+      for (const auto& [owner, version] : parts) {
+        if (IsValidSnapshot(context.federation, state.GetSnapshots().at(version))) versions[table][owner] = version;
+      }
+    }
+    for (const auto& [table, parts] : overrides) {
+      for (const auto& [owner, version] : parts) versions[table][owner] = version;
+    }
+    return versions;
+  });
+}
+
+CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions) {
+  return context.log.ReadState([&](const LogState& state) {
+    CatalogContent content;
+    for (const auto& [table, parts] : versions) {
+      for (const auto& [owner, version] : parts) {
+        const auto snapshot = state.GetSnapshots().find(version);
+        if (snapshot == state.GetSnapshots().end() || !IsValidSnapshot(context.federation, snapshot->second)) {
+          throw UserError(std::format("{} is not a valid snapshot of table {} at {}", version, table, owner));
+        }
+        const SnapshotRecord& record = *snapshot->second.record;
+        if (record.public_rows) {
+          content.public_rows[table] = *record.public_rows;
+        } else {
+          content.manifests[table][owner] = record.manifest;
+        }
+      }
+    }
+    return content;
+  });
+}
+
+CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogRequest& request) {
+  if (request.policy_hash != context.federation.policy_hash) {
+    throw UserError("the client's federation file or schema differs from the coordinator's");
+  }
+  context.log.CatchUp(kLogTimeout);
+  return LoadCatalogContent(context, SelectVersions(context, request.versions));
+}
+
+std::vector<size_t> ListPlannedQueries(const BatchRecord& batch) {
+  std::vector<size_t> queries;
+  for (size_t query = 0; query < batch.queries.size(); ++query) {
+    if (!batch.queries[query].refusal) queries.push_back(query);
+  }
+  return queries;
+}
+
+CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchRecord& batch) {
+  if (ResolveRecipient(context.federation, batch.recipient) != batch.recipient) {
+    throw UserError("the batch names no recipient");
+  }
+  CompileInput input{.catalog = LoadCatalogContent(context, batch.versions),
+                     .options = {.recipient = batch.recipient, .hash_seed = batch.hash_seed}};
+  for (const size_t query : ListPlannedQueries(batch)) {
+    input.queries.push_back({batch.queries[query].name, batch.queries[query].sql});
+  }
+  return input;
+}
+
+}  // namespace tercet

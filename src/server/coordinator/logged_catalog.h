@@ -1,0 +1,23 @@
+// Derives the compiler's input from the log and this organization's own federation file.
+#pragma once
+
+#include <vector>
+
+#include "server/coordinator/context.h"
+
+namespace tercet {
+
+// The latest version of each table part, replaced by `overrides`. Throws UserError if an override is invalid.
+SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides = {});
+
+// Throws UserError if a version is unknown, or if the policy does not let its author publish it.
+CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions);
+// The catalog that a submission would be compiled against now.
+CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogRequest& request);
+
+// The indexes in batch.queries of the queries that are not refused, which are the plan's queries.
+std::vector<size_t> ListPlannedQueries(const BatchRecord& batch);
+// Throws UserError if the batch contradicts this organization's policy.
+CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchRecord& batch);
+
+}  // namespace tercet

@@ -1,0 +1,169 @@
+#include "server/coordinator/output_shares.h"
+
+#include <spdlog/spdlog.h>
+
+#include <format>
+
+#include "common/crypto.h"
+#include "mpc/shares.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::chrono::milliseconds kConfirmationInterval{500};
+// Replaces a confirmation whose shares were lost. It differs between the parties, so it never commits.
+constexpr std::string_view kLostAttemptPrefix = "lost at ";
+
+std::string MakeKey(const LoggedBatch& batch, size_t query, const std::string& attempt_id) {
+  return std::format("{}-{}-{}", batch.log_index, query, ComputeSha256Hex(attempt_id));
+}
+
+std::string MakeCommittedKey(const LoggedBatch& batch, size_t query) {
+  return MakeKey(batch, query, batch.outcomes[query].GetAttemptId());
+}
+
+// Permits the batch's committed outputs, each under its query's name, to go to `recipient`.
+Message MakeSharesMessage(const CoordinatorContext& context, const LoggedBatch& batch, size_t query,
+                          EgressClass egress_class, const std::string& recipient, const SharedOutput& output) {
+  const BatchRecord& record = *batch.record;
+  std::vector<EgressRule> rules;
+  for (const size_t committed : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+    rules.push_back({egress_class, record.queries[committed].name, recipient});
+  }
+  Message message = EncodeBody(output);
+  message.batch_id = record.batch_id;
+  message.label = record.queries[query].name;
+  if (recipient != context.organization) context.transport.GetEgressGate().AllowBatch(record.batch_id, rules);
+  return message;
+}
+
+}  // namespace
+
+OutputShares::OutputShares(const CoordinatorContext& context)
+    : context_(context), party_(context.FindParty(context.organization)), store_(context.state_directory / "outputs") {
+  if (!party_) return;
+  context.transport.RegisterHandler(kReleaseOutput.type, [this](const Request& request) {
+    return ReleaseOutput(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));
+  });
+  context.transport.RegisterHandler(kRepairOutput.type, [this](const Request& request) {
+    return ExtractRepairComponent(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));
+  });
+}
+
+void OutputShares::StoreOutput(const std::string& batch_id, const StoredOutput& output, const SharedOutput& shares) {
+  store_.WriteValue(MakeKey(context_.GetBatch(batch_id), output.query, output.attempt_id),
+                    EncodeBody(shares).payload.GetBytes());
+  {
+    const std::scoped_lock lock(mutex_);
+    latest_outputs_[batch_id][output.query] = output;
+    has_new_output_ = true;
+  }
+  output_stored_.notify_all();
+}
+
+void OutputShares::ConfirmOutputs() {
+  {
+    std::unique_lock lock(mutex_);
+    output_stored_.wait_for(lock, context_.stop_token, kConfirmationInterval, [this] { return has_new_output_; });
+    has_new_output_ = false;
+    std::erase_if(latest_outputs_, [&](const auto& batch) { return context_.FindBatch(batch.first)->IsFinished(); });
+  }
+  for (const LoggedBatch& batch : context_.ListBatches(std::not_fn(&LoggedBatch::IsFinished))) {
+    const OutputRecord record{batch.record->batch_id, ListUnconfirmedOutputs(batch)};
+    if (!record.outputs.empty()) context_.log.CommitRecord(record, kLogTimeout);
+  }
+}
+
+std::vector<StoredOutput> OutputShares::ListUnconfirmedOutputs(const LoggedBatch& batch) {
+  const std::scoped_lock lock(mutex_);
+  const std::map<size_t, StoredOutput>& latest = latest_outputs_[batch.record->batch_id];
+  std::vector<StoredOutput> outputs;
+  for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kPending)) {
+    const std::string& confirmed_id = batch.outcomes[query].outputs[*party_].attempt_id;
+    if (latest.contains(query)) {
+      if (latest.at(query).attempt_id != confirmed_id) outputs.push_back(latest.at(query));
+    } else if (!confirmed_id.empty() && !confirmed_id.starts_with(kLostAttemptPrefix) &&
+               !store_.ReadValue(MakeKey(batch, query, confirmed_id))) {
+      outputs.push_back({query, std::string(kLostAttemptPrefix) + context_.organization});
+    }
+  }
+  return outputs;
+}
+
+void OutputShares::RepairOutputs() {
+  const auto is_unchecked = [&](const LoggedBatch& batch) { return !repaired_batch_ids_.contains(batch.record->batch_id); };
+  for (const LoggedBatch& batch : context_.ListBatches(is_unchecked)) {
+    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+      try {
+        LoadCommittedOutput(batch, query);
+      } catch (const UserError& error) {
+        spdlog::error("event=output_lost batch={} query={} cause=\"{}\"", batch.record->batch_id, query, error.what());
+      }
+    }
+    if (!batch.IsFinished()) continue;
+    RemoveUncommittedOutputs(batch);
+    repaired_batch_ids_.insert(batch.record->batch_id);
+  }
+}
+
+SharedOutput OutputShares::LoadCommittedOutput(const LoggedBatch& batch, size_t query) {
+  const std::string key = MakeCommittedKey(batch, query);
+  if (std::optional<SharedOutput> output = ReadOutput(key)) return std::move(*output);
+  const auto fetch_component = [&](int offset) {
+    const std::string& party = context_.federation.computing_parties[(*party_ + offset) % 3];
+    return CallMethod(context_.transport, context_.GetCoordinatorEndpoint(party), kRepairOutput,
+                      {batch.record->batch_id, query}, {kOutputTimeout, context_.stop_token});
+  };
+  const SharedOutput from_previous = fetch_component(2);
+  const SharedOutput from_next = fetch_component(1);
+  SharedOutput output{from_previous.columns, SerializeShares(RepairShares(from_previous.shares, from_next.shares))};
+  store_.WriteValue(key, EncodeBody(output).payload.GetBytes());
+  spdlog::info("event=output_repaired batch={} query={}", batch.record->batch_id, query);
+  return output;
+}
+
+std::optional<SharedOutput> OutputShares::ReadOutput(const std::string& key) const {
+  std::optional<std::string> bytes = store_.ReadValue(key);
+  if (!bytes) return std::nullopt;
+  return ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(*bytes))));
+}
+
+void OutputShares::RemoveUncommittedOutputs(const LoggedBatch& batch) {
+  std::set<std::string> committed_keys;
+  for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) committed_keys.insert(MakeCommittedKey(batch, query));
+  const std::string prefix = std::format("{}-", batch.log_index);
+  for (const std::string& key : store_.ListKeys()) {
+    if (key.starts_with(prefix) && !committed_keys.contains(key)) store_.RemoveValue(key);
+  }
+}
+
+LoggedBatch OutputShares::WaitForCommit(const OutputRequest& request) const {
+  const auto is_committed = [&](const LogState& state) {
+    const auto batch = state.GetBatches().find(request.batch_id);
+    return batch != state.GetBatches().end() && request.query < batch->second.outcomes.size() &&
+           batch->second.outcomes[request.query].kind == QueryOutcome::Kind::kCommitted;
+  };
+  if (!context_.log.WaitForState(is_committed, kLogTimeout)) {
+    throw EnvironmentError(context_.organization + " has no commit certificate for the output");
+  }
+  return context_.GetBatch(request.batch_id);
+}
+
+Message OutputShares::ReleaseOutput(const std::string& requester, const OutputRequest& request) {
+  const LoggedBatch batch = WaitForCommit(request);
+  if (requester != batch.record->recipient) throw UserError(requester + " is not the batch's recipient");
+  return MakeSharesMessage(context_, batch, request.query, EgressClass::kOutputShares, requester,
+                           LoadCommittedOutput(batch, request.query));
+}
+
+Message OutputShares::ExtractRepairComponent(const std::string& requester, const OutputRequest& request) const {
+  const std::optional<int> lost_party = context_.FindParty(requester);
+  if (!lost_party || lost_party == party_) throw UserError(requester + " is not another computing party");
+  const LoggedBatch batch = WaitForCommit(request);
+  std::optional<SharedOutput> output = ReadOutput(MakeCommittedKey(batch, request.query));
+  if (!output) throw UserError(std::format("both {} and {} have lost their shares of the output", requester, context_.organization));
+  output->shares = ExtractRepairMessage(DeserializeShares(output->shares.bytes), *party_, *lost_party);
+  return MakeSharesMessage(context_, batch, request.query, EgressClass::kShares, requester, *output);
+}
+
+}  // namespace tercet

@@ -1,0 +1,57 @@
+// A computing party's shares of the queries' outputs (I12).
+//
+// A party syncs its shares, then confirms their attempt ID in the log. The third equal confirmation commits
+// the output. Only then, on the commit certificate that made the entry visible here, do shares go to the
+// recipient. They are kept for good, and repaired from the other two parties.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "server/checksummed_store.h"
+#include "server/coordinator/context.h"
+#include "server/coordinator/release_protocol.h"
+
+namespace tercet {
+
+// Thread-safe.
+class OutputShares {
+ public:
+  // Registers its handlers.
+  explicit OutputShares(const CoordinatorContext& context);
+
+  // Durable on return. ConfirmOutputs logs it.
+  void StoreOutput(const std::string& batch_id, const StoredOutput& output, const SharedOutput& shares);
+
+  // Each of these two is called by one thread, repeatedly, at a computing party.
+  // Waits briefly for a new output, then makes this party's confirmations in the log match its disk.
+  void ConfirmOutputs();
+  // Returns once the shares of every committed output are intact here, or lost at two parties.
+  void RepairOutputs();
+
+ private:
+  std::vector<StoredOutput> ListUnconfirmedOutputs(const LoggedBatch& batch);
+  // Repairs the shares if necessary. Throws UserError if another party has lost its own too.
+  SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query);
+  std::optional<SharedOutput> ReadOutput(const std::string& key) const;
+  void RemoveUncommittedOutputs(const LoggedBatch& batch);
+
+  // Throws EnvironmentError unless the output commits within kLogTimeout.
+  LoggedBatch WaitForCommit(const OutputRequest& request) const;
+  Message ReleaseOutput(const std::string& requester, const OutputRequest& request);
+  Message ExtractRepairComponent(const std::string& requester, const OutputRequest& request) const;
+
+  const CoordinatorContext& context_;
+  const std::optional<int> party_;
+  ChecksummedStore store_;
+  std::mutex mutex_;
+  std::condition_variable_any output_stored_;
+  bool has_new_output_ = false;
+  std::map<std::string, std::map<size_t, StoredOutput>> latest_outputs_;  // by batch ID, then query
+  std::set<std::string> repaired_batch_ids_;                             // finished; for RepairOutputs only
+};
+
+}  // namespace tercet

@@ -1,0 +1,48 @@
+// The messages that carry shares of a committed output (I12), and the form in which a party stores them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mpc/share_message.h"
+#include "plan/batch_plan.h"
+#include "server/api_json.h"
+#include "server/method.h"
+
+namespace tercet {
+
+// The public layout travels with the shares, so that an answer can be opened again after the policy or the
+// compiler has changed.
+struct SharedOutput {
+  std::vector<OutputColumn> columns;
+  ShareMessage shares;
+};
+void to_json(nlohmann::json& json, const SharedOutput& output);
+void from_json(const nlohmann::json& json, SharedOutput& output);
+
+inline constexpr std::chrono::seconds kOutputTimeout{30};
+
+struct OutputRequest {
+  std::string batch_id;
+  size_t query = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRequest, batch_id, query)
+
+// From the recipient to a computing party, for all of its shares. UserError means that they are lost for good.
+inline constexpr Method<OutputRequest, SharedOutput> kReleaseOutput{{.name = "output.release",
+                                                                     .sender_roles = {Role::kCoordinator},
+                                                                     .request_class = EgressClass::kControl,
+                                                                     .response_class = EgressClass::kOutputShares,
+                                                                     .has_public_errors = true,
+                                                                     .has_bulk_response = true}};
+
+// Between computing parties, for the one component that both held. UserError means that the callee lacks it too.
+inline constexpr Method<OutputRequest, SharedOutput> kRepairOutput{{.name = "output.repair",
+                                                                    .sender_roles = {Role::kCoordinator},
+                                                                    .request_class = EgressClass::kControl,
+                                                                    .response_class = EgressClass::kShares,
+                                                                    .has_public_errors = true,
+                                                                    .has_bulk_response = true}};
+
+}  // namespace tercet

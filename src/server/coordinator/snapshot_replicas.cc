@@ -1,0 +1,178 @@
+#include "server/coordinator/snapshot_replicas.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <format>
+
+#include "common/threads.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kCopiesPerWorker = 2;  // in flight
+// Long, because a retry of `snapshot add` validates the files again.
+constexpr std::chrono::seconds kSnapshotCommitTimeout{60};
+
+std::set<std::string> SubtractIds(const std::set<std::string>& ids, const std::set<std::string>& removed_ids) {
+  std::set<std::string> difference;
+  std::ranges::set_difference(ids, removed_ids, std::inserter(difference, difference.end()));
+  return difference;
+}
+
+}  // namespace
+
+std::vector<size_t> PlaceSegment(size_t segment, size_t worker_count) {
+  const size_t first = segment % worker_count;
+  if (worker_count == 1) return {first};
+  return {first, (first + 1 + segment / worker_count % (worker_count - 1)) % worker_count};
+}
+
+SnapshotReplicas::SnapshotReplicas(const CoordinatorContext& context)
+    : context_(context), segment_lists_(context.state_directory / "segment_lists") {}
+
+void SnapshotReplicas::StoreSnapshot(const SnapshotRecord& record, const Snapshot& snapshot,
+                                     const std::vector<WorkerFile>& sources) {
+  const std::shared_lock lock(storage_mutex_);
+  const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
+  const size_t required_count = std::clamp<size_t>(context_.runtime.ListWorkers().size(), 1, kReplicaCount);
+  if (workers.size() < required_count) {
+    throw EnvironmentError(std::format("waiting for {} running workers to store the replicas", required_count));
+  }
+  // The list comes first, so that CollectGarbage sees an undecided snapshot wherever it sees its segments.
+  const SegmentList list{record.snapshot_id, SerializeSnapshot(snapshot)};
+  segment_lists_.WriteValue(list.snapshot_id, list.text);
+  RunInParallel(workers.size(), [&](size_t worker) { context_.CallWorker(workers[worker], kStoreSegmentList, list); });
+  RunInParallel(
+      sources.size(),
+      [&](size_t segment) {
+        for (const size_t worker : PlaceSegment(segment, workers.size())) {
+          context_.CallWorker(workers[worker], kStoreSegment, {snapshot.segments.at(segment).id, sources[segment]},
+                              kBulkCallTimeout);
+        }
+      },
+      workers.size() * kCopiesPerWorker);
+  context_.log.CommitRecord(record, kSnapshotCommitTimeout);
+}
+
+Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
+  if (const auto text = segment_lists_.ReadValue(snapshot_id)) return ParseSnapshot(*text);
+  for (const WorkerAddress& worker : context_.ListLiveWorkers()) {
+    try {
+      const std::string text = context_.CallWorker(worker, kReadSegmentList, snapshot_id);
+      segment_lists_.WriteValue(snapshot_id, text);
+      return ParseSnapshot(text);
+    } catch (const EnvironmentError& error) {
+      spdlog::debug("event=segment_list_unavailable snapshot={} cause=\"{}\"", snapshot_id, error.what());
+    }
+  }
+  throw EnvironmentError(
+      std::format("no running worker of {} has the segment list of snapshot {}", context_.organization, snapshot_id));
+}
+
+void SnapshotReplicas::RepairReplicas() {
+  // In this order, so that the inventories include everything that these snapshots stored.
+  const std::set<std::string> snapshot_ids = ListLiveSnapshotIds();
+  std::vector<WorkerInventory> inventories = CollectInventories();
+  std::set<std::string> segment_ids;
+  std::exception_ptr error;
+  for (const std::string& snapshot_id : snapshot_ids) {
+    try {
+      const Snapshot snapshot = LoadSnapshot(snapshot_id);
+      for (const Segment& segment : snapshot.segments) segment_ids.insert(segment.id);
+      for (const WorkerInventory& inventory : inventories) {
+        if (inventory.items.snapshot_ids.contains(snapshot_id)) continue;
+        context_.CallWorker(inventory.worker, kStoreSegmentList, {snapshot_id, SerializeSnapshot(snapshot)});
+      }
+    } catch (const EnvironmentError&) {
+      error = std::current_exception();  // the other snapshots are still repaired
+    }
+  }
+  RestoreSegments(segment_ids, inventories);
+  if (error) std::rethrow_exception(error);
+  CollectGarbage();
+}
+
+std::optional<size_t> SnapshotReplicas::GetMinReplicaCount() const { return min_replica_count_.load(); }
+
+std::vector<SnapshotReplicas::WorkerInventory> SnapshotReplicas::CollectInventories() const {
+  std::vector<WorkerInventory> inventories;
+  for (const WorkerAddress& worker : context_.ListLiveWorkers()) inventories.push_back({worker});
+  RunInParallel(inventories.size(), [&](size_t index) {
+    inventories[index].items = context_.CallWorker(inventories[index].worker, kGetInventory, nullptr);
+  });
+  return inventories;
+}
+
+std::set<std::string> SnapshotReplicas::ListLiveSnapshotIds() const {
+  return context_.log.ReadState([&](const LogState& state) {
+    std::set<std::string> snapshot_ids;
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      if (snapshot.owner != context_.organization || snapshot.is_dropped || snapshot.record->public_rows) continue;
+      snapshot_ids.insert(snapshot.record->snapshot_id);
+    }
+    return snapshot_ids;
+  });
+}
+
+void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids, std::vector<WorkerInventory>& inventories) {
+  std::vector<std::pair<WorkerAddress, SegmentCopy>> copies;
+  std::optional<uint32_t> min_replica_count;
+  for (const std::string& segment_id : segment_ids) {
+    std::vector<WorkerInventory*> holders;
+    std::vector<WorkerInventory*> candidates;
+    for (WorkerInventory& inventory : inventories) {
+      (inventory.items.segment_ids.contains(segment_id) ? holders : candidates).push_back(&inventory);
+    }
+    min_replica_count = std::min<uint32_t>(min_replica_count.value_or(kReplicaCount), holders.size());
+    if (holders.empty() || holders.size() >= kReplicaCount || candidates.empty()) continue;
+    WorkerInventory& target = *std::ranges::min(
+        candidates, {}, [](const WorkerInventory* inventory) { return inventory->items.segment_ids.size(); });
+    target.items.segment_ids.insert(segment_id);
+    copies.push_back({target.worker, {segment_id, GetSegmentFile(holders.front()->worker.address, segment_id)}});
+  }
+  min_replica_count_ = min_replica_count;
+  RunInParallel(
+      copies.size(),
+      [&](size_t index) {
+        const auto& [target, copy] = copies[index];
+        try {
+          context_.CallWorker(target, kStoreSegment, copy, kBulkCallTimeout);
+          spdlog::info("event=segment_restored worker={} segment={}", target.name, copy.segment_id);
+        } catch (const EnvironmentError& error) {
+          spdlog::warn("event=segment_not_restored segment={} cause=\"{}\"", copy.segment_id, error.what());
+        }
+      },
+      inventories.size() * kCopiesPerWorker);
+}
+
+void SnapshotReplicas::CollectGarbage() {
+  const std::unique_lock lock(storage_mutex_, std::try_to_lock);
+  if (!lock) return;
+  const std::vector<WorkerInventory> inventories = CollectInventories();
+  std::set<std::string> stored_ids;
+  for (const std::string& snapshot_id : segment_lists_.ListKeys()) stored_ids.insert(snapshot_id);
+  for (const WorkerInventory& inventory : inventories) {
+    stored_ids.insert(inventory.items.snapshot_ids.begin(), inventory.items.snapshot_ids.end());
+  }
+  // The statement of an interrupted `snapshot add` may still be in flight. The log decides its fate.
+  for (const std::string& snapshot_id : stored_ids) {
+    const bool is_undecided = context_.log.ReadState([&](const LogState& state) {
+      return !state.FindSnapshotVersion(context_.organization, snapshot_id) &&
+             !state.IsSnapshotDropped(context_.organization, snapshot_id);
+    });
+    if (is_undecided) context_.log.CommitRecord(DropRecord{snapshot_id, /*is_abandonment=*/true}, kLogTimeout);
+  }
+  StorageInventory live{.snapshot_ids = ListLiveSnapshotIds()};
+  for (const std::string& snapshot_id : live.snapshot_ids) {
+    for (const Segment& segment : LoadSnapshot(snapshot_id).segments) live.segment_ids.insert(segment.id);
+  }
+  for (const auto& [worker, items] : inventories) {
+    const StorageInventory garbage{SubtractIds(items.snapshot_ids, live.snapshot_ids),
+                                   SubtractIds(items.segment_ids, live.segment_ids)};
+    if (!garbage.snapshot_ids.empty() || !garbage.segment_ids.empty()) context_.CallWorker(worker, kRemoveStoredItems, garbage);
+  }
+  for (const std::string& snapshot_id : SubtractIds(stored_ids, live.snapshot_ids)) segment_lists_.RemoveValue(snapshot_id);
+}
+
+}  // namespace tercet

@@ -1,0 +1,31 @@
+// A running coordinator or worker.
+#pragma once
+
+#include <memory>
+
+#include "log/protocol.h"
+#include "net/node_config.h"
+#include "net/transport.h"
+#include "runtime/timeouts.h"
+
+namespace tercet {
+
+// The defaults suit a deployment; tests shorten the timeouts.
+struct NodeOptions {
+  LogTimeouts log_timeouts;
+  RuntimeTimeouts runtime_timeouts;
+  std::chrono::milliseconds repair_interval{2000};  // between checks of the snapshots' replicas
+  EgressTap tap;
+};
+
+// Serves on its own threads until it is destroyed. Destruction writes nothing that recovery needs, so it is
+// equivalent to a crash.
+class Node {
+ public:
+  virtual ~Node() = default;
+};
+
+// Returns once the node listens. Throws UserError if the configuration is invalid.
+std::unique_ptr<Node> StartNode(const NodeConfig& config, const NodeOptions& options = {});
+
+}  // namespace tercet

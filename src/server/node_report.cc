@@ -1,0 +1,23 @@
+#include "server/node_report.h"
+
+#include "server/worker_protocol.h"
+
+namespace tercet {
+
+void ServeNodeDescription(Transport& transport, const Federation& federation) {
+  ServeMethod(transport, kDescribeNode, [policy_hash = federation.policy_hash](const std::string& /*filler*/) {
+    return NodeDescription{TERCET_VERSION, policy_hash};
+  });
+}
+
+std::vector<EgressRow> ReadEgressRows(Transport& transport) {
+  std::vector<EgressRow> rows;
+  for (const auto& [key, counts] : transport.GetEgressLedger().GetTotals()) {
+    rows.push_back({transport.GetIdentity().GetPeer().name, key.batch_id,
+                    std::string(GetEgressClassName(key.egress_class)), key.label, key.recipient,
+                    counts.message_count, counts.byte_count});
+  }
+  return rows;
+}
+
+}  // namespace tercet

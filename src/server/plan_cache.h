@@ -1,0 +1,37 @@
+// The plans that this process compiled last.
+//
+// The submitter, the other coordinators and the workers each compile a batch for themselves (I1). A
+// submission announces its queries to all of them first, so that they compile at the same time and find
+// the plan here once the batch is accepted (journal/concurrent_compilation.md).
+#pragma once
+
+#include <deque>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "server/compile_input.h"
+
+namespace tercet {
+
+// Thread-safe.
+class PlanCache {
+ public:
+  explicit PlanCache(const Federation& federation) : federation_(federation) {}
+
+  // CompileBatch of `input`. Concurrent calls with equal input share one compilation.
+  std::shared_ptr<const BatchPlan> CompilePlan(const CompileInput& input);
+
+ private:
+  struct Entry {
+    std::string input_hash;
+    std::shared_future<std::shared_ptr<const BatchPlan>> plan;
+  };
+
+  const Federation& federation_;
+  std::mutex mutex_;
+  std::deque<Entry> entries_;  // oldest first
+};
+
+}  // namespace tercet

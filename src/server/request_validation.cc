@@ -1,0 +1,88 @@
+#include "server/request_validation.h"
+
+#include <spdlog/fmt/ranges.h>
+
+#include <algorithm>
+#include <format>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+
+#include "common/error.h"
+#include "server/checksummed_store.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxQueryNameBytes = 200;
+
+}  // namespace
+
+bool CanPublish(const TableDefinition& table, const std::string& organization) {
+  return table.is_public ? table.publisher == organization : std::ranges::count(table.owners, organization) > 0;
+}
+
+const TableDefinition& GetTableToPublish(const Federation& federation, const std::string& table,
+                                         const std::string& organization) {
+  const auto definition = federation.tables.find(table);
+  if (definition == federation.tables.end()) {
+    throw UserError(fmt::format("the federation has no table {}; its tables are {}", table,
+                                fmt::join(std::views::keys(federation.tables), ", ")));
+  }
+  if (!CanPublish(definition->second, organization)) {
+    throw UserError(std::format("{} is not {} of table {}", organization,
+                                definition->second.is_public ? "the publisher" : "an owner", table));
+  }
+  return definition->second;
+}
+
+std::string ResolveRecipient(const Federation& federation, const std::string& recipient) {
+  if (recipient.empty()) return federation.recipients.front();
+  if (std::ranges::count(federation.recipients, recipient) == 0) {
+    throw UserError(fmt::format("{} may not receive answers; the federation's recipients are {}", recipient,
+                                fmt::join(federation.recipients, ", ")));
+  }
+  return recipient;
+}
+
+void ValidateBatchId(const std::string& batch_id) {
+  if (IsIdentifier(batch_id)) return;
+  throw UserError("a batch ID has 1 to 128 letters, digits, dots, hyphens and underscores, and starts with no dot");
+}
+
+void ValidateQueryName(const std::string& name) {
+  const auto is_forbidden = [](unsigned char character) { return character < ' ' || character == '/'; };
+  if (name.empty() || name.size() > kMaxQueryNameBytes || std::ranges::any_of(name, is_forbidden) || !IsValidUtf8(name)) {
+    throw UserError(std::format("a query name has 1 to {} bytes of UTF-8, without slashes or control characters",
+                                kMaxQueryNameBytes));
+  }
+}
+
+void ValidateQueries(const std::vector<QueryText>& queries) {
+  if (queries.empty() || queries.size() > kMaxBatchQueryCount) {
+    throw UserError(std::format("the request has {} queries; expected 1 to {}", queries.size(), kMaxBatchQueryCount));
+  }
+  std::set<std::string> names;
+  size_t byte_count = 0;
+  for (const QueryText& query : queries) {
+    ValidateQueryName(query.name);
+    if (!names.insert(query.name).second) {
+      throw UserError(std::format("two queries are named {}; rename one of their files", query.name));
+    }
+    byte_count += query.sql.size();
+  }
+  if (byte_count > kMaxBatchSqlBytes) {
+    throw UserError(std::format("the queries have {} bytes of SQL; the limit is {}", byte_count, kMaxBatchSqlBytes));
+  }
+}
+
+bool IsValidUtf8(const std::string& text) {
+  try {
+    std::ignore = nlohmann::json(text).dump();
+    return true;
+  } catch (const nlohmann::json::type_error&) {
+    return false;
+  }
+}
+
+}  // namespace tercet

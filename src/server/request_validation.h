@@ -1,0 +1,28 @@
+// Checks of users' requests that need only the federation file. Each throws UserError with the fix.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/federation.h"
+#include "compiler/compiler.h"
+
+namespace tercet {
+
+inline constexpr size_t kMaxBatchQueryCount = 1000;
+inline constexpr size_t kMaxBatchSqlBytes = size_t{8} << 20;
+
+// Whether `organization` adds the snapshots of a part of `table`.
+bool CanPublish(const TableDefinition& table, const std::string& organization);
+const TableDefinition& GetTableToPublish(const Federation& federation, const std::string& table,
+                                         const std::string& organization);
+// The default recipient if `recipient` is empty.
+std::string ResolveRecipient(const Federation& federation, const std::string& recipient);
+void ValidateBatchId(const std::string& batch_id);
+// A query's name becomes the stem of its answer's file name.
+void ValidateQueryName(const std::string& name);
+// Checks the number, the total size and the names of `queries`.
+void ValidateQueries(const std::vector<QueryText>& queries);
+bool IsValidUtf8(const std::string& text);
+
+}  // namespace tercet

@@ -1,0 +1,102 @@
+// The requests of users to the nodes of their own organization. The sender roles are the authorization.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/api_json.h"
+#include "server/compile_input.h"
+#include "server/method.h"
+
+namespace tercet {
+
+constexpr MessageType MakeOwnerMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kOwner}};
+}
+constexpr MessageType MakeUserMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kOwner, Role::kAnalyst}};
+}
+
+struct WorkerAddress {
+  std::string name;
+  std::string address;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerAddress, name, address)
+
+// The header of kUploadChunk, whose payload is the bytes. Its response header is the file's path.
+struct UploadChunk {
+  std::string upload_id;
+  size_t file_index = 0;
+  std::string file_name;
+  uint64_t offset = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadChunk, upload_id, file_index, file_name, offset)
+
+struct SourceLocation {
+  WorkerAddress worker;
+  std::string path;          // on that worker
+  std::string display_name;  // for error messages
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLocation, worker, path, display_name)
+
+struct SnapshotImport {
+  std::string request_id;  // random; equal for retries
+  std::string table;
+  std::vector<SourceLocation> uploads;
+  std::vector<std::string> worker_patterns;
+  uint64_t min_row_bound = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns, min_row_bound)
+
+struct CatalogRequest {
+  std::string policy_hash;  // of the client's federation file
+  SnapshotVersions versions;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogRequest, policy_hash, versions)
+
+struct RevocationRequest {
+  std::vector<QueryText> queries;
+  std::string recipient;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRequest, queries, recipient)
+
+struct StatusRequest {
+  std::string batch_id;
+  bool is_long_poll = false;  // wait a fraction of a second for the batch to finish
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatusRequest, batch_id, is_long_poll)
+
+struct CancelRequest {
+  std::string batch_id;
+  std::vector<std::string> query_names;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CancelRequest, batch_id, query_names)
+
+struct FetchRequest {
+  std::string batch_id;
+  std::string query_name;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FetchRequest, batch_id, query_name)
+
+// To a worker.
+inline constexpr MessageType kUploadChunk = MakeOwnerMessageType("user.upload_chunk");
+inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeOwnerMessageType("user.remove_upload")};
+
+// To the coordinator. All but kDiagnose throw EnvironmentError until it has caught up.
+inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{MakeUserMessageType("user.list_workers")};
+inline constexpr Method<SnapshotImport, AddedSnapshot> kAddSnapshot{MakeOwnerMessageType("user.add_snapshot")};
+inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{MakeUserMessageType("user.list_snapshots")};
+inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeOwnerMessageType("user.drop_snapshot")};
+inline constexpr Method<CatalogRequest, CatalogContent> kGetCatalog{MakeUserMessageType("user.get_catalog")};
+inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{MakeOwnerMessageType("user.approve")};
+inline constexpr Method<RevocationRequest, NoBody> kRevoke{MakeOwnerMessageType("user.revoke")};
+inline constexpr Method<BatchRequest, BatchStatus> kSubmit{MakeUserMessageType("user.submit")};
+inline constexpr Method<StatusRequest, BatchStatus> kGetStatus{MakeUserMessageType("user.get_status")};
+inline constexpr Method<NoBody, std::vector<BatchStatus>> kListBatches{MakeUserMessageType("user.list_batches")};
+inline constexpr Method<CancelRequest, BatchStatus> kCancel{MakeUserMessageType("user.cancel")};
+inline constexpr Method<FetchRequest, RowSet> kFetch{MakeUserMessageType("user.fetch")};
+inline constexpr Method<NoBody, AuditReport> kAudit{MakeOwnerMessageType("user.audit")};
+// The request is the client's policy hash.
+inline constexpr Method<std::string, std::vector<Diagnosis>> kDiagnose{MakeUserMessageType("user.diagnose")};
+
+}  // namespace tercet

@@ -1,0 +1,32 @@
+// A worker's replicas of segments and segment lists. The coordinator decides what it holds.
+#pragma once
+
+#include <filesystem>
+
+#include "local/snapshot/segment_store.h"
+#include "server/checksummed_store.h"
+#include "server/worker_protocol.h"
+
+namespace tercet {
+
+// Thread-safe.
+class SnapshotStorage {
+ public:
+  // Registers its handlers.
+  SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory);
+
+  SegmentStore& GetSegmentStore() { return segments_; }
+
+ private:
+  void StoreSegment(const SegmentCopy& copy);
+  std::string ReadSegmentList(const std::string& snapshot_id) const;
+  StorageInventory GetInventory() const;
+  void RemoveItems(const StorageInventory& items);
+
+  Transport& transport_;
+  const std::filesystem::path incoming_directory_;
+  SegmentStore segments_;
+  ChecksummedStore segment_lists_;
+};
+
+}  // namespace tercet

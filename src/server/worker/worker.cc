@@ -1,0 +1,60 @@
+#include "server/worker/worker.h"
+
+#include "runtime/runtime_worker.h"
+#include "server/node_report.h"
+#include "server/plan_cache.h"
+#include "server/worker/snapshot_storage.h"
+#include "server/worker/source_files.h"
+#include "server/worker_protocol.h"
+
+namespace tercet {
+namespace {
+
+class Worker : public Node {
+ public:
+  Worker(const NodeConfig& config, Federation federation, TransportOptions transport_options,
+         const NodeOptions& options)
+      : federation_(std::move(federation)),
+        transport_(std::move(transport_options)),
+        plan_cache_(federation_),
+        storage_(transport_, config.state_directory),
+        source_files_(transport_, config, federation_),
+        runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
+    ServeNodeDescription(transport_, federation_);
+    ServeMethod(transport_, kReadLedger, [this](NoBody) { return ReadEgressRows(transport_); });
+    ServeMethod(transport_, kPrecompilePlan, [this](const CompileInput& input) { plan_cache_.CompilePlan(input); });
+    transport_.StartServing();
+  }
+
+  ~Worker() override { transport_.Stop(); }
+
+ private:
+  RuntimeWorkerOptions MakeRuntimeOptions(const NodeOptions& options) {
+    RuntimeWorkerOptions runtime_options{.timeouts = options.runtime_timeouts};
+    runtime_options.job_factories[std::string(kSnapshotJobKind)] = [this](const std::string& bytes) {
+      const auto parameters = ConvertBody<SnapshotJobParameters>(DecodeBody(Payload(bytes)));
+      return std::make_shared<const SnapshotJob>(MakeCatalog(federation_, parameters.catalog), parameters.request);
+    };
+    runtime_options.compile_batch = [this](const Catalog& catalog, const std::vector<QueryText>& queries,
+                                           const CompileOptions& compile_options) {
+      return *plan_cache_.CompilePlan({{catalog.manifests, catalog.public_rows}, queries, compile_options});
+    };
+    return runtime_options;
+  }
+
+  const Federation federation_;
+  Transport transport_;
+  PlanCache plan_cache_;
+  SnapshotStorage storage_;
+  SourceFileService source_files_;
+  RuntimeWorker runtime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> StartWorker(const NodeConfig& config, const Federation& federation,
+                                  TransportOptions transport_options, const NodeOptions& options) {
+  return std::make_unique<Worker>(config, federation, std::move(transport_options), options);
+}
+
+}  // namespace tercet

@@ -1,0 +1,100 @@
+// The requests of a coordinator to its own workers, apart from those of the runtime.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "local/snapshot/snapshot_job.h"
+#include "runtime/worker_file.h"
+#include "server/api_json.h"
+#include "server/compile_input.h"
+#include "server/method.h"
+
+namespace tercet {
+
+constexpr MessageType MakeWorkerMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kCoordinator}};
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerFile, address, name)
+
+// LocalJobRequest::kind and, as MessagePack, its parameters.
+inline constexpr std::string_view kSnapshotJobKind = "snapshot";
+struct SnapshotJobParameters {
+  CatalogContent catalog;
+  SnapshotRequest request;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotJobParameters, catalog, request)
+
+struct MatchedFile {
+  std::string path;
+  std::string file_identity;  // equal at workers that share a file system
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MatchedFile, path, file_identity)
+
+struct InspectRequest {
+  std::string table;
+  std::string path;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path)
+
+struct PublicTableRequest {
+  CatalogContent catalog;
+  std::string table;
+  std::vector<std::string> paths;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublicTableRequest, catalog, table, paths)
+
+struct SegmentCopy {
+  std::string segment_id;
+  WorkerFile source;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentCopy, segment_id, source)
+
+struct SegmentList {
+  std::string snapshot_id;
+  std::string text;  // of SerializeSnapshot
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentList, snapshot_id, text)
+
+struct StorageInventory {
+  std::set<std::string> snapshot_ids;  // of intact segment lists
+  std::set<std::string> segment_ids;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageInventory, snapshot_ids, segment_ids)
+
+// The request is a glob pattern.
+inline constexpr Method<std::string, std::vector<MatchedFile>> kMatchFiles{MakeWorkerMessageType("worker.match_files")};
+inline constexpr Method<InspectRequest, SourceFile> kInspectFile{MakeWorkerMessageType("worker.inspect_file")};
+// Whether all of these source files still exist.
+inline constexpr Method<std::vector<std::string>, bool> kCheckFiles{MakeWorkerMessageType("worker.check_files")};
+inline constexpr Method<PublicTableRequest, std::vector<SqlRow>> kReadPublicTable{MakeWorkerMessageType("worker.read_public_table")};
+
+// Both return once the worker has synced its copy.
+inline constexpr Method<SegmentCopy, NoBody> kStoreSegment{MakeWorkerMessageType("worker.store_segment")};
+inline constexpr Method<SegmentList, NoBody> kStoreSegmentList{MakeWorkerMessageType("worker.store_segment_list")};
+// From a snapshot ID to SegmentList::text.
+inline constexpr Method<std::string, std::string> kReadSegmentList{MakeWorkerMessageType("worker.read_segment_list")};
+inline constexpr Method<NoBody, StorageInventory> kGetInventory{MakeWorkerMessageType("worker.get_inventory")};
+inline constexpr Method<StorageInventory, NoBody> kRemoveStoredItems{MakeWorkerMessageType("worker.remove_items")};
+
+// Fills the worker's PlanCache.
+inline constexpr Method<CompileInput, NoBody> kPrecompilePlan{MakeWorkerMessageType("worker.precompile")};
+inline constexpr Method<NoBody, std::vector<EgressRow>> kReadLedger{MakeWorkerMessageType("worker.read_ledger")};
+
+struct NodeDescription {
+  std::string program_version;
+  std::string policy_hash;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeDescription, program_version, policy_hash)
+
+// Also between coordinators. The request is filler that measures the link's bandwidth.
+inline constexpr Method<std::string, NodeDescription> kDescribeNode{{.name = "node.describe",
+                                                                     .sender_roles = {Role::kCoordinator},
+                                                                     .request_class = EgressClass::kControl,
+                                                                     .response_class = EgressClass::kControl}};
+
+}  // namespace tercet
