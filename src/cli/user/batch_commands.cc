@@ -1,0 +1,145 @@
+// submit, status, cancel, fetch and run.
+#include <algorithm>
+#include <format>
+#include <iostream>
+
+#include "cli/commands.h"
+#include "cli/user/batch_output.h"
+#include "cli/user/client_options.h"
+#include "common/crypto.h"
+#include "server/api_json.h"
+
+namespace tercet {
+namespace {
+
+// `status` should name the cause of an outage rather than wait it out.
+constexpr int kStatusTimeoutSeconds = 5;
+
+struct BatchOptions {
+  ClientOptions client;
+  std::string batch_id;
+  std::vector<std::filesystem::path> query_paths;
+  std::vector<std::string> query_names;
+  std::string recipient;
+  std::vector<uint64_t> versions;
+  std::string format;
+  AnswerOptions answers;
+  bool waits = false;
+};
+
+void PrintStatus(const BatchStatus& status, const BatchOptions& options) {
+  std::cout << (options.format == "json" ? FormatJson(status) : FormatBatchStatus(status));
+}
+
+bool HasUnansweredQuery(const BatchStatus& status) {
+  return std::ranges::any_of(status.queries, [](const QueryStatus& query) { return query.error.has_value(); });
+}
+
+BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
+  return client.Submit({batch_id, ReadQueryFiles(options.query_paths), options.recipient, ResolveVersions(client, options.versions)});
+}
+
+void RunSubmit(const BatchOptions& options) {
+  const BatchStatus status = SubmitBatch(*options.client.MakeClient(), options, options.batch_id);
+  PrintStatus(status, options);
+  if (std::ranges::count(status.queries, QueryState::kRefused, &QueryStatus::state) > 0) throw CLI::RuntimeError(kExitFailure);
+}
+
+void RunStatus(const BatchOptions& options) {
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  if (options.batch_id.empty()) {
+    const std::vector<BatchStatus> statuses = client->ListBatches();
+    std::cout << (options.format == "json" ? FormatJson(statuses) : FormatBatchList(statuses));
+    return;
+  }
+  const BatchStatus status = options.waits ? WaitWithProgress(*client, options.batch_id) : client->GetStatus(options.batch_id);
+  PrintStatus(status, options);
+  if (options.waits && HasUnansweredQuery(status)) throw CLI::RuntimeError(kExitFailure);
+}
+
+void RunCancel(const BatchOptions& options) {
+  PrintStatus(options.client.MakeClient()->Cancel(options.batch_id, options.query_names), options);
+}
+
+void RunFetch(const BatchOptions& options) {
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  const BatchStatus status = options.waits ? WaitWithProgress(*client, options.batch_id) : client->GetStatus(options.batch_id);
+  if (!WriteBatchAnswers(*client, status, options.query_names, options.answers)) throw CLI::RuntimeError(kExitFailure);
+}
+
+void RunBatch(const BatchOptions& options) {
+  ValidateAnswerOptions(options.answers, options.query_paths.size());
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  const std::string batch_id = options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
+  std::cerr << std::format("submitting batch {}\n", batch_id);
+  SubmitBatch(*client, options, batch_id);
+  if (!WriteBatchAnswers(*client, WaitWithProgress(*client, batch_id), {}, options.answers)) throw CLI::RuntimeError(kExitFailure);
+}
+
+CLI::Option& AddSubmissionOptions(CLI::App& command, BatchOptions& options) {
+  AddQueryFilesArgument(command, options.query_paths);
+  AddRecipientOption(command, options.recipient);
+  AddSnapshotOption(command, options.versions);
+  return *command.add_option("--batch-id", options.batch_id, "Names the batch; repeating it returns the same batch")->type_name("ID");
+}
+
+void AddQuerySelection(CLI::App& command, BatchOptions& options) {
+  command.add_option("batch-id", options.batch_id, "The batch")->required();
+  command.add_option("queries", options.query_names, "Query names; default: all")->type_name("NAME");
+}
+
+void AddAnswerOptions(CLI::App& command, AnswerOptions& options) {
+  command.add_option("--format", options.format, "Default: csv with --output-directory, else table")
+      ->check(CLI::IsMember({"table", "csv", "json", "parquet"}));
+  command.add_option("-o,--output-directory", options.output_directory, "Write one file per answer, and BATCH.provenance.json")
+      ->type_name("DIRECTORY");
+}
+
+void AddSubmitCommand(CLI::App& app) {
+  auto [command, options] = AddClientCommand(app, "submit", "Submit queries as one batch, and return once it is durably accepted", RunSubmit);
+  command.footer("Exits with 1 if a query is refused; the others run.");
+  AddSubmissionOptions(command, options).required();
+  AddReportFormatOption(command, options.format);
+}
+
+void AddStatusCommand(CLI::App& app) {
+  auto [command, options] = AddClientCommand(app, "status", "Show a batch's progress and what it is waiting for", RunStatus);
+  command.get_option("--timeout")->default_val(kStatusTimeoutSeconds);
+  CLI::Option* batch_id = command.add_option("batch-id", options.batch_id, "Default: list all batches");
+  command.add_flag("--wait", options.waits, "Wait for every outcome; exit with 1 unless all queries are released")->needs(batch_id);
+  AddReportFormatOption(command, options.format);
+}
+
+void AddCancelCommand(CLI::App& app) {
+  auto [command, options] = AddClientCommand(app, "cancel", "Cancel the queries of a batch that have no outcome yet", RunCancel);
+  command.footer("Users of the submitter and of the recipient may cancel. Prints the resulting status.");
+  AddQuerySelection(command, options);
+  AddReportFormatOption(command, options.format);
+}
+
+void AddFetchCommand(CLI::App& app) {
+  auto [command, options] = AddClientCommand(app, "fetch", "Print or save released answers", RunFetch);
+  command.footer("Only users of the recipient may fetch. Exits with 1 if a query has no answer.");
+  AddQuerySelection(command, options);
+  AddAnswerOptions(command, options.answers);
+  command.add_flag("--wait", options.waits, "Wait for the batch to finish first");
+}
+
+void AddRunCommand(CLI::App& app) {
+  auto [command, options] = AddClientCommand(app, "run", "Submit queries, show their progress, and fetch the answers", RunBatch);
+  command.footer("The default batch ID is random. Ctrl-C leaves the batch running.\nExits with 1 unless every query is released.");
+  AddSubmissionOptions(command, options);
+  AddAnswerOptions(command, options.answers);
+}
+
+}  // namespace
+
+void AddBatchCommands(CLI::App& app) {
+  AddSubmitCommand(app);
+  AddStatusCommand(app);
+  AddCancelCommand(app);
+  AddFetchCommand(app);
+  AddRunCommand(app);
+}
+
+}  // namespace tercet

@@ -1,0 +1,45 @@
+// The options that every user command shares.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/client.h"
+
+namespace tercet {
+
+struct ClientOptions {
+  std::filesystem::path config_path;
+  std::string organization;
+  int timeout_seconds = 60;
+
+  // With `organization`, the file of the same name in that sibling of the configuration's directory.
+  std::filesystem::path GetConfigPath() const;
+  std::unique_ptr<Client> MakeClient() const;
+};
+
+// Adds --config, --as and --timeout. `options` must outlive `command`, as must the targets below.
+void AddClientOptions(CLI::App& command, ClientOptions& options);
+void AddQueryFilesArgument(CLI::App& command, std::vector<std::filesystem::path>& paths);
+void AddRecipientOption(CLI::App& command, std::string& recipient);
+// Adds --format text|json.
+void AddReportFormatOption(CLI::App& command, std::string& format);
+// Adds --snapshot, and ResolveVersions looks up the table and owner of each value.
+void AddSnapshotOption(CLI::App& command, std::vector<uint64_t>& versions);
+SnapshotVersions ResolveVersions(Client& client, const std::vector<uint64_t>& versions);
+
+// Adds a subcommand that calls `run` with the returned options, for which the caller adds the flags.
+template <typename Options>
+std::pair<CLI::App&, Options&> AddClientCommand(CLI::App& parent, const std::string& name,
+                                                const std::string& description, void (*run)(const Options&)) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *parent.add_subcommand(name, description);
+  AddClientOptions(command, options->client);
+  command.callback([options, run] { run(*options); });
+  return {command, *options};
+}
+
+}  // namespace tercet

@@ -1,0 +1,125 @@
+#include <format>
+#include <iostream>
+
+#include "cli/commands.h"
+#include "cli/user/client_options.h"
+#include "common/error.h"
+#include "common/files.h"
+#include "common/text_table.h"
+#include "server/api_json.h"
+
+namespace tercet {
+namespace {
+
+struct AddOptions {
+  ClientOptions client;
+  std::string table;
+  std::vector<std::string> paths;
+  bool is_on_workers = false;
+  bool is_empty = false;
+  uint64_t min_row_bound = 0;
+};
+
+struct ListOptions {
+  ClientOptions client;
+  std::string table;
+  std::string format;
+};
+
+struct DropOptions {
+  ClientOptions client;
+  std::vector<uint64_t> versions;
+};
+
+// A directory stands for the files in it that are not hidden.
+std::vector<std::string> ExpandDirectories(const std::vector<std::string>& paths) {
+  std::vector<std::string> files;
+  for (const std::string& path : paths) {
+    if (!std::filesystem::is_directory(path)) {
+      files.push_back(path);
+      continue;
+    }
+    const size_t earlier_count = files.size();
+    for (const std::string& name : GetSystemFileSystem().ListDirectory(path)) {
+      if (!name.starts_with('.')) files.push_back(std::filesystem::path(path) / name);
+    }
+    if (files.size() == earlier_count) throw UserError(std::format("the directory {} has no files", path));
+  }
+  return files;
+}
+
+void RunAdd(const AddOptions& options) {
+  if (options.paths.empty() && !options.is_empty) {
+    throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
+  }
+  AddSnapshotRequest request{.table = options.table, .min_row_bound = options.min_row_bound};
+  if (options.is_on_workers) {
+    request.worker_patterns = options.paths;
+  } else {
+    request.files = ExpandDirectories(options.paths);
+  }
+  const AddedSnapshot added = options.client.MakeClient()->AddSnapshot(request);
+  std::cout << std::format("added snapshot {} of {}", added.info.version, added.info.table);
+  if (added.file_count > 0) std::cout << std::format(": {} rows from {} files", added.row_count, added.file_count);
+  std::cout << std::format("; the published row bound is {}\n", added.info.manifest.row_bound);
+}
+
+void RunList(const ListOptions& options) {
+  std::vector<SnapshotInfo> snapshots = options.client.MakeClient()->ListSnapshots();
+  if (!options.table.empty()) {
+    std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) { return snapshot.table != options.table; });
+  }
+  if (options.format == "json") {
+    std::cout << nlohmann::json(snapshots).dump(2) << '\n';
+    return;
+  }
+  TextTable table{{{"version", true}, {"table"}, {"owner"}, {"row bound", true}, {"added (UTC)"}, {"pinned"}}};
+  for (const SnapshotInfo& snapshot : snapshots) {
+    table.rows.push_back({std::to_string(snapshot.version), snapshot.table, snapshot.owner,
+                          std::to_string(snapshot.manifest.row_bound),
+                          std::format("{:%F %T}", std::chrono::sys_seconds(std::chrono::seconds(snapshot.unix_time))),
+                          snapshot.is_pinned ? "yes" : "no"});
+  }
+  std::cout << FormatTextTable(table);
+}
+
+void RunDrop(const DropOptions& options) {
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  for (const uint64_t version : options.versions) {
+    client->DropSnapshot(version);
+    std::cout << std::format("dropped snapshot {}\n", version);
+  }
+}
+
+void AddAddCommand(CLI::App& parent) {
+  auto [command, options] = AddClientCommand(parent, "add", "Validate files and store them as a new version of a table", RunAdd);
+  command.footer("Add the public tables first: domains may refer to them. Invalid data stores nothing.");
+  command.add_option("table", options.table, "A table that this organization owns or publishes")->required();
+  CLI::Option* paths = command.add_option("files", options.paths, "Parquet or CSV files, or directories of them")->type_name("PATH");
+  command.add_flag("--on-workers", options.is_on_workers, "The paths are glob patterns, which each worker expands below its import_directory");
+  command.add_flag("--empty", options.is_empty, "Add a snapshot without rows")->excludes(paths);
+  command.add_option("--min-row-bound", options.min_row_bound, "Publish at least this row bound, to hide the table's size")->type_name("ROWS");
+}
+
+void AddListCommand(CLI::App& parent) {
+  auto [command, options] = AddClientCommand(parent, "list", "List the snapshots of all organizations", RunList);
+  command.add_option("table", options.table, "List only this table");
+  AddReportFormatOption(command, options.format);
+}
+
+void AddDropCommand(CLI::App& parent) {
+  auto [command, options] = AddClientCommand(parent, "drop", "Delete snapshots that no unfinished batch reads", RunDrop);
+  command.add_option("versions", options.versions, "Versions of this organization's snapshots")->type_name("VERSION")->required();
+}
+
+}  // namespace
+
+void AddSnapshotCommands(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("snapshot", "Manage the immutable versions of input tables");
+  command.require_subcommand(1);
+  AddAddCommand(command);
+  AddListCommand(command);
+  AddDropCommand(command);
+}
+
+}  // namespace tercet
