@@ -15,6 +15,11 @@ inline constexpr int kExitEnvironmentError = 3;  // a retry may succeed
 inline constexpr int kExitInternalError = 4;
 
 void AddInitCommand(CLI::App& app);
+void AddNodeCommand(CLI::App& app);
+void AddSnapshotCommands(CLI::App& app);
+void AddReviewCommands(CLI::App& app);      // explain, approve, revoke
+void AddBatchCommands(CLI::App& app);       // submit, status, cancel, fetch, run
+void AddInspectionCommands(CLI::App& app);  // audit, doctor
 void AddDevCommands(CLI::App& app);
 
 }  // namespace tercet

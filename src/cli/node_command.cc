@@ -23,8 +23,9 @@ void RunNode(const std::filesystem::path& config_path) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   const NodeConfig config = LoadNodeConfig(config_path);
-  spdlog::set_pattern(std::format("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l node={}/{} %v", config.organization, config.name),
-                      spdlog::pattern_time_type::utc);
+  spdlog::set_pattern(
+      std::format("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l node={}/{} %v", config.organization, config.name),
+      spdlog::pattern_time_type::utc);
   const std::unique_ptr<Node> node = StartNode(config);
   int signal_number = 0;
   sigwait(&signals, &signal_number);
@@ -38,8 +39,11 @@ void RunNode(const std::filesystem::path& config_path) {
 void AddNodeCommand(CLI::App& app) {
   const auto config_path = std::make_shared<std::filesystem::path>();
   CLI::App& command = *app.add_subcommand("node", "Run a coordinator or a worker in the foreground");
-  command.footer("Logs to standard error; SPDLOG_LEVEL=debug adds detail. Exits with 0 on SIGTERM or SIGINT.");
-  command.add_option("--config", *config_path, "The node's configuration file")->type_name("FILE")->required();
+  command.footer(
+      "Logs to standard error; SPDLOG_LEVEL=debug adds detail. Exits with 0 on SIGTERM or SIGINT.");
+  command.add_option("--config", *config_path, "The node's configuration file")
+      ->type_name("FILE")
+      ->required();
   command.callback([config_path] { RunNode(*config_path); });
 }
 

@@ -25,7 +25,8 @@ void RunInParallel(size_t count, const std::function<void(size_t)>& function, si
   };
   {
     std::vector<std::jthread> threads;
-    for (size_t thread = 1; thread < std::min(count, max_thread_count); ++thread) threads.emplace_back(run_calls);
+    for (size_t thread = 1; thread < std::min(count, max_thread_count); ++thread)
+      threads.emplace_back(run_calls);
     run_calls();
   }
   if (first_error) std::rethrow_exception(first_error);

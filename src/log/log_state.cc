@@ -22,9 +22,11 @@ void CheckQueryIndex(const LoggedBatch& batch, size_t query) {
   }
 }
 
-bool IsParticipant(const BatchRecord& batch, const ComputingParties& parties, const std::string& organization) {
+bool IsParticipant(const BatchRecord& batch, const ComputingParties& parties,
+                   const std::string& organization) {
   return organization == batch.recipient || std::ranges::count(parties, organization) > 0 ||
-         std::ranges::any_of(batch.versions, [&](const auto& table) { return table.second.contains(organization); });
+         std::ranges::any_of(batch.versions,
+                             [&](const auto& table) { return table.second.contains(organization); });
 }
 
 }  // namespace
@@ -60,7 +62,8 @@ const std::optional<std::string>& LogState::GetRejection(const std::string& stat
 
 void LogState::ApplyRecord(const LogEntry& entry, SnapshotRecord record) {
   const SnapshotKey key{entry.statement.author, record.snapshot_id};
-  if (dropped_snapshots_.contains(key)) throw UserError("the snapshot was dropped or abandoned; add it again");
+  if (dropped_snapshots_.contains(key))
+    throw UserError("the snapshot was dropped or abandoned; add it again");
   if (!snapshot_versions_.emplace(key, entry.position.index).second) return;
   snapshots_[entry.position.index] = {entry.statement.author, entry.unix_time,
                                       std::make_shared<const SnapshotRecord>(std::move(record))};
@@ -70,8 +73,8 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
   if (const auto version = FindSnapshotVersion(entry.statement.author, record.snapshot_id)) {
     if (record.is_abandonment) return;
     if (const auto batch_id = FindPinningBatch(*version)) {
-      throw UserError(std::format("snapshot {} is pinned by the unfinished batch {}; wait for it or cancel it",
-                                  *version, *batch_id));
+      throw UserError(std::format(
+          "snapshot {} is pinned by the unfinished batch {}; wait for it or cancel it", *version, *batch_id));
     }
     snapshots_.at(*version).is_dropped = true;
   }
@@ -134,7 +137,8 @@ void LogState::ApplyRecord(const LogEntry& entry, const TerminationRecord& recor
   LoggedBatch& batch = GetBatch(record.batch_id);
   const std::string& author = entry.statement.author;
   if (!record.failure && author != batch.submitter && author != batch.record->recipient) {
-    throw UserError(std::format("only the submitter or the recipient of batch {} may cancel it", record.batch_id));
+    throw UserError(
+        std::format("only the submitter or the recipient of batch {} may cancel it", record.batch_id));
   }
   if (record.failure && !IsParticipant(*batch.record, parties_, author)) {
     throw UserError(std::format("{} takes no part in batch {}", author, record.batch_id));
@@ -144,14 +148,16 @@ void LogState::ApplyRecord(const LogEntry& entry, const TerminationRecord& recor
     QueryOutcome& outcome = batch.outcomes[query];
     if (outcome.kind != QueryOutcome::Kind::kPending) continue;
     outcome.kind = record.failure ? QueryOutcome::Kind::kFailed : QueryOutcome::Kind::kCancelled;
-    outcome.message = record.failure ? std::format("{}: {}", author, *record.failure) : "cancelled by " + author;
+    outcome.message =
+        record.failure ? std::format("{}: {}", author, *record.failure) : "cancelled by " + author;
   }
   UpdateUnfinishedBatches(batch);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const OverflowRecord& record) {
   const BatchRecord& batch = *GetBatch(record.batch_id).record;
-  if (entry.statement.author != batch.recipient) throw UserError("only a batch's recipient reports an overflow");
+  if (entry.statement.author != batch.recipient)
+    throw UserError("only a batch's recipient reports an overflow");
   retired_seeds_.insert(batch.hash_seed);
   if (hash_seed_ == batch.hash_seed) hash_seed_.reset();
 }
@@ -217,7 +223,8 @@ void LogState::CheckVersions(const SnapshotVersions& versions, const std::string
   }
 }
 
-std::set<std::string> LogState::ListMissingApprovals(const BatchRecord& batch, const BatchQuery& query) const {
+std::set<std::string> LogState::ListMissingApprovals(const BatchRecord& batch,
+                                                     const BatchQuery& query) const {
   const std::string sql_hash = ComputeSha256Hex(query.sql);
   std::set<std::string> owners;
   for (const std::string& table : query.tables) {
@@ -228,6 +235,11 @@ std::set<std::string> LogState::ListMissingApprovals(const BatchRecord& batch, c
     }
   }
   return owners;
+}
+
+bool LogState::HasApproval(const std::string& owner, const std::string& sql_hash,
+                           const std::string& recipient) const {
+  return approvals_.contains({owner, sql_hash, recipient});
 }
 
 bool LogState::IsApprovedBy(const std::string& owner, const BatchRecord& batch,

@@ -53,7 +53,8 @@ class LogState {
  public:
   explicit LogState(ComputingParties parties) : parties_(std::move(parties)) {}
 
-  // Applies the entry after GetIndex(). Throws EnvironmentError, and changes nothing, if its format is unknown.
+  // Applies the entry after GetIndex(). Throws EnvironmentError, and changes nothing, if its format is
+  // unknown.
   void ApplyEntry(const LogEntry& entry);
   uint64_t GetIndex() const { return index_; }
   // Why an applied statement had no effect; std::nullopt if it took effect.
@@ -72,6 +73,8 @@ class LogState {
 
   // The owners of tables that `query` reads whose approval does not cover it in `batch` (I7).
   std::set<std::string> ListMissingApprovals(const BatchRecord& batch, const BatchQuery& query) const;
+  // Under any policy, for any versions.
+  bool HasApproval(const std::string& owner, const std::string& sql_hash, const std::string& recipient) const;
   // The seed that the next batch should use; std::nullopt if its submitter should draw one.
   std::optional<uint64_t> GetHashSeed() const { return hash_seed_; }
   bool IsHashSeedRetired(uint64_t hash_seed) const { return retired_seeds_.contains(hash_seed); }

@@ -44,10 +44,12 @@ void LogStore::OpenDatabase(const std::filesystem::path& directory) {
   GetSystemFileSystem().CreateDirectories(directory);
   database_ = std::make_unique<SqliteDatabase>(directory / "log.sqlite");
   // The exclusive lock keeps a second process out of the state directory.
-  database_->ExecuteScript("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL");
+  database_->ExecuteScript(
+      "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL");
   const int64_t version = ReadFormatVersion(*database_);
   if (version == 0) {
-    database_->ExecuteScript(std::format("BEGIN; {} PRAGMA user_version = {}; COMMIT", kSchema, kFormatVersion));
+    database_->ExecuteScript(
+        std::format("BEGIN; {} PRAGMA user_version = {}; COMMIT", kSchema, kFormatVersion));
     GetSystemFileSystem().Sync(directory);
   } else if (version != kFormatVersion) {
     throw EnvironmentError(std::format("{} has log format {}; this program reads format {}",
@@ -109,7 +111,8 @@ void LogStore::ScanEntries(uint64_t last_index,
   }
 }
 
-void LogStore::WriteUpdate(uint64_t kept_index, std::span<const LogEntry> entries, const LogMetadata& metadata) {
+void LogStore::WriteUpdate(uint64_t kept_index, std::span<const LogEntry> entries,
+                           const LogMetadata& metadata) {
   LogPosition last_position = entries.empty() ? FindPosition(kept_index).value() : entries.back().position;
   const std::string metadata_text = nlohmann::json(metadata).dump();
   try {

@@ -21,17 +21,18 @@ constexpr MessageType MakeLogMessageType(std::string_view name) {
 }
 
 // From the sequencer to a computing party.
-inline constexpr MessageType kProbeReplica = MakeLogMessageType("log.probe");     // null -> ReplicaSummary
-inline constexpr MessageType kPromiseEpoch = MakeLogMessageType("log.promise");   // -> ReplicaSummary
-inline constexpr MessageType kReadTail = MakeLogMessageType("log.read_tail");     // first index -> entries
+inline constexpr MessageType kProbeReplica = MakeLogMessageType("log.probe");    // null -> ReplicaSummary
+inline constexpr MessageType kPromiseEpoch = MakeLogMessageType("log.promise");  // -> ReplicaSummary
+inline constexpr MessageType kReadTail = MakeLogMessageType("log.read_tail");    // first index -> entries
 inline constexpr MessageType kAppendEntries = MakeLogMessageType("log.append");  // -> signature
 // From any coordinator to the sequencer.
 inline constexpr MessageType kProposeStatement = MakeLogMessageType("log.propose");  // -> committed index
 inline constexpr MessageType kFollowLog = MakeLogMessageType("log.follow");          // -> FollowResponse
 inline constexpr MessageType kGetCommittedIndex = MakeLogMessageType("log.committed_index");
 
-inline constexpr std::array kLogMessageTypes = {kProbeReplica, kPromiseEpoch, kReadTail, kAppendEntries,
-                                                kProposeStatement, kFollowLog, kGetCommittedIndex};
+inline constexpr std::array kLogMessageTypes = {kProbeReplica,     kPromiseEpoch,     kReadTail,
+                                                kAppendEntries,    kProposeStatement, kFollowLog,
+                                                kGetCommittedIndex};
 
 struct ReplicaSummary {
   std::string incarnation;  // random for each start of the process
@@ -79,10 +80,9 @@ struct LogTimeouts {
 };
 
 // Calls the coordinator of `organization`. Throws EnvironmentError after `timeout` or a stop request.
-using LogCall =
-    std::function<nlohmann::json(const std::string& organization, const MessageType& type,
-                                 const nlohmann::json& request, std::chrono::milliseconds timeout,
-                                 const std::stop_token& stop_token)>;
+using LogCall = std::function<nlohmann::json(const std::string& organization, const MessageType& type,
+                                             const nlohmann::json& request, std::chrono::milliseconds timeout,
+                                             const std::stop_token& stop_token)>;
 
 // What all parts of one coordinator's log share.
 struct LogContext {

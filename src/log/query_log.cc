@@ -72,8 +72,9 @@ void QueryLog::FollowSequencer() {
 
 void QueryLog::FetchEntries() {
   const LogPosition committed = replica_.GetCertificate().position;
-  const bool is_reconciled = std::ranges::count(context_.parties, context_.identity.GetPeer().organization) == 0 ||
-                             replica_.HasReconciled();
+  const bool is_reconciled =
+      std::ranges::count(context_.parties, context_.identity.GetPeer().organization) == 0 ||
+      replica_.HasReconciled();
   FollowRequest request{.known = committed, .is_long_poll = IsReady()};
   FollowResponse response;
   std::vector<LogEntry> entries;
@@ -142,7 +143,8 @@ void QueryLog::CallSequencer(const MessageType& type, const nlohmann::json& requ
       const uint64_t index = context_.call(context_.parties[0], type, request,
                                            std::min(get_remaining_time(), context_.timeouts.call_timeout),
                                            stop_source_.get_token());
-      if (WaitForState([&](const LogState& state) { return state.GetIndex() >= index; }, get_remaining_time())) {
+      if (WaitForState([&](const LogState& state) { return state.GetIndex() >= index; },
+                       get_remaining_time())) {
         return;
       }
     } catch (const EnvironmentError& error) {
@@ -150,13 +152,15 @@ void QueryLog::CallSequencer(const MessageType& type, const nlohmann::json& requ
     }
   } while (SleepFor(context_.timeouts.retry_interval, stop_source_.get_token()) && Clock::now() < deadline);
   const std::string stall_reason = GetStallReason();
-  throw EnvironmentError(stall_reason.empty() ? "the log is unavailable: " + cause : "waiting for " + stall_reason);
+  throw EnvironmentError(stall_reason.empty() ? "the log is unavailable: " + cause
+                                              : "waiting for " + stall_reason);
 }
 
 bool QueryLog::WaitForState(const std::function<bool(const LogState&)>& condition,
                             std::chrono::milliseconds timeout) const {
   std::unique_lock lock(mutex_);
-  return changed_.wait_for(lock, stop_source_.get_token(), timeout, [&] { return is_ready_ && condition(state_); });
+  return changed_.wait_for(lock, stop_source_.get_token(), timeout,
+                           [&] { return is_ready_ && condition(state_); });
 }
 
 }  // namespace tercet

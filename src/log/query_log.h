@@ -28,7 +28,8 @@ class QueryLog {
   // Fails blocked and later calls, those of HandleRequest included.
   void Stop();
   // Serves the message types of log/protocol.h for the coordinator of the organization `sender`. May block.
-  nlohmann::json HandleRequest(const std::string& sender, const MessageType& type, const nlohmann::json& request);
+  nlohmann::json HandleRequest(const std::string& sender, const MessageType& type,
+                               const nlohmann::json& request);
 
   // Whether the state includes every entry that was committed before this process started, and a computing
   // party's copy has been reconciled. Until then the state may be stale, and must not be acted on.
@@ -49,7 +50,8 @@ class QueryLog {
     return function(state_);
   }
   // Waits until the log is ready and `condition` holds. Returns false after a timeout or a stop.
-  bool WaitForState(const std::function<bool(const LogState&)>& condition, std::chrono::milliseconds timeout) const;
+  bool WaitForState(const std::function<bool(const LogState&)>& condition,
+                    std::chrono::milliseconds timeout) const;
 
   // As LogReplica::AuditLog.
   LogPosition AuditLog() const { return replica_.AuditLog(); }
@@ -60,7 +62,8 @@ class QueryLog {
   void FetchEntries();
   void ApplyCommittedEntries();
   // Repeats `request` until the sequencer answers, then waits for the log index in the response.
-  void CallSequencer(const MessageType& type, const nlohmann::json& request, std::chrono::milliseconds timeout);
+  void CallSequencer(const MessageType& type, const nlohmann::json& request,
+                     std::chrono::milliseconds timeout);
   Sequencer& GetSequencer();
 
   const LogContext context_;

@@ -8,7 +8,9 @@
 
 template <>
 struct nlohmann::adl_serializer<tercet::SqlValue> {
-  static void to_json(json& document, const tercet::SqlValue& value) { document = tercet::SerializeValue(value); }
+  static void to_json(json& document, const tercet::SqlValue& value) {
+    document = tercet::SerializeValue(value);
+  }
   static void from_json(const json& document, tercet::SqlValue& value) {
     value = tercet::DeserializeValue(document);
   }

@@ -42,7 +42,8 @@ std::string LogReplica::AppendEntries(const AppendRequest& request) {
   // The first complete append of an epoch discards what earlier epochs left beyond it.
   const bool completes_reconciliation = request.is_complete && metadata.synced_epoch != request.epoch;
   if (completes_reconciliation) metadata.synced_epoch = request.epoch;
-  const bool is_heartbeat = !completes_reconciliation && request.entries.empty() && last == store_.GetLastPosition();
+  const bool is_heartbeat =
+      !completes_reconciliation && request.entries.empty() && last == store_.GetLastPosition();
   if (!is_heartbeat) MergeEntries(request.previous, request.entries, completes_reconciliation, metadata);
   if (!request.is_complete) return {};
   has_reconciled_ = true;

@@ -69,7 +69,8 @@ FollowResponse Sequencer::ReadCommitted(const FollowRequest& request) {
       changed_.wait_for(lock, stop_source_.get_token(), context_.timeouts.poll_interval,
                         [&] { return certificate_ && certificate_->position.index > request.known.index; });
     }
-    if (!certificate_ || stop_source_.stop_requested()) throw EnvironmentError("waiting for " + DescribeStall());
+    if (!certificate_ || stop_source_.stop_requested())
+      throw EnvironmentError("waiting for " + DescribeStall());
     response.certificate = *certificate_;
     response.stall_reason = DescribeStall();
   }

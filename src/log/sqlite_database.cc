@@ -31,15 +31,19 @@ SqliteStatement& SqliteStatement::BindInteger(int64_t value) {
 
 SqliteStatement& SqliteStatement::BindText(std::string_view value) {
   // A null pointer would bind NULL instead of an empty text.
-  CheckResult(database_, sqlite3_bind_text64(statement_.get(), ++parameter_count_,
-                                             value.empty() ? "" : value.data(), value.size(),
-                                             SQLITE_TRANSIENT, SQLITE_UTF8));
+  CheckResult(database_,
+              sqlite3_bind_text64(statement_.get(), ++parameter_count_, value.empty() ? "" : value.data(),
+                                  value.size(), SQLITE_TRANSIENT, SQLITE_UTF8));
   return *this;
 }
 
-bool SqliteStatement::FetchRow() { return CheckResult(database_, sqlite3_step(statement_.get())) == SQLITE_ROW; }
+bool SqliteStatement::FetchRow() {
+  return CheckResult(database_, sqlite3_step(statement_.get())) == SQLITE_ROW;
+}
 
-int64_t SqliteStatement::GetInteger(int column) const { return sqlite3_column_int64(statement_.get(), column); }
+int64_t SqliteStatement::GetInteger(int column) const {
+  return sqlite3_column_int64(statement_.get(), column);
+}
 
 std::string SqliteStatement::GetText(int column) const {
   const auto* characters = reinterpret_cast<const char*>(sqlite3_column_text(statement_.get(), column));

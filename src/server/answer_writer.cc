@@ -38,8 +38,9 @@ std::string FormatAnswerTable(const RowSet& answer) {
   TextTable table;
   for (size_t column = 0; column < answer.column_names.size(); ++column) {
     const TypeKind kind = answer.column_types[column].kind;
-    table.columns.push_back({answer.column_names[column],
-                             kind == TypeKind::kInteger || kind == TypeKind::kDecimal || kind == TypeKind::kDouble});
+    table.columns.push_back({answer.column_names[column], kind == TypeKind::kInteger ||
+                                                              kind == TypeKind::kDecimal ||
+                                                              kind == TypeKind::kDouble});
   }
   for (const SqlRow& row : connection.QueryRows(LoadAnswer(connection, answer, "::VARCHAR")).rows) {
     std::vector<std::string>& cells = table.rows.emplace_back();

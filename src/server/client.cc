@@ -43,7 +43,8 @@ struct Client::State {
   template <typename RequestBody, typename ResponseBody>
   ResponseBody CallCoordinator(const Method<RequestBody, ResponseBody>& method,
                                const std::type_identity_t<RequestBody>& request) {
-    return RetryCall([&] { return CallMethod(transport, coordinator, method, request, {.timeout = timeout}); });
+    return RetryCall(
+        [&] { return CallMethod(transport, coordinator, method, request, {.timeout = timeout}); });
   }
 
   const Federation federation;
@@ -71,14 +72,16 @@ void Client::WaitUntilReady(size_t worker_count) {
 
 AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) {
   const std::string request_id = EncodeHex(GenerateRandomBytes(16));
-  const TableDefinition& table = GetTableToPublish(state_->federation, request.table, state_->coordinator.organization);
+  const TableDefinition& table =
+      GetTableToPublish(state_->federation, request.table, state_->coordinator.organization);
   return state_->RetryCall([&] {
     std::vector<WorkerAddress> workers = state_->CallCoordinator(kListLiveWorkers, nullptr);
-    if (workers.empty()) throw EnvironmentError("waiting for a worker of " + state_->coordinator.organization);
+    if (workers.empty())
+      throw EnvironmentError("waiting for a worker of " + state_->coordinator.organization);
     if (table.is_public) workers.resize(1);  // one process reads all files
     FileUpload upload(state_->transport, std::move(workers), state_->timeout);
-    const SnapshotImport import{request_id, table.name, upload.UploadFiles(request.files), request.worker_patterns,
-                                request.min_row_bound};
+    const SnapshotImport import{request_id, table.name, upload.UploadFiles(request.files),
+                                request.worker_patterns, request.min_row_bound};
     // Validation takes as long as the data needs.
     return CallMethod(state_->transport, state_->coordinator, kAddSnapshot, import, {});
   });
@@ -89,20 +92,23 @@ std::vector<SnapshotInfo> Client::ListSnapshots() { return state_->CallCoordinat
 void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnapshot, version); }
 
 Catalog Client::GetCatalog(const SnapshotVersions& versions) {
-  return MakeCatalog(state_->federation, state_->CallCoordinator(kGetCatalog, {state_->federation.policy_hash, versions}));
+  return MakeCatalog(state_->federation,
+                     state_->CallCoordinator(kGetCatalog, {state_->federation.policy_hash, versions}));
 }
 
 std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
   return state_->CallCoordinator(kApprove, request);
 }
 
-void Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient) {
-  state_->CallCoordinator(kRevoke, {queries, recipient});
+std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient) {
+  return state_->CallCoordinator(kRevoke, {queries, recipient});
 }
 
 BatchStatus Client::Submit(const BatchRequest& request) { return state_->CallCoordinator(kSubmit, request); }
 
-BatchStatus Client::GetStatus(const std::string& batch_id) { return state_->CallCoordinator(kGetStatus, {batch_id}); }
+BatchStatus Client::GetStatus(const std::string& batch_id) {
+  return state_->CallCoordinator(kGetStatus, {batch_id});
+}
 
 std::vector<BatchStatus> Client::ListBatches() { return state_->CallCoordinator(kListBatches, nullptr); }
 
@@ -111,11 +117,12 @@ BatchStatus Client::WaitForBatch(const std::string& batch_id,
   BatchStatus status{.batch_id = batch_id};
   while (true) {
     try {
-      status = CallMethod(state_->transport, state_->coordinator, kGetStatus, {batch_id, /*is_long_poll=*/true},
-                          {.timeout = kStatusTimeout});
+      status = CallMethod(state_->transport, state_->coordinator, kGetStatus,
+                          {batch_id, /*is_long_poll=*/true}, {.timeout = kStatusTimeout});
       if (status.IsFinished()) return status;
     } catch (const EnvironmentError& error) {
-      status.waiting_for = {std::format("the coordinator of {} ({})", state_->coordinator.organization, error.what())};
+      status.waiting_for = {
+          std::format("the coordinator of {} ({})", state_->coordinator.organization, error.what())};
       std::this_thread::sleep_for(kRetryInterval);
     }
     if (report_progress) report_progress(status);

@@ -38,7 +38,8 @@ class Client {
   // reported, and does not affect the others.
   std::vector<ApprovalReport> Approve(const ApprovalRequest& request);
   // Withdraws the approvals for batches that are accepted later.
-  void Revoke(const std::vector<QueryText>& queries, const std::string& recipient);
+  // Returns the names of the queries that had none.
+  std::vector<std::string> Revoke(const std::vector<QueryText>& queries, const std::string& recipient);
 
   // Returns once the batch is durably accepted (I10). Refused queries have QueryState::kRefused, for good:
   // to run them, submit another batch.

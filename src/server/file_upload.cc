@@ -17,8 +17,12 @@ constexpr std::chrono::seconds kRemovalTimeout{2};
 
 }  // namespace
 
-FileUpload::FileUpload(Transport& transport, std::vector<WorkerAddress> workers, std::chrono::milliseconds timeout)
-    : transport_(transport), workers_(std::move(workers)), timeout_(timeout), upload_id_(EncodeHex(GenerateRandomBytes(16))) {}
+FileUpload::FileUpload(Transport& transport, std::vector<WorkerAddress> workers,
+                       std::chrono::milliseconds timeout)
+    : transport_(transport),
+      workers_(std::move(workers)),
+      timeout_(timeout),
+      upload_id_(EncodeHex(GenerateRandomBytes(16))) {}
 
 FileUpload::~FileUpload() {
   for (const WorkerAddress& worker : workers_) {
@@ -38,10 +42,13 @@ std::vector<SourceLocation> FileUpload::UploadFiles(const std::vector<std::strin
   std::set<std::filesystem::path> canonical_paths;
   for (const std::string& path : paths) {
     if (!std::filesystem::is_regular_file(path)) throw UserError(path + " is not a file");
-    if (!canonical_paths.insert(std::filesystem::canonical(path)).second) throw UserError(path + " is listed twice");
+    if (!canonical_paths.insert(std::filesystem::canonical(path)).second)
+      throw UserError(path + " is listed twice");
   }
   std::vector<SourceLocation> locations(paths.size());
-  RunInParallel(paths.size(), [&](size_t index) { locations[index] = UploadFile(paths[index], index); }, kMaxConcurrentFiles);
+  RunInParallel(
+      paths.size(), [&](size_t index) { locations[index] = UploadFile(paths[index], index); },
+      kMaxConcurrentFiles);
   return locations;
 }
 
@@ -57,7 +64,8 @@ SourceLocation FileUpload::UploadFile(const std::string& path, size_t file_index
     message.header = chunk;
     chunk.offset += message.payload.size();
     location.path = ConvertBody<std::string>(
-        transport_.Call(GetEndpoint(location.worker), kUploadChunk, std::move(message), {.timeout = timeout_}).header);
+        transport_.Call(GetEndpoint(location.worker), kUploadChunk, std::move(message), {.timeout = timeout_})
+            .header);
   }
   return location;
 }

@@ -5,9 +5,10 @@
 namespace tercet {
 
 void ServeNodeDescription(Transport& transport, const Federation& federation) {
-  ServeMethod(transport, kDescribeNode, [policy_hash = federation.policy_hash](const std::string& /*filler*/) {
-    return NodeDescription{TERCET_VERSION, policy_hash};
-  });
+  ServeMethod(transport, kDescribeNode,
+              [policy_hash = federation.policy_hash](const std::string& /*filler*/) {
+                return NodeDescription{TERCET_VERSION, policy_hash};
+              });
 }
 
 std::vector<EgressRow> ReadEgressRows(Transport& transport) {

@@ -16,7 +16,8 @@ std::shared_ptr<const BatchPlan> PlanCache::CompilePlan(const CompileInput& inpu
   const std::string input_hash = ComputeSha256(EncodeBody(input).payload.GetBytes());
   std::promise<std::shared_ptr<const BatchPlan>> promise;
   std::unique_lock lock(mutex_);
-  if (const auto entry = std::ranges::find(entries_, input_hash, &Entry::input_hash); entry != entries_.end()) {
+  if (const auto entry = std::ranges::find(entries_, input_hash, &Entry::input_hash);
+      entry != entries_.end()) {
     const auto plan = entry->plan;
     lock.unlock();
     return plan.get();

@@ -19,7 +19,8 @@ constexpr size_t kMaxQueryNameBytes = 200;
 }  // namespace
 
 bool CanPublish(const TableDefinition& table, const std::string& organization) {
-  return table.is_public ? table.publisher == organization : std::ranges::count(table.owners, organization) > 0;
+  return table.is_public ? table.publisher == organization
+                         : std::ranges::count(table.owners, organization) > 0;
 }
 
 const TableDefinition& GetTableToPublish(const Federation& federation, const std::string& table,
@@ -47,20 +48,24 @@ std::string ResolveRecipient(const Federation& federation, const std::string& re
 
 void ValidateBatchId(const std::string& batch_id) {
   if (IsIdentifier(batch_id)) return;
-  throw UserError("a batch ID has 1 to 128 letters, digits, dots, hyphens and underscores, and starts with no dot");
+  throw UserError(
+      "a batch ID has 1 to 128 letters, digits, dots, hyphens and underscores, and starts with no dot");
 }
 
 void ValidateQueryName(const std::string& name) {
   const auto is_forbidden = [](unsigned char character) { return character < ' ' || character == '/'; };
-  if (name.empty() || name.size() > kMaxQueryNameBytes || std::ranges::any_of(name, is_forbidden) || !IsValidUtf8(name)) {
-    throw UserError(std::format("a query name has 1 to {} bytes of UTF-8, without slashes or control characters",
-                                kMaxQueryNameBytes));
+  if (name.empty() || name.size() > kMaxQueryNameBytes || std::ranges::any_of(name, is_forbidden) ||
+      !IsValidUtf8(name)) {
+    throw UserError(
+        std::format("a query name has 1 to {} bytes of UTF-8, without slashes or control characters",
+                    kMaxQueryNameBytes));
   }
 }
 
 void ValidateQueries(const std::vector<QueryText>& queries) {
   if (queries.empty() || queries.size() > kMaxBatchQueryCount) {
-    throw UserError(std::format("the request has {} queries; expected 1 to {}", queries.size(), kMaxBatchQueryCount));
+    throw UserError(
+        std::format("the request has {} queries; expected 1 to {}", queries.size(), kMaxBatchQueryCount));
   }
   std::set<std::string> names;
   size_t byte_count = 0;
@@ -72,7 +77,8 @@ void ValidateQueries(const std::vector<QueryText>& queries) {
     byte_count += query.sql.size();
   }
   if (byte_count > kMaxBatchSqlBytes) {
-    throw UserError(std::format("the queries have {} bytes of SQL; the limit is {}", byte_count, kMaxBatchSqlBytes));
+    throw UserError(
+        std::format("the queries have {} bytes of SQL; the limit is {}", byte_count, kMaxBatchSqlBytes));
   }
 }
 

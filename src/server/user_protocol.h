@@ -83,16 +83,22 @@ inline constexpr MessageType kUploadChunk = MakeOwnerMessageType("user.upload_ch
 inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeOwnerMessageType("user.remove_upload")};
 
 // To the coordinator. All but kDiagnose throw EnvironmentError until it has caught up.
-inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{MakeUserMessageType("user.list_workers")};
-inline constexpr Method<SnapshotImport, AddedSnapshot> kAddSnapshot{MakeOwnerMessageType("user.add_snapshot")};
-inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{MakeUserMessageType("user.list_snapshots")};
+inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{
+    MakeUserMessageType("user.list_workers")};
+inline constexpr Method<SnapshotImport, AddedSnapshot> kAddSnapshot{
+    MakeOwnerMessageType("user.add_snapshot")};
+inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{
+    MakeUserMessageType("user.list_snapshots")};
 inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeOwnerMessageType("user.drop_snapshot")};
 inline constexpr Method<CatalogRequest, CatalogContent> kGetCatalog{MakeUserMessageType("user.get_catalog")};
-inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{MakeOwnerMessageType("user.approve")};
-inline constexpr Method<RevocationRequest, NoBody> kRevoke{MakeOwnerMessageType("user.revoke")};
+inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
+    MakeOwnerMessageType("user.approve")};
+inline constexpr Method<RevocationRequest, std::vector<std::string>> kRevoke{
+    MakeOwnerMessageType("user.revoke")};
 inline constexpr Method<BatchRequest, BatchStatus> kSubmit{MakeUserMessageType("user.submit")};
 inline constexpr Method<StatusRequest, BatchStatus> kGetStatus{MakeUserMessageType("user.get_status")};
-inline constexpr Method<NoBody, std::vector<BatchStatus>> kListBatches{MakeUserMessageType("user.list_batches")};
+inline constexpr Method<NoBody, std::vector<BatchStatus>> kListBatches{
+    MakeUserMessageType("user.list_batches")};
 inline constexpr Method<CancelRequest, BatchStatus> kCancel{MakeUserMessageType("user.cancel")};
 inline constexpr Method<FetchRequest, RowSet> kFetch{MakeUserMessageType("user.fetch")};
 inline constexpr Method<NoBody, AuditReport> kAudit{MakeOwnerMessageType("user.audit")};

@@ -67,23 +67,32 @@ struct StorageInventory {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageInventory, snapshot_ids, segment_ids)
 
 // The request is a glob pattern.
-inline constexpr Method<std::string, std::vector<MatchedFile>> kMatchFiles{MakeWorkerMessageType("worker.match_files")};
-inline constexpr Method<InspectRequest, SourceFile> kInspectFile{MakeWorkerMessageType("worker.inspect_file")};
+inline constexpr Method<std::string, std::vector<MatchedFile>> kMatchFiles{
+    MakeWorkerMessageType("worker.match_files")};
+inline constexpr Method<InspectRequest, SourceFile> kInspectFile{
+    MakeWorkerMessageType("worker.inspect_file")};
 // Whether all of these source files still exist.
-inline constexpr Method<std::vector<std::string>, bool> kCheckFiles{MakeWorkerMessageType("worker.check_files")};
-inline constexpr Method<PublicTableRequest, std::vector<SqlRow>> kReadPublicTable{MakeWorkerMessageType("worker.read_public_table")};
+inline constexpr Method<std::vector<std::string>, bool> kCheckFiles{
+    MakeWorkerMessageType("worker.check_files")};
+inline constexpr Method<PublicTableRequest, std::vector<SqlRow>> kReadPublicTable{
+    MakeWorkerMessageType("worker.read_public_table")};
 
 // Both return once the worker has synced its copy.
 inline constexpr Method<SegmentCopy, NoBody> kStoreSegment{MakeWorkerMessageType("worker.store_segment")};
-inline constexpr Method<SegmentList, NoBody> kStoreSegmentList{MakeWorkerMessageType("worker.store_segment_list")};
+inline constexpr Method<SegmentList, NoBody> kStoreSegmentList{
+    MakeWorkerMessageType("worker.store_segment_list")};
 // From a snapshot ID to SegmentList::text.
-inline constexpr Method<std::string, std::string> kReadSegmentList{MakeWorkerMessageType("worker.read_segment_list")};
-inline constexpr Method<NoBody, StorageInventory> kGetInventory{MakeWorkerMessageType("worker.get_inventory")};
-inline constexpr Method<StorageInventory, NoBody> kRemoveStoredItems{MakeWorkerMessageType("worker.remove_items")};
+inline constexpr Method<std::string, std::string> kReadSegmentList{
+    MakeWorkerMessageType("worker.read_segment_list")};
+inline constexpr Method<NoBody, StorageInventory> kGetInventory{
+    MakeWorkerMessageType("worker.get_inventory")};
+inline constexpr Method<StorageInventory, NoBody> kRemoveStoredItems{
+    MakeWorkerMessageType("worker.remove_items")};
 
 // Fills the worker's PlanCache.
 inline constexpr Method<CompileInput, NoBody> kPrecompilePlan{MakeWorkerMessageType("worker.precompile")};
-inline constexpr Method<NoBody, std::vector<EgressRow>> kReadLedger{MakeWorkerMessageType("worker.read_ledger")};
+inline constexpr Method<NoBody, std::vector<EgressRow>> kReadLedger{
+    MakeWorkerMessageType("worker.read_ledger")};
 
 struct NodeDescription {
   std::string program_version;
@@ -92,9 +101,10 @@ struct NodeDescription {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeDescription, program_version, policy_hash)
 
 // Also between coordinators. The request is filler that measures the link's bandwidth.
-inline constexpr Method<std::string, NodeDescription> kDescribeNode{{.name = "node.describe",
-                                                                     .sender_roles = {Role::kCoordinator},
-                                                                     .request_class = EgressClass::kControl,
-                                                                     .response_class = EgressClass::kControl}};
+inline constexpr Method<std::string, NodeDescription> kDescribeNode{
+    {.name = "node.describe",
+     .sender_roles = {Role::kCoordinator},
+     .request_class = EgressClass::kControl,
+     .response_class = EgressClass::kControl}};
 
 }  // namespace tercet

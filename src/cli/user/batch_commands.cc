@@ -32,17 +32,20 @@ void PrintStatus(const BatchStatus& status, const BatchOptions& options) {
 }
 
 bool HasUnansweredQuery(const BatchStatus& status) {
-  return std::ranges::any_of(status.queries, [](const QueryStatus& query) { return query.error.has_value(); });
+  return std::ranges::any_of(status.queries,
+                             [](const QueryStatus& query) { return query.error.has_value(); });
 }
 
 BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
-  return client.Submit({batch_id, ReadQueryFiles(options.query_paths), options.recipient, ResolveVersions(client, options.versions)});
+  return client.Submit({batch_id, ReadQueryFiles(options.query_paths), options.recipient,
+                        ResolveVersions(client, options.versions)});
 }
 
 void RunSubmit(const BatchOptions& options) {
   const BatchStatus status = SubmitBatch(*options.client.MakeClient(), options, options.batch_id);
   PrintStatus(status, options);
-  if (std::ranges::count(status.queries, QueryState::kRefused, &QueryStatus::state) > 0) throw CLI::RuntimeError(kExitFailure);
+  if (std::ranges::count(status.queries, QueryState::kRefused, &QueryStatus::state) > 0)
+    throw CLI::RuntimeError(kExitFailure);
 }
 
 void RunStatus(const BatchOptions& options) {
@@ -52,7 +55,8 @@ void RunStatus(const BatchOptions& options) {
     std::cout << (options.format == "json" ? FormatJson(statuses) : FormatBatchList(statuses));
     return;
   }
-  const BatchStatus status = options.waits ? WaitWithProgress(*client, options.batch_id) : client->GetStatus(options.batch_id);
+  const BatchStatus status =
+      options.waits ? WaitWithProgress(*client, options.batch_id) : client->GetStatus(options.batch_id);
   PrintStatus(status, options);
   if (options.waits && HasUnansweredQuery(status)) throw CLI::RuntimeError(kExitFailure);
 }
@@ -63,24 +67,31 @@ void RunCancel(const BatchOptions& options) {
 
 void RunFetch(const BatchOptions& options) {
   const std::unique_ptr<Client> client = options.client.MakeClient();
-  const BatchStatus status = options.waits ? WaitWithProgress(*client, options.batch_id) : client->GetStatus(options.batch_id);
-  if (!WriteBatchAnswers(*client, status, options.query_names, options.answers)) throw CLI::RuntimeError(kExitFailure);
+  const BatchStatus status =
+      options.waits ? WaitWithProgress(*client, options.batch_id) : client->GetStatus(options.batch_id);
+  if (!WriteBatchAnswers(*client, status, options.query_names, options.answers))
+    throw CLI::RuntimeError(kExitFailure);
 }
 
 void RunBatch(const BatchOptions& options) {
   ValidateAnswerOptions(options.answers, options.query_paths.size());
   const std::unique_ptr<Client> client = options.client.MakeClient();
-  const std::string batch_id = options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
+  const std::string batch_id =
+      options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
   std::cerr << std::format("submitting batch {}\n", batch_id);
   SubmitBatch(*client, options, batch_id);
-  if (!WriteBatchAnswers(*client, WaitWithProgress(*client, batch_id), {}, options.answers)) throw CLI::RuntimeError(kExitFailure);
+  if (!WriteBatchAnswers(*client, WaitWithProgress(*client, batch_id), {}, options.answers))
+    throw CLI::RuntimeError(kExitFailure);
 }
 
 CLI::Option& AddSubmissionOptions(CLI::App& command, BatchOptions& options) {
   AddQueryFilesArgument(command, options.query_paths);
   AddRecipientOption(command, options.recipient);
   AddSnapshotOption(command, options.versions);
-  return *command.add_option("--batch-id", options.batch_id, "Names the batch; repeating it returns the same batch")->type_name("ID");
+  return *command
+              .add_option("--batch-id", options.batch_id,
+                          "Names the batch; repeating it returns the same batch")
+              ->type_name("ID");
 }
 
 void AddQuerySelection(CLI::App& command, BatchOptions& options) {
@@ -91,27 +102,35 @@ void AddQuerySelection(CLI::App& command, BatchOptions& options) {
 void AddAnswerOptions(CLI::App& command, AnswerOptions& options) {
   command.add_option("--format", options.format, "Default: csv with --output-directory, else table")
       ->check(CLI::IsMember({"table", "csv", "json", "parquet"}));
-  command.add_option("-o,--output-directory", options.output_directory, "Write one file per answer, and BATCH.provenance.json")
+  command
+      .add_option("-o,--output-directory", options.output_directory,
+                  "Write one file per answer, and BATCH.provenance.json")
       ->type_name("DIRECTORY");
 }
 
 void AddSubmitCommand(CLI::App& app) {
-  auto [command, options] = AddClientCommand(app, "submit", "Submit queries as one batch, and return once it is durably accepted", RunSubmit);
+  auto [command, options] = AddClientCommand(
+      app, "submit", "Submit queries as one batch, and return once it is durably accepted", RunSubmit);
   command.footer("Exits with 1 if a query is refused; the others run.");
   AddSubmissionOptions(command, options).required();
   AddReportFormatOption(command, options.format);
 }
 
 void AddStatusCommand(CLI::App& app) {
-  auto [command, options] = AddClientCommand(app, "status", "Show a batch's progress and what it is waiting for", RunStatus);
+  auto [command, options] =
+      AddClientCommand(app, "status", "Show a batch's progress and what it is waiting for", RunStatus);
   command.get_option("--timeout")->default_val(kStatusTimeoutSeconds);
   CLI::Option* batch_id = command.add_option("batch-id", options.batch_id, "Default: list all batches");
-  command.add_flag("--wait", options.waits, "Wait for every outcome; exit with 1 unless all queries are released")->needs(batch_id);
+  command
+      .add_flag("--wait", options.waits,
+                "Wait for every outcome; exit with 1 unless all queries are released")
+      ->needs(batch_id);
   AddReportFormatOption(command, options.format);
 }
 
 void AddCancelCommand(CLI::App& app) {
-  auto [command, options] = AddClientCommand(app, "cancel", "Cancel the queries of a batch that have no outcome yet", RunCancel);
+  auto [command, options] =
+      AddClientCommand(app, "cancel", "Cancel the queries of a batch that have no outcome yet", RunCancel);
   command.footer("Users of the submitter and of the recipient may cancel. Prints the resulting status.");
   AddQuerySelection(command, options);
   AddReportFormatOption(command, options.format);
@@ -126,8 +145,11 @@ void AddFetchCommand(CLI::App& app) {
 }
 
 void AddRunCommand(CLI::App& app) {
-  auto [command, options] = AddClientCommand(app, "run", "Submit queries, show their progress, and fetch the answers", RunBatch);
-  command.footer("The default batch ID is random. Ctrl-C leaves the batch running.\nExits with 1 unless every query is released.");
+  auto [command, options] =
+      AddClientCommand(app, "run", "Submit queries, show their progress, and fetch the answers", RunBatch);
+  command.footer(
+      "The default batch ID is random. Ctrl-C leaves the batch running.\nExits with 1 unless every query is "
+      "released.");
   AddSubmissionOptions(command, options);
   AddAnswerOptions(command, options.answers);
 }

@@ -28,23 +28,28 @@ size_t CountQueries(const BatchStatus& status, QueryState state) {
 // "28 released, 2 refused"
 std::string SummarizeStates(const BatchStatus& status) {
   std::vector<std::string> counts;
-  for (const QueryState state : {QueryState::kRunning, QueryState::kReleased, QueryState::kRefused, QueryState::kFailed, QueryState::kCancelled}) {
-    if (const size_t count = CountQueries(status, state)) counts.push_back(std::format("{} {}", count, FormatQueryState(state)));
+  for (const QueryState state : {QueryState::kRunning, QueryState::kReleased, QueryState::kRefused,
+                                 QueryState::kFailed, QueryState::kCancelled}) {
+    if (const size_t count = CountQueries(status, state))
+      counts.push_back(std::format("{} {}", count, FormatQueryState(state)));
   }
   return fmt::format("{}", fmt::join(counts, ", "));
 }
 
 std::string FormatDelays(const BatchStatus& status) {
   std::string text;
-  for (const std::string& reason : status.waiting_for) text += std::format("waiting for {}\n", EscapeControlCharacters(reason));
+  for (const std::string& reason : status.waiting_for)
+    text += std::format("waiting for {}\n", EscapeControlCharacters(reason));
   return text;
 }
 
 std::string FormatProgressBar(const BatchStatus& status, Clock::duration elapsed_time) {
-  const double fraction = std::min(1.0, static_cast<double>(status.finished_task_count) / static_cast<double>(std::max<uint64_t>(status.task_count, 1)));
+  const double fraction = std::min(1.0, static_cast<double>(status.finished_task_count) /
+                                            static_cast<double>(std::max<uint64_t>(status.task_count, 1)));
   const double seconds = std::chrono::duration<double>(elapsed_time).count();
-  std::string line = std::format("[{:<{}}] {:3.0f}%  {:.0f} s", std::string(static_cast<size_t>(fraction * kBarWidth), '#'),
-                                 kBarWidth, fraction * 100, seconds);
+  std::string line =
+      std::format("[{:<{}}] {:3.0f}%  {:.0f} s", std::string(static_cast<size_t>(fraction * kBarWidth), '#'),
+                  kBarWidth, fraction * 100, seconds);
   if (fraction > 0) line += std::format(", about {:.0f} s left", seconds * (1 - fraction) / fraction);
   return line + "  " + SummarizeStates(status);
 }
@@ -54,17 +59,22 @@ std::string GetFormatName(const AnswerOptions& options) {
   return options.output_directory.empty() ? "table" : "csv";
 }
 
-void WriteOneAnswer(const RowSet& answer, const std::string& name, const AnswerOptions& options, bool has_heading) {
-  static const std::map<std::string, AnswerFormat> kFormats = {{"table", AnswerFormat::kTable}, {"csv", AnswerFormat::kCsv},
-                                                               {"json", AnswerFormat::kJson}, {"parquet", AnswerFormat::kParquet}};
+void WriteOneAnswer(const RowSet& answer, const std::string& name, const AnswerOptions& options,
+                    bool has_heading) {
+  static const std::map<std::string, AnswerFormat> kFormats = {{"table", AnswerFormat::kTable},
+                                                               {"csv", AnswerFormat::kCsv},
+                                                               {"json", AnswerFormat::kJson},
+                                                               {"parquet", AnswerFormat::kParquet}};
   const std::string format = GetFormatName(options);
   if (!options.output_directory.empty()) {
     ValidateQueryName(name);  // another organization may have chosen it
-    const std::filesystem::path path = options.output_directory / (name + "." + (format == "table" ? "txt" : format));
+    const std::filesystem::path path =
+        options.output_directory / (name + "." + (format == "table" ? "txt" : format));
     WriteAnswer(answer, kFormats.at(format), path);
     std::cout << std::format("{}: {} rows\n", path.string(), answer.rows.size());
   } else if (has_heading) {
-    std::cout << std::format("== {} ==\n{}\n", EscapeControlCharacters(name), FormatAnswer(answer, kFormats.at(format)));
+    std::cout << std::format("== {} ==\n{}\n", EscapeControlCharacters(name),
+                             FormatAnswer(answer, kFormats.at(format)));
   } else {
     std::cout << FormatAnswer(answer, kFormats.at(format));
   }
@@ -73,9 +83,10 @@ void WriteOneAnswer(const RowSet& answer, const std::string& name, const AnswerO
 }  // namespace
 
 std::string FormatBatchStatus(const BatchStatus& status) {
-  std::string text = std::format("batch {} (log entry {}, recipient {}): {}\n", status.batch_id, status.log_index,
-                                 status.recipient, SummarizeStates(status));
-  if (status.task_count > 0) text += std::format("{} of {} tasks finished\n", status.finished_task_count, status.task_count);
+  std::string text = std::format("batch {} (log entry {}, recipient {}): {}\n", status.batch_id,
+                                 status.log_index, status.recipient, SummarizeStates(status));
+  if (status.task_count > 0)
+    text += std::format("{} of {} tasks finished\n", status.finished_task_count, status.task_count);
   TextTable table{{{"query"}, {"status"}, {"shared rows", true}, {"rounds", true}}};
   std::string errors;
   for (const QueryStatus& query : status.queries) {
@@ -83,13 +94,16 @@ std::string FormatBatchStatus(const BatchStatus& status) {
                           query.rounds == 0 ? "" : std::to_string(query.rounds)});
     if (query.error) errors += std::format("{}: {}\n", query.name, *query.error);
   }
-  return EscapeControlCharacters(text + FormatDelays(status) + "\n" + FormatTextTable(table) + (errors.empty() ? "" : "\n" + errors), "\n");
+  return EscapeControlCharacters(
+      text + FormatDelays(status) + "\n" + FormatTextTable(table) + (errors.empty() ? "" : "\n" + errors),
+      "\n");
 }
 
 std::string FormatBatchList(const std::vector<BatchStatus>& statuses) {
   TextTable table{{{"batch"}, {"log entry", true}, {"recipient"}, {"queries"}}};
   for (const BatchStatus& status : statuses) {
-    table.rows.push_back({status.batch_id, std::to_string(status.log_index), status.recipient, SummarizeStates(status)});
+    table.rows.push_back(
+        {status.batch_id, std::to_string(status.log_index), status.recipient, SummarizeStates(status)});
   }
   return FormatTextTable(table);
 }
@@ -101,7 +115,8 @@ BatchStatus WaitWithProgress(Client& client, const std::string& batch_id) {
   std::string reported_delays;
   BatchStatus final_status = client.WaitForBatch(batch_id, [&](const BatchStatus& status) {
     std::cerr << clear_line;
-    if (const std::string delays = FormatDelays(status); delays != std::exchange(reported_delays, delays)) std::cerr << delays;
+    if (const std::string delays = FormatDelays(status); delays != std::exchange(reported_delays, delays))
+      std::cerr << delays;
     if (is_terminal) std::cerr << FormatProgressBar(status, Clock::now() - start_time);
   });
   std::cerr << clear_line;
@@ -111,7 +126,8 @@ BatchStatus WaitWithProgress(Client& client, const std::string& batch_id) {
 void ValidateAnswerOptions(const AnswerOptions& options, size_t query_count) {
   if (!options.output_directory.empty()) return;
   if (query_count > 1 && GetFormatName(options) != "table") {
-    throw UserError(std::format("{} answers do not fit in one {} stream; pass --output-directory", query_count, options.format));
+    throw UserError(std::format("{} answers do not fit in one {} stream; pass --output-directory",
+                                query_count, options.format));
   }
   if (options.format == "parquet" && isatty(STDOUT_FILENO) != 0) {
     throw UserError("Parquet is binary; redirect standard output or pass --output-directory");
@@ -135,7 +151,9 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   }
   if (!options.output_directory.empty() && answer_count > 0) {
     ValidateBatchId(status.batch_id);
-    WriteFileAtomically(std::filesystem::absolute(options.output_directory / (status.batch_id + ".provenance.json")), FormatJson(status));
+    WriteFileAtomically(
+        std::filesystem::absolute(options.output_directory / (status.batch_id + ".provenance.json")),
+        FormatJson(status));
   }
   return answer_count == query_names.size();
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <nlohmann/json.hpp>
 
 #include "common/error.h"
 
@@ -9,7 +10,8 @@ namespace tercet {
 
 std::filesystem::path ClientOptions::GetConfigPath() const {
   if (organization.empty()) return config_path;
-  return std::filesystem::absolute(config_path).parent_path().parent_path() / organization / config_path.filename();
+  return std::filesystem::absolute(config_path).parent_path().parent_path() / organization /
+         config_path.filename();
 }
 
 std::unique_ptr<Client> ClientOptions::MakeClient() const {
@@ -19,31 +21,46 @@ std::unique_ptr<Client> ClientOptions::MakeClient() const {
 void AddClientOptions(CLI::App& command, ClientOptions& options) {
   const std::string group = "Connection";
   command.add_option("--config", options.config_path, "The user's configuration file")
-      ->envname("TERCET_CONFIG")->type_name("FILE")->required()->group(group);
-  command.add_option("--as", options.organization, "In a `tercet dev` federation: act as the user of this organization")
-      ->type_name("ORGANIZATION")->group(group);
+      ->envname("TERCET_CONFIG")
+      ->type_name("FILE")
+      ->required()
+      ->group(group);
+  command
+      .add_option("--as", options.organization,
+                  "In a `tercet dev` federation: act as the user of this organization")
+      ->type_name("ORGANIZATION")
+      ->group(group);
   command.add_option("--timeout", options.timeout_seconds, "Retry for this long while a node is unavailable")
-      ->type_name("SECONDS")->check(CLI::PositiveNumber.description(""))->capture_default_str()->group(group);
+      ->type_name("SECONDS")
+      ->check(CLI::PositiveNumber.description(""))
+      ->capture_default_str()
+      ->group(group);
 }
 
 void AddQueryFilesArgument(CLI::App& command, std::vector<std::filesystem::path>& paths) {
   command.add_option("queries", paths, "Files with one SELECT each; a query is named after its file")
-      ->type_name("QUERY.sql")->required();
+      ->type_name("QUERY.sql")
+      ->required();
 }
 
 void AddRecipientOption(CLI::App& command, std::string& recipient) {
-  command.add_option("--recipient", recipient, "Who receives the answers; default: the federation's first recipient")
+  command
+      .add_option("--recipient", recipient,
+                  "Who receives the answers; default: the federation's first recipient")
       ->type_name("ORGANIZATION");
 }
 
 void AddReportFormatOption(CLI::App& command, std::string& format) {
   format = "text";
-  command.add_option("--format", format, "Output format")->check(CLI::IsMember({"text", "json"}))->capture_default_str();
+  command.add_option("--format", format, "Output format")
+      ->check(CLI::IsMember({"text", "json"}))
+      ->capture_default_str();
 }
 
 void AddSnapshotOption(CLI::App& command, std::vector<uint64_t>& versions) {
   command.add_option("--snapshot", versions, "Read this snapshot instead of its owner's latest; repeatable")
-      ->type_name("VERSION")->allow_extra_args(false);
+      ->type_name("VERSION")
+      ->allow_extra_args(false);
 }
 
 SnapshotVersions ResolveVersions(Client& client, const std::vector<uint64_t>& versions) {
@@ -52,12 +69,18 @@ SnapshotVersions ResolveVersions(Client& client, const std::vector<uint64_t>& ve
   const std::vector<SnapshotInfo> snapshots = client.ListSnapshots();
   for (const uint64_t version : versions) {
     const auto snapshot = std::ranges::find(snapshots, version, &SnapshotInfo::version);
-    if (snapshot == snapshots.end()) throw UserError(std::format("there is no snapshot {}; see `tercet snapshot list`", version));
+    if (snapshot == snapshots.end())
+      throw UserError(std::format("there is no snapshot {}; see `tercet snapshot list`", version));
     if (!resolved[snapshot->table].emplace(snapshot->owner, version).second) {
-      throw UserError(std::format("--snapshot names two versions of table {} at {}", snapshot->table, snapshot->owner));
+      throw UserError(
+          std::format("--snapshot names two versions of table {} at {}", snapshot->table, snapshot->owner));
     }
   }
   return resolved;
+}
+
+std::string FormatJson(const nlohmann::json& document) {
+  return document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
 }
 
 }  // namespace tercet

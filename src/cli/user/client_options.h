@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,9 @@ void AddReportFormatOption(CLI::App& command, std::string& format);
 // Adds --snapshot, and ResolveVersions looks up the table and owner of each value.
 void AddSnapshotOption(CLI::App& command, std::vector<uint64_t>& versions);
 SnapshotVersions ResolveVersions(Client& client, const std::vector<uint64_t>& versions);
+
+// Indented, with a final newline.
+std::string FormatJson(const nlohmann::json& document);
 
 // Adds a subcommand that calls `run` with the returned options, for which the caller adds the flags.
 template <typename Options>

@@ -41,8 +41,9 @@ void RunAudit(const InspectionOptions& options) {
   if (options.format == "json") {
     std::cout << FormatJson(report);
   } else {
-    std::cout << std::format("verified the hashes and signatures of {} log entries; the last hash is {}\n\n{}",
-                             report.entry_count, report.last_hash, FormatEgressTable(report.egress));
+    std::cout << std::format(
+        "verified the hashes and signatures of {} log entries; the last hash is {}\n\n{}", report.entry_count,
+        report.last_hash, FormatEgressTable(report.egress));
   }
   for (const std::string& node : report.unreachable_nodes) {
     std::cerr << std::format("error: worker {} is unreachable, so its ledger is missing\n", node);
@@ -55,7 +56,8 @@ std::vector<Diagnosis> CollectDiagnoses(const ClientOptions& options) {
   std::string subject = "configuration";
   try {
     const std::unique_ptr<Client> client = options.MakeClient();
-    diagnoses.push_back({std::exchange(subject, "coordinator"), true, "the federation file, certificate and key agree"});
+    diagnoses.push_back(
+        {std::exchange(subject, "coordinator"), true, "the federation file, certificate and key agree"});
     std::ranges::move(client->Diagnose(), std::back_inserter(diagnoses));
   } catch (const std::runtime_error& error) {
     diagnoses.push_back({subject, false, error.what()});
@@ -76,12 +78,14 @@ void RunDoctor(const InspectionOptions& options) {
 }  // namespace
 
 void AddInspectionCommands(CLI::App& app) {
-  auto [audit, audit_options] = AddClientCommand(app, "audit", "Verify the log, and list what left this organization", RunAudit);
+  auto [audit, audit_options] =
+      AddClientCommand(app, "audit", "Verify the log, and list what left this organization", RunAudit);
   audit.footer("Exits with 1 if the log fails verification, and with 3 if a worker's ledger is missing.");
   audit.add_option("batch-id", audit_options.batch_id, "List only this batch");
   AddReportFormatOption(audit, audit_options.format);
 
-  auto [doctor, doctor_options] = AddClientCommand(app, "doctor", "Check certificates, versions, the policy, reachability and link quality", RunDoctor);
+  auto [doctor, doctor_options] = AddClientCommand(
+      app, "doctor", "Check certificates, versions, the policy, reachability and link quality", RunDoctor);
   doctor.footer("Exits with 1 if a check fails.");
   AddReportFormatOption(doctor, doctor_options.format);
 }

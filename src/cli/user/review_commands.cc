@@ -28,7 +28,8 @@ void RunExplain(const ReviewOptions& options) {
   ValidateQueries(queries);
   const std::unique_ptr<Client> client = options.client.MakeClient();
   const Catalog catalog = client->GetCatalog(ResolveVersions(*client, options.versions));
-  const BatchPlan plan = CompileBatch(catalog, queries, {.recipient = ResolveRecipient(catalog.federation, options.recipient)});
+  const BatchPlan plan =
+      CompileBatch(catalog, queries, {.recipient = ResolveRecipient(catalog.federation, options.recipient)});
   std::cout << (options.format == "json" ? FormatPlanJson(catalog, plan) : FormatPlanText(catalog, plan));
   if (std::ranges::any_of(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); })) {
     throw CLI::RuntimeError(kExitFailure);
@@ -72,15 +73,18 @@ void RunApprove(const ReviewOptions& options) {
 
 void RunRevoke(const ReviewOptions& options) {
   const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
-  const std::vector<std::string> unapproved_names = options.client.MakeClient()->Revoke(queries, options.recipient);
+  const std::vector<std::string> unapproved_names =
+      options.client.MakeClient()->Revoke(queries, options.recipient);
   for (const QueryText& query : queries) {
     const bool was_approved = std::ranges::count(unapproved_names, query.name) == 0;
-    std::cout << std::format("{}: {}\n", query.name, was_approved ? "revoked" : "this text has no approval for this recipient");
+    std::cout << std::format("{}: {}\n", query.name,
+                             was_approved ? "revoked" : "this text has no approval for this recipient");
   }
   if (!unapproved_names.empty()) throw CLI::RuntimeError(kExitFailure);
 }
 
-std::pair<CLI::App&, ReviewOptions&> AddReviewCommand(CLI::App& app, const std::string& name, const std::string& description,
+std::pair<CLI::App&, ReviewOptions&> AddReviewCommand(CLI::App& app, const std::string& name,
+                                                      const std::string& description,
                                                       void (*run)(const ReviewOptions&)) {
   auto [command, options] = AddClientCommand(app, name, description, run);
   AddQueryFilesArgument(command, options.query_paths);
@@ -89,17 +93,22 @@ std::pair<CLI::App&, ReviewOptions&> AddReviewCommand(CLI::App& app, const std::
 }
 
 void AddExplainCommand(CLI::App& app) {
-  auto [command, options] = AddReviewCommand(app, "explain", "Show the stages, methods and cost of queries, and who learns what", RunExplain);
+  auto [command, options] = AddReviewCommand(
+      app, "explain", "Show the stages, methods and cost of queries, and who learns what", RunExplain);
   command.footer("Runs nothing and needs no approval. Exits with 1 if a query would be refused.");
   AddSnapshotOption(command, options.versions);
   AddReportFormatOption(command, options.format);
 }
 
 void AddApproveCommand(CLI::App& app) {
-  auto [command, options] = AddReviewCommand(app, "approve", "Show what queries disclose, and approve them for this organization", RunApprove);
-  command.footer("An approval covers the exact text, the recipient and the policy, until it is revoked.\nExits with 1 if a query is refused; the others are approved.");
+  auto [command, options] = AddReviewCommand(
+      app, "approve", "Show what queries disclose, and approve them for this organization", RunApprove);
+  command.footer(
+      "An approval covers the exact text, the recipient and the policy, until it is revoked.\nExits with 1 "
+      "if a query is refused; the others are approved.");
   command.add_flag("--dry-run", options.is_dry_run, "Show the disclosures, and approve nothing");
-  command.add_flag("--pin-inputs", options.pins_inputs, "Approve only for the current snapshots of all inputs");
+  command.add_flag("--pin-inputs", options.pins_inputs,
+                   "Approve only for the current snapshots of all inputs");
   AddReportFormatOption(command, options.format);
 }
 

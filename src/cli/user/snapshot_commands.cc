@@ -60,7 +60,8 @@ void RunAdd(const AddOptions& options) {
   }
   const AddedSnapshot added = options.client.MakeClient()->AddSnapshot(request);
   std::cout << std::format("added snapshot {} of {}", added.info.version, added.info.table);
-  if (added.file_count > 0) std::cout << std::format(": {} rows from {} files", added.row_count, added.file_count);
+  if (added.file_count > 0)
+    std::cout << std::format(": {} rows from {} files", added.row_count, added.file_count);
   std::cout << std::format("; the published row bound is {}\n", added.info.manifest.row_bound);
 }
 
@@ -70,15 +71,17 @@ void RunList(const ListOptions& options) {
     std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) { return snapshot.table != options.table; });
   }
   if (options.format == "json") {
-    std::cout << nlohmann::json(snapshots).dump(2) << '\n';
+    std::cout << FormatJson(snapshots);
     return;
   }
-  TextTable table{{{"version", true}, {"table"}, {"owner"}, {"row bound", true}, {"added (UTC)"}, {"pinned"}}};
+  TextTable table{
+      {{"version", true}, {"table"}, {"owner"}, {"row bound", true}, {"added (UTC)"}, {"pinned"}}};
   for (const SnapshotInfo& snapshot : snapshots) {
-    table.rows.push_back({std::to_string(snapshot.version), snapshot.table, snapshot.owner,
-                          std::to_string(snapshot.manifest.row_bound),
-                          std::format("{:%F %T}", std::chrono::sys_seconds(std::chrono::seconds(snapshot.unix_time))),
-                          snapshot.is_pinned ? "yes" : "no"});
+    table.rows.push_back(
+        {std::to_string(snapshot.version), snapshot.table, snapshot.owner,
+         std::to_string(snapshot.manifest.row_bound),
+         std::format("{:%F %T}", std::chrono::sys_seconds(std::chrono::seconds(snapshot.unix_time))),
+         snapshot.is_pinned ? "yes" : "no"});
   }
   std::cout << FormatTextTable(table);
 }
@@ -92,24 +95,35 @@ void RunDrop(const DropOptions& options) {
 }
 
 void AddAddCommand(CLI::App& parent) {
-  auto [command, options] = AddClientCommand(parent, "add", "Validate files and store them as a new version of a table", RunAdd);
+  auto [command, options] =
+      AddClientCommand(parent, "add", "Validate files and store them as a new version of a table", RunAdd);
   command.footer("Add the public tables first: domains may refer to them. Invalid data stores nothing.");
   command.add_option("table", options.table, "A table that this organization owns or publishes")->required();
-  CLI::Option* paths = command.add_option("files", options.paths, "Parquet or CSV files, or directories of them")->type_name("PATH");
-  command.add_flag("--on-workers", options.is_on_workers, "The paths are glob patterns, which each worker expands below its import_directory");
+  CLI::Option* paths =
+      command.add_option("files", options.paths, "Parquet or CSV files, or directories of them")
+          ->type_name("PATH");
+  command.add_flag("--on-workers", options.is_on_workers,
+                   "The paths are glob patterns, which each worker expands below its import_directory");
   command.add_flag("--empty", options.is_empty, "Add a snapshot without rows")->excludes(paths);
-  command.add_option("--min-row-bound", options.min_row_bound, "Publish at least this row bound, to hide the table's size")->type_name("ROWS");
+  command
+      .add_option("--min-row-bound", options.min_row_bound,
+                  "Publish at least this row bound, to hide the table's size")
+      ->type_name("ROWS");
 }
 
 void AddListCommand(CLI::App& parent) {
-  auto [command, options] = AddClientCommand(parent, "list", "List the snapshots of all organizations", RunList);
+  auto [command, options] =
+      AddClientCommand(parent, "list", "List the snapshots of all organizations", RunList);
   command.add_option("table", options.table, "List only this table");
   AddReportFormatOption(command, options.format);
 }
 
 void AddDropCommand(CLI::App& parent) {
-  auto [command, options] = AddClientCommand(parent, "drop", "Delete snapshots that no unfinished batch reads", RunDrop);
-  command.add_option("versions", options.versions, "Versions of this organization's snapshots")->type_name("VERSION")->required();
+  auto [command, options] =
+      AddClientCommand(parent, "drop", "Delete snapshots that no unfinished batch reads", RunDrop);
+  command.add_option("versions", options.versions, "Versions of this organization's snapshots")
+      ->type_name("VERSION")
+      ->required();
 }
 
 }  // namespace

@@ -20,12 +20,14 @@ constexpr int kMaxAdmissionAttempts = 3;
 constexpr Method<BatchRecord, NoBody> kAnnounceBatch{
     {.name = "batch.announce", .sender_roles = {Role::kCoordinator}, .request_class = EgressClass::kControl}};
 
-void SendHint(const CoordinatorContext& context, const Endpoint& endpoint, const MessageType& type, const Message& message) {
+void SendHint(const CoordinatorContext& context, const Endpoint& endpoint, const MessageType& type,
+              const Message& message) {
   context.transport.CallAsync(endpoint, type, message, [](const std::exception_ptr&, const Message&) {},
                               {kCallTimeout, context.stop_token});
 }
 
-std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& context, const BatchRecord& batch) {
+std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& context,
+                                                    const BatchRecord& batch) {
   const CompileInput input = MakeCompileInput(context, batch);
   const Message message = EncodeBody(input);
   for (const WorkerAddress& worker : context.ListLiveWorkers()) {
@@ -34,20 +36,25 @@ std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& co
   return context.plan_cache.CompilePlan(input);
 }
 
-std::shared_ptr<const BatchPlan> CompileWithFederation(const CoordinatorContext& context, const BatchRecord& batch) {
+std::shared_ptr<const BatchPlan> CompileWithFederation(const CoordinatorContext& context,
+                                                       const BatchRecord& batch) {
   const Message message = EncodeBody(batch);
   for (const auto& [name, organization] : context.federation.organizations) {
-    if (name != context.organization) SendHint(context, context.GetCoordinatorEndpoint(name), kAnnounceBatch.type, message);
+    if (name != context.organization)
+      SendHint(context, context.GetCoordinatorEndpoint(name), kAnnounceBatch.type, message);
   }
   return CompileWithWorkers(context, batch);
 }
 
-std::optional<std::string> DescribeMissingApprovals(const CoordinatorContext& context, const BatchRecord& batch,
-                                                    const BatchQuery& query) {
-  const auto owners = context.log.ReadState([&](const LogState& state) { return state.ListMissingApprovals(batch, query); });
+std::optional<std::string> DescribeMissingApprovals(const CoordinatorContext& context,
+                                                    const BatchRecord& batch, const BatchQuery& query) {
+  const auto owners =
+      context.log.ReadState([&](const LogState& state) { return state.ListMissingApprovals(batch, query); });
   if (owners.empty()) return std::nullopt;
-  return fmt::format("not approved by {} for this text, recipient ({}), policy and input versions; each must run `tercet approve`",
-                     fmt::join(owners, ", "), batch.recipient);
+  return fmt::format(
+      "not approved by {} for this text, recipient ({}), policy and input versions; each must run `tercet "
+      "approve`",
+      fmt::join(owners, ", "), batch.recipient);
 }
 
 // Compiles the queries that are not refused yet. Returns false if it refused another one, so that the plan,
@@ -71,10 +78,12 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
 uint64_t SelectHashSeed(const CoordinatorContext& context) {
   uint64_t random_seed = 0;
   FillRandomBytes(std::as_writable_bytes(std::span(&random_seed, 1)));
-  return context.log.ReadState([](const LogState& state) { return state.GetHashSeed(); }).value_or(random_seed);
+  return context.log.ReadState([](const LogState& state) { return state.GetHashSeed(); })
+      .value_or(random_seed);
 }
 
-BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchRequest& request, const std::string& request_hash) {
+BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchRequest& request,
+                            const std::string& request_hash) {
   BatchRecord batch{.batch_id = request.batch_id,
                     .request_hash = request_hash,
                     .policy_hash = context.federation.policy_hash,
@@ -107,13 +116,15 @@ LoggedBatch AdmitBatch(const CoordinatorContext& context, const BatchRequest& us
   for (int attempt = 1;; ++attempt) {
     if (std::optional<LoggedBatch> batch = context.FindBatch(request.batch_id)) {
       if (batch->record->request_hash == request_hash) return std::move(*batch);
-      throw UserError(std::format("batch {} exists with other queries, recipient or versions; choose another batch ID",
-                                  request.batch_id));
+      throw UserError(
+          std::format("batch {} exists with other queries, recipient or versions; choose another batch ID",
+                      request.batch_id));
     }
     const BatchRecord record = MakeBatchRecord(context, request, request_hash);
     try {
       context.log.CommitRecord(record, kLogTimeout);
-      spdlog::info("event=batch_accepted batch={} query_count={}", record.batch_id, ListPlannedQueries(record).size());
+      spdlog::info("event=batch_accepted batch={} query_count={}", record.batch_id,
+                   ListPlannedQueries(record).size());
     } catch (const UserError&) {
       if (attempt == kMaxAdmissionAttempts) throw;
     }

@@ -9,7 +9,8 @@ namespace tercet {
 void ServeBatchAnnouncements(const CoordinatorContext& context);
 
 // Returns once the batch is in the log. Repeating a request returns the same batch; reusing its ID for other
-// content throws UserError. A query that cannot run is refused with its cause, and does not affect the others.
+// content throws UserError. A query that cannot run is refused with its cause, and does not affect the
+// others.
 LoggedBatch AdmitBatch(const CoordinatorContext& context, const BatchRequest& request);
 
 }  // namespace tercet

@@ -28,13 +28,16 @@ bool HasPartitionOverflow(const ClearColumn& output) {
 
 }  // namespace
 
-Answers::Answers(const CoordinatorContext& context) : context_(context), store_(context.state_directory / "answers") {}
+Answers::Answers(const CoordinatorContext& context)
+    : context_(context), store_(context.state_directory / "answers") {}
 
-bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const { return errors_.contains({batch.log_index, query}); }
+bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const {
+  return errors_.contains({batch.log_index, query});
+}
 
 void Answers::OpenCommittedOutputs() {
-  const std::vector<LoggedBatch> batches =
-      context_.ListBatches([&](const LoggedBatch& batch) { return batch.record->recipient == context_.organization; });
+  const std::vector<LoggedBatch> batches = context_.ListBatches(
+      [&](const LoggedBatch& batch) { return batch.record->recipient == context_.organization; });
   std::vector<std::pair<const LoggedBatch*, size_t>> outputs;
   for (const LoggedBatch& batch : batches) {
     const std::scoped_lock lock(mutex_);
@@ -51,7 +54,8 @@ void Answers::OpenCommittedOutputs() {
       error = loss.what();
     } catch (const std::exception& failure) {
       const std::scoped_lock lock(mutex_);
-      stall_reason_ = std::format("the release of {} ({})", batch->record->queries[query].name, failure.what());
+      stall_reason_ =
+          std::format("the release of {} ({})", batch->record->queries[query].name, failure.what());
       throw;
     }
     const std::scoped_lock lock(mutex_);
@@ -78,8 +82,9 @@ Answer Answers::OpenOutput(const LoggedBatch& batch, size_t query) const {
   RunInParallel(shares.size(), [&](size_t party) {
     const std::string& name = context_.federation.computing_parties[party];
     try {
-      SharedOutput output = CallMethod(context_.transport, context_.GetCoordinatorEndpoint(name), kReleaseOutput,
-                                       {batch.record->batch_id, query}, {kOutputTimeout, context_.stop_token});
+      SharedOutput output =
+          CallMethod(context_.transport, context_.GetCoordinatorEndpoint(name), kReleaseOutput,
+                     {batch.record->batch_id, query}, {kOutputTimeout, context_.stop_token});
       shares[party] = DeserializeShares(output.shares.bytes);
       if (party == 0) columns = std::move(output.columns);
     } catch (const EnvironmentError& error) {
@@ -88,8 +93,9 @@ Answer Answers::OpenOutput(const LoggedBatch& batch, size_t query) const {
   });
   const ClearColumn output = OpenShares(shares);
   // Before the failure is visible, so that a second submission gets another seed.
-  if (HasPartitionOverflow(output) &&
-      !context_.log.ReadState([&](const LogState& state) { return state.IsHashSeedRetired(batch.record->hash_seed); })) {
+  if (HasPartitionOverflow(output) && !context_.log.ReadState([&](const LogState& state) {
+        return state.IsHashSeedRetired(batch.record->hash_seed);
+      })) {
     context_.log.CommitRecord(OverflowRecord{batch.record->batch_id}, kLogTimeout);
   }
   return DecodeAnswer(columns, output);
@@ -121,12 +127,14 @@ void Answers::WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock
 RowSet Answers::FetchAnswer(const FetchRequest& request) {
   const LoggedBatch batch = context_.GetBatch(request.batch_id);
   if (batch.record->recipient != context_.organization) {
-    throw UserError(std::format("only users of {} may fetch the answers of batch {}", batch.record->recipient, request.batch_id));
+    throw UserError(std::format("only users of {} may fetch the answers of batch {}", batch.record->recipient,
+                                request.batch_id));
   }
   const size_t query = GetQueryIndex(*batch.record, request.query_name);
   const QueryOutcome& outcome = batch.outcomes[query];
   if (outcome.kind == QueryOutcome::Kind::kPending) {
-    throw UserError(std::format("{} is still running; see `tercet status {}`", request.query_name, request.batch_id));
+    throw UserError(
+        std::format("{} is still running; see `tercet status {}`", request.query_name, request.batch_id));
   }
   if (outcome.kind != QueryOutcome::Kind::kCommitted) {
     throw UserError(std::format("{} has no answer: {}", request.query_name, outcome.message));

@@ -1,5 +1,5 @@
-// The answers whose recipient is this organization. A stored answer is a cache of the committed output: opening
-// the same shares again gives the same rows, so losing it loses nothing (I12).
+// The answers whose recipient is this organization. A stored answer is a cache of the committed output:
+// opening the same shares again gives the same rows, so losing it loses nothing (I12).
 #pragma once
 
 #include <condition_variable>

@@ -21,7 +21,8 @@ void AddPlaceholderManifests(Catalog& catalog) {
   }
 }
 
-ApprovalReport MakeReport(const CoordinatorContext& context, const QueryPlan& plan, const SnapshotVersions& versions) {
+ApprovalReport MakeReport(const CoordinatorContext& context, const QueryPlan& plan,
+                          const SnapshotVersions& versions) {
   ApprovalReport report{.refusal = plan.refusal, .disclosures = plan.disclosures};
   for (const std::string& name : plan.tables) {
     const TableDefinition& table = context.federation.tables.at(name);
@@ -36,7 +37,8 @@ ApprovalReport MakeReport(const CoordinatorContext& context, const QueryPlan& pl
 std::optional<std::string> DescribeUnpinnableInput(const SnapshotVersions& inputs) {
   for (const auto& [table, parts] : inputs) {
     for (const auto& [owner, version] : parts) {
-      if (version == 0) return std::format("cannot pin the inputs: {} has no snapshot of table {}", owner, table);
+      if (version == 0)
+        return std::format("cannot pin the inputs: {} has no snapshot of table {}", owner, table);
     }
   }
   return std::nullopt;
@@ -44,9 +46,11 @@ std::optional<std::string> DescribeUnpinnableInput(const SnapshotVersions& input
 
 }  // namespace
 
-std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, const ApprovalRequest& request) {
+std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
+                                           const ApprovalRequest& request) {
   ValidateQueries(request.queries);
-  ApprovalRecord record{context.federation.policy_hash, ResolveRecipient(context.federation, request.recipient)};
+  ApprovalRecord record{context.federation.policy_hash,
+                        ResolveRecipient(context.federation, request.recipient)};
   context.log.CatchUp(kLogTimeout);
   const SnapshotVersions versions = SelectVersions(context);
   Catalog catalog = MakeCatalog(context.federation, LoadCatalogContent(context, versions));
@@ -61,17 +65,26 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, co
     report.recipient = record.recipient;
     if (request.pins_inputs && !report.refusal) report.refusal = DescribeUnpinnableInput(report.inputs);
     if (report.refusal || !report.is_required) continue;
-    record.queries.push_back({query.name, ComputeSha256Hex(query.sql), request.pins_inputs ? report.inputs : SnapshotVersions{}});
+    record.queries.push_back(
+        {query.name, ComputeSha256Hex(query.sql), request.pins_inputs ? report.inputs : SnapshotVersions{}});
   }
   if (!request.is_dry_run && !record.queries.empty()) context.log.CommitRecord(record, kLogTimeout);
   return reports;
 }
 
-void RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request) {
+std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request) {
   ValidateQueries(request.queries);
   RevocationRecord record{ResolveRecipient(context.federation, request.recipient)};
-  for (const QueryText& query : request.queries) record.sql_hashes.push_back(ComputeSha256Hex(query.sql));
+  std::vector<std::string> unapproved_names;
+  for (const QueryText& query : request.queries) {
+    const std::string& sql_hash = record.sql_hashes.emplace_back(ComputeSha256Hex(query.sql));
+    const bool is_approved = context.log.ReadState([&](const LogState& state) {
+      return state.HasApproval(context.organization, sql_hash, record.recipient);
+    });
+    if (!is_approved) unapproved_names.push_back(query.name);
+  }
   context.log.CommitRecord(record, kLogTimeout);
+  return unapproved_names;
 }
 
 }  // namespace tercet

@@ -9,6 +9,7 @@ namespace tercet {
 
 // Compiles the queries, reports what each discloses, and logs one approval of those that need it.
 std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, const ApprovalRequest& request);
-void RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request);
+// Returns the names of the queries that had no approval.
+std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request);
 
 }  // namespace tercet

@@ -16,8 +16,10 @@ void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
   for (size_t index = 0; index < planned_queries.size(); ++index) {
     const BatchQuery& query = batch.queries[planned_queries[index]];
     const QueryPlan& query_plan = plan.queries.at(index);
-    if (query_plan.refusal) throw UserError(std::format("{} is refused here: {}", query.name, *query_plan.refusal));
-    if (query_plan.tables != query.tables) throw UserError(query.name + " reads other tables than the log lists");
+    if (query_plan.refusal)
+      throw UserError(std::format("{} is refused here: {}", query.name, *query_plan.refusal));
+    if (query_plan.tables != query.tables)
+      throw UserError(query.name + " reads other tables than the log lists");
   }
   if (plan.hash != batch.plan_hash) {
     throw UserError("the plan differs from the submitter's; `tercet doctor` compares the program versions");
@@ -25,7 +27,8 @@ void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
 }
 
 // The IDs of the snapshots of `owner` that the batch reads, by table.
-std::map<std::string, std::string> ListOwnSnapshots(const LogState& state, const BatchRecord& batch, const std::string& owner) {
+std::map<std::string, std::string> ListOwnSnapshots(const LogState& state, const BatchRecord& batch,
+                                                    const std::string& owner) {
   std::map<std::string, std::string> snapshot_ids;
   for (const size_t query : ListPlannedQueries(batch)) {
     for (const std::string& table : batch.queries[query].tables) {
@@ -40,7 +43,8 @@ std::map<std::string, std::string> ListOwnSnapshots(const LogState& state, const
 
 }  // namespace
 
-BatchExecutor::BatchExecutor(const CoordinatorContext& context, SnapshotReplicas& replicas, OutputShares& output_shares)
+BatchExecutor::BatchExecutor(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                             OutputShares& output_shares)
     : context_(context), replicas_(replicas), output_shares_(output_shares) {}
 
 void BatchExecutor::UpdateBatches() {
@@ -59,8 +63,8 @@ void BatchExecutor::UpdateBatches() {
     spdlog::info("event=batch_finished batch={}", batch_id);
   }
 
-  const std::vector<LoggedBatch> batches =
-      context_.ListBatches([&](const LoggedBatch& batch) { return unfinished_ids.contains(batch.record->batch_id); });
+  const std::vector<LoggedBatch> batches = context_.ListBatches(
+      [&](const LoggedBatch& batch) { return unfinished_ids.contains(batch.record->batch_id); });
   std::map<std::string, std::string> wait_reasons;
   for (size_t rank = 0; rank < batches.size(); ++rank) {
     const std::string& batch_id = batches[rank].record->batch_id;
@@ -77,7 +81,8 @@ void BatchExecutor::UpdateBatches() {
   context_.runtime.BeginScheduling();
   const std::scoped_lock lock(mutex_);
   for (const auto& [batch_id, reason] : wait_reasons) {
-    if (!wait_reasons_.contains(batch_id)) spdlog::warn("event=batch_waiting batch={} waiting_for=\"{}\"", batch_id, reason);
+    if (!wait_reasons_.contains(batch_id))
+      spdlog::warn("event=batch_waiting batch={} waiting_for=\"{}\"", batch_id, reason);
   }
   wait_reasons_ = std::move(wait_reasons);
 }
@@ -94,7 +99,8 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
     } catch (const UserError& error) {
       spdlog::error("event=batch_rejected batch={} cause=\"{}\"", record.batch_id, error.what());
       context_.log.CommitRecord(
-          TerminationRecord{record.batch_id, batch.ListQueries(QueryOutcome::Kind::kPending), error.what()}, kLogTimeout);
+          TerminationRecord{record.batch_id, batch.ListQueries(QueryOutcome::Kind::kPending), error.what()},
+          kLogTimeout);
       return;
     }
   }
@@ -109,10 +115,12 @@ void BatchExecutor::StartBatch(const BatchRecord& batch) {
   const CompileInput input = MakeCompileInput(context_, batch);
   const std::shared_ptr<const BatchPlan> plan = context_.plan_cache.CompilePlan(input);
   VerifyPlan(batch, *plan);
-  BatchSpec spec{batch.batch_id, MakeCatalog(context_.federation, input.catalog), input.queries, input.options};
+  BatchSpec spec{batch.batch_id, MakeCatalog(context_.federation, input.catalog), input.queries,
+                 input.options};
   const auto snapshot_ids = context_.log.ReadState(
       [&](const LogState& state) { return ListOwnSnapshots(state, batch, context_.organization); });
-  for (const auto& [table, snapshot_id] : snapshot_ids) spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
+  for (const auto& [table, snapshot_id] : snapshot_ids)
+    spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
   // The lock delays the runtime's first callback until the batch is registered.
   const std::scoped_lock lock(mutex_);
   context_.runtime.StartBatch(std::move(spec), plan);
@@ -120,7 +128,8 @@ void BatchExecutor::StartBatch(const BatchRecord& batch) {
   spdlog::info("event=batch_started batch={} plan_hash={}", batch.batch_id, plan->hash);
 }
 
-std::optional<BatchExecutor::RunningBatch> BatchExecutor::FindRunningBatch(const std::string& batch_id) const {
+std::optional<BatchExecutor::RunningBatch> BatchExecutor::FindRunningBatch(
+    const std::string& batch_id) const {
   const std::scoped_lock lock(mutex_);
   const auto batch = running_batches_.find(batch_id);
   if (batch == running_batches_.end()) return std::nullopt;
@@ -128,7 +137,8 @@ std::optional<BatchExecutor::RunningBatch> BatchExecutor::FindRunningBatch(const
 }
 
 BatchProgress BatchExecutor::GetProgress(const std::string& batch_id) const {
-  if (std::optional<BatchProgress> progress = context_.runtime.GetProgress(batch_id)) return std::move(*progress);
+  if (std::optional<BatchProgress> progress = context_.runtime.GetProgress(batch_id))
+    return std::move(*progress);
   const std::scoped_lock lock(mutex_);
   const auto reason = wait_reasons_.find(batch_id);
   if (reason == wait_reasons_.end()) return {};
@@ -138,15 +148,17 @@ BatchProgress BatchExecutor::GetProgress(const std::string& batch_id) const {
 void BatchExecutor::HandleOutput(const QueryOutput& output) {
   const std::optional<RunningBatch> batch = FindRunningBatch(output.batch_id);
   if (!batch) return;
-  output_shares_.StoreOutput(output.batch_id, {batch->planned_queries.at(output.query), output.attempt_id, output.round_count},
+  output_shares_.StoreOutput(output.batch_id,
+                             {batch->planned_queries.at(output.query), output.attempt_id, output.round_count},
                              {batch->plan->queries.at(output.query).columns, output.shares});
 }
 
 void BatchExecutor::HandleFailure(const QueryFailure& failure) {
   const std::optional<RunningBatch> batch = FindRunningBatch(failure.batch_id);
   if (!batch) return;
-  context_.log.CommitRecord(TerminationRecord{failure.batch_id, {batch->planned_queries.at(failure.query)}, failure.error},
-                            kLogTimeout);
+  context_.log.CommitRecord(
+      TerminationRecord{failure.batch_id, {batch->planned_queries.at(failure.query)}, failure.error},
+      kLogTimeout);
 }
 
 }  // namespace tercet

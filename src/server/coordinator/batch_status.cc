@@ -62,7 +62,8 @@ BatchStatus BatchStatusService::GetStatus(const StatusRequest& request) const {
   if (request.is_long_poll) {
     const auto deadline = std::chrono::steady_clock::now() + kLongPollTime;
     context_.log.WaitForState(
-        [&](const LogState& state) { return !state.GetUnfinishedBatchIds().contains(request.batch_id); }, kLongPollTime);
+        [&](const LogState& state) { return !state.GetUnfinishedBatchIds().contains(request.batch_id); },
+        kLongPollTime);
     batch = context_.GetBatch(request.batch_id);
     if (batch.record->recipient == context_.organization) answers_.WaitForAnswers(batch, deadline);
   }
@@ -80,7 +81,8 @@ std::vector<BatchStatus> BatchStatusService::ListStatuses() const {
 BatchStatus BatchStatusService::CancelQueries(const CancelRequest& request) const {
   const LoggedBatch batch = context_.GetBatch(request.batch_id);
   TerminationRecord record{request.batch_id};
-  for (const std::string& name : request.query_names) record.queries.push_back(GetQueryIndex(*batch.record, name));
+  for (const std::string& name : request.query_names)
+    record.queries.push_back(GetQueryIndex(*batch.record, name));
   if (request.query_names.empty()) record.queries = batch.ListQueries(QueryOutcome::Kind::kPending);
   if (!batch.IsFinished()) context_.log.CommitRecord(record, kLogTimeout);
   return GetStatus({request.batch_id, /*is_long_poll=*/request.query_names.empty()});

@@ -38,7 +38,8 @@ LoggedBatch CoordinatorContext::GetBatch(const std::string& batch_id) const {
   throw UserError(std::format("there is no batch {}; `tercet status` lists the batches", batch_id));
 }
 
-std::vector<LoggedBatch> CoordinatorContext::ListBatches(const std::function<bool(const LoggedBatch&)>& filter) const {
+std::vector<LoggedBatch> CoordinatorContext::ListBatches(
+    const std::function<bool(const LoggedBatch&)>& filter) const {
   std::vector<LoggedBatch> batches;
   log.ReadState([&](const LogState& state) {
     for (const auto& [batch_id, batch] : state.GetBatches()) {

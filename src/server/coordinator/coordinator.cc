@@ -33,26 +33,30 @@ LogContext MakeLogContext(Transport& transport, const Federation& federation, co
     const Endpoint endpoint{organization, federation.organizations.at(organization).coordinator_address};
     return DecodeBody(transport.Call(endpoint, type, EncodeBody(request), {timeout, stop_token}).payload);
   };
-  return {transport.GetIdentity(), transport.GetTrustStore(), federation.computing_parties, std::move(call), timeouts};
+  return {transport.GetIdentity(), transport.GetTrustStore(), federation.computing_parties, std::move(call),
+          timeouts};
 }
 
 // Each service is level-triggered: a loop compares the log with the disk or the runtime, and closes the gap.
 // Recovery is therefore the first iteration of the ordinary code.
 class Coordinator : public Node {
  public:
-  Coordinator(const NodeConfig& config, Federation federation, TransportOptions transport_options, const NodeOptions& options)
+  Coordinator(const NodeConfig& config, Federation federation, TransportOptions transport_options,
+              const NodeOptions& options)
       : federation_(std::move(federation)),
-        worker_discovery_end_(std::chrono::steady_clock::now() + kStartupHeartbeatCount * options.runtime_timeouts.heartbeat_interval),
+        worker_discovery_end_(std::chrono::steady_clock::now() +
+                              kStartupHeartbeatCount * options.runtime_timeouts.heartbeat_interval),
         transport_(std::move(transport_options)),
         log_(MakeLogContext(transport_, federation_, options.log_timeouts), config.state_directory / "log"),
         runtime_(std::make_unique<RuntimeCoordinator>(
             transport_, federation_,
-            RuntimeCoordinatorOptions{[this](const QueryOutput& output) { executor_.HandleOutput(output); },
-                                      [this](const QueryFailure& failure) { executor_.HandleFailure(failure); },
-                                      options.runtime_timeouts})),
+            RuntimeCoordinatorOptions{
+                [this](const QueryOutput& output) { executor_.HandleOutput(output); },
+                [this](const QueryFailure& failure) { executor_.HandleFailure(failure); },
+                options.runtime_timeouts})),
         plan_cache_(federation_),
-        context_{config.organization, config.state_directory, federation_, transport_, log_, *runtime_, plan_cache_,
-                 stop_source_.get_token()},
+        context_{config.organization, config.state_directory,  federation_, transport_, log_, *runtime_,
+                 plan_cache_,         stop_source_.get_token()},
         replicas_(context_),
         output_shares_(context_),
         answers_(context_),
@@ -99,17 +103,25 @@ class Coordinator : public Node {
     });
     ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
     ServeWhenReady(kDropSnapshot, [this](uint64_t version) { DropSnapshot(context_, version); });
-    ServeWhenReady(kGetCatalog, [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
-    ServeWhenReady(kApprove, [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
-    ServeWhenReady(kRevoke, [this](const RevocationRequest& request) { RevokeQueries(context_, request); });
-    ServeWhenReady(kSubmit, [this](const BatchRequest& request) { return status_service_.DescribeBatch(AdmitBatch(context_, request)); });
-    ServeWhenReady(kGetStatus, [this](const StatusRequest& request) { return status_service_.GetStatus(request); });
+    ServeWhenReady(kGetCatalog,
+                   [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
+    ServeWhenReady(kApprove,
+                   [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
+    ServeWhenReady(kRevoke,
+                   [this](const RevocationRequest& request) { return RevokeQueries(context_, request); });
+    ServeWhenReady(kSubmit, [this](const BatchRequest& request) {
+      return status_service_.DescribeBatch(AdmitBatch(context_, request));
+    });
+    ServeWhenReady(kGetStatus,
+                   [this](const StatusRequest& request) { return status_service_.GetStatus(request); });
     ServeWhenReady(kListBatches, [this](NoBody) { return status_service_.ListStatuses(); });
-    ServeWhenReady(kCancel, [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
+    ServeWhenReady(kCancel,
+                   [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
     ServeWhenReady(kAudit, [this](NoBody) { return AuditOrganization(context_); });
-    ServeMethod(transport_, kDiagnose,
-                [this](const std::string& policy_hash) { return DiagnoseOrganization(context_, replicas_, policy_hash); });
+    ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
+      return DiagnoseOrganization(context_, replicas_, policy_hash);
+    });
   }
 
   template <typename RequestBody, typename ResponseBody, typename Function>
@@ -122,7 +134,8 @@ class Coordinator : public Node {
 
   void CheckReadiness() const {
     const auto fail = [&](const std::string& reason) {
-      throw EnvironmentError(std::format("the coordinator of {} is catching up, and waiting for {}", context_.organization, reason));
+      throw EnvironmentError(std::format("the coordinator of {} is catching up, and waiting for {}",
+                                         context_.organization, reason));
     };
     if (!log_.IsReady()) fail(log_.GetStallReason());
     for (const Loop& loop : loops_) {
@@ -132,16 +145,19 @@ class Coordinator : public Node {
 
   void StartLoops(const NodeOptions& options) {
     StartLoop("the update of batches", false, kLoopInterval, [this] { executor_.UpdateBatches(); });
-    StartLoop("the release of committed outputs", true, kLoopInterval, [this] { answers_.OpenCommittedOutputs(); });
+    StartLoop("the release of committed outputs", true, kLoopInterval,
+              [this] { answers_.OpenCommittedOutputs(); });
     StartLoop("the repair of snapshots", false, milliseconds(0), [this, interval = options.repair_interval] {
       if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
     });
     if (!context_.FindParty(context_.organization)) return;
-    StartLoop("the confirmation of outputs", true, milliseconds(0), [this] { output_shares_.ConfirmOutputs(); });
+    StartLoop("the confirmation of outputs", true, milliseconds(0),
+              [this] { output_shares_.ConfirmOutputs(); });
     StartLoop("the repair of output shares", true, kLoopInterval, [this] { output_shares_.RepairOutputs(); });
   }
 
-  // Runs `iteration` while the log is ready: after each change of the log, and at the latest after `interval`.
+  // Runs `iteration` while the log is ready: after each change of the log, and at the latest after
+  // `interval`.
   void StartLoop(std::string name, bool is_recovery, milliseconds interval, std::function<void()> iteration) {
     Loop& loop = loops_.emplace_back(std::move(name), is_recovery);
     loop.thread = std::jthread([this, &loop, interval, iteration = std::move(iteration)] {

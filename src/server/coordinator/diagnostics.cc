@@ -16,7 +16,8 @@ constexpr size_t kProbeBytes = size_t{4} << 20;
 double MeasureCall(const CoordinatorContext& context, const Endpoint& endpoint, size_t byte_count) {
   Message message = EncodeBody(std::string(byte_count, '\0'));
   const auto start_time = std::chrono::steady_clock::now();
-  context.transport.Call(endpoint, kDescribeNode.type, std::move(message), {kCallTimeout, context.stop_token});
+  context.transport.Call(endpoint, kDescribeNode.type, std::move(message),
+                         {kCallTimeout, context.stop_token});
   return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
 }
 
@@ -29,16 +30,21 @@ std::string DescribeLink(const CoordinatorContext& context, const Endpoint& endp
                      transfer_seconds * 1e3);
 }
 
-Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& subject, const Endpoint& endpoint) {
+Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& subject,
+                       const Endpoint& endpoint) {
   try {
-    const NodeDescription node = CallMethod(context.transport, endpoint, kDescribeNode, "", {kProbeTimeout, context.stop_token});
+    const NodeDescription node =
+        CallMethod(context.transport, endpoint, kDescribeNode, "", {kProbeTimeout, context.stop_token});
     if (node.program_version != TERCET_VERSION) {
       return {subject, false, std::format("runs version {}, not {}", node.program_version, TERCET_VERSION)};
     }
     if (node.policy_hash != context.federation.policy_hash) {
-      return {subject, false, std::format("has another federation file or schema (policy hash {})", node.policy_hash)};
+      return {subject, false,
+              std::format("has another federation file or schema (policy hash {})", node.policy_hash)};
     }
-    return {subject, true, endpoint.organization == context.organization ? endpoint.address : DescribeLink(context, endpoint)};
+    return {
+        subject, true,
+        endpoint.organization == context.organization ? endpoint.address : DescribeLink(context, endpoint)};
   } catch (const std::exception& error) {
     return {subject, false, error.what()};
   }
@@ -64,7 +70,8 @@ AuditReport AuditOrganization(const CoordinatorContext& context) {
   }
   for (const WorkerStatus& worker : context.runtime.ListWorkers()) {
     try {
-      std::ranges::move(context.CallWorker({worker.name, worker.address}, kReadLedger, nullptr), std::back_inserter(report.egress));
+      std::ranges::move(context.CallWorker({worker.name, worker.address}, kReadLedger, nullptr),
+                        std::back_inserter(report.egress));
     } catch (const EnvironmentError&) {
       report.unreachable_nodes.push_back(worker.name);
     }
@@ -72,21 +79,26 @@ AuditReport AuditOrganization(const CoordinatorContext& context) {
   return report;
 }
 
-std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, const SnapshotReplicas& replicas,
+std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context,
+                                            const SnapshotReplicas& replicas,
                                             const std::string& client_policy_hash) {
   const std::string& policy_hash = context.federation.policy_hash;
   std::vector<Diagnosis> diagnoses = {
       {"coordinator", true, "version " TERCET_VERSION},
       {"policy", client_policy_hash == policy_hash,
-       client_policy_hash == policy_hash ? policy_hash : "the client's federation file or schema differs from the coordinator's"},
+       client_policy_hash == policy_hash
+           ? policy_hash
+           : "the client's federation file or schema differs from the coordinator's"},
       DiagnoseLog(context)};
 
   std::vector<std::pair<std::string, Endpoint>> nodes;
   const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
   if (workers.empty()) diagnoses.push_back({"workers", false, "no worker has contacted the coordinator"});
-  for (const WorkerStatus& worker : workers) nodes.push_back({"worker " + worker.name, {context.organization, worker.address}});
+  for (const WorkerStatus& worker : workers)
+    nodes.push_back({"worker " + worker.name, {context.organization, worker.address}});
   for (const auto& [name, organization] : context.federation.organizations) {
-    if (name != context.organization) nodes.emplace_back("link to " + name, context.GetCoordinatorEndpoint(name));
+    if (name != context.organization)
+      nodes.emplace_back("link to " + name, context.GetCoordinatorEndpoint(name));
   }
   const size_t first_index = diagnoses.size();
   diagnoses.resize(first_index + nodes.size());
@@ -96,8 +108,9 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, c
 
   if (const std::optional<size_t> replica_count = replicas.GetMinReplicaCount()) {
     const size_t expected_count = std::clamp<size_t>(workers.size(), 1, kReplicaCount);
-    diagnoses.push_back({"snapshots", *replica_count >= expected_count,
-                         std::format("every segment has at least {} of {} replicas", *replica_count, expected_count)});
+    diagnoses.push_back(
+        {"snapshots", *replica_count >= expected_count,
+         std::format("every segment has at least {} of {} replicas", *replica_count, expected_count)});
   }
   return diagnoses;
 }

@@ -11,7 +11,8 @@ namespace tercet {
 // Throws UserError if the stored log fails verification.
 AuditReport AuditOrganization(const CoordinatorContext& context);
 // Works while the coordinator is not ready.
-std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, const SnapshotReplicas& replicas,
+std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context,
+                                            const SnapshotReplicas& replicas,
                                             const std::string& client_policy_hash);
 
 }  // namespace tercet

@@ -29,7 +29,8 @@ SnapshotVersions SelectVersions(const CoordinatorContext& context, const Snapsho
     SnapshotVersions versions;
     for (const auto& [table, parts] : state.GetLatestVersions(context.federation.policy_hash)) {
       for (const auto& [owner, version] : parts) {
-        if (IsValidSnapshot(context.federation, state.GetSnapshots().at(version))) versions[table][owner] = version;
+        if (IsValidSnapshot(context.federation, state.GetSnapshots().at(version)))
+          versions[table][owner] = version;
       }
     }
     for (const auto& [table, parts] : overrides) {
@@ -45,7 +46,8 @@ CatalogContent LoadCatalogContent(const CoordinatorContext& context, const Snaps
     for (const auto& [table, parts] : versions) {
       for (const auto& [owner, version] : parts) {
         const auto snapshot = state.GetSnapshots().find(version);
-        if (snapshot == state.GetSnapshots().end() || !IsValidSnapshot(context.federation, snapshot->second)) {
+        if (snapshot == state.GetSnapshots().end() ||
+            !IsValidSnapshot(context.federation, snapshot->second)) {
           throw UserError(std::format("{} is not a valid snapshot of table {} at {}", version, table, owner));
         }
         const SnapshotRecord& record = *snapshot->second.record;

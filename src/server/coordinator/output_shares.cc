@@ -24,7 +24,8 @@ std::string MakeCommittedKey(const LoggedBatch& batch, size_t query) {
 
 // Permits the batch's committed outputs, each under its query's name, to go to `recipient`.
 Message MakeSharesMessage(const CoordinatorContext& context, const LoggedBatch& batch, size_t query,
-                          EgressClass egress_class, const std::string& recipient, const SharedOutput& output) {
+                          EgressClass egress_class, const std::string& recipient,
+                          const SharedOutput& output) {
   const BatchRecord& record = *batch.record;
   std::vector<EgressRule> rules;
   for (const size_t committed : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
@@ -40,17 +41,21 @@ Message MakeSharesMessage(const CoordinatorContext& context, const LoggedBatch& 
 }  // namespace
 
 OutputShares::OutputShares(const CoordinatorContext& context)
-    : context_(context), party_(context.FindParty(context.organization)), store_(context.state_directory / "outputs") {
+    : context_(context),
+      party_(context.FindParty(context.organization)),
+      store_(context.state_directory / "outputs") {
   if (!party_) return;
   context.transport.RegisterHandler(kReleaseOutput.type, [this](const Request& request) {
     return ReleaseOutput(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));
   });
   context.transport.RegisterHandler(kRepairOutput.type, [this](const Request& request) {
-    return ExtractRepairComponent(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));
+    return ExtractRepairComponent(request.peer.organization,
+                                  ConvertBody<OutputRequest>(DecodeBody(request.payload)));
   });
 }
 
-void OutputShares::StoreOutput(const std::string& batch_id, const StoredOutput& output, const SharedOutput& shares) {
+void OutputShares::StoreOutput(const std::string& batch_id, const StoredOutput& output,
+                               const SharedOutput& shares) {
   store_.WriteValue(MakeKey(context_.GetBatch(batch_id), output.query, output.attempt_id),
                     EncodeBody(shares).payload.GetBytes());
   {
@@ -64,9 +69,11 @@ void OutputShares::StoreOutput(const std::string& batch_id, const StoredOutput& 
 void OutputShares::ConfirmOutputs() {
   {
     std::unique_lock lock(mutex_);
-    output_stored_.wait_for(lock, context_.stop_token, kConfirmationInterval, [this] { return has_new_output_; });
+    output_stored_.wait_for(lock, context_.stop_token, kConfirmationInterval,
+                            [this] { return has_new_output_; });
     has_new_output_ = false;
-    std::erase_if(latest_outputs_, [&](const auto& batch) { return context_.FindBatch(batch.first)->IsFinished(); });
+    std::erase_if(latest_outputs_,
+                  [&](const auto& batch) { return context_.FindBatch(batch.first)->IsFinished(); });
   }
   for (const LoggedBatch& batch : context_.ListBatches(std::not_fn(&LoggedBatch::IsFinished))) {
     const OutputRecord record{batch.record->batch_id, ListUnconfirmedOutputs(batch)};
@@ -91,13 +98,16 @@ std::vector<StoredOutput> OutputShares::ListUnconfirmedOutputs(const LoggedBatch
 }
 
 void OutputShares::RepairOutputs() {
-  const auto is_unchecked = [&](const LoggedBatch& batch) { return !repaired_batch_ids_.contains(batch.record->batch_id); };
+  const auto is_unchecked = [&](const LoggedBatch& batch) {
+    return !repaired_batch_ids_.contains(batch.record->batch_id);
+  };
   for (const LoggedBatch& batch : context_.ListBatches(is_unchecked)) {
     for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
       try {
         LoadCommittedOutput(batch, query);
       } catch (const UserError& error) {
-        spdlog::error("event=output_lost batch={} query={} cause=\"{}\"", batch.record->batch_id, query, error.what());
+        spdlog::error("event=output_lost batch={} query={} cause=\"{}\"", batch.record->batch_id, query,
+                      error.what());
       }
     }
     if (!batch.IsFinished()) continue;
@@ -116,7 +126,8 @@ SharedOutput OutputShares::LoadCommittedOutput(const LoggedBatch& batch, size_t 
   };
   const SharedOutput from_previous = fetch_component(2);
   const SharedOutput from_next = fetch_component(1);
-  SharedOutput output{from_previous.columns, SerializeShares(RepairShares(from_previous.shares, from_next.shares))};
+  SharedOutput output{from_previous.columns,
+                      SerializeShares(RepairShares(from_previous.shares, from_next.shares))};
   store_.WriteValue(key, EncodeBody(output).payload.GetBytes());
   spdlog::info("event=output_repaired batch={} query={}", batch.record->batch_id, query);
   return output;
@@ -130,7 +141,8 @@ std::optional<SharedOutput> OutputShares::ReadOutput(const std::string& key) con
 
 void OutputShares::RemoveUncommittedOutputs(const LoggedBatch& batch) {
   std::set<std::string> committed_keys;
-  for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) committed_keys.insert(MakeCommittedKey(batch, query));
+  for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted))
+    committed_keys.insert(MakeCommittedKey(batch, query));
   const std::string prefix = std::format("{}-", batch.log_index);
   for (const std::string& key : store_.ListKeys()) {
     if (key.starts_with(prefix) && !committed_keys.contains(key)) store_.RemoveValue(key);
@@ -156,12 +168,15 @@ Message OutputShares::ReleaseOutput(const std::string& requester, const OutputRe
                            LoadCommittedOutput(batch, request.query));
 }
 
-Message OutputShares::ExtractRepairComponent(const std::string& requester, const OutputRequest& request) const {
+Message OutputShares::ExtractRepairComponent(const std::string& requester,
+                                             const OutputRequest& request) const {
   const std::optional<int> lost_party = context_.FindParty(requester);
   if (!lost_party || lost_party == party_) throw UserError(requester + " is not another computing party");
   const LoggedBatch batch = WaitForCommit(request);
   std::optional<SharedOutput> output = ReadOutput(MakeCommittedKey(batch, request.query));
-  if (!output) throw UserError(std::format("both {} and {} have lost their shares of the output", requester, context_.organization));
+  if (!output)
+    throw UserError(
+        std::format("both {} and {} have lost their shares of the output", requester, context_.organization));
   output->shares = ExtractRepairMessage(DeserializeShares(output->shares.bytes), *party_, *lost_party);
   return MakeSharesMessage(context_, batch, request.query, EgressClass::kShares, requester, *output);
 }

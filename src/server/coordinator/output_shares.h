@@ -51,7 +51,7 @@ class OutputShares {
   std::condition_variable_any output_stored_;
   bool has_new_output_ = true;  // the first call of ConfirmOutputs does not wait
   std::map<std::string, std::map<size_t, StoredOutput>> latest_outputs_;  // by batch ID, then query
-  std::set<std::string> repaired_batch_ids_;                             // finished; for RepairOutputs only
+  std::set<std::string> repaired_batch_ids_;                              // finished; for RepairOutputs only
 };
 
 }  // namespace tercet

@@ -16,9 +16,11 @@ nlohmann::json SerializeColumn(const OutputColumn& column) {
 
 OutputColumn DeserializeColumn(const nlohmann::json& json) {
   const auto read_integer = [&](const char* key) { return std::get<BigInt>(DeserializeValue(json.at(key))); };
-  ValueBounds bounds{json.at("is_nullable"), {read_integer("minimum"), read_integer("maximum")}, json.at("max_length")};
+  ValueBounds bounds{
+      json.at("is_nullable"), {read_integer("minimum"), read_integer("maximum")}, json.at("max_length")};
   if (!json.at("domain").is_null()) {
-    bounds.domain = std::make_shared<const std::vector<SqlValue>>(json.at("domain").get<std::vector<SqlValue>>());
+    bounds.domain =
+        std::make_shared<const std::vector<SqlValue>>(json.at("domain").get<std::vector<SqlValue>>());
   }
   return {json.at("name"), json.at("type"), std::move(bounds)};
 }

@@ -29,15 +29,18 @@ struct OutputRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRequest, batch_id, query)
 
-// From the recipient to a computing party, for all of its shares. UserError means that they are lost for good.
-inline constexpr Method<OutputRequest, SharedOutput> kReleaseOutput{{.name = "output.release",
-                                                                     .sender_roles = {Role::kCoordinator},
-                                                                     .request_class = EgressClass::kControl,
-                                                                     .response_class = EgressClass::kOutputShares,
-                                                                     .has_public_errors = true,
-                                                                     .has_bulk_response = true}};
+// From the recipient to a computing party, for all of its shares. UserError means that they are lost for
+// good.
+inline constexpr Method<OutputRequest, SharedOutput> kReleaseOutput{
+    {.name = "output.release",
+     .sender_roles = {Role::kCoordinator},
+     .request_class = EgressClass::kControl,
+     .response_class = EgressClass::kOutputShares,
+     .has_public_errors = true,
+     .has_bulk_response = true}};
 
-// Between computing parties, for the one component that both held. UserError means that the callee lacks it too.
+// Between computing parties, for the one component that both held. UserError means that the callee lacks it
+// too.
 inline constexpr Method<OutputRequest, SharedOutput> kRepairOutput{{.name = "output.repair",
                                                                     .sender_roles = {Role::kCoordinator},
                                                                     .request_class = EgressClass::kControl,

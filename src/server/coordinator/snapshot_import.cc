@@ -18,15 +18,21 @@ constexpr size_t kMaxConcurrentCalls = 32;
 
 SnapshotInfo DescribeSnapshot(const LogState& state, uint64_t version) {
   const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
-  return {version, snapshot.record->table, snapshot.owner, snapshot.record->manifest, snapshot.unix_time,
+  return {version,
+          snapshot.record->table,
+          snapshot.owner,
+          snapshot.record->manifest,
+          snapshot.unix_time,
           state.FindPinningBatch(version).has_value()};
 }
 
 // Each attempt of a request has its own snapshot ID, which starts with the request's ID.
-std::optional<SnapshotInfo> FindAddedSnapshot(const CoordinatorContext& context, const std::string& request_id) {
+std::optional<SnapshotInfo> FindAddedSnapshot(const CoordinatorContext& context,
+                                              const std::string& request_id) {
   return context.log.ReadState([&](const LogState& state) -> std::optional<SnapshotInfo> {
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
-      if (snapshot.owner == context.organization && snapshot.record->snapshot_id.starts_with(request_id + ".")) {
+      if (snapshot.owner == context.organization &&
+          snapshot.record->snapshot_id.starts_with(request_id + ".")) {
         return DescribeSnapshot(state, version);
       }
     }
@@ -51,7 +57,8 @@ std::optional<Manifest> FindPreviousManifest(const CoordinatorContext& context, 
 // One attempt of `snapshot add`.
 class SnapshotImporter {
  public:
-  SnapshotImporter(const CoordinatorContext& context, const SnapshotImport& request, const std::vector<SourceLocation>& sources)
+  SnapshotImporter(const CoordinatorContext& context, const SnapshotImport& request,
+                   const std::vector<SourceLocation>& sources)
       : context_(context),
         request_(request),
         sources_(sources),
@@ -79,17 +86,21 @@ class SnapshotImporter {
   uint64_t AddPrivateTable(SnapshotReplicas& replicas) {
     const SnapshotRequest job_request{request_.table, context_.organization, InspectFiles(),
                                       std::max<size_t>(context_.ListLiveWorkers().size(), 1)};
-    const auto job = std::make_shared<const SnapshotJob>(MakeCatalog(context_.federation, catalog_), job_request);
+    const auto job =
+        std::make_shared<const SnapshotJob>(MakeCatalog(context_.federation, catalog_), job_request);
     std::vector<WorkerFile> files = RunJob(job, job_request);
     std::vector<std::string> summaries(job->GetSummaryOutputs().size());
     const size_t segment_count = files.size() - summaries.size();
     RunInParallel(
         summaries.size(),
-        [&](size_t index) { summaries[index] = ReadWorkerFile(context_.transport, files[segment_count + index], context_.stop_token); },
+        [&](size_t index) {
+          summaries[index] =
+              ReadWorkerFile(context_.transport, files[segment_count + index], context_.stop_token);
+        },
         kMaxConcurrentCalls);
     files.resize(segment_count);
-    const Snapshot snapshot = job->BuildSnapshot(
-        summaries, {FindPreviousManifest(context_, request_.table), Manifest{.row_bound = request_.min_row_bound}});
+    const Snapshot snapshot = job->BuildSnapshot(summaries, {FindPreviousManifest(context_, request_.table),
+                                                             Manifest{.row_bound = request_.min_row_bound}});
     record_.manifest = snapshot.manifest;
     replicas.StoreSnapshot(record_, snapshot, files);
     uint64_t row_count = 0;
@@ -111,16 +122,18 @@ class SnapshotImporter {
   }
 
   // The segments' files, then the summaries'.
-  std::vector<WorkerFile> RunJob(const std::shared_ptr<const SnapshotJob>& job, const SnapshotRequest& job_request) const {
-    LocalJobRequest request{
-        .job_id = record_.snapshot_id,
-        .job = job,
-        .kind = std::string(kSnapshotJobKind),
-        .parameters = std::string(EncodeBody(SnapshotJobParameters{catalog_, job_request}).payload.GetBytes()),
-        .outputs = job->GetSegmentOutputs()};
+  std::vector<WorkerFile> RunJob(const std::shared_ptr<const SnapshotJob>& job,
+                                 const SnapshotRequest& job_request) const {
+    LocalJobRequest request{.job_id = record_.snapshot_id,
+                            .job = job,
+                            .kind = std::string(kSnapshotJobKind),
+                            .parameters = std::string(
+                                EncodeBody(SnapshotJobParameters{catalog_, job_request}).payload.GetBytes()),
+                            .outputs = job->GetSegmentOutputs()};
     std::ranges::copy(job->GetSummaryOutputs(), std::back_inserter(request.outputs));
     for (const SourceLocation& source : sources_) request.source_file_workers.push_back(source.worker.name);
-    // No other worker can take over a source file, so its loss ends the attempt, and the client uploads again.
+    // No other worker can take over a source file, so its loss ends the attempt, and the client uploads
+    // again.
     std::stop_source job_stop;
     const std::stop_callback forward_stop(context_.stop_token, [&] { job_stop.request_stop(); });
     const std::jthread watchdog([&](const std::stop_token& stop_token) {
@@ -139,7 +152,8 @@ class SnapshotImporter {
 
 }  // namespace
 
-AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& replicas, const SnapshotImport& request) {
+AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                          const SnapshotImport& request) {
   const TableDefinition& table = GetTableToPublish(context.federation, request.table, context.organization);
   if (!IsIdentifier(request.request_id)) throw UserError("the request ID is malformed");
   context.log.CatchUp(kLogTimeout);
@@ -149,7 +163,8 @@ AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& r
   sources.insert(sources.end(), request.uploads.begin(), request.uploads.end());
   try {
     SnapshotImporter importer(context, request, sources);
-    const uint64_t row_count = table.is_public ? importer.AddPublicTable() : importer.AddPrivateTable(replicas);
+    const uint64_t row_count =
+        table.is_public ? importer.AddPublicTable() : importer.AddPrivateTable(replicas);
     const SnapshotInfo info = FindAddedSnapshot(context, request.request_id).value();
     spdlog::info("event=snapshot_added table={} version={}", info.table, info.version);
     return {info, sources.size(), row_count};
@@ -173,7 +188,8 @@ void DropSnapshot(const CoordinatorContext& context, uint64_t version) {
   const std::string snapshot_id = context.log.ReadState([&](const LogState& state) {
     const auto snapshot = state.GetSnapshots().find(version);
     if (snapshot == state.GetSnapshots().end() || snapshot->second.owner != context.organization) {
-      throw UserError(std::format("{} has no snapshot {}; see `tercet snapshot list`", context.organization, version));
+      throw UserError(
+          std::format("{} has no snapshot {}; see `tercet snapshot list`", context.organization, version));
     }
     return snapshot->second.record->snapshot_id;
   });

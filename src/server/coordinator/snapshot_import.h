@@ -9,7 +9,8 @@ namespace tercet {
 
 // Validates the files on the workers that have them, stores the segments, and logs the manifest. Throws
 // UserError, naming the file as the user did, if the data is invalid; nothing is stored then.
-AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& replicas, const SnapshotImport& request);
+AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                          const SnapshotImport& request);
 // Every organization's snapshots that are not dropped, oldest first.
 std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context);
 void DropSnapshot(const CoordinatorContext& context, uint64_t version);

@@ -14,7 +14,8 @@ constexpr size_t kCopiesPerWorker = 2;  // in flight
 // Long, because a retry of `snapshot add` validates the files again.
 constexpr std::chrono::seconds kSnapshotCommitTimeout{60};
 
-std::set<std::string> SubtractIds(const std::set<std::string>& ids, const std::set<std::string>& removed_ids) {
+std::set<std::string> SubtractIds(const std::set<std::string>& ids,
+                                  const std::set<std::string>& removed_ids) {
   std::set<std::string> difference;
   std::ranges::set_difference(ids, removed_ids, std::inserter(difference, difference.end()));
   return difference;
@@ -37,18 +38,20 @@ void SnapshotReplicas::StoreSnapshot(const SnapshotRecord& record, const Snapsho
   const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
   const size_t required_count = std::clamp<size_t>(context_.runtime.ListWorkers().size(), 1, kReplicaCount);
   if (workers.size() < required_count) {
-    throw EnvironmentError(std::format("waiting for {} running workers to store the replicas", required_count));
+    throw EnvironmentError(
+        std::format("waiting for {} running workers to store the replicas", required_count));
   }
   // The list comes first, so that CollectGarbage sees an undecided snapshot wherever it sees its segments.
   const SegmentList list{record.snapshot_id, SerializeSnapshot(snapshot)};
   segment_lists_.WriteValue(list.snapshot_id, list.text);
-  RunInParallel(workers.size(), [&](size_t worker) { context_.CallWorker(workers[worker], kStoreSegmentList, list); });
+  RunInParallel(workers.size(),
+                [&](size_t worker) { context_.CallWorker(workers[worker], kStoreSegmentList, list); });
   RunInParallel(
       sources.size(),
       [&](size_t segment) {
         for (const size_t worker : PlaceSegment(segment, workers.size())) {
-          context_.CallWorker(workers[worker], kStoreSegment, {snapshot.segments.at(segment).id, sources[segment]},
-                              kBulkCallTimeout);
+          context_.CallWorker(workers[worker], kStoreSegment,
+                              {snapshot.segments.at(segment).id, sources[segment]}, kBulkCallTimeout);
         }
       },
       workers.size() * kCopiesPerWorker);
@@ -66,8 +69,8 @@ Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
       spdlog::debug("event=segment_list_unavailable snapshot={} cause=\"{}\"", snapshot_id, error.what());
     }
   }
-  throw EnvironmentError(
-      std::format("no running worker of {} has the segment list of snapshot {}", context_.organization, snapshot_id));
+  throw EnvironmentError(std::format("no running worker of {} has the segment list of snapshot {}",
+                                     context_.organization, snapshot_id));
 }
 
 void SnapshotReplicas::RepairReplicas() {
@@ -108,14 +111,16 @@ std::set<std::string> SnapshotReplicas::ListLiveSnapshotIds() const {
   return context_.log.ReadState([&](const LogState& state) {
     std::set<std::string> snapshot_ids;
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
-      if (snapshot.owner != context_.organization || snapshot.is_dropped || snapshot.record->public_rows) continue;
+      if (snapshot.owner != context_.organization || snapshot.is_dropped || snapshot.record->public_rows)
+        continue;
       snapshot_ids.insert(snapshot.record->snapshot_id);
     }
     return snapshot_ids;
   });
 }
 
-void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids, std::vector<WorkerInventory>& inventories) {
+void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids,
+                                       std::vector<WorkerInventory>& inventories) {
   std::vector<std::pair<WorkerAddress, SegmentCopy>> copies;
   std::optional<uint32_t> min_replica_count;
   for (const std::string& segment_id : segment_ids) {
@@ -129,7 +134,8 @@ void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids,
     WorkerInventory& target = *std::ranges::min(
         candidates, {}, [](const WorkerInventory* inventory) { return inventory->items.segment_ids.size(); });
     target.items.segment_ids.insert(segment_id);
-    copies.push_back({target.worker, {segment_id, GetSegmentFile(holders.front()->worker.address, segment_id)}});
+    copies.push_back(
+        {target.worker, {segment_id, GetSegmentFile(holders.front()->worker.address, segment_id)}});
   }
   min_replica_count_ = min_replica_count;
   RunInParallel(
@@ -161,7 +167,8 @@ void SnapshotReplicas::CollectGarbage() {
       return !state.FindSnapshotVersion(context_.organization, snapshot_id) &&
              !state.IsSnapshotDropped(context_.organization, snapshot_id);
     });
-    if (is_undecided) context_.log.CommitRecord(DropRecord{snapshot_id, /*is_abandonment=*/true}, kLogTimeout);
+    if (is_undecided)
+      context_.log.CommitRecord(DropRecord{snapshot_id, /*is_abandonment=*/true}, kLogTimeout);
   }
   StorageInventory live{.snapshot_ids = ListLiveSnapshotIds()};
   for (const std::string& snapshot_id : live.snapshot_ids) {
@@ -170,9 +177,11 @@ void SnapshotReplicas::CollectGarbage() {
   for (const auto& [worker, items] : inventories) {
     const StorageInventory garbage{SubtractIds(items.snapshot_ids, live.snapshot_ids),
                                    SubtractIds(items.segment_ids, live.segment_ids)};
-    if (!garbage.snapshot_ids.empty() || !garbage.segment_ids.empty()) context_.CallWorker(worker, kRemoveStoredItems, garbage);
+    if (!garbage.snapshot_ids.empty() || !garbage.segment_ids.empty())
+      context_.CallWorker(worker, kRemoveStoredItems, garbage);
   }
-  for (const std::string& snapshot_id : SubtractIds(stored_ids, live.snapshot_ids)) segment_lists_.RemoveValue(snapshot_id);
+  for (const std::string& snapshot_id : SubtractIds(stored_ids, live.snapshot_ids))
+    segment_lists_.RemoveValue(snapshot_id);
 }
 
 }  // namespace tercet

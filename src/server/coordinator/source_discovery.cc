@@ -15,7 +15,8 @@ constexpr std::chrono::seconds kSourceCheckInterval{2};
 
 }  // namespace
 
-std::vector<SourceLocation> FindWorkerFiles(const CoordinatorContext& context, const std::vector<std::string>& patterns) {
+std::vector<SourceLocation> FindWorkerFiles(const CoordinatorContext& context,
+                                            const std::vector<std::string>& patterns) {
   std::map<std::string, std::vector<SourceLocation>> locations_by_identity;
   for (const std::string& pattern : patterns) {
     size_t match_count = 0;
@@ -26,7 +27,8 @@ std::vector<SourceLocation> FindWorkerFiles(const CoordinatorContext& context, c
         ++match_count;
       }
     }
-    if (match_count == 0) throw UserError(std::format("no file below a worker's import_directory matches {}", pattern));
+    if (match_count == 0)
+      throw UserError(std::format("no file below a worker's import_directory matches {}", pattern));
   }
   std::vector<SourceLocation> sources;
   for (const auto& [identity, locations] : locations_by_identity) {
@@ -42,7 +44,9 @@ void WaitForSourceLoss(const CoordinatorContext& context, const std::vector<Sour
   while (SleepFor(kSourceCheckInterval, stop_token)) {
     for (const auto& [address, paths] : paths_by_address) {
       try {
-        if (!CallMethod(context.transport, {context.organization, address}, kCheckFiles, paths, {kCallTimeout, stop_token})) return;
+        if (!CallMethod(context.transport, {context.organization, address}, kCheckFiles, paths,
+                        {kCallTimeout, stop_token}))
+          return;
       } catch (const std::exception& error) {
         spdlog::debug("event=source_check_failed address={} cause=\"{}\"", address, error.what());
       }

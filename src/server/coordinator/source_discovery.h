@@ -10,8 +10,10 @@
 namespace tercet {
 
 // The files that match `patterns` on any worker. A file on a shared file system is listed once. Throws
-// UserError if a pattern matches nothing, and EnvironmentError if a worker is down: its files would be omitted.
-std::vector<SourceLocation> FindWorkerFiles(const CoordinatorContext& context, const std::vector<std::string>& patterns);
+// UserError if a pattern matches nothing, and EnvironmentError if a worker is down: its files would be
+// omitted.
+std::vector<SourceLocation> FindWorkerFiles(const CoordinatorContext& context,
+                                            const std::vector<std::string>& patterns);
 
 // Blocks until a worker reports that it no longer has one of `sources`, or until a stop request.
 void WaitForSourceLoss(const CoordinatorContext& context, const std::vector<SourceLocation>& sources,

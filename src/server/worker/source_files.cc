@@ -14,7 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 
 bool IsBelow(const fs::path& path, const fs::path& directory) {
-  return !directory.empty() && std::ranges::mismatch(directory, fs::weakly_canonical(path)).in1 == directory.end();
+  return !directory.empty() &&
+         std::ranges::mismatch(directory, fs::weakly_canonical(path)).in1 == directory.end();
 }
 
 std::vector<std::string> ExpandGlob(const std::string& pattern) {
@@ -28,18 +29,21 @@ std::vector<std::string> ExpandGlob(const std::string& pattern) {
 
 }  // namespace
 
-SourceFileService::SourceFileService(Transport& transport, const NodeConfig& config, const Federation& federation)
+SourceFileService::SourceFileService(Transport& transport, const NodeConfig& config,
+                                     const Federation& federation)
     : federation_(federation), upload_directory_(fs::canonical(config.state_directory) / "uploads") {
   if (!config.import_directory.empty()) import_directory_ = fs::canonical(config.import_directory);
   GetSystemFileSystem().Remove(upload_directory_);
   GetSystemFileSystem().CreateDirectories(upload_directory_);
   transport.RegisterHandler(kUploadChunk, [this](const Request& request) {
     Message response;
-    response.header = WriteChunk(ConvertBody<UploadChunk>(request.header), request.payload.GetBytes()).string();
+    response.header =
+        WriteChunk(ConvertBody<UploadChunk>(request.header), request.payload.GetBytes()).string();
     return response;
   });
-  ServeMethod(transport, kRemoveUpload,
-              [this](const std::string& upload_id) { GetSystemFileSystem().Remove(GetUploadDirectory(upload_id)); });
+  ServeMethod(transport, kRemoveUpload, [this](const std::string& upload_id) {
+    GetSystemFileSystem().Remove(GetUploadDirectory(upload_id));
+  });
   ServeMethod(transport, kMatchFiles, [this](const std::string& pattern) { return MatchFiles(pattern); });
   ServeMethod(transport, kCheckFiles, [](const std::vector<std::string>& paths) {
     return std::ranges::all_of(paths, [](const std::string& path) { return fs::exists(path); });
@@ -48,7 +52,8 @@ SourceFileService::SourceFileService(Transport& transport, const NodeConfig& con
     CheckSourcePath(request.path);
     return InspectSourceFile(federation_.tables.at(request.table), request.path);
   });
-  ServeMethod(transport, kReadPublicTable, [this](const PublicTableRequest& request) { return ReadPublicRows(request); });
+  ServeMethod(transport, kReadPublicTable,
+              [this](const PublicTableRequest& request) { return ReadPublicRows(request); });
 }
 
 fs::path SourceFileService::GetUploadDirectory(const std::string& upload_id) const {
@@ -58,8 +63,10 @@ fs::path SourceFileService::GetUploadDirectory(const std::string& upload_id) con
 
 fs::path SourceFileService::WriteChunk(const UploadChunk& chunk, std::string_view bytes) const {
   // The name is kept for its extensions, which tell the format and the compression.
-  if (chunk.file_name.find('/') != std::string::npos) throw UserError("an uploaded file's name contains a slash");
-  const fs::path path = GetUploadDirectory(chunk.upload_id) / std::format("{}-{}", chunk.file_index, chunk.file_name);
+  if (chunk.file_name.find('/') != std::string::npos)
+    throw UserError("an uploaded file's name contains a slash");
+  const fs::path path =
+      GetUploadDirectory(chunk.upload_id) / std::format("{}-{}", chunk.file_index, chunk.file_name);
   fs::create_directories(path.parent_path());
   // A restart removes a partial upload. Continuing it would leave a gap.
   const uint64_t stored_bytes = fs::exists(path) ? fs::file_size(path) : 0;
@@ -76,7 +83,8 @@ std::vector<MatchedFile> SourceFileService::MatchFiles(const std::string& patter
   if (import_directory_.empty()) return files;
   const fs::path absolute_pattern = import_directory_ / pattern;
   if (!IsBelow(absolute_pattern, import_directory_)) {
-    throw UserError(std::format("the pattern {} is outside the import_directory {}", pattern, import_directory_.string()));
+    throw UserError(std::format("the pattern {} is outside the import_directory {}", pattern,
+                                import_directory_.string()));
   }
   for (const std::string& path : ExpandGlob(absolute_pattern)) {
     struct stat status{};
@@ -90,7 +98,8 @@ std::vector<MatchedFile> SourceFileService::MatchFiles(const std::string& patter
 
 void SourceFileService::CheckSourcePath(const fs::path& path) const {
   if (IsBelow(path, upload_directory_)) {
-    if (!fs::exists(path)) throw EnvironmentError(std::format("the worker lost the upload {}", path.string()));
+    if (!fs::exists(path))
+      throw EnvironmentError(std::format("the worker lost the upload {}", path.string()));
   } else if (!IsBelow(path, import_directory_)) {
     throw UserError(std::format("{} is outside the worker's import_directory", path.string()));
   }
@@ -100,7 +109,8 @@ std::vector<SqlRow> SourceFileService::ReadPublicRows(const PublicTableRequest& 
   const std::vector<fs::path> paths(request.paths.begin(), request.paths.end());
   for (const fs::path& path : paths) CheckSourcePath(path);
   const TemporaryDirectory scratch_directory(upload_directory_);
-  return ReadPublicTable(MakeCatalog(federation_, request.catalog), request.table, paths, scratch_directory.GetPath());
+  return ReadPublicTable(MakeCatalog(federation_, request.catalog), request.table, paths,
+                         scratch_directory.GetPath());
 }
 
 }  // namespace tercet

@@ -22,7 +22,8 @@ class Worker : public Node {
         runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
     ServeNodeDescription(transport_, federation_);
     ServeMethod(transport_, kReadLedger, [this](NoBody) { return ReadEgressRows(transport_); });
-    ServeMethod(transport_, kPrecompilePlan, [this](const CompileInput& input) { plan_cache_.CompilePlan(input); });
+    ServeMethod(transport_, kPrecompilePlan,
+                [this](const CompileInput& input) { plan_cache_.CompilePlan(input); });
     transport_.StartServing();
   }
 
@@ -33,7 +34,8 @@ class Worker : public Node {
     RuntimeWorkerOptions runtime_options{.timeouts = options.runtime_timeouts};
     runtime_options.job_factories[std::string(kSnapshotJobKind)] = [this](const std::string& bytes) {
       const auto parameters = ConvertBody<SnapshotJobParameters>(DecodeBody(Payload(bytes)));
-      return std::make_shared<const SnapshotJob>(MakeCatalog(federation_, parameters.catalog), parameters.request);
+      return std::make_shared<const SnapshotJob>(MakeCatalog(federation_, parameters.catalog),
+                                                 parameters.request);
     };
     runtime_options.compile_batch = [this](const Catalog& catalog, const std::vector<QueryText>& queries,
                                            const CompileOptions& compile_options) {
