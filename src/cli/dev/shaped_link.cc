@@ -16,7 +16,7 @@ using Clock = ShapedLink::Clock;
 using Seconds = std::chrono::duration<double>;
 
 // A connection's turn on the link.
-constexpr Seconds kChunkDuration(250e-6);
+constexpr Seconds kChunkDuration(1e-3);
 constexpr size_t kMinChunkBytes = 1500;
 constexpr size_t kMaxChunkBytes = size_t{256} << 10;
 // A connection reserves the link this far ahead, so that a late wake-up does not leave it idle.
