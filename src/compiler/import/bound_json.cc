@@ -6,7 +6,7 @@
 
 #include "common/error.h"
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 bool IsUnset(const Json& value) {
@@ -86,4 +86,4 @@ ExpressionPtr ImportValue(const Json& value) {
   RefuseUnknown("a constant of type " + type.name);
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -8,7 +8,7 @@
 
 #include "plan/expression.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 using Json = nlohmann::json;
 
@@ -28,4 +28,4 @@ const std::string& GetString(const Json& object, std::string_view key);
 SqlType ImportType(const Json& type);
 ExpressionPtr ImportValue(const Json& value);
 
-}  // namespace tercet
+}  // namespace tercet::importer

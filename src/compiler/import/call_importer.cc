@@ -4,7 +4,7 @@
 
 #include "compiler/import/function_allow_list.h"
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 ExpressionPtr ImportQuantileFraction(const Json& data) {
@@ -125,4 +125,4 @@ Window ImportWindowCall(const Json& json, const ExpressionImporter& importer) {
           {{std::move(call), ImportFrame(json, importer)}}};
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

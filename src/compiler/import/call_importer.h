@@ -4,7 +4,7 @@
 #include "compiler/import/expression_importer.h"
 #include "compiler/import/plan_builder.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 // count_if becomes sum, any_value becomes min, and median becomes a quantile.
 TypedCall ImportAggregateCall(const Json& json, const ExpressionImporter& importer);
@@ -12,4 +12,4 @@ TypedCall ImportAggregateCall(const Json& json, const ExpressionImporter& import
 // A Window with one call. lag and lead always get three arguments: value, offset and default.
 Window ImportWindowCall(const Json& json, const ExpressionImporter& importer);
 
-}  // namespace tercet
+}  // namespace tercet::importer

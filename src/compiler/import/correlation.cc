@@ -4,11 +4,11 @@
 
 #include "compiler/import/set_operations.h"
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 // A placeholder is a Scan without a table name, whose only column index is the domain's ID.
-bool IsPlaceholder(const PlanPtr& plan, const Domain& domain) {
+bool IsPlaceholder(const PlanPtr& plan, const CorrelationDomain& domain) {
   const auto* scan = plan->GetIf<Scan>();
   return scan != nullptr && scan->table.empty() && scan->column_indexes.at(0) == domain.id;
 }
@@ -88,7 +88,8 @@ class PredicatePuller {
  public:
   using Result = std::optional<PulledSubquery>;
 
-  PredicatePuller(PlanBuilder& builder, PlanPtr outer, const Domain& domain, const PlanPtr& subquery)
+  PredicatePuller(PlanBuilder& builder, PlanPtr outer, const CorrelationDomain& domain,
+                  const PlanPtr& subquery)
       : builder_(builder), outer_(std::move(outer)), domain_(domain) {
     for (const PlanPtr& node : ListNodes(subquery)) {
       const auto is_correlated = [this](const PlanPtr& input) { return correlated_.contains(input); };
@@ -247,12 +248,12 @@ class PredicatePuller {
 
   PlanBuilder& builder_;
   PlanPtr outer_;
-  const Domain& domain_;
+  const CorrelationDomain& domain_;
   std::set<PlanPtr> correlated_;  // the nodes with a placeholder below them
 };
 
 // Skips the joins of earlier subqueries, which add columns but no values, so that copies do not nest.
-PlanPtr FindDomainSource(const PlanPtr& outer, const Domain& domain) {
+PlanPtr FindDomainSource(const PlanPtr& outer, const CorrelationDomain& domain) {
   const auto* join = outer->GetIf<Join>();
   const bool keeps_left_rows =
       join != nullptr && (join->type == JoinType::kLeft || join->type == JoinType::kMark ||
@@ -261,7 +262,7 @@ PlanPtr FindDomainSource(const PlanPtr& outer, const Domain& domain) {
   return FindDomainSource(outer->inputs[0], domain);
 }
 
-PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const Domain& domain,
+PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const CorrelationDomain& domain,
                            const PlanPtr& subquery) {
   const PlanPtr values = builder.AddProject(FindDomainSource(outer, domain), domain.values);
   return TransformBottomUp(subquery, [&](const PlanPtr& node) {
@@ -273,13 +274,13 @@ PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const Dom
 
 }  // namespace
 
-PlanPtr AddDomainPlaceholder(PlanBuilder& builder, const Domain& domain) {
+PlanPtr AddDomainPlaceholder(PlanBuilder& builder, const CorrelationDomain& domain) {
   std::vector<SqlType> types;
   std::ranges::transform(domain.values, std::back_inserter(types), &Expression::type);
   return builder.AddLeaf(Scan{"", {domain.id}}, types);
 }
 
-Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const Domain& domain,
+Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const CorrelationDomain& domain,
                           const PlanPtr& subquery, const ExpressionPtr& condition) {
   PredicatePuller puller(builder, outer, domain, subquery);
   std::optional<PulledSubquery> pulled = puller.PullNode(subquery);
@@ -309,4 +310,4 @@ JoinResult BuildLeftJoin(PlanBuilder& builder, const Decorrelation& decorrelatio
   return result;
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

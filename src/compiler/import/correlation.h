@@ -17,15 +17,15 @@
 
 #include "compiler/import/plan_builder.h"
 
-namespace tercet {
+namespace tercet::importer {
 
-struct Domain {
+struct CorrelationDomain {
   size_t id = 0;                      // unique within the query
   std::vector<ExpressionPtr> values;  // over the outer plan; empty for an uncorrelated subquery
 };
 
 // A leaf with one column per value of `domain`. It must not survive the import.
-PlanPtr AddDomainPlaceholder(PlanBuilder& builder, const Domain& domain);
+PlanPtr AddDomainPlaceholder(PlanBuilder& builder, const CorrelationDomain& domain);
 
 // For one outer row, the subquery's rows are the rows of `plan` that satisfy `predicates`.
 struct PulledSubquery {
@@ -43,7 +43,7 @@ struct Decorrelation {
 
 // Pulls up `condition`, which is over `outer` and `subquery`, together with the subquery's own correlated
 // predicates. Where that is impossible, replaces the placeholders by the real domain instead.
-Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const Domain& domain,
+Decorrelation Decorrelate(PlanBuilder& builder, const PlanPtr& outer, const CorrelationDomain& domain,
                           const PlanPtr& subquery, const ExpressionPtr& condition);
 
 struct JoinResult {
@@ -53,4 +53,4 @@ struct JoinResult {
 
 JoinResult BuildLeftJoin(PlanBuilder& builder, const Decorrelation& decorrelation);
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -5,7 +5,7 @@
 
 #include "compiler/import/function_allow_list.h"
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 bool IsConstant(const ExpressionPtr& expression) { return expression->kind == ExpressionKind::kConstant; }
@@ -168,4 +168,4 @@ ExpressionPtr ExpressionImporter::FoldConstants(ExpressionPtr expression) const 
   return values ? MakeConstant(values->front(), expression->type) : expression;
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -8,7 +8,7 @@
 #include "plan/plan.h"
 #include "plan/public_database.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 // The name in plan/expression.h of one of DuckDB's COMPARE_* operators.
 const std::string& ImportComparison(const std::string& name);
@@ -39,4 +39,4 @@ class ExpressionImporter {
   std::vector<ExpressionPtr> inputs_;
 };
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -7,7 +7,7 @@
 
 #include "compiler/import/bound_json.h"
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 // Names are separated by spaces. "name=alias=alias" gives a function's other names.
@@ -98,4 +98,4 @@ std::string ResolveAggregateFunction(const std::string& name) {
   RefuseConstruct("aggregate " + name, "use the aggregates that docs/sql.md lists");
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -4,11 +4,11 @@
 
 #include <string>
 
-namespace tercet {
+namespace tercet::importer {
 
 // Both map DuckDB's name of a function to the one name that plans use for it and its aliases. Both throw
 // UserError for a function that is not allowed.
 std::string ResolveScalarFunction(const std::string& name);
 std::string ResolveAggregateFunction(const std::string& name);
 
-}  // namespace tercet
+}  // namespace tercet::importer

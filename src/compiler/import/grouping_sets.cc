@@ -4,7 +4,7 @@
 #include <set>
 #include <span>
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 bool IsCount(const AggregateCall& call) { return call.function == "count" || call.function == "count_star"; }
@@ -130,4 +130,4 @@ PlanPtr ExpandGroupingSets(PlanBuilder& builder, const PlanPtr& input, const Gro
   return builder.AddUnion(std::move(branches));
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

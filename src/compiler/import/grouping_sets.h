@@ -10,7 +10,7 @@
 
 #include "compiler/import/plan_builder.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 struct GroupingSets {
   std::vector<ExpressionPtr> groups;
@@ -22,4 +22,4 @@ struct GroupingSets {
 // Outputs the groups, the calls, then the GROUPING() values.
 PlanPtr ExpandGroupingSets(PlanBuilder& builder, const PlanPtr& input, const GroupingSets& grouping);
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -9,11 +9,12 @@ namespace tercet {
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql) {
   Query query;
   try {
-    CheckStatement(database, sql);
-    const Json document = ParseSerializerOutput(database.SerializePlan(sql), sql);
-    query.root = OperatorImporter(database, catalog.federation).ImportPlan(document.at("plans").at(0));
-  } catch (const Json::exception& error) {
-    RefuseUnknown(std::string("a plan of an unexpected shape (") + error.what() + ")");
+    importer::CheckStatement(database, sql);
+    const importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
+    query.root =
+        importer::OperatorImporter(database, catalog.federation).ImportPlan(document.at("plans").at(0));
+  } catch (const importer::Json::exception& error) {
+    importer::RefuseUnknown(std::string("a plan of an unexpected shape (") + error.what() + ")");
   }
   query.column_names = database.GetColumnNames(sql);
   Check(query.column_names.size() == query.root->columns.size(),

@@ -3,7 +3,7 @@
 #include "compiler/import/operator_importer.h"
 #include "compiler/import/subquery_joins.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 Relation OperatorImporter::ImportJoin(const Json& json, const RequiredMarks& required) {
   static const std::map<std::string, JoinType> kTypes = {
@@ -83,4 +83,4 @@ std::vector<ExpressionPtr> OperatorImporter::ImportComparisons(const Json& json,
   return comparisons;
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -9,7 +9,7 @@
 #include "compiler/import/set_operations.h"
 #include "compiler/import/subquery_joins.h"
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 [[noreturn]] void RefuseOperator(const std::string& name) {
@@ -177,7 +177,7 @@ Relation OperatorImporter::ImportProjection(const Json& json) {
 }
 
 Relation OperatorImporter::ImportFilter(const Json& json) {
-  CheckKeys(json, {"expressions"});
+  CheckKeys(json, {"expressions", "projection_map"});
   RequiredMarks required;
   for (const Json& conjunct : json.at("expressions")) {
     const bool is_negated = conjunct.at("type") == "OPERATOR_NOT";
@@ -188,7 +188,12 @@ Relation OperatorImporter::ImportFilter(const Json& json) {
   const ExpressionPtr predicate =
       MakeConjunction(MakeImporter(result).ImportExpressions(json.at("expressions")));
   result.plan = MakeFilter(result.plan, MakeConjunction(SplitConjunction(predicate)));
-  return result;
+  if (!HasValue(json, "projection_map")) return result;
+  Relation projected{result.plan};
+  for (const Json& index : json.at("projection_map")) {
+    projected.columns.push_back(result.columns.at(index.get<size_t>()));
+  }
+  return projected;
 }
 
 Relation OperatorImporter::ImportAggregate(const Json& json) {
@@ -311,4 +316,4 @@ Relation OperatorImporter::ImportCteReference(const Json& json) {
   return MakeRelation(builder_.CopyPlan(definition));
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -7,7 +7,7 @@
 #include "compiler/import/correlation.h"
 #include "compiler/import/expression_importer.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 // Imports one query. operator_importer.cc defines the methods, except for those on joins, which
 // join_importer.cc defines.
@@ -52,9 +52,9 @@ class OperatorImporter {
   PublicDatabase& database_;
   const Federation& federation_;
   PlanBuilder builder_;
-  std::map<uint64_t, PlanPtr> ctes_;  // by DuckDB's table index
-  std::vector<Domain> domains_;       // of the enclosing correlated subqueries, innermost last
+  std::map<uint64_t, PlanPtr> ctes_;        // by DuckDB's table index
+  std::vector<CorrelationDomain> domains_;  // of the enclosing correlated subqueries, innermost last
   size_t domain_count_ = 0;
 };
 
-}  // namespace tercet
+}  // namespace tercet::importer

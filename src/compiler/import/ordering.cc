@@ -4,7 +4,7 @@
 
 #include "plan/plan_rewriting.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 PlanPtr RemoveOrder(const PlanPtr& plan) {
   if (plan->GetIf<Project>() != nullptr) return ReplaceInputs(plan, {RemoveOrder(plan->inputs[0])});
@@ -23,4 +23,4 @@ PlanPtr ApplyLimit(const PlanPtr& plan, std::optional<uint64_t> limit, uint64_t 
   return MakeNode(std::move(sort), plan->inputs, plan->columns);
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

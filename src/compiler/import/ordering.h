@@ -6,11 +6,11 @@
 
 #include "plan/plan.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 // Removes the Sort that orders `plan`, unless it has a LIMIT or OFFSET.
 PlanPtr RemoveOrder(const PlanPtr& plan);
 // Merges LIMIT and OFFSET into the Sort that orders `plan`, or adds a Sort without keys.
 PlanPtr ApplyLimit(const PlanPtr& plan, std::optional<uint64_t> limit, uint64_t offset);
 
-}  // namespace tercet
+}  // namespace tercet::importer

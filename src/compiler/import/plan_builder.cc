@@ -5,7 +5,7 @@
 
 #include "common/error.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 std::vector<ExpressionPtr> MakeColumns(const std::vector<PlanColumn>& columns) {
   std::vector<ExpressionPtr> expressions;
@@ -157,4 +157,4 @@ std::vector<PlanColumn> PlanBuilder::CreateOutputs(const std::vector<ExpressionP
   return columns;
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -7,7 +7,7 @@
 #include "plan/plan.h"
 #include "plan/plan_rewriting.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 // Inlined CTEs and decorrelated subqueries count once per copy.
 inline constexpr size_t kMaxOperatorCount = 4'000;
@@ -60,4 +60,4 @@ class PlanBuilder {
   size_t operator_count_ = 0;
 };
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -1,6 +1,6 @@
 #include "compiler/import/set_operations.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 PlanPtr RemoveDuplicates(PlanBuilder& builder, const PlanPtr& input) {
   if (const auto* aggregate = input->GetIf<Aggregate>(); aggregate != nullptr && aggregate->calls.empty())
@@ -34,4 +34,4 @@ Relation BuildSetOperation(PlanBuilder& builder, SetOperation operation, bool ke
   return result;
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -3,7 +3,7 @@
 
 #include "compiler/import/plan_builder.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 // Returns `input` if it is the result of this function already.
 PlanPtr RemoveDuplicates(PlanBuilder& builder, const PlanPtr& input);
@@ -15,4 +15,4 @@ enum class SetOperation { kIntersect, kExcept };
 Relation BuildSetOperation(PlanBuilder& builder, SetOperation operation, bool keeps_duplicates, PlanPtr left,
                            PlanPtr right);
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -6,7 +6,7 @@
 
 #include "common/error.h"
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 [[noreturn]] void RefuseNesting() {
@@ -125,4 +125,4 @@ void CheckStatement(PublicDatabase& database, const std::string& sql) {
   SyntaxTreeChecker().CheckNode(statements, 0);
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

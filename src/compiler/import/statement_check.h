@@ -7,7 +7,7 @@
 #include "compiler/import/bound_json.h"
 #include "plan/public_database.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 inline constexpr size_t kMaxSqlBytes = size_t{256} << 10;
 // Of expressions, joins, set operations and subqueries together.
@@ -25,4 +25,4 @@ void CheckStatement(PublicDatabase& database, const std::string& sql);
 // and column, if it reports an error.
 Json ParseSerializerOutput(const std::string& output, const std::string& sql);
 
-}  // namespace tercet
+}  // namespace tercet::importer

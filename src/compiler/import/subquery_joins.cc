@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tercet {
+namespace tercet::importer {
 namespace {
 
 const TypedCall kCountStar{{"count_star"}, kBigintType};
@@ -144,4 +144,4 @@ Relation BuildScalarValue(PlanBuilder& builder, const PlanPtr& plan, const Expre
       builder.AddProject(counted, {RequireOneRow(counted->columns[1], MakeColumn(counted->columns[0]))}));
 }
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -6,12 +6,12 @@
 
 #include "compiler/import/correlation.h"
 
-namespace tercet {
+namespace tercet::importer {
 
 struct Subquery {
   Relation outer;
   Relation inner;  // contains the placeholders of `domain`
-  Domain domain;
+  CorrelationDomain domain;
   std::vector<ExpressionPtr> keys;         // outer IS NOT DISTINCT FROM inner, for each value of `domain`
   std::vector<ExpressionPtr> comparisons;  // of IN, ANY or LATERAL ... ON; the first argument reads `outer`
 };
@@ -31,4 +31,4 @@ Relation BuildScalarJoin(PlanBuilder& builder, const Subquery& subquery);
 // and with an error as above if it has several rows.
 Relation BuildScalarValue(PlanBuilder& builder, const PlanPtr& plan, const ExpressionPtr& value);
 
-}  // namespace tercet
+}  // namespace tercet::importer

@@ -1,0 +1,21 @@
+// Compares answers with those of plain DuckDB.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "plan/plan.h"
+#include "tests/compiler/support/sql_corpus.h"
+
+namespace tercet {
+
+// The answer of `plan` on the data set's reference database, or std::nullopt for a data error.
+std::optional<RowSet> EvaluateOnReference(const SqlDataSet& data_set, const PlanPtr& plan);
+
+// Succeeds if `actual` has the types and rows of DuckDB's answer to `test`, or if `actual` is std::nullopt,
+// DuckDB fails too and `test` expects that. Row order counts if the query ends in ORDER BY. A DOUBLE may
+// differ by 1e-9 relative (I9).
+::testing::AssertionResult CompareWithReference(const SqlTestCase& test, const std::optional<RowSet>& actual);
+
+}  // namespace tercet

@@ -1,0 +1,142 @@
+-- query: syntax_error
+-- expect import refusal: parser error at line 2
+SELECT count(*) FROM WHERE;
+
+-- query: unknown_column
+-- expect import refusal: Referenced column "price" not found
+SELECT sum(price) FROM visits;
+
+-- query: unknown_table
+-- expect import refusal: Table with name orders does not exist
+SELECT count(*) FROM orders;
+
+-- query: no_statement
+-- expect import refusal: has 0 statements
+
+-- query: two_statements
+-- expect import refusal: has 2 statements
+SELECT 1; SELECT 2;
+
+-- query: insert
+-- expect import refusal: a statement other than SELECT
+INSERT INTO recalls VALUES (1, 1);
+
+-- query: copy
+-- expect import refusal: a statement other than SELECT
+COPY visits TO 'visits.csv';
+
+-- query: describe
+-- expect import refusal: SHOW, DESCRIBE or SUMMARIZE
+DESCRIBE visits;
+
+-- query: table_function
+-- expect import refusal: table function read_csv
+SELECT * FROM read_csv('visits.csv');
+
+-- query: file_name
+-- expect import refusal: file access
+SELECT * FROM 'visits.csv';
+
+-- query: system_view
+-- expect import refusal: table function
+SELECT table_name FROM duckdb_tables;
+
+-- query: random
+-- expect import refusal: volatile
+SELECT count(*) FROM visits WHERE random() < 0.5;
+
+-- query: now
+-- expect import refusal: clock
+SELECT count(*) FROM visits WHERE admitted < now();
+
+-- query: current_date
+-- expect import refusal: clock
+SELECT count(*) FROM visits WHERE admitted < current_date;
+
+-- query: setting
+-- expect import refusal: session
+SELECT current_setting('threads');
+
+-- query: time_zone
+-- expect import refusal: time zone
+SELECT max(admitted::TIMESTAMPTZ) FROM visits;
+
+-- query: collation
+-- expect import refusal: COLLATE
+SELECT count(*) FROM patients WHERE name COLLATE NOCASE = 'ada';
+
+-- query: parameter
+-- expect import refusal: query parameter
+SELECT count(*) FROM visits WHERE days > $1;
+
+-- query: sample
+-- expect import refusal: sampling
+SELECT count(*) FROM visits USING SAMPLE 50%;
+
+-- query: recursion
+-- expect import refusal: recursive CTE
+WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 3) SELECT * FROM n;
+
+-- query: rowid
+-- expect import refusal: rowid
+SELECT max(rowid) FROM visits;
+
+-- query: string_agg
+-- expect import refusal: depends on row order
+SELECT string_agg(diagnosis, ',') FROM visits;
+
+-- query: approximate_aggregate
+-- expect import refusal: aggregate approx_count_distinct
+SELECT approx_count_distinct(days) FROM visits;
+
+-- query: ordered_aggregate
+-- expect import refusal: ORDER BY among the arguments
+SELECT any_value(days ORDER BY cost) FROM visits;
+
+-- query: quantile_list
+-- expect import refusal: one call for each element
+SELECT quantile_disc(days, [0.1, 0.9]) FROM visits;
+
+-- query: quantile_descending
+-- expect import refusal: descending order
+SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY days DESC) FROM visits;
+
+-- query: limit_percent
+-- expect import refusal: percentage
+SELECT days FROM visits LIMIT 10%;
+
+-- query: range_offset
+-- expect import refusal: RANGE or GROUPS
+SELECT sum(cost) OVER (ORDER BY days RANGE 2 PRECEDING) FROM visits;
+
+-- query: frame_exclusion
+-- expect import refusal: EXCLUDE
+SELECT sum(cost) OVER (ORDER BY days ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM visits;
+
+-- query: ignore_nulls
+-- expect import refusal: IGNORE NULLS
+SELECT lag(cost IGNORE NULLS) OVER (ORDER BY days) FROM visits;
+
+-- query: window_on_subquery_order
+-- expect import refusal: repeat the ORDER BY
+SELECT row_number() OVER (), days FROM (SELECT days FROM visits ORDER BY days);
+
+-- query: asof_join
+-- expect import refusal: ASOF
+SELECT count(*) FROM visits v ASOF JOIN prescriptions r ON v.admitted >= r.issued;
+
+-- query: unnest
+-- expect import refusal: UNNEST
+SELECT unnest([days, visit_id]) FROM visits;
+
+-- query: struct
+-- expect import refusal: not supported
+SELECT {'days': days} FROM visits;
+
+-- query: try
+-- expect import refusal: TRY_CAST
+SELECT sum(try(days * 1000000000)) FROM visits;
+
+-- query: error_function
+-- expect import refusal: function error
+SELECT error('failed') FROM visits;
