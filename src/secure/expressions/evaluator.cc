@@ -4,10 +4,12 @@
 #include <format>
 
 #include "common/error.h"
+#include "secure/expressions/date_functions.h"
 #include "secure/expressions/domain_lookup.h"
 #include "secure/expressions/double_functions.h"
 #include "secure/expressions/exact_functions.h"
 #include "secure/expressions/logic_functions.h"
+#include "secure/expressions/string_functions.h"
 #include "secure/value_operations.h"
 
 namespace tercet {
@@ -170,8 +172,8 @@ class Evaluator {
 
   SecretValue ApplyFunction(const Expression& call, const std::vector<SecretValue>& arguments,
                             const Condition& guard) {
-    static constexpr std::array kFamilies = {ApplyLogicFunction, ApplyExactFunction,
-                                             ApplyMixedDoubleFunction};
+    static constexpr std::array kFamilies = {ApplyLogicFunction, ApplyExactFunction, ApplyMixedDoubleFunction,
+                                             ApplyDateFunction, ApplyStringFunction};
     for (const auto apply : kFamilies) {
       if (std::optional<SecretValue> result = apply(rows_, call, arguments)) {
         result->type = call.type;

@@ -65,7 +65,9 @@ DivisionResult DivideByConstantValue(const RowOperations& rows, const SecretValu
                                              ResizeWord(words[1], bit_width, operands[1].is_signed), false,
                                              abs(divisor), bit_width);
                    });
-  result.remainder = SimplifyValue(DeriveValue(dividend, type, range, bits));
+  result.remainder = DeriveValue(dividend, type, range, bits);
+  result.remainder.bounds = MakeRangeBounds(range);
+  result.remainder = SimplifyValue(result.remainder);
   return result;
 }
 
@@ -109,6 +111,17 @@ DivisionResult DivideBySecretValue(const RowOperations& rows, const SecretValue&
 }  // namespace
 
 SecretValue MakeInteger(const BigInt& value) { return MakeConstantValue(value, kHugeintType); }
+
+ValueBounds MakeRangeBounds(const Range& range) {
+  if (range.maximum - range.minimum >= kMaxDerivedDomainSize) {
+    return {.range = range};
+  }
+  std::vector<SqlValue> members;
+  for (BigInt member = range.minimum; member <= range.maximum; ++member) {
+    members.emplace_back(member);
+  }
+  return {.range = range, .domain = std::make_shared<const std::vector<SqlValue>>(std::move(members))};
+}
 
 SecretValue CombineLinear(const RowOperations& rows, const std::vector<std::pair<BigInt, SecretValue>>& terms,
                           const SqlType& type, const BigInt& offset) {

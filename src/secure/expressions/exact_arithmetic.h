@@ -11,6 +11,8 @@
 namespace tercet {
 
 SecretValue MakeInteger(const BigInt& value);
+// Bounds for all integers of `range`, with a domain if they are few.
+ValueBounds MakeRangeBounds(const Range& range);
 
 // offset + the sum of coefficient * value. Local for arithmetic operands.
 SecretValue CombineLinear(const RowOperations& rows, const std::vector<std::pair<BigInt, SecretValue>>& terms,
