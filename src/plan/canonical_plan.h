@@ -18,8 +18,9 @@ PlanPtr PruneColumns(const PlanPtr& plan, const std::vector<ColumnId>& required)
 PlanPtr Canonicalize(const PlanPtr& plan);
 
 // Text that is equal for two plans exactly if they are structurally equal, ColumnIds included. Canonicalize
-// the plans first to compare what they compute.
+// the plans first to compare what they compute. It has one indented line per operator.
 std::string GetFingerprint(const PlanPtr& plan);
 std::string GetFingerprint(const ExpressionPtr& expression);
+std::string GetFingerprint(const AggregateCall& call);
 
 }  // namespace tercet

@@ -69,6 +69,9 @@ struct AggregateCall {
 struct Aggregate {
   std::vector<ExpressionPtr> groups;
   std::vector<AggregateCall> calls;
+  // Each owner aggregates its own rows, as if the owner were one more group. Set on the partial aggregates
+  // of tables that have no owner column.
+  bool is_per_owner = false;
 };
 
 struct WindowFrame {

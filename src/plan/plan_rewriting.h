@@ -21,12 +21,29 @@ ColumnSet GetReferencedColumns(const Operator& op);
 Operator MapExpressions(Operator op, const ExpressionMapper& mapper);
 
 // Returns `plan` over `inputs`; `plan` itself if they are its inputs already. The columns that a Filter,
-// Join, Window or Sort passes through follow the new inputs.
+// Join, Window or Sort passes through follow the new inputs. A new input of a Union is matched to the old one
+// by ColumnId if it outputs all of the old one's, and by position otherwise.
 PlanPtr ReplaceInputs(const PlanPtr& plan, std::vector<PlanPtr> inputs);
+// Like ReplaceInputs, with `op`, an operator of the same kind that defines the same columns.
+PlanPtr RebuildNode(const PlanPtr& plan, Operator op, std::vector<PlanPtr> inputs);
+PlanPtr MapInputs(const PlanPtr& plan, const PlanMapper& mapper);
 // Applies `mapper` once to each node, after its inputs were replaced. Shared nodes stay shared.
 PlanPtr TransformBottomUp(const PlanPtr& plan, const PlanMapper& mapper);
 // Each node once, inputs before their parents.
 std::vector<PlanPtr> ListNodes(const PlanPtr& plan);
+
+// `mark` is the last output of a mark join, and is ignored for other types.
+PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condition,
+                 const PlanColumn& mark = {});
+// A Project with the outputs `columns`, each defined by `definitions` or else passed through. Returns `input`
+// if that would change nothing.
+PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns, const Substitution& definitions);
+// The expression of each output of the Project `plan`, or of each group of the Aggregate `plan`.
+Substitution GetDefinitions(const PlanPtr& plan);
+
+// A copy of `plan` as a tree in which each column is defined once, with ids from `next_id` upwards. Outputs
+// correspond by position. Throws UserError if expanding the shared nodes gives too large a tree.
+PlanPtr CopyWithFreshIds(const PlanPtr& plan, ColumnId& next_id);
 
 // The ColumnIds of `columns`, in order.
 std::vector<ColumnId> GetColumnIds(const std::vector<PlanColumn>& columns);

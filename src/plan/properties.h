@@ -22,11 +22,23 @@ enum class Placement {
   kSecret,
 };
 
+// An owner column's one value at each owner. The values are pairwise distinct.
+using OwnerValues = std::map<std::string, SqlValue>;
+using BoundsByColumn = std::map<ColumnId, ValueBounds>;
+
+struct NodePlacement {
+  Placement placement = Placement::kPublic;
+  std::set<std::string> owners;                   // of the private tables below
+  std::map<ColumnId, OwnerValues> owner_columns;  // kLocal only
+  // kLocal only: the node can output rows on empty private tables, so only its one owner may evaluate it.
+  bool has_rows_without_input = false;
+};
+
 struct ColumnProperties {
   // In a secret node, exact arithmetic never overflows, so the range may exceed that of the type.
   ValueBounds bounds;
   // kLocal only: the column's one value at each owner, if it is an owner column.
-  std::optional<std::map<std::string, SqlValue>> owner_values;
+  std::optional<OwnerValues> owner_values;
   // The organizations that annotations allow to see the column, given all that affects it (I3).
   std::set<std::string> visible_to;
 };
@@ -56,11 +68,18 @@ class PlanAnalyzer {
   PublicDatabase& GetDatabase() const;
 
   const PlanProperties& GetProperties(const PlanPtr& plan);
+  // Parts of GetProperties that are cheaper to compute.
+  const NodePlacement& GetPlacement(const PlanPtr& plan);
+  const BoundsByColumn& GetColumnBounds(const PlanPtr& plan);
   // The bounds of `expression` on the rows of `input`, evaluated where `input` is placed.
   ValueBounds GetBounds(const PlanPtr& input, const ExpressionPtr& expression);
   uint64_t GetRowBound(const PlanPtr& plan, const std::optional<std::string>& owner = std::nullopt);
   uint64_t GetDistinctBound(const PlanPtr& plan, const ColumnSet& columns,
                             const std::optional<std::string>& owner = std::nullopt);
+  // A bound on the number of rows that agree on `columns`.
+  uint64_t GetGroupSizeBound(const PlanPtr& plan, const ColumnSet& columns);
+  // True if rows that agree on `determinants` agree on `dependents`.
+  bool IsDetermined(const PlanPtr& plan, const ColumnSet& determinants, const ColumnSet& dependents);
   // True if no two rows agree on `columns`.
   bool IsUnique(const PlanPtr& plan, const ColumnSet& columns);
   // kLocal only: true if no two rows of one owner agree on `columns`.

@@ -1,0 +1,137 @@
+#include "plan/analysis/function_ranges.h"
+
+#include <algorithm>
+#include <map>
+
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxBytesPerCharacter = 4;
+// The text of a DOUBLE, a TIMESTAMP or a 128-bit number with its sign and point.
+constexpr size_t kMaxFormattedLength = 42;
+
+bool IsNumeric(const ExpressionPtr& expression) { return expression->type.kind <= TypeKind::kDecimal; }
+
+// Admits every way of rounding.
+Range Rescale(const Range& range, int source_scale, int target_scale) {
+  const BigInt factor = GetPowerOfTen(std::abs(target_scale - source_scale));
+  if (target_scale >= source_scale) return range * Range{factor, factor};
+  Range result;
+  mpz_fdiv_q(result.minimum.get_mpz_t(), range.minimum.get_mpz_t(), factor.get_mpz_t());
+  mpz_cdiv_q(result.maximum.get_mpz_t(), range.maximum.get_mpz_t(), factor.get_mpz_t());
+  return result;
+}
+
+std::optional<Range> ComputeRoundedRange(const ExpressionPtr& call, const Range& range) {
+  int digits = 0;
+  if (call->arguments.size() == 2) {
+    const auto* constant = std::get_if<BigInt>(&call->arguments[1]->value);
+    if (constant == nullptr || abs(*constant) > 38) return std::nullopt;
+    digits = static_cast<int>(constant->get_si());
+  }
+  return Rescale(Rescale(range, call->arguments[0]->type.scale, digits), digits, call->type.scale);
+}
+
+bool IsFinite(const SqlType& type, const Range& range) { return range.GetMagnitude() < GetTypeRange(type).maximum; }
+
+// The name of the field that `call` would extract from its last argument.
+std::string GetFieldName(const ExpressionPtr& call) {
+  if (!IsCallOf(call, {"date_part", "datepart"})) return call->function;
+  const auto* constant = std::get_if<std::string>(&call->arguments.front()->value);
+  std::string name = constant != nullptr ? *constant : "";
+  std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  return name;
+}
+
+std::optional<Range> ComputeFieldRange(const ExpressionPtr& call, const Range& operand) {
+  static const std::map<std::string, Range> kFieldRanges = {
+      {"quarter", {1, 4}}, {"month", {1, 12}}, {"week", {1, 53}}, {"day", {1, 31}}, {"dayofmonth", {1, 31}},
+      {"dayofweek", {0, 6}}, {"dow", {0, 6}}, {"isodow", {1, 7}}, {"dayofyear", {1, 366}}, {"doy", {1, 366}},
+      {"hour", {0, 23}}, {"minute", {0, 59}}, {"second", {0, 59}}};
+  const TypeKind kind = call->arguments.back()->type.kind;
+  if (kind != TypeKind::kDate && kind != TypeKind::kTimestamp) return std::nullopt;
+  const std::string field = GetFieldName(call);
+  if (field == "year") {
+    // 400 Gregorian years have 146,097 days; the margin covers truncation and the position of leap days.
+    const BigInt divisor = BigInt(146'097) * (kind == TypeKind::kDate ? 1 : 86'400'000'000L);
+    return Range{1970 + operand.minimum * 400 / divisor - 2, 1970 + operand.maximum * 400 / divisor + 1};
+  }
+  const auto range = kFieldRanges.find(field);
+  return range == kFieldRanges.end() ? std::nullopt : std::optional(range->second);
+}
+
+std::optional<Range> ComputeSumRange(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const SqlType& type = call->arguments[index]->type;
+    if (type.scale != call->type.scale || type.kind == TypeKind::kTimestamp) return std::nullopt;
+    // An infinite date absorbs what is added to it.
+    if (call->type.kind == TypeKind::kDate && type == call->type && !IsFinite(type, arguments[index].range)) return std::nullopt;
+  }
+  const Range left = arguments.size() == 2 ? arguments.front().range : Range{0, 0};
+  return call->function == "-" ? left - arguments.back().range : left + arguments.back().range;
+}
+
+}  // namespace
+
+std::optional<Range> ComputeResultRange(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {
+  if (arguments.empty()) return std::nullopt;
+  if (auto range = ComputeFieldRange(call, arguments.back().range)) return range;
+  if (IsCallOf(call, {"length", "strlen"}) && call->arguments[0]->type == kVarcharType) return Range{0, arguments[0].max_length};
+  if (IsCallOf(call, {"sign"})) return Range{-1, 1};
+  if (!std::ranges::all_of(call->arguments, IsExactType, &Expression::type)) return std::nullopt;
+  if (IsCallOf(call, {"+", "-"})) return ComputeSumRange(call, arguments);
+  if (!std::ranges::all_of(call->arguments, IsNumeric) || !IsNumeric(call)) return std::nullopt;
+  const Range& first = arguments.front().range;
+  const Range& last = arguments.back().range;
+  if (call->kind == ExpressionKind::kCast) return Rescale(first, call->arguments[0]->type.scale, call->type.scale);
+  if (IsCallOf(call, {"exact_add"})) return first + last;
+  if (IsCallOf(call, {"*", "exact_multiply"})) return first * last;
+  if (IsCallOf(call, {"abs"})) return Range{std::max<BigInt>(first.minimum, 0), first.GetMagnitude()};
+  if (IsCallOf(call, {"round", "trunc", "floor", "ceil", "ceiling"})) return ComputeRoundedRange(call, first);
+  if (IsCallOf(call, {"%", "mod"}) && call->arguments[0]->type.scale == call->arguments[1]->type.scale) {
+    const BigInt limit = std::max<BigInt>(last.GetMagnitude() - 1, 0);
+    return ClampRange(UniteRanges(first, {0, 0}), {-limit, limit});
+  }
+  if (IsCallOf(call, {"//"}) && call->type.kind == TypeKind::kInteger) {
+    if (last.minimum <= 0) return Range{-first.GetMagnitude(), first.GetMagnitude()};
+    return UniteRanges({first.minimum / last.minimum, first.maximum / last.minimum}, {0, 0});
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> ComputeResultLength(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {
+  if (arguments.empty()) return std::nullopt;
+  const auto get_length = [&](size_t index) -> std::optional<size_t> {
+    const SqlType& type = call->arguments[index]->type;
+    if (type.kind == TypeKind::kOther) return std::nullopt;
+    if (type.kind == TypeKind::kInteger) return arguments[index].range.GetMagnitude().get_str().size() + 1;
+    return type == kVarcharType ? arguments[index].max_length : kMaxFormattedLength;
+  };
+  const std::optional<size_t> length = get_length(0);
+  if (!length || call->kind == ExpressionKind::kCast || IsCallOf(call, {"trim", "ltrim", "rtrim", "reverse"})) return length;
+  // A change of case turns at most two bytes of UTF-8 into three.
+  if (IsCallOf(call, {"upper", "lower", "ucase", "lcase"})) return *length + *length / 2;
+  if (IsCallOf(call, {"left", "right", "substr", "substring"})) {
+    const bool has_count = arguments.size() == (IsCallOf(call, {"left", "right"}) ? 2 : 3);
+    const Range& count = arguments.back().range;
+    if (!has_count || count.IsSigned() || count.maximum > *length) return length;
+    return std::min(*length, kMaxBytesPerCharacter * count.maximum.get_ui());
+  }
+  if (!IsCallOf(call, {"||", "concat"})) return std::nullopt;
+  size_t total = 0;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const std::optional<size_t> part = get_length(index);
+    if (!part) return std::nullopt;
+    total += *part;
+  }
+  return total;
+}
+
+bool IsFieldOfFiniteDate(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {
+  return !arguments.empty() && ComputeFieldRange(call, arguments.back().range) &&
+         IsFinite(call->arguments.back()->type, arguments.back().range);
+}
+
+}  // namespace tercet

@@ -1,0 +1,188 @@
+#include "plan/expression_simplifier.h"
+
+#include <algorithm>
+#include <map>
+
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+ExpressionPtr MakeSimplified(std::string function, std::vector<ExpressionPtr> arguments) {
+  return SimplifyOperation(MakePredicate(std::move(function), std::move(arguments)));
+}
+
+bool Contains(const std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {
+  return std::ranges::any_of(expressions, [&](const ExpressionPtr& other) { return AreEqual(other, expression); });
+}
+
+// True for constants that compare in SQL as their SqlValues do.
+bool IsComparableConstant(const ExpressionPtr& expression) {
+  return IsConstant(expression) && (IsExactType(expression->type) || expression->type == kVarcharType);
+}
+
+// (a AND b) OR (a AND c) becomes a AND (b OR c). Returns null if no conjunct is common.
+ExpressionPtr FactorDisjunction(const std::vector<ExpressionPtr>& disjuncts) {
+  std::vector<ExpressionPtr> common = SplitConjunction(disjuncts.front());
+  for (const ExpressionPtr& disjunct : disjuncts) {
+    const std::vector<ExpressionPtr> conjuncts = SplitConjunction(disjunct);
+    std::erase_if(common, [&](const ExpressionPtr& term) { return !Contains(conjuncts, term) || CanFail(term); });
+  }
+  if (common.empty()) return nullptr;
+  std::vector<ExpressionPtr> remainders;
+  for (const ExpressionPtr& disjunct : disjuncts) {
+    std::vector<ExpressionPtr> conjuncts = SplitConjunction(disjunct);
+    std::erase_if(conjuncts, [&](const ExpressionPtr& term) { return Contains(common, term); });
+    remainders.push_back(MakeConjunction(std::move(conjuncts)));
+  }
+  common.push_back(MakeSimplified("or", std::move(remainders)));
+  return MakeSimplified("and", std::move(common));
+}
+
+ExpressionPtr SimplifyConnective(const ExpressionPtr& expression) {
+  const int identity = expression->function == "and" ? 1 : 0;
+  std::vector<ExpressionPtr> terms;
+  for (const ExpressionPtr& argument : expression->arguments) {
+    if (IsConstant(argument, 1 - identity)) return argument;
+    if (IsCallOf(argument, {expression->function})) {
+      for (const ExpressionPtr& term : argument->arguments) FindOrAppend(terms, term);
+    } else if (!IsConstant(argument, identity)) {
+      FindOrAppend(terms, argument);
+    }
+  }
+  if (terms.empty()) return MakeBoolean(identity == 1);
+  if (terms.size() == 1) return terms.front();
+  const ExpressionPtr factored = identity == 0 ? FactorDisjunction(terms) : nullptr;
+  return factored ? factored : ReplaceArguments(expression, std::move(terms));
+}
+
+ExpressionPtr SimplifyNot(const ExpressionPtr& expression) {
+  static const std::map<std::string, std::string> kNegations = {
+      {"=", "<>"}, {"<>", "="}, {"<", ">="}, {">=", "<"}, {">", "<="}, {"<=", ">"},
+      {"is_null", "is_not_null"}, {"is_not_null", "is_null"},
+      {"is_distinct_from", "is_not_distinct_from"}, {"is_not_distinct_from", "is_distinct_from"}};
+  const ExpressionPtr& operand = expression->arguments.front();
+  if (IsConstant(operand)) return MakeBoolean(IsConstant(operand, 0));
+  if (operand->kind != ExpressionKind::kFunction) return expression;
+  if (operand->function == "not") return operand->arguments.front();
+  if (IsCallOf(operand, {"and", "or"})) {
+    std::vector<ExpressionPtr> terms;
+    for (const ExpressionPtr& term : operand->arguments) terms.push_back(MakeSimplified("not", {term}));
+    return MakeSimplified(operand->function == "and" ? "or" : "and", std::move(terms));
+  }
+  const auto negation = kNegations.find(operand->function);
+  return negation == kNegations.end() ? expression : MakeSimplified(negation->second, operand->arguments);
+}
+
+ExpressionPtr SimplifyComparison(const ExpressionPtr& expression) {
+  const ExpressionPtr& left = expression->arguments[0];
+  const ExpressionPtr& right = expression->arguments[1];
+  if (IsConstant(left) && !IsConstant(right)) return MirrorComparison(expression);
+  if (!IsComparableConstant(left) || left->type != right->type) return expression;
+  const std::string& function = expression->function;
+  if (left->value == right->value) {
+    return MakeBoolean(IsCallOf(expression, {"=", "<=", ">=", "is_not_distinct_from"}));
+  }
+  if (IsCallOf(expression, {"<>", "is_distinct_from"})) return MakeBoolean(true);
+  return MakeBoolean(function.front() == (left->value < right->value ? '<' : '>'));
+}
+
+ExpressionPtr SimplifyIn(const ExpressionPtr& expression) {
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  if (IsNullConstant(arguments.front())) return MakeConstant({}, kBooleanType);
+  if (arguments.size() > 2 && !std::ranges::all_of(arguments, IsComparableConstant)) return expression;
+  std::vector<ExpressionPtr> equalities;
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    equalities.push_back(MakeSimplified("=", {arguments.front(), arguments[index]}));
+  }
+  return MakeSimplified("or", std::move(equalities));
+}
+
+ExpressionPtr SimplifyNullTest(const ExpressionPtr& expression) {
+  const ExpressionPtr& operand = expression->arguments.front();
+  const bool is_null_test = expression->function == "is_null";
+  if (IsConstant(operand)) return MakeBoolean(IsNull(operand->value) == is_null_test);
+  if (CanFail(operand)) return expression;
+  const auto test = [&](const ExpressionPtr& value) { return MakeSimplified(expression->function, {value}); };
+  std::vector<ExpressionPtr> arguments = operand->arguments;
+  if (operand->kind == ExpressionKind::kCase) {
+    for (size_t index = 1; index < arguments.size(); index += 2) arguments[index] = test(arguments[index]);
+    arguments.back() = test(arguments.back());
+    return SimplifyOperation(MakeCase(std::move(arguments)));
+  }
+  if (!PropagatesNull(operand) || !PreservesNotNull(operand)) return expression;
+  std::ranges::transform(arguments, arguments.begin(), test);
+  return MakeSimplified(is_null_test ? "or" : "and", std::move(arguments));
+}
+
+ExpressionPtr SimplifyCase(const ExpressionPtr& expression) {
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  std::vector<ExpressionPtr> kept;
+  size_t index = 0;
+  for (; index + 1 < arguments.size() && !IsConstant(arguments[index], 1); index += 2) {
+    if (!IsConstant(arguments[index])) kept.insert(kept.end(), {arguments[index], arguments[index + 1]});
+  }
+  const ExpressionPtr& fallback = arguments[std::min(index + 1, arguments.size() - 1)];
+  while (!kept.empty() && AreEqual(kept.back(), fallback)) kept.resize(kept.size() - 2);
+  if (kept.empty()) return fallback;
+  kept.push_back(fallback);
+  return ReplaceArguments(expression, std::move(kept));
+}
+
+ExpressionPtr SimplifyCoalesce(const ExpressionPtr& expression) {
+  std::vector<ExpressionPtr> kept;
+  for (const ExpressionPtr& argument : expression->arguments) {
+    if (IsNullConstant(argument)) continue;
+    kept.push_back(argument);
+    if (IsConstant(argument)) break;
+  }
+  if (kept.empty()) return MakeConstant({}, expression->type);
+  return kept.size() == 1 ? kept.front() : ReplaceArguments(expression, std::move(kept));
+}
+
+ExpressionPtr SimplifyCast(const ExpressionPtr& expression) {
+  const ExpressionPtr& operand = expression->arguments.front();
+  if (operand->type == expression->type) return operand;
+  if (!IsConstant(operand) || !IsLosslessCast(expression)) return expression;
+  const BigInt value = std::get<BigInt>(operand->value) * GetPowerOfTen(expression->type.scale - operand->type.scale);
+  return GetTypeRange(expression->type).Contains({value, value}) ? MakeConstant(value, expression->type) : expression;
+}
+
+}  // namespace
+
+ExpressionPtr SimplifyOperation(const ExpressionPtr& expression) {
+  if (PropagatesNull(expression) && std::ranges::any_of(expression->arguments, IsNullConstant)) {
+    return MakeConstant({}, expression->type);
+  }
+  if (expression->kind == ExpressionKind::kCase) return SimplifyCase(expression);
+  if (expression->kind == ExpressionKind::kCast) return SimplifyCast(expression);
+  if (IsCallOf(expression, {"and", "or"})) return SimplifyConnective(expression);
+  if (IsCallOf(expression, {"not"})) return SimplifyNot(expression);
+  if (IsCallOf(expression, {"in"})) return SimplifyIn(expression);
+  if (IsCallOf(expression, {"is_null", "is_not_null"})) return SimplifyNullTest(expression);
+  if (IsCallOf(expression, {"coalesce"})) return SimplifyCoalesce(expression);
+  if (IsComparison(expression) || IsCallOf(expression, {"is_distinct_from", "is_not_distinct_from"})) {
+    return SimplifyComparison(expression);
+  }
+  return expression;
+}
+
+ExpressionPtr SimplifyExpression(const ExpressionPtr& expression) {
+  return SimplifyOperation(MapArguments(expression, SimplifyExpression));
+}
+
+ExpressionPtr SubstituteNulls(const ExpressionPtr& expression, const ColumnSet& columns) {
+  if (IsColumn(expression) && columns.contains(expression->column)) return MakeConstant({}, expression->type);
+  return SimplifyOperation(
+      MapArguments(expression, [&](const ExpressionPtr& argument) { return SubstituteNulls(argument, columns); }));
+}
+
+bool RejectsNulls(const ExpressionPtr& predicate, const ColumnSet& columns) {
+  const auto rejects = [&](const ExpressionPtr& term) { return RejectsNulls(term, columns); };
+  if (IsCallOf(predicate, {"and"})) return std::ranges::any_of(predicate->arguments, rejects);
+  if (IsCallOf(predicate, {"or"})) return std::ranges::all_of(predicate->arguments, rejects);
+  const ExpressionPtr result = SubstituteNulls(predicate, columns);
+  return IsConstant(result) && !IsConstant(result, 1);
+}
+
+}  // namespace tercet

@@ -1,0 +1,66 @@
+// What rewrites and analyses may assume about expressions.
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "plan/plan.h"
+
+namespace tercet {
+
+bool IsColumn(const ExpressionPtr& expression);
+bool IsConstant(const ExpressionPtr& expression);
+// True if `expression` is the constant with the exact (unscaled) `value`; TRUE is 1 and FALSE is 0.
+bool IsConstant(const ExpressionPtr& expression, int value);
+bool IsNullConstant(const ExpressionPtr& expression);
+bool IsCallOf(const ExpressionPtr& expression, std::initializer_list<std::string_view> functions);
+bool ContainsCallOf(const ExpressionPtr& expression, std::string_view function);
+// True if `expression` reads no column outside `columns`.
+bool ReadsOnly(const ExpressionPtr& expression, const ColumnSet& columns);
+
+// One of =, <>, <, <=, >, >=.
+bool IsComparison(const ExpressionPtr& expression);
+// The comparison `expression` with its arguments exchanged: a < b becomes b > a.
+ExpressionPtr MirrorComparison(const ExpressionPtr& expression);
+
+// True if the outermost operation of `expression` is NULL whenever one of its arguments is.
+bool PropagatesNull(const ExpressionPtr& expression);
+// True if the outermost operation of `expression` is NULL only if one of its arguments is.
+bool PreservesNotNull(const ExpressionPtr& expression);
+
+// True if `expression` casts between numbers without rounding, and at most overflows by rescaling.
+bool IsLosslessCast(const ExpressionPtr& expression);
+ExpressionPtr StripLosslessCasts(ExpressionPtr expression);
+
+// True if `expression` can raise an error other than an arithmetic overflow. Unknown functions can. A rewrite
+// must not evaluate such an expression on additional rows.
+bool CanFail(const ExpressionPtr& expression);
+
+// `expression` with `arguments` instead of its own; `expression` itself if they are the same.
+ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, std::vector<ExpressionPtr> arguments);
+template <typename Mapper>
+ExpressionPtr MapArguments(const ExpressionPtr& expression, const Mapper& mapper) {
+  std::vector<ExpressionPtr> arguments;
+  arguments.reserve(expression->arguments.size());
+  for (const ExpressionPtr& argument : expression->arguments) arguments.push_back(mapper(argument));
+  return ReplaceArguments(expression, std::move(arguments));
+}
+
+// Returns the index of `expression` in `expressions`, after appending it if no equal one is there.
+size_t FindOrAppend(std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression);
+
+// The operands of a join's conjuncts `left[i] = right[i]` or `left[i] IS NOT DISTINCT FROM right[i]`.
+struct EquiJoinKeys {
+  std::vector<ExpressionPtr> left;
+  std::vector<ExpressionPtr> right;
+};
+EquiJoinKeys GetEquiJoinKeys(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right);
+// The columns that `expressions` are, apart from lossless casts. Other expressions are skipped.
+ColumnSet GetPlainColumns(const std::vector<ExpressionPtr>& expressions);
+
+// True if a join of `type` can output rows in which the columns of input `input_index` are padded with NULL.
+bool IsNullSupplying(JoinType type, size_t input_index);
+
+}  // namespace tercet
