@@ -1,8 +1,8 @@
 #include "plan/canonical_plan.h"
 
 #include <algorithm>
-#include <utility>
 #include <numeric>
+#include <utility>
 
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -11,11 +11,12 @@
 namespace tercet {
 namespace {
 
-// Orders the operands of commutative operations. Terms that can fail keep their order, after the others, since
-// earlier terms may guard them.
+// Orders the operands of commutative operations. Terms that can fail keep their order, after the others,
+// since earlier terms may guard them.
 ExpressionPtr OrderOperands(const ExpressionPtr& original) {
   ExpressionPtr expression = MapArguments(original, OrderOperands);
-  std::vector<ExpressionPtr> operands = IsCallOf(expression, {"and"}) ? SplitConjunction(expression) : expression->arguments;
+  std::vector<ExpressionPtr> operands =
+      IsCallOf(expression, {"and"}) ? SplitConjunction(expression) : expression->arguments;
   const bool is_symmetric = IsCallOf(expression, {"=", "<>", "*", "exact_multiply", "is_not_distinct_from"});
   if (operands.size() < 2 || (!is_symmetric && !IsCallOf(expression, {"and", "or"}))) return expression;
   std::ranges::stable_sort(operands, {}, [](const ExpressionPtr& operand) {
@@ -29,12 +30,14 @@ PlanPtr MergeFilters(const PlanPtr& plan) {
   const auto* outer = plan->GetIf<Filter>();
   const auto* inner = outer != nullptr ? plan->inputs.front()->GetIf<Filter>() : nullptr;
   if (inner == nullptr) return plan;
-  return MakeFilter(plan->inputs.front()->inputs.front(), MakeConjunction({inner->predicate, outer->predicate}));
+  return MakeFilter(plan->inputs.front()->inputs.front(),
+                    MakeConjunction({inner->predicate, outer->predicate}));
 }
 
 // Sorts `items` by `get_key`, and with them the columns that start at `first_column`.
 template <typename Item, typename GetKey>
-void SortOutputs(std::vector<Item>& items, std::vector<PlanColumn>& columns, size_t first_column, const GetKey& get_key) {
+void SortOutputs(std::vector<Item>& items, std::vector<PlanColumn>& columns, size_t first_column,
+                 const GetKey& get_key) {
   std::multimap<decltype(get_key(items.front())), std::pair<Item, PlanColumn>> sorted;
   for (size_t index = 0; index < items.size(); ++index) {
     sorted.emplace(get_key(items[index]), std::pair(items[index], columns[first_column + index]));
@@ -46,7 +49,8 @@ void SortOutputs(std::vector<Item>& items, std::vector<PlanColumn>& columns, siz
   }
 }
 
-// Numbers columns in the order in which a post-order traversal defines them, after sorting each node's outputs.
+// Numbers columns in the order in which a post-order traversal defines them, after sorting each node's
+// outputs.
 class Renumberer {
  public:
   // `plan` is a tree in which each column is defined once.
@@ -54,7 +58,8 @@ class Renumberer {
     std::vector<PlanPtr> inputs;
     inputs.reserve(plan->inputs.size());
     for (const PlanPtr& input : plan->inputs) inputs.push_back(Renumber(input));
-    Operator op = MapExpressions(plan->op, [&](const ExpressionPtr& old) { return OrderOperands(Substitute(old, renaming_)); });
+    Operator op = MapExpressions(
+        plan->op, [&](const ExpressionPtr& old) { return OrderOperands(Substitute(old, renaming_)); });
     std::vector<PlanColumn> columns = plan->columns;
     const auto get_fingerprint = [](const auto& item) { return GetFingerprint(item); };
     if (auto* scan = std::get_if<Scan>(&op)) {
@@ -80,10 +85,12 @@ class Renumberer {
   PlanColumn Rename(const PlanColumn& column) const { return {renaming_.at(column.id)->column, column.type}; }
 
  private:
-  void SortUnionOutputs(const PlanPtr& plan, std::vector<PlanPtr>& inputs, std::vector<PlanColumn>& columns) const {
+  void SortUnionOutputs(const PlanPtr& plan, std::vector<PlanPtr>& inputs,
+                        std::vector<PlanColumn>& columns) const {
     std::vector<size_t> order(columns.size());
     std::iota(order.begin(), order.end(), 0);
-    SortOutputs(order, columns, 0, [&](size_t index) { return Rename(plan->inputs.front()->columns[index]).id; });
+    SortOutputs(order, columns, 0,
+                [&](size_t index) { return Rename(plan->inputs.front()->columns[index]).id; });
     for (size_t input = 0; input < inputs.size(); ++input) {
       std::vector<PlanColumn> selected;
       selected.reserve(order.size());

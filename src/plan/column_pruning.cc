@@ -10,7 +10,8 @@ namespace {
 
 // Keeps the items whose output columns, which start at `first_column`, are required.
 template <typename Item>
-void KeepRequired(std::vector<Item>& items, const PlanPtr& plan, size_t first_column, const ColumnSet& required) {
+void KeepRequired(std::vector<Item>& items, const PlanPtr& plan, size_t first_column,
+                  const ColumnSet& required) {
   std::vector<Item> kept;
   for (size_t index = 0; index < items.size(); ++index) {
     if (required.contains(plan->columns[first_column + index].id)) kept.push_back(std::move(items[index]));
@@ -42,7 +43,8 @@ bool IsUnused(const PlanPtr& plan, const ColumnSet& required) {
   return std::ranges::includes(GetColumns(plan->inputs.front()), required);
 }
 
-std::vector<PlanColumn> ListUnionInputColumns(const PlanPtr& plan, const PlanPtr& input, const ColumnSet& required) {
+std::vector<PlanColumn> ListUnionInputColumns(const PlanPtr& plan, const PlanPtr& input,
+                                              const ColumnSet& required) {
   std::vector<PlanColumn> columns = input->columns;
   KeepRequired(columns, plan, 0, required);
   return columns;
@@ -79,7 +81,8 @@ class ColumnPruner {
     const bool is_union = plan->GetIf<Union>() != nullptr;
     for (const PlanPtr& input : plan->inputs) {
       ColumnSet& input_required = required_[input];
-      for (const PlanColumn& column : is_union ? ListUnionInputColumns(plan, input, required) : input->columns) {
+      for (const PlanColumn& column :
+           is_union ? ListUnionInputColumns(plan, input, required) : input->columns) {
         if (is_union || used.contains(column.id)) input_required.insert(column.id);
       }
     }
@@ -90,11 +93,13 @@ class ColumnPruner {
     std::vector<PlanPtr> inputs;
     inputs.reserve(plan->inputs.size());
     for (const PlanPtr& input : plan->inputs) {
-      inputs.push_back(plan->GetIf<Union>() == nullptr
-                           ? results_.at(input)
-                           : MakeProjection(results_.at(input), ListUnionInputColumns(plan, input, required), {}));
+      inputs.push_back(
+          plan->GetIf<Union>() == nullptr
+              ? results_.at(input)
+              : MakeProjection(results_.at(input), ListUnionInputColumns(plan, input, required), {}));
     }
-    if (plan->GetIf<Filter>() != nullptr || plan->GetIf<Join>() != nullptr || plan->GetIf<Sort>() != nullptr) {
+    if (plan->GetIf<Filter>() != nullptr || plan->GetIf<Join>() != nullptr ||
+        plan->GetIf<Sort>() != nullptr) {
       return ReplaceInputs(plan, std::move(inputs));
     }
     std::vector<PlanColumn> columns;

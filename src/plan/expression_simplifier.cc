@@ -13,7 +13,8 @@ ExpressionPtr MakeSimplified(std::string function, std::vector<ExpressionPtr> ar
 }
 
 bool Contains(const std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {
-  return std::ranges::any_of(expressions, [&](const ExpressionPtr& other) { return AreEqual(other, expression); });
+  return std::ranges::any_of(expressions,
+                             [&](const ExpressionPtr& other) { return AreEqual(other, expression); });
 }
 
 // True for constants that compare in SQL as their SqlValues do.
@@ -26,7 +27,8 @@ ExpressionPtr FactorDisjunction(const std::vector<ExpressionPtr>& disjuncts) {
   std::vector<ExpressionPtr> common = SplitConjunction(disjuncts.front());
   for (const ExpressionPtr& disjunct : disjuncts) {
     const std::vector<ExpressionPtr> conjuncts = SplitConjunction(disjunct);
-    std::erase_if(common, [&](const ExpressionPtr& term) { return !Contains(conjuncts, term) || CanFail(term); });
+    std::erase_if(common,
+                  [&](const ExpressionPtr& term) { return !Contains(conjuncts, term) || CanFail(term); });
   }
   if (common.empty()) return nullptr;
   std::vector<ExpressionPtr> remainders;
@@ -57,10 +59,16 @@ ExpressionPtr SimplifyConnective(const ExpressionPtr& expression) {
 }
 
 ExpressionPtr SimplifyNot(const ExpressionPtr& expression) {
-  static const std::map<std::string, std::string> kNegations = {
-      {"=", "<>"}, {"<>", "="}, {"<", ">="}, {">=", "<"}, {">", "<="}, {"<=", ">"},
-      {"is_null", "is_not_null"}, {"is_not_null", "is_null"},
-      {"is_distinct_from", "is_not_distinct_from"}, {"is_not_distinct_from", "is_distinct_from"}};
+  static const std::map<std::string, std::string> kNegations = {{"=", "<>"},
+                                                                {"<>", "="},
+                                                                {"<", ">="},
+                                                                {">=", "<"},
+                                                                {">", "<="},
+                                                                {"<=", ">"},
+                                                                {"is_null", "is_not_null"},
+                                                                {"is_not_null", "is_null"},
+                                                                {"is_distinct_from", "is_not_distinct_from"},
+                                                                {"is_not_distinct_from", "is_distinct_from"}};
   const ExpressionPtr& operand = expression->arguments.front();
   if (IsConstant(operand)) return MakeBoolean(IsConstant(operand, 0));
   if (operand->kind != ExpressionKind::kFunction) return expression;
@@ -143,9 +151,24 @@ ExpressionPtr SimplifyCoalesce(const ExpressionPtr& expression) {
 ExpressionPtr SimplifyCast(const ExpressionPtr& expression) {
   const ExpressionPtr& operand = expression->arguments.front();
   if (operand->type == expression->type) return operand;
+  if (IsLosslessCast(expression) && IsLosslessCast(operand)) {
+    return MakeCast(operand->arguments.front(), expression->type);
+  }
   if (!IsConstant(operand) || !IsLosslessCast(expression)) return expression;
-  const BigInt value = std::get<BigInt>(operand->value) * GetPowerOfTen(expression->type.scale - operand->type.scale);
-  return GetTypeRange(expression->type).Contains({value, value}) ? MakeConstant(value, expression->type) : expression;
+  const BigInt value =
+      std::get<BigInt>(operand->value) * GetPowerOfTen(expression->type.scale - operand->type.scale);
+  return GetTypeRange(expression->type).Contains({value, value}) ? MakeConstant(value, expression->type)
+                                                                 : expression;
+}
+
+ExpressionPtr SimplifyExactProduct(const ExpressionPtr& expression) {
+  for (const size_t index : {0, 1}) {
+    const ExpressionPtr& factor = expression->arguments[index];
+    if (IsConstant(expression->arguments[1 - index], 1) && factor->type.scale == expression->type.scale) {
+      return SimplifyOperation(MakeCast(factor, expression->type));
+    }
+  }
+  return expression;
 }
 
 }  // namespace
@@ -157,6 +180,7 @@ ExpressionPtr SimplifyOperation(const ExpressionPtr& expression) {
   if (expression->kind == ExpressionKind::kCase) return SimplifyCase(expression);
   if (expression->kind == ExpressionKind::kCast) return SimplifyCast(expression);
   if (IsCallOf(expression, {"and", "or"})) return SimplifyConnective(expression);
+  if (IsCallOf(expression, {"exact_multiply"})) return SimplifyExactProduct(expression);
   if (IsCallOf(expression, {"not"})) return SimplifyNot(expression);
   if (IsCallOf(expression, {"in"})) return SimplifyIn(expression);
   if (IsCallOf(expression, {"is_null", "is_not_null"})) return SimplifyNullTest(expression);
@@ -173,8 +197,8 @@ ExpressionPtr SimplifyExpression(const ExpressionPtr& expression) {
 
 ExpressionPtr SubstituteNulls(const ExpressionPtr& expression, const ColumnSet& columns) {
   if (IsColumn(expression) && columns.contains(expression->column)) return MakeConstant({}, expression->type);
-  return SimplifyOperation(
-      MapArguments(expression, [&](const ExpressionPtr& argument) { return SubstituteNulls(argument, columns); }));
+  return SimplifyOperation(MapArguments(
+      expression, [&](const ExpressionPtr& argument) { return SubstituteNulls(argument, columns); }));
 }
 
 bool RejectsNulls(const ExpressionPtr& predicate, const ColumnSet& columns) {

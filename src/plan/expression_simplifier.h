@@ -5,8 +5,9 @@
 
 namespace tercet {
 
-// Folds logic, comparisons, CASE, COALESCE and lossless casts of constants, propagates NULL constants, flattens
-// AND and OR, factors common conjuncts out of OR, and moves NOT and IS NOT NULL inwards. Does not call DuckDB.
+// Folds logic, comparisons, CASE, COALESCE and lossless casts of constants, propagates NULL constants,
+// flattens AND and OR, factors common conjuncts out of OR, and moves NOT and IS NOT NULL inwards. Does not
+// call DuckDB.
 ExpressionPtr SimplifyExpression(const ExpressionPtr& expression);
 // The same for the outermost operation only; the arguments are simplified already.
 ExpressionPtr SimplifyOperation(const ExpressionPtr& expression);

@@ -7,27 +7,47 @@
 namespace tercet {
 namespace {
 
+constexpr size_t kMaxRelocatedOperationCount = 200;
+
 using NameSet = std::set<std::string_view>;
 
 // NULL exactly if an argument is NULL, and no error but overflow.
 const NameSet kTotalFunctions = {
-    "=", "<>", "<", "<=", ">", ">=", "not", "+", "-", "*", "exact_add", "exact_multiply", "abs", "sign", "ceil",
-    "ceiling", "floor", "round", "trunc", "&", "|", "xor", "~", "||", "lower", "upper", "lcase", "ucase", "length",
-    "strlen", "left", "right", "substr", "substring", "trim", "ltrim", "rtrim", "replace", "reverse", "contains",
-    "prefix", "suffix", "starts_with", "ends_with", "strpos", "instr", "position", "~~", "!~~", "~~*", "!~~*", "md5"};
+    "=",           "<>",        "<",       "<=",        ">",         ">=",
+    "not",         "+",         "-",       "*",         "exact_add", "exact_multiply",
+    "abs",         "sign",      "ceil",    "ceiling",   "floor",     "round",
+    "trunc",       "&",         "|",       "xor",       "~",         "||",
+    "lower",       "upper",     "lcase",   "ucase",     "length",    "strlen",
+    "left",        "right",     "substr",  "substring", "trim",      "ltrim",
+    "rtrim",       "replace",   "reverse", "contains",  "prefix",    "suffix",
+    "starts_with", "ends_with", "strpos",  "instr",     "position",  "~~",
+    "!~~",         "~~*",       "!~~*",    "md5"};
 
 // NULL if an argument is NULL and for some other arguments (a zero divisor, an infinite date), and no error
 // that depends on the row but overflow.
 const NameSet kPartialFunctions = {
-    "/", "//", "%", "mod", "date_part", "datepart", "date_trunc", "datetrunc", "date_diff", "datediff", "year",
-    "quarter", "month", "week", "day", "dayofmonth", "dayofweek", "isodow", "dayofyear", "hour", "minute", "second",
-    "last_day", "monthname", "dayname", "strftime", "pow", "power", "exp"};
+    "/",         "//",       "%",         "mod",     "date_part", "datepart", "date_trunc", "datetrunc",
+    "date_diff", "datediff", "year",      "quarter", "month",     "week",     "day",        "dayofmonth",
+    "dayofweek", "isodow",   "dayofyear", "hour",    "minute",    "second",   "last_day",   "monthname",
+    "dayname",   "strftime", "pow",       "power",   "exp"};
 
 // No error, and their own treatment of NULL.
-const NameSet kNullAwareFunctions = {"and", "or", "in", "coalesce", "greatest", "least", "concat", "is_null",
-                                     "is_not_null", "is_distinct_from", "is_not_distinct_from", "average"};
+const NameSet kNullAwareFunctions = {"and",
+                                     "or",
+                                     "in",
+                                     "coalesce",
+                                     "greatest",
+                                     "least",
+                                     "concat",
+                                     "is_null",
+                                     "is_not_null",
+                                     "is_distinct_from",
+                                     "is_not_distinct_from",
+                                     "average"};
 
-bool IsNumber(const SqlType& type) { return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal; }
+bool IsNumber(const SqlType& type) {
+  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
+}
 
 bool IsCallIn(const ExpressionPtr& expression, const NameSet& functions) {
   return expression->kind == ExpressionKind::kFunction && functions.contains(expression->function);
@@ -45,6 +65,12 @@ bool CanCastFail(const ExpressionPtr& cast) {
   return !is_temporal(source) || !is_temporal(target);
 }
 
+size_t CountOperations(const ExpressionPtr& expression) {
+  size_t count = IsConstant(expression) ? 0 : 1;
+  for (const ExpressionPtr& argument : expression->arguments) count += CountOperations(argument);
+  return count;
+}
+
 }  // namespace
 
 bool IsColumn(const ExpressionPtr& expression) { return expression->kind == ExpressionKind::kColumn; }
@@ -56,7 +82,9 @@ bool IsConstant(const ExpressionPtr& expression, int value) {
   return IsConstant(expression) && exact != nullptr && *exact == value;
 }
 
-bool IsNullConstant(const ExpressionPtr& expression) { return IsConstant(expression) && IsNull(expression->value); }
+bool IsNullConstant(const ExpressionPtr& expression) {
+  return IsConstant(expression) && IsNull(expression->value);
+}
 
 bool IsCallOf(const ExpressionPtr& expression, std::initializer_list<std::string_view> functions) {
   return expression->kind == ExpressionKind::kFunction &&
@@ -65,8 +93,9 @@ bool IsCallOf(const ExpressionPtr& expression, std::initializer_list<std::string
 
 bool ContainsCallOf(const ExpressionPtr& expression, std::string_view function) {
   return IsCallOf(expression, {function}) ||
-         std::ranges::any_of(expression->arguments,
-                             [&](const ExpressionPtr& argument) { return ContainsCallOf(argument, function); });
+         std::ranges::any_of(expression->arguments, [&](const ExpressionPtr& argument) {
+           return ContainsCallOf(argument, function);
+         });
 }
 
 bool ReadsOnly(const ExpressionPtr& expression, const ColumnSet& columns) {
@@ -75,10 +104,13 @@ bool ReadsOnly(const ExpressionPtr& expression, const ColumnSet& columns) {
                              [&](const ExpressionPtr& argument) { return ReadsOnly(argument, columns); });
 }
 
-bool IsComparison(const ExpressionPtr& expression) { return IsCallOf(expression, {"=", "<>", "<", "<=", ">", ">="}); }
+bool IsComparison(const ExpressionPtr& expression) {
+  return IsCallOf(expression, {"=", "<>", "<", "<=", ">", ">="});
+}
 
 ExpressionPtr MirrorComparison(const ExpressionPtr& expression) {
-  static const std::map<std::string, std::string> kMirrors = {{"<", ">"}, {">", "<"}, {"<=", ">="}, {">=", "<="}};
+  static const std::map<std::string, std::string> kMirrors = {
+      {"<", ">"}, {">", "<"}, {"<=", ">="}, {">=", "<="}};
   const auto mirror = kMirrors.find(expression->function);
   return MakePredicate(mirror == kMirrors.end() ? expression->function : mirror->second,
                        {expression->arguments[1], expression->arguments[0]});
@@ -116,6 +148,10 @@ bool CanFail(const ExpressionPtr& expression) {
          !IsCallIn(expression, kNullAwareFunctions);
 }
 
+bool CanRelocate(const ExpressionPtr& expression) {
+  return CountOperations(expression) <= kMaxRelocatedOperationCount && !CanFail(expression);
+}
+
 ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, std::vector<ExpressionPtr> arguments) {
   if (arguments == expression->arguments) return expression;
   Expression result = *expression;
@@ -125,7 +161,8 @@ ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, std::vector<Expr
 
 size_t FindOrAppend(std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {
   const size_t index =
-      std::ranges::find_if(expressions, [&](const ExpressionPtr& other) { return AreEqual(other, expression); }) -
+      std::ranges::find_if(expressions,
+                           [&](const ExpressionPtr& other) { return AreEqual(other, expression); }) -
       expressions.begin();
   if (index == expressions.size()) expressions.push_back(expression);
   return index;

@@ -92,6 +92,7 @@ struct Window {
   std::vector<ExpressionPtr> partitions;
   std::vector<SortKey> order;
   std::vector<WindowCall> calls;
+  bool is_per_owner = false;  // as in Aggregate
 };
 
 // UNION ALL. Output i is column i of each input, and the types are equal.

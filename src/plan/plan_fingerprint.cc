@@ -23,7 +23,8 @@ std::string FormatExpressions(const std::vector<ExpressionPtr>& expressions) {
 }
 
 std::string FormatSortKey(const SortKey& key) {
-  return GetFingerprint(key.expression) + (key.is_descending ? " desc" : "") + (key.are_nulls_first ? " nulls first" : "");
+  return GetFingerprint(key.expression) + (key.is_descending ? " desc" : "") +
+         (key.are_nulls_first ? " nulls first" : "");
 }
 
 template <typename Integer>
@@ -38,35 +39,45 @@ std::string FormatWindowCall(const WindowCall& call) {
 
 struct OperatorFormatter {
   std::string operator()(const Scan& scan) const {
-    return "Scan " + QuoteIdentifier(scan.table) + FormatList(scan.column_indexes, [](size_t index) { return std::to_string(index); });
+    return "Scan " + QuoteIdentifier(scan.table) +
+           FormatList(scan.column_indexes, [](size_t index) { return std::to_string(index); });
   }
   std::string operator()(const Values& values) const {
-    return "Values " + FormatList(values.rows, [](const SqlRow& row) { return FormatList(row, FormatValue); });
+    return "Values " +
+           FormatList(values.rows, [](const SqlRow& row) { return FormatList(row, FormatValue); });
   }
   std::string operator()(const Filter& filter) const { return "Filter " + GetFingerprint(filter.predicate); }
-  std::string operator()(const Project& project) const { return "Project " + FormatExpressions(project.expressions); }
+  std::string operator()(const Project& project) const {
+    return "Project " + FormatExpressions(project.expressions);
+  }
   std::string operator()(const Join& join) const {
     static const std::vector<std::string> kTypeNames = {"inner", "left", "full", "semi", "anti", "mark"};
-    return std::format("Join {} {}", kTypeNames.at(static_cast<size_t>(join.type)), GetFingerprint(join.condition));
+    return std::format("Join {} {}", kTypeNames.at(static_cast<size_t>(join.type)),
+                       GetFingerprint(join.condition));
   }
   std::string operator()(const Aggregate& aggregate) const {
-    return std::format("Aggregate {}{} {}", aggregate.is_per_owner ? "per owner " : "", FormatExpressions(aggregate.groups),
-                       FormatList(aggregate.calls, [](const AggregateCall& call) { return GetFingerprint(call); }));
+    return std::format(
+        "Aggregate {}{} {}", aggregate.is_per_owner ? "per owner " : "", FormatExpressions(aggregate.groups),
+        FormatList(aggregate.calls, [](const AggregateCall& call) { return GetFingerprint(call); }));
   }
   std::string operator()(const Window& window) const {
-    return std::format("Window {} {} {}", FormatExpressions(window.partitions), FormatList(window.order, FormatSortKey),
+    return std::format("Window {}{} {} {}", window.is_per_owner ? "per owner " : "",
+                       FormatExpressions(window.partitions), FormatList(window.order, FormatSortKey),
                        FormatList(window.calls, FormatWindowCall));
   }
   std::string operator()(const Union& /*union_all*/) const { return "Union"; }
   std::string operator()(const Sort& sort) const {
-    return std::format("Sort {} limit {} offset {}", FormatList(sort.keys, FormatSortKey), FormatBound(sort.limit), sort.offset);
+    return std::format("Sort {} limit {} offset {}", FormatList(sort.keys, FormatSortKey),
+                       FormatBound(sort.limit), sort.offset);
   }
 };
 
 void AppendNode(const PlanPtr& plan, size_t depth, std::string& text) {
   text.append(2 * depth, ' ');
   text += std::visit(OperatorFormatter{}, plan->op) + " -> ";
-  text += FormatList(plan->columns, [](const PlanColumn& column) { return std::format("#{} {}", column.id, column.type.name); });
+  text += FormatList(plan->columns, [](const PlanColumn& column) {
+    return std::format("#{} {}", column.id, column.type.name);
+  });
   text += '\n';
   for (const PlanPtr& input : plan->inputs) AppendNode(input, depth + 1, text);
 }
@@ -89,7 +100,8 @@ std::string GetFingerprint(const ExpressionPtr& expression) {
   std::string text = expression->function;
   if (expression->kind == ExpressionKind::kCast) text += "cast";
   if (expression->kind == ExpressionKind::kCase) text += "case";
-  text += expression->kind == ExpressionKind::kConstant ? FormatValue(expression->value) : FormatExpressions(expression->arguments);
+  text += expression->kind == ExpressionKind::kConstant ? FormatValue(expression->value)
+                                                        : FormatExpressions(expression->arguments);
   return text + ":" + expression->type.name;
 }
 

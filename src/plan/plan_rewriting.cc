@@ -16,8 +16,12 @@ template <typename Visit>
 struct ExpressionVisitor {
   Visit visit;
 
-  void operator()(std::vector<ExpressionPtr>& expressions) const { std::ranges::for_each(expressions, visit); }
-  void operator()(std::vector<SortKey>& keys) const { std::ranges::for_each(keys, visit, &SortKey::expression); }
+  void operator()(std::vector<ExpressionPtr>& expressions) const {
+    std::ranges::for_each(expressions, visit);
+  }
+  void operator()(std::vector<SortKey>& keys) const {
+    std::ranges::for_each(keys, visit, &SortKey::expression);
+  }
   void operator()(AggregateCall& call) const {
     (*this)(call.arguments);
     if (call.filter) visit(call.filter);
@@ -63,9 +67,10 @@ std::vector<PlanColumn> ListPassedColumns(const Operator& op, const std::vector<
 
 PlanPtr CopyTree(const PlanPtr& plan, ColumnId& next_id, size_t& node_count) {
   if (++node_count > kMaxTreeNodeCount) {
-    throw UserError(std::format("the query has more than {} operators once its common table expressions "
-                                "are inlined; split it into smaller queries",
-                                kMaxTreeNodeCount));
+    throw UserError(
+        std::format("the query has more than {} operators once its common table expressions "
+                    "are inlined; split it into smaller queries",
+                    kMaxTreeNodeCount));
   }
   std::vector<PlanPtr> inputs;
   Substitution renaming;
@@ -77,7 +82,8 @@ PlanPtr CopyTree(const PlanPtr& plan, ColumnId& next_id, size_t& node_count) {
   }
   Operator op = MapExpressions(plan->op, [&](const ExpressionPtr& old) { return Substitute(old, renaming); });
   std::vector<PlanColumn> columns = ListPassedColumns(op, inputs);
-  while (columns.size() < plan->columns.size()) columns.push_back({next_id++, plan->columns[columns.size()].type});
+  while (columns.size() < plan->columns.size())
+    columns.push_back({next_id++, plan->columns[columns.size()].type});
   return MakeNode(std::move(op), std::move(inputs), std::move(columns));
 }
 
@@ -145,7 +151,8 @@ std::vector<PlanPtr> ListNodes(const PlanPtr& plan) {
   return nodes;
 }
 
-PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condition, const PlanColumn& mark) {
+PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condition,
+                 const PlanColumn& mark) {
   Operator op = Join{type, std::move(condition)};
   std::vector<PlanPtr> inputs = {std::move(left), std::move(right)};
   std::vector<PlanColumn> columns = ListPassedColumns(op, inputs);
@@ -153,12 +160,14 @@ PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condi
   return MakeNode(std::move(op), std::move(inputs), std::move(columns));
 }
 
-PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns, const Substitution& definitions) {
+PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns,
+                       const Substitution& definitions) {
   Project project;
   bool is_identity = GetColumnIds(columns) == GetColumnIds(input->columns);
   bool is_selection = true;
   for (const PlanColumn& column : columns) {
-    const ExpressionPtr& expression = project.expressions.emplace_back(Substitute(MakeColumn(column), definitions));
+    const ExpressionPtr& expression =
+        project.expressions.emplace_back(Substitute(MakeColumn(column), definitions));
     is_selection = is_selection && expression->kind == ExpressionKind::kColumn;
     is_identity = is_identity && is_selection && expression->column == column.id;
   }

@@ -37,7 +37,8 @@ PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condi
                  const PlanColumn& mark = {});
 // A Project with the outputs `columns`, each defined by `definitions` or else passed through. Returns `input`
 // if that would change nothing.
-PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns, const Substitution& definitions);
+PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns,
+                       const Substitution& definitions);
 // The expression of each output of the Project `plan`, or of each group of the Aggregate `plan`.
 Substitution GetDefinitions(const PlanPtr& plan);
 

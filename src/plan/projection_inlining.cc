@@ -8,20 +8,11 @@
 namespace tercet {
 namespace {
 
-// Stops the exponential growth of chained projections that each use a column twice.
-constexpr size_t kMaxInlinedExpressionSize = 200;
-
 // A plan, and the outputs of the original plan that are still to be computed from its columns.
 struct InlinedPlan {
   PlanPtr plan;
   Substitution pending;
 };
-
-size_t CountOperations(const ExpressionPtr& expression) {
-  size_t count = 1;
-  for (const ExpressionPtr& argument : expression->arguments) count += CountOperations(argument);
-  return count;
-}
 
 InlinedPlan Materialize(const InlinedPlan& inlined, const PlanPtr& original) {
   return {MakeProjection(inlined.plan, original->columns, inlined.pending), {}};
@@ -34,8 +25,7 @@ bool CanDeferProjection(const PlanPtr& parent, size_t input_index, const Substit
                                     (join != nullptr && IsNullSupplying(join->type, input_index));
   return std::ranges::all_of(pending, [&](const auto& definition) {
     const ExpressionPtr& expression = definition.second;
-    return IsColumn(expression) ||
-           (!accepts_only_columns && !CanFail(expression) && CountOperations(expression) <= kMaxInlinedExpressionSize);
+    return IsColumn(expression) || (!accepts_only_columns && CanRelocate(expression));
   });
 }
 

@@ -14,7 +14,8 @@ namespace {
 
 // `compute` may add other entries to `cache`.
 template <typename Cache, typename Compute>
-const typename Cache::mapped_type& GetOrCompute(Cache& cache, const typename Cache::key_type& key, const Compute& compute) {
+const typename Cache::mapped_type& GetOrCompute(Cache& cache, const typename Cache::key_type& key,
+                                                const Compute& compute) {
   if (const auto cached = cache.find(key); cached != cache.end()) return cached->second;
   return cache.emplace(key, compute()).first->second;
 }
@@ -44,15 +45,18 @@ struct PlanAnalyzer::State {
   }
 
   // Bounds the combinations of `targets` among the rows that agree on `known`, and belong to `owner`.
-  uint64_t CountCombinations(const PlanPtr& plan, const Variables& known, const Variables& targets, const OwnerName& owner) {
+  uint64_t CountCombinations(const PlanPtr& plan, const Variables& known, const Variables& targets,
+                             const OwnerName& owner) {
     return GetOrCompute(combination_counts, {plan, known, targets, owner}, [&]() -> uint64_t {
       const DependencyGraph& graph = GetGraph(plan);
       const NodePlacement& placement = analyzer.GetPlacement(plan);
-      if (placement.placement != Placement::kLocal) return graph.CountCombinations(known, targets, std::nullopt);
+      if (placement.placement != Placement::kLocal)
+        return graph.CountCombinations(known, targets, std::nullopt);
       if (owner) {
         Variables known_with_owner = known;
         known_with_owner.push_back(graph.owner);
-        return placement.owners.contains(*owner) ? graph.CountCombinations(known_with_owner, targets, owner) : 0;
+        return placement.owners.contains(*owner) ? graph.CountCombinations(known_with_owner, targets, owner)
+                                                 : 0;
       }
       const bool is_owner_known = graph.Determines(known, {graph.owner});
       uint64_t count = 0;
@@ -89,9 +93,11 @@ const PlanProperties& PlanAnalyzer::GetProperties(const PlanPtr& plan) {
     const NodePlacement& placement = GetPlacement(plan);
     PlanProperties properties{placement.placement, placement.owners};
     for (const auto& [column, bounds] : GetColumnBounds(plan)) {
-      properties.columns[column] = {.bounds = bounds, .visible_to = state_->GetVisibility(plan).columns.at(column)};
+      properties.columns[column] = {.bounds = bounds,
+                                    .visible_to = state_->GetVisibility(plan).columns.at(column)};
     }
-    for (const auto& [column, values] : placement.owner_columns) properties.columns.at(column).owner_values = values;
+    for (const auto& [column, values] : placement.owner_columns)
+      properties.columns.at(column).owner_values = values;
     return properties;
   });
 }
@@ -113,8 +119,10 @@ uint64_t PlanAnalyzer::GetRowBound(const PlanPtr& plan, const std::optional<std:
   return state_->CountCombinations(plan, {}, {state_->GetGraph(plan).row}, owner);
 }
 
-uint64_t PlanAnalyzer::GetDistinctBound(const PlanPtr& plan, const ColumnSet& columns, const std::optional<std::string>& owner) {
-  return std::min(GetRowBound(plan, owner), state_->CountCombinations(plan, {}, state_->GetGraph(plan).GetVariables(columns), owner));
+uint64_t PlanAnalyzer::GetDistinctBound(const PlanPtr& plan, const ColumnSet& columns,
+                                        const std::optional<std::string>& owner) {
+  return std::min(GetRowBound(plan, owner),
+                  state_->CountCombinations(plan, {}, state_->GetGraph(plan).GetVariables(columns), owner));
 }
 
 uint64_t PlanAnalyzer::GetGroupSizeBound(const PlanPtr& plan, const ColumnSet& columns) {
@@ -122,7 +130,8 @@ uint64_t PlanAnalyzer::GetGroupSizeBound(const PlanPtr& plan, const ColumnSet& c
   return state_->CountCombinations(plan, graph.GetVariables(columns), {graph.row}, std::nullopt);
 }
 
-bool PlanAnalyzer::IsDetermined(const PlanPtr& plan, const ColumnSet& determinants, const ColumnSet& dependents) {
+bool PlanAnalyzer::IsDetermined(const PlanPtr& plan, const ColumnSet& determinants,
+                                const ColumnSet& dependents) {
   const DependencyGraph& graph = state_->GetGraph(plan);
   return graph.Determines(graph.GetVariables(determinants), graph.GetVariables(dependents));
 }

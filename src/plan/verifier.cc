@@ -21,7 +21,8 @@ class NodeVerifier {
     if (plan_->GetIf<Union>() == nullptr) {
       for (const PlanPtr& input : plan_->inputs) {
         for (const PlanColumn& column : input->columns) {
-          Require(input_types_.emplace(column.id, &column.type).second, "the inputs have a ColumnId in common");
+          Require(input_types_.emplace(column.id, &column.type).second,
+                  "the inputs have a ColumnId in common");
         }
       }
     }
@@ -50,7 +51,9 @@ class NodeVerifier {
     Require(join.condition->type == kBooleanType, "the condition is not BOOLEAN");
     VerifyPassedColumns();
   }
-  void operator()(const Aggregate& aggregate) const { VerifyDefinitions(aggregate.groups, aggregate.calls.size()); }
+  void operator()(const Aggregate& aggregate) const {
+    VerifyDefinitions(aggregate.groups, aggregate.calls.size());
+  }
   void operator()(const Window& /*window*/) const { VerifyPassedColumns(); }
   void operator()(const Sort& /*sort*/) const { VerifyPassedColumns(); }
   void operator()(const Union& /*union_all*/) const {
@@ -92,7 +95,8 @@ class NodeVerifier {
   void VerifyDefinitions(const std::vector<ExpressionPtr>& expressions, size_t call_count) const {
     Require(expressions.size() + call_count == plan_->columns.size(), "wrong number of outputs");
     for (size_t index = 0; index < expressions.size(); ++index) {
-      Require(expressions[index]->type == plan_->columns[index].type, "an output has another type than its expression");
+      Require(expressions[index]->type == plan_->columns[index].type,
+              "an output has another type than its expression");
     }
   }
 

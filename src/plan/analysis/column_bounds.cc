@@ -57,17 +57,21 @@ void IntersectBounds(ValueBounds& left, ValueBounds& right, const SqlType& type)
 class BoundsDeriver {
  public:
   BoundsDeriver(const PlanPtr& plan, PlanAnalyzer& analyzer)
-      : plan_(plan), analyzer_(analyzer), is_cleartext_(analyzer.GetPlacement(plan).placement != Placement::kSecret) {}
+      : plan_(plan),
+        analyzer_(analyzer),
+        is_cleartext_(analyzer.GetPlacement(plan).placement != Placement::kSecret) {}
 
   BoundsByColumn operator()(const Scan& scan) const {
     const Catalog& catalog = analyzer_.GetCatalog();
     return DefineColumns([&](size_t index) {
-      return GetTableColumnBounds(catalog.federation.tables.at(scan.table), scan.column_indexes[index], catalog);
+      return GetTableColumnBounds(catalog.federation.tables.at(scan.table), scan.column_indexes[index],
+                                  catalog);
     });
   }
 
   BoundsByColumn operator()(const Values& values) const {
-    return DefineColumns([&](size_t index) { return GetBoundsOfRows(values.rows, index, plan_->columns[index].type); });
+    return DefineColumns(
+        [&](size_t index) { return GetBoundsOfRows(values.rows, index, plan_->columns[index].type); });
   }
 
   BoundsByColumn operator()(const Filter& filter) const {
@@ -87,8 +91,10 @@ class BoundsDeriver {
         columns.emplace(column, bounds).first->second.is_nullable |= IsNullSupplying(join.type, side);
       }
     }
-    if (join.type == JoinType::kInner || join.type == JoinType::kSemi) NarrowToMatches(join.condition, columns);
-    if (join.type == JoinType::kMark) columns[plan_->columns.back().id] = GetBoundsOfValues({BigInt(0), BigInt(1)}, kBooleanType);
+    if (join.type == JoinType::kInner || join.type == JoinType::kSemi)
+      NarrowToMatches(join.condition, columns);
+    if (join.type == JoinType::kMark)
+      columns[plan_->columns.back().id] = GetBoundsOfValues({BigInt(0), BigInt(1)}, kBooleanType);
     const ColumnSet outputs = GetColumns(plan_);
     std::erase_if(columns, [&](const auto& column) { return !outputs.contains(column.first); });
     return columns;
@@ -96,16 +102,18 @@ class BoundsDeriver {
 
   BoundsByColumn operator()(const Aggregate& aggregate) const {
     const size_t group_count = aggregate.groups.size();
-    const BigInt group_size = aggregate.calls.empty() ? 1 : GetGroupSize(aggregate.groups, aggregate.is_per_owner);
+    const BigInt group_size =
+        aggregate.calls.empty() ? 1 : GetGroupSize(aggregate.groups, aggregate.is_per_owner);
     return DefineColumns([&](size_t index) {
       if (index < group_count) return GetBounds(aggregate.groups[index]);
-      return GetCallBounds(aggregate.calls[index - group_count], plan_->columns[index].type, {group_count > 0 ? 1 : 0, group_size});
+      return GetCallBounds(aggregate.calls[index - group_count], plan_->columns[index].type,
+                           {group_count > 0 ? 1 : 0, group_size});
     });
   }
 
   BoundsByColumn operator()(const Window& window) const {
     BoundsByColumn columns = GetInputBounds(0);
-    const BigInt partition_size = GetGroupSize(window.partitions, /*is_per_owner=*/false);
+    const BigInt partition_size = GetGroupSize(window.partitions, window.is_per_owner);
     size_t index = plan_->inputs.front()->columns.size();
     for (const auto& [call, frame] : window.calls) {
       const bool has_current_row = frame.start.value_or(0) <= 0 && frame.end.value_or(0) >= 0;
@@ -131,11 +139,14 @@ class BoundsDeriver {
   template <typename GetOutputBounds>
   BoundsByColumn DefineColumns(const GetOutputBounds& get_bounds) const {
     BoundsByColumn columns;
-    for (size_t index = 0; index < plan_->columns.size(); ++index) columns[plan_->columns[index].id] = get_bounds(index);
+    for (size_t index = 0; index < plan_->columns.size(); ++index)
+      columns[plan_->columns[index].id] = get_bounds(index);
     return columns;
   }
 
-  const BoundsByColumn& GetInputBounds(size_t index) const { return analyzer_.GetColumnBounds(plan_->inputs[index]); }
+  const BoundsByColumn& GetInputBounds(size_t index) const {
+    return analyzer_.GetColumnBounds(plan_->inputs[index]);
+  }
 
   ValueBounds GetBounds(const ExpressionPtr& expression) const {
     return ComputeExpressionBounds(expression, GetInputBounds(0), is_cleartext_, analyzer_.GetDatabase());
@@ -145,7 +156,8 @@ class BoundsDeriver {
     NarrowBounds(condition, columns, analyzer_.GetDatabase());
     const auto [left, right] = GetEquiJoinKeys(condition, plan_->inputs[0], plan_->inputs[1]);
     for (size_t index = 0; index < left.size(); ++index) {
-      if (!IsColumn(left[index]) || !IsColumn(right[index]) || left[index]->type != right[index]->type) continue;
+      if (!IsColumn(left[index]) || !IsColumn(right[index]) || left[index]->type != right[index]->type)
+        continue;
       IntersectBounds(columns.at(left[index]->column), columns.at(right[index]->column), left[index]->type);
     }
   }
@@ -164,27 +176,34 @@ class BoundsDeriver {
 
   // `row_count` bounds the number of rows in a group or frame.
   ValueBounds GetCallBounds(const AggregateCall& call, const SqlType& type, const Range& row_count) const {
-    static const std::set<std::string> kSelectingFunctions = {"min", "max", "bool_or", "bool_and", "quantile_disc"};
-    static const std::set<std::string> kPositionalFunctions = {"first", "last", "any_value", "first_value", "last_value",
-                                                               "nth_value", "lag", "lead", "arg_min", "arg_max", "mode"};
+    static const std::set<std::string> kSelectingFunctions = {"min", "max", "bool_or", "bool_and",
+                                                              "quantile_disc"};
+    static const std::set<std::string> kPositionalFunctions = {
+        "first", "last", "any_value", "first_value", "last_value", "nth_value",
+        "lag",   "lead", "arg_min",   "arg_max",     "mode"};
     const std::string& function = call.function;
-    const ValueBounds argument = call.arguments.empty() ? ValueBounds{.is_nullable = false} : GetBounds(call.arguments.front());
+    const ValueBounds argument =
+        call.arguments.empty() ? ValueBounds{.is_nullable = false} : GetBounds(call.arguments.front());
     const bool can_be_empty = row_count.minimum == 0 || call.filter != nullptr || argument.is_nullable;
     ValueBounds bounds = GetTypeBounds(type);
     if (function == "count_star" || function == "count") {
       bounds = {.is_nullable = false, .range = {can_be_empty ? 0 : 1, row_count.maximum}};
-      if (call.is_distinct && argument.domain) bounds.range = ClampRange(bounds.range, {0, argument.domain->size()});
-    } else if (function == "row_number" || function == "rank" || function == "dense_rank" || function == "rank_dense") {
+      if (call.is_distinct && argument.domain)
+        bounds.range = ClampRange(bounds.range, {0, argument.domain->size()});
+    } else if (function == "row_number" || function == "rank" || function == "dense_rank" ||
+               function == "rank_dense") {
       bounds = {.is_nullable = false, .range = {1, row_count.maximum}};
     } else if (function == "sum") {
       bounds.is_nullable = can_be_empty;
-      if (IsExactType(type)) bounds.range = GetSumRange(call.arguments.front(), argument.range, row_count.maximum);
+      if (IsExactType(type))
+        bounds.range = GetSumRange(call.arguments.front(), argument.range, row_count.maximum);
     } else if (kSelectingFunctions.contains(function) && call.arguments.front()->type == type) {
       bounds = argument;
       bounds.is_nullable = can_be_empty;
     } else if (kPositionalFunctions.contains(function) && call.arguments.front()->type == type) {
       // The third argument of lag and lead is their default.
-      bounds = UniteBounds(argument, call.arguments.size() == 3 ? GetBounds(call.arguments.back()) : argument);
+      bounds =
+          UniteBounds(argument, call.arguments.size() == 3 ? GetBounds(call.arguments.back()) : argument);
       bounds.is_nullable = true;
     }
     return TightenBounds(std::move(bounds), type, is_cleartext_);

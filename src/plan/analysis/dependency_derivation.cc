@@ -35,7 +35,8 @@ Variables DefineVariables(DependencyGraph& graph, const std::vector<ExpressionPt
 
 // For each equality in `predicate` between a column of `targets` and an expression: the expression's columns,
 // with `guard`, determine the column.
-void AddEqualities(DependencyGraph& graph, const ExpressionPtr& predicate, const ColumnSet& targets, const Variables& guard) {
+void AddEqualities(DependencyGraph& graph, const ExpressionPtr& predicate, const ColumnSet& targets,
+                   const Variables& guard) {
   for (const ExpressionPtr& conjunct : SplitConjunction(predicate)) {
     if (!IsCallOf(conjunct, {"=", "is_not_distinct_from"})) continue;
     for (const size_t side : {0, 1}) {
@@ -56,7 +57,8 @@ void AppendGraph(DependencyGraph& target, DependencyGraph& source) {
     return variables;
   };
   std::ranges::move(source.counts, std::back_inserter(target.counts));
-  for (const auto& [determinants, dependents] : source.dependencies) target.AddDependency(shift(determinants), shift(dependents));
+  for (const auto& [determinants, dependents] : source.dependencies)
+    target.AddDependency(shift(determinants), shift(dependents));
   for (const auto& [column, variable] : source.columns) target.columns[column] = variable + offset;
   for (const Variables& key : source.declared_keys) target.declared_keys.push_back(shift(key));
   source.row += offset;
@@ -82,7 +84,10 @@ Variable AddNullPadding(DependencyGraph& graph, const BoundsByColumn& bounds) {
 class DependencyDeriver {
  public:
   DependencyDeriver(const PlanPtr& plan, std::vector<DependencyGraph> inputs, PlanAnalyzer& analyzer)
-      : plan_(plan), inputs_(std::move(inputs)), analyzer_(analyzer), placement_(analyzer.GetPlacement(plan)) {}
+      : plan_(plan),
+        inputs_(std::move(inputs)),
+        analyzer_(analyzer),
+        placement_(analyzer.GetPlacement(plan)) {}
 
   DependencyGraph Derive() {
     std::visit([this](const auto& op) { Apply(op); }, plan_->op);
@@ -104,7 +109,9 @@ class DependencyDeriver {
   void StartGraph(size_t variable_count, ValueCount row_count) {
     Variables variables;
     while (variables.size() < variable_count) variables.push_back(graph_.AddVariable());
-    graph_.owner = graph_.AddVariable({placement_.placement == Placement::kSecret ? kUnbounded : std::max<size_t>(placement_.owners.size(), 1)});
+    graph_.owner = graph_.AddVariable({placement_.placement == Placement::kSecret
+                                           ? kUnbounded
+                                           : std::max<size_t>(placement_.owners.size(), 1)});
     variables.push_back(graph_.owner);
     graph_.row = graph_.AddVariable(std::move(row_count));
     graph_.AddDependency({graph_.row}, std::move(variables));
@@ -112,7 +119,8 @@ class DependencyDeriver {
 
   void StartGraphOfOutputs(ValueCount row_count) {
     StartGraph(plan_->columns.size(), std::move(row_count));
-    for (size_t index = 0; index < plan_->columns.size(); ++index) graph_.columns[plan_->columns[index].id] = index;
+    for (size_t index = 0; index < plan_->columns.size(); ++index)
+      graph_.columns[plan_->columns[index].id] = index;
     LinkOwnerColumns();
   }
 
@@ -142,12 +150,15 @@ class DependencyDeriver {
       }
       return count;
     };
-    const auto with_owner = [&](Variables variables) {
-      variables.push_back(graph_.owner);
-      return variables;
+    const auto with_owner = [&](const Variables& variables) {
+      Variables result = {graph_.owner};
+      std::ranges::copy(variables, std::back_inserter(result));
+      return result;
     };
-    StartGraph(table.columns.size(), table.is_public ? ValueCount{catalog.public_rows.at(scan.table).size()} : sum_manifests(&Manifest::row_bound));
-    for (size_t index = 0; index < plan_->columns.size(); ++index) graph_.columns[plan_->columns[index].id] = scan.column_indexes[index];
+    StartGraph(table.columns.size(), table.is_public ? ValueCount{catalog.public_rows.at(scan.table).size()}
+                                                     : sum_manifests(&Manifest::row_bound));
+    for (size_t index = 0; index < plan_->columns.size(); ++index)
+      graph_.columns[plan_->columns[index].id] = scan.column_indexes[index];
     for (const Variables& key : table.unique_keys) graph_.AddDependency(with_owner(key), {graph_.row});
     if (table.is_public) return;
     if (table.owner_column) {
@@ -156,13 +167,15 @@ class DependencyDeriver {
     }
     graph_.declared_keys = table.keys;
     for (size_t key = 0; key < table.keys.size(); ++key) {
-      graph_.AddComposite(with_owner(table.keys[key]), sum_manifests([&](const Manifest& manifest) { return manifest.key_bounds[key]; }));
+      graph_.AddComposite(with_owner(table.keys[key]),
+                          sum_manifests([&](const Manifest& manifest) { return manifest.key_bounds[key]; }));
     }
     for (const size_t column : scan.column_indexes) {
       ValueCount count = sum_manifests([&](const Manifest& manifest) {
         return manifest.columns[column].has_few_values ? kFewValuesBound : manifest.row_bound;
       });
-      if (count.total < graph_.counts[graph_.row].total) graph_.AddComposite(with_owner({column}), std::move(count));
+      if (count.total < graph_.counts[graph_.row].total)
+        graph_.AddComposite(with_owner({column}), std::move(count));
     }
   }
 
@@ -179,7 +192,8 @@ class DependencyDeriver {
   }
 
   void NameOutputs(const Variables& variables) {
-    for (size_t index = 0; index < variables.size(); ++index) graph_.columns[plan_->columns[index].id] = variables[index];
+    for (size_t index = 0; index < variables.size(); ++index)
+      graph_.columns[plan_->columns[index].id] = variables[index];
   }
 
   void Apply(const Join& join) {
@@ -189,7 +203,8 @@ class DependencyDeriver {
     if (join.type == JoinType::kFull) AddNullPadding(graph_, analyzer_.GetColumnBounds(plan_->inputs[0]));
     Variables guard;
     if (join.type != JoinType::kInner) {
-      guard = {AddNullPadding(right, analyzer_.GetColumnBounds(plan_->inputs[1])) + graph_.counts.size()};
+      guard.push_back(AddNullPadding(right, analyzer_.GetColumnBounds(plan_->inputs[1])) +
+                      graph_.counts.size());
     }
     AppendGraph(graph_, right);
     if (join.type == JoinType::kLeft) {
@@ -198,7 +213,8 @@ class DependencyDeriver {
       graph_.AddDependency(graph_.GetVariables(left_columns), guard);
     }
     if (join.type != JoinType::kFull) {
-      AddEqualities(graph_, join.condition, GetColumns(join.type == JoinType::kInner ? plan_ : plan_->inputs[1]), guard);
+      AddEqualities(graph_, join.condition,
+                    GetColumns(join.type == JoinType::kInner ? plan_ : plan_->inputs[1]), guard);
     }
     graph_.row = graph_.AddComposite({graph_.row, right.row});
     if (placement_.placement != Placement::kLocal) return;
@@ -211,7 +227,10 @@ class DependencyDeriver {
   }
 
   void Apply(const Aggregate& aggregate) {
-    if (aggregate.groups.empty()) return StartGraphOfOutputs({1});
+    if (aggregate.groups.empty()) {
+      StartGraphOfOutputs({aggregate.is_per_owner ? kUnbounded : 1});
+      return graph_.AddDependency({graph_.owner}, {graph_.row});
+    }
     graph_ = std::move(inputs_.front());
     Variables groups = DefineVariables(graph_, aggregate.groups);
     NameOutputs(groups);
@@ -224,7 +243,8 @@ class DependencyDeriver {
     graph_ = std::move(inputs_.front());
     size_t index = plan_->inputs.front()->columns.size();
     AddComputedColumns(index);
-    const Variables partitions = DefineVariables(graph_, window.partitions);
+    Variables partitions = DefineVariables(graph_, window.partitions);
+    if (window.is_per_owner) partitions.push_back(graph_.owner);
     Variables order;
     for (const SortKey& key : window.order) order.push_back(DefineVariable(graph_, key.expression));
     for (const WindowCall& call : window.calls) {
@@ -232,7 +252,8 @@ class DependencyDeriver {
       position.push_back(graph_.columns.at(plan_->columns[index++].id));
       const std::string& function = call.call.function;
       if (function == "row_number") graph_.AddDependency(position, {graph_.row});
-      if (function == "rank" || function == "dense_rank" || function == "rank_dense") graph_.AddDependency(position, order);
+      if (function == "rank" || function == "dense_rank" || function == "rank_dense")
+        graph_.AddDependency(position, order);
     }
   }
 
@@ -243,13 +264,15 @@ class DependencyDeriver {
       for (const PlanPtr& input : plan_->inputs) {
         ColumnSet columns;
         for (const size_t index : indexes) columns.insert(input->columns[index].id);
-        total = AddBounds(total, indexes.empty() ? analyzer_.GetRowBound(input, owner) : analyzer_.GetDistinctBound(input, columns, owner));
+        total = AddBounds(total, indexes.empty() ? analyzer_.GetRowBound(input, owner)
+                                                 : analyzer_.GetDistinctBound(input, columns, owner));
       }
       return total;
     };
     if (placement_.placement != Placement::kLocal) return {sum(std::nullopt)};
     ValueCount count{0};
-    for (const std::string& owner : placement_.owners) count.total = AddBounds(count.total, count.by_owner[owner] = sum(owner));
+    for (const std::string& owner : placement_.owners)
+      count.total = AddBounds(count.total, count.by_owner[owner] = sum(owner));
     return count;
   }
 
@@ -260,8 +283,10 @@ class DependencyDeriver {
     const Variables first_outputs = ListOutputVariables(inputs_.front(), plan_->inputs.front());
     for (const Variables& declared_key : inputs_.front().declared_keys) {
       Variables key;
-      for (const Variable member : declared_key) key.push_back(std::ranges::find(first_outputs, member) - first_outputs.begin());
-      if (std::ranges::count(key, first_outputs.size()) == 0) keys.insert(graph_.declared_keys.emplace_back(key));
+      for (const Variable member : declared_key)
+        key.push_back(std::ranges::find(first_outputs, member) - first_outputs.begin());
+      if (std::ranges::count(key, first_outputs.size()) == 0)
+        keys.insert(graph_.declared_keys.emplace_back(key));
     }
     for (Variables key : keys) {
       ValueCount count = SumInputCounts(key);
@@ -292,7 +317,8 @@ class DependencyDeriver {
 
 }  // namespace
 
-DependencyGraph DeriveDependencies(const PlanPtr& plan, std::vector<DependencyGraph> inputs, PlanAnalyzer& analyzer) {
+DependencyGraph DeriveDependencies(const PlanPtr& plan, std::vector<DependencyGraph> inputs,
+                                   PlanAnalyzer& analyzer) {
   return DependencyDeriver(plan, std::move(inputs), analyzer).Derive();
 }
 

@@ -10,6 +10,7 @@ namespace tercet {
 
 // `inputs` are the graphs of the inputs of `plan`. Counts come from manifests, declarations and the query's
 // constants, never from private rows (I2).
-DependencyGraph DeriveDependencies(const PlanPtr& plan, std::vector<DependencyGraph> inputs, PlanAnalyzer& analyzer);
+DependencyGraph DeriveDependencies(const PlanPtr& plan, std::vector<DependencyGraph> inputs,
+                                   PlanAnalyzer& analyzer);
 
 }  // namespace tercet

@@ -15,8 +15,8 @@ struct Candidate {
 
 // The product of the counts of a subset of `candidates` that, with `known`, determines `targets`. It drops
 // candidates greedily, the largest count first. All of them together determine `targets`.
-uint64_t MinimizeCover(const DependencyGraph& graph, Variables known, const std::vector<Candidate>& candidates,
-                       const Variables& targets) {
+uint64_t MinimizeCover(const DependencyGraph& graph, Variables known,
+                       const std::vector<Candidate>& candidates, const Variables& targets) {
   const size_t known_count = known.size();
   for (const Candidate& candidate : candidates) known.push_back(candidate.variable);
   uint64_t product = 1;
@@ -31,7 +31,9 @@ uint64_t MinimizeCover(const DependencyGraph& graph, Variables known, const std:
 
 }  // namespace
 
-uint64_t AddBounds(uint64_t left, uint64_t right) { return right > kUnbounded - left ? kUnbounded : left + right; }
+uint64_t AddBounds(uint64_t left, uint64_t right) {
+  return right > kUnbounded - left ? kUnbounded : left + right;
+}
 
 uint64_t MultiplyBounds(uint64_t left, uint64_t right) {
   return left != 0 && right > kUnbounded / left ? kUnbounded : left * right;
@@ -70,7 +72,8 @@ bool DependencyGraph::Determines(const Variables& known, const Variables& target
     has_grown = false;
     for (const Dependency& dependency : dependencies) {
       if (!std::ranges::all_of(dependency.determinants, is_known)) continue;
-      for (const Variable variable : dependency.dependents) has_grown |= std::exchange(closure[variable], 1) == 0;
+      for (const Variable variable : dependency.dependents)
+        has_grown |= std::exchange(closure[variable], 1) == 0;
     }
   }
   return false;
@@ -80,13 +83,15 @@ uint64_t DependencyGraph::CountCombinations(const Variables& known, const Variab
                                             const std::optional<std::string>& owner_name) const {
   if (Determines(known, targets)) return 1;
   std::set<Variable> relevant(targets.begin(), targets.end());
-  for (const Dependency& dependency : dependencies) relevant.insert(dependency.determinants.begin(), dependency.determinants.end());
+  for (const Dependency& dependency : dependencies)
+    relevant.insert(dependency.determinants.begin(), dependency.determinants.end());
   std::vector<Candidate> candidates;
   Variables everything = known;
   for (const Variable variable : relevant) {
     const ValueCount& count = counts[variable];
     const auto of_owner = owner_name ? count.by_owner.find(*owner_name) : count.by_owner.end();
-    const uint64_t bound = of_owner == count.by_owner.end() ? count.total : std::min(count.total, of_owner->second);
+    const uint64_t bound =
+        of_owner == count.by_owner.end() ? count.total : std::min(count.total, of_owner->second);
     if (bound == kUnbounded) continue;
     candidates.push_back({bound, variable});
     everything.push_back(variable);

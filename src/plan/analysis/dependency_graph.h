@@ -1,5 +1,6 @@
 // Functional dependencies and distinct counts of one relation. Uniqueness, row bounds, distinct bounds and
-// group sizes are all one question on this graph: which variables determine which, and how many values have they?
+// group sizes are all one question on this graph: which variables determine which, and how many values have
+// they?
 #pragma once
 
 #include <cstdint>
@@ -44,7 +45,8 @@ struct DependencyGraph {
 
   // True if rows that agree on `known` agree on `targets`.
   bool Determines(const Variables& known, const Variables& targets) const;
-  // A bound on the combinations of `targets` among the rows that agree on `known`, and belong to `owner_name`.
+  // A bound on the combinations of `targets` among the rows that agree on `known`, and belong to
+  // `owner_name`.
   uint64_t CountCombinations(const Variables& known, const Variables& targets,
                              const std::optional<std::string>& owner_name) const;
 

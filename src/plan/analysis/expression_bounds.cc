@@ -12,14 +12,17 @@ namespace {
 
 constexpr size_t kMaxDomainSize = 4'096;
 
-Domain MakeDomain(std::vector<SqlValue> values) { return std::make_shared<const std::vector<SqlValue>>(std::move(values)); }
+Domain MakeDomain(std::vector<SqlValue> values) {
+  return std::make_shared<const std::vector<SqlValue>>(std::move(values));
+}
 
 bool CanHaveDomain(const SqlType& type) { return IsExactType(type) || type == kVarcharType; }
 
 // The bounds of `call` from its value on every combination of its arguments' domains, if there are at most
 // `max_row_count` combinations and none raises an error.
-std::optional<ValueBounds> EvaluateOnDomains(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments,
-                                             size_t max_row_count, PublicDatabase& database) {
+std::optional<ValueBounds> EvaluateOnDomains(const ExpressionPtr& call,
+                                             const std::vector<ValueBounds>& arguments, size_t max_row_count,
+                                             PublicDatabase& database) {
   std::vector<SqlRow> rows = {{}};
   std::vector<PlanColumn> columns;
   std::vector<ExpressionPtr> operands = call->arguments;
@@ -52,42 +55,55 @@ ValueBounds ComputeSelectionBounds(const ExpressionPtr& call, const std::vector<
   result.is_nullable = std::ranges::all_of(arguments, &ValueBounds::is_nullable);
   for (const ValueBounds& argument : arguments) {
     if (argument.is_nullable) continue;
-    if (call->function == "greatest") result.range.minimum = std::max(result.range.minimum, argument.range.minimum);
-    if (call->function == "least") result.range.maximum = std::min(result.range.maximum, argument.range.maximum);
+    if (call->function == "greatest")
+      result.range.minimum = std::max(result.range.minimum, argument.range.minimum);
+    if (call->function == "least")
+      result.range.maximum = std::min(result.range.maximum, argument.range.maximum);
   }
   return result;
 }
 
 bool IsResultNullable(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {
-  if (IsCallOf(call, {"is_null", "is_not_null", "is_distinct_from", "is_not_distinct_from", "concat"})) return false;
+  if (IsCallOf(call, {"is_null", "is_not_null", "is_distinct_from", "is_not_distinct_from", "concat"}))
+    return false;
   if (std::ranges::any_of(arguments, &ValueBounds::is_nullable)) return true;
-  if (IsCallOf(call, {"//", "%", "mod"}) && IsExactType(call->type)) return arguments.back().range.Contains({0, 0});
+  if (IsCallOf(call, {"//", "%", "mod"}) && IsExactType(call->type))
+    return arguments.back().range.Contains({0, 0});
   return !PreservesNotNull(call) && !IsFieldOfFiniteDate(call, arguments);
 }
 
-ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments, PublicDatabase& database) {
+ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments,
+                              PublicDatabase& database) {
   if (call->kind == ExpressionKind::kCase || IsCallOf(call, {"coalesce", "greatest", "least"})) {
     return ComputeSelectionBounds(call, arguments);
   }
   if (IsCallOf(call, {"try"})) return UniteBounds(arguments.front(), GetConstantBounds({}));
-  if (IsLosslessCast(call) && call->type.scale == call->arguments.front()->type.scale) return arguments.front();
+  if (IsLosslessCast(call) && call->type.scale == call->arguments.front()->type.scale)
+    return arguments.front();
   ValueBounds result = GetTypeBounds(call->type);
   result.is_nullable = IsResultNullable(call, arguments);
   if (!CanHaveDomain(call->type) || call->type == kBooleanType) return result;
-  const std::optional<Range> range = IsExactType(call->type) ? ComputeResultRange(call, arguments) : std::nullopt;
+  const std::optional<Range> range =
+      IsExactType(call->type) ? ComputeResultRange(call, arguments) : std::nullopt;
   if (range) result.range = *range;
-  if (call->type == kVarcharType) result.max_length = ComputeResultLength(call, arguments).value_or(result.max_length);
-  if (IsCallOf(call, {"exact_add", "exact_multiply"}) || (range && range->maximum - range->minimum < kMaxEnumeratedRangeSize)) return result;
-  return EvaluateOnDomains(call, arguments, range ? kMaxEnumeratedRangeSize : kMaxDomainSize, database).value_or(result);
+  if (call->type == kVarcharType)
+    result.max_length = ComputeResultLength(call, arguments).value_or(result.max_length);
+  if (IsCallOf(call, {"exact_add", "exact_multiply"}) ||
+      (range && range->maximum - range->minimum < kMaxEnumeratedRangeSize))
+    return result;
+  return EvaluateOnDomains(call, arguments, range ? kMaxEnumeratedRangeSize : kMaxDomainSize, database)
+      .value_or(result);
 }
 
 // Keeps the values of the domain of `column`, the only column of `predicate`, for which it is TRUE.
-void NarrowDomain(const ExpressionPtr& predicate, const PlanColumn& column, ValueBounds& bounds, PublicDatabase& database) {
+void NarrowDomain(const ExpressionPtr& predicate, const PlanColumn& column, ValueBounds& bounds,
+                  PublicDatabase& database) {
   std::vector<SqlRow> rows;
   std::vector<SqlValue> results;
   for (const SqlValue& value : *bounds.domain) {
     rows.push_back({value});
-    const ExpressionPtr result = SimplifyExpression(Substitute(predicate, {{column.id, MakeConstant(value, column.type)}}));
+    const ExpressionPtr result =
+        SimplifyExpression(Substitute(predicate, {{column.id, MakeConstant(value, column.type)}}));
     if (IsConstant(result)) results.push_back(result->value);
   }
   if (results.size() < rows.size()) {
@@ -106,7 +122,8 @@ void NarrowDomain(const ExpressionPtr& predicate, const PlanColumn& column, Valu
 void NarrowByConstants(const ExpressionPtr& predicate, const PlanColumn& column, ValueBounds& bounds) {
   if (!IsComparison(predicate) && !IsCallOf(predicate, {"in"})) return;
   const std::vector<ExpressionPtr>& arguments = predicate->arguments;
-  if (!IsColumn(StripLosslessCasts(arguments.front())) || arguments.front()->type.scale != column.type.scale) return;
+  if (!IsColumn(StripLosslessCasts(arguments.front())) || arguments.front()->type.scale != column.type.scale)
+    return;
   if (!CanHaveDomain(column.type)) return;
   std::vector<SqlValue> constants;
   for (size_t index = 1; index < arguments.size(); ++index) {
@@ -115,7 +132,8 @@ void NarrowByConstants(const ExpressionPtr& predicate, const PlanColumn& column,
   }
   if (IsCallOf(predicate, {"=", "in"})) {
     bounds.domain = GetBoundsOfValues(std::move(constants), column.type).domain;
-  } else if (const auto* limit = std::get_if<BigInt>(&constants.front()); limit != nullptr && predicate->function != "<>") {
+  } else if (const auto* limit = std::get_if<BigInt>(&constants.front());
+             limit != nullptr && predicate->function != "<>") {
     const int gap = predicate->function.size() == 1 ? 1 : 0;
     Range& range = bounds.range;
     if (predicate->function.front() == '<') {
@@ -147,9 +165,11 @@ ValueBounds GetBoundsOfValues(std::vector<SqlValue> values, const SqlType& type)
   if (!CanHaveDomain(type)) return bounds;
   std::ranges::sort(values);
   values.erase(std::ranges::unique(values).begin(), values.end());
-  if (IsExactType(type) && !values.empty()) bounds.range = {std::get<BigInt>(values.front()), std::get<BigInt>(values.back())};
+  if (IsExactType(type) && !values.empty())
+    bounds.range = {std::get<BigInt>(values.front()), std::get<BigInt>(values.back())};
   for (const SqlValue& value : values) {
-    if (const auto* text = std::get_if<std::string>(&value)) bounds.max_length = std::max(bounds.max_length, text->size());
+    if (const auto* text = std::get_if<std::string>(&value))
+      bounds.max_length = std::max(bounds.max_length, text->size());
   }
   if (values.size() <= kMaxDomainSize) bounds.domain = MakeDomain(std::move(values));
   return bounds;

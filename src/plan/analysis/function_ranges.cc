@@ -34,7 +34,9 @@ std::optional<Range> ComputeRoundedRange(const ExpressionPtr& call, const Range&
   return Rescale(Rescale(range, call->arguments[0]->type.scale, digits), digits, call->type.scale);
 }
 
-bool IsFinite(const SqlType& type, const Range& range) { return range.GetMagnitude() < GetTypeRange(type).maximum; }
+bool IsFinite(const SqlType& type, const Range& range) {
+  return range.GetMagnitude() < GetTypeRange(type).maximum;
+}
 
 // The name of the field that `call` would extract from its last argument.
 std::string GetFieldName(const ExpressionPtr& call) {
@@ -47,9 +49,10 @@ std::string GetFieldName(const ExpressionPtr& call) {
 
 std::optional<Range> ComputeFieldRange(const ExpressionPtr& call, const Range& operand) {
   static const std::map<std::string, Range> kFieldRanges = {
-      {"quarter", {1, 4}}, {"month", {1, 12}}, {"week", {1, 53}}, {"day", {1, 31}}, {"dayofmonth", {1, 31}},
-      {"dayofweek", {0, 6}}, {"dow", {0, 6}}, {"isodow", {1, 7}}, {"dayofyear", {1, 366}}, {"doy", {1, 366}},
-      {"hour", {0, 23}}, {"minute", {0, 59}}, {"second", {0, 59}}};
+      {"quarter", {1, 4}},     {"month", {1, 12}},    {"week", {1, 53}}, {"day", {1, 31}},
+      {"dayofmonth", {1, 31}}, {"dayofweek", {0, 6}}, {"dow", {0, 6}},   {"isodow", {1, 7}},
+      {"dayofyear", {1, 366}}, {"doy", {1, 366}},     {"hour", {0, 23}}, {"minute", {0, 59}},
+      {"second", {0, 59}}};
   const TypeKind kind = call->arguments.back()->type.kind;
   if (kind != TypeKind::kDate && kind != TypeKind::kTimestamp) return std::nullopt;
   const std::string field = GetFieldName(call);
@@ -67,7 +70,8 @@ std::optional<Range> ComputeSumRange(const ExpressionPtr& call, const std::vecto
     const SqlType& type = call->arguments[index]->type;
     if (type.scale != call->type.scale || type.kind == TypeKind::kTimestamp) return std::nullopt;
     // An infinite date absorbs what is added to it.
-    if (call->type.kind == TypeKind::kDate && type == call->type && !IsFinite(type, arguments[index].range)) return std::nullopt;
+    if (call->type.kind == TypeKind::kDate && type == call->type && !IsFinite(type, arguments[index].range))
+      return std::nullopt;
   }
   const Range left = arguments.size() == 2 ? arguments.front().range : Range{0, 0};
   return call->function == "-" ? left - arguments.back().range : left + arguments.back().range;
@@ -75,17 +79,20 @@ std::optional<Range> ComputeSumRange(const ExpressionPtr& call, const std::vecto
 
 }  // namespace
 
-std::optional<Range> ComputeResultRange(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {
+std::optional<Range> ComputeResultRange(const ExpressionPtr& call,
+                                        const std::vector<ValueBounds>& arguments) {
   if (arguments.empty()) return std::nullopt;
   if (auto range = ComputeFieldRange(call, arguments.back().range)) return range;
-  if (IsCallOf(call, {"length", "strlen"}) && call->arguments[0]->type == kVarcharType) return Range{0, arguments[0].max_length};
+  if (IsCallOf(call, {"length", "strlen"}) && call->arguments[0]->type == kVarcharType)
+    return Range{0, arguments[0].max_length};
   if (IsCallOf(call, {"sign"})) return Range{-1, 1};
   if (!std::ranges::all_of(call->arguments, IsExactType, &Expression::type)) return std::nullopt;
   if (IsCallOf(call, {"+", "-"})) return ComputeSumRange(call, arguments);
   if (!std::ranges::all_of(call->arguments, IsNumeric) || !IsNumeric(call)) return std::nullopt;
   const Range& first = arguments.front().range;
   const Range& last = arguments.back().range;
-  if (call->kind == ExpressionKind::kCast) return Rescale(first, call->arguments[0]->type.scale, call->type.scale);
+  if (call->kind == ExpressionKind::kCast)
+    return Rescale(first, call->arguments[0]->type.scale, call->type.scale);
   if (IsCallOf(call, {"exact_add"})) return first + last;
   if (IsCallOf(call, {"*", "exact_multiply"})) return first * last;
   if (IsCallOf(call, {"abs"})) return Range{std::max<BigInt>(first.minimum, 0), first.GetMagnitude()};
@@ -101,7 +108,8 @@ std::optional<Range> ComputeResultRange(const ExpressionPtr& call, const std::ve
   return std::nullopt;
 }
 
-std::optional<size_t> ComputeResultLength(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {
+std::optional<size_t> ComputeResultLength(const ExpressionPtr& call,
+                                          const std::vector<ValueBounds>& arguments) {
   if (arguments.empty()) return std::nullopt;
   const auto get_length = [&](size_t index) -> std::optional<size_t> {
     const SqlType& type = call->arguments[index]->type;
@@ -110,7 +118,8 @@ std::optional<size_t> ComputeResultLength(const ExpressionPtr& call, const std::
     return type == kVarcharType ? arguments[index].max_length : kMaxFormattedLength;
   };
   const std::optional<size_t> length = get_length(0);
-  if (!length || call->kind == ExpressionKind::kCast || IsCallOf(call, {"trim", "ltrim", "rtrim", "reverse"})) return length;
+  if (!length || call->kind == ExpressionKind::kCast || IsCallOf(call, {"trim", "ltrim", "rtrim", "reverse"}))
+    return length;
   // A change of case turns at most two bytes of UTF-8 into three.
   if (IsCallOf(call, {"upper", "lower", "ucase", "lcase"})) return *length + *length / 2;
   if (IsCallOf(call, {"left", "right", "substr", "substring"})) {

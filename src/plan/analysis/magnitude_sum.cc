@@ -17,27 +17,35 @@ class MagnitudeSummer {
   BigInt SumExpression(const PlanPtr& plan, const ExpressionPtr& expression, bool is_cleartext) {
     if (IsColumn(expression)) return SumColumn(plan, expression->column);
     const BigInt by_rows = GetMagnitude(plan, expression, is_cleartext) * analyzer_.GetRowBound(plan);
-    const bool has_rule = IsNumeric(expression) && !expression->arguments.empty() && std::ranges::all_of(expression->arguments, IsNumeric);
-    return has_rule ? std::min(by_rows, SumOperation(plan, expression, is_cleartext).value_or(by_rows)) : by_rows;
+    const bool has_rule = IsNumeric(expression) && !expression->arguments.empty() &&
+                          std::ranges::all_of(expression->arguments, IsNumeric);
+    return has_rule ? std::min(by_rows, SumOperation(plan, expression, is_cleartext).value_or(by_rows))
+                    : by_rows;
   }
 
  private:
   BigInt GetMagnitude(const PlanPtr& plan, const ExpressionPtr& expression, bool is_cleartext) {
-    return ComputeExpressionBounds(expression, analyzer_.GetColumnBounds(plan), is_cleartext, analyzer_.GetDatabase()).range.GetMagnitude();
+    return ComputeExpressionBounds(expression, analyzer_.GetColumnBounds(plan), is_cleartext,
+                                   analyzer_.GetDatabase())
+        .range.GetMagnitude();
   }
 
   std::optional<BigInt> SumOperation(const PlanPtr& plan, const ExpressionPtr& call, bool is_cleartext) {
     const std::vector<ExpressionPtr>& arguments = call->arguments;
     const auto sum = [&](size_t index) { return SumExpression(plan, arguments[index], is_cleartext); };
     if (IsCallOf(call, {"*", "exact_multiply"})) {
-      return std::min<BigInt>(sum(0) * GetMagnitude(plan, arguments[1], is_cleartext), sum(1) * GetMagnitude(plan, arguments[0], is_cleartext));
+      return std::min<BigInt>(sum(0) * GetMagnitude(plan, arguments[1], is_cleartext),
+                              sum(1) * GetMagnitude(plan, arguments[0], is_cleartext));
     }
     const int scale_change = call->type.scale - arguments.front()->type.scale;
     if (IsLosslessCast(call)) return sum(0) * GetPowerOfTen(scale_change);
-    // Rounding to the nearest value at most doubles a magnitude, and rounding to a lower scale adds at most 1.
-    if (IsCallOf(call, {"round"}) && scale_change <= 0) return 2 * sum(0) / GetPowerOfTen(-scale_change) + analyzer_.GetRowBound(plan);
+    // Rounding to the nearest value at most doubles a magnitude, and rounding to a lower scale adds at
+    // most 1.
+    if (IsCallOf(call, {"round"}) && scale_change <= 0)
+      return 2 * sum(0) / GetPowerOfTen(-scale_change) + analyzer_.GetRowBound(plan);
     const bool is_case = call->kind == ExpressionKind::kCase;
-    if (!is_case && !IsCallOf(call, {"+", "-", "exact_add", "abs", "coalesce", "greatest", "least"})) return std::nullopt;
+    if (!is_case && !IsCallOf(call, {"+", "-", "exact_add", "abs", "coalesce", "greatest", "least"}))
+      return std::nullopt;
     BigInt total = 0;
     for (size_t index = 0; index < arguments.size(); ++index) {
       if (is_case && index % 2 == 0 && index + 1 < arguments.size()) continue;
@@ -49,7 +57,8 @@ class MagnitudeSummer {
 
   BigInt SumColumn(const PlanPtr& plan, ColumnId column) {
     if (const auto cached = sums_.find({plan, column}); cached != sums_.end()) return cached->second;
-    const BigInt by_rows = analyzer_.GetColumnBounds(plan).at(column).range.GetMagnitude() * analyzer_.GetRowBound(plan);
+    const BigInt by_rows =
+        analyzer_.GetColumnBounds(plan).at(column).range.GetMagnitude() * analyzer_.GetRowBound(plan);
     return sums_[{plan, column}] = std::min(by_rows, SumFromInputs(plan, column).value_or(by_rows));
   }
 
@@ -58,9 +67,11 @@ class MagnitudeSummer {
     const PlanPtr& input = plan->inputs.front();
     const size_t index = &FindColumn(plan, column) - plan->columns.data();
     const bool is_cleartext = analyzer_.GetPlacement(plan).placement != Placement::kSecret;
-    if (const auto* project = plan->GetIf<Project>()) return SumExpression(input, project->expressions[index], is_cleartext);
+    if (const auto* project = plan->GetIf<Project>())
+      return SumExpression(input, project->expressions[index], is_cleartext);
     if (const auto* aggregate = plan->GetIf<Aggregate>()) {
-      if (index < aggregate->groups.size()) return SumExpression(input, aggregate->groups[index], is_cleartext);
+      if (index < aggregate->groups.size())
+        return SumExpression(input, aggregate->groups[index], is_cleartext);
       const AggregateCall& call = aggregate->calls[index - aggregate->groups.size()];
       if (call.function == "count_star" || call.function == "count") return analyzer_.GetRowBound(input);
       if (call.function != "sum" && call.function != "min" && call.function != "max") return std::nullopt;
@@ -75,7 +86,8 @@ class MagnitudeSummer {
     if (const auto* join = plan->GetIf<Join>(); join != nullptr && join->type <= JoinType::kFull) {
       const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
       const size_t side = is_from_first_input ? 0 : 1;
-      const uint64_t match_count = analyzer_.GetGroupSizeBound(plan->inputs[1 - side], GetPlainColumns(side == 0 ? keys.right : keys.left));
+      const uint64_t match_count = analyzer_.GetGroupSizeBound(
+          plan->inputs[1 - side], GetPlainColumns(side == 0 ? keys.right : keys.left));
       return SumColumn(plan->inputs[side], column) * std::max<uint64_t>(match_count, 1);
     }
     return is_from_first_input ? std::optional(SumColumn(input, column)) : std::nullopt;
@@ -87,7 +99,8 @@ class MagnitudeSummer {
 
 }  // namespace
 
-BigInt ComputeMagnitudeSum(const PlanPtr& plan, const ExpressionPtr& expression, bool is_cleartext, PlanAnalyzer& analyzer) {
+BigInt ComputeMagnitudeSum(const PlanPtr& plan, const ExpressionPtr& expression, bool is_cleartext,
+                           PlanAnalyzer& analyzer) {
   return MagnitudeSummer(analyzer).SumExpression(plan, expression, is_cleartext);
 }
 

@@ -8,6 +8,7 @@ namespace tercet {
 
 // A bound on the sum of |expression|, of an exact type, over the rows of `plan`. `is_cleartext` tells whether
 // DuckDB evaluates `expression`.
-BigInt ComputeMagnitudeSum(const PlanPtr& plan, const ExpressionPtr& expression, bool is_cleartext, PlanAnalyzer& analyzer);
+BigInt ComputeMagnitudeSum(const PlanPtr& plan, const ExpressionPtr& expression, bool is_cleartext,
+                           PlanAnalyzer& analyzer);
 
 }  // namespace tercet

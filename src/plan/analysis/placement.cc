@@ -17,7 +17,8 @@ const OwnerValues* FindOwnerValues(const ExpressionPtr& expression, const NodePl
 }
 
 bool ContainsOwnerColumn(const std::vector<ExpressionPtr>& expressions, const NodePlacement& input) {
-  return std::ranges::any_of(expressions, [&](const ExpressionPtr& key) { return FindOwnerValues(key, input) != nullptr; });
+  return std::ranges::any_of(
+      expressions, [&](const ExpressionPtr& key) { return FindOwnerValues(key, input) != nullptr; });
 }
 
 NodePlacement PlaceScan(const PlanPtr& plan, const Scan& scan, const Catalog& catalog) {
@@ -50,7 +51,9 @@ bool IsJoinDistributive(const PlanPtr& plan, const Join& join, PlanAnalyzer& ana
 bool IsDistributive(const PlanPtr& plan, PlanAnalyzer& analyzer) {
   const NodePlacement& input = analyzer.GetPlacement(plan->inputs.front());
   if (const auto* join = plan->GetIf<Join>()) return IsJoinDistributive(plan, *join, analyzer);
-  if (const auto* window = plan->GetIf<Window>()) return ContainsOwnerColumn(window->partitions, input);
+  if (const auto* window = plan->GetIf<Window>()) {
+    return window->is_per_owner || ContainsOwnerColumn(window->partitions, input);
+  }
   if (const auto* aggregate = plan->GetIf<Aggregate>()) {
     return aggregate->is_per_owner || ContainsOwnerColumn(aggregate->groups, input);
   }
@@ -60,8 +63,9 @@ bool IsDistributive(const PlanPtr& plan, PlanAnalyzer& analyzer) {
 // True if `plan` must run on shares even if it has one owner. Sharing does not preserve the order of rows.
 bool RequiresShares(const PlanPtr& plan) {
   if (const auto* sort = plan->GetIf<Sort>()) return !sort->limit && sort->offset == 0;
-  return std::ranges::any_of(GetExpressions(plan->op),
-                             [](const ExpressionPtr& expression) { return ContainsCallOf(expression, "average"); });
+  return std::ranges::any_of(GetExpressions(plan->op), [](const ExpressionPtr& expression) {
+    return ContainsCallOf(expression, "average");
+  });
 }
 
 bool HasRowsWithoutInput(const PlanPtr& plan, PlanAnalyzer& analyzer) {
@@ -69,17 +73,20 @@ bool HasRowsWithoutInput(const PlanPtr& plan, PlanAnalyzer& analyzer) {
     const NodePlacement& placement = analyzer.GetPlacement(input);
     return placement.placement == Placement::kPublic || placement.has_rows_without_input;
   };
-  if (const auto* aggregate = plan->GetIf<Aggregate>(); aggregate != nullptr && aggregate->groups.empty()) return true;
+  if (const auto* aggregate = plan->GetIf<Aggregate>(); aggregate != nullptr && aggregate->groups.empty())
+    return !aggregate->is_per_owner;
   const auto* join = plan->GetIf<Join>();
   if (join == nullptr || join->type == JoinType::kFull) return std::ranges::any_of(plan->inputs, has_rows);
   const bool requires_match = join->type == JoinType::kInner || join->type == JoinType::kSemi;
   return requires_match ? std::ranges::all_of(plan->inputs, has_rows) : has_rows(plan->inputs.front());
 }
 
-std::optional<OwnerValues> UniteOwnerValues(const PlanPtr& plan, size_t column_index, PlanAnalyzer& analyzer) {
+std::optional<OwnerValues> UniteOwnerValues(const PlanPtr& plan, size_t column_index,
+                                            PlanAnalyzer& analyzer) {
   OwnerValues united;
   for (const PlanPtr& input : plan->inputs) {
-    const OwnerValues* values = FindOwnerValues(MakeColumn(input->columns[column_index]), analyzer.GetPlacement(input));
+    const OwnerValues* values =
+        FindOwnerValues(MakeColumn(input->columns[column_index]), analyzer.GetPlacement(input));
     if (values == nullptr) return std::nullopt;
     for (const auto& [owner, value] : *values) {
       if (united.emplace(owner, value).first->second != value) return std::nullopt;
@@ -104,7 +111,8 @@ std::map<ColumnId, OwnerValues> FindOwnerColumns(const PlanPtr& plan, PlanAnalyz
   } else {
     const auto* join = plan->GetIf<Join>();
     for (size_t index = 0; index < plan->inputs.size(); ++index) {
-      if (join != nullptr && join->type != JoinType::kInner && (index == 1 || join->type == JoinType::kFull)) continue;
+      if (join != nullptr && join->type != JoinType::kInner && (index == 1 || join->type == JoinType::kFull))
+        continue;
       const auto& input_columns = analyzer.GetPlacement(plan->inputs[index]).owner_columns;
       columns.insert(input_columns.begin(), input_columns.end());
     }
@@ -124,7 +132,8 @@ NodePlacement ComputePlacement(const PlanPtr& plan, PlanAnalyzer& analyzer) {
   }
   if (result.placement != Placement::kLocal) return result;
   result.has_rows_without_input = HasRowsWithoutInput(plan, analyzer);
-  const bool is_local = result.owners.size() == 1 || (!result.has_rows_without_input && IsDistributive(plan, analyzer));
+  const bool is_local =
+      result.owners.size() == 1 || (!result.has_rows_without_input && IsDistributive(plan, analyzer));
   if (!is_local || RequiresShares(plan)) return {Placement::kSecret, std::move(result.owners)};
   result.owner_columns = FindOwnerColumns(plan, analyzer);
   return result;

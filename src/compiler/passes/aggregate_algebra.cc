@@ -1,0 +1,133 @@
+#include "compiler/passes/aggregate_algebra.h"
+
+#include "plan/analysis/dependency_graph.h"
+#include "plan/canonical_plan.h"
+#include "plan/expression_simplifier.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+bool IsCount(const AggregateCall& call) { return call.function == "count_star" || call.function == "count"; }
+
+// The COUNT that equals the sum of `argument` over one or more rows, if there is one.
+std::optional<AggregateCall> ToCount(const ExpressionPtr& argument) {
+  if (argument->type.kind != TypeKind::kInteger) return std::nullopt;
+  if (IsConstant(argument, 1)) return AggregateCall{"count_star"};
+  const std::vector<ExpressionPtr>& operands = argument->arguments;
+  const bool is_indicator = argument->kind == ExpressionKind::kCase && operands.size() == 3 && IsConstant(operands[1], 1) && IsConstant(operands[2], 0);
+  if (!is_indicator || !IsCallOf(operands[0], {"is_not_null"})) return std::nullopt;
+  return AggregateCall{"count", operands[0]->arguments};
+}
+
+}  // namespace
+
+SqlType Measure::GetType() const { return function == "sum" ? GetSumType(argument->type) : argument->type; }
+
+ExpressionPtr Measure::EvaluateOnRow() const { return SimplifyOperation(MakeCast(argument, GetType())); }
+
+std::optional<Measure> ToMeasure(const AggregateCall& call) {
+  static const std::set<std::string> kDecomposable = {"sum", "min", "max", "bool_or", "bool_and"};
+  if (call.is_distinct) return std::nullopt;
+  if (IsCount(call)) {
+    std::vector<ExpressionPtr> conditions;
+    if (call.filter) conditions.push_back(call.filter);
+    for (const ExpressionPtr& argument : call.arguments) conditions.push_back(MakePredicate("is_not_null", {argument}));
+    return Measure{"sum", SimplifyExpression(MakeCase({MakeConjunction(conditions), MakeInteger(1), MakeInteger(0)}))};
+  }
+  if (!kDecomposable.contains(call.function) || call.arguments.size() != 1) return std::nullopt;
+  const ExpressionPtr& argument = call.arguments.front();
+  if (argument->type.kind == TypeKind::kOther) return std::nullopt;
+  const bool needs_integer = call.function == "sum" && argument->type == kBooleanType;
+  return Measure{call.function, ApplyFilter(needs_integer ? MakeCast(argument, kBigintType) : argument, call.filter)};
+}
+
+ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure, const SqlType& type) {
+  const ExpressionPtr value = IsCount(call) ? MakeFunction("coalesce", {measure, MakeInteger(0, measure->type)}, measure->type) : measure;
+  // Unlike a cast, an exact operation is known not to fail, which leaves later passes free to move it.
+  return value->type == type ? value : MakeSum(value, MakeInteger(0, value->type), type);
+}
+
+SqlType GetSumType(const SqlType& type) {
+  if (type.kind == TypeKind::kDecimal) return MakeDecimalType(38, type.scale);
+  return IsExactType(type) ? kHugeintType : kDoubleType;
+}
+
+ExpressionPtr MakeInteger(const BigInt& value, const SqlType& type) { return MakeConstant(value, type); }
+
+ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filter) {
+  return filter ? MakeCase({filter, value, MakeConstant({}, value->type)}) : value;
+}
+
+ExpressionPtr MakeProduct(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type) {
+  if (type == kDoubleType) return MakeFunction("*", {MakeCast(left, type), MakeCast(right, type)}, type);
+  return SimplifyOperation(MakeFunction("exact_multiply", {left, right}, type));
+}
+
+ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type) {
+  return MakeFunction(type == kDoubleType ? "+" : "exact_add", {left, right}, type);
+}
+
+ExpressionPtr MakeNegation(const ExpressionPtr& value) { return MakeProduct(value, MakeInteger(-1), GetSumType(value->type)); }
+
+ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> arguments) {
+  for (ExpressionPtr& argument : arguments) argument = MakeCast(argument, kDoubleType);
+  return MakeFunction(std::move(function), std::move(arguments), kDoubleType);
+}
+
+ExpressionPtr AggregateBuilder::AddGroup(const ExpressionPtr& expression) {
+  const size_t index = FindOrAppend(aggregate_.groups, expression);
+  if (index == group_columns_.size()) {
+    group_columns_.push_back(IsColumn(expression) ? PlanColumn{expression->column, expression->type} : context_.MakeFreshColumn(expression->type));
+  }
+  return MakeColumn(group_columns_[index]);
+}
+
+void AggregateBuilder::AddGroupsOf(const PlanPtr& original, const std::vector<ExpressionPtr>& groups) {
+  for (size_t index = 0; index < groups.size(); ++index) {
+    aggregate_.groups.push_back(groups[index]);
+    group_columns_.push_back(original->columns[index]);
+  }
+}
+
+ExpressionPtr AggregateBuilder::AddCall(AggregateCall call, const SqlType& type) {
+  const std::string fingerprint = GetFingerprint(call);
+  for (size_t index = 0; index < aggregate_.calls.size(); ++index) {
+    if (GetFingerprint(aggregate_.calls[index]) == fingerprint) return MakeColumn(call_columns_[index]);
+  }
+  aggregate_.calls.push_back(std::move(call));
+  return MakeColumn(call_columns_.emplace_back(context_.MakeFreshColumn(type)));
+}
+
+ExpressionPtr AggregateBuilder::AddMeasure(const Measure& measure) {
+  const SqlType type = measure.GetType();
+  if (measure.function != "sum") return AddCall({measure.function, {measure.argument}}, type);
+  const ExpressionPtr operand = StripLosslessCasts(measure.argument);
+  const ExpressionPtr& argument = GetSumType(operand->type) == type ? operand : measure.argument;
+  // Without groups there may be no rows, and then a sum differs from a count.
+  const std::optional<AggregateCall> count = HasGroups() ? ToCount(argument) : std::nullopt;
+  return count ? MakeCast(AddCall(*count, kBigintType), type) : AddCall({"sum", {argument}}, type);
+}
+
+PlanPtr AggregateBuilder::Build(PlanPtr input, bool is_per_owner) const {
+  Aggregate aggregate = aggregate_;
+  aggregate.is_per_owner = is_per_owner;
+  std::vector<PlanColumn> columns = group_columns_;
+  columns.insert(columns.end(), call_columns_.begin(), call_columns_.end());
+  return MakeNode(std::move(aggregate), {std::move(input)}, std::move(columns));
+}
+
+uint64_t CountDomainCombinations(const PlanPtr& input, const std::vector<ExpressionPtr>& groups, PassContext& context) {
+  uint64_t count = 1;
+  for (const ExpressionPtr& group : groups) {
+    const Domain domain = context.analyzer.GetBounds(input, group).domain;
+    count = MultiplyBounds(count, domain ? domain->size() : kUnbounded);
+  }
+  return count;
+}
+
+const PlanColumn& GetCallColumn(const PlanPtr& plan, size_t call_index) {
+  return plan->columns[std::get<Aggregate>(plan->op).groups.size() + call_index];
+}
+
+}  // namespace tercet

@@ -1,0 +1,69 @@
+// Decomposable aggregates, and a builder of Aggregate nodes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "compiler/passes/pass_context.h"
+
+namespace tercet {
+
+// An aggregate that gives the same result on the results of any split of its rows: sum, min, max, bool_or or
+// bool_and. A count is a sum of ones, and a FILTER is a CASE in the argument.
+struct Measure {
+  SqlType GetType() const;
+  // The measure of a single row.
+  ExpressionPtr EvaluateOnRow() const;
+
+  std::string function;
+  ExpressionPtr argument;
+};
+
+// std::nullopt if `call` is DISTINCT or not decomposable.
+std::optional<Measure> ToMeasure(const AggregateCall& call);
+// The result of `call`, of `type`, from the result of ToMeasure(call). Over no rows a count is 0, not NULL.
+ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure, const SqlType& type);
+
+// DuckDB's result type of SUM.
+SqlType GetSumType(const SqlType& type);
+ExpressionPtr MakeInteger(const BigInt& value, const SqlType& type = kBigintType);
+// `value` where `filter`, which may be null, holds, and NULL elsewhere.
+ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filter);
+// Exact unless `type` is DOUBLE, and then not limited by the precision of the operands' types.
+ExpressionPtr MakeProduct(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);
+ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);
+ExpressionPtr MakeNegation(const ExpressionPtr& value);
+// A function of type DOUBLE, whose arguments are cast to DOUBLE.
+ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> arguments);
+
+// Collects distinct groups and calls. Each Add function returns the output that holds the value.
+class AggregateBuilder {
+ public:
+  explicit AggregateBuilder(PassContext& context) : context_(context) {}
+
+  // A group that is a column keeps its ColumnId.
+  ExpressionPtr AddGroup(const ExpressionPtr& expression);
+  // Adds `groups` with the ColumnIds of the first outputs of `original`.
+  void AddGroupsOf(const PlanPtr& original, const std::vector<ExpressionPtr>& groups);
+  ExpressionPtr AddCall(AggregateCall call, const SqlType& type);
+  // The result has the type measure.GetType().
+  ExpressionPtr AddMeasure(const Measure& measure);
+  bool HasGroups() const { return !aggregate_.groups.empty(); }
+
+  PlanPtr Build(PlanPtr input, bool is_per_owner = false) const;
+
+ private:
+  PassContext& context_;
+  Aggregate aggregate_;
+  std::vector<PlanColumn> group_columns_;
+  std::vector<PlanColumn> call_columns_;
+};
+
+// The product of the domain sizes of `groups` over `input`; UINT64_MAX if one has no domain.
+uint64_t CountDomainCombinations(const PlanPtr& input, const std::vector<ExpressionPtr>& groups, PassContext& context);
+
+// The output of `aggregate.calls[call_index]`, where `plan` holds `aggregate`.
+const PlanColumn& GetCallColumn(const PlanPtr& plan, size_t call_index);
+
+}  // namespace tercet

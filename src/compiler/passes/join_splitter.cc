@@ -1,0 +1,113 @@
+#include "compiler/passes/join_splitter.h"
+
+#include <algorithm>
+
+#include "compiler/passes/simplify.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kCoefficient = 2;
+
+// `left` may be null, which stands for 1.
+ExpressionPtr Multiply(const ExpressionPtr& left, const ExpressionPtr& right) {
+  if (!left) return right;
+  if (left->type == kDoubleType || right->type == kDoubleType) return MakeProduct(left, right, kDoubleType);
+  const bool is_decimal = left->type.kind == TypeKind::kDecimal || right->type.kind == TypeKind::kDecimal;
+  return MakeProduct(left, right, is_decimal ? MakeDecimalType(38, left->type.scale + right->type.scale) : kHugeintType);
+}
+
+bool IsNumber(const ExpressionPtr& expression) {
+  const TypeKind kind = expression->type.kind;
+  return kind == TypeKind::kInteger || kind == TypeKind::kDecimal || kind == TypeKind::kDouble;
+}
+
+bool IsBinaryArithmetic(const ExpressionPtr& expression, std::initializer_list<std::string_view> functions) {
+  return IsCallOf(expression, functions) && expression->arguments.size() == 2 && std::ranges::all_of(expression->arguments, IsNumber);
+}
+
+}  // namespace
+
+JoinSplitter::JoinSplitter(const PlanPtr& join, PassContext& context)
+    : join_(join),
+      context_(context),
+      columns_{GetColumns(join->inputs[0]), GetColumns(join->inputs[1])},
+      demands_{Demand(context), Demand(context)} {}
+
+std::optional<size_t> JoinSplitter::FindSide(const ExpressionPtr& expression) const {
+  if (GetColumns(expression).empty() || CanFail(expression)) return std::nullopt;
+  for (const size_t side : {0, 1}) {
+    if (ReadsOnly(expression, columns_[side])) return side;
+  }
+  return std::nullopt;
+}
+
+ExpressionPtr JoinSplitter::SplitKey(const ExpressionPtr& expression) {
+  if (const std::optional<size_t> side = FindSide(expression)) return demands_[*side].AddKey(expression);
+  return MapArguments(expression, [&](const ExpressionPtr& argument) { return SplitKey(argument); });
+}
+
+ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition) {
+  std::vector<ExpressionPtr> conjuncts = SplitConjunction(condition);
+  for (ExpressionPtr& conjunct : conjuncts) {
+    const auto [left, right] = GetEquiJoinKeys(conjunct, join_->inputs[0], join_->inputs[1]);
+    conjunct = left.empty() ? SplitKey(conjunct) : ReplaceArguments(conjunct, {demands_[0].AddKey(left.front()), demands_[1].AddKey(right.front())});
+  }
+  return MakeConjunction(std::move(conjuncts));
+}
+
+ExpressionPtr JoinSplitter::SplitMeasure(const Measure& measure) {
+  const ExpressionPtr& argument = measure.argument;
+  const std::optional<size_t> side = FindSide(argument);
+  if (!side && argument->kind == ExpressionKind::kCase) {
+    // The conditions become keys, so all pairs of two partial rows take the same branch.
+    std::vector<ExpressionPtr> operands = argument->arguments;
+    for (size_t index = 0; index < operands.size(); ++index) {
+      const bool is_condition = index % 2 == 0 && index + 1 < operands.size();
+      operands[index] = is_condition ? SplitKey(operands[index]) : SplitMeasure({measure.function, operands[index]});
+    }
+    return MakeCase(std::move(operands));
+  }
+  if (measure.function != "sum") return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
+  if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
+  return !side && IsBinaryArithmetic(argument, {"+", "-", "exact_add"}) ? SplitAddition(argument) : SplitProduct(argument);
+}
+
+void JoinSplitter::CollectFactors(const ExpressionPtr& expression, Factors& factors) const {
+  const std::optional<size_t> side = FindSide(expression);
+  if (!side && IsBinaryArithmetic(expression, {"*", "exact_multiply"})) {
+    for (const ExpressionPtr& argument : expression->arguments) CollectFactors(argument, factors);
+  } else if (!side && IsLosslessCast(expression)) {
+    const ExpressionPtr& operand = expression->arguments.front();
+    CollectFactors(operand, factors);
+    const int added_scale = expression->type.scale - operand->type.scale;
+    if (added_scale > 0) CollectFactors(MakeConstant(GetPowerOfTen(added_scale), MakeDecimalType(38, added_scale)), factors);
+  } else {
+    ExpressionPtr& product = factors[side.value_or(kCoefficient)];
+    product = Multiply(product, expression);
+  }
+}
+
+ExpressionPtr JoinSplitter::SplitProduct(const ExpressionPtr& product) {
+  Factors factors;
+  CollectFactors(product, factors);
+  ExpressionPtr result = factors[kCoefficient] ? SplitKey(factors[kCoefficient]) : nullptr;
+  // Semi, anti and mark joins do not repeat their left rows.
+  const size_t side_count = join_->GetIf<Join>()->type <= JoinType::kFull ? 2 : 1;
+  for (size_t side = 0; side < side_count; ++side) {
+    result = Multiply(result, demands_[side].AddMeasure({"sum", factors[side] ? factors[side] : MakeInteger(1)}));
+  }
+  return MakeCast(result, GetSumType(product->type));
+}
+
+ExpressionPtr JoinSplitter::SplitAddition(const ExpressionPtr& addition) {
+  const ExpressionPtr left = SplitMeasure({"sum", addition->arguments[0]});
+  const ExpressionPtr right = SplitMeasure({"sum", addition->arguments[1]});
+  const ExpressionPtr sum = MakeSum(left, addition->function == "-" ? MakeNegation(right) : right, GetSumType(addition->type));
+  // A pair contributes neither term if one of them is NULL.
+  const ExpressionPtr is_defined = SimplifyWithBounds(MakePredicate("is_not_null", {addition}), context_.analyzer.GetColumnBounds(join_), context_);
+  return ApplyFilter(sum, SplitKey(is_defined));
+}
+
+}  // namespace tercet

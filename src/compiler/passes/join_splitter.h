@@ -1,0 +1,42 @@
+// Restates what is needed of a join's output in terms of what is needed of its two inputs.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "compiler/passes/partial_aggregation.h"
+
+namespace tercet {
+
+// Each Split function adds items to the inputs' demands, and returns an expression over their placeholders that
+// gives the value for a pair of partially aggregated rows.
+class JoinSplitter {
+ public:
+  JoinSplitter(const PlanPtr& join, PassContext& context);
+
+  // Each maximal subexpression that reads one input, and cannot fail, becomes a key of that input.
+  ExpressionPtr SplitKey(const ExpressionPtr& expression);
+  // Like SplitKey. The operands of an equi-join may fail, since any join evaluates them on all rows.
+  ExpressionPtr SplitCondition(const ExpressionPtr& condition);
+  // Over the pairs, SUM(l.x) is SUM(x) * COUNT(r), and SUM(l.x * r.y) is SUM(x) * SUM(y).
+  ExpressionPtr SplitMeasure(const Measure& measure);
+
+  Demand& GetDemand(size_t side) { return demands_[side]; }
+
+ private:
+  // A product's factors from the left input, from the right input, and the others. Each may be null.
+  using Factors = std::array<ExpressionPtr, 3>;
+
+  // The input whose owners may evaluate `expression`, which is not constant.
+  std::optional<size_t> FindSide(const ExpressionPtr& expression) const;
+  void CollectFactors(const ExpressionPtr& expression, Factors& factors) const;
+  ExpressionPtr SplitProduct(const ExpressionPtr& product);
+  ExpressionPtr SplitAddition(const ExpressionPtr& addition);
+
+  PlanPtr join_;
+  PassContext& context_;
+  std::array<ColumnSet, 2> columns_;
+  std::array<Demand, 2> demands_;
+};
+
+}  // namespace tercet

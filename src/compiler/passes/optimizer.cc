@@ -1,0 +1,83 @@
+#include "compiler/passes/optimizer.h"
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "compiler/passes/decompose_calls.h"
+#include "compiler/passes/expand_quantiles.h"
+#include "compiler/passes/join_partition_totals.h"
+#include "compiler/passes/preaggregate.h"
+#include "compiler/passes/push_expressions.h"
+#include "compiler/passes/push_filters.h"
+#include "compiler/passes/reduce_existence_joins.h"
+#include "compiler/passes/remove_distinct.h"
+#include "compiler/passes/remove_unique_aggregates.h"
+#include "compiler/passes/reorder_joins.h"
+#include "compiler/passes/simplify.h"
+#include "compiler/passes/subtract_same_owner_pairs.h"
+#include "plan/canonical_plan.h"
+#include "plan/projection_inlining.h"
+#include "plan/verifier.h"
+
+namespace tercet {
+namespace {
+
+struct Pass {
+  std::string_view name;
+  PlanPtr (*rewrite)(const PlanPtr& plan, PassContext& context);
+  bool is_optional = true;
+};
+
+PlanPtr PruneUnusedColumns(const PlanPtr& plan, PassContext& /*context*/) { return PruneColumns(plan, GetColumnIds(plan->columns)); }
+
+PlanPtr MergeProjections(const PlanPtr& plan, PassContext& /*context*/) { return InlineProjections(plan); }
+
+constexpr Pass kPrune{"prune_columns", PruneUnusedColumns};
+constexpr Pass kInline{"inline_projections", MergeProjections};
+constexpr Pass kSimplify{"simplify", SimplifyPlan};
+constexpr Pass kPushFilters{"push_filters", PushFilters};
+constexpr Pass kPreaggregate{"preaggregate", Preaggregate};
+
+constexpr std::array kPasses = {
+    // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes more.
+    kPrune, kSimplify, kPushFilters, kInline, kSimplify, kPrune, kPushFilters, kInline,
+    // Place. From here on it is settled which operators are secret.
+    Pass{"reorder_joins", ReorderJoins},
+    Pass{"decompose_calls", DecomposeCalls, false}, kInline,
+    // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their removal.
+    Pass{"reduce_existence_joins", ReduceExistenceJoins}, kPreaggregate, kInline,
+    Pass{"remove_distinct", RemoveDistinct, false}, kInline, kPrune,
+    // The last two passes leave aggregates that need fewer keys, so aggregate once more, now also on shares.
+    Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs}, kPreaggregate, kInline,
+    Pass{"remove_unique_aggregates", RemoveUniqueAggregates}, kInline,
+    Pass{"expand_quantiles", ExpandQuantiles, false}, kInline, kSimplify, kPrune,
+    // Leave to the owners what else they can compute, and share nothing more than is used.
+    Pass{"push_expressions", PushExpressions},
+    Pass{"join_partition_totals", JoinPartitionTotals}, kPrune};
+
+}  // namespace
+
+Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::string>& disabled_passes) {
+  VerifyPlan(query.root, analyzer.GetCatalog(), "import");
+  PassContext context{analyzer};
+  query.root = CopyWithFreshIds(query.root, context.next_column_id);
+  const std::vector<PlanColumn> outputs = query.root->columns;
+  for (const Pass& pass : kPasses) {
+    if (disabled_passes.contains(std::string(pass.name))) continue;
+    const PlanPtr result = MakeProjection(pass.rewrite(query.root, context), outputs, {});
+    if (result != query.root) VerifyPlan(result, analyzer.GetCatalog(), pass.name);
+    query.root = result;
+  }
+  return query;
+}
+
+std::vector<std::string> ListOptionalPasses() {
+  std::vector<std::string> names;
+  for (const Pass& pass : kPasses) {
+    if (pass.is_optional && std::ranges::count(names, pass.name) == 0) names.emplace_back(pass.name);
+  }
+  return names;
+}
+
+}  // namespace tercet

@@ -1,0 +1,214 @@
+#include "compiler/passes/partial_aggregation.h"
+
+#include <algorithm>
+#include <array>
+
+#include "compiler/passes/join_splitter.h"
+#include "compiler/passes/null_padding.h"
+#include "compiler/passes/owner_column.h"
+#include "plan/expression_simplifier.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+PartialAggregate KeepRows(const PlanPtr& plan, const Demand& demand) {
+  PartialAggregate result{plan};
+  for (const Demand::Item& item : demand.items) result.values[item.placeholder] = item.measure.EvaluateOnRow();
+  return result;
+}
+
+// Groups `input` by the keys of `demand` and by `owner_column`, which may be null.
+PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const ExpressionPtr& owner_column, bool is_per_owner, PassContext& context) {
+  AggregateBuilder builder(context);
+  ColumnSet group_columns;
+  if (owner_column) group_columns.insert(builder.AddGroup(owner_column)->column);
+  PartialAggregate result;
+  for (const Demand::Item& item : demand.items) {
+    if (!item.IsKey()) continue;
+    const ExpressionPtr& key = item.measure.argument;
+    const bool is_constant_per_owner = ReadsOnly(key, owner_column ? ColumnSet{owner_column->column} : ColumnSet{});
+    result.values[item.placeholder] = is_constant_per_owner ? key : builder.AddGroup(key);
+    if (IsColumn(key)) group_columns.insert(key->column);
+  }
+  // An aggregate without groups would output a row for an empty input.
+  if (!builder.HasGroups()) builder.AddGroup(MakeBoolean(true));
+  for (const auto& [placeholder, measure] : demand.items) {
+    if (measure.function.empty()) continue;
+    const bool is_constant_per_group = measure.function != "sum" && ReadsOnly(measure.argument, group_columns) && !CanFail(measure.argument);
+    result.values[placeholder] = is_constant_per_group ? measure.argument : builder.AddMeasure(measure);
+  }
+  result.plan = builder.Build(input, is_per_owner);
+  return result;
+}
+
+PartialAggregate AggregateAtOwners(PlanPtr plan, const Demand& demand, PassContext& context) {
+  if (context.analyzer.IsUniquePerOwner(plan, GetPlainColumns(demand.ListKeys()))) return KeepRows(plan, demand);
+  const bool has_several_owners = context.analyzer.GetPlacement(plan).owners.size() > 1;
+  // Grouping by the owner column, where there is one, gives the plan that a query which names it has.
+  const ExpressionPtr owner_column = has_several_owners ? ExposeOwnerColumn(plan, context) : nullptr;
+  return GroupRows(plan, demand, owner_column, has_several_owners && !owner_column, context);
+}
+
+PartialAggregate AggregateBelowFilter(const PlanPtr& plan, Demand demand, PassContext& context) {
+  const ExpressionPtr predicate = demand.AddKey(plan->GetIf<Filter>()->predicate);
+  PartialAggregate result = AggregatePartially(plan->inputs.front(), demand, context);
+  result.plan = result.plan == plan->inputs.front() ? plan : MakeFilter(result.plan, result.Resolve(predicate));
+  return result;
+}
+
+PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const Demand& demand, PassContext& context) {
+  std::vector<PlanPtr> inputs;
+  bool has_changed = false;
+  const auto make_columns = [&] {
+    std::vector<PlanColumn> columns;
+    columns.reserve(demand.items.size());
+    for (const Demand::Item& item : demand.items) columns.push_back(context.MakeFreshColumn(item.measure.GetType()));
+    return columns;
+  };
+  for (const PlanPtr& input : plan->inputs) {
+    Substitution renaming;
+    for (size_t index = 0; index < plan->columns.size(); ++index) renaming[plan->columns[index].id] = MakeColumn(input->columns[index]);
+    const PartialAggregate partial = AggregatePartially(input, demand.Rewrite(renaming), context);
+    has_changed = has_changed || partial.plan != input;
+    Project project;
+    for (const Demand::Item& item : demand.items) project.expressions.push_back(partial.values.at(item.placeholder));
+    inputs.push_back(MakeNode(std::move(project), {partial.plan}, make_columns()));
+  }
+  if (!has_changed) return KeepRows(plan, demand);
+  PartialAggregate result{MakeNode(Union{}, std::move(inputs), make_columns())};
+  for (size_t index = 0; index < demand.items.size(); ++index) {
+    result.values[demand.items[index].placeholder] = MakeColumn(result.plan->columns[index]);
+  }
+  return result;
+}
+
+class JoinAggregator {
+ public:
+  JoinAggregator(const PlanPtr& plan, PassContext& context)
+      : plan_(plan), join_(*plan->GetIf<Join>()), context_(context), splitter_(plan, context) {}
+
+  PartialAggregate Aggregate(const Demand& demand) {
+    const ExpressionPtr condition = splitter_.SplitCondition(join_.condition);
+    Substitution values;
+    for (const Demand::Item& item : demand.items) {
+      values[item.placeholder] = item.IsKey() ? splitter_.SplitKey(item.measure.argument) : splitter_.SplitMeasure(item.measure);
+    }
+    PassGroupedColumns(demand.grouped_columns);
+    for (const size_t side : {0, 1}) sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
+    if (join_.type <= JoinType::kFull && context_.IsSecret(plan_)) AggregateOnShares(condition);
+    if (sides_[0].plan == plan_->inputs[0] && sides_[1].plan == plan_->inputs[1]) return KeepRows(plan_, demand);
+
+    const Join join{join_.type, sides_[0].Resolve(sides_[1].Resolve(condition))};
+    for (const size_t side : {0, 1}) {
+      if (IsNullSupplying(join_.type, side)) AdmitPaddedRows(side);
+    }
+    for (auto& [placeholder, value] : values) value = sides_[0].Resolve(sides_[1].Resolve(value));
+    return {RebuildNode(plan_, join, {sides_[0].plan, sides_[1].plan}), std::move(values)};
+  }
+
+ private:
+  void PassGroupedColumns(ColumnSet grouped) {
+    const auto [left, right] = GetEquiJoinKeys(join_.condition, plan_->inputs[0], plan_->inputs[1]);
+    for (size_t index = 0; index < left.size(); ++index) {
+      ColumnSet pair = GetPlainColumns({left[index], right[index]});
+      if (std::ranges::find_first_of(pair, grouped) != pair.end()) grouped.merge(pair);
+    }
+    for (const size_t side : {0, 1}) splitter_.GetDemand(side).grouped_columns = grouped;
+  }
+
+  // Combines a side's rows across owners before the join where that makes the aggregate above unnecessary, or where
+  // the join would otherwise pair several rows of a key with several.
+  void AggregateOnShares(const ExpressionPtr& condition) {
+    const auto is_many_to_many = [&] {
+      const EquiJoinKeys keys = GetEquiJoinKeys(sides_[0].Resolve(sides_[1].Resolve(condition)), sides_[0].plan, sides_[1].plan);
+      return !context_.analyzer.IsUnique(sides_[0].plan, GetPlainColumns(keys.left)) &&
+             !context_.analyzer.IsUnique(sides_[1].plan, GetPlainColumns(keys.right));
+    };
+    for (const size_t side : {1, 0}) {
+      const Demand& demand = splitter_.GetDemand(side);
+      const std::vector<ExpressionPtr> keys = demand.ListKeys();
+      const bool is_grouped_above = !keys.empty() && std::ranges::all_of(keys, [&](const ExpressionPtr& key) {
+        return IsColumn(key) && demand.grouped_columns.contains(key->column);
+      });
+      const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
+      if (is_grouped_above || (!stays_with_owners && is_many_to_many())) sides_[side] = AggregateFully(sides_[side], demand, context_);
+    }
+  }
+
+  // A padded row stands for one row in which all of the side's columns are NULL.
+  void AdmitPaddedRows(size_t side) {
+    const ColumnSet original_columns = GetColumns(plan_->inputs[side]);
+    for (const auto& [placeholder, measure] : splitter_.GetDemand(side).items) {
+      ExpressionPtr& value = sides_[side].values.at(placeholder);
+      value = SelectUnlessPadded(sides_[side].plan, value, SubstituteNulls(measure.EvaluateOnRow(), original_columns), context_);
+    }
+  }
+
+  const PlanPtr& plan_;
+  const Join& join_;
+  PassContext& context_;
+  JoinSplitter splitter_;
+  std::array<PartialAggregate, 2> sides_;
+};
+
+// The result's plan is `plan` itself if nothing below it changes.
+PartialAggregate AggregateInputs(const PlanPtr& plan, const Demand& demand, PassContext& context) {
+  if (plan->GetIf<Join>() != nullptr) return JoinAggregator(plan, context).Aggregate(demand);
+  if (plan->GetIf<Union>() != nullptr) return AggregateBelowUnion(plan, demand, context);
+  if (plan->GetIf<Filter>() != nullptr) return AggregateBelowFilter(plan, demand, context);
+  if (plan->GetIf<Project>() == nullptr) return {plan};
+  PartialAggregate result = AggregatePartially(plan->inputs.front(), demand.Rewrite(GetDefinitions(plan)), context);
+  return result.plan == plan->inputs.front() ? PartialAggregate{plan} : result;
+}
+
+}  // namespace
+
+ExpressionPtr Demand::AddKey(const ExpressionPtr& expression) {
+  return GetColumns(expression).empty() ? expression : AddMeasure({"", expression});
+}
+
+ExpressionPtr Demand::AddMeasure(const Measure& measure) {
+  auto item = std::ranges::find_if(items, [&](const Item& other) {
+    return other.measure.function == measure.function && AreEqual(other.measure.argument, measure.argument);
+  });
+  if (item == items.end()) item = items.insert(item, {context_->next_column_id++, measure});
+  return MakeColumn(item->placeholder, measure.GetType());
+}
+
+std::vector<ExpressionPtr> Demand::ListKeys() const {
+  std::vector<ExpressionPtr> keys;
+  for (const Item& item : items) {
+    if (item.IsKey()) keys.push_back(item.measure.argument);
+  }
+  return keys;
+}
+
+Demand Demand::Rewrite(const Substitution& definitions) const {
+  Demand result = *this;
+  for (Item& item : result.items) item.measure.argument = SimplifyExpression(Substitute(item.measure.argument, definitions));
+  for (const auto& [column, definition] : definitions) {
+    if (grouped_columns.contains(column) && IsColumn(definition)) result.grouped_columns.insert(definition->column);
+  }
+  return result;
+}
+
+ExpressionPtr PartialAggregate::Resolve(const ExpressionPtr& expression) const {
+  return SimplifyExpression(Substitute(expression, values));
+}
+
+PartialAggregate AggregatePartially(const PlanPtr& plan, const Demand& demand, PassContext& context) {
+  if (context.IsPublic(plan)) return KeepRows(plan, demand);
+  if (context.IsLocal(plan)) return AggregateAtOwners(plan, demand, context);
+  PartialAggregate result = AggregateInputs(plan, demand, context);
+  return result.plan == plan ? KeepRows(plan, demand) : result;
+}
+
+PartialAggregate AggregateFully(const PartialAggregate& partial, const Demand& demand, PassContext& context) {
+  Demand resolved = demand;
+  for (Demand::Item& item : resolved.items) item.measure.argument = partial.values.at(item.placeholder);
+  if (context.analyzer.IsUnique(partial.plan, GetPlainColumns(resolved.ListKeys()))) return partial;
+  return GroupRows(partial.plan, resolved, nullptr, /*is_per_owner=*/false, context);
+}
+
+}  // namespace tercet

@@ -1,0 +1,54 @@
+// Eager aggregation (Yan and Larson, VLDB 1995): replaces a relation by one with fewer rows that gives the same
+// result under an aggregate.
+#pragma once
+
+#include <vector>
+
+#include "compiler/passes/aggregate_algebra.h"
+
+namespace tercet {
+
+// What the operators above need of a relation. Each Add function returns a placeholder column for the item.
+class Demand {
+ public:
+  struct Item {
+    ColumnId placeholder = 0;
+    Measure measure;  // for a key, `function` is empty
+
+    bool IsKey() const { return measure.function.empty(); }
+  };
+
+  explicit Demand(PassContext& context) : context_(&context) {}
+
+  // Rows that differ in a key are never combined. A constant is its own placeholder.
+  ExpressionPtr AddKey(const ExpressionPtr& expression);
+  ExpressionPtr AddMeasure(const Measure& measure);
+  std::vector<ExpressionPtr> ListKeys() const;
+  // The same placeholders, for the input of a node whose outputs are `definitions`.
+  Demand Rewrite(const Substitution& definitions) const;
+
+  std::vector<Item> items;
+  // The columns by which the aggregate above groups.
+  ColumnSet grouped_columns;
+
+ private:
+  PassContext* context_;
+};
+
+// A row of `plan` stands for one or more original rows that agree on all keys.
+struct PartialAggregate {
+  // Replaces the placeholders in `expression`.
+  ExpressionPtr Resolve(const ExpressionPtr& expression) const;
+
+  PlanPtr plan;
+  Substitution values;  // by placeholder: the key, or the measure of those rows, over the columns of `plan`
+};
+
+// Aggregates each local subplan that `plan` reaches through joins, unions, filters and projections. The result's
+// plan is `plan` itself if each of them is already unique on what it must supply.
+PartialAggregate AggregatePartially(const PlanPtr& plan, const Demand& demand, PassContext& context);
+
+// Aggregates `partial` further, on shares, to one row per combination of the keys of `demand`.
+PartialAggregate AggregateFully(const PartialAggregate& partial, const Demand& demand, PassContext& context);
+
+}  // namespace tercet

@@ -1,0 +1,26 @@
+#include "compiler/passes/pass_context.h"
+
+#include "plan/expression_traits.h"
+
+namespace tercet {
+
+ExpressionPtr PassContext::AppendColumn(PlanPtr& plan, const ExpressionPtr& expression) {
+  if (IsColumn(expression)) return expression;
+  const PlanPtr base = plan->GetIf<Project>() != nullptr ? plan : SelectColumns(plan, GetColumnIds(plan->columns));
+  Project project = *base->GetIf<Project>();
+  std::vector<PlanColumn> columns = base->columns;
+  const size_t index = FindOrAppend(project.expressions, Substitute(expression, GetDefinitions(base)));
+  if (index == columns.size()) columns.push_back(MakeFreshColumn(expression->type));
+  plan = MakeNode(std::move(project), base->inputs, std::move(columns));
+  return MakeColumn(plan->columns[index]);
+}
+
+PlanPtr PassContext::CopyPlan(const PlanPtr& plan, Substitution& renaming) {
+  PlanPtr copy = CopyWithFreshIds(plan, next_column_id);
+  for (size_t index = 0; index < plan->columns.size(); ++index) {
+    renaming[plan->columns[index].id] = MakeColumn(copy->columns[index]);
+  }
+  return copy;
+}
+
+}  // namespace tercet

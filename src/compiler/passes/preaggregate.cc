@@ -1,0 +1,50 @@
+#include "compiler/passes/preaggregate.h"
+
+#include "compiler/passes/partial_aggregation.h"
+#include "compiler/passes/simplify.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+PlanPtr PreaggregateNode(const PlanPtr& plan, const Aggregate& original, PassContext& context) {
+  const PlanPtr& input = plan->inputs.front();
+  Demand demand(context);
+  demand.grouped_columns = GetPlainColumns(original.groups);
+  std::vector<ExpressionPtr> groups = original.groups;
+  for (ExpressionPtr& group : groups) group = demand.AddKey(group);
+  // Their arguments become placeholders.
+  std::vector<AggregateCall> calls = original.calls;
+  for (AggregateCall& call : calls) {
+    if (call.is_distinct) {
+      for (ExpressionPtr& argument : call.arguments) argument = demand.AddKey(argument);
+      if (call.filter) call.filter = demand.AddKey(call.filter);
+      continue;
+    }
+    std::optional<Measure> measure = ToMeasure(call);
+    if (!measure) return plan;
+    measure->argument = SimplifyWithBounds(measure->argument, context.analyzer.GetColumnBounds(input), context);
+    call = {measure->function, {demand.AddMeasure(*measure)}};
+  }
+
+  const PartialAggregate partial = AggregatePartially(input, demand, context);
+  if (partial.plan == input) return plan;
+  const auto resolve = [&](const ExpressionPtr& expression) { return partial.Resolve(expression); };
+  const Aggregate resolved = std::get<Aggregate>(MapExpressions(Aggregate{groups, calls}, resolve));
+  AggregateBuilder builder(context);
+  builder.AddGroupsOf(plan, resolved.groups);
+  Substitution results;
+  for (size_t index = 0; index < calls.size(); ++index) {
+    const AggregateCall& call = resolved.calls[index];
+    const PlanColumn& column = GetCallColumn(plan, index);
+    results[column.id] = call.is_distinct ? builder.AddCall(call, column.type)
+                                          : FinishCall(original.calls[index], builder.AddMeasure({call.function, call.arguments.front()}), column.type);
+  }
+  return MakeProjection(builder.Build(partial.plan), plan->columns, results);
+}
+
+}  // namespace
+
+PlanPtr Preaggregate(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Aggregate>(plan, PreaggregateNode); }
+
+}  // namespace tercet

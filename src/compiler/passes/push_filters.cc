@@ -1,0 +1,167 @@
+#include "compiler/passes/push_filters.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plan/expression_simplifier.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+using Conjuncts = std::vector<ExpressionPtr>;
+
+// Removes the conjuncts that satisfy `predicate` from `conjuncts`, and returns them.
+template <typename Predicate>
+Conjuncts ExtractIf(Conjuncts& conjuncts, const Predicate& predicate) {
+  const auto rest = std::ranges::stable_partition(conjuncts, predicate);
+  Conjuncts extracted(conjuncts.begin(), rest.begin());
+  conjuncts.erase(conjuncts.begin(), rest.begin());
+  return extracted;
+}
+
+Conjuncts ExtractReadingOnly(Conjuncts& conjuncts, const PlanPtr& input) {
+  const ColumnSet columns = GetColumns(input);
+  return ExtractIf(conjuncts, [&](const ExpressionPtr& conjunct) { return ReadsOnly(conjunct, columns); });
+}
+
+void AppendConjuncts(Conjuncts& conjuncts, const Conjuncts& more) {
+  for (const ExpressionPtr& conjunct : more) FindOrAppend(conjuncts, conjunct);
+}
+
+Conjuncts SubstituteConjuncts(const Conjuncts& conjuncts, const Substitution& substitution) {
+  return SplitConjunction(SimplifyExpression(Substitute(MakeConjunction(conjuncts), substitution)));
+}
+
+// The conjuncts of `sources` that read only `source_keys`, restated on the `target_keys` that equal them.
+Conjuncts TransferConjuncts(const Conjuncts& sources, const Conjuncts& source_keys, const Conjuncts& target_keys) {
+  Substitution substitution;
+  ColumnSet columns;
+  for (size_t index = 0; index < source_keys.size(); ++index) {
+    const ExpressionPtr& key = source_keys[index];
+    // Equal DOUBLEs can differ: 0.0 and -0.0.
+    if (!IsColumn(key) || key->type != target_keys[index]->type || key->type == kDoubleType) continue;
+    substitution[key->column] = target_keys[index];
+    columns.insert(key->column);
+  }
+  Conjuncts transferred;
+  for (const ExpressionPtr& source : sources) {
+    if (!ReadsOnly(source, columns)) continue;
+    const ExpressionPtr target = Substitute(source, substitution);
+    if (CanRelocate(target)) transferred.push_back(target);
+  }
+  return transferred;
+}
+
+class FilterPusher {
+ public:
+  explicit FilterPusher(PassContext& context) : context_(context) {}
+
+  // Returns the rows of `plan` that satisfy `conjuncts`.
+  PlanPtr Push(const PlanPtr& plan, Conjuncts conjuncts) {
+    if (const auto* filter = plan->GetIf<Filter>()) {
+      Conjuncts merged = SplitConjunction(filter->predicate);
+      AppendConjuncts(merged, conjuncts);
+      return Push(plan->inputs.front(), std::move(merged));
+    }
+    if (const auto* join = plan->GetIf<Join>()) return PushIntoJoin(plan, *join, std::move(conjuncts));
+    std::vector<PlanPtr> inputs;
+    Conjuncts remaining = conjuncts;
+    for (const PlanPtr& input : plan->inputs) {
+      const std::optional<Substitution> mapping = MapToInput(plan, input);
+      remaining = conjuncts;  // The same conjuncts move into every input of a Union.
+      const Conjuncts movable = ExtractIf(remaining, [&](const ExpressionPtr& conjunct) {
+        return mapping && std::ranges::all_of(GetColumns(conjunct), [&](ColumnId column) { return mapping->contains(column); }) &&
+               CanRelocate(Substitute(conjunct, *mapping));
+      });
+      inputs.push_back(Push(input, SubstituteConjuncts(movable, mapping.value_or(Substitution{}))));
+    }
+    return MakeFilter(ReplaceInputs(plan, std::move(inputs)), MakeConjunction(std::move(remaining)));
+  }
+
+ private:
+  // The outputs of `plan` on which a filter commutes with it, as expressions over `input`. std::nullopt if not
+  // even a constant filter does.
+  static std::optional<Substitution> MapToInput(const PlanPtr& plan, const PlanPtr& input) {
+    if (const auto* aggregate = plan->GetIf<Aggregate>(); aggregate != nullptr && aggregate->groups.empty()) return std::nullopt;
+    if (plan->GetIf<Project>() != nullptr || plan->GetIf<Aggregate>() != nullptr) return GetDefinitions(plan);
+    if (const auto* sort = plan->GetIf<Sort>(); sort != nullptr && (sort->limit || sort->offset > 0)) return std::nullopt;
+    const auto* window = plan->GetIf<Window>();
+    const ColumnSet columns = window != nullptr ? GetPlainColumns(window->partitions) : GetColumns(plan);
+    Substitution mapping;
+    for (size_t index = 0; index < input->columns.size(); ++index) {
+      if (columns.contains(plan->columns[index].id)) mapping[plan->columns[index].id] = MakeColumn(input->columns[index]);
+    }
+    return mapping;
+  }
+
+  // Pushes `conjuncts` into `replacement`, which lacks the outputs of `plan` that `constants` defines.
+  PlanPtr PushIntoReplacement(const PlanPtr& plan, const PlanPtr& replacement, const Substitution& constants, const Conjuncts& conjuncts) {
+    return MakeProjection(Push(replacement, SubstituteConjuncts(conjuncts, constants)), plan->columns, constants);
+  }
+
+  bool SelectsUnmatchedRows(const ExpressionPtr& conjunct, const Join& join, const PlanPtr& right) const {
+    if (!IsCallOf(conjunct, {"is_null"}) || !IsColumn(conjunct->arguments.front())) return false;
+    const ColumnId column = conjunct->arguments.front()->column;
+    return GetColumns(right).contains(column) &&
+           (RejectsNulls(join.condition, {column}) || !context_.analyzer.GetColumnBounds(right).at(column).is_nullable);
+  }
+
+  // Returns the filtered result if `conjuncts` allow a simpler type of join, and null otherwise.
+  PlanPtr SimplifyJoinType(const PlanPtr& plan, const Join& join, const Conjuncts& conjuncts) {
+    const PlanPtr& left = plan->inputs[0];
+    const PlanPtr& right = plan->inputs[1];
+    for (const ExpressionPtr& conjunct : conjuncts) {
+      const ExpressionPtr& operand = IsCallOf(conjunct, {"not"}) ? conjunct->arguments.front() : conjunct;
+      if (join.type == JoinType::kMark && IsColumn(operand) && operand->column == plan->columns.back().id) {
+        const bool is_semi = operand == conjunct;
+        return PushIntoReplacement(plan, MakeJoin(is_semi ? JoinType::kSemi : JoinType::kAnti, left, right, join.condition),
+                                   {{operand->column, MakeBoolean(is_semi)}}, conjuncts);
+      }
+      if (join.type == JoinType::kFull && RejectsNulls(conjunct, GetColumns(left))) {
+        return Push(MakeJoin(JoinType::kLeft, left, right, join.condition), conjuncts);
+      }
+      if (IsNullSupplying(join.type, 1) && RejectsNulls(conjunct, GetColumns(right))) {
+        return Push(join.type == JoinType::kFull ? MakeJoin(JoinType::kLeft, right, left, join.condition)
+                                                 : MakeJoin(JoinType::kInner, left, right, join.condition), conjuncts);
+      }
+      if (join.type == JoinType::kLeft && SelectsUnmatchedRows(conjunct, join, right)) {
+        Substitution nulls;
+        for (const PlanColumn& column : right->columns) nulls[column.id] = MakeConstant({}, column.type);
+        return PushIntoReplacement(plan, MakeJoin(JoinType::kAnti, left, right, join.condition), nulls, conjuncts);
+      }
+    }
+    return nullptr;
+  }
+
+  PlanPtr PushIntoJoin(const PlanPtr& plan, const Join& join, Conjuncts above) {
+    if (PlanPtr simplified = SimplifyJoinType(plan, join, above)) return simplified;
+    const PlanPtr& left = plan->inputs[0];
+    const PlanPtr& right = plan->inputs[1];
+    Conjuncts condition = SplitConjunction(join.condition);
+    Conjuncts to_left;
+    Conjuncts to_right;
+    if (join.type == JoinType::kInner) AppendConjuncts(condition, std::exchange(above, {}));
+    const bool drops_unmatched_left = join.type == JoinType::kInner || join.type == JoinType::kSemi;
+    if (drops_unmatched_left) to_left = ExtractReadingOnly(condition, left);
+    if (join.type != JoinType::kFull) {
+      AppendConjuncts(to_left, ExtractReadingOnly(above, left));
+      to_right = ExtractReadingOnly(condition, right);
+      // A copied filter saves nothing on a public input, and would keep queries from sharing its scan.
+      const EquiJoinKeys keys = GetEquiJoinKeys(MakeConjunction(condition), left, right);
+      if (!context_.IsPublic(right)) AppendConjuncts(to_right, TransferConjuncts(to_left, keys.left, keys.right));
+      if (drops_unmatched_left && !context_.IsPublic(left)) AppendConjuncts(to_left, TransferConjuncts(to_right, keys.right, keys.left));
+    }
+    std::vector<PlanPtr> inputs = {Push(left, std::move(to_left)), Push(right, std::move(to_right))};
+    return MakeFilter(RebuildNode(plan, Join{join.type, MakeConjunction(std::move(condition))}, std::move(inputs)),
+                      MakeConjunction(std::move(above)));
+  }
+
+  PassContext& context_;
+};
+
+}  // namespace
+
+PlanPtr PushFilters(const PlanPtr& plan, PassContext& context) { return FilterPusher(context).Push(plan, {}); }
+
+}  // namespace tercet

@@ -1,0 +1,111 @@
+#include "compiler/passes/release_policy.h"
+
+#include <algorithm>
+#include <format>
+
+#include "common/error.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+// A table's column whose values in single rows a plan column carries.
+struct Source {
+  ColumnId scan_id = 0;  // tells two scans of one table apart
+  ColumnReference column;
+
+  auto operator<=>(const Source&) const = default;
+};
+
+using Sources = std::set<Source>;
+
+// Traces row-level values through a tree in which each column is defined once.
+class RowLevelTracer {
+ public:
+  explicit RowLevelTracer(const Federation& federation) : federation_(federation) {}
+
+  void Trace(const PlanPtr& plan) {
+    for (const PlanPtr& input : plan->inputs) Trace(input);
+    const std::vector<PlanColumn>& columns = plan->columns;
+    if (const auto* scan = plan->GetIf<Scan>()) {
+      for (size_t index = 0; index < columns.size(); ++index) {
+        sources_[columns[index].id] = {{columns.front().id, {scan->table, scan->column_indexes[index]}}};
+      }
+    } else if (plan->GetIf<Project>() != nullptr) {
+      for (const auto& [column, expression] : GetDefinitions(plan)) sources_[column] = CollectSources({expression});
+    } else if (const auto* aggregate = plan->GetIf<Aggregate>()) {
+      TraceAggregate(plan, *aggregate);
+    } else if (const auto* window = plan->GetIf<Window>()) {
+      size_t index = plan->inputs.front()->columns.size();
+      for (const WindowCall& call : window->calls) {
+        // A frame that is not the whole partition moves row by row, and so gives away each row's value.
+        Sources& sources = sources_[columns[index++].id] = CollectSources(call.call.arguments);
+        const bool is_positional = call.call.function == "lag" || call.call.function == "lead";
+ if (window->order.empty() && call.frame.is_range && !is_positional) KeepIdentifiedRows(sources, window->partitions);
+      }
+    } else if (plan->GetIf<Union>() != nullptr) {
+      for (size_t index = 0; index < columns.size(); ++index) {
+        for (const PlanPtr& input : plan->inputs) sources_[columns[index].id].merge(CollectSources({MakeColumn(input->columns[index])}));
+      }
+    }
+  }
+
+  Sources CollectSources(const std::vector<ExpressionPtr>& expressions) {
+    Sources sources;
+    for (const ExpressionPtr& expression : expressions) {
+      for (const ColumnId column : GetColumns(expression)) sources.insert(sources_[column].begin(), sources_[column].end());
+    }
+    return sources;
+  }
+
+ private:
+  void TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
+    for (size_t index = 0; index < plan->columns.size(); ++index) {
+      const size_t group_count = aggregate.groups.size();
+      Sources sources = CollectSources(index < group_count ? std::vector{aggregate.groups[index]} : aggregate.calls[index - group_count].arguments);
+      KeepIdentifiedRows(sources, aggregate.groups);
+      sources_[plan->columns[index].id] = std::move(sources);
+    }
+  }
+
+  // Keeps the sources of the scans of which `groups` read a whole unique key. A key is unique within one owner's part,
+  // but a key that two owners happen to share protects neither.
+  void KeepIdentifiedRows(Sources& sources, const std::vector<ExpressionPtr>& groups) {
+    const Sources grouped = CollectSources(groups);
+    std::erase_if(sources, [&](const Source& source) {
+      const auto is_grouped = [&](size_t column) { return grouped.contains({source.scan_id, {source.column.table, column}}); };
+      return std::ranges::none_of(federation_.tables.at(source.column.table).unique_keys,
+                                  [&](const std::vector<size_t>& key) { return std::ranges::all_of(key, is_grouped); });
+    });
+  }
+
+  const Federation& federation_;
+  std::map<ColumnId, Sources> sources_;
+};
+
+bool MayRelease(const TableDefinition& table, size_t column, const std::string& recipient) {
+  return table.is_public || table.allow_row_level_release || table.owners == std::vector{recipient} ||
+         table.columns[column].visible_to.contains(recipient);
+}
+
+}  // namespace
+
+void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAnalyzer& analyzer) {
+  const Federation& federation = analyzer.GetCatalog().federation;
+  ColumnId next_id = 0;
+  const PlanPtr tree = CopyWithFreshIds(query.root, next_id);
+  RowLevelTracer tracer(federation);
+  tracer.Trace(tree);
+  for (size_t index = 0; index < tree->columns.size(); ++index) {
+    for (const Source& source : tracer.CollectSources({MakeColumn(tree->columns[index])})) {
+      const TableDefinition& table = federation.tables.at(source.column.table);
+      if (MayRelease(table, source.column.column, recipient)) continue;
+      throw UserError(std::format(
+          "the output column {0} would release {1}.{2} to {3} row by row; aggregate it over groups that do not contain a unique "
+          "key of {1}, or set tables.{1}.allow_row_level_release = true in the federation file",
+          query.column_names[index], table.name, table.columns[source.column.column].name, recipient));
+    }
+  }
+}
+
+}  // namespace tercet

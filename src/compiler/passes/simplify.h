@@ -1,0 +1,14 @@
+// Simplifies expressions, folds constants, resolves NULL tests of values that cannot be NULL, and removes filters
+// that are always TRUE and sorts whose order nothing observes.
+#pragma once
+
+#include "compiler/passes/pass_context.h"
+
+namespace tercet {
+
+PlanPtr SimplifyPlan(const PlanPtr& plan, PassContext& context);
+
+// Simplifies `expression`, given the bounds of its columns.
+ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsByColumn& columns, PassContext& context);
+
+}  // namespace tercet
