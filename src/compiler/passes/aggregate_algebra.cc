@@ -15,7 +15,8 @@ std::optional<AggregateCall> ToCount(const ExpressionPtr& argument) {
   if (argument->type.kind != TypeKind::kInteger) return std::nullopt;
   if (IsConstant(argument, 1)) return AggregateCall{"count_star"};
   const std::vector<ExpressionPtr>& operands = argument->arguments;
-  const bool is_indicator = argument->kind == ExpressionKind::kCase && operands.size() == 3 && IsConstant(operands[1], 1) && IsConstant(operands[2], 0);
+  const bool is_indicator = argument->kind == ExpressionKind::kCase && operands.size() == 3 &&
+                            IsConstant(operands[1], 1) && IsConstant(operands[2], 0);
   if (!is_indicator || !IsCallOf(operands[0], {"is_not_null"})) return std::nullopt;
   return AggregateCall{"count", operands[0]->arguments};
 }
@@ -32,18 +33,23 @@ std::optional<Measure> ToMeasure(const AggregateCall& call) {
   if (IsCount(call)) {
     std::vector<ExpressionPtr> conditions;
     if (call.filter) conditions.push_back(call.filter);
-    for (const ExpressionPtr& argument : call.arguments) conditions.push_back(MakePredicate("is_not_null", {argument}));
-    return Measure{"sum", SimplifyExpression(MakeCase({MakeConjunction(conditions), MakeInteger(1), MakeInteger(0)}))};
+    for (const ExpressionPtr& argument : call.arguments)
+      conditions.push_back(MakePredicate("is_not_null", {argument}));
+    return Measure{
+        "sum", SimplifyExpression(MakeCase({MakeConjunction(conditions), MakeInteger(1), MakeInteger(0)}))};
   }
   if (!kDecomposable.contains(call.function) || call.arguments.size() != 1) return std::nullopt;
   const ExpressionPtr& argument = call.arguments.front();
   if (argument->type.kind == TypeKind::kOther) return std::nullopt;
   const bool needs_integer = call.function == "sum" && argument->type == kBooleanType;
-  return Measure{call.function, ApplyFilter(needs_integer ? MakeCast(argument, kBigintType) : argument, call.filter)};
+  return Measure{call.function,
+                 ApplyFilter(needs_integer ? MakeCast(argument, kBigintType) : argument, call.filter)};
 }
 
 ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure, const SqlType& type) {
-  const ExpressionPtr value = IsCount(call) ? MakeFunction("coalesce", {measure, MakeInteger(0, measure->type)}, measure->type) : measure;
+  const ExpressionPtr value =
+      IsCount(call) ? MakeFunction("coalesce", {measure, MakeInteger(0, measure->type)}, measure->type)
+                    : measure;
   // Unlike a cast, an exact operation is known not to fail, which leaves later passes free to move it.
   return value->type == type ? value : MakeSum(value, MakeInteger(0, value->type), type);
 }
@@ -68,7 +74,9 @@ ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, con
   return MakeFunction(type == kDoubleType ? "+" : "exact_add", {left, right}, type);
 }
 
-ExpressionPtr MakeNegation(const ExpressionPtr& value) { return MakeProduct(value, MakeInteger(-1), GetSumType(value->type)); }
+ExpressionPtr MakeNegation(const ExpressionPtr& value) {
+  return MakeProduct(value, MakeInteger(-1), GetSumType(value->type));
+}
 
 ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> arguments) {
   for (ExpressionPtr& argument : arguments) argument = MakeCast(argument, kDoubleType);
@@ -78,7 +86,8 @@ ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> 
 ExpressionPtr AggregateBuilder::AddGroup(const ExpressionPtr& expression) {
   const size_t index = FindOrAppend(aggregate_.groups, expression);
   if (index == group_columns_.size()) {
-    group_columns_.push_back(IsColumn(expression) ? PlanColumn{expression->column, expression->type} : context_.MakeFreshColumn(expression->type));
+    group_columns_.push_back(IsColumn(expression) ? PlanColumn{expression->column, expression->type}
+                                                  : context_.MakeFreshColumn(expression->type));
   }
   return MakeColumn(group_columns_[index]);
 }
@@ -117,7 +126,8 @@ PlanPtr AggregateBuilder::Build(PlanPtr input, bool is_per_owner) const {
   return MakeNode(std::move(aggregate), {std::move(input)}, std::move(columns));
 }
 
-uint64_t CountDomainCombinations(const PlanPtr& input, const std::vector<ExpressionPtr>& groups, PassContext& context) {
+uint64_t CountDomainCombinations(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                 PassContext& context) {
   uint64_t count = 1;
   for (const ExpressionPtr& group : groups) {
     const Domain domain = context.analyzer.GetBounds(input, group).domain;

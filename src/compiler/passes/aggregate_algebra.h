@@ -61,7 +61,8 @@ class AggregateBuilder {
 };
 
 // The product of the domain sizes of `groups` over `input`; UINT64_MAX if one has no domain.
-uint64_t CountDomainCombinations(const PlanPtr& input, const std::vector<ExpressionPtr>& groups, PassContext& context);
+uint64_t CountDomainCombinations(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                 PassContext& context);
 
 // The output of `aggregate.calls[call_index]`, where `plan` holds `aggregate`.
 const PlanColumn& GetCallColumn(const PlanPtr& plan, size_t call_index);

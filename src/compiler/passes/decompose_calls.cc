@@ -12,20 +12,25 @@ namespace {
 // Adds a call to the rewritten node, and returns its output.
 using CallAdder = std::function<ExpressionPtr(const AggregateCall& call, const SqlType& type)>;
 
-bool IsExactNumber(const SqlType& type) { return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal; }
+bool IsExactNumber(const SqlType& type) {
+  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
+}
 
 // Moves the condition of a first argument CASE WHEN condition THEN value END into the FILTER.
 void ExtractFilter(AggregateCall& call) {
   const ExpressionPtr argument = call.arguments.front();
   const std::vector<ExpressionPtr>& operands = argument->arguments;
-  if (argument->kind != ExpressionKind::kCase || operands.size() != 3 || !IsNullConstant(operands[2]) || CanFail(argument)) return;
+  if (argument->kind != ExpressionKind::kCase || operands.size() != 3 || !IsNullConstant(operands[2]) ||
+      CanFail(argument))
+    return;
   call.filter = call.filter ? MakeConjunction({call.filter, operands[0]}) : operands[0];
   call.arguments.front() = operands[1];
 }
 
 class CallDecomposer {
  public:
-  CallDecomposer(AggregateCall call, const CallAdder& add_call) : call_(std::move(call)), add_call_(add_call) {}
+  CallDecomposer(AggregateCall call, const CallAdder& add_call)
+      : call_(std::move(call)), add_call_(add_call) {}
 
   ExpressionPtr Decompose(const SqlType& type) {
     static const std::set<std::string> kIdempotent = {"min", "max", "bool_or", "bool_and"};
@@ -36,8 +41,10 @@ class CallDecomposer {
     const std::string& function = call_.function;
     ExpressionPtr result;
     if (function == "avg" || function == "mean") result = DecomposeAverage();
-    if (function == "count_if" || function == "countif") result = AddSum(MakeCast(call_.arguments.front(), kBigintType));
-    if (function == "var_samp" || function == "variance" || function == "var_pop") result = DecomposeVariance();
+    if (function == "count_if" || function == "countif")
+      result = AddSum(MakeCast(call_.arguments.front(), kBigintType));
+    if (function == "var_samp" || function == "variance" || function == "var_pop")
+      result = DecomposeVariance();
     if (function == "stddev_samp" || function == "stddev" || function == "stddev_pop") {
       result = DecomposeVariance();
       if (result) result = MakeRealFunction("sqrt", {result});
@@ -64,17 +71,23 @@ class CallDecomposer {
   // Null unless the argument is an exact number: in floating point the difference would cancel.
   ExpressionPtr DecomposeVariance() const {
     const ExpressionPtr& argument = call_.arguments.front();
-    const ExpressionPtr& exact = argument->kind == ExpressionKind::kCast ? argument->arguments.front() : argument;
+    const ExpressionPtr& exact =
+        argument->kind == ExpressionKind::kCast ? argument->arguments.front() : argument;
     if (!IsExactNumber(exact->type) || call_.is_distinct) return nullptr;
-    const auto multiply = [](const ExpressionPtr& left, const ExpressionPtr& right) { return MakeProduct(left, right, kHugeintType); };
+    const auto multiply = [](const ExpressionPtr& left, const ExpressionPtr& right) {
+      return MakeProduct(left, right, kHugeintType);
+    };
     const ExpressionPtr count = AddCount(exact);
     const ExpressionPtr sum = AddSum(exact);
     const ExpressionPtr square_sum = AddSum(multiply(exact, exact));
-    const ExpressionPtr numerator = MakeSum(multiply(count, square_sum), MakeNegation(multiply(sum, sum)), kHugeintType);
-    const ExpressionPtr degrees = call_.function.ends_with("_pop") ? count : MakeSum(count, MakeInteger(-1), kBigintType);
+    const ExpressionPtr numerator =
+        MakeSum(multiply(count, square_sum), MakeNegation(multiply(sum, sum)), kHugeintType);
+    const ExpressionPtr degrees =
+        call_.function.ends_with("_pop") ? count : MakeSum(count, MakeInteger(-1), kBigintType);
     const ExpressionPtr unit = MakeConstant(GetPowerOfTen(2 * exact->type.scale).get_d(), kDoubleType);
-    return ApplyFilter(MakeRealFunction("/", {numerator, MakeRealFunction("*", {multiply(count, degrees), unit})}),
-                       MakePredicate(">", {degrees, MakeInteger(0)}));
+    return ApplyFilter(
+        MakeRealFunction("/", {numerator, MakeRealFunction("*", {multiply(count, degrees), unit})}),
+        MakePredicate(">", {degrees, MakeInteger(0)}));
   }
 
   AggregateCall call_;
@@ -109,13 +122,15 @@ PlanPtr DecomposeWindow(const PlanPtr& plan, const Window& original, PassContext
     const PlanColumn& column = plan->columns[index++];
     results[column.id] = CallDecomposer(call.call, add_call).Decompose(column.type);
   }
-  return MakeProjection(MakeNode(std::move(window), plan->inputs, std::move(columns)), plan->columns, results);
+  return MakeProjection(MakeNode(std::move(window), plan->inputs, std::move(columns)), plan->columns,
+                        results);
 }
 
 }  // namespace
 
 PlanPtr DecomposeCalls(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Window>(context.RewriteSecretNodes<Aggregate>(plan, DecomposeAggregate), DecomposeWindow);
+  return context.RewriteSecretNodes<Window>(context.RewriteSecretNodes<Aggregate>(plan, DecomposeAggregate),
+                                            DecomposeWindow);
 }
 
 }  // namespace tercet

@@ -1,4 +1,5 @@
-// Rewrites the calls of secret aggregates and windows into sums, counts and extremes, which split across owners:
+// Rewrites the calls of secret aggregates and windows into sums, counts and extremes, which split across
+// owners:
 //
 //   AVG(x)       ->  average(SUM(x), COUNT(x))
 //   VAR_SAMP(x)  ->  (n * SUM(x * x) - SUM(x) * SUM(x)) / (n * (n - 1)), with an exact numerator

@@ -11,7 +11,8 @@ namespace tercet {
 namespace {
 
 bool IsQuantile(const AggregateCall& call) {
-  return call.function == "quantile_disc" || call.function == "quantile_cont" || call.function == "quantile" || call.function == "median";
+  return call.function == "quantile_disc" || call.function == "quantile_cont" ||
+         call.function == "quantile" || call.function == "median";
 }
 
 ExpressionPtr MakeReal(double value) { return MakeConstant(value, kDoubleType); }
@@ -51,7 +52,11 @@ struct Ordering {
 class QuantileExpander {
  public:
   QuantileExpander(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context)
-      : plan_(plan), aggregate_(aggregate), context_(context), input_(plan->inputs.front()), builder_(context) {}
+      : plan_(plan),
+        aggregate_(aggregate),
+        context_(context),
+        input_(plan->inputs.front()),
+        builder_(context) {}
 
   PlanPtr Expand() {
     builder_.AddGroupsOf(plan_, aggregate_.groups);
@@ -59,7 +64,8 @@ class QuantileExpander {
     for (size_t index = 0; index < aggregate_.calls.size(); ++index) {
       const AggregateCall& call = aggregate_.calls[index];
       const PlanColumn& column = GetCallColumn(plan_, index);
-      results[column.id] = IsQuantile(call) ? ExpandCall(call, column.type) : builder_.AddCall(call, column.type);
+      results[column.id] =
+          IsQuantile(call) ? ExpandCall(call, column.type) : builder_.AddCall(call, column.type);
     }
     return MakeProjection(builder_.Build(input_), plan_->columns, results);
   }
@@ -67,10 +73,14 @@ class QuantileExpander {
  private:
   ExpressionPtr ExpandCall(const AggregateCall& call, const SqlType& type) {
     const Fraction fraction(call);
-    const Ordering ordering = GetOrdering(ApplyFilter(call.arguments.front(), call.filter), fraction.is_descending);
+    const Ordering ordering =
+        GetOrdering(ApplyFilter(call.arguments.front(), call.filter), fraction.is_descending);
     const TypeKind kind = ordering.value->type.kind;
-    const bool is_continuous = call.function == "quantile_cont" || (call.function == "median" && kind != TypeKind::kVarchar && kind != TypeKind::kBoolean);
-    return is_continuous ? ExpandContinuous(ordering, fraction, type) : MakeCast(PickValue(ordering, TestDiscretePosition(ordering, fraction)), type);
+    const bool is_continuous =
+        call.function == "quantile_cont" ||
+        (call.function == "median" && kind != TypeKind::kVarchar && kind != TypeKind::kBoolean);
+    return is_continuous ? ExpandContinuous(ordering, fraction, type)
+                         : MakeCast(PickValue(ordering, TestDiscretePosition(ordering, fraction)), type);
   }
 
   Ordering GetOrdering(const ExpressionPtr& value, bool is_descending) {
@@ -78,7 +88,9 @@ class QuantileExpander {
       if (AreEqual(ordering.value, value) && ordering.is_descending == is_descending) return ordering;
     }
     const WindowFrame whole_partition{.is_range = false, .end = std::nullopt};
-    Window window{aggregate_.groups, {{value, is_descending}}, {{.call = {"row_number"}}, {{"count", {value}}, whole_partition}}};
+    Window window{aggregate_.groups,
+                  {{value, is_descending}},
+                  {{.call = {"row_number"}}, {{"count", {value}}, whole_partition}}};
     std::vector<PlanColumn> columns = input_->columns;
     const ExpressionPtr position = MakeColumn(columns.emplace_back(context_.MakeFreshColumn(kBigintType)));
     const ExpressionPtr count = MakeColumn(columns.emplace_back(context_.MakeFreshColumn(kBigintType)));
@@ -86,36 +98,46 @@ class QuantileExpander {
     return orderings_.emplace_back(value, is_descending, position, count);
   }
 
-  // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than MAX.
+  // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than
+  // MAX.
   ExpressionPtr PickValue(const Ordering& ordering, const ExpressionPtr& is_selected) {
     const SqlType& type = ordering.value->type;
-    if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal) return builder_.AddCall({"max", {ordering.value}, false, is_selected}, type);
+    if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal)
+      return builder_.AddCall({"max", {ordering.value}, false, is_selected}, type);
     return MakeCast(builder_.AddCall({"sum", {ordering.value}, false, is_selected}, GetSumType(type)), type);
   }
 
   // Holds in the first row whose position is at least `count` * `fraction` + `offset` / denominator.
-  static ExpressionPtr TestCeilingPosition(const Ordering& ordering, const Fraction& fraction, const BigInt& offset) {
-    const auto scale = [](const ExpressionPtr& value, const BigInt& factor) { return MakeProduct(value, MakeInteger(factor, kHugeintType), kHugeintType); };
-    const ExpressionPtr excess = MakeSum(scale(ordering.position, fraction.denominator), scale(ordering.count, -fraction.numerator), kHugeintType);
-    return MakeConjunction({MakePredicate(">=", {excess, MakeInteger(offset, kHugeintType)}),
-                            MakePredicate("<", {excess, MakeInteger(offset + fraction.denominator, kHugeintType)})});
+  static ExpressionPtr TestCeilingPosition(const Ordering& ordering, const Fraction& fraction,
+                                           const BigInt& offset) {
+    const auto scale = [](const ExpressionPtr& value, const BigInt& factor) {
+      return MakeProduct(value, MakeInteger(factor, kHugeintType), kHugeintType);
+    };
+    const ExpressionPtr excess = MakeSum(scale(ordering.position, fraction.denominator),
+                                         scale(ordering.count, -fraction.numerator), kHugeintType);
+    return MakeConjunction(
+        {MakePredicate(">=", {excess, MakeInteger(offset, kHugeintType)}),
+         MakePredicate("<", {excess, MakeInteger(offset + fraction.denominator, kHugeintType)})});
   }
 
   static ExpressionPtr TestRealPosition(const Ordering& ordering, const ExpressionPtr& position) {
     return MakePredicate("=", {MakeCast(ordering.position, kDoubleType), position});
   }
 
-  // DuckDB takes position max(1, n - floor(n - n * q)), exactly for a DECIMAL q and in floating point otherwise.
+  // DuckDB takes position max(1, n - floor(n - n * q)), exactly for a DECIMAL q and in floating point
+  // otherwise.
   static ExpressionPtr TestDiscretePosition(const Ordering& ordering, const Fraction& fraction) {
     if (fraction.real == 0) return MakePredicate("=", {ordering.position, MakeInteger(1)});
     if (fraction.is_exact) return TestCeilingPosition(ordering, fraction, 0);
-    const ExpressionPtr above = MakeRealFunction("-", {ordering.count, MakeRealFunction("*", {ordering.count, MakeReal(fraction.real)})});
-    const ExpressionPtr position = MakeRealFunction("-", {ordering.count, MakeRealFunction("floor", {above})});
+    const ExpressionPtr above = MakeRealFunction(
+        "-", {ordering.count, MakeRealFunction("*", {ordering.count, MakeReal(fraction.real)})});
+    const ExpressionPtr position =
+        MakeRealFunction("-", {ordering.count, MakeRealFunction("floor", {above})});
     return TestRealPosition(ordering, MakeRealFunction("greatest", {position, MakeReal(1)}));
   }
 
-  // DuckDB interpolates between the rows at the floor and the ceiling of the zero-based offset (n - 1) * q, which it
-  // computes in floating point.
+  // DuckDB interpolates between the rows at the floor and the ceiling of the zero-based offset (n - 1) * q,
+  // which it computes in floating point.
   ExpressionPtr ExpandContinuous(const Ordering& ordering, const Fraction& fraction, const SqlType& type) {
     const auto make_offset = [&](const ExpressionPtr& count) {
       return MakeRealFunction("*", {MakeSum(count, MakeInteger(-1), kBigintType), MakeReal(fraction.real)});
@@ -126,30 +148,42 @@ class QuantileExpander {
         const BigInt margin = rounding == std::string_view("ceil") ? fraction.denominator : 1;
         return PickValue(ordering, TestCeilingPosition(ordering, fraction, margin - fraction.numerator));
       }
-      return PickValue(ordering, TestRealPosition(ordering, MakeRealFunction("+", {MakeRealFunction(rounding, {make_offset(ordering.count)}), MakeReal(1)})));
+      return PickValue(
+          ordering,
+          TestRealPosition(
+              ordering, MakeRealFunction(
+                            "+", {MakeRealFunction(rounding, {make_offset(ordering.count)}), MakeReal(1)})));
     };
     const ExpressionPtr low = pick("floor");
     const ExpressionPtr high = pick("ceil");
     const ExpressionPtr offset = make_offset(builder_.AddCall({"count", {ordering.value}}, kBigintType));
     const ExpressionPtr weight = MakeRealFunction("-", {offset, MakeRealFunction("floor", {offset})});
-    return MakeCase({MakePredicate("=", {weight, MakeReal(0)}), MakeCast(low, type), Interpolate(low, high, weight, type)});
+    return MakeCase({MakePredicate("=", {weight, MakeReal(0)}), MakeCast(low, type),
+                     Interpolate(low, high, weight, type)});
   }
 
   // Follows DuckDB's order of operations, which depends on how it stores `type`.
-  static ExpressionPtr Interpolate(const ExpressionPtr& low, const ExpressionPtr& high, const ExpressionPtr& weight, const SqlType& type) {
+  static ExpressionPtr Interpolate(const ExpressionPtr& low, const ExpressionPtr& high,
+                                   const ExpressionPtr& weight, const SqlType& type) {
     const auto blend = [&](const ExpressionPtr& first, const ExpressionPtr& second) {
-      return MakeRealFunction("+", {MakeRealFunction("*", {first, MakeRealFunction("-", {MakeReal(1), weight})}), MakeRealFunction("*", {second, weight})});
+      return MakeRealFunction("+",
+                              {MakeRealFunction("*", {first, MakeRealFunction("-", {MakeReal(1), weight})}),
+                               MakeRealFunction("*", {second, weight})});
     };
     if (type == kDoubleType) return blend(low, high);
     if (type.kind != TypeKind::kDecimal) {
-      throw UserError("a continuous quantile or median of type " + type.name + " cannot be computed on shares; use quantile_disc");
+      throw UserError("a continuous quantile or median of type " + type.name +
+                      " cannot be computed on shares; use quantile_disc");
     }
     const ExpressionPtr zero = MakeInteger(0, kHugeintType);
     const ExpressionPtr unscaled_low = MakeSum(low, zero, kHugeintType);
     const ExpressionPtr unscaled_high = MakeSum(high, zero, kHugeintType);
     const ExpressionPtr distance = MakeSum(unscaled_high, MakeNegation(unscaled_low), kHugeintType);
-    const ExpressionPtr real = type.precision > 18 ? blend(unscaled_low, unscaled_high)
-                                                   : MakeRealFunction("trunc", {MakeRealFunction("+", {unscaled_low, MakeRealFunction("*", {distance, weight})})});
+    const ExpressionPtr real =
+        type.precision > 18
+            ? blend(unscaled_low, unscaled_high)
+            : MakeRealFunction("trunc", {MakeRealFunction(
+                                            "+", {unscaled_low, MakeRealFunction("*", {distance, weight})})});
     return MakeSum(MakeCast(real, kHugeintType), zero, type);
   }
 
@@ -162,11 +196,15 @@ class QuantileExpander {
 };
 
 PlanPtr ExpandAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
-  return std::ranges::any_of(aggregate.calls, IsQuantile) ? QuantileExpander(plan, aggregate, context).Expand() : plan;
+  return std::ranges::any_of(aggregate.calls, IsQuantile)
+             ? QuantileExpander(plan, aggregate, context).Expand()
+             : plan;
 }
 
 }  // namespace
 
-PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Aggregate>(plan, ExpandAggregate); }
+PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Aggregate>(plan, ExpandAggregate);
+}
 
 }  // namespace tercet

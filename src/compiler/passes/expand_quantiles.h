@@ -1,8 +1,9 @@
-// Rewrites the quantiles of a secret aggregate as a window that numbers each group's rows in order, and calls that
-// pick the rows at DuckDB's positions. All quantiles of one argument share one sort.
+// Rewrites the quantiles of a secret aggregate as a window that numbers each group's rows in order, and calls
+// that pick the rows at DuckDB's positions. All quantiles of one argument share one sort.
 //
 //   Aggregate(g; QUANTILE_DISC(x, q))  ->  Aggregate(g; SUM(x) FILTER (WHERE position = MAX(1, CEIL(n * q))))
-//                                            Window(PARTITION BY g ORDER BY x; ROW_NUMBER() AS position, COUNT(x) AS n)
+//                                            Window(PARTITION BY g ORDER BY x; ROW_NUMBER() AS position,
+//                                            COUNT(x) AS n)
 #pragma once
 
 #include "compiler/passes/pass_context.h"

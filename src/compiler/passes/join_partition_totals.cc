@@ -10,14 +10,18 @@ namespace {
 constexpr uint64_t kMaxPartitionCount = 32;
 
 bool IsPartitionTotal(const WindowCall& call, const Window& window) {
-  const auto covers_all_rows = [&](const std::optional<int64_t>& bound) { return !bound || (call.frame.is_range && window.order.empty()); };
+  const auto covers_all_rows = [&](const std::optional<int64_t>& bound) {
+    return !bound || (call.frame.is_range && window.order.empty());
+  };
   return covers_all_rows(call.frame.start) && covers_all_rows(call.frame.end) && ToMeasure(call.call);
 }
 
 PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
   const auto is_total = [&](const WindowCall& call) { return IsPartitionTotal(call, window); };
-  if (!std::ranges::all_of(window.calls, is_total) || CountDomainCombinations(input, window.partitions, context) > kMaxPartitionCount) return plan;
+  if (!std::ranges::all_of(window.calls, is_total) ||
+      CountDomainCombinations(input, window.partitions, context) > kMaxPartitionCount)
+    return plan;
   Aggregate aggregate{window.partitions};
   std::vector<PlanColumn> columns;
   std::vector<ExpressionPtr> conjuncts;
@@ -27,11 +31,14 @@ PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& co
   }
   for (const WindowCall& call : window.calls) aggregate.calls.push_back(call.call);
   columns.insert(columns.end(), plan->columns.end() - window.calls.size(), plan->columns.end());
-  return MakeJoin(JoinType::kInner, input, MakeNode(std::move(aggregate), {input}, std::move(columns)), MakeConjunction(std::move(conjuncts)));
+  return MakeJoin(JoinType::kInner, input, MakeNode(std::move(aggregate), {input}, std::move(columns)),
+                  MakeConjunction(std::move(conjuncts)));
 }
 
 }  // namespace
 
-PlanPtr JoinPartitionTotals(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Window>(plan, RewriteWindow); }
+PlanPtr JoinPartitionTotals(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Window>(plan, RewriteWindow);
+}
 
 }  // namespace tercet

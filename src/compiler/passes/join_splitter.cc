@@ -15,7 +15,8 @@ ExpressionPtr Multiply(const ExpressionPtr& left, const ExpressionPtr& right) {
   if (!left) return right;
   if (left->type == kDoubleType || right->type == kDoubleType) return MakeProduct(left, right, kDoubleType);
   const bool is_decimal = left->type.kind == TypeKind::kDecimal || right->type.kind == TypeKind::kDecimal;
-  return MakeProduct(left, right, is_decimal ? MakeDecimalType(38, left->type.scale + right->type.scale) : kHugeintType);
+  return MakeProduct(left, right,
+                     is_decimal ? MakeDecimalType(38, left->type.scale + right->type.scale) : kHugeintType);
 }
 
 bool IsNumber(const ExpressionPtr& expression) {
@@ -24,7 +25,8 @@ bool IsNumber(const ExpressionPtr& expression) {
 }
 
 bool IsBinaryArithmetic(const ExpressionPtr& expression, std::initializer_list<std::string_view> functions) {
-  return IsCallOf(expression, functions) && expression->arguments.size() == 2 && std::ranges::all_of(expression->arguments, IsNumber);
+  return IsCallOf(expression, functions) && expression->arguments.size() == 2 &&
+         std::ranges::all_of(expression->arguments, IsNumber);
 }
 
 }  // namespace
@@ -52,7 +54,9 @@ ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition) {
   std::vector<ExpressionPtr> conjuncts = SplitConjunction(condition);
   for (ExpressionPtr& conjunct : conjuncts) {
     const auto [left, right] = GetEquiJoinKeys(conjunct, join_->inputs[0], join_->inputs[1]);
-    conjunct = left.empty() ? SplitKey(conjunct) : ReplaceArguments(conjunct, {demands_[0].AddKey(left.front()), demands_[1].AddKey(right.front())});
+    conjunct = left.empty() ? SplitKey(conjunct)
+                            : ReplaceArguments(conjunct, {demands_[0].AddKey(left.front()),
+                                                          demands_[1].AddKey(right.front())});
   }
   return MakeConjunction(std::move(conjuncts));
 }
@@ -65,13 +69,15 @@ ExpressionPtr JoinSplitter::SplitMeasure(const Measure& measure) {
     std::vector<ExpressionPtr> operands = argument->arguments;
     for (size_t index = 0; index < operands.size(); ++index) {
       const bool is_condition = index % 2 == 0 && index + 1 < operands.size();
-      operands[index] = is_condition ? SplitKey(operands[index]) : SplitMeasure({measure.function, operands[index]});
+      operands[index] =
+          is_condition ? SplitKey(operands[index]) : SplitMeasure({measure.function, operands[index]});
     }
     return MakeCase(std::move(operands));
   }
   if (measure.function != "sum") return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
-  return !side && IsBinaryArithmetic(argument, {"+", "-", "exact_add"}) ? SplitAddition(argument) : SplitProduct(argument);
+  return !side && IsBinaryArithmetic(argument, {"+", "-", "exact_add"}) ? SplitAddition(argument)
+                                                                        : SplitProduct(argument);
 }
 
 void JoinSplitter::CollectFactors(const ExpressionPtr& expression, Factors& factors) const {
@@ -82,7 +88,8 @@ void JoinSplitter::CollectFactors(const ExpressionPtr& expression, Factors& fact
     const ExpressionPtr& operand = expression->arguments.front();
     CollectFactors(operand, factors);
     const int added_scale = expression->type.scale - operand->type.scale;
-    if (added_scale > 0) CollectFactors(MakeConstant(GetPowerOfTen(added_scale), MakeDecimalType(38, added_scale)), factors);
+    if (added_scale > 0)
+      CollectFactors(MakeConstant(GetPowerOfTen(added_scale), MakeDecimalType(38, added_scale)), factors);
   } else {
     ExpressionPtr& product = factors[side.value_or(kCoefficient)];
     product = Multiply(product, expression);
@@ -96,7 +103,8 @@ ExpressionPtr JoinSplitter::SplitProduct(const ExpressionPtr& product) {
   // Semi, anti and mark joins do not repeat their left rows.
   const size_t side_count = join_->GetIf<Join>()->type <= JoinType::kFull ? 2 : 1;
   for (size_t side = 0; side < side_count; ++side) {
-    result = Multiply(result, demands_[side].AddMeasure({"sum", factors[side] ? factors[side] : MakeInteger(1)}));
+    result =
+        Multiply(result, demands_[side].AddMeasure({"sum", factors[side] ? factors[side] : MakeInteger(1)}));
   }
   return MakeCast(result, GetSumType(product->type));
 }
@@ -104,9 +112,11 @@ ExpressionPtr JoinSplitter::SplitProduct(const ExpressionPtr& product) {
 ExpressionPtr JoinSplitter::SplitAddition(const ExpressionPtr& addition) {
   const ExpressionPtr left = SplitMeasure({"sum", addition->arguments[0]});
   const ExpressionPtr right = SplitMeasure({"sum", addition->arguments[1]});
-  const ExpressionPtr sum = MakeSum(left, addition->function == "-" ? MakeNegation(right) : right, GetSumType(addition->type));
+  const ExpressionPtr sum =
+      MakeSum(left, addition->function == "-" ? MakeNegation(right) : right, GetSumType(addition->type));
   // A pair contributes neither term if one of them is NULL.
-  const ExpressionPtr is_defined = SimplifyWithBounds(MakePredicate("is_not_null", {addition}), context_.analyzer.GetColumnBounds(join_), context_);
+  const ExpressionPtr is_defined = SimplifyWithBounds(MakePredicate("is_not_null", {addition}),
+                                                      context_.analyzer.GetColumnBounds(join_), context_);
   return ApplyFilter(sum, SplitKey(is_defined));
 }
 

@@ -8,8 +8,8 @@
 
 namespace tercet {
 
-// Each Split function adds items to the inputs' demands, and returns an expression over their placeholders that
-// gives the value for a pair of partially aggregated rows.
+// Each Split function adds items to the inputs' demands, and returns an expression over their placeholders
+// that gives the value for a pair of partially aggregated rows.
 class JoinSplitter {
  public:
   JoinSplitter(const PlanPtr& join, PassContext& context);

@@ -4,7 +4,8 @@
 
 namespace tercet {
 
-ExpressionPtr SelectUnlessPadded(PlanPtr& side, const ExpressionPtr& value, const ExpressionPtr& padded_value, PassContext& context) {
+ExpressionPtr SelectUnlessPadded(PlanPtr& side, const ExpressionPtr& value, const ExpressionPtr& padded_value,
+                                 PassContext& context) {
   if (AreEqual(SubstituteNulls(value, GetColumns(side)), padded_value)) return value;
   const ExpressionPtr marker = context.AppendColumn(side, MakeBoolean(true));
   return MakeCase({MakePredicate("is_not_null", {marker}), value, padded_value});

@@ -5,8 +5,10 @@
 
 namespace tercet {
 
-// Returns an expression for use above the join: `value`, an expression over `side`, in rows that come from `side`,
-// and the constant expression `padded_value` in rows that the join padded with NULL. May add a column to `side`.
-ExpressionPtr SelectUnlessPadded(PlanPtr& side, const ExpressionPtr& value, const ExpressionPtr& padded_value, PassContext& context);
+// Returns an expression for use above the join: `value`, an expression over `side`, in rows that come from
+// `side`, and the constant expression `padded_value` in rows that the join padded with NULL. May add a column
+// to `side`.
+ExpressionPtr SelectUnlessPadded(PlanPtr& side, const ExpressionPtr& value, const ExpressionPtr& padded_value,
+                                 PassContext& context);
 
 }  // namespace tercet

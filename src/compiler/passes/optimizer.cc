@@ -29,7 +29,9 @@ struct Pass {
   bool is_optional = true;
 };
 
-PlanPtr PruneUnusedColumns(const PlanPtr& plan, PassContext& /*context*/) { return PruneColumns(plan, GetColumnIds(plan->columns)); }
+PlanPtr PruneUnusedColumns(const PlanPtr& plan, PassContext& /*context*/) {
+  return PruneColumns(plan, GetColumnIds(plan->columns));
+}
 
 PlanPtr MergeProjections(const PlanPtr& plan, PassContext& /*context*/) { return InlineProjections(plan); }
 
@@ -40,12 +42,13 @@ constexpr Pass kPushFilters{"push_filters", PushFilters};
 constexpr Pass kPreaggregate{"preaggregate", Preaggregate};
 
 constexpr std::array kPasses = {
-    // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes more.
+    // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes
+    // more.
     kPrune, kSimplify, kPushFilters, kInline, kSimplify, kPrune, kPushFilters, kInline,
     // Place. From here on it is settled which operators are secret.
-    Pass{"reorder_joins", ReorderJoins},
-    Pass{"decompose_calls", DecomposeCalls, false}, kInline,
-    // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their removal.
+    Pass{"reorder_joins", ReorderJoins}, Pass{"decompose_calls", DecomposeCalls, false}, kInline,
+    // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
+    // removal.
     Pass{"reduce_existence_joins", ReduceExistenceJoins}, kPreaggregate, kInline,
     Pass{"remove_distinct", RemoveDistinct, false}, kInline, kPrune,
     // The last two passes leave aggregates that need fewer keys, so aggregate once more, now also on shares.
@@ -53,8 +56,7 @@ constexpr std::array kPasses = {
     Pass{"remove_unique_aggregates", RemoveUniqueAggregates}, kInline,
     Pass{"expand_quantiles", ExpandQuantiles, false}, kInline, kSimplify, kPrune,
     // Leave to the owners what else they can compute, and share nothing more than is used.
-    Pass{"push_expressions", PushExpressions},
-    Pass{"join_partition_totals", JoinPartitionTotals}, kPrune};
+    Pass{"push_expressions", PushExpressions}, Pass{"join_partition_totals", JoinPartitionTotals}, kPrune};
 
 }  // namespace
 

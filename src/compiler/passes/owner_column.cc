@@ -18,7 +18,8 @@ PlanPtr AddOwnerColumn(const PlanPtr& plan, PassContext& context) {
       std::vector<PlanColumn> columns = input->columns;
       const ExpressionPtr column = ExposeOwnerColumn(input, context);
       if (!column) return nullptr;
-      if (node.columns.size() == columns.size()) node.columns.push_back(context.MakeFreshColumn(column->type));
+      if (node.columns.size() == columns.size())
+        node.columns.push_back(context.MakeFreshColumn(column->type));
       if (node.columns.back().type != column->type) return nullptr;
       columns.push_back(context.MakeFreshColumn(column->type));
       input = MakeProjection(input, columns, {{columns.back().id, column}});
@@ -39,7 +40,8 @@ PlanPtr AddOwnerColumn(const PlanPtr& plan, PassContext& context) {
 
 ExpressionPtr ExposeOwnerColumn(PlanPtr& plan, PassContext& context) {
   if (!context.IsLocal(plan)) return nullptr;
-  const PlanPtr exposed = context.analyzer.GetPlacement(plan).owner_columns.empty() ? AddOwnerColumn(plan, context) : plan;
+  const PlanPtr exposed =
+      context.analyzer.GetPlacement(plan).owner_columns.empty() ? AddOwnerColumn(plan, context) : plan;
   if (!exposed || context.analyzer.GetPlacement(exposed).owner_columns.empty()) return nullptr;
   plan = exposed;
   return MakeColumn(FindColumn(plan, context.analyzer.GetPlacement(plan).owner_columns.begin()->first));

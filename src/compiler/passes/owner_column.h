@@ -5,8 +5,8 @@
 
 namespace tercet {
 
-// Returns an owner column of the local `plan`, after adding it to the outputs of `plan` if necessary. Returns null,
-// and leaves `plan` unchanged, if its tables do not have one in common.
+// Returns an owner column of the local `plan`, after adding it to the outputs of `plan` if necessary. Returns
+// null, and leaves `plan` unchanged, if its tables do not have one in common.
 ExpressionPtr ExposeOwnerColumn(PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet

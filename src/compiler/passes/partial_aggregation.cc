@@ -14,12 +14,14 @@ namespace {
 
 PartialAggregate KeepRows(const PlanPtr& plan, const Demand& demand) {
   PartialAggregate result{plan};
-  for (const Demand::Item& item : demand.items) result.values[item.placeholder] = item.measure.EvaluateOnRow();
+  for (const Demand::Item& item : demand.items)
+    result.values[item.placeholder] = item.measure.EvaluateOnRow();
   return result;
 }
 
 // Groups `input` by the keys of `demand` and by `owner_column`, which may be null.
-PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const ExpressionPtr& owner_column, bool is_per_owner, PassContext& context) {
+PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const ExpressionPtr& owner_column,
+                           bool is_per_owner, PassContext& context) {
   AggregateBuilder builder(context);
   ColumnSet group_columns;
   if (owner_column) group_columns.insert(builder.AddGroup(owner_column)->column);
@@ -27,7 +29,8 @@ PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const Exp
   for (const Demand::Item& item : demand.items) {
     if (!item.IsKey()) continue;
     const ExpressionPtr& key = item.measure.argument;
-    const bool is_constant_per_owner = ReadsOnly(key, owner_column ? ColumnSet{owner_column->column} : ColumnSet{});
+    const bool is_constant_per_owner =
+        ReadsOnly(key, owner_column ? ColumnSet{owner_column->column} : ColumnSet{});
     result.values[item.placeholder] = is_constant_per_owner ? key : builder.AddGroup(key);
     if (IsColumn(key)) group_columns.insert(key->column);
   }
@@ -35,7 +38,8 @@ PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const Exp
   if (!builder.HasGroups()) builder.AddGroup(MakeBoolean(true));
   for (const auto& [placeholder, measure] : demand.items) {
     if (measure.function.empty()) continue;
-    const bool is_constant_per_group = measure.function != "sum" && ReadsOnly(measure.argument, group_columns) && !CanFail(measure.argument);
+    const bool is_constant_per_group =
+        measure.function != "sum" && ReadsOnly(measure.argument, group_columns) && !CanFail(measure.argument);
     result.values[placeholder] = is_constant_per_group ? measure.argument : builder.AddMeasure(measure);
   }
   result.plan = builder.Build(input, is_per_owner);
@@ -43,7 +47,8 @@ PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const Exp
 }
 
 PartialAggregate AggregateAtOwners(PlanPtr plan, const Demand& demand, PassContext& context) {
-  if (context.analyzer.IsUniquePerOwner(plan, GetPlainColumns(demand.ListKeys()))) return KeepRows(plan, demand);
+  if (context.analyzer.IsUniquePerOwner(plan, GetPlainColumns(demand.ListKeys())))
+    return KeepRows(plan, demand);
   const bool has_several_owners = context.analyzer.GetPlacement(plan).owners.size() > 1;
   // Grouping by the owner column, where there is one, gives the plan that a query which names it has.
   const ExpressionPtr owner_column = has_several_owners ? ExposeOwnerColumn(plan, context) : nullptr;
@@ -53,7 +58,8 @@ PartialAggregate AggregateAtOwners(PlanPtr plan, const Demand& demand, PassConte
 PartialAggregate AggregateBelowFilter(const PlanPtr& plan, Demand demand, PassContext& context) {
   const ExpressionPtr predicate = demand.AddKey(plan->GetIf<Filter>()->predicate);
   PartialAggregate result = AggregatePartially(plan->inputs.front(), demand, context);
-  result.plan = result.plan == plan->inputs.front() ? plan : MakeFilter(result.plan, result.Resolve(predicate));
+  result.plan =
+      result.plan == plan->inputs.front() ? plan : MakeFilter(result.plan, result.Resolve(predicate));
   return result;
 }
 
@@ -63,16 +69,19 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const Demand& demand, 
   const auto make_columns = [&] {
     std::vector<PlanColumn> columns;
     columns.reserve(demand.items.size());
-    for (const Demand::Item& item : demand.items) columns.push_back(context.MakeFreshColumn(item.measure.GetType()));
+    for (const Demand::Item& item : demand.items)
+      columns.push_back(context.MakeFreshColumn(item.measure.GetType()));
     return columns;
   };
   for (const PlanPtr& input : plan->inputs) {
     Substitution renaming;
-    for (size_t index = 0; index < plan->columns.size(); ++index) renaming[plan->columns[index].id] = MakeColumn(input->columns[index]);
+    for (size_t index = 0; index < plan->columns.size(); ++index)
+      renaming[plan->columns[index].id] = MakeColumn(input->columns[index]);
     const PartialAggregate partial = AggregatePartially(input, demand.Rewrite(renaming), context);
     has_changed = has_changed || partial.plan != input;
     Project project;
-    for (const Demand::Item& item : demand.items) project.expressions.push_back(partial.values.at(item.placeholder));
+    for (const Demand::Item& item : demand.items)
+      project.expressions.push_back(partial.values.at(item.placeholder));
     inputs.push_back(MakeNode(std::move(project), {partial.plan}, make_columns()));
   }
   if (!has_changed) return KeepRows(plan, demand);
@@ -92,12 +101,15 @@ class JoinAggregator {
     const ExpressionPtr condition = splitter_.SplitCondition(join_.condition);
     Substitution values;
     for (const Demand::Item& item : demand.items) {
-      values[item.placeholder] = item.IsKey() ? splitter_.SplitKey(item.measure.argument) : splitter_.SplitMeasure(item.measure);
+      values[item.placeholder] =
+          item.IsKey() ? splitter_.SplitKey(item.measure.argument) : splitter_.SplitMeasure(item.measure);
     }
     PassGroupedColumns(demand.grouped_columns);
-    for (const size_t side : {0, 1}) sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
+    for (const size_t side : {0, 1})
+      sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
     if (join_.type <= JoinType::kFull && context_.IsSecret(plan_)) AggregateOnShares(condition);
-    if (sides_[0].plan == plan_->inputs[0] && sides_[1].plan == plan_->inputs[1]) return KeepRows(plan_, demand);
+    if (sides_[0].plan == plan_->inputs[0] && sides_[1].plan == plan_->inputs[1])
+      return KeepRows(plan_, demand);
 
     const Join join{join_.type, sides_[0].Resolve(sides_[1].Resolve(condition))};
     for (const size_t side : {0, 1}) {
@@ -117,11 +129,12 @@ class JoinAggregator {
     for (const size_t side : {0, 1}) splitter_.GetDemand(side).grouped_columns = grouped;
   }
 
-  // Combines a side's rows across owners before the join where that makes the aggregate above unnecessary, or where
-  // the join would otherwise pair several rows of a key with several.
+  // Combines a side's rows across owners before the join where that makes the aggregate above unnecessary, or
+  // where the join would otherwise pair several rows of a key with several.
   void AggregateOnShares(const ExpressionPtr& condition) {
     const auto is_many_to_many = [&] {
-      const EquiJoinKeys keys = GetEquiJoinKeys(sides_[0].Resolve(sides_[1].Resolve(condition)), sides_[0].plan, sides_[1].plan);
+      const EquiJoinKeys keys =
+          GetEquiJoinKeys(sides_[0].Resolve(sides_[1].Resolve(condition)), sides_[0].plan, sides_[1].plan);
       return !context_.analyzer.IsUnique(sides_[0].plan, GetPlainColumns(keys.left)) &&
              !context_.analyzer.IsUnique(sides_[1].plan, GetPlainColumns(keys.right));
     };
@@ -132,7 +145,8 @@ class JoinAggregator {
         return IsColumn(key) && demand.grouped_columns.contains(key->column);
       });
       const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
-      if (is_grouped_above || (!stays_with_owners && is_many_to_many())) sides_[side] = AggregateFully(sides_[side], demand, context_);
+      if (is_grouped_above || (!stays_with_owners && is_many_to_many()))
+        sides_[side] = AggregateFully(sides_[side], demand, context_);
     }
   }
 
@@ -141,7 +155,8 @@ class JoinAggregator {
     const ColumnSet original_columns = GetColumns(plan_->inputs[side]);
     for (const auto& [placeholder, measure] : splitter_.GetDemand(side).items) {
       ExpressionPtr& value = sides_[side].values.at(placeholder);
-      value = SelectUnlessPadded(sides_[side].plan, value, SubstituteNulls(measure.EvaluateOnRow(), original_columns), context_);
+      value = SelectUnlessPadded(sides_[side].plan, value,
+                                 SubstituteNulls(measure.EvaluateOnRow(), original_columns), context_);
     }
   }
 
@@ -158,7 +173,8 @@ PartialAggregate AggregateInputs(const PlanPtr& plan, const Demand& demand, Pass
   if (plan->GetIf<Union>() != nullptr) return AggregateBelowUnion(plan, demand, context);
   if (plan->GetIf<Filter>() != nullptr) return AggregateBelowFilter(plan, demand, context);
   if (plan->GetIf<Project>() == nullptr) return {plan};
-  PartialAggregate result = AggregatePartially(plan->inputs.front(), demand.Rewrite(GetDefinitions(plan)), context);
+  PartialAggregate result =
+      AggregatePartially(plan->inputs.front(), demand.Rewrite(GetDefinitions(plan)), context);
   return result.plan == plan->inputs.front() ? PartialAggregate{plan} : result;
 }
 
@@ -186,9 +202,11 @@ std::vector<ExpressionPtr> Demand::ListKeys() const {
 
 Demand Demand::Rewrite(const Substitution& definitions) const {
   Demand result = *this;
-  for (Item& item : result.items) item.measure.argument = SimplifyExpression(Substitute(item.measure.argument, definitions));
+  for (Item& item : result.items)
+    item.measure.argument = SimplifyExpression(Substitute(item.measure.argument, definitions));
   for (const auto& [column, definition] : definitions) {
-    if (grouped_columns.contains(column) && IsColumn(definition)) result.grouped_columns.insert(definition->column);
+    if (grouped_columns.contains(column) && IsColumn(definition))
+      result.grouped_columns.insert(definition->column);
   }
   return result;
 }

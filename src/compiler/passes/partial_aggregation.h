@@ -1,5 +1,5 @@
-// Eager aggregation (Yan and Larson, VLDB 1995): replaces a relation by one with fewer rows that gives the same
-// result under an aggregate.
+// Eager aggregation (Yan and Larson, VLDB 1995): replaces a relation by one with fewer rows that gives the
+// same result under an aggregate.
 #pragma once
 
 #include <vector>
@@ -44,8 +44,8 @@ struct PartialAggregate {
   Substitution values;  // by placeholder: the key, or the measure of those rows, over the columns of `plan`
 };
 
-// Aggregates each local subplan that `plan` reaches through joins, unions, filters and projections. The result's
-// plan is `plan` itself if each of them is already unique on what it must supply.
+// Aggregates each local subplan that `plan` reaches through joins, unions, filters and projections. The
+// result's plan is `plan` itself if each of them is already unique on what it must supply.
 PartialAggregate AggregatePartially(const PlanPtr& plan, const Demand& demand, PassContext& context);
 
 // Aggregates `partial` further, on shares, to one row per combination of the keys of `demand`.

@@ -6,7 +6,8 @@ namespace tercet {
 
 ExpressionPtr PassContext::AppendColumn(PlanPtr& plan, const ExpressionPtr& expression) {
   if (IsColumn(expression)) return expression;
-  const PlanPtr base = plan->GetIf<Project>() != nullptr ? plan : SelectColumns(plan, GetColumnIds(plan->columns));
+  const PlanPtr base =
+      plan->GetIf<Project>() != nullptr ? plan : SelectColumns(plan, GetColumnIds(plan->columns));
   Project project = *base->GetIf<Project>();
   std::vector<PlanColumn> columns = base->columns;
   const size_t index = FindOrAppend(project.expressions, Substitute(expression, GetDefinitions(base)));

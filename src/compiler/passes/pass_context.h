@@ -1,8 +1,9 @@
 // What every pass works with.
 //
 // A pass maps a plan to an equivalent one. The plan is a tree in which each ColumnId has one definition, so a
-// rewritten subplan may output more columns than the original, and in any order: the optimizer restores the root's
-// outputs, and ReplaceInputs those of a Union's inputs. Passes read public metadata only, so they reveal nothing.
+// rewritten subplan may output more columns than the original, and in any order: the optimizer restores the
+// root's outputs, and ReplaceInputs those of a Union's inputs. Passes read public metadata only, so they
+// reveal nothing.
 #pragma once
 
 #include "plan/plan_rewriting.h"
@@ -12,9 +13,15 @@ namespace tercet {
 
 struct PassContext {
   PlanColumn MakeFreshColumn(SqlType type) { return {next_column_id++, std::move(type)}; }
-  bool IsSecret(const PlanPtr& plan) const { return analyzer.GetPlacement(plan).placement == Placement::kSecret; }
-  bool IsLocal(const PlanPtr& plan) const { return analyzer.GetPlacement(plan).placement == Placement::kLocal; }
-  bool IsPublic(const PlanPtr& plan) const { return analyzer.GetPlacement(plan).placement == Placement::kPublic; }
+  bool IsSecret(const PlanPtr& plan) const {
+    return analyzer.GetPlacement(plan).placement == Placement::kSecret;
+  }
+  bool IsLocal(const PlanPtr& plan) const {
+    return analyzer.GetPlacement(plan).placement == Placement::kLocal;
+  }
+  bool IsPublic(const PlanPtr& plan) const {
+    return analyzer.GetPlacement(plan).placement == Placement::kPublic;
+  }
 
   // Returns a column of `plan` that holds `expression`, after adding it to `plan` if necessary.
   ExpressionPtr AppendColumn(PlanPtr& plan, const ExpressionPtr& expression);

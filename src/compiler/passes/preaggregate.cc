@@ -23,7 +23,8 @@ PlanPtr PreaggregateNode(const PlanPtr& plan, const Aggregate& original, PassCon
     }
     std::optional<Measure> measure = ToMeasure(call);
     if (!measure) return plan;
-    measure->argument = SimplifyWithBounds(measure->argument, context.analyzer.GetColumnBounds(input), context);
+    measure->argument =
+        SimplifyWithBounds(measure->argument, context.analyzer.GetColumnBounds(input), context);
     call = {measure->function, {demand.AddMeasure(*measure)}};
   }
 
@@ -37,14 +38,19 @@ PlanPtr PreaggregateNode(const PlanPtr& plan, const Aggregate& original, PassCon
   for (size_t index = 0; index < calls.size(); ++index) {
     const AggregateCall& call = resolved.calls[index];
     const PlanColumn& column = GetCallColumn(plan, index);
-    results[column.id] = call.is_distinct ? builder.AddCall(call, column.type)
-                                          : FinishCall(original.calls[index], builder.AddMeasure({call.function, call.arguments.front()}), column.type);
+    results[column.id] =
+        call.is_distinct
+            ? builder.AddCall(call, column.type)
+            : FinishCall(original.calls[index], builder.AddMeasure({call.function, call.arguments.front()}),
+                         column.type);
   }
   return MakeProjection(builder.Build(partial.plan), plan->columns, results);
 }
 
 }  // namespace
 
-PlanPtr Preaggregate(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Aggregate>(plan, PreaggregateNode); }
+PlanPtr Preaggregate(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Aggregate>(plan, PreaggregateNode);
+}
 
 }  // namespace tercet

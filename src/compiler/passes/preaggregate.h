@@ -5,8 +5,8 @@
 //       loans l                                  Aggregate(owner, key; SUM(x) AS partial) over loans l
 //       register r                               register r
 //
-// Owners then share one row per key instead of one per row. The arguments of DISTINCT calls stay as keys. An aggregate
-// with a call that is neither decomposable nor DISTINCT, such as a median, is left alone.
+// Owners then share one row per key instead of one per row. The arguments of DISTINCT calls stay as keys. An
+// aggregate with a call that is neither decomposable nor DISTINCT, such as a median, is left alone.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

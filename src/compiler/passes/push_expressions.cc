@@ -17,7 +17,8 @@ bool IsGrouped(const PlanPtr& plan) {
 
 class ExpressionPusher {
  public:
-  ExpressionPusher(std::vector<PlanPtr> inputs, PassContext& context) : inputs_(std::move(inputs)), context_(context) {}
+  ExpressionPusher(std::vector<PlanPtr> inputs, PassContext& context)
+      : inputs_(std::move(inputs)), context_(context) {}
 
   // With `is_unconditional`, the operator evaluates `expression` on every row of the input that it reads.
   ExpressionPtr Push(const ExpressionPtr& expression, bool is_unconditional) {
@@ -26,7 +27,9 @@ class ExpressionPusher {
     if (is_free || GetColumns(expression).empty()) return expression;
     if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, "average")) {
       for (PlanPtr& input : inputs_) {
-        if (ExpressionPtr pushed = PushInto(input, expression, is_unconditional || !CanFail(expression), !CanFail(expression))) return pushed;
+        if (ExpressionPtr pushed =
+                PushInto(input, expression, is_unconditional || !CanFail(expression), !CanFail(expression)))
+          return pushed;
       }
     }
     const bool is_strict = is_unconditional && PropagatesNull(expression);
@@ -36,7 +39,8 @@ class ExpressionPusher {
   const std::vector<PlanPtr>& GetInputs() const { return inputs_; }
 
  private:
-  // The lowering lays a local plan out by owner and by its small-domain groups, where functions of them are free.
+  // The lowering lays a local plan out by owner and by its small-domain groups, where functions of them are
+  // free.
   bool IsConstantPerBlock(const PlanPtr& plan, const ExpressionPtr& expression) const {
     return std::ranges::all_of(GetColumns(expression), [&](ColumnId column) {
       return context_.analyzer.GetPlacement(plan).owner_columns.contains(column) ||
@@ -45,18 +49,26 @@ class ExpressionPusher {
   }
 
   // Returns what replaces `expression` above `plan`, which it updates, or null if nothing does.
-  ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression, bool may_evaluate_on_plan, bool may_evaluate_below) {
+  ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression, bool may_evaluate_on_plan,
+                         bool may_evaluate_below) {
     if (!may_evaluate_on_plan || !ReadsOnly(expression, GetColumns(plan))) return nullptr;
-    if (!context_.IsSecret(plan)) return IsConstantPerBlock(plan, expression) ? nullptr : context_.AppendColumn(plan, expression);
-    if (ExpressionPtr folded = SimplifyWithBounds(expression, context_.analyzer.GetColumnBounds(plan), context_); IsConstant(folded)) return folded;
+    if (!context_.IsSecret(plan))
+      return IsConstantPerBlock(plan, expression) ? nullptr : context_.AppendColumn(plan, expression);
+    if (ExpressionPtr folded =
+            SimplifyWithBounds(expression, context_.analyzer.GetColumnBounds(plan), context_);
+        IsConstant(folded))
+      return folded;
     const auto* join = plan->GetIf<Join>();
-    if (join == nullptr && plan->GetIf<Filter>() == nullptr && plan->GetIf<Window>() == nullptr && plan->GetIf<Sort>() == nullptr) return nullptr;
+    if (join == nullptr && plan->GetIf<Filter>() == nullptr && plan->GetIf<Window>() == nullptr &&
+        plan->GetIf<Sort>() == nullptr)
+      return nullptr;
     std::vector<PlanPtr> inputs = plan->inputs;
     for (size_t side = 0; side < inputs.size(); ++side) {
       ExpressionPtr pushed = PushInto(inputs[side], expression, may_evaluate_below, may_evaluate_below);
       if (!pushed) continue;
       if (join != nullptr && IsNullSupplying(join->type, side)) {
-        pushed = SelectUnlessPadded(inputs[side], pushed, SubstituteNulls(expression, GetColumns(expression)), context_);
+        pushed = SelectUnlessPadded(inputs[side], pushed, SubstituteNulls(expression, GetColumns(expression)),
+                                    context_);
       }
       plan = ReplaceInputs(plan, std::move(inputs));
       return pushed;
@@ -76,7 +88,8 @@ PlanPtr PushFromNode(const PlanPtr& plan, PassContext& context) {
     if (join == nullptr) return pusher.Push(expression, /*is_unconditional=*/true);
     std::vector<ExpressionPtr> conjuncts = SplitConjunction(expression);
     for (ExpressionPtr& conjunct : conjuncts) {
-      conjunct = pusher.Push(conjunct, !GetEquiJoinKeys(conjunct, plan->inputs[0], plan->inputs[1]).left.empty());
+      conjunct =
+          pusher.Push(conjunct, !GetEquiJoinKeys(conjunct, plan->inputs[0], plan->inputs[1]).left.empty());
     }
     return MakeConjunction(std::move(conjuncts));
   });

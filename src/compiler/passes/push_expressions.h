@@ -1,5 +1,5 @@
-// Moves each maximal subexpression of a secret operator that reads one local subplan into that subplan, where its
-// owners evaluate it in cleartext and share only the result.
+// Moves each maximal subexpression of a secret operator that reads one local subplan into that subplan, where
+// its owners evaluate it in cleartext and share only the result.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

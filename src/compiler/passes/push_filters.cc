@@ -34,7 +34,8 @@ Conjuncts SubstituteConjuncts(const Conjuncts& conjuncts, const Substitution& su
 }
 
 // The conjuncts of `sources` that read only `source_keys`, restated on the `target_keys` that equal them.
-Conjuncts TransferConjuncts(const Conjuncts& sources, const Conjuncts& source_keys, const Conjuncts& target_keys) {
+Conjuncts TransferConjuncts(const Conjuncts& sources, const Conjuncts& source_keys,
+                            const Conjuncts& target_keys) {
   Substitution substitution;
   ColumnSet columns;
   for (size_t index = 0; index < source_keys.size(); ++index) {
@@ -71,7 +72,9 @@ class FilterPusher {
       const std::optional<Substitution> mapping = MapToInput(plan, input);
       remaining = conjuncts;  // The same conjuncts move into every input of a Union.
       const Conjuncts movable = ExtractIf(remaining, [&](const ExpressionPtr& conjunct) {
-        return mapping && std::ranges::all_of(GetColumns(conjunct), [&](ColumnId column) { return mapping->contains(column); }) &&
+        return mapping &&
+               std::ranges::all_of(GetColumns(conjunct),
+                                   [&](ColumnId column) { return mapping->contains(column); }) &&
                CanRelocate(Substitute(conjunct, *mapping));
       });
       inputs.push_back(Push(input, SubstituteConjuncts(movable, mapping.value_or(Substitution{}))));
@@ -80,31 +83,37 @@ class FilterPusher {
   }
 
  private:
-  // The outputs of `plan` on which a filter commutes with it, as expressions over `input`. std::nullopt if not
-  // even a constant filter does.
+  // The outputs of `plan` on which a filter commutes with it, as expressions over `input`. std::nullopt if
+  // not even a constant filter does.
   static std::optional<Substitution> MapToInput(const PlanPtr& plan, const PlanPtr& input) {
-    if (const auto* aggregate = plan->GetIf<Aggregate>(); aggregate != nullptr && aggregate->groups.empty()) return std::nullopt;
+    if (const auto* aggregate = plan->GetIf<Aggregate>(); aggregate != nullptr && aggregate->groups.empty())
+      return std::nullopt;
     if (plan->GetIf<Project>() != nullptr || plan->GetIf<Aggregate>() != nullptr) return GetDefinitions(plan);
-    if (const auto* sort = plan->GetIf<Sort>(); sort != nullptr && (sort->limit || sort->offset > 0)) return std::nullopt;
+    if (const auto* sort = plan->GetIf<Sort>(); sort != nullptr && (sort->limit || sort->offset > 0))
+      return std::nullopt;
     const auto* window = plan->GetIf<Window>();
     const ColumnSet columns = window != nullptr ? GetPlainColumns(window->partitions) : GetColumns(plan);
     Substitution mapping;
     for (size_t index = 0; index < input->columns.size(); ++index) {
-      if (columns.contains(plan->columns[index].id)) mapping[plan->columns[index].id] = MakeColumn(input->columns[index]);
+      if (columns.contains(plan->columns[index].id))
+        mapping[plan->columns[index].id] = MakeColumn(input->columns[index]);
     }
     return mapping;
   }
 
   // Pushes `conjuncts` into `replacement`, which lacks the outputs of `plan` that `constants` defines.
-  PlanPtr PushIntoReplacement(const PlanPtr& plan, const PlanPtr& replacement, const Substitution& constants, const Conjuncts& conjuncts) {
-    return MakeProjection(Push(replacement, SubstituteConjuncts(conjuncts, constants)), plan->columns, constants);
+  PlanPtr PushIntoReplacement(const PlanPtr& plan, const PlanPtr& replacement, const Substitution& constants,
+                              const Conjuncts& conjuncts) {
+    return MakeProjection(Push(replacement, SubstituteConjuncts(conjuncts, constants)), plan->columns,
+                          constants);
   }
 
   bool SelectsUnmatchedRows(const ExpressionPtr& conjunct, const Join& join, const PlanPtr& right) const {
     if (!IsCallOf(conjunct, {"is_null"}) || !IsColumn(conjunct->arguments.front())) return false;
     const ColumnId column = conjunct->arguments.front()->column;
     return GetColumns(right).contains(column) &&
-           (RejectsNulls(join.condition, {column}) || !context_.analyzer.GetColumnBounds(right).at(column).is_nullable);
+           (RejectsNulls(join.condition, {column}) ||
+            !context_.analyzer.GetColumnBounds(right).at(column).is_nullable);
   }
 
   // Returns the filtered result if `conjuncts` allow a simpler type of join, and null otherwise.
@@ -115,20 +124,23 @@ class FilterPusher {
       const ExpressionPtr& operand = IsCallOf(conjunct, {"not"}) ? conjunct->arguments.front() : conjunct;
       if (join.type == JoinType::kMark && IsColumn(operand) && operand->column == plan->columns.back().id) {
         const bool is_semi = operand == conjunct;
-        return PushIntoReplacement(plan, MakeJoin(is_semi ? JoinType::kSemi : JoinType::kAnti, left, right, join.condition),
-                                   {{operand->column, MakeBoolean(is_semi)}}, conjuncts);
+        return PushIntoReplacement(
+            plan, MakeJoin(is_semi ? JoinType::kSemi : JoinType::kAnti, left, right, join.condition),
+            {{operand->column, MakeBoolean(is_semi)}}, conjuncts);
       }
       if (join.type == JoinType::kFull && RejectsNulls(conjunct, GetColumns(left))) {
         return Push(MakeJoin(JoinType::kLeft, left, right, join.condition), conjuncts);
       }
       if (IsNullSupplying(join.type, 1) && RejectsNulls(conjunct, GetColumns(right))) {
         return Push(join.type == JoinType::kFull ? MakeJoin(JoinType::kLeft, right, left, join.condition)
-                                                 : MakeJoin(JoinType::kInner, left, right, join.condition), conjuncts);
+                                                 : MakeJoin(JoinType::kInner, left, right, join.condition),
+                    conjuncts);
       }
       if (join.type == JoinType::kLeft && SelectsUnmatchedRows(conjunct, join, right)) {
         Substitution nulls;
         for (const PlanColumn& column : right->columns) nulls[column.id] = MakeConstant({}, column.type);
-        return PushIntoReplacement(plan, MakeJoin(JoinType::kAnti, left, right, join.condition), nulls, conjuncts);
+        return PushIntoReplacement(plan, MakeJoin(JoinType::kAnti, left, right, join.condition), nulls,
+                                   conjuncts);
       }
     }
     return nullptr;
@@ -149,12 +161,15 @@ class FilterPusher {
       to_right = ExtractReadingOnly(condition, right);
       // A copied filter saves nothing on a public input, and would keep queries from sharing its scan.
       const EquiJoinKeys keys = GetEquiJoinKeys(MakeConjunction(condition), left, right);
-      if (!context_.IsPublic(right)) AppendConjuncts(to_right, TransferConjuncts(to_left, keys.left, keys.right));
-      if (drops_unmatched_left && !context_.IsPublic(left)) AppendConjuncts(to_left, TransferConjuncts(to_right, keys.right, keys.left));
+      if (!context_.IsPublic(right))
+        AppendConjuncts(to_right, TransferConjuncts(to_left, keys.left, keys.right));
+      if (drops_unmatched_left && !context_.IsPublic(left))
+        AppendConjuncts(to_left, TransferConjuncts(to_right, keys.right, keys.left));
     }
     std::vector<PlanPtr> inputs = {Push(left, std::move(to_left)), Push(right, std::move(to_right))};
-    return MakeFilter(RebuildNode(plan, Join{join.type, MakeConjunction(std::move(condition))}, std::move(inputs)),
-                      MakeConjunction(std::move(above)));
+    return MakeFilter(
+        RebuildNode(plan, Join{join.type, MakeConjunction(std::move(condition))}, std::move(inputs)),
+        MakeConjunction(std::move(above)));
   }
 
   PassContext& context_;
@@ -162,6 +177,8 @@ class FilterPusher {
 
 }  // namespace
 
-PlanPtr PushFilters(const PlanPtr& plan, PassContext& context) { return FilterPusher(context).Push(plan, {}); }
+PlanPtr PushFilters(const PlanPtr& plan, PassContext& context) {
+  return FilterPusher(context).Push(plan, {});
+}
 
 }  // namespace tercet

@@ -8,19 +8,23 @@
 namespace tercet {
 namespace {
 
-// Removes from `conjuncts` and returns, as `left operand <op> right operand`, an inequality that the extremes of its
-// right operand decide. Null if there is none.
-ExpressionPtr ExtractInequality(std::vector<ExpressionPtr>& conjuncts, const PlanPtr& join, PassContext& context) {
+// Removes from `conjuncts` and returns, as `left operand <op> right operand`, an inequality that the extremes
+// of its right operand decide. Null if there is none.
+ExpressionPtr ExtractInequality(std::vector<ExpressionPtr>& conjuncts, const PlanPtr& join,
+                                PassContext& context) {
   const ColumnSet left_columns = GetColumns(join->inputs[0]);
   const ColumnSet right_columns = GetColumns(join->inputs[1]);
   for (auto conjunct = conjuncts.begin(); conjunct != conjuncts.end(); ++conjunct) {
     if (!IsComparison(*conjunct) || (*conjunct)->function == "=" || CanFail(*conjunct)) continue;
-    ExpressionPtr inequality = ReadsOnly((*conjunct)->arguments[0], left_columns) ? *conjunct : MirrorComparison(*conjunct);
+    ExpressionPtr inequality =
+        ReadsOnly((*conjunct)->arguments[0], left_columns) ? *conjunct : MirrorComparison(*conjunct);
     const ExpressionPtr& operand = inequality->arguments[1];
     if (!ReadsOnly(inequality->arguments[0], left_columns) || !ReadsOnly(operand, right_columns)) continue;
     // An owner column is constant in each owner's rows, so it costs nothing as a key.
     const auto& owner_columns = context.analyzer.GetPlacement(join->inputs[1]).owner_columns;
-    if (std::ranges::all_of(GetColumns(operand), [&](ColumnId column) { return owner_columns.contains(column); })) continue;
+    if (std::ranges::all_of(GetColumns(operand),
+                            [&](ColumnId column) { return owner_columns.contains(column); }))
+      continue;
     conjuncts.erase(conjunct);
     return inequality;
   }
@@ -31,7 +35,8 @@ ExpressionPtr CompareWithExtremes(const ExpressionPtr& inequality, Demand& deman
   std::vector<ExpressionPtr> alternatives;
   for (const auto& [direction, function] : {std::pair('<', "max"), std::pair('>', "min")}) {
     if (inequality->function.find(direction) == std::string::npos) continue;
-    alternatives.push_back(ReplaceArguments(inequality, {inequality->arguments[0], demand.AddMeasure({function, inequality->arguments[1]})}));
+    alternatives.push_back(ReplaceArguments(
+        inequality, {inequality->arguments[0], demand.AddMeasure({function, inequality->arguments[1]})}));
   }
   return MakePredicate("or", std::move(alternatives));
 }
@@ -48,12 +53,15 @@ PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) 
   PartialAggregate reduced = AggregatePartially(right, demand, context);
   if (context.IsSecret(reduced.plan)) reduced = AggregateFully(reduced, demand, context);
   if (reduced.plan == right) return plan;
-  for (const Demand::Item& key : splitter.GetDemand(0).items) reduced.values[key.placeholder] = key.measure.argument;
+  for (const Demand::Item& key : splitter.GetDemand(0).items)
+    reduced.values[key.placeholder] = key.measure.argument;
   return RebuildNode(plan, Join{join.type, reduced.Resolve(condition)}, {plan->inputs[0], reduced.plan});
 }
 
 }  // namespace
 
-PlanPtr ReduceExistenceJoins(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Join>(plan, ReduceJoin); }
+PlanPtr ReduceExistenceJoins(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Join>(plan, ReduceJoin);
+}
 
 }  // namespace tercet

@@ -1,5 +1,5 @@
-// Reduces the right input of a secret semi, anti or mark join to the distinct values that its condition reads. The
-// operand of a single inequality is reduced to its extremes instead:
+// Reduces the right input of a secret semi, anti or mark join to the distinct values that its condition
+// reads. The operand of a single inequality is reduced to its extremes instead:
 //
 //   EXISTS (r.key = l.key AND l.x < r.y)  ->  EXISTS (r.key = l.key AND l.x < MAX(r.y) per key)
 #pragma once

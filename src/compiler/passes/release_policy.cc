@@ -32,7 +32,8 @@ class RowLevelTracer {
         sources_[columns[index].id] = {{columns.front().id, {scan->table, scan->column_indexes[index]}}};
       }
     } else if (plan->GetIf<Project>() != nullptr) {
-      for (const auto& [column, expression] : GetDefinitions(plan)) sources_[column] = CollectSources({expression});
+      for (const auto& [column, expression] : GetDefinitions(plan))
+        sources_[column] = CollectSources({expression});
     } else if (const auto* aggregate = plan->GetIf<Aggregate>()) {
       TraceAggregate(plan, *aggregate);
     } else if (const auto* window = plan->GetIf<Window>()) {
@@ -41,11 +42,13 @@ class RowLevelTracer {
         // A frame that is not the whole partition moves row by row, and so gives away each row's value.
         Sources& sources = sources_[columns[index++].id] = CollectSources(call.call.arguments);
         const bool is_positional = call.call.function == "lag" || call.call.function == "lead";
- if (window->order.empty() && call.frame.is_range && !is_positional) KeepIdentifiedRows(sources, window->partitions);
+        if (window->order.empty() && call.frame.is_range && !is_positional)
+          KeepIdentifiedRows(sources, window->partitions);
       }
     } else if (plan->GetIf<Union>() != nullptr) {
       for (size_t index = 0; index < columns.size(); ++index) {
-        for (const PlanPtr& input : plan->inputs) sources_[columns[index].id].merge(CollectSources({MakeColumn(input->columns[index])}));
+        for (const PlanPtr& input : plan->inputs)
+          sources_[columns[index].id].merge(CollectSources({MakeColumn(input->columns[index])}));
       }
     }
   }
@@ -53,7 +56,8 @@ class RowLevelTracer {
   Sources CollectSources(const std::vector<ExpressionPtr>& expressions) {
     Sources sources;
     for (const ExpressionPtr& expression : expressions) {
-      for (const ColumnId column : GetColumns(expression)) sources.insert(sources_[column].begin(), sources_[column].end());
+      for (const ColumnId column : GetColumns(expression))
+        sources.insert(sources_[column].begin(), sources_[column].end());
     }
     return sources;
   }
@@ -62,20 +66,24 @@ class RowLevelTracer {
   void TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
     for (size_t index = 0; index < plan->columns.size(); ++index) {
       const size_t group_count = aggregate.groups.size();
-      Sources sources = CollectSources(index < group_count ? std::vector{aggregate.groups[index]} : aggregate.calls[index - group_count].arguments);
+      Sources sources = CollectSources(index < group_count ? std::vector{aggregate.groups[index]}
+                                                           : aggregate.calls[index - group_count].arguments);
       KeepIdentifiedRows(sources, aggregate.groups);
       sources_[plan->columns[index].id] = std::move(sources);
     }
   }
 
-  // Keeps the sources of the scans of which `groups` read a whole unique key. A key is unique within one owner's part,
-  // but a key that two owners happen to share protects neither.
+  // Keeps the sources of the scans of which `groups` read a whole unique key. A key is unique within one
+  // owner's part, but a key that two owners happen to share protects neither.
   void KeepIdentifiedRows(Sources& sources, const std::vector<ExpressionPtr>& groups) {
     const Sources grouped = CollectSources(groups);
     std::erase_if(sources, [&](const Source& source) {
-      const auto is_grouped = [&](size_t column) { return grouped.contains({source.scan_id, {source.column.table, column}}); };
-      return std::ranges::none_of(federation_.tables.at(source.column.table).unique_keys,
-                                  [&](const std::vector<size_t>& key) { return std::ranges::all_of(key, is_grouped); });
+      const auto is_grouped = [&](size_t column) {
+        return grouped.contains({source.scan_id, {source.column.table, column}});
+      };
+      return std::ranges::none_of(
+          federation_.tables.at(source.column.table).unique_keys,
+          [&](const std::vector<size_t>& key) { return std::ranges::all_of(key, is_grouped); });
     });
   }
 
@@ -101,7 +109,8 @@ void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAn
       const TableDefinition& table = federation.tables.at(source.column.table);
       if (MayRelease(table, source.column.column, recipient)) continue;
       throw UserError(std::format(
-          "the output column {0} would release {1}.{2} to {3} row by row; aggregate it over groups that do not contain a unique "
+          "the output column {0} would release {1}.{2} to {3} row by row; aggregate it over groups that do "
+          "not contain a unique "
           "key of {1}, or set tables.{1}.allow_row_level_release = true in the federation file",
           query.column_names[index], table.name, table.columns[source.column.column].name, recipient));
     }

@@ -17,7 +17,8 @@ ExpressionPtr Conjoin(const ExpressionPtr& predicate, const ExpressionPtr& filte
   return filter ? MakeConjunction({filter, predicate}) : predicate;
 }
 
-ExpressionPtr CountPresentValues(const AggregateCall& call, const std::vector<SqlValue>& domain, AggregateBuilder& builder) {
+ExpressionPtr CountPresentValues(const AggregateCall& call, const std::vector<SqlValue>& domain,
+                                 AggregateBuilder& builder) {
   const ExpressionPtr& argument = call.arguments.front();
   ExpressionPtr count = MakeInteger(0);
   for (const SqlValue& value : domain) {
@@ -38,14 +39,19 @@ PlanPtr RewriteInPlace(const PlanPtr& plan, const Aggregate& aggregate, PassCont
     AggregateCall call = aggregate.calls[index];
     const PlanColumn& column = GetCallColumn(plan, index);
     call.is_distinct = call.is_distinct && !AreArgumentsDistinct(call, plan, context);
-    const Domain domain = call.is_distinct && call.function == "count" ? context.analyzer.GetBounds(plan->inputs.front(), call.arguments.front()).domain : nullptr;
+    const Domain domain =
+        call.is_distinct && call.function == "count"
+            ? context.analyzer.GetBounds(plan->inputs.front(), call.arguments.front()).domain
+            : nullptr;
     const bool is_enumerated = domain && domain->size() <= kMaxEnumeratedDistinctValues;
-    results[column.id] = is_enumerated ? CountPresentValues(call, *domain, builder) : builder.AddCall(call, column.type);
+    results[column.id] =
+        is_enumerated ? CountPresentValues(call, *domain, builder) : builder.AddCall(call, column.type);
     has_changed = has_changed || is_enumerated || call.is_distinct != aggregate.calls[index].is_distinct;
   }
   if (!has_changed) return nullptr;
   const PlanPtr rewritten = builder.Build(plan->inputs.front());
-  return MakeProjection(RemoveDistinctCalls(rewritten, *rewritten->GetIf<Aggregate>(), context), plan->columns, results);
+  return MakeProjection(RemoveDistinctCalls(rewritten, *rewritten->GetIf<Aggregate>(), context),
+                        plan->columns, results);
 }
 
 bool IsDistinctOn(const AggregateCall& call, const AggregateCall& first) {
@@ -53,7 +59,8 @@ bool IsDistinctOn(const AggregateCall& call, const AggregateCall& first) {
 }
 
 // The aggregate `plan` with only the calls for which IsDistinctOn(call, first) is `is_selected`.
-PlanPtr SelectCalls(const PlanPtr& plan, const Aggregate& aggregate, const AggregateCall& first, bool is_selected, PassContext& context) {
+PlanPtr SelectCalls(const PlanPtr& plan, const Aggregate& aggregate, const AggregateCall& first,
+                    bool is_selected, PassContext& context) {
   Aggregate selected{aggregate.groups};
   std::vector<PlanColumn> columns(plan->columns.begin(), plan->columns.begin() + aggregate.groups.size());
   for (size_t index = 0; index < aggregate.calls.size(); ++index) {
@@ -65,25 +72,30 @@ PlanPtr SelectCalls(const PlanPtr& plan, const Aggregate& aggregate, const Aggre
 }
 
 // Rule 3.
-PlanPtr JoinSeparateAggregates(const PlanPtr& plan, const Aggregate& aggregate, const AggregateCall& first, PassContext& context) {
+PlanPtr JoinSeparateAggregates(const PlanPtr& plan, const Aggregate& aggregate, const AggregateCall& first,
+                               PassContext& context) {
   Substitution renaming;
   const PlanPtr distinct = context.CopyPlan(SelectCalls(plan, aggregate, first, true, context), renaming);
   std::vector<ExpressionPtr> conjuncts;
   for (size_t index = 0; index < aggregate.groups.size(); ++index) {
     const PlanColumn& group = plan->columns[index];
-    conjuncts.push_back(MakePredicate("is_not_distinct_from", {MakeColumn(group), renaming.extract(group.id).mapped()}));
+    conjuncts.push_back(
+        MakePredicate("is_not_distinct_from", {MakeColumn(group), renaming.extract(group.id).mapped()}));
   }
   const PlanPtr others = SelectCalls(plan, aggregate, first, false, context);
-  return MakeProjection(MakeJoin(JoinType::kInner, others, distinct, MakeConjunction(std::move(conjuncts))), plan->columns, renaming);
+  return MakeProjection(MakeJoin(JoinType::kInner, others, distinct, MakeConjunction(std::move(conjuncts))),
+                        plan->columns, renaming);
 }
 
 // Rule 4. Every call is decomposable or DISTINCT on the arguments of `first`.
-PlanPtr AggregateTwice(const PlanPtr& plan, const Aggregate& aggregate, const AggregateCall& first, PassContext& context) {
+PlanPtr AggregateTwice(const PlanPtr& plan, const Aggregate& aggregate, const AggregateCall& first,
+                       PassContext& context) {
   AggregateBuilder inner(context);
   std::vector<ExpressionPtr> groups = aggregate.groups;
   for (ExpressionPtr& group : groups) group = inner.AddGroup(group);
   std::vector<ExpressionPtr> arguments = first.arguments;
-  for (ExpressionPtr& argument : arguments) argument = IsConstant(argument) ? argument : inner.AddGroup(argument);
+  for (ExpressionPtr& argument : arguments)
+    argument = IsConstant(argument) ? argument : inner.AddGroup(argument);
   if (!inner.HasGroups()) inner.AddGroup(MakeBoolean(true));
   AggregateBuilder outer(context);
   outer.AddGroupsOf(plan, groups);
@@ -92,7 +104,8 @@ PlanPtr AggregateTwice(const PlanPtr& plan, const Aggregate& aggregate, const Ag
     const AggregateCall& call = aggregate.calls[index];
     const PlanColumn& column = GetCallColumn(plan, index);
     if (const std::optional<Measure> measure = ToMeasure(call)) {
-      results[column.id] = FinishCall(call, outer.AddMeasure({measure->function, inner.AddMeasure(*measure)}), column.type);
+      results[column.id] =
+          FinishCall(call, outer.AddMeasure({measure->function, inner.AddMeasure(*measure)}), column.type);
     } else {
       const ExpressionPtr filter = call.filter ? inner.AddMeasure({"bool_or", call.filter}) : nullptr;
       results[column.id] = outer.AddCall({call.function, arguments, false, filter}, column.type);
@@ -102,7 +115,8 @@ PlanPtr AggregateTwice(const PlanPtr& plan, const Aggregate& aggregate, const Ag
 }
 
 // Rule 5.
-PlanPtr FilterFirstOccurrences(const PlanPtr& plan, Aggregate aggregate, size_t call_index, PassContext& context) {
+PlanPtr FilterFirstOccurrences(const PlanPtr& plan, Aggregate aggregate, size_t call_index,
+                               PassContext& context) {
   AggregateCall& call = aggregate.calls[call_index];
   Window window{.partitions = aggregate.groups, .calls = {{.call = {"row_number"}}}};
   for (const ExpressionPtr& argument : call.arguments) {
@@ -123,12 +137,16 @@ PlanPtr RemoveDistinctCalls(const PlanPtr& plan, const Aggregate& aggregate, Pas
   if (first == calls.end()) return plan;
   if (PlanPtr rewritten = RewriteInPlace(plan, aggregate, context)) return rewritten;
   const auto is_like_first = [&](const AggregateCall& call) { return IsDistinctOn(call, *first); };
-  if (!std::ranges::all_of(calls, is_like_first) && CountDomainCombinations(plan->inputs.front(), aggregate.groups, context) <= kMaxGroupsOfSeparateAggregates) {
+  if (!std::ranges::all_of(calls, is_like_first) &&
+      CountDomainCombinations(plan->inputs.front(), aggregate.groups, context) <=
+          kMaxGroupsOfSeparateAggregates) {
     return JoinSeparateAggregates(plan, aggregate, *first, context);
   }
-  const auto obstacle = std::ranges::find_if(calls, [&](const AggregateCall& call) { return !is_like_first(call) && !ToMeasure(call); });
+  const auto obstacle = std::ranges::find_if(
+      calls, [&](const AggregateCall& call) { return !is_like_first(call) && !ToMeasure(call); });
   if (obstacle == calls.end()) return AggregateTwice(plan, aggregate, *first, context);
-  return FilterFirstOccurrences(plan, aggregate, (obstacle->is_distinct ? obstacle : first) - calls.begin(), context);
+  return FilterFirstOccurrences(plan, aggregate, (obstacle->is_distinct ? obstacle : first) - calls.begin(),
+                                context);
 }
 
 }  // namespace
@@ -139,6 +157,8 @@ bool AreArgumentsDistinct(const AggregateCall& call, const PlanPtr& plan, PassCo
   return context.analyzer.IsUnique(plan->inputs.front(), columns);
 }
 
-PlanPtr RemoveDistinct(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Aggregate>(plan, RemoveDistinctCalls); }
+PlanPtr RemoveDistinct(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Aggregate>(plan, RemoveDistinctCalls);
+}
 
 }  // namespace tercet

@@ -8,7 +8,8 @@ namespace {
 
 PlanPtr RemoveIfUnique(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
-  if (aggregate.groups.empty() || !context.analyzer.IsUnique(input, GetPlainColumns(aggregate.groups))) return plan;
+  if (aggregate.groups.empty() || !context.analyzer.IsUnique(input, GetPlainColumns(aggregate.groups)))
+    return plan;
   Substitution definitions = GetDefinitions(plan);
   for (size_t index = 0; index < aggregate.calls.size(); ++index) {
     const std::optional<Measure> measure = ToMeasure(aggregate.calls[index]);
@@ -21,6 +22,8 @@ PlanPtr RemoveIfUnique(const PlanPtr& plan, const Aggregate& aggregate, PassCont
 
 }  // namespace
 
-PlanPtr RemoveUniqueAggregates(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Aggregate>(plan, RemoveIfUnique); }
+PlanPtr RemoveUniqueAggregates(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Aggregate>(plan, RemoveIfUnique);
+}
 
 }  // namespace tercet

@@ -53,8 +53,8 @@ class JoinGraph {
   void AddConjuncts(const ExpressionPtr& predicate) {
     for (const ExpressionPtr& conjunct : SplitConjunction(predicate)) {
       const std::vector<ExpressionPtr>& operands = conjunct->arguments;
-      if (!IsCallOf(conjunct, {"="}) || !std::ranges::all_of(operands, IsColumn) || operands[0]->type != operands[1]->type ||
-          operands[0]->column == operands[1]->column) {
+      if (!IsCallOf(conjunct, {"="}) || !std::ranges::all_of(operands, IsColumn) ||
+          operands[0]->type != operands[1]->type || operands[0]->column == operands[1]->column) {
         conjuncts_.push_back(conjunct);
         continue;
       }
@@ -80,7 +80,8 @@ class JoinGraph {
         if (!first) first = member;
       }
     }
-    std::ranges::copy_if(conjuncts_, std::back_inserter(applicable), [&](const ExpressionPtr& conjunct) { return ReadsOnly(conjunct, columns); });
+    std::ranges::copy_if(conjuncts_, std::back_inserter(applicable),
+                         [&](const ExpressionPtr& conjunct) { return ReadsOnly(conjunct, columns); });
     return applicable;
   }
 
@@ -88,7 +89,9 @@ class JoinGraph {
   void MarkApplied(const ColumnSet& columns) {
     for (std::vector<ExpressionPtr>& members : equal_columns_) {
       size_t member_count = 0;
-      std::erase_if(members, [&](const ExpressionPtr& member) { return columns.contains(member->column) && member_count++ > 0; });
+      std::erase_if(members, [&](const ExpressionPtr& member) {
+        return columns.contains(member->column) && member_count++ > 0;
+      });
     }
     std::erase_if(conjuncts_, [&](const ExpressionPtr& conjunct) { return ReadsOnly(conjunct, columns); });
   }
@@ -107,7 +110,8 @@ class JoinGraph {
     ColumnSet columns = GetColumns(left);
     columns.merge(GetColumns(right));
     const ExpressionPtr condition = MakeConjunction(ListApplicableConjuncts(columns));
-    Step step{JoinRank::kCrossProduct, MakeJoin(JoinType::kInner, left, right, condition), left_index, right_index};
+    Step step{JoinRank::kCrossProduct, MakeJoin(JoinType::kInner, left, right, condition), left_index,
+              right_index};
     if (IsConstant(condition, 1)) {
       // A single row, such as a scalar subquery's, is worth attaching early.
       const bool is_one_row = context_.IsPublic(right) && context_.analyzer.IsUnique(right, {});
@@ -133,7 +137,8 @@ class JoinGraph {
     columns.merge(GetColumns(original->inputs[1]));
     if (!ReadsOnly(original->GetIf<Join>()->condition, columns)) return std::nullopt;
     const PlanPtr join = ReplaceInputs(original, {components_[component], original->inputs[1]});
-    return Step{context_.IsSecret(join) ? JoinRank::kDirected : JoinRank::kCleartext, join, component, join_index};
+    return Step{context_.IsSecret(join) ? JoinRank::kDirected : JoinRank::kCleartext, join, component,
+                join_index};
   }
 
   Step ChooseStep() const {
@@ -141,7 +146,8 @@ class JoinGraph {
     const auto consider = [&](std::optional<Step> step) {
       if (step && (!best || step->rank < best->rank)) best = std::move(step);
     };
-    for (size_t left = 0; left < components_.size() && (!best || best->rank != JoinRank::kCleartext); ++left) {
+    for (size_t left = 0; left < components_.size() && (!best || best->rank != JoinRank::kCleartext);
+         ++left) {
       for (size_t right = left + 1; right < components_.size(); ++right) consider(MakeInnerStep(left, right));
       for (size_t index = 0; index < directed_joins_.size(); ++index) consider(MakeDirectedStep(left, index));
     }
@@ -157,8 +163,9 @@ class JoinGraph {
   }
 
   PassContext& context_;
-  std::vector<PlanPtr> components_;      // joined by inner joins
-  std::vector<PlanPtr> directed_joins_;  // left, semi, anti and mark joins, whose left input is yet to be chosen
+  std::vector<PlanPtr> components_;  // joined by inner joins
+  std::vector<PlanPtr>
+      directed_joins_;  // left, semi, anti and mark joins, whose left input is yet to be chosen
   std::vector<ExpressionPtr> conjuncts_;
   std::vector<std::vector<ExpressionPtr>> equal_columns_;
 };

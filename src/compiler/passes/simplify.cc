@@ -11,10 +11,12 @@ namespace tercet {
 namespace {
 
 bool TestsNulls(const ExpressionPtr& expression) {
-  return IsCallOf(expression, {"is_null", "is_not_null", "coalesce", "is_distinct_from", "is_not_distinct_from"});
+  return IsCallOf(expression,
+                  {"is_null", "is_not_null", "coalesce", "is_distinct_from", "is_not_distinct_from"});
 }
 
-ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& columns, PublicDatabase& database) {
+ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& columns,
+                              PublicDatabase& database) {
   const auto is_never_null = [&](const ExpressionPtr& argument) {
     return !ComputeExpressionBounds(argument, columns, /*is_cleartext=*/false, database).is_nullable;
   };
@@ -33,37 +35,50 @@ PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& c
   if (sort != nullptr && !is_order_observed && !sort->limit && sort->offset == 0) {
     return SimplifyNode(plan->inputs.front(), false, context);
   }
-  const bool passes_order = plan->GetIf<Project>() != nullptr ? is_order_observed : sort != nullptr && sort->keys.empty();
-  PlanPtr node = MapInputs(plan, [&](const PlanPtr& input) { return SimplifyNode(input, passes_order, context); });
+  const bool passes_order =
+      plan->GetIf<Project>() != nullptr ? is_order_observed : sort != nullptr && sort->keys.empty();
+  PlanPtr node =
+      MapInputs(plan, [&](const PlanPtr& input) { return SimplifyNode(input, passes_order, context); });
   if (node->inputs.empty() || node->GetIf<Union>() != nullptr) return node;
   BoundsByColumn columns;
   for (const PlanPtr& input : node->inputs) {
     const BoundsByColumn& input_columns = context.analyzer.GetColumnBounds(input);
     columns.insert(input_columns.begin(), input_columns.end());
   }
-  Operator op = MapExpressions(node->op, [&](const ExpressionPtr& old) { return SimplifyWithBounds(old, columns, context); });
-  if (const auto* filter = std::get_if<Filter>(&op); filter != nullptr && IsConstant(filter->predicate, 1)) return node->inputs.front();
-  return GetExpressions(op) == GetExpressions(node->op) ? node : RebuildNode(node, std::move(op), node->inputs);
+  Operator op = MapExpressions(
+      node->op, [&](const ExpressionPtr& old) { return SimplifyWithBounds(old, columns, context); });
+  if (const auto* filter = std::get_if<Filter>(&op); filter != nullptr && IsConstant(filter->predicate, 1))
+    return node->inputs.front();
+  return GetExpressions(op) == GetExpressions(node->op) ? node
+                                                        : RebuildNode(node, std::move(op), node->inputs);
 }
 
 }  // namespace
 
-ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsByColumn& columns, PassContext& context) {
-  const auto simplify = [&](const ExpressionPtr& argument) { return SimplifyWithBounds(argument, columns, context); };
+ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsByColumn& columns,
+                                 PassContext& context) {
+  const auto simplify = [&](const ExpressionPtr& argument) {
+    return SimplifyWithBounds(argument, columns, context);
+  };
   const ExpressionPtr call = MapArguments(expression, simplify);
   ExpressionPtr result = SimplifyOperation(call);
   // A NULL test that moved inwards may now be resolved.
   if (result != call && TestsNulls(call)) return simplify(result);
   PublicDatabase& database = context.analyzer.GetDatabase();
   if (TestsNulls(result)) return ResolveNullTest(result, columns, database);
-  if (result->arguments.empty() || !std::ranges::all_of(result->arguments, [](const ExpressionPtr& argument) { return IsConstant(argument); })) {
+  if (result->arguments.empty() || !std::ranges::all_of(result->arguments, [](const ExpressionPtr& argument) {
+        return IsConstant(argument);
+      })) {
     return result;
   }
   // A constant that fails stays, and fails only if a row reaches it.
-  const auto values = result->type.kind == TypeKind::kOther ? std::nullopt : database.EvaluateExpression(result, {}, {{}});
+  const auto values =
+      result->type.kind == TypeKind::kOther ? std::nullopt : database.EvaluateExpression(result, {}, {{}});
   return values ? MakeConstant(values->front(), result->type) : result;
 }
 
-PlanPtr SimplifyPlan(const PlanPtr& plan, PassContext& context) { return SimplifyNode(plan, /*is_order_observed=*/true, context); }
+PlanPtr SimplifyPlan(const PlanPtr& plan, PassContext& context) {
+  return SimplifyNode(plan, /*is_order_observed=*/true, context);
+}
 
 }  // namespace tercet

@@ -1,5 +1,5 @@
-// Simplifies expressions, folds constants, resolves NULL tests of values that cannot be NULL, and removes filters
-// that are always TRUE and sorts whose order nothing observes.
+// Simplifies expressions, folds constants, resolves NULL tests of values that cannot be NULL, and removes
+// filters that are always TRUE and sorts whose order nothing observes.
 #pragma once
 
 #include "compiler/passes/pass_context.h"
@@ -9,6 +9,7 @@ namespace tercet {
 PlanPtr SimplifyPlan(const PlanPtr& plan, PassContext& context);
 
 // Simplifies `expression`, given the bounds of its columns.
-ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsByColumn& columns, PassContext& context);
+ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsByColumn& columns,
+                                 PassContext& context);
 
 }  // namespace tercet

@@ -35,7 +35,8 @@ std::optional<PairJoins> SplitOwnerInequality(const PlanPtr& plan, PassContext& 
 }
 
 // The union of all pairs and of the same-owner pairs with negated terms. It outputs `groups`, then `terms`.
-PlanPtr UniteSignedPairs(const PairJoins& joins, const std::vector<ExpressionPtr>& groups, const std::vector<ExpressionPtr>& terms, PassContext& context) {
+PlanPtr UniteSignedPairs(const PairJoins& joins, const std::vector<ExpressionPtr>& groups,
+                         const std::vector<ExpressionPtr>& terms, PassContext& context) {
   Project added{groups};
   Project subtracted{groups};
   for (const ExpressionPtr& term : terms) {
@@ -45,7 +46,8 @@ PlanPtr UniteSignedPairs(const PairJoins& joins, const std::vector<ExpressionPtr
   const auto make_columns = [&] {
     std::vector<PlanColumn> columns;
     columns.reserve(added.expressions.size());
-    for (const ExpressionPtr& expression : added.expressions) columns.push_back(context.MakeFreshColumn(expression->type));
+    for (const ExpressionPtr& expression : added.expressions)
+      columns.push_back(context.MakeFreshColumn(expression->type));
     return columns;
   };
   const PlanPtr all_pairs = MakeNode(added, {joins.all_pairs}, make_columns());
@@ -57,14 +59,16 @@ PlanPtr UniteSignedPairs(const PairJoins& joins, const std::vector<ExpressionPtr
 PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
   const std::optional<PairJoins> joins = SplitOwnerInequality(input, context);
-  if (!joins || aggregate.calls.empty() || std::ranges::any_of(GetExpressions(plan->op), CanFail)) return plan;
+  if (!joins || aggregate.calls.empty() || std::ranges::any_of(GetExpressions(plan->op), CanFail))
+    return plan;
   // Term 0 counts the pairs. Each call has a term for its value and one that counts its non-NULL arguments.
   std::vector<ExpressionPtr> terms = {MakeInteger(1)};
   std::vector<std::pair<size_t, size_t>> call_terms;
   for (const AggregateCall& call : aggregate.calls) {
     const std::optional<Measure> measure = ToMeasure(call);
     if (!measure || measure->function != "sum" || !IsExactType(measure->GetType())) return plan;
-    const ExpressionPtr indicator = SimplifyWithBounds(ToMeasure({"count", {measure->argument}})->argument, context.analyzer.GetColumnBounds(input), context);
+    const ExpressionPtr indicator = SimplifyWithBounds(ToMeasure({"count", {measure->argument}})->argument,
+                                                       context.analyzer.GetColumnBounds(input), context);
     const size_t value_term = FindOrAppend(terms, measure->argument);
     call_terms.emplace_back(value_term, FindOrAppend(terms, indicator));
   }
@@ -74,21 +78,28 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
   for (size_t index = 0; index < groups.size(); ++index) groups[index] = MakeColumn(pairs->columns[index]);
   AggregateBuilder builder(context);
   builder.AddGroupsOf(plan, groups);
-  const auto sum_term = [&](size_t term) { return builder.AddMeasure({"sum", MakeColumn(pairs->columns[groups.size() + term])}); };
-  const auto test_positive = [&](size_t term) { return MakePredicate(">", {sum_term(term), MakeInteger(0, kHugeintType)}); };
+  const auto sum_term = [&](size_t term) {
+    return builder.AddMeasure({"sum", MakeColumn(pairs->columns[groups.size() + term])});
+  };
+  const auto test_positive = [&](size_t term) {
+    return MakePredicate(">", {sum_term(term), MakeInteger(0, kHugeintType)});
+  };
   const ExpressionPtr has_pairs = groups.empty() ? MakeBoolean(true) : test_positive(0);
   Substitution results;
   for (size_t index = 0; index < aggregate.calls.size(); ++index) {
     const auto [value_term, count_term] = call_terms[index];
     const PlanColumn& column = GetCallColumn(plan, index);
     const ExpressionPtr has_values = count_term == 0 && !groups.empty() ? nullptr : test_positive(count_term);
-    results[column.id] = FinishCall(aggregate.calls[index], ApplyFilter(sum_term(value_term), has_values), column.type);
+    results[column.id] =
+        FinishCall(aggregate.calls[index], ApplyFilter(sum_term(value_term), has_values), column.type);
   }
   return MakeProjection(MakeFilter(builder.Build(pairs), has_pairs), plan->columns, results);
 }
 
 }  // namespace
 
-PlanPtr SubtractSameOwnerPairs(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Aggregate>(plan, RewriteAggregate); }
+PlanPtr SubtractSameOwnerPairs(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Aggregate>(plan, RewriteAggregate);
+}
 
 }  // namespace tercet

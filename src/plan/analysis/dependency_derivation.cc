@@ -210,7 +210,7 @@ class DependencyDeriver {
     if (join.type == JoinType::kLeft) {
       ColumnSet left_columns = GetColumns(join.condition);
       for (const PlanColumn& column : plan_->inputs[1]->columns) left_columns.erase(column.id);
-      graph_.AddDependency(graph_.GetVariables(left_columns), guard);
+      graph_.AddDependency(graph_.GetVariables(left_columns), {guard.front()});
     }
     if (join.type != JoinType::kFull) {
       AddEqualities(graph_, join.condition,
