@@ -131,16 +131,6 @@ SecretValue MakeArithmeticValue(ValueId arithmetic, const SqlType& type, const R
   return {.type = type, .bounds = {.is_nullable = false, .range = range}, .arithmetic = arithmetic};
 }
 
-SecretValue MakeNullUnless(ProgramBuilder& builder, Shape shape, const SecretValue& value,
-                           const Condition& condition) {
-  if (condition.IsTrue()) return value;
-  if (condition.is_false || value.not_null.is_false) return MakeConstantValue({}, value.type);
-  SecretValue result = value.constant ? RowOperations(builder, shape).Reencode(value, value.bounds) : value;
-  result.not_null = Conjoin(result.not_null, condition);
-  result.bounds.is_nullable = true;
-  return result;
-}
-
 size_t CountRows(const std::vector<Block>& blocks) {
   size_t row_count = 0;
   for (const Block& block : blocks) row_count += block.shape.GetTotalRowCount();

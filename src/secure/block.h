@@ -27,9 +27,6 @@ SecretValue MakePublicValue(ProgramBuilder& builder, Shape shape, const SqlType&
                             const std::vector<SqlValue>& values);
 // An exact value in arithmetic form that is never NULL.
 SecretValue MakeArithmeticValue(ValueId arithmetic, const SqlType& type, const Range& range);
-// `value` where `condition` holds, and NULL elsewhere. Sends nothing.
-SecretValue MakeNullUnless(ProgramBuilder& builder, Shape shape, const SecretValue& value,
-                           const Condition& condition);
 
 size_t CountRows(const std::vector<Block>& blocks);
 // True if `column` is a constant in each of `blocks`, not necessarily the same.

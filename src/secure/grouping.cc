@@ -66,7 +66,7 @@ SecretValue Grouping::ScanGroups(const SecretValue& sorted, const Combiner& comb
   for (int64_t distance = 1; static_cast<size_t>(distance) < max_group_size_; distance *= 2) {
     const auto shift = [&](ValueId value) { return ShiftRows(*builder_, value, -distance); };
     const SecretValue earlier = MapValue(*builder_, shape, result, shift);
-    result = combine(shape, MakeNullUnless(*builder_, shape, earlier, {.terms = {reaches_back}}), result);
+    result = combine(shape, rows.Restrict(earlier, {.terms = {reaches_back}}), result);
     reaches_back = rows.GetBit({.terms = {reaches_back, shift(reaches_back)}});
   }
   return result;

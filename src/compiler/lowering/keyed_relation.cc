@@ -39,7 +39,7 @@ std::vector<ColumnId> MinimizeKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
 }
 
 PlanPtr SelectDistinct(const PlanPtr& plan) {
-  Aggregate aggregate;
+  Aggregate aggregate{.is_per_owner = true};
   for (const PlanColumn& column : plan->columns) aggregate.groups.push_back(MakeColumn(column));
   return MakeNode(std::move(aggregate), {plan}, plan->columns);
 }
@@ -66,17 +66,14 @@ PlanPtr ListUnfilteredKeys(const Federation& federation, const std::vector<KeyOr
 }
 
 PlanPtr AppendColumn(const PlanPtr& plan, const ExpressionPtr& expression) {
-  Project project;
   std::vector<PlanColumn> columns = plan->columns;
-  for (const PlanColumn& column : columns) project.expressions.push_back(MakeColumn(column));
-  project.expressions.push_back(expression);
   columns.push_back({GetUnusedColumnId(plan), expression->type});
-  return MakeNode(std::move(project), {plan}, std::move(columns));
+  return MakeProjection(plan, columns, {{columns.back().id, expression}});
 }
 
-// Appends a column that tells equal rows of one owner apart. An owner evaluates it on its own rows only.
+// Appends a column that tells equal rows of one owner apart.
 PlanPtr NumberDuplicates(const PlanPtr& plan) {
-  Window window{.calls = {{.call = {.function = "row_number"}}}};
+  Window window{.calls = {{.call = {.function = "row_number"}}}, .is_per_owner = true};
   std::vector<PlanColumn> columns = plan->columns;
   for (const PlanColumn& column : columns) window.partitions.push_back(MakeColumn(column));
   columns.push_back({GetUnusedColumnId(plan), kBigintType});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -18,10 +19,7 @@ void MapResultExpressions(ResultPlan& result, const ExpressionMapper& mapper) {
 
 // Moves the Project at the top of `result.rows` into the result's expressions.
 void AbsorbProjection(ResultPlan& result) {
-  Substitution definitions;
-  for (size_t index = 0; index < result.rows->columns.size(); ++index) {
-    definitions[result.rows->columns[index].id] = result.rows->GetIf<Project>()->expressions[index];
-  }
+  const Substitution definitions = GetDefinitions(result.rows);
   MapResultExpressions(result,
                        [&](const ExpressionPtr& expression) { return Substitute(expression, definitions); });
   result.rows = result.rows->inputs.front();
@@ -33,12 +31,8 @@ void PushExpressions(ResultPlan& result) {
   std::vector<PlanColumn> columns;
   ColumnId next_id = GetUnusedColumnId(result.rows);
   MapResultExpressions(result, [&](const ExpressionPtr& expression) {
-    const auto is_equal = [&](const ExpressionPtr& other) { return AreEqual(other, expression); };
-    const size_t index = std::ranges::find_if(project.expressions, is_equal) - project.expressions.begin();
-    if (index == columns.size()) {
-      project.expressions.push_back(expression);
-      columns.push_back({next_id++, expression->type});
-    }
+    const size_t index = FindOrAppend(project.expressions, expression);
+    if (index == columns.size()) columns.push_back({next_id++, expression->type});
     return MakeColumn(columns[index]);
   });
   result.rows = MakeNode(std::move(project), {result.rows}, std::move(columns));

@@ -146,8 +146,8 @@ class Aggregator {
                         .sum = [&](const std::vector<ValueId>& values) { return reducer.Sum(values); }};
     for (size_t index = 0; index < blocks.size(); ++index) {
       summation.input_shapes.push_back(blocks[index].shape);
-      Condition& condition = summation.input_conditions.emplace_back(blocks[index].is_valid);
-      for (const ValueId term : reducer.GetAppliedCondition(index).terms) condition.terms.erase(term);
+      summation.input_conditions.push_back(
+          GetMissingTerms(blocks[index].is_valid, reducer.GetAppliedCondition(index)));
     }
     if (drops_empty_groups) {
       result.is_valid =
@@ -158,9 +158,9 @@ class Aggregator {
       std::vector<SecretValue> values;
       values.reserve(blocks.size());
       for (const Block& block : blocks) {
-        values.push_back(MakeNullUnless(context_.GetBuilder(), block.shape,
-                                        block.columns.at(measure.column.id),
-                                        is_combining ? block.is_valid : Condition{}));
+        values.push_back(
+            context_.GetRows(block.shape)
+                .Restrict(block.columns.at(measure.column.id), is_combining ? block.is_valid : Condition{}));
       }
       result.columns[measure.column.id] =
           is_combining ? reducer.Combine(values, MakeCombiner(context_, measure))

@@ -33,14 +33,11 @@ Matches MatchCandidates(SecureContext& context, const ProbeBlock& block, const J
   std::vector<Block> matching;
   std::vector<Condition> conditions;
   for (Block candidate : block.candidates) {
-    Condition is_match = context.TestConjuncts(PairBlocks(block.probe, candidate), join.residuals);
+    const Condition is_match = context.TestConjuncts(PairBlocks(block.probe, candidate), join.residuals);
     if (is_match.is_false) continue;
     // Without the probe's own terms, the same candidate serves every probe block of a space.
-    for (const ValueId term : block.probe.is_valid.terms) {
-      if (!candidate.is_valid.terms.contains(term)) is_match.terms.erase(term);
-    }
-    candidate.is_valid = is_match;
-    conditions.push_back(is_match);
+    candidate.is_valid = Conjoin(candidate.is_valid, GetMissingTerms(is_match, block.probe.is_valid));
+    conditions.push_back(candidate.is_valid);
     matching.push_back(std::move(candidate));
   }
   Matches matches{.has_match = context.GetRows(block.probe.shape).Disjoin(conditions)};
@@ -101,8 +98,7 @@ std::vector<Block> BuildOutput(const SecureContext& context, JoinType type, cons
         return std::move(matches.pairs);
       }
       for (const auto& [column, value] : matches.only_match->columns) {
-        probe.columns[column] =
-            MakeNullUnless(context.GetBuilder(), probe.shape, value, matches.only_match->is_valid);
+        probe.columns[column] = context.GetRows(probe.shape).Restrict(value, matches.only_match->is_valid);
       }
       return {probe};
     case JoinType::kFull:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "plan/expression_traits.h"
 #include "secure/operators/join_condition.h"
 #include "secure/operators/reducers.h"
 #include "secure/operators/row_operators.h"
@@ -16,21 +17,8 @@ constexpr size_t kMaxBroadcastRows = 32;
 // The most slots into which the secret values of the build side are split.
 constexpr size_t kMaxSplitSlots = 64;
 
-// The column of which `expression` is a one-to-one function.
-std::optional<ColumnId> FindInjectiveSource(const ExpressionPtr& expression) {
-  if (expression->kind == ExpressionKind::kColumn) return expression->column;
-  if (expression->kind != ExpressionKind::kCast || !expression->function.empty()) return std::nullopt;
-  const auto is_number = [](const SqlType& type) {
-    return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
-  };
-  const ExpressionPtr& argument = expression->arguments.front();
-  const bool is_lossless = is_number(expression->type) && is_number(argument->type) &&
-                           expression->type.scale >= argument->type.scale;
-  return is_lossless ? FindInjectiveSource(argument) : std::nullopt;
-}
-
 bool IsColumnIn(const ExpressionPtr& expression, const ColumnSet& columns) {
-  return expression->kind == ExpressionKind::kColumn && columns.contains(expression->column);
+  return IsColumn(expression) && columns.contains(expression->column);
 }
 
 // Moves the one valid row per key of `slot` to the space `space`.
@@ -144,24 +132,24 @@ std::optional<std::vector<JoinMethod::KeyPair>> JoinMethod::FindIndexKey() const
   return key;
 }
 
+ColumnSet JoinMethod::GetBuildColumns(const std::vector<KeyPair>& key) {
+  std::vector<ExpressionPtr> expressions;
+  std::ranges::transform(key, std::back_inserter(expressions), &KeyPair::build);
+  return GetPlainColumns(expressions);
+}
+
 bool JoinMethod::IsBuildUnique(const std::vector<KeyPair>& key,
                                const std::vector<ColumnId>& extra_columns) const {
-  ColumnSet columns(extra_columns.begin(), extra_columns.end());
-  for (const KeyPair& pair : key) {
-    if (const std::optional<ColumnId> column = FindInjectiveSource(pair.build)) columns.insert(*column);
-  }
+  ColumnSet columns = GetBuildColumns(key);
+  columns.insert(extra_columns.begin(), extra_columns.end());
   return context_.GetAnalyzer().IsUnique(build_plan_, columns);
 }
 
 // A block of a local relation holds rows of one owner only.
 bool JoinMethod::IsBuildUniquePerOwner() const {
   PlanAnalyzer& analyzer = context_.GetAnalyzer();
-  if (analyzer.GetProperties(build_plan_).placement != Placement::kLocal) return false;
-  ColumnSet columns;
-  for (const KeyPair& pair : equalities_) {
-    if (const std::optional<ColumnId> column = FindInjectiveSource(pair.build)) columns.insert(*column);
-  }
-  return analyzer.IsUniquePerOwner(build_plan_, columns);
+  return analyzer.GetProperties(build_plan_).placement == Placement::kLocal &&
+         analyzer.IsUniquePerOwner(build_plan_, GetBuildColumns(equalities_));
 }
 
 std::optional<std::vector<JoinMethod::Slot>> JoinMethod::FormSlots(const std::vector<Block>& blocks,

@@ -54,6 +54,7 @@ class JoinMethod {
   };
 
   std::optional<std::vector<KeyPair>> FindIndexKey() const;
+  static ColumnSet GetBuildColumns(const std::vector<KeyPair>& key);
   bool IsBuildUnique(const std::vector<KeyPair>& key, const std::vector<ColumnId>& extra_columns) const;
   std::optional<std::vector<Slot>> FormSlots(const std::vector<Block>& blocks,
                                              const std::vector<KeyPair>& key, bool is_unique_per_block) const;

@@ -52,7 +52,7 @@ SecretValue EvaluateContribution(SecureContext& context, const Block& block, con
       value = measure.kind == MeasureKind::kCombining ? KeepBits(rows, argument) : argument;
     }
   }
-  return MakeNullUnless(context.GetBuilder(), block.shape, value, counts);
+  return rows.Restrict(value, counts);
 }
 
 Combiner MakeCombiner(SecureContext& context, const Measure& measure) {
@@ -126,8 +126,7 @@ SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
       (has_rows && std::ranges::all_of(not_nulls, &Condition::IsTrue))) {
     return result;
   }
-  return MakeNullUnless(context.GetBuilder(), summation.output_shape, result,
-                        summation.TestAny(context, not_nulls));
+  return context.GetRows(summation.output_shape).Restrict(result, summation.TestAny(context, not_nulls));
 }
 
 }  // namespace tercet

@@ -104,8 +104,7 @@ class DenseReducer final : public Reducer {
   static Condition FindKeyCondition(const Block& block, const std::vector<ColumnId>& columns) {
     Condition condition;
     for (const ColumnId column : columns) {
-      std::ranges::set_intersection(block.columns.at(column).zero_unless.terms, block.is_valid.terms,
-                                    std::inserter(condition.terms, condition.terms.end()));
+      condition = Conjoin(condition, GetCommonTerms(block.columns.at(column).zero_unless, block.is_valid));
     }
     return condition;
   }

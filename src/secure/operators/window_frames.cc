@@ -90,7 +90,7 @@ Condition WindowFrames::HasRowAt(int64_t offset) const {
 SecretValue WindowFrames::ShiftValue(const SecretValue& value, int64_t offset) const {
   const SecretValue shifted =
       MapValue(builder_, GetShape(), value, [&](ValueId rows) { return ShiftRows(builder_, rows, offset); });
-  return MakeNullUnless(builder_, GetShape(), shifted, HasRowAt(offset));
+  return context_.GetRows(GetShape()).Restrict(shifted, HasRowAt(offset));
 }
 
 SecretValue WindowFrames::GetFirstValue(const SecretValue& value, const WindowFrame& frame) const {
@@ -103,7 +103,7 @@ SecretValue WindowFrames::GetFirstValue(const SecretValue& value, const WindowFr
     first = *frame.start >= 0 ? shifted
                               : context_.GetRows(GetShape()).Select(HasRowAt(*frame.start), shifted, first);
   }
-  return MakeNullUnless(builder_, GetShape(), first, HasRowAt(std::min<int64_t>(frame.end.value_or(0), 0)));
+  return context_.GetRows(GetShape()).Restrict(first, HasRowAt(std::min<int64_t>(frame.end.value_or(0), 0)));
 }
 
 SecretValue WindowFrames::GetLastValue(const SecretValue& value, const WindowFrame& frame) const {
@@ -116,7 +116,7 @@ SecretValue WindowFrames::GetLastValue(const SecretValue& value, const WindowFra
     last =
         *frame.end <= 0 ? shifted : context_.GetRows(GetShape()).Select(HasRowAt(*frame.end), shifted, last);
   }
-  return MakeNullUnless(builder_, GetShape(), last, HasRowAt(std::max<int64_t>(frame.start.value_or(0), 0)));
+  return context_.GetRows(GetShape()).Restrict(last, HasRowAt(std::max<int64_t>(frame.start.value_or(0), 0)));
 }
 
 // Combines each row with the `row_count` - 1 rows after it in its partition, in O(log row_count) steps.

@@ -1,0 +1,82 @@
+#include "secure/grouping.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "tests/mpc/support/three_party_harness.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kKeyWidth = 5;
+constexpr size_t kValueWidth = 20;
+
+// Seeded keys with duplicates and values, grouped by an oblivious sort. The parameter is the row count.
+class GroupingTest : public testing::TestWithParam<size_t> {
+ protected:
+  GroupingTest()
+      : key_(builder_.AddInput(0, std::nullopt, ShareKind::kBoolean, {1, GetParam()}, kKeyWidth)),
+        bits_(builder_.AddInput(1, std::nullopt, ShareKind::kBoolean, {1, GetParam()}, kValueWidth)),
+        grouping_(Grouping::SortByKey(builder_, key_)) {
+    std::mt19937 random(GetParam());
+    for (size_t row = 0; row < GetParam(); ++row) {
+      keys_.emplace_back(random() % 20);
+      values_.emplace_back(random() % 1000);
+      sums_[keys_.back()] += values_.back();
+    }
+  }
+
+  std::vector<BigInt> Open(ValueId value) {
+    if (builder_.GetKind(value) == ShareKind::kArithmetic) {
+      value = RowOperations(builder_, {1, GetParam()})
+                  .GetBits(MakeArithmeticValue(value, kBigintType, {0, (1 << kValueWidth) - 1}));
+    }
+    const InputProvider provide = [&](size_t input_id, size_t /*partition*/, const Operation& input) {
+      return MakeColumn(input_id == 0 ? keys_ : values_, input.bit_width);
+    };
+    return GetColumnValues(RunProgram(builder_.Finish({value}), provide).outputs.front());
+  }
+
+  ValueId SumValues() { return grouping_.SumGroups(grouping_.Sort(builder_.AddArithmetic(bits_, false))); }
+
+  ProgramBuilder builder_;
+  ValueId key_;
+  ValueId bits_;
+  Grouping grouping_;
+  std::vector<BigInt> keys_;
+  std::vector<BigInt> values_;
+  std::map<BigInt, BigInt> sums_;
+};
+
+TEST_P(GroupingTest, SumsEachGroupInKeyOrder) {
+  const std::vector<BigInt> keys = Open(grouping_.TakeLast(grouping_.Sort(key_)));
+  const std::vector<BigInt> sums = Open(SumValues());
+  const std::vector<BigInt> is_group = Open(*grouping_.IsGroup().terms.begin());
+  size_t row = 0;
+  for (const auto& [key, sum] : sums_) {
+    EXPECT_EQ(keys[row], key);
+    EXPECT_EQ(sums[row], sum);
+    ++row;
+  }
+  for (row = 0; row < GetParam(); ++row) EXPECT_EQ(is_group[row], row < sums_.size() ? 1 : 0);
+}
+
+TEST_P(GroupingTest, SpreadsEachGroupsValueToItsRows) {
+  const ValueId masked = builder_.AddMask(*grouping_.IsGroup().terms.begin(), SumValues());
+  const std::vector<BigInt> spread = Open(grouping_.Unsort(grouping_.SpreadGroups(masked)));
+  for (size_t row = 0; row < GetParam(); ++row) EXPECT_EQ(spread[row], sums_.at(keys_[row]));
+}
+
+TEST_P(GroupingTest, CompactionKeepsTheOrderOfBothClasses) {
+  const ValueId is_odd = RowOperations(builder_, {1, GetParam()}).SliceBits(bits_, 0, 1);
+  std::vector<BigInt> expected = values_;
+  std::ranges::stable_partition(expected, [](const BigInt& value) { return value % 2 == 1; });
+  EXPECT_EQ(Open(builder_.AddPermute(BuildCompaction(builder_, is_odd), bits_)), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(RowCounts, GroupingTest, testing::Values(1, 2, 65, 700));
+
+}  // namespace
+}  // namespace tercet
