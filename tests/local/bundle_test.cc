@@ -1,0 +1,29 @@
+#include "local/bundle.h"
+
+#include <gtest/gtest.h>
+
+#include "common/error.h"
+#include "common/files.h"
+
+namespace tercet {
+namespace {
+
+TEST(BundleTest, DetectsEveryChangedByteAndTruncation) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "bundle";
+  const Bundle bundle = {{"b", "second"}, {"b", "first"}, {"a", ""}};
+  WriteBundle(path, bundle);
+  ASSERT_EQ(ReadBundle(path), bundle);
+  const std::string bytes = ReadFile(path);
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    std::string changed = bytes;
+    changed[i] ^= 1;
+    for (const std::string& content : {changed, bytes.substr(0, i)}) {
+      GetSystemFileSystem().OpenForWriting(path, WriteMode::kTruncate)->Append(content);
+      EXPECT_THROW(ReadBundle(path), EnvironmentError) << "offset " << i;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,202 @@
+#include "local/query/query_job.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "local/job_runner.h"
+#include "tests/local/support/relation_fixture.h"
+
+namespace tercet {
+namespace {
+
+using ::testing::Each;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+// The first column of each is unique.
+const std::vector<std::string> kQueries = {
+    // Aggregations that share scans.
+    "SELECT customer, count(*), sum(amount), min(days), max(code) FROM loans GROUP BY 1",
+    "SELECT customer, sum(amount), count(amount) FROM loans WHERE days > 190 GROUP BY 1",
+    "SELECT customer, count(*) FILTER (days > 150), sum(weight) FILTER (currency = 'USD') FROM loans GROUP BY 1",
+    "SELECT customer, sum(amount * rate) FROM loans JOIN rates USING (currency) GROUP BY 1",
+    "SELECT customer, bool_and(days > 5) FROM rates r JOIN loans l ON l.currency = r.currency AND rate < 1 GROUP BY 1",
+    "SELECT currency, sum(CASE WHEN days > 90 THEN amount ELSE 0 END) FROM loans GROUP BY 1",
+    "SELECT 1, count(*), sum(amount), min(customer) FROM loans WHERE days > 1000",
+    "SELECT 1, count(*), sum(amount) FROM loans",
+    "SELECT loan, sum(units), count(*) FROM payments GROUP BY 1",
+    "SELECT loan, max(units) FROM payments WHERE units % 2 = 0 GROUP BY 1",
+    // Unions, and a table that the owner lacks.
+    "SELECT customer, sum(amount * rate) FROM (SELECT customer, currency, amount FROM loans UNION ALL SELECT customer, currency, amount FROM trades) JOIN rates USING (currency) GROUP BY 1",
+    "SELECT customer FROM loans UNION SELECT customer FROM trades UNION SELECT customer FROM register",
+    "SELECT id FROM loans WHERE days < 9 UNION ALL SELECT -1 - id FROM trades UNION ALL SELECT -9999",
+    "SELECT 1, count(*) FROM register",
+    // Aggregations that do not decompose, and nested ones.
+    "SELECT customer, count(DISTINCT currency), quantile_disc(amount, 0.5) FROM loans GROUP BY 1",
+    "SELECT days, count(DISTINCT customer) FROM loans GROUP BY 1",
+    "SELECT 1, quantile_disc(amount, 0.25) FROM loans",
+    "SELECT n, count(*), max(s) FROM (SELECT customer, count(*) AS n, sum(amount) AS s FROM loans GROUP BY 1) GROUP BY 1",
+    // Joins.
+    "SELECT l.customer, count(*), sum(t.amount) FROM loans l JOIN trades t USING (customer) GROUP BY 1",
+    "SELECT l.id, count(p.units), sum(p.units) FROM loans l LEFT JOIN payments p ON p.loan = l.id GROUP BY 1",
+    "SELECT l.customer IS NULL, count(*), count(t.id) FROM loans l FULL JOIN trades t ON l.customer = t.customer GROUP BY 1",
+    "SELECT t.id, count(l.id) FROM trades t LEFT JOIN loans l ON l.id + 1 = t.id * 3 AND l.days > 50 GROUP BY 1",
+    "SELECT id FROM loans WHERE customer IN (SELECT customer FROM trades WHERE amount > 2000)",
+    "SELECT id FROM trades t WHERE NOT EXISTS (FROM loans l WHERE l.customer IS NOT DISTINCT FROM t.customer)",
+    "SELECT id, EXISTS (FROM payments WHERE loan = id) FROM trades",
+    "SELECT customer, s - total FROM (SELECT customer, sum(amount) AS s FROM loans GROUP BY 1), capital",
+    "SELECT id FROM trades WHERE amount > (SELECT max(amount) FROM loans) + 2000",
+    "SELECT r.currency, count(t.id) FROM rates r LEFT JOIN trades t USING (currency) GROUP BY 1",
+    "SELECT r.currency, count(t.id) FROM rates r FULL JOIN trades t USING (currency) GROUP BY 1",
+    "SELECT customer, a, b FROM (SELECT customer, count(*) AS a FROM loans GROUP BY 1) FULL JOIN (SELECT customer, count(*) AS b FROM trades WHERE customer IS NOT NULL GROUP BY 1) USING (customer)",
+    "SELECT id, sector FROM trades LEFT JOIN register USING (customer)",
+    "SELECT 1, count(*) FROM (FROM loans WHERE days = 1) l JOIN (FROM trades WHERE id < 300) t ON l.amount < t.amount",
+    // Windows and limits.
+    "SELECT id, rank() OVER (PARTITION BY customer ORDER BY days) FROM loans",
+    "SELECT id, sum(amount) OVER (PARTITION BY days % 7 ORDER BY id) FROM loans",
+    "SELECT id, row_number() OVER (ORDER BY amount DESC, id) FROM trades",
+    "SELECT id, amount FROM loans ORDER BY amount DESC, id LIMIT 20 OFFSET 5",
+    "SELECT id FROM trades ORDER BY id OFFSET 4490",
+};
+
+constexpr uint64_t GetErrorBit(ErrorClass error_class) { return uint64_t{1} << static_cast<int>(error_class); }
+
+// Building the snapshots takes longer than most tests.
+RelationFixture& GetSharedFixture() {
+  static RelationFixture fixture;
+  return fixture;
+}
+
+void ExpectReferenceRows(const RelationBatch& batch, size_t query, const std::string& sql) {
+  std::vector<SqlRow> actual = batch.GetRows(query);
+  std::vector<SqlRow> expected = GetSharedFixture().GetReference().QueryRows(sql).rows;
+  std::ranges::sort(actual);
+  std::ranges::sort(expected);
+  EXPECT_EQ(batch.GetErrorWord(query), 0) << sql;
+  EXPECT_TRUE(actual == expected) << actual.size() << " rows, expected " << expected.size() << ": " << sql;
+}
+
+class QueryJobOptionsTest : public ::testing::TestWithParam<QueryJobOptions> {
+ protected:
+  RelationBatch batch_{GetSharedFixture()};
+};
+
+TEST_P(QueryJobOptionsTest, MatchesDuckDb) {
+  for (const std::string& sql : kQueries) batch_.AddQuery(sql);
+  batch_.Run(GetParam());
+  for (size_t i = 0; i < kQueries.size(); ++i) ExpectReferenceRows(batch_, i, kQueries[i]);
+}
+
+TEST_P(QueryJobOptionsTest, FailsOnlyTheRelationsThatCauseAnError) {
+  const std::vector<std::string> failing = {
+      "SELECT customer, sum(code::INTEGER) FROM loans GROUP BY 1",
+      "SELECT customer, count(*) FROM loans WHERE code::INTEGER > 3 GROUP BY 1",
+      "SELECT customer, sum((1::HUGEINT << 126) + days) FROM loans GROUP BY 1",
+      "SELECT customer, count(*) FROM loans JOIN payments ON code::BIGINT = loan GROUP BY 1",
+      "SELECT customer, (count(*) * 50)::TINYINT FROM loans GROUP BY 1"};
+  const std::vector<std::string> valid = {
+      "SELECT customer, sum(days) FROM loans GROUP BY 1",
+      "SELECT customer, sum(code::INTEGER) FROM loans WHERE code <> 'x' GROUP BY 1",
+      "SELECT customer, sum((1::HUGEINT << 126) + days) FROM loans WHERE id = 5 GROUP BY 1"};
+  for (const std::string& sql : valid) batch_.AddQuery(sql, 1, "SELECT customer FROM loans");
+  for (const std::string& sql : failing) batch_.AddQuery(sql, 1, "SELECT customer FROM loans");
+  batch_.Run(GetParam());
+  for (size_t i = 0; i < valid.size(); ++i) ExpectReferenceRows(batch_, i, valid[i]);
+  for (size_t i = 0; i < failing.size(); ++i) {
+    EXPECT_EQ(batch_.GetErrorWord(valid.size() + i), GetErrorBit(ErrorClass::kOutOfRange)) << failing[i];
+    EXPECT_THAT(batch_.GetRows(valid.size() + i), IsEmpty()) << failing[i];
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllOptions, QueryJobOptionsTest,
+                         ::testing::Values(QueryJobOptions{.worker_count = 1}, QueryJobOptions{.worker_count = 4},
+                                           QueryJobOptions{.worker_count = 4, .use_clustering = false},
+                                           QueryJobOptions{.worker_count = 2, .share_scans = false}));
+
+class QueryJobTest : public ::testing::Test {
+ protected:
+  const SegmentStore& store_ = GetSharedFixture().GetFederation().GetStore();
+  RelationBatch batch_{GetSharedFixture()};
+  TemporaryDirectory directory_;
+};
+
+TEST_F(QueryJobTest, OrdersRowsByKeyAndDropsUnlistedKeys) {
+  const std::string sql = "SELECT currency, days, count(*) FROM loans GROUP BY ALL";
+  batch_.AddQuery(sql, 2, "SELECT currency, days FROM loans WHERE days > 20", {1, 1024});
+  batch_.Run({.worker_count = 4});
+  EXPECT_EQ(batch_.GetRows(0), GetSharedFixture().GetReference().QueryRows(sql + " HAVING days > 20 ORDER BY ALL NULLS FIRST").rows);
+}
+
+TEST_F(QueryJobTest, PivotsBySelector) {
+  batch_.AddQuery("SELECT customer, currency, sum(amount) FROM loans GROUP BY ALL");
+  const ExpressionPtr currency = MakeColumn(batch_.GetPlan().relations[0].plan->columns[1]);
+  for (InputSource& source : batch_.GetPlan().inputs) {
+    if (auto* input = std::get_if<ColumnInput>(&source)) input->selector = MakePredicate("=", {currency, MakeConstant("JPY", kVarcharType)});
+  }
+  batch_.Run({});
+  ExpectReferenceRows(batch_, 0, "SELECT customer, currency, sum(amount) FROM loans WHERE currency = 'JPY' GROUP BY ALL");
+}
+
+TEST_F(QueryJobTest, ReportsExceededBoundsAndCapacities) {
+  batch_.AddQuery("SELECT id, repeat('x', if(id = 77, 25, 24)) FROM trades");
+  batch_.AddQuery("SELECT id FROM trades", 1, "", {1, 4499});
+  batch_.AddQuery("SELECT id FROM trades", 1, "", {1, 4500});
+  batch_.Run({});
+  EXPECT_EQ(batch_.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
+  EXPECT_EQ(batch_.GetErrorWord(1), GetErrorBit(ErrorClass::kPartitionOverflow));
+  EXPECT_THAT((std::vector{batch_.GetRows(0), batch_.GetRows(1)}), Each(IsEmpty()));
+  ExpectReferenceRows(batch_, 2, "SELECT id FROM trades");
+}
+
+TEST_F(QueryJobTest, ReportsAValueThatItsDomainNoLongerContains) {
+  RelationFixture fixture;
+  RelationBatch batch(fixture);
+  batch.AddQuery("SELECT currency, count(*) FROM loans GROUP BY 1");
+  batch.AddQuery("SELECT days, count(*) FROM loans GROUP BY 1");
+  fixture.GetFederation().AddQuery("rates", "a", "VALUES ('EUR', 1), ('USD', 1), ('JPY', 1), ('CHF', 1)");
+  batch.Run({});
+  EXPECT_EQ(batch.GetErrorWord(0), 0);
+  fixture.GetFederation().AddQuery("rates", "a", "VALUES ('EUR', 1), ('USD', 1)");
+  batch.Run({});
+  EXPECT_EQ(batch.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
+  EXPECT_EQ(batch.GetErrorWord(1), 0);
+}
+
+TEST_F(QueryJobTest, NeedsNoExchangeForAggregationsByTheClusteringKey) {
+  for (size_t i = 0; i < 5; ++i) batch_.AddQuery(kQueries[i], 1, "SELECT customer FROM loans");
+  // 4 tasks that scan, and 3 that assemble.
+  EXPECT_THAT(batch_.MakeJob({.worker_count = 4}).GetTasks(), SizeIs(7));
+  EXPECT_THAT(batch_.MakeJob({.worker_count = 4, .use_clustering = false}).GetTasks(), SizeIs(11));
+}
+
+TEST_F(QueryJobTest, WritesEqualFilesInEveryAttempt) {
+  for (const size_t i : {0, 2, 10, 19, 33}) batch_.AddQuery(kQueries[i]);
+  const QueryJob job = batch_.MakeJob({.worker_count = 4});
+  RunJob(job, &store_, directory_.GetPath() / "first", 4);
+  RunJob(batch_.MakeJob({.worker_count = 4}), &store_, directory_.GetPath() / "second", 2);
+  for (size_t task = 0; task < job.GetTasks().size(); ++task) {
+    for (size_t output = 0; output < job.GetTasks()[task].output_count; ++output) {
+      EXPECT_TRUE(ReadFile(GetJobOutputPath(directory_.GetPath() / "first", {task, output})) ==
+                  ReadFile(GetJobOutputPath(directory_.GetPath() / "second", {task, output})));
+    }
+  }
+}
+
+TEST_F(QueryJobTest, FailsATaskOnCancellationOrAWrongSegment) {
+  batch_.AddQuery(kQueries[0]);
+  const QueryJob job = batch_.MakeJob({});
+  const auto get_files = [&](size_t task) {
+    return LocalTaskFiles{.segments = {store_.GetSegmentPath(job.GetTasks()[task].segments.at(0))}, .output_directory = directory_.GetPath()};
+  };
+  std::stop_source stop_source;
+  EXPECT_NO_THROW(job.RunTask(0, get_files(0), stop_source.get_token()));
+  EXPECT_THROW(job.RunTask(0, get_files(1), stop_source.get_token()), EnvironmentError);
+  stop_source.request_stop();
+  EXPECT_THROW(job.RunTask(0, get_files(0), stop_source.get_token()), EnvironmentError);
+}
+
+}  // namespace
+}  // namespace tercet

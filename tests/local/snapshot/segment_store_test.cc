@@ -1,0 +1,48 @@
+#include "local/snapshot/segment_store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class SegmentStoreTest : public ::testing::Test {
+ protected:
+  SegmentStoreTest() { WriteFileAtomically(file_, "content"); }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path file_ = directory_.GetPath() / "file";
+  std::string id_ = ComputeSha256Hex("content");
+  SegmentStore store_{directory_.GetPath() / "segments"};
+};
+
+TEST_F(SegmentStoreTest, AddsListsAndRemovesASegment) {
+  store_.AddSegment(id_, file_);
+  EXPECT_THAT(store_.ListSegments(), ElementsAre(id_));
+  EXPECT_EQ(ReadFile(store_.GetSegmentPath(id_)), "content");
+  store_.RemoveSegment(id_);
+  EXPECT_FALSE(store_.HasSegment(id_));
+  EXPECT_FALSE(store_.VerifySegment(id_));
+}
+
+TEST_F(SegmentStoreTest, RefusesAWrongChecksumAndAMalformedId) {
+  EXPECT_THROW(store_.AddSegment(ComputeSha256Hex("other"), file_), EnvironmentError);
+  EXPECT_THROW(store_.GetSegmentPath("../file"), EnvironmentError);
+  EXPECT_THAT(store_.ListSegments(), IsEmpty());
+}
+
+TEST_F(SegmentStoreTest, DetectsAndReplacesACorruptSegment) {
+  WriteFileAtomically(store_.GetSegmentPath(id_), "corrupt");
+  EXPECT_FALSE(store_.VerifySegment(id_));
+  store_.AddSegment(id_, file_);
+  EXPECT_TRUE(store_.VerifySegment(id_));
+}
+
+}  // namespace
+}  // namespace tercet
