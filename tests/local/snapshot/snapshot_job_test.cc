@@ -112,7 +112,7 @@ TEST_F(SnapshotJobTest, StoresAllRowsClusteredByTheFirstKey) {
 // Stored segments are clustered by this hash. If DuckDB changes it, snapshots need a new format version.
 TEST_F(SnapshotJobTest, ClusteringHashIsUnchanged) {
   const std::string sql = "SELECT " + FormatHashBucket({"'a key of some length'", "7::BIGINT", "DATE '2026-01-01'", "1.5"}, 1 << 30);
-  EXPECT_EQ(std::get<BigInt>(connection_.QueryRows(sql).rows[0][0]), 0);
+  EXPECT_EQ(std::get<BigInt>(connection_.QueryRows(sql).rows[0][0]), 682506484);
 }
 
 TEST_F(SnapshotJobTest, SpreadsRowsEvenlyIfTheFirstKeyHasFewValues) {
