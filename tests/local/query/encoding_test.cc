@@ -36,7 +36,8 @@ void ExpectReferenceEncoding(const std::string& list_sql, const ValueBounds& bou
     if (!expected) continue;
     BigInt actual;
     mpz_import(actual.get_mpz_t(), bytes.size(), -1, 1, 0, 0, bytes.data());
-    if (encoder.IsSigned() && GetBitLength(actual) == 8 * bytes.size()) actual -= GetPowerOfTwo(8 * bytes.size());
+    if (encoder.IsSigned() && GetBitLength(actual) == 8 * bytes.size())
+      actual -= GetPowerOfTwo(8 * bytes.size());
     EXPECT_EQ(actual, *expected);
   }
 }
@@ -48,7 +49,8 @@ TEST(KeyEncodingTest, OrdersDistinctKeysAsSqlDoes) {
       "[NULL, 0::UHUGEINT, (1.5 * 2 ** 127)::UHUGEINT]",
       "[NULL, '-inf'::DOUBLE, -1.5, 0, 1e-300, 'inf'::DOUBLE, 'nan'::DOUBLE]"};
   for (const std::string& list : lists) {
-    const auto keys = EncodeKeys(std::format("FROM unnest({0}) AS l(x), unnest({0}) AS r(y) ORDER BY ALL NULLS FIRST", list), 2);
+    const auto keys = EncodeKeys(
+        std::format("FROM unnest({0}) AS l(x), unnest({0}) AS r(y) ORDER BY ALL NULLS FIRST", list), 2);
     EXPECT_EQ(std::ranges::adjacent_find(keys, std::greater_equal()), keys.end()) << list;
   }
 }
@@ -81,10 +83,12 @@ TEST(ValueEncoderTest, MatchesEncodeValue) {
   ExpectReferenceEncoding("[DATE '1960-01-01', DATE '2026-01-01']", {.range = {-10'000, 30'000}});
   ExpectReferenceEncoding("[-1.5::DOUBLE, 0, 1e300]", {});
   for (const size_t max_length : {0, 1, 3, 4, 20, 300}) {
-    ExpectReferenceEncoding("['', 'a', 'é', 'abc', repeat('z', 20), repeat('y', 300)]", {.max_length = max_length});
+    ExpectReferenceEncoding("['', 'a', 'é', 'abc', repeat('z', 20), repeat('y', 300)]",
+                            {.max_length = max_length});
   }
   const std::vector<SqlValue> domain = {"a", "c", "é"};
-  ExpectReferenceEncoding("['', 'a', 'b', 'c', 'é', '𝄞']", {.domain = std::make_shared<std::vector<SqlValue>>(domain)});
+  ExpectReferenceEncoding("['', 'a', 'b', 'c', 'é', '𝄞']",
+                          {.domain = std::make_shared<std::vector<SqlValue>>(domain)});
 }
 
 }  // namespace

@@ -21,16 +21,19 @@ const std::vector<std::string> kQueries = {
     // Aggregations that share scans.
     "SELECT customer, count(*), sum(amount), min(days), max(code) FROM loans GROUP BY 1",
     "SELECT customer, sum(amount), count(amount) FROM loans WHERE days > 190 GROUP BY 1",
-    "SELECT customer, count(*) FILTER (days > 150), sum(weight) FILTER (currency = 'USD') FROM loans GROUP BY 1",
+    "SELECT customer, count(*) FILTER (days > 150), sum(weight) FILTER (currency = 'USD') FROM loans GROUP "
+    "BY 1",
     "SELECT customer, sum(amount * rate) FROM loans JOIN rates USING (currency) GROUP BY 1",
-    "SELECT customer, bool_and(days > 5) FROM rates r JOIN loans l ON l.currency = r.currency AND rate < 1 GROUP BY 1",
+    "SELECT customer, bool_and(days > 5) FROM rates r JOIN loans l ON l.currency = r.currency AND rate < 1 "
+    "GROUP BY 1",
     "SELECT currency, sum(CASE WHEN days > 90 THEN amount ELSE 0 END) FROM loans GROUP BY 1",
     "SELECT 1, count(*), sum(amount), min(customer) FROM loans WHERE days > 1000",
     "SELECT 1, count(*), sum(amount) FROM loans",
     "SELECT loan, sum(units), count(*) FROM payments GROUP BY 1",
     "SELECT loan, max(units) FROM payments WHERE units % 2 = 0 GROUP BY 1",
     // Unions, and a table that the owner lacks.
-    "SELECT customer, sum(amount * rate) FROM (SELECT customer, currency, amount FROM loans UNION ALL SELECT customer, currency, amount FROM trades) JOIN rates USING (currency) GROUP BY 1",
+    "SELECT customer, sum(amount * rate) FROM (SELECT customer, currency, amount FROM loans UNION ALL SELECT "
+    "customer, currency, amount FROM trades) JOIN rates USING (currency) GROUP BY 1",
     "SELECT customer FROM loans UNION SELECT customer FROM trades UNION SELECT customer FROM register",
     "SELECT id FROM loans WHERE days < 9 UNION ALL SELECT -1 - id FROM trades UNION ALL SELECT -9999",
     "SELECT 1, count(*) FROM register",
@@ -38,22 +41,28 @@ const std::vector<std::string> kQueries = {
     "SELECT customer, count(DISTINCT currency), quantile_disc(amount, 0.5) FROM loans GROUP BY 1",
     "SELECT days, count(DISTINCT customer) FROM loans GROUP BY 1",
     "SELECT 1, quantile_disc(amount, 0.25) FROM loans",
-    "SELECT n, count(*), max(s) FROM (SELECT customer, count(*) AS n, sum(amount) AS s FROM loans GROUP BY 1) GROUP BY 1",
+    "SELECT n, count(*), max(s) FROM (SELECT customer, count(*) AS n, sum(amount) AS s FROM loans GROUP BY "
+    "1) GROUP BY 1",
     // Joins.
     "SELECT l.customer, count(*), sum(t.amount) FROM loans l JOIN trades t USING (customer) GROUP BY 1",
     "SELECT l.id, count(p.units), sum(p.units) FROM loans l LEFT JOIN payments p ON p.loan = l.id GROUP BY 1",
-    "SELECT l.customer IS NULL, count(*), count(t.id) FROM loans l FULL JOIN trades t ON l.customer = t.customer GROUP BY 1",
-    "SELECT t.id, count(l.id) FROM trades t LEFT JOIN loans l ON l.id + 1 = t.id * 3 AND l.days > 50 GROUP BY 1",
+    "SELECT l.customer IS NULL, count(*), count(t.id) FROM loans l FULL JOIN trades t ON l.customer = "
+    "t.customer GROUP BY 1",
+    "SELECT t.id, count(l.id) FROM trades t LEFT JOIN loans l ON l.id + 1 = t.id * 3 AND l.days > 50 GROUP "
+    "BY 1",
     "SELECT id FROM loans WHERE customer IN (SELECT customer FROM trades WHERE amount > 2000)",
-    "SELECT id FROM trades t WHERE NOT EXISTS (FROM loans l WHERE l.customer IS NOT DISTINCT FROM t.customer)",
+    "SELECT id FROM trades t WHERE NOT EXISTS (FROM loans l WHERE l.customer IS NOT DISTINCT FROM "
+    "t.customer)",
     "SELECT id, EXISTS (FROM payments WHERE loan = id) FROM trades",
     "SELECT customer, s - total FROM (SELECT customer, sum(amount) AS s FROM loans GROUP BY 1), capital",
     "SELECT id FROM trades WHERE amount > (SELECT max(amount) FROM loans) + 2000",
     "SELECT r.currency, count(t.id) FROM rates r LEFT JOIN trades t USING (currency) GROUP BY 1",
     "SELECT r.currency, count(t.id) FROM rates r FULL JOIN trades t USING (currency) GROUP BY 1",
-    "SELECT customer, a, b FROM (SELECT customer, count(*) AS a FROM loans GROUP BY 1) FULL JOIN (SELECT customer, count(*) AS b FROM trades WHERE customer IS NOT NULL GROUP BY 1) USING (customer)",
+    "SELECT customer, a, b FROM (SELECT customer, count(*) AS a FROM loans GROUP BY 1) FULL JOIN (SELECT "
+    "customer, count(*) AS b FROM trades WHERE customer IS NOT NULL GROUP BY 1) USING (customer)",
     "SELECT id, sector FROM trades LEFT JOIN register USING (customer)",
-    "SELECT 1, count(*) FROM (FROM loans WHERE days = 1) l JOIN (FROM trades WHERE id < 300) t ON l.amount < t.amount",
+    "SELECT 1, count(*) FROM (FROM loans WHERE days = 1) l JOIN (FROM trades WHERE id < 300) t ON l.amount < "
+    "t.amount",
     // Windows and limits.
     "SELECT id, rank() OVER (PARTITION BY customer ORDER BY days) FROM loans",
     "SELECT id, sum(amount) OVER (PARTITION BY days % 7 ORDER BY id) FROM loans",
@@ -62,7 +71,9 @@ const std::vector<std::string> kQueries = {
     "SELECT id FROM trades ORDER BY id OFFSET 4490",
 };
 
-constexpr uint64_t GetErrorBit(ErrorClass error_class) { return uint64_t{1} << static_cast<int>(error_class); }
+constexpr uint64_t GetErrorBit(ErrorClass error_class) {
+  return uint64_t{1} << static_cast<int>(error_class);
+}
 
 // Building the snapshots takes longer than most tests.
 RelationFixture& GetSharedFixture() {
@@ -112,7 +123,8 @@ TEST_P(QueryJobOptionsTest, FailsOnlyTheRelationsThatCauseAnError) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AllOptions, QueryJobOptionsTest,
-                         ::testing::Values(QueryJobOptions{.worker_count = 1}, QueryJobOptions{.worker_count = 4},
+                         ::testing::Values(QueryJobOptions{.worker_count = 1},
+                                           QueryJobOptions{.worker_count = 4},
                                            QueryJobOptions{.worker_count = 4, .use_clustering = false},
                                            QueryJobOptions{.worker_count = 2, .share_scans = false}));
 
@@ -127,17 +139,21 @@ TEST_F(QueryJobTest, OrdersRowsByKeyAndDropsUnlistedKeys) {
   const std::string sql = "SELECT currency, days, count(*) FROM loans GROUP BY ALL";
   batch_.AddQuery(sql, 2, "SELECT currency, days FROM loans WHERE days > 20", {1, 1024});
   batch_.Run({.worker_count = 4});
-  EXPECT_EQ(batch_.GetRows(0), GetSharedFixture().GetReference().QueryRows(sql + " HAVING days > 20 ORDER BY ALL NULLS FIRST").rows);
+  EXPECT_EQ(
+      batch_.GetRows(0),
+      GetSharedFixture().GetReference().QueryRows(sql + " HAVING days > 20 ORDER BY ALL NULLS FIRST").rows);
 }
 
 TEST_F(QueryJobTest, PivotsBySelector) {
   batch_.AddQuery("SELECT customer, currency, sum(amount) FROM loans GROUP BY ALL");
   const ExpressionPtr currency = MakeColumn(batch_.GetPlan().relations[0].plan->columns[1]);
   for (InputSource& source : batch_.GetPlan().inputs) {
-    if (auto* input = std::get_if<ColumnInput>(&source)) input->selector = MakePredicate("=", {currency, MakeConstant("JPY", kVarcharType)});
+    if (auto* input = std::get_if<ColumnInput>(&source))
+      input->selector = MakePredicate("=", {currency, MakeConstant("JPY", kVarcharType)});
   }
   batch_.Run({});
-  ExpectReferenceRows(batch_, 0, "SELECT customer, currency, sum(amount) FROM loans WHERE currency = 'JPY' GROUP BY ALL");
+  ExpectReferenceRows(
+      batch_, 0, "SELECT customer, currency, sum(amount) FROM loans WHERE currency = 'JPY' GROUP BY ALL");
 }
 
 TEST_F(QueryJobTest, ReportsExceededBoundsAndCapacities) {
@@ -189,7 +205,8 @@ TEST_F(QueryJobTest, FailsATaskOnCancellationOrAWrongSegment) {
   batch_.AddQuery(kQueries[0]);
   const QueryJob job = batch_.MakeJob({});
   const auto get_files = [&](size_t task) {
-    return LocalTaskFiles{.segments = {store_.GetSegmentPath(job.GetTasks()[task].segments.at(0))}, .output_directory = directory_.GetPath()};
+    return LocalTaskFiles{.segments = {store_.GetSegmentPath(job.GetTasks()[task].segments.at(0))},
+                          .output_directory = directory_.GetPath()};
   };
   std::stop_source stop_source;
   EXPECT_NO_THROW(job.RunTask(0, get_files(0), stop_source.get_token()));

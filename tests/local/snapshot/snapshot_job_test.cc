@@ -30,7 +30,8 @@ Federation MakeLoanFederation() {
     CREATE TABLE rates (currency VARCHAR NOT NULL, base VARCHAR, rate DECIMAL(8,4));
     CREATE TABLE loans (bank SMALLINT NOT NULL, id BIGINT NOT NULL, customer VARCHAR, currency VARCHAR,
                         amount DECIMAL(12,2), opened DATE);
-  )", R"(
+  )",
+                        R"(
     [tables.rates]
     public = true
     unique = [["currency"]]
@@ -78,8 +79,10 @@ class SnapshotJobTest : public ::testing::Test {
   std::string FormatSegments(const std::vector<Segment>& segments) const {
     std::vector<std::filesystem::path> paths;
     paths.reserve(segments.size());
-    for (const Segment& segment : segments) paths.push_back(federation_.GetStore().GetSegmentPath(segment.id));
-    return FormatParquetSource(paths, GetSegmentColumns(federation_.GetCatalog().federation.tables.at("loans")));
+    for (const Segment& segment : segments)
+      paths.push_back(federation_.GetStore().GetSegmentPath(segment.id));
+    return FormatParquetSource(paths,
+                               GetSegmentColumns(federation_.GetCatalog().federation.tables.at("loans")));
   }
 
   void ExpectRows(const Snapshot& snapshot, const std::string& expected_query) {
@@ -99,24 +102,30 @@ class SnapshotJobTest : public ::testing::Test {
 };
 
 TEST_F(SnapshotJobTest, StoresAllRowsClusteredByTheFirstKey) {
-  const Snapshot snapshot = AddLoans({WriteParquet("0.parquet", SelectLoans(0, 6000)), WriteParquet("1.parquet", SelectLoans(6000, 9000))});
+  const Snapshot snapshot = AddLoans(
+      {WriteParquet("0.parquet", SelectLoans(0, 6000)), WriteParquet("1.parquet", SelectLoans(6000, 9000))});
   ExpectRows(snapshot, SelectLoans(0, 9000));
   ASSERT_THAT(snapshot.segments, SizeIs(kWorkerCount));
   EXPECT_THAT(snapshot.cluster_columns, ElementsAre(2));
   for (size_t i = 0; i < kWorkerCount; ++i) {
-    const std::string sql = std::format("SELECT DISTINCT {} FROM {}", FormatHashBucket({"customer"}, kWorkerCount), FormatSegments({snapshot.segments[i]}));
+    const std::string sql =
+        std::format("SELECT DISTINCT {} FROM {}", FormatHashBucket({"customer"}, kWorkerCount),
+                    FormatSegments({snapshot.segments[i]}));
     EXPECT_THAT(connection_.QueryRows(sql).rows, ElementsAre(SqlRow{BigInt(i)}));
   }
 }
 
 // Stored segments are clustered by this hash. If DuckDB changes it, snapshots need a new format version.
 TEST_F(SnapshotJobTest, ClusteringHashIsUnchanged) {
-  const std::string sql = "SELECT " + FormatHashBucket({"'a key of some length'", "7::BIGINT", "DATE '2026-01-01'", "1.5"}, 1 << 30);
+  const std::string sql =
+      "SELECT " +
+      FormatHashBucket({"'a key of some length'", "7::BIGINT", "DATE '2026-01-01'", "1.5"}, 1 << 30);
   EXPECT_EQ(std::get<BigInt>(connection_.QueryRows(sql).rows[0][0]), 682506484);
 }
 
 TEST_F(SnapshotJobTest, SpreadsRowsEvenlyIfTheFirstKeyHasFewValues) {
-  const Snapshot snapshot = AddLoans({WriteParquet("0.parquet", SelectLoans(0, 8000, "REPLACE ('x' AS customer)"))});
+  const Snapshot snapshot =
+      AddLoans({WriteParquet("0.parquet", SelectLoans(0, 8000, "REPLACE ('x' AS customer)"))});
   EXPECT_THAT(snapshot.cluster_columns, IsEmpty());
   for (const Segment& segment : snapshot.segments) EXPECT_EQ(segment.row_count, 2000);
   EXPECT_THAT(snapshot.manifest.key_bounds, ElementsAre(256, 256, 320));
@@ -135,25 +144,31 @@ TEST_F(SnapshotJobTest, RoundsTheManifest) {
 
 TEST_F(SnapshotJobTest, KeepsBoundsUntilTheyAreExceeded) {
   const Manifest previous = AddLoans({WriteParquet("0.parquet", SelectLoans(0, 5000))}).manifest;
-  const Manifest smaller = AddLoans({WriteParquet("1.parquet", SelectLoans(0, 5))}, {.previous = previous}).manifest;
+  const Manifest smaller =
+      AddLoans({WriteParquet("1.parquet", SelectLoans(0, 5))}, {.previous = previous}).manifest;
   EXPECT_EQ(smaller.row_bound, previous.row_bound);
   EXPECT_EQ(smaller.key_bounds, previous.key_bounds);
   EXPECT_FALSE(smaller.columns[2].has_few_values);
-  const ManifestFloors floors{.previous = previous, .pinned = Manifest{.row_bound = 1, .key_bounds = {50'000}}};
+  const ManifestFloors floors{.previous = previous,
+                              .pinned = Manifest{.row_bound = 1, .key_bounds = {50'000}}};
   const Manifest larger = AddLoans({WriteParquet("2.parquet", SelectLoans(0, 9000))}, floors).manifest;
   EXPECT_EQ(larger.row_bound, 9216);
   EXPECT_THAT(larger.key_bounds, ElementsAre(50'000, 2048, 320));
 }
 
 TEST_F(SnapshotJobTest, AcceptsAnOwnerWithoutRows) {
-  for (const Snapshot& snapshot : {AddLoans({}), AddLoans({WriteParquet("0.parquet", SelectLoans(0, 0))}), AddLoans({WriteText("0.csv", kCsvHeader)})}) {
+  for (const Snapshot& snapshot : {AddLoans({}), AddLoans({WriteParquet("0.parquet", SelectLoans(0, 0))}),
+                                   AddLoans({WriteText("0.csv", kCsvHeader)})}) {
     ExpectRows(snapshot, SelectLoans(0, 0));
     EXPECT_EQ(snapshot.manifest.row_bound, 256);
   }
 }
 
 TEST_F(SnapshotJobTest, AcceptsOtherColumnOrderLetterCaseAndNarrowerTypes) {
-  const std::string query = "SELECT opened AS OPENED, 'x' AS file_row_number, amount::DECIMAL(6,2) AS Amount, currency, customer, id::INTEGER AS id, bank::TINYINT AS bank FROM (" + SelectLoans(0, 10) + ")";
+  const std::string query =
+      "SELECT opened AS OPENED, 'x' AS file_row_number, amount::DECIMAL(6,2) AS Amount, currency, customer, "
+      "id::INTEGER AS id, bank::TINYINT AS bank FROM (" +
+      SelectLoans(0, 10) + ")";
   ExpectRows(AddLoans({WriteParquet("0.parquet", query)}), SelectLoans(0, 10));
 }
 
@@ -170,10 +185,12 @@ TEST_F(SnapshotJobTest, RefusesViolationsOfTheSchemaAndDeclarations) {
       {"REPLACE (id AS customer)", "column customer has type BIGINT"},
       {"REPLACE (nullif(id, 7) AS id)", "row 8, column id: the value NULL violates NOT NULL"},
       {"REPLACE (2::SMALLINT AS bank)", "row 1, column bank: the value 2"},
-      {"REPLACE (if(id = 9, 'XXX', currency) AS currency)", "row 10, column currency: the value XXX is outside"},
+      {"REPLACE (if(id = 9, 'XXX', currency) AS currency)",
+       "row 10, column currency: the value XXX is outside"},
       {"REPLACE (-amount AS amount)", "row 2, column amount: the value -0.25 is outside"},
       {"REPLACE (id % 9 AS id)", "the unique key (id) has the value (0) more than once"}};
-  for (const auto& [modifier, cause] : cases) ExpectRefusal({WriteParquet("0.parquet", SelectLoans(0, 10, modifier))}, cause);
+  for (const auto& [modifier, cause] : cases)
+    ExpectRefusal({WriteParquet("0.parquet", SelectLoans(0, 10, modifier))}, cause);
 }
 
 TEST_F(SnapshotJobTest, RefusesADuplicateKeyInAnotherFileAndSegment) {
@@ -186,15 +203,18 @@ TEST_F(SnapshotJobTest, RefusesUnreadableFiles) {
   std::string bytes = ReadFile(WriteParquet("0.parquet", SelectLoans(0, 5000)));
   ExpectRefusal({WriteText("truncated.parquet", bytes.substr(0, bytes.size() / 2))}, "truncated");
   ExpectRefusal({WriteText("empty.parquet", "")}, "truncated");
-  ExpectRefusal({WriteText("corrupt.parquet", bytes.replace(4, bytes.size() / 2, bytes.size() / 2, '\xff'))}, "corrupt");
+  ExpectRefusal({WriteText("corrupt.parquet", bytes.replace(4, bytes.size() / 2, bytes.size() / 2, '\xff'))},
+                "corrupt");
   ExpectRefusal({directory_.GetPath() / "missing.parquet"}, "No such file");
 }
 
 TEST_F(SnapshotJobTest, ReadsCsvAsExported) {
-  const std::string expected = "VALUES (1, 1, '007', 'EUR', 10.50, DATE '2026-02-01'), (1, 2, 'a;b,c', NULL, NULL, NULL)";
+  const std::string expected =
+      "VALUES (1, 1, '007', 'EUR', 10.50, DATE '2026-02-01'), (1, 2, 'a;b,c', NULL, NULL, NULL)";
   const std::vector<std::string> files = {
       std::string(kCsvHeader) + "1,1,007,EUR,10.5,2026-02-01\n1,2,\"a;b,c\",,,\n",
-      "\xEF\xBB\xBFID;Bank;Customer;Currency;Amount;Opened\r\n1;1;007;EUR; 10.500;2026/02/01\r\n\r\n;;;;;\r\n2;1;\"a;b,c\";;\"\";\r\n",
+      "\xEF\xBB\xBFID;Bank;Customer;Currency;Amount;Opened\r\n1;1;007;EUR; "
+      "10.500;2026/02/01\r\n\r\n;;;;;\r\n2;1;\"a;b,c\";;\"\";\r\n",
       "Loan book\n" + std::string(kCsvHeader) + "1,1,007,EUR,10.5,2026-02-01\n1,2,\"a;b,c\",,,\n"};
   for (const std::string& content : files) ExpectRows(AddLoans({WriteText("0.csv", content)}), expected);
 }
@@ -208,7 +228,8 @@ TEST_F(SnapshotJobTest, RefusesCsvValuesThatCouldBeMisread) {
       {"1,2,x,EUR,1,2026-02-30", "row 2, column opened: the value 2026-02-30"},
       {"1,2,x", "0.csv"}};
   for (const auto& [line, cause] : cases) {
-    ExpectRefusal({WriteText("0.csv", std::format("{}1,1,x,EUR,1,2026-02-01\n{}\n", kCsvHeader, line))}, cause);
+    ExpectRefusal({WriteText("0.csv", std::format("{}1,1,x,EUR,1,2026-02-01\n{}\n", kCsvHeader, line))},
+                  cause);
   }
 }
 
@@ -222,7 +243,8 @@ TEST_F(SnapshotJobTest, ValidatesAndSortsPublicTables) {
 }
 
 TEST_F(SnapshotJobTest, RefusesAnotherOwnerAndAMissingDomainTable) {
-  EXPECT_THAT([&] { federation_.AddFiles("loans", "c", {}); }, ThrowsMessage<UserError>(HasSubstr("not an owner")));
+  EXPECT_THAT([&] { federation_.AddFiles("loans", "c", {}); },
+              ThrowsMessage<UserError>(HasSubstr("not an owner")));
   EXPECT_THAT([] { TestFederation(MakeLoanFederation()).AddFiles("loans", "a", {}); },
               ThrowsMessage<UserError>(HasSubstr("add a snapshot of that table first")));
 }
@@ -234,7 +256,8 @@ TEST_F(SnapshotJobTest, SerializesTheSnapshot) {
   EXPECT_EQ(parsed.segments, snapshot.segments);
   EXPECT_EQ(SerializeSnapshot(parsed), text);
   EXPECT_THROW(ParseSnapshot(text.substr(1)), EnvironmentError);
-  EXPECT_THROW(ParseSnapshot(text.replace(text.find("\"version\":1"), 11, "\"version\":2")), EnvironmentError);
+  EXPECT_THROW(ParseSnapshot(text.replace(text.find("\"version\":1"), 11, "\"version\":2")),
+               EnvironmentError);
 }
 
 }  // namespace

@@ -60,7 +60,8 @@ ValueBounds GetTypeBounds(const SqlType& type) {
 }  // namespace
 
 RelationFixture::RelationFixture()
-    : federation_(MakeFederation(kSchema, kDeclarations), kWorkerCount, kThreadCount), reference_(DuckDbDatabase()) {
+    : federation_(MakeFederation(kSchema, kDeclarations), kWorkerCount, kThreadCount),
+      reference_(DuckDbDatabase()) {
   reference_.Execute(kSchema);
   for (const auto& [table, query] : kData) {
     federation_.AddQuery(table, "a", query);
@@ -74,10 +75,12 @@ PlanPtr RelationFixture::ImportPlan(const std::string& sql) {
   return PruneColumns(plan, GetColumnIds(plan->columns));
 }
 
-size_t RelationBatch::AddQuery(const std::string& sql, size_t key_count, const std::string& keys_sql, Shape shape) {
+size_t RelationBatch::AddQuery(const std::string& sql, size_t key_count, const std::string& keys_sql,
+                               Shape shape) {
   const PlanPtr relation = fixture_.ImportPlan(sql);
   const PlanPtr key_source = keys_sql.empty() ? relation : fixture_.ImportPlan(keys_sql);
-  const std::vector<PlanColumn> key_columns(key_source->columns.begin(), key_source->columns.begin() + key_count);
+  const std::vector<PlanColumn> key_columns(key_source->columns.begin(),
+                                            key_source->columns.begin() + key_count);
   Aggregate distinct;
   for (const PlanColumn& column : key_columns) distinct.groups.push_back(MakeColumn(column));
   const size_t layout = plan_.layouts.size();
@@ -88,7 +91,8 @@ size_t RelationBatch::AddQuery(const std::string& sql, size_t key_count, const s
   queries_.push_back({plan_.inputs.size(), plan_.inputs.size() + 1, relation->columns.size(), shape});
   plan_.inputs.emplace_back(ErrorInput{layout, {index}});
   const auto add_column = [&](const ExpressionPtr& value) {
-    plan_.inputs.emplace_back(ColumnInput{layout, index, MakeBoolean(true), value, GetTypeBounds(value->type)});
+    plan_.inputs.emplace_back(
+        ColumnInput{layout, index, MakeBoolean(true), value, GetTypeBounds(value->type)});
   };
   add_column(MakeBoolean(true));
   for (const PlanColumn& column : relation->columns) {
@@ -123,13 +127,17 @@ std::vector<SqlRow> RelationBatch::GetRows(size_t query) const {
       const size_t value_id = ids.presence + 2 * column + 2;
       const auto& input = std::get<ColumnInput>(plan_.inputs[value_id]);
       const ClearColumn not_null = inputs_->GetInput(value_id - 1, partition, 1);
-      const ClearColumn values = inputs_->GetInput(value_id, partition, GetEncodedRange(input.value->type, input.bounds).GetBitWidth());
+      const ClearColumn values = inputs_->GetInput(
+          value_id, partition, GetEncodedRange(input.value->type, input.bounds).GetBitWidth());
       for (size_t row = 0; row < padded_rows.size(); ++row) {
         if (presence.limbs[row] == 0) continue;
-        padded_rows[row].push_back(not_null.limbs[row] != 0 ? DecodeValue(values.GetValue(row), input.value->type, input.bounds) : SqlValue{});
+        padded_rows[row].push_back(not_null.limbs[row] != 0
+                                       ? DecodeValue(values.GetValue(row), input.value->type, input.bounds)
+                                       : SqlValue{});
       }
     }
-    std::ranges::copy_if(padded_rows, std::back_inserter(rows), [](const SqlRow& row) { return !row.empty(); });
+    std::ranges::copy_if(padded_rows, std::back_inserter(rows),
+                         [](const SqlRow& row) { return !row.empty(); });
   }
   return rows;
 }
