@@ -52,14 +52,13 @@ bool IsInverse(const Operation& permute) {
   return std::get<operation::Permute>(permute.parameters).is_inverse;
 }
 
-// Makes the permutation of `later` start where that of `earlier` ends, unless it already has pairs.
-void ChainPermutes(std::vector<Operation>& operations, const Operation& earlier, const Operation& later) {
+// Makes `permutation`, or its inverse, start where the Permute `earlier` ends, unless it already has pairs.
+void ChainPermutation(std::vector<Operation>& operations, const Operation& earlier, Operation& permutation, bool is_inverse) {
   RequireFactorPairs(operations, earlier.operands[0]);
-  Operation& permutation = operations[later.operands[0]];
   if (!permutation.factor_pairs.empty()) return;
   permutation.factor_pairs = CompleteFactorPairs(
       operations[earlier.operands[0]].GetFirstPairs(!IsInverse(earlier)), GetSupplierParty(permutation));
-  if (IsInverse(later)) std::ranges::reverse(permutation.factor_pairs);
+  if (is_inverse) std::ranges::reverse(permutation.factor_pairs);
 }
 
 }  // namespace
@@ -70,10 +69,11 @@ void AssignFactorPairs(std::vector<Operation>& operations) {
   for (ValueId value = 0; value < operations.size(); ++value) {
     Operation& operation = operations[value];
     if (operation.Is<operation::Permute>()) {
-      if (const Operation* origin = origins[operation.operands[1]])
-        ChainPermutes(operations, *origin, operation);
-      origins[value] = &operation;
-    } else if (operation.IsLinear()) {
+      if (const Operation* origin = origins[operation.operands[1]]) {
+ChainPermutation(operations, *origin, operations[operation.operands[0]], IsInverse(operation));}
+origins[value] = &operation; } else if (operation.Is<operation::Placement>()) {
+if (const Operation* origin = origins[operation.operands[0]]) ChainPermutation(operations, *origin, operation, false);
+} else if (operation.IsLinear()) {
       for (const ValueId operand : operation.operands)
         origins[value] = std::max(origins[value], origins[operand], std::less<>());
     } else if (operation.IsCrossPartition() && operation.kind == ShareKind::kPermutation) {

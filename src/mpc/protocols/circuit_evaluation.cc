@@ -10,7 +10,15 @@ namespace {
 using Instruction = CircuitSchedule::Instruction;
 
 // Blocks of rows are the unit of parallelism, and alternate between the two directions of the ring.
-constexpr size_t kBlockRowCount = 32768;
+constexpr size_t kMaximumBlockRowCount = 32768;
+constexpr size_t kMinimumSplitRowCount = 4096;
+
+// The rows of every block but the last: a multiple of 64 that gives both directions nearly equal loads.
+size_t GetBlockRowCount(size_t row_count) {
+  if (row_count < kMinimumSplitRowCount) return kMinimumSplitRowCount;
+  const size_t block_count = 2 * ((row_count - 1) / (2 * kMaximumBlockRowCount) + 1);
+  return ((row_count - 1) / (64 * block_count) + 1) * 64;
+}
 
 // A slot holds `word_count` words of the first component, then as many of the second.
 TERCET_MULTIVERSION void RunXorGates(std::span<const Instruction> gates, uint64_t* slots, size_t word_count) {
@@ -28,7 +36,7 @@ TERCET_MULTIVERSION void RunXorGates(std::span<const Instruction> gates, uint64_
 TERCET_MULTIVERSION void RunAndGates(std::span<const Instruction> gates, const uint64_t* slots,
                                      size_t row_count, uint8_t* message) {
   const size_t word_count = (row_count + 63) / 64;
-  std::array<uint64_t, kBlockRowCount / 64> addend;
+  std::array<uint64_t, kMaximumBlockRowCount / 64> addend;
   BitWriter writer(message);
   for (const Instruction& gate : gates) {
     const uint64_t* left = slots + 2 * word_count * gate.left;
@@ -47,7 +55,7 @@ class CircuitBlock {
  public:
   CircuitBlock(size_t index, size_t total_row_count, int party, Turn turn)
       : index_(index),
-        row_count_(std::min(kBlockRowCount, total_row_count - index * kBlockRowCount)),
+        first_row_(index * GetBlockRowCount(total_row_count)), row_count_(std::min(GetBlockRowCount(total_row_count), total_row_count - first_row_)),
         word_count_((row_count_ + 63) / 64),
         party_(party),
         receiver_(turn.ChooseReceiver(party, index)) {}
@@ -102,13 +110,12 @@ class CircuitBlock {
   }
 
  private:
-  size_t GetFirstWord() const { return index_ * (kBlockRowCount / 64); }
+  size_t GetFirstWord() const { return first_row_ / 64; }
   uint64_t* GetComponent(size_t slot, bool is_second) {
     return slots_.get() + (2 * slot + (is_second ? 1 : 0)) * word_count_;
   }
 
-  size_t index_;
-  size_t row_count_;
+  size_t index_; size_t first_row_; size_t row_count_;
   size_t word_count_;
   int party_;
   int receiver_;
@@ -119,8 +126,8 @@ void SendLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
                std::span<CircuitBlock> blocks) {
   std::array<size_t, kPartyCount> sizes{};
   std::vector<size_t> offsets;
-  for (const CircuitBlock& block : blocks) {
-    offsets.push_back(sizes[block.GetReceiver()]);
+  offsets.reserve(blocks.size());
+for (const CircuitBlock& block : blocks) { offsets.push_back(sizes[block.GetReceiver()]);
     sizes[block.GetReceiver()] += block.GetMessageSize(level);
   }
   std::array<std::span<uint8_t>, kPartyCount> messages;
@@ -135,8 +142,8 @@ void SendLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
 void ReceiveLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
                   std::span<CircuitBlock> blocks) {
   std::vector<std::span<const uint8_t>> messages;
-  for (const CircuitBlock& block : blocks) {
-    messages.push_back(context.ReceiveBytes(block.GetSender(), block.GetMessageSize(level)));
+  messages.reserve(blocks.size());
+for (const CircuitBlock& block : blocks) { messages.push_back(context.ReceiveBytes(block.GetSender(), block.GetMessageSize(level)));
   }
   context.RunInParallel(blocks.size(),
                         [&](size_t i) { blocks[i].StoreResults(level, blocks[i].GetSender(), messages[i]); });
@@ -149,7 +156,7 @@ Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const Ci
                                               size_t row_count) {
   const CircuitSchedule::Layout& layout = schedule.GetLayout();
   std::vector<CircuitBlock> blocks;
-  while (blocks.size() * kBlockRowCount < row_count) {
+  while (blocks.size() * GetBlockRowCount(row_count) < row_count) {
     blocks.emplace_back(blocks.size(), row_count, context.GetParty(), context.GetTurn());
   }
   context.RunInParallel(blocks.size(), [&](size_t i) { blocks[i].LoadInputs(layout, inputs); });
@@ -165,9 +172,10 @@ Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const Ci
 }
 
 ProtocolCost DeclareCircuit(Turn turn, const CircuitSchedule& schedule, size_t row_count) {
-  const size_t full_block_count = row_count / kBlockRowCount;
-  const uint64_t full_size = schedule.GetMessageBytes(kBlockRowCount);
-  const uint64_t last_size = schedule.GetMessageBytes(row_count % kBlockRowCount);
+  const size_t block_row_count = GetBlockRowCount(row_count);
+const size_t full_block_count = row_count / block_row_count;
+  const uint64_t full_size = schedule.GetMessageBytes(block_row_count);
+  const uint64_t last_size = schedule.GetMessageBytes(row_count % block_row_count);
   ProtocolCost cost{.round_count = schedule.GetAndCounts().size()};
   for (int party = 0; party < kPartyCount; ++party) {
     cost.AddMessage(party, turn.ChooseReceiver(party, 0), (full_block_count + 1) / 2 * full_size);

@@ -132,7 +132,7 @@ void SampleSorter::ApplyPass(const uint64_t* is_less) {
   }
 }
 
-// Follows the segment of a typical row. The constants are fitted to measured sorts
+// Follows the segment of a typical row. The result is within about 20% of measured sorts
 // (journal/oblivious_sort.md).
 std::vector<size_t> EstimateSortPasses(const SortParameters& parameters) {
   std::vector<size_t> passes;
@@ -165,7 +165,7 @@ std::vector<size_t> EstimateSortPasses(const SortParameters& parameters) {
   }
   // Segments that are larger than the typical one take further, smaller passes.
   if (passes.size() > 1)
-    passes.resize(passes.size() + 1 + passes.size() / 8, std::min(active_row_count, passes.back()) / 4);
+    passes.resize(passes.size() + (passes.size() + 3) / 8, std::min(active_row_count, passes.back()) / 4);
   return passes;
 }
 
