@@ -1,4 +1,5 @@
-// The CPU cost of the secret stage. A protocol benchmark runs all three parties and input sharing on one core.
+// The CPU cost of the secret stage. A protocol benchmark runs all three parties and input sharing on one
+// core.
 #include <benchmark/benchmark.h>
 
 #include "mpc/circuits/integer_circuits.h"
@@ -14,7 +15,9 @@ using enum ShareKind;
 constexpr Shape kShape{1, 32768};
 constexpr size_t kRingWidth = 91;
 
-RingVector DrawVector(size_t bit_width, uint32_t step = 0) { return GenerateVector<RingVector>({.step = step}, kShape.row_count, bit_width); }
+RingVector DrawVector(size_t bit_width, uint32_t step = 0) {
+  return GenerateVector<RingVector>({.step = step}, kShape.row_count, bit_width);
+}
 
 template <typename Kernel>
 void MeasureKernel(benchmark::State& state, Kernel kernel) {
@@ -27,7 +30,8 @@ void MeasureMaskGeneration(benchmark::State& state) {
 }
 
 void MeasureDotProduct(benchmark::State& state) {
-  const std::array operands = {DrawVector(state.range(0), 0), DrawVector(state.range(0), 1), DrawVector(state.range(0), 2), DrawVector(state.range(0), 3)};
+  const std::array operands = {DrawVector(state.range(0), 0), DrawVector(state.range(0), 1),
+                               DrawVector(state.range(0), 2), DrawVector(state.range(0), 3)};
   RingVector sum = RingVector::MakeZeros(1, state.range(0));
   MeasureKernel(state, [&] { AddCrossProducts(sum, operands[0], operands[1], operands[2], operands[3]); });
 }
@@ -47,7 +51,9 @@ void MeasurePacking(benchmark::State& state) {
 }
 
 void MeasureTransposition(benchmark::State& state) {
-  MeasureKernel(state, [vector = DrawVector(state.range(0))] { benchmark::DoNotOptimize(TransposeToPlanes(vector, vector.bit_width)); });
+  MeasureKernel(state, [vector = DrawVector(state.range(0))] {
+    benchmark::DoNotOptimize(TransposeToPlanes(vector, vector.bit_width));
+  });
 }
 
 void MeasureHybridIndex(benchmark::State& state) {
@@ -57,7 +63,8 @@ void MeasureHybridIndex(benchmark::State& state) {
 
 ClearColumn DrawInput(size_t input_id, size_t, const Operation& input) {
   const RingVector rows = input.kind == kPermutation
-                              ? ConvertToVector(GeneratePermutation({.step = static_cast<uint32_t>(input_id)}, input.shape.row_count))
+                              ? ConvertToVector(GeneratePermutation({.step = static_cast<uint32_t>(input_id)},
+                                                                    input.shape.row_count))
                               : DrawVector(input.bit_width, input_id);
   return {rows.row_count, rows.bit_width, rows.words};
 }
@@ -65,16 +72,19 @@ ClearColumn DrawInput(size_t input_id, size_t, const Operation& input) {
 // Outputs one row of `result`, so that opening it costs nothing.
 void MeasureProgram(benchmark::State& state, ProgramBuilder& builder, ValueId result) {
   const ValueId row = builder.AddRows({{result, 1}});
-  const Program program = builder.Finish({builder.GetKind(row) == kBoolean ? row : builder.AddAddends(row, kRingWidth)});
+  const Program program =
+      builder.Finish({builder.GetKind(row) == kBoolean ? row : builder.AddAddends(row, kRingWidth)});
   ProgramCost cost;
   MeasureKernel(state, [&] { cost = RunProgram(program, DrawInput).cost; });
-  state.counters["bytes_per_row"] = static_cast<double>(cost.total_bytes - cost.input_bytes) / kShape.row_count;
+  state.counters["bytes_per_row"] =
+      static_cast<double>(cost.total_bytes - cost.input_bytes) / kShape.row_count;
   state.counters["rounds"] = static_cast<double>(cost.round_count);
 }
 
 void MeasureComparison(benchmark::State& state) {
   ProgramBuilder builder;
-  const ValueId addends = builder.AddAddends(builder.AddInput(0, std::nullopt, kArithmetic, kShape), kRingWidth);
+  const ValueId addends =
+      builder.AddAddends(builder.AddInput(0, std::nullopt, kArithmetic, kShape), kRingWidth);
   MeasureProgram(state, builder, builder.AddCircuit("sign", {addends}, [] {
     CircuitBuilder circuit(CircuitForm::kBlocked);
     const Word left = circuit.AddInput(kRingWidth);
@@ -84,16 +94,20 @@ void MeasureComparison(benchmark::State& state) {
 
 void MeasureGroupedSum(benchmark::State& state) {
   ProgramBuilder builder;
-  const ValueId sorted = builder.AddPermute(builder.AddInput(0, 0, kPermutation, kShape), builder.AddInput(1, std::nullopt, kArithmetic, kShape));
-  const ValueId sums = builder.AddPermute(builder.AddInput(2, 0, kPermutation, kShape), builder.AddPrefixSum(sorted));
+  const ValueId sorted = builder.AddPermute(builder.AddInput(0, 0, kPermutation, kShape),
+                                            builder.AddInput(1, std::nullopt, kArithmetic, kShape));
+  const ValueId sums =
+      builder.AddPermute(builder.AddInput(2, 0, kPermutation, kShape), builder.AddPrefixSum(sorted));
   MeasureProgram(state, builder, builder.AddRowSum(builder.AddProducts({{sums, sums}})));
 }
 
 // The arguments are the key's bit width and the limit.
 void MeasureSort(benchmark::State& state) {
   ProgramBuilder builder;
-  const ValueId sort = builder.AddSort(builder.AddInput(0, std::nullopt, kBoolean, kShape, state.range(0)), state.range(1));
-  MeasureProgram(state, builder, builder.AddPermute(sort, builder.AddInput(1, std::nullopt, kBoolean, kShape, 1)));
+  const ValueId sort =
+      builder.AddSort(builder.AddInput(0, std::nullopt, kBoolean, kShape, state.range(0)), state.range(1));
+  MeasureProgram(state, builder,
+                 builder.AddPermute(sort, builder.AddInput(1, std::nullopt, kBoolean, kShape, 1)));
 }
 
 void MeasureCompilation(benchmark::State& state) {
@@ -130,5 +144,3 @@ BENCHMARK(MeasureCompilation);
 
 }  // namespace
 }  // namespace tercet
-
-BENCHMARK_MAIN();

@@ -30,7 +30,8 @@ TEST(HybridIndexTest, SortsWideCompositeKeysStably) {
   const ClearIndex index = ComputeClearIndex(parts);
   EXPECT_EQ(index.sort.limbs, std::vector<uint64_t>(order.begin(), order.end()));
   for (size_t row = 0; row < keys.size(); ++row) {
-    EXPECT_EQ(index.is_group_end.limbs[row] == 1, row + 1 == keys.size() || keys[order[row]] != keys[order[row + 1]]);
+    EXPECT_EQ(index.is_group_end.limbs[row] == 1,
+              row + 1 == keys.size() || keys[order[row]] != keys[order[row + 1]]);
   }
 }
 

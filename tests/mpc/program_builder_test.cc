@@ -20,7 +20,8 @@ class ProgramBuilderTest : public testing::Test {
 
 TEST_F(ProgramBuilderTest, EqualOperationsGetOneId) {
   EXPECT_EQ(builder_.AddProducts({{first_, second_}}), builder_.AddProducts({{second_, first_}}));
-  EXPECT_EQ(builder_.AddLinear({{2, first_}, {3, second_}}), builder_.AddLinear({{3, second_}, {1, first_}, {1, first_}}));
+  EXPECT_EQ(builder_.AddLinear({{2, first_}, {3, second_}}),
+            builder_.AddLinear({{3, second_}, {1, first_}, {1, first_}}));
   EXPECT_NE(builder_.AddLinear({{2, first_}}), builder_.AddLinear({{-2, first_}}));
   EXPECT_NE(builder_.AddArithmetic(bits_, true), builder_.AddArithmetic(bits_, false));
 }
@@ -28,7 +29,8 @@ TEST_F(ProgramBuilderTest, EqualOperationsGetOneId) {
 TEST_F(ProgramBuilderTest, IdentitiesAddNoOperation) {
   EXPECT_EQ(builder_.AddLinear({{-1, builder_.AddLinear({{-1, first_}}, 5)}}, 5), first_);
   EXPECT_EQ(builder_.AddRows({{first_, 4}, {std::nullopt, 0}}), first_);
-  EXPECT_EQ(builder_.AddProducts({{first_, builder_.AddConstant(kArithmetic, {1, 4}, {1, 1, 1, 1})}}), first_);
+  EXPECT_EQ(builder_.AddProducts({{first_, builder_.AddConstant(kArithmetic, {1, 4}, {1, 1, 1, 1})}}),
+            first_);
   const ValueId permutation = builder_.AddSort(bits_);
   EXPECT_EQ(builder_.AddPermute(permutation, builder_.AddPermute(permutation, first_), true), first_);
   builder_.DeclareEquivalent(bits_, second_);
@@ -56,7 +58,8 @@ TEST_F(ProgramBuilderTest, FinishDropsUnusedInputsAndAssignsTheWidestDemandedRin
 }
 
 TEST_F(ProgramBuilderTest, ComputesDotProducts) {
-  const Program program = builder_.Finish({builder_.AddAddends(builder_.AddDotProducts({first_, second_}, second_), 16)});
+  const Program program =
+      builder_.Finish({builder_.AddAddends(builder_.AddDotProducts({first_, second_}, second_), 16)});
   const HarnessResult result = RunProgram(program, [](size_t input_id, size_t, const Operation&) {
     return input_id == 0 ? MakeColumn({1, -2, 3, 4}, 16) : MakeColumn({5, 6, 7, 8}, 16);
   });

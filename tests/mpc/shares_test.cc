@@ -21,7 +21,8 @@ std::array<Shares, 3> ShareRows(const Operation& input, size_t partition, const 
   return shares;
 }
 
-Operation MakeInput(ShareKind kind, size_t row_count, size_t bit_width, std::optional<int> supplier = std::nullopt) {
+Operation MakeInput(ShareKind kind, size_t row_count, size_t bit_width,
+                    std::optional<int> supplier = std::nullopt) {
   return {operation::Input{0, supplier}, {}, kind, {6, row_count}, bit_width};
 }
 
@@ -29,7 +30,8 @@ void ExpectRepairable(const std::array<Shares, 3>& shares) {
   for (int lost = 0; lost < kPartyCount; ++lost) {
     const int previous = GetPreviousParty(lost);
     const int next = GetNextParty(lost);
-    const Shares repaired = RepairShares(ExtractRepairMessage(shares[previous], previous, lost), ExtractRepairMessage(shares[next], next, lost));
+    const Shares repaired = RepairShares(ExtractRepairMessage(shares[previous], previous, lost),
+                                         ExtractRepairMessage(shares[next], next, lost));
     EXPECT_EQ(SerializeShares(repaired), SerializeShares(shares[lost]));
   }
 }
@@ -38,9 +40,12 @@ TEST(SharesTest, InputsOpenToTheirValuesAndCanBeRepaired) {
   CheckedProgram random(1);
   for (size_t bit_width = 1; bit_width <= 300; ++bit_width) {
     for (const ShareKind kind : {kArithmetic, kBoolean}) {
-      const std::vector<BigInt> rows = random.DrawRows(1 + random.DrawBelow(bit_width % 10 == 0 ? 1100 : 70), bit_width);
-      const std::optional<int> supplier = bit_width % 4 == 3 ? std::nullopt : std::optional<int>(bit_width % 4);
-      const std::array<Shares, 3> shares = ShareRows(MakeInput(kind, rows.size(), bit_width, supplier), random.DrawBelow(6), rows);
+      const std::vector<BigInt> rows =
+          random.DrawRows(1 + random.DrawBelow(bit_width % 10 == 0 ? 1100 : 70), bit_width);
+      const std::optional<int> supplier =
+          bit_width % 4 == 3 ? std::nullopt : std::optional<int>(bit_width % 4);
+      const std::array<Shares, 3> shares =
+          ShareRows(MakeInput(kind, rows.size(), bit_width, supplier), random.DrawBelow(6), rows);
       EXPECT_EQ(GetColumnValues(OpenShares(shares)), rows) << bit_width;
       ExpectRepairable(shares);
     }
@@ -59,7 +64,8 @@ TEST(SharesTest, InputCostsTwoWordsOrOneFromAComputingParty) {
     uint64_t internal_bytes = 0;
     for (size_t partition = 0; partition < 6; ++partition) {
       external_bytes += GetInputMessageSize(MakeInput(kArithmetic, 8000, 91), partition, party);
-      internal_bytes += GetInputMessageSize(MakeInput(kArithmetic, 8000, 91, GetNextParty(party)), partition, party);
+      internal_bytes +=
+          GetInputMessageSize(MakeInput(kArithmetic, 8000, 91, GetNextParty(party)), partition, party);
     }
     EXPECT_EQ(external_bytes, 4 * 91000 + 8 * 16);
     EXPECT_EQ(internal_bytes, 3 * 91000 + 3 * 16);
@@ -68,7 +74,8 @@ TEST(SharesTest, InputCostsTwoWordsOrOneFromAComputingParty) {
 
 TEST(SharesTest, CellsConcatenateToTheirSource) {
   for (const ShareKind kind : {kArithmetic, kBoolean}) {
-    const Shares shares = ShareRows(MakeInput(kind, 7 * 67, 70), 0, CheckedProgram(1).DrawRows(7 * 67, 70))[0];
+    const Shares shares =
+        ShareRows(MakeInput(kind, 7 * 67, 70), 0, CheckedProgram(1).DrawRows(7 * 67, 70))[0];
     std::vector<Shares> cells;
     while (cells.size() < 7) cells.push_back(SliceCell(shares, cells.size(), 7));
     EXPECT_EQ(SerializeShares(ConcatenateShares(cells)), SerializeShares(shares));

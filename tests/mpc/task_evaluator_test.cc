@@ -39,7 +39,8 @@ TEST(TaskEvaluatorTest, EveryMessageIsFreshlyMasked) {
     double one_count = 0;
     for (const uint8_t byte : bytes) one_count += std::popcount(byte);
     EXPECT_NEAR(one_count, 4.0 * bytes.size(), 7 * std::sqrt(2.0 * bytes.size())) << "round " << tapped.round;
-    for (size_t i = 0; i + 16 <= bytes.size(); i += 256, ++window_count) windows.emplace(&bytes[i], &bytes[i] + 16);
+    for (size_t i = 0; i + 16 <= bytes.size(); i += 256, ++window_count)
+      windows.emplace(&bytes[i], &bytes[i] + 16);
   }});
   EXPECT_GT(window_count, 10000);
   EXPECT_EQ(windows.size(), window_count);
@@ -51,7 +52,8 @@ TEST(TaskEvaluatorTest, IndependentOperationsShareRounds) {
     const ValueId factor = program.AddRandomInput(kArithmetic, {1, 100}, 30);
     const ValueId square = program.AddProducts({{factor, factor}});
     for (size_t i = 0; i < chain_count; ++i) {
-      program.AddOutput(program.AddProducts({{square, program.AddRandomInput(kArithmetic, {1, 100}, 30)}}), 90);
+      program.AddOutput(program.AddProducts({{square, program.AddRandomInput(kArithmetic, {1, 100}, 30)}}),
+                        90);
     }
     EXPECT_EQ(program.Finish().stages.size(), 1);
     return program.ExpectCorrectRun().round_count;
@@ -66,7 +68,8 @@ TEST(TaskEvaluatorTest, ManyLargeChainsDoNotAllStartAtOnce) {
   const ValueId permutation = builder.AddInput(0, 0, kPermutation, shape);
   std::vector<ValueId> outputs;
   for (size_t input_id = 1; input_id <= 2000; ++input_id) {
-    const ValueId permuted = builder.AddPermute(permutation, builder.AddInput(input_id, std::nullopt, kArithmetic, shape));
+    const ValueId permuted =
+        builder.AddPermute(permutation, builder.AddInput(input_id, std::nullopt, kArithmetic, shape));
     outputs.push_back(builder.AddAddends(builder.AddRowSum(builder.AddProducts({{permuted, permuted}})), 96));
   }
   const Stage stage = builder.Finish(outputs).stages.at(0);

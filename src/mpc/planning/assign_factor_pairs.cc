@@ -53,7 +53,8 @@ bool IsInverse(const Operation& permute) {
 }
 
 // Makes `permutation`, or its inverse, start where the Permute `earlier` ends, unless it already has pairs.
-void ChainPermutation(std::vector<Operation>& operations, const Operation& earlier, Operation& permutation, bool is_inverse) {
+void ChainPermutation(std::vector<Operation>& operations, const Operation& earlier, Operation& permutation,
+                      bool is_inverse) {
   RequireFactorPairs(operations, earlier.operands[0]);
   if (!permutation.factor_pairs.empty()) return;
   permutation.factor_pairs = CompleteFactorPairs(
@@ -70,10 +71,13 @@ void AssignFactorPairs(std::vector<Operation>& operations) {
     Operation& operation = operations[value];
     if (operation.Is<operation::Permute>()) {
       if (const Operation* origin = origins[operation.operands[1]]) {
-ChainPermutation(operations, *origin, operations[operation.operands[0]], IsInverse(operation));}
-origins[value] = &operation; } else if (operation.Is<operation::Placement>()) {
-if (const Operation* origin = origins[operation.operands[0]]) ChainPermutation(operations, *origin, operation, false);
-} else if (operation.IsLinear()) {
+        ChainPermutation(operations, *origin, operations[operation.operands[0]], IsInverse(operation));
+      }
+      origins[value] = &operation;
+    } else if (operation.Is<operation::Placement>()) {
+      if (const Operation* origin = origins[operation.operands[0]])
+        ChainPermutation(operations, *origin, operation, false);
+    } else if (operation.IsLinear()) {
       for (const ValueId operand : operation.operands)
         origins[value] = std::max(origins[value], origins[operand], std::less<>());
     } else if (operation.IsCrossPartition() && operation.kind == ShareKind::kPermutation) {

@@ -9,7 +9,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kDigitWidth = 2;
-constexpr uint64_t kIndexesPerDigit = 17;
+constexpr uint64_t kIndexesPerDigit = 16;
 constexpr uint64_t kRoundsPerDigit = 9;
 
 ValueId AddDigit(ProgramBuilder& builder, ValueId key, size_t first_bit) {

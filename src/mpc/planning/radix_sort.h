@@ -1,7 +1,7 @@
 // A sort of short keys without comparisons, built from other operations (Asharov et al., CCS 2022).
 //
 // For each digit, from the least significant, a prefix sum over the digit's indicator vectors gives every row
-// its stable destination. It opens only what AddPlacement opens. A two-bit digit costs about 17 row indexes
+// its stable destination. It opens only what AddPlacement opens. A two-bit digit costs about 16 row indexes
 // per row and 9 rounds.
 #pragma once
 

@@ -55,7 +55,8 @@ class CircuitBlock {
  public:
   CircuitBlock(size_t index, size_t total_row_count, int party, Turn turn)
       : index_(index),
-        first_row_(index * GetBlockRowCount(total_row_count)), row_count_(std::min(GetBlockRowCount(total_row_count), total_row_count - first_row_)),
+        first_row_(index * GetBlockRowCount(total_row_count)),
+        row_count_(std::min(GetBlockRowCount(total_row_count), total_row_count - first_row_)),
         word_count_((row_count_ + 63) / 64),
         party_(party),
         receiver_(turn.ChooseReceiver(party, index)) {}
@@ -115,7 +116,9 @@ class CircuitBlock {
     return slots_.get() + (2 * slot + (is_second ? 1 : 0)) * word_count_;
   }
 
-  size_t index_; size_t first_row_; size_t row_count_;
+  size_t index_;
+  size_t first_row_;
+  size_t row_count_;
   size_t word_count_;
   int party_;
   int receiver_;
@@ -127,7 +130,8 @@ void SendLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
   std::array<size_t, kPartyCount> sizes{};
   std::vector<size_t> offsets;
   offsets.reserve(blocks.size());
-for (const CircuitBlock& block : blocks) { offsets.push_back(sizes[block.GetReceiver()]);
+  for (const CircuitBlock& block : blocks) {
+    offsets.push_back(sizes[block.GetReceiver()]);
     sizes[block.GetReceiver()] += block.GetMessageSize(level);
   }
   std::array<std::span<uint8_t>, kPartyCount> messages;
@@ -143,7 +147,8 @@ void ReceiveLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
                   std::span<CircuitBlock> blocks) {
   std::vector<std::span<const uint8_t>> messages;
   messages.reserve(blocks.size());
-for (const CircuitBlock& block : blocks) { messages.push_back(context.ReceiveBytes(block.GetSender(), block.GetMessageSize(level)));
+  for (const CircuitBlock& block : blocks) {
+    messages.push_back(context.ReceiveBytes(block.GetSender(), block.GetMessageSize(level)));
   }
   context.RunInParallel(blocks.size(),
                         [&](size_t i) { blocks[i].StoreResults(level, blocks[i].GetSender(), messages[i]); });
@@ -173,7 +178,7 @@ Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const Ci
 
 ProtocolCost DeclareCircuit(Turn turn, const CircuitSchedule& schedule, size_t row_count) {
   const size_t block_row_count = GetBlockRowCount(row_count);
-const size_t full_block_count = row_count / block_row_count;
+  const size_t full_block_count = row_count / block_row_count;
   const uint64_t full_size = schedule.GetMessageBytes(block_row_count);
   const uint64_t last_size = schedule.GetMessageBytes(row_count % block_row_count);
   ProtocolCost cost{.round_count = schedule.GetAndCounts().size()};

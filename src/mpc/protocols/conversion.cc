@@ -26,12 +26,6 @@ std::vector<Transfer> ListAddendTransfers(Turn turn, const Sharing& source) {
   return {{pair, GetPreviousParty(pair)}, {GetPreviousParty(pair), pair}};
 }
 
-// The component of `pair`, of which `party` is a member.
-template <typename Components>
-auto& SelectComponent(Components& shares, int party, int pair) {
-  return party == pair ? shares.first : shares.second;
-}
-
 BooleanShares MakeZeroShares(size_t row_count, size_t bit_width) {
   return {BitPlanes::MakeZeros(row_count, bit_width), BitPlanes::MakeZeros(row_count, bit_width)};
 }

@@ -4,6 +4,20 @@
 #include "mpc/protocols/reshare.h"
 
 namespace tercet {
+namespace {
+
+// Each lacks one factor: the opener the first, its partner the second, and the helper the last.
+struct PlacementRoles {
+  int opener = 0;
+  int partner = 0;
+  int helper = 0;
+};
+
+PlacementRoles GetPlacementRoles(const std::vector<int>& pairs) {
+  return {GetOutsider(pairs[0]), GetOutsider(pairs[1]), GetOutsider(pairs[2])};
+}
+
+}  // namespace
 
 std::vector<int> ListFactorPairs(const Operation& permutation, size_t partition, bool is_inverse) {
   std::vector<int> pairs;
@@ -23,12 +37,12 @@ template <typename Vector>
 Protocol<Vector> ApplyPermutation(ProtocolContext& context, const PermutationShares& factors,
                                   const std::vector<int>& pairs, bool is_inverse, Vector addend) {
   const int party = context.GetParty();
-  std::vector<std::optional<RandomStream>> masks;
-  for (size_t i = 0; i + 1 < pairs.size(); ++i) masks.push_back(context.DrawStream(pairs[i]));
+  std::vector<std::optional<RandomStream>> masks(pairs.size() - 1);
+  for (size_t i = 0; i < masks.size(); ++i) masks[i] = context.DrawStream(pairs[i]);
   // Applies factors from `step` on, until this party leaves the pair or no factor remains.
   const auto apply_factors = [&](size_t step) {
     for (; step < pairs.size(); ++step) {
-      const Permutation& factor = party == pairs[step] ? factors.first : factors.second;
+      const Permutation& factor = SelectComponent(factors, party, pairs[step]);
       if (!factor.empty())
         addend = is_inverse ? GatherRows(addend, InvertPermutation(factor)) : GatherRows(addend, factor);
       if (step + 1 == pairs.size()) return;
@@ -63,29 +77,38 @@ ProtocolCost DeclareApplyPermutation(const std::vector<int>& pairs, uint64_t vec
 Protocol<PermutationShares> BuildPlacement(ProtocolContext& context, const std::vector<int>& pairs,
                                            RingVector destinations) {
   const int party = context.GetParty();
-  const int last_pair = pairs.back();
-  const bool is_in_last_pair = IsInPair(party, last_pair);
-  PermutationShares factors = DrawShuffle(context, destinations.row_count);
-  Permutation& last_factor = party == last_pair ? factors.first : factors.second;
-  if (is_in_last_pair) last_factor.clear();
-  RingVector shuffled = co_await ApplyPermutation(context, factors, pairs, false, std::move(destinations));
-  const int partner = GetThirdParty(party, GetOutsider(last_pair));
-  if (is_in_last_pair) context.SendVector(partner, shuffled);
-  co_await context.AwaitRound();
-  if (is_in_last_pair) {
-    AddVector(shuffled, context.ReceiveVector<RingVector>(partner, shuffled.row_count, shuffled.bit_width));
-    const Permutation opened = ConvertToIndexes(shuffled);
-    Check(IsPermutation(opened), "the destinations of a placement are not a permutation");
-    last_factor = InvertPermutation(opened);
+  const size_t row_count = destinations.row_count;
+  const size_t bit_width = destinations.bit_width;
+  const auto [opener, partner, helper] = GetPlacementRoles(pairs);
+  PermutationShares factors = DrawShuffle(context, row_count);
+  if (const std::optional<RandomStream> mask = context.DrawStream(pairs[0])) {
+    destinations = GatherRows(destinations, SelectComponent(factors, party, pairs[0]));
+    party == partner ? AddMask(destinations, *mask) : SubtractMask(destinations, *mask);
+    context.SendVector(opener, destinations);
   }
+  co_await context.AwaitRound();
+  if (party == opener) {
+    destinations = context.ReceiveVector<RingVector>(partner, row_count, bit_width);
+    AddVector(destinations, context.ReceiveVector<RingVector>(helper, row_count, bit_width));
+    destinations = GatherRows(destinations, SelectComponent(factors, party, pairs[1]));
+    context.SendVector(partner, destinations);
+  }
+  co_await context.AwaitRound();
+  if (party == helper) co_return factors;
+  if (party == partner) destinations = context.ReceiveVector<RingVector>(opener, row_count, bit_width);
+  const Permutation opened = ConvertToIndexes(destinations);
+  Check(IsPermutation(opened), "the destinations of a placement are not a permutation");
+  SelectComponent(factors, party, pairs[2]) = InvertPermutation(opened);
   co_return factors;
 }
 
 ProtocolCost DeclareBuildPlacement(const std::vector<int>& pairs, size_t row_count) {
   const uint64_t vector_size = GetPackedSize(row_count, GetIndexBitWidth(row_count));
-  ProtocolCost cost = DeclareApplyPermutation(pairs, vector_size);
-  // Opening within a pair exchanges the same messages as replicating from it.
-  cost.AddCost(DeclareReplicateFromPair(pairs.back(), vector_size));
+  const auto [opener, partner, helper] = GetPlacementRoles(pairs);
+  ProtocolCost cost{.round_count = 2};
+  cost.AddMessage(partner, opener, vector_size);
+  cost.AddMessage(helper, opener, vector_size);
+  cost.AddMessage(opener, partner, vector_size);
   return cost;
 }
 

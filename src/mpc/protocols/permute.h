@@ -24,10 +24,11 @@ Protocol<Vector> ApplyPermutation(ProtocolContext& context, const PermutationSha
                                   const std::vector<int>& pairs, bool is_inverse, Vector addend);
 ProtocolCost DeclareApplyPermutation(const std::vector<int>& pairs, uint64_t vector_size);
 
-// The permutation that moves row i to destinations[i], from a two-party sharing of pairs.front(). Shuffles
-// the destinations by two random factors and opens them to the last pair, which keeps their inverse as its
-// factor. Each member lacks one of the two factors, so it sees a uniform permutation. Four words per row, two
-// rounds. Throws InternalError if the destinations are not a permutation.
+// The permutation that moves row i to destinations[i], from a two-party sharing of pairs.front(). The first
+// pair shuffles the destinations and opens them to the third party. That party shuffles them again and sends
+// them to its partner in the last pair, whose factor is their inverse. Each of the two lacks one shuffle, so
+// it sees a uniform permutation. Three words per row, two rounds. Throws InternalError if the destinations
+// are not a permutation.
 Protocol<PermutationShares> BuildPlacement(ProtocolContext& context, const std::vector<int>& pairs,
                                            RingVector destinations);
 ProtocolCost DeclareBuildPlacement(const std::vector<int>& pairs, size_t row_count);

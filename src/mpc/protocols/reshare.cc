@@ -81,7 +81,7 @@ Protocol<PartyShares<Vector>> ReplicateFromPair(ProtocolContext& context, int pa
   context.SendVector(partner, addend);
   co_await context.AwaitRound();
   AddVector(addend, context.ReceiveVector<Vector>(partner, row_count, bit_width));
-  (party == pair ? result.first : result.second) = std::move(addend);
+  SelectComponent(result, party, pair) = std::move(addend);
   co_return result;
 }
 

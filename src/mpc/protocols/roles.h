@@ -14,6 +14,12 @@ constexpr int GetThirdParty(int first, int second) { return kPartyCount - first 
 // The pair of two different parties.
 constexpr int GetPairOf(int first, int second) { return GetPreviousParty(GetThirdParty(first, second)); }
 
+// The component of `pair`, of which `party` is a member.
+template <typename Components>
+auto& SelectComponent(Components& shares, int party, int pair) {
+  return party == pair ? shares.first : shares.second;
+}
+
 // Selects roles that no Sharing prescribes. Six consecutive turns use each directed link once.
 struct Turn {
   ValueId operation = 0;

@@ -105,7 +105,7 @@ Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanSha
     sorter.ApplyPass(is_less.GetPlane(0));
   }
   if (IsInPair(context.GetParty(), pairs.back())) {
-    Permutation& last_factor = context.GetParty() == pairs.back() ? factors.first : factors.second;
+    Permutation& last_factor = SelectComponent(factors, context.GetParty(), pairs.back());
     last_factor = ComposePermutations(last_factor, sorter.GetOrder());
   }
   co_return factors;

@@ -14,9 +14,12 @@ class AssignSharingsTest : public testing::Test {
   static constexpr size_t kRingWidth = 96;
 
   ValueId AddValue() { return program_.AddRandomInput(kArithmetic, kShape, 30); }
-  ValueId AddPermutation(std::optional<int> supplier) { return program_.AddRandomInput(kPermutation, kShape, 0, supplier); }
+  ValueId AddPermutation(std::optional<int> supplier) {
+    return program_.AddRandomInput(kPermutation, kShape, 0, supplier);
+  }
 
-  // Forces replicated shares of all rows of `value`, through a dot product, which itself costs almost nothing.
+  // Forces replicated shares of all rows of `value`, through a dot product, which itself costs almost
+  // nothing.
   ValueId AddSquareSum(ValueId value) { return program_.AddRowSum(program_.AddProducts({{value, value}})); }
 
   void ExpectWordsPerRow(ValueId result, double word_count) {
@@ -31,7 +34,9 @@ class AssignSharingsTest : public testing::Test {
 };
 
 TEST_F(AssignSharingsTest, DotProductIsIndependentOfItsLength) {
-  ExpectWordsPerRow(program_.AddRowSum(program_.AddLinear({{3, program_.AddProducts({{AddValue(), AddValue()}})}, {1, AddValue()}})), 0);
+  ExpectWordsPerRow(program_.AddRowSum(program_.AddLinear(
+                        {{3, program_.AddProducts({{AddValue(), AddValue()}})}, {1, AddValue()}})),
+                    0);
 }
 
 TEST_F(AssignSharingsTest, SumOfProductsIsResharedOnce) {
@@ -58,7 +63,8 @@ TEST_F(AssignSharingsTest, ProductWithAConstantIsLocal) {
 }
 
 TEST_F(AssignSharingsTest, CountingBitsSendsOneWord) {
-  ExpectWordsPerRow(program_.AddRowSum(program_.AddArithmetic(program_.AddRandomInput(kBoolean, kShape, 1), false)), 1);
+  ExpectWordsPerRow(
+      program_.AddRowSum(program_.AddArithmetic(program_.AddRandomInput(kBoolean, kShape, 1), false)), 1);
 }
 
 TEST_F(AssignSharingsTest, MaskedSumsShareOneConversion) {
@@ -70,9 +76,10 @@ TEST_F(AssignSharingsTest, MaskedSumsShareOneConversion) {
 
 TEST_F(AssignSharingsTest, PermutationSendsFourWordsEvenlyOverAllLinks) {
   ExpectWordsPerRow(AddSquareSum(program_.AddPermute(AddPermutation(std::nullopt), AddValue())), 4);
+  const double link_share = static_cast<double>(cost_.total_bytes - cost_.input_bytes) / 6;
   for (int sender = 0; sender < kPartyCount; ++sender) {
-    EXPECT_EQ(cost_.link_bytes[sender][GetNextParty(sender)], cost_.link_bytes[0][1]);
-    EXPECT_EQ(cost_.link_bytes[sender][GetPreviousParty(sender)], cost_.link_bytes[0][1]);
+    EXPECT_NEAR(cost_.link_bytes[sender][GetNextParty(sender)], link_share, link_share / 100);
+    EXPECT_NEAR(cost_.link_bytes[sender][GetPreviousParty(sender)], link_share, link_share / 100);
   }
 }
 

@@ -14,7 +14,8 @@ namespace {
 Circuit DrawCircuit(CheckedProgram& program, size_t input_count, size_t gate_count) {
   Circuit circuit{input_count};
   for (uint32_t wire = 2 + input_count; circuit.gates.size() < gate_count; ++wire) {
-    circuit.gates.push_back({program.DrawBelow(3) == 0, wire - 1, static_cast<uint32_t>(program.DrawBelow(wire))});
+    circuit.gates.push_back(
+        {program.DrawBelow(3) == 0, wire - 1, static_cast<uint32_t>(program.DrawBelow(wire))});
   }
   const size_t wire_count = 2 + input_count + gate_count;
   circuit.outputs = {static_cast<uint32_t>(wire_count - 1), 0, 1, 2, 2};
@@ -37,7 +38,8 @@ TEST(CircuitEvaluationTest, RandomCircuitsMatchCleartext) {
 TEST(CircuitEvaluationTest, SendsOneBitPerAndGateAndParty) {
   CheckedProgram program(1);
   const Circuit circuit = DrawCircuit(program, 8, 500);
-  program.AddOutput(program.AddCircuit("random", {program.AddRandomInput(ShareKind::kBoolean, {1, 800}, 8)}, circuit));
+  program.AddOutput(
+      program.AddCircuit("random", {program.AddRandomInput(ShareKind::kBoolean, {1, 800}, 8)}, circuit));
   const ProgramCost cost = program.ExpectCorrectRun();
   // Re-randomizing the output costs as much as one more level of AND gates.
   EXPECT_EQ(cost.total_bytes - cost.input_bytes, 3 * 100 * (CountAndGates(circuit) + circuit.outputs.size()));

@@ -28,9 +28,11 @@ TEST(PermuteTest, PlacesRowsAtTheirDestinations) {
   for (const size_t row_count : {1, 2, 3, 256, 257}) {
     CheckedProgram program(row_count);
     const Shape shape{6, row_count};
-    const ValueId placement = program.AddPlacement(program.AddInput(kArithmetic, shape, program.DrawPermutation(shape)));
+    const ValueId placement =
+        program.AddPlacement(program.AddInput(kArithmetic, shape, program.DrawPermutation(shape)));
     program.AddOutput(program.AddPermute(placement, program.AddRandomInput(kBoolean, shape, 20)));
-    program.AddOutput(program.AddPermute(placement, program.AddRandomInput(kArithmetic, shape, 20), true), 20);
+    program.AddOutput(program.AddPermute(placement, program.AddRandomInput(kArithmetic, shape, 20), true),
+                      20);
     program.ExpectCorrectRun();
   }
 }
@@ -38,8 +40,10 @@ TEST(PermuteTest, PlacesRowsAtTheirDestinations) {
 TEST(PermuteTest, RejectsRepeatedDestinations) {
   ProgramBuilder builder;
   const ValueId placement = builder.AddPlacement(builder.AddInput(0, std::nullopt, kArithmetic, {1, 3}));
-  const Program program = builder.Finish({builder.AddPermute(placement, builder.AddConstant(kBoolean, {1, 3}, {1, 2, 3}, 2))});
-  EXPECT_THROW(RunProgram(program, [](size_t, size_t, const Operation&) { return MakeColumn({0, 1, 1}, 2); }), InternalError);
+  const Program program =
+      builder.Finish({builder.AddPermute(placement, builder.AddConstant(kBoolean, {1, 3}, {1, 2, 3}, 2))});
+  EXPECT_THROW(RunProgram(program, [](size_t, size_t, const Operation&) { return MakeColumn({0, 1, 1}, 2); }),
+               InternalError);
 }
 
 }  // namespace

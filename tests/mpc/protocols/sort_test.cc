@@ -60,7 +60,8 @@ size_t CountComparisons(const SortParameters& parameters, uint64_t seed) {
   while (!sorter.IsDone()) {
     const auto [left_rows, right_rows] = sorter.PlanPass();
     std::vector<uint64_t> is_less(left_rows.size() / 64 + 1);
-    for (size_t i = 0; i < left_rows.size(); ++i) is_less[i / 64] |= uint64_t{keys[left_rows[i]] < keys[right_rows[i]]} << i % 64;
+    for (size_t i = 0; i < left_rows.size(); ++i)
+      is_less[i / 64] |= uint64_t{keys[left_rows[i]] < keys[right_rows[i]]} << i % 64;
     sorter.ApplyPass(is_less.data());
     comparison_count += left_rows.size();
   }
