@@ -1,0 +1,126 @@
+// Batches on a cluster whose nodes stop, restart and lose their disks.
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <fstream>
+#include <random>
+
+#include "tests/runtime/support/sales_workload.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kLastQuery = kSalesQueryCount - 1;
+
+class RecoveryTest : public testing::Test {
+ protected:
+  RecoveryTest() : cluster_(GetSalesData(), {.tap = std::bind_front(&RecoveryTest::CountMessage, this)}) {}
+
+  void CountMessage(const std::string&, const EgressKey& key, const Message&) {
+    if (key.egress_class == EgressClass::kShares) ++share_message_count_;
+  }
+
+  // Returns the attempt of the last query. No query is finished, so the outputs stay needed.
+  std::string RunBatch() {
+    cluster_.StartBatch(MakeSalesBatch("batch"));
+    ExpectSalesAnswers(cluster_, "batch");
+    return cluster_.WaitForResult("batch", kLastQuery).attempt_id;
+  }
+
+  void StopOrganization(const std::string& name) {
+    for (const size_t node : {TestCluster::kCoordinator, size_t{0}, size_t{1}}) cluster_.StopNode({name, node});
+  }
+
+  void RestartOrganization(const std::string& name, bool is_wiped) {
+    StopOrganization(name);
+    for (const size_t node : {size_t{0}, size_t{1}, TestCluster::kCoordinator}) cluster_.RestartNode({name, node}, is_wiped);
+  }
+
+  // Also returns if the batch ends first.
+  void WaitForShareMessages(size_t message_count) {
+    const size_t target_count = share_message_count_ + message_count;
+    ASSERT_TRUE(WaitUntil([&] { return share_message_count_ >= target_count || cluster_.FindResult("batch", kLastQuery); }));
+  }
+
+  std::atomic<size_t> share_message_count_ = 0;
+  TestCluster cluster_;
+};
+
+TEST_F(RecoveryTest, RestartOfAllPartiesResumesFromCheckpoints) {
+  const std::string attempt_id = RunBatch();
+  for (const char* name : {"office", "north", "helper"}) StopOrganization(name);
+  share_message_count_ = 0;
+  for (const char* name : {"office", "north", "helper"}) RestartOrganization(name, false);
+  ExpectSalesAnswers(cluster_, "batch");
+  EXPECT_EQ(cluster_.WaitForResult("batch", kLastQuery).attempt_id, attempt_id);
+  EXPECT_EQ(share_message_count_, 0);
+}
+
+TEST_F(RecoveryTest, SuccessivelyWipedPartiesAreRepairedWithTheSameAttempt) {
+  const std::string attempt_id = RunBatch();
+  for (const char* name : {"helper", "office", "north"}) {
+    RestartOrganization(name, true);
+    ExpectSalesAnswers(cluster_, "batch");
+    EXPECT_EQ(cluster_.WaitForResult("batch", kLastQuery).attempt_id, attempt_id);
+  }
+}
+
+TEST_F(RecoveryTest, TwoWipedPartiesCauseRecomputation) {
+  const std::string attempt_id = RunBatch();
+  StopOrganization("north");
+  RestartOrganization("helper", true);
+  RestartOrganization("north", true);
+  ExpectSalesAnswers(cluster_, "batch");
+  EXPECT_NE(cluster_.WaitForResult("batch", kLastQuery).attempt_id, attempt_id);
+}
+
+TEST_F(RecoveryTest, CorruptCheckpointsAreRepaired) {
+  RunBatch();
+  StopOrganization("helper");
+  for (const size_t worker : {0, 1}) {
+    const auto directory = cluster_.GetStateDirectory({"helper", worker}) / "runtime" / "checkpoints";
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+      if (entry.is_regular_file()) std::fstream(entry.path(), std::ios::in | std::ios::out) << "corrupt bytes";
+    }
+  }
+  RestartOrganization("helper", false);
+  ExpectSalesAnswers(cluster_, "batch");
+}
+
+TEST_F(RecoveryTest, RemainingWorkersTakeOverFromStoppedOnes) {
+  cluster_.StartBatch(MakeSalesBatch("batch"));
+  WaitForShareMessages(100);
+  for (const char* name : {"office", "north", "helper", "south", "registry"}) cluster_.StopNode({name, 0});
+  ExpectSalesAnswers(cluster_, "batch");
+}
+
+TEST_F(RecoveryTest, StallsAndNamesAStoppedParty) {
+  StopOrganization("helper");
+  cluster_.StartBatch(MakeSalesBatch("batch"));
+  ASSERT_TRUE(WaitUntil([&] {
+    return testing::Matches(testing::Contains("the coordinator of helper, which does not respond"))(
+        cluster_.GetCoordinator("south").GetProgress("batch")->waiting_for);
+  }));
+  EXPECT_EQ(share_message_count_, 0);
+  RestartOrganization("helper", false);
+  ExpectSalesAnswers(cluster_, "batch");
+}
+
+class RandomRestartTest : public RecoveryTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomRestartTest, AnswersStayExact) {
+  std::mt19937 random(GetParam());
+  const std::vector<TestCluster::NodeId> nodes = cluster_.ListNodes();
+  cluster_.StartBatch(MakeSalesBatch("batch"));
+  for (int fault = 0; fault < 10; ++fault) {
+    WaitForShareMessages(random() % 400);
+    const TestCluster::NodeId& node = nodes[random() % nodes.size()];
+    cluster_.RestartNode(node, random() % 2 == 0);
+  }
+  ExpectSalesAnswers(cluster_, "batch");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRestartTest, testing::Range(1, 5));
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,107 @@
+#include "runtime/scheduling/local_scheduler.h"
+
+#include <gmock/gmock.h>
+
+namespace tercet {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const JobKey kJob{"job", "fingerprint"};
+
+// Tasks 0 to 2 each scan one segment, and task 3 combines them.
+class ScanJob : public LocalJob {
+ public:
+  const std::vector<LocalTask>& GetTasks() const override { return tasks_; }
+  void RunTask(size_t, const LocalTaskFiles&, std::stop_token) const override { FAIL() << "nothing runs tasks"; }
+
+ private:
+  const std::vector<LocalTask> tasks_ = {
+      {.segments = {"x"}}, {.segments = {"y"}}, {.segments = {"z"}}, {.inputs = {{0, 0}, {1, 0}, {2, 0}}}};
+};
+
+class LocalSchedulerTest : public testing::Test {
+ protected:
+  LocalSchedulerTest() {
+    AddWorker("first", {"x", "y"});
+    AddWorker("second", {"y", "z"});
+    RestartScheduler();
+  }
+
+  void AddWorker(const std::string& name, std::set<std::string> segments) {
+    reports_[name] = {.id = {name, name + ":1", 1}, .thread_count = 1, .segments = std::move(segments)};
+    reports_[name].jobs[kJob.id] = {.fingerprint = kJob.fingerprint, .loading = {.state = RunState::kDone}};
+  }
+
+  void RestartScheduler() { scheduler_.emplace(kJob, std::make_shared<ScanJob>(), std::vector<std::string>()); }
+
+  // Each worker applies its assignment. Returns the running tasks, as "worker task".
+  std::vector<std::string> RunPass() {
+    LiveWorkers workers;
+    for (const auto& [name, report] : reports_) workers[name].report = &report;
+    scheduler_->ObserveWorkers(workers, now_);
+    scheduler_->AssignRuns(required_tasks_, workers, now_);
+    std::vector<std::string> running;
+    for (auto& [name, worker] : workers) {
+      auto& runs = reports_[name].jobs[kJob.id].local_runs;
+      const auto& assigned = worker.assignment.jobs[kJob.id].local_runs;
+      std::erase_if(runs, [&](const auto& entry) { return !assigned.contains(entry.first); });
+      for (const auto& [id, assignment] : assigned) {
+        const RunStatus& status = runs.emplace(id, RunStatus{assignment.task, RunState::kEvaluating}).first->second;
+        if (IsActive(status.state)) running.push_back(name + " " + std::to_string(assignment.task));
+      }
+    }
+    return running;
+  }
+
+  void FinishRuns(const std::string& worker) {
+    for (auto& [id, status] : reports_[worker].jobs[kJob.id].local_runs) status.state = RunState::kDone;
+  }
+
+  std::map<std::string, WorkerReport> reports_;
+  std::set<TaskIndex> required_tasks_ = {3};
+  std::optional<LocalScheduler> scheduler_;
+  RuntimeClock::time_point now_;
+};
+
+TEST_F(LocalSchedulerTest, RunsTasksAtTheirSegmentsAndAdoptsThemAfterARestart) {
+  EXPECT_THAT(RunPass(), ElementsAre("first 0", "second 1"));
+  FinishRuns("first");
+  EXPECT_THAT(RunPass(), ElementsAre("second 1"));
+  FinishRuns("second");
+  EXPECT_THAT(RunPass(), ElementsAre("second 2"));
+  RestartScheduler();
+  FinishRuns("second");
+  EXPECT_THAT(RunPass(), ElementsAre("second 3"));
+
+  required_tasks_.clear();
+  RunPass();
+  EXPECT_THAT(reports_["first"].jobs[kJob.id].local_runs, IsEmpty());
+}
+
+TEST_F(LocalSchedulerTest, RecomputesALostOutputAndNamesALostSegment) {
+  RunPass();
+  FinishRuns("first");
+  FinishRuns("second");
+  RunPass();
+  reports_.erase("second");
+  EXPECT_THAT(RunPass(), ElementsAre("first 1"));
+  FinishRuns("first");
+  EXPECT_THAT(RunPass(), IsEmpty());
+  EXPECT_EQ(scheduler_->GetObstacle(), "a worker that holds a snapshot segment");
+}
+
+TEST_F(LocalSchedulerTest, DuplicatesASlowTaskAndKeepsTheFirstResult) {
+  RunPass();
+  FinishRuns("first");
+  RunPass();
+  now_ += std::chrono::minutes(1);
+  EXPECT_THAT(RunPass(), ElementsAre("first 1", "second 1"));
+  FinishRuns("first");
+  EXPECT_THAT(RunPass(), ElementsAre("second 2"));
+  EXPECT_EQ(scheduler_->FindOutput({1, 0})->worker.name, "first");
+}
+
+}  // namespace
+}  // namespace tercet
