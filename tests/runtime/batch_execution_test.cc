@@ -51,7 +51,8 @@ TEST(BatchExecutionTest, AnswersEqualDuckDbWithUnequalWorkerCounts) {
 TEST(BatchExecutionTest, ConcurrentBatchesFinishWithMemoryForOneTask) {
   TestCluster cluster(GetSalesData(), {.worker_counts = {{"helper", 1}}, .memory_budget_bytes = 1});
   for (const char* batch_id : {"first", "cancelled", "second"}) cluster.StartBatch(MakeSalesBatch(batch_id));
-  ASSERT_TRUE(WaitUntil([&] { return cluster.GetCoordinator("office").GetProgress("cancelled")->finished_task_count > 0; }));
+  ASSERT_TRUE(WaitUntil(
+      [&] { return cluster.GetCoordinator("office").GetProgress("cancelled")->finished_task_count > 0; }));
   cluster.ReleaseBatch("cancelled");
   ExpectSalesAnswers(cluster, "first");
   ExpectSalesAnswers(cluster, "second");
@@ -107,17 +108,18 @@ TEST(BatchExecutionTest, OwnerWithAnotherPlanSendsNoDataAndFailsTheBatch) {
 
 TEST(BatchExecutionTest, InternalErrorInATaskFailsItsQueryWithAGenericMessage) {
   TestClusterOptions options;
-  // The stage of the last output evaluates no operation, which breaks an invariant of the evaluator.
-  options.worker_options.compile_batch = [](const auto&... arguments) {
-    BatchPlan plan = CompileBatch(arguments...);
-    const ProgramOutput& output = plan.program.outputs.back();
-    plan.program.outputs.back().export_index = plan.program.stages[output.stage].exports.size();
-    plan.program.stages[output.stage].exports.push_back(output.value);
-    return plan;
+  // The destinations of the placement are not distinct, which breaks an invariant of the evaluator.
+  options.worker_options.compile_batch = [](const auto&...) {
+    ProgramBuilder builder;
+    const Shape shape{.row_count = 2};
+    const ValueId placement = builder.AddPlacement(builder.AddConstant(ShareKind::kArithmetic, shape, {0}));
+    const ValueId output =
+        builder.AddPermute(placement, builder.AddConstant(ShareKind::kBoolean, shape, {0, 1}, 1));
+    return BatchPlan{.program = builder.Finish({output}), .queries = {QueryPlan{}}, .hash = "hash"};
   };
   TestCluster cluster(GetSalesData(), options);
   cluster.StartBatch(MakeSalesBatch("batch"));
-  const std::string failure = cluster.WaitForResult("batch", kSalesQueryCount - 1).failure.value_or("");
+  const std::string failure = cluster.WaitForResult("batch", 0).failure.value_or("");
   EXPECT_THAT(failure, HasSubstr("internal error"));
   EXPECT_THAT(failure, Not(HasSubstr(".cc")));
 }

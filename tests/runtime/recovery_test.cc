@@ -28,18 +28,21 @@ class RecoveryTest : public testing::Test {
   }
 
   void StopOrganization(const std::string& name) {
-    for (const size_t node : {TestCluster::kCoordinator, size_t{0}, size_t{1}}) cluster_.StopNode({name, node});
+    for (const size_t node : {TestCluster::kCoordinator, size_t{0}, size_t{1}})
+      cluster_.StopNode({name, node});
   }
 
   void RestartOrganization(const std::string& name, bool is_wiped) {
     StopOrganization(name);
-    for (const size_t node : {size_t{0}, size_t{1}, TestCluster::kCoordinator}) cluster_.RestartNode({name, node}, is_wiped);
+    for (const size_t node : {size_t{0}, size_t{1}, TestCluster::kCoordinator})
+      cluster_.RestartNode({name, node}, is_wiped);
   }
 
   // Also returns if the batch ends first.
   void WaitForShareMessages(size_t message_count) {
     const size_t target_count = share_message_count_ + message_count;
-    ASSERT_TRUE(WaitUntil([&] { return share_message_count_ >= target_count || cluster_.FindResult("batch", kLastQuery); }));
+    ASSERT_TRUE(WaitUntil(
+        [&] { return share_message_count_ >= target_count || cluster_.FindResult("batch", kLastQuery); }));
   }
 
   std::atomic<size_t> share_message_count_ = 0;
@@ -80,7 +83,8 @@ TEST_F(RecoveryTest, CorruptCheckpointsAreRepaired) {
   for (const size_t worker : {0, 1}) {
     const auto directory = cluster_.GetStateDirectory({"helper", worker}) / "runtime" / "checkpoints";
     for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
-      if (entry.is_regular_file()) std::fstream(entry.path(), std::ios::in | std::ios::out) << "corrupt bytes";
+      if (entry.is_regular_file())
+        std::fstream(entry.path(), std::ios::in | std::ios::out) << "corrupt bytes";
     }
   }
   RestartOrganization("helper", false);

@@ -14,7 +14,8 @@ WorkerAssignment MakeRandomAssignment(std::mt19937& random) {
   for (size_t change = random() % 8; change > 0; --change) {
     JobAssignment& job = assignment.jobs[std::to_string(random() % 3)];
     if (random() % 2 == 0) job.local_runs[random() % 3].inputs.resize(random() % 3, {"host:1", "file"});
-    if (random() % 2 == 0) job.secret_runs[random() % 3].run.repaired_party = static_cast<int>(random() % 3) - 1;
+    if (random() % 2 == 0)
+      job.secret_runs[random() % 3].run.repaired_party = static_cast<int>(random() % 3) - 1;
     if (random() % 2 == 0) job.disposals[random() % 3].keeps_record = random() % 2 == 0;
   }
   return assignment;
@@ -25,7 +26,8 @@ TEST(StateDeltaTest, TurnsTheBaseIntoTheTarget) {
   WorkerAssignment mirror;
   for (int step = 0; step < 2'000; ++step) {
     const WorkerAssignment target = MakeRandomAssignment(random);
-    ApplyDelta(nlohmann::json::from_msgpack(nlohmann::json::to_msgpack(ComputeDelta(mirror, target))), mirror);
+    ApplyDelta(nlohmann::json::from_msgpack(nlohmann::json::to_msgpack(ComputeDelta(mirror, target))),
+               mirror);
     ASSERT_EQ(mirror, target);
   }
 }
@@ -43,7 +45,8 @@ TEST(StateMirrorTest, RefusesADeltaOfAnotherVersion) {
   using State = std::map<int, int>;
   StateMirror<State> mirror;
   int change_count = 0;
-  const auto apply_update = [&](uint64_t base_version, uint64_t version, const State& base, const State& target) {
+  const auto apply_update = [&](uint64_t base_version, uint64_t version, const State& base,
+                                const State& target) {
     const auto update = nlohmann::json::array({base_version, version, ComputeDelta(base, target)});
     return mirror.ApplyUpdate(update, [&] { ++change_count; }).header.get<bool>();
   };

@@ -1,6 +1,7 @@
 #include "runtime/execution/checkpoint_store.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include "common/error.h"
 
@@ -67,6 +68,8 @@ TEST_F(CheckpointStoreTest, ReleasedCheckpointKeepsItsRecordWithoutShares) {
 TEST_F(CheckpointStoreTest, DropsAFileWithAnyByteChangedOrCutOff) {
   const std::filesystem::path path = directory_.GetPath() / std::to_string(kTask);
   const std::string intact = ReadFile(path);
+  const spdlog::level::level_enum log_level = spdlog::get_level();
+  spdlog::set_level(spdlog::level::err);
   for (size_t offset = 0; offset < intact.size(); ++offset) {
     std::string changed = intact;
     changed[offset] ^= 1;
@@ -77,6 +80,7 @@ TEST_F(CheckpointStoreTest, DropsAFileWithAnyByteChangedOrCutOff) {
       EXPECT_THAT(store.ListRecords(), IsEmpty()) << offset;
     }
   }
+  spdlog::set_level(log_level);
 }
 
 }  // namespace

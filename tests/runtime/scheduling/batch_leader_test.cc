@@ -17,11 +17,13 @@ std::shared_ptr<const TaskGraph> MakeGraph() {
   BatchPlan plan{.queries = {QueryPlan{}}, .hash = "hash"};
   plan.program.operations.emplace_back();
   const auto add_stage = [&](size_t partition_count, std::vector<StageInput> inputs) {
-    plan.program.stages.push_back({.partition_count = partition_count, .inputs = std::move(inputs), .exports = {0}});
+    plan.program.stages.push_back(
+        {.partition_count = partition_count, .inputs = std::move(inputs), .exports = {0}});
   };
   add_stage(2, {});
   add_stage(1, {{.source = Source::kExchange, .source_stage = 0}});
-  add_stage(2, {{.source = Source::kSamePartition, .source_stage = 0}, {.source = Source::kBroadcast, .source_stage = 1}});
+  add_stage(2, {{.source = Source::kSamePartition, .source_stage = 0},
+                {.source = Source::kBroadcast, .source_stage = 1}});
   add_stage(1, {{.source = Source::kExchange, .source_stage = 2}});
   plan.program.outputs.push_back({.stage = 3});
   return std::make_shared<const TaskGraph>(std::make_shared<const BatchPlan>(std::move(plan)), kParties);
@@ -98,7 +100,8 @@ TEST_F(BatchLeaderTest, FailedRunIsReplacedAndItsLateCheckpointsDoNotCount) {
   RunPass();
   EXPECT_NE(schedule_.tasks[0].run.id, failed_run.id);
   const RunDirective run = StartRun(0);
-  for (auto& [party, report] : reports_) report.checkpoints[0] = {party == "a" ? failed_run.id : run.id, 0, 0, true};
+  for (auto& [party, report] : reports_)
+    report.checkpoints[0] = {party == "a" ? failed_run.id : run.id, 0, 0, true};
   RunPass();
   EXPECT_EQ(schedule_.tasks[0].attempt, 0);
 }
@@ -135,7 +138,8 @@ TEST_F(BatchLeaderTest, SilentPartyLosesNoCheckpoint) {
   reports_["c"] = {.plan_hash = "hash"};
   RunPass();
   EXPECT_EQ(schedule_.tasks, tasks);
-  EXPECT_THAT(schedule_.waiting_for, ElementsAre("the coordinator of b, which does not respond", "the workers of c"));
+  EXPECT_THAT(schedule_.waiting_for,
+              ElementsAre("the coordinator of b, which does not respond", "the workers of c"));
 }
 
 TEST_F(BatchLeaderTest, InternalErrorBreaksTheOutputAndStopsItsOtherTasks) {

@@ -14,7 +14,9 @@ const JobKey kJob{"job", "fingerprint"};
 class ScanJob : public LocalJob {
  public:
   const std::vector<LocalTask>& GetTasks() const override { return tasks_; }
-  void RunTask(size_t, const LocalTaskFiles&, std::stop_token) const override { FAIL() << "nothing runs tasks"; }
+  void RunTask(size_t, const LocalTaskFiles&, std::stop_token) const override {
+    FAIL() << "nothing runs tasks";
+  }
 
  private:
   const std::vector<LocalTask> tasks_ = {
@@ -34,7 +36,9 @@ class LocalSchedulerTest : public testing::Test {
     reports_[name].jobs[kJob.id] = {.fingerprint = kJob.fingerprint, .loading = {.state = RunState::kDone}};
   }
 
-  void RestartScheduler() { scheduler_.emplace(kJob, std::make_shared<ScanJob>(), std::vector<std::string>()); }
+  void RestartScheduler() {
+    scheduler_.emplace(kJob, std::make_shared<ScanJob>(), std::vector<std::string>());
+  }
 
   // Each worker applies its assignment. Returns the running tasks, as "worker task".
   std::vector<std::string> RunPass() {
@@ -48,7 +52,8 @@ class LocalSchedulerTest : public testing::Test {
       const auto& assigned = worker.assignment.jobs[kJob.id].local_runs;
       std::erase_if(runs, [&](const auto& entry) { return !assigned.contains(entry.first); });
       for (const auto& [id, assignment] : assigned) {
-        const RunStatus& status = runs.emplace(id, RunStatus{assignment.task, RunState::kEvaluating}).first->second;
+        const RunStatus& status =
+            runs.emplace(id, RunStatus{assignment.task, RunState::kEvaluating}).first->second;
         if (IsActive(status.state)) running.push_back(name + " " + std::to_string(assignment.task));
       }
     }

@@ -74,12 +74,13 @@ std::filesystem::path TestCluster::GetStateDirectory(const NodeId& id) const {
 
 void TestCluster::CreateTransport(const NodeId& id) {
   const bool is_coordinator = id.worker == kCoordinator;
-  TransportOptions options =
-      network_.MakeOptions(id.organization, is_coordinator ? Role::kCoordinator : Role::kWorker, GetNodeName(id));
+  TransportOptions options = network_.MakeOptions(
+      id.organization, is_coordinator ? Role::kCoordinator : Role::kWorker, GetNodeName(id));
   const std::string& address = federation_.organizations.at(id.organization).coordinator_address;
   if (is_coordinator && !address.empty()) options.listen_address = address;
   if (options_.tap) {
-    options.tap = [this, sender = id.organization](const EgressKey& key, std::string_view, const Message& message) {
+    options.tap = [this, sender = id.organization](const EgressKey& key, std::string_view,
+                                                   const Message& message) {
       options_.tap(sender, key, message);
     };
   }
@@ -100,18 +101,20 @@ void TestCluster::StartCoordinator(const NodeId& id) {
   Node& node = nodes_.at(id);
   node.coordinator = std::make_unique<RuntimeCoordinator>(*node.transport, federation_, std::move(options));
   node.transport->StartServing();
-  for (const Batch& batch : std::views::values(batches_[name])) node.coordinator->StartBatch(batch.spec, batch.plan);
+  for (const Batch& batch : std::views::values(batches_[name]))
+    node.coordinator->StartBatch(batch.spec, batch.plan);
   node.coordinator->BeginScheduling();
 }
 
 void TestCluster::StartWorker(const NodeId& id) {
   Node& node = nodes_.at(id);
-  const NodeConfig config{.organization = id.organization,
-                          .name = GetNodeName(id),
-                          .coordinator_address = federation_.organizations.at(id.organization).coordinator_address,
-                          .state_directory = GetStateDirectory(id),
-                          .thread_count = 2,
-                          .memory_budget_bytes = options_.memory_budget_bytes};
+  const NodeConfig config{
+      .organization = id.organization,
+      .name = GetNodeName(id),
+      .coordinator_address = federation_.organizations.at(id.organization).coordinator_address,
+      .state_directory = GetStateDirectory(id),
+      .thread_count = 2,
+      .memory_budget_bytes = options_.memory_budget_bytes};
   node.segments = std::make_unique<SegmentStore>(config.state_directory / "segments");
   for (const auto& [table, snapshot] : data_.GetSnapshots(id.organization)) {
     for (const Segment& segment : snapshot.segments) {
@@ -122,7 +125,8 @@ void TestCluster::StartWorker(const NodeId& id) {
   }
   RuntimeWorkerOptions options = options_.worker_options;
   options.timeouts = kTimeouts;
-  node.worker = std::make_unique<RuntimeWorker>(*node.transport, config, federation_, *node.segments, options);
+  node.worker =
+      std::make_unique<RuntimeWorker>(*node.transport, config, federation_, *node.segments, options);
   node.transport->StartServing();
 }
 
@@ -191,9 +195,10 @@ std::optional<TestCluster::Result> TestCluster::FindResult(const std::string& ba
   if (failure_count == parties.size()) return Result{.failure = first.failures[key]};
   if (shares.size() < parties.size()) return std::nullopt;
   const BatchPlan& plan = *batches_.at(parties[0]).at(batch_id).plan;
-  return Result{.attempt_id = first.outputs[key].attempt_id,
-                .round_count = first.outputs[key].round_count,
-                .answer = DecodeAnswer(plan.queries[query].columns, OpenShares(std::span<const Shares, 3>(shares)))};
+  return Result{
+      .attempt_id = first.outputs[key].attempt_id,
+      .round_count = first.outputs[key].round_count,
+      .answer = DecodeAnswer(plan.queries[query].columns, OpenShares(std::span<const Shares, 3>(shares)))};
 }
 
 TestCluster::Result TestCluster::WaitForResult(const std::string& batch_id, size_t query) {
