@@ -14,7 +14,15 @@ namespace tercet {
 namespace {
 
 // In the order of `tercet --help`.
-void AddCommands(CLI::App& app) { AddInitCommand(app); }
+void AddCommands(CLI::App& app) {
+  AddInitCommand(app);
+  AddNodeCommand(app);
+  AddSnapshotCommands(app);
+  AddReviewCommands(app);
+  AddBatchCommands(app);
+  AddInspectionCommands(app);
+  AddDevCommands(app);
+}
 
 // A worker has several connections to each worker of the other organizations.
 void RaiseOpenFileLimit() {
