@@ -54,16 +54,8 @@ std::string ReadCertificate(const TomlEntry& entry, const std::filesystem::path&
 }
 
 Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::path& directory) {
-  // Names become directory names and certificate subjects.
-  constexpr size_t kMaxNameLength = 48;
-  static const std::regex kNamePattern("[A-Za-z0-9][A-Za-z0-9_-]*");
   const std::string& name = entry.GetName();
-  if (name.size() > kMaxNameLength || !std::regex_match(name, kNamePattern) || name == "public") {
-    entry.Fail(
-        std::format("a name has 1 to {} letters, digits, '_' or '-', starts with a letter or digit, and "
-                    "is not 'public'",
-                    kMaxNameLength));
-  }
+  if (const auto cause = FindOrganizationNameError(name)) entry.Fail(*cause);
   entry.CheckKeys({"address", "ca_certificate"});
   Organization organization{.name = name};
   if (const auto member = entry.FindMember("address"))
@@ -128,6 +120,16 @@ std::string ComputePolicyHash(toml::table document, const Federation& federation
 }
 
 }  // namespace
+
+std::optional<std::string> FindOrganizationNameError(const std::string& name) {
+  constexpr size_t kMaxNameLength = 48;
+  static const std::regex kNamePattern("[A-Za-z0-9][A-Za-z0-9_-]*");
+  if (name.size() <= kMaxNameLength && std::regex_match(name, kNamePattern) && name != "public")
+    return std::nullopt;
+  return std::format(
+      "a name has 1 to {} letters, digits, '_' or '-', starts with a letter or digit, and is not 'public'",
+      kMaxNameLength);
+}
 
 Federation LoadFederation(const std::filesystem::path& path) {
   const toml::table document = ParseToml(ReadUserFile(path), path.string());

@@ -74,6 +74,9 @@ struct Federation {
   std::string policy_hash;
 };
 
+// Why `name` cannot name an organization, whose name becomes a directory name and a certificate subject.
+std::optional<std::string> FindOrganizationNameError(const std::string& name);
+
 // Throws UserError naming the file and key of any unknown, missing or inconsistent entry.
 Federation LoadFederation(const std::filesystem::path& path);
 

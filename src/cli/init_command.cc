@@ -23,9 +23,8 @@ struct InitOptions {
 };
 
 void ValidateOptions(const InitOptions& options) {
-  if (!std::regex_match(options.organization, std::regex("[A-Za-z0-9][A-Za-z0-9_-]*"))) {
-    throw UserError(
-        std::format("invalid --organization '{}': use letters, digits, '_' or '-'", options.organization));
+  if (const auto cause = FindOrganizationNameError(options.organization)) {
+    throw UserError(std::format("invalid --organization '{}': {}", options.organization, *cause));
   }
   const std::regex analyst_pattern(
       "(?!(ca|coordinator|federation|user|worker[0-9]+)$)[A-Za-z0-9][A-Za-z0-9._-]{0,63}");

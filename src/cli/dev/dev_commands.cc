@@ -6,13 +6,14 @@
 #include <iostream>
 
 #include "cli/dev/dev_control.h"
+#include "common/text_table.h"
 
 namespace tercet {
 namespace {
 
 struct ControlOptions {
   std::filesystem::path state_directory;
-  std::string format = "table";
+  std::string format = "text";
   std::vector<std::string> targets;
   std::string first_side;
   std::string second_side;
@@ -20,18 +21,15 @@ struct ControlOptions {
 };
 
 void PrintStatusTable(const nlohmann::json& status) {
-  size_t name_width = 0;
-  for (const auto& node : status.at("nodes"))
-    name_width = std::max(name_width, node.at("name").get<std::string>().size());
-  constexpr std::string_view kRowFormat = "{:<{}}  {:<10}  {:<15}  {:>7}  {:>8}  {:>8}\n";
-  std::cout << std::format(kRowFormat, "NODE", name_width, "STATE", "ADDRESS", "PID", "RESTARTS", "PEAK MiB");
+  TextTable table{
+      .columns = {{"node"}, {"state"}, {"address"}, {"PID", true}, {"restarts", true}, {"peak MiB", true}}};
   for (const auto& node : status.at("nodes")) {
-    std::cout << std::format(kRowFormat, node.at("name").get<std::string>(), name_width,
-                             node.at("state").get<std::string>(), node.at("address").get<std::string>(),
-                             node.at("process_id") == 0 ? "-" : node.at("process_id").dump(),
-                             node.at("restarts").dump(),
-                             node.at("peak_resident_bytes").get<uint64_t>() >> 20);
+    table.rows.push_back({node.at("name"), node.at("state"), node.at("address"),
+                          node.at("process_id") == 0 ? "-" : node.at("process_id").dump(),
+                          node.at("restarts").dump(),
+                          std::to_string(node.at("peak_resident_bytes").get<uint64_t>() >> 20)});
   }
+  std::cout << FormatTextTable(table);
   for (const auto& link : status.at("links")) {
     if (!link.at("is_blocked")) continue;
     std::cout << std::format("blocked: {} -> {}\n", link.at("from").get<std::string>(),
@@ -53,11 +51,11 @@ class ControlCommands {
   void AddStatusCommand() {
     AddCommand("status", "List the nodes and the blocked links",
                [](DevControlClient& client, const ControlOptions& options) {
-                 if (options.format == "table") return PrintStatusTable(client.GetStatus());
+                 if (options.format == "text") return PrintStatusTable(client.GetStatus());
                  std::cout << client.GetStatus().dump(2) << '\n';
                })
         ->add_option("--format", options_->format, "json also has each link's bytes")
-        ->check(CLI::IsMember({"table", "json"}));
+        ->check(CLI::IsMember({"text", "json"}));
   }
 
   void AddNodeCommand(const std::string& name, NodeAction action, const std::string& description) {

@@ -1,0 +1,30 @@
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import nightly
+from harness import SmallFederation, Tercet
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--executable", type=Path, default=nightly.DEFAULT_EXECUTABLE, help="the tercet to test")
+
+
+@pytest.fixture
+def tercet(request: pytest.FixtureRequest, tmp_path: Path) -> Tercet:
+    return Tercet(request.config.getoption("--executable").resolve(), tmp_path)
+
+
+@pytest.fixture
+def federation(tmp_path: Path) -> SmallFederation:
+    return SmallFederation(tmp_path / "shops")
+
+
+@pytest.fixture
+def running_federation(tercet: Tercet, federation: SmallFederation) -> Iterator[SmallFederation]:
+    """`tercet dev up`, with both queries approved, and the office's user as the default user."""
+    tercet.run("dev", "up", *federation.options, federation.totals_query, federation.customers_query)
+    tercet.environment["TERCET_CONFIG"] = str(tercet.directory / ".tercet" / "office" / "user.toml")
+    yield federation
+    tercet.run("dev", "down", expected_exit_code=None)

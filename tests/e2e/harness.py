@@ -1,0 +1,125 @@
+"""Runs the executable as a user would, on a three-organization federation that is quick to compute."""
+
+import json
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import duckdb
+
+TIMEOUT_SECONDS = 900
+OWNERS = ["north", "south"]
+SCHEMA = (
+    "CREATE TABLE sales (sale_id BIGINT NOT NULL, customer VARCHAR, region VARCHAR, amount DECIMAL(9,2));"
+)
+POLICY = """
+schema = "schema.sql"
+computing_parties = ["office", "north", "south"]
+recipients = ["office", "north"]
+
+[tables.sales]
+owners = ["north", "south"]
+unique = [["sale_id"]]
+keys = [["customer"]]
+domains.region = ["EU", "US"]
+visible_to.customer = ["office"]
+"""
+SALES = """
+    SELECT range AS sale_id, 'C' || hash(range, $owner) % 40 AS customer,
+        ['EU', 'US', NULL][1 + range % 3] AS region,
+        ((hash($owner, range) % 100000)::INTEGER * 0.01 - 100)::DECIMAL(9,2) AS amount
+    FROM range(500)
+"""
+
+
+class Tercet:
+    """The executable, in a working directory of its own and with an almost empty environment."""
+
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self.executable = executable
+        self.directory = directory
+        self.temporary_directory = directory / "tmp"
+        self.temporary_directory.mkdir(exist_ok=True)
+        self.environment = {"TMPDIR": str(self.temporary_directory)}
+
+    def start(self, *arguments: object, **options: Any) -> subprocess.Popen[str]:
+        command = [self.executable, *map(str, arguments)]
+        return subprocess.Popen(command, cwd=self.directory, env=self.environment, text=True, **options)
+
+    def run(self, *arguments: object, expected_exit_code: int | None = 0) -> subprocess.CompletedProcess[str]:
+        with self.start(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+            try:
+                stdout, stderr = process.communicate(timeout=TIMEOUT_SECONDS)
+            finally:
+                process.kill()
+        assert expected_exit_code in (None, process.returncode), stderr
+        return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
+
+    def get_nodes(self) -> dict[str, dict[str, Any]]:
+        status = json.loads(self.run("dev", "status", "--format=json").stdout)
+        return {node["name"]: node for node in status["nodes"]}
+
+
+class SmallFederation:
+    """Two owners of one table, and an office without data."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.data_directory = directory / "data"
+        self.federation_file = directory / "federation.toml"
+        self.options = [f"--federation={self.federation_file}", f"--data={self.data_directory}"]
+        for owner in OWNERS:
+            self.write_sales(owner)
+        (directory / "schema.sql").write_text(SCHEMA)
+        organizations = "".join(f"[organizations.{name}]\n" for name in ["office", *OWNERS])
+        self.federation_file.write_text(POLICY + organizations)
+        self.totals_query = self.write_query(
+            "totals",
+            "SELECT region, count(*) AS n, sum(amount) AS total FROM sales GROUP BY ALL ORDER BY ALL",
+        )
+        self.customers_query = self.write_query(
+            "customers",
+            "SELECT customer, sum(amount) AS total FROM sales GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+        )
+
+    def get_sales_path(self, owner: str) -> Path:
+        return self.data_directory / owner / "sales" / "part.parquet"
+
+    def write_sales(self, owner: str, select_list: str = "*") -> None:
+        path = self.get_sales_path(owner)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        duckdb.sql(f"SELECT {select_list} FROM ({SALES})", params={"owner": owner}).write_parquet(str(path))
+
+    def write_query(self, name: str, sql: str) -> Path:
+        path = self.directory / f"{name}.sql"
+        path.write_text(sql)
+        return path
+
+    def compute_expected_csv(self, query: Path) -> str:
+        path = self.directory / "expected.csv"
+        with duckdb.connect() as connection:
+            connection.read_parquet([str(self.get_sales_path(owner)) for owner in OWNERS]).create_view(
+                "sales"
+            )
+            connection.sql(query.read_text()).write_csv(str(path), header=True)
+        return path.read_text()
+
+
+def read_report(output_directory: Path) -> dict[str, Any]:
+    return json.loads((output_directory / "report.json").read_text())
+
+
+def is_running(process_id: int) -> bool:
+    try:
+        return "\nState:\tZ" not in Path(f"/proc/{process_id}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition did not hold within {TIMEOUT_SECONDS} s"
+        time.sleep(0.02)
