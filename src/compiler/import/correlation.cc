@@ -145,9 +145,6 @@ class PredicatePuller {
         columns.push_back(node.columns[index]);
       }
     }
-    std::erase_if(input.computed, [](const auto& entry) {
-      return entry.second->kind == ExpressionKind::kColumn && entry.second->column == entry.first;
-    });
     if (input.plan != nullptr && columns.size() > input.plan->columns.size()) {
       input.plan = MakeNode(std::move(inner), {input.plan}, std::move(columns));
     }
@@ -212,9 +209,11 @@ class PredicatePuller {
       // keeps the number of rows, so it can be applied to the outer plan itself.
       AddPredicate(*right, condition);
       if (join.type != JoinType::kLeft || !right->has_at_most_one_row) return std::nullopt;
-      JoinResult extended = BuildLeftJoin(builder_, {outer_, *std::move(right)});
+      const JoinResult extended = BuildLeftJoin(builder_, {outer_, *std::move(right)});
       outer_ = extended.plan;
-      left->computed.merge(extended.computed);
+      for (const PlanColumn& column : node.inputs[1]->columns) {
+        left->computed[column.id] = Substitute(MakeColumn(column), extended.computed);
+      }
       return left;
     }
     if (correlated_.contains(node.inputs[1])) return std::nullopt;

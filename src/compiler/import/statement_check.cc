@@ -20,6 +20,15 @@ std::string FormatPosition(const Json& error, std::string_view sql) {
                      prefix.size() - (prefix.rfind('\n') + 1) + 1);
 }
 
+bool IsUtf8Text(const std::string& text) {
+  try {
+    static_cast<void>(Json(text).dump());
+  } catch (const Json::type_error&) {
+    return false;
+  }
+  return text.find('\0') == std::string::npos;
+}
+
 std::string ConvertToLowerCase(std::string text) {
   std::ranges::transform(text, text.begin(), [](unsigned char letter) { return std::tolower(letter); });
   return text;
@@ -114,9 +123,7 @@ void CheckStatement(PublicDatabase& database, const std::string& sql) {
         std::format("the query has {} bytes, above the limit of {}; move long lists into a public table",
                     sql.size(), kMaxSqlBytes));
   }
-  if (sql.find('\0') != std::string::npos) {
-    throw UserError("the query contains a NUL byte; save it as UTF-8");
-  }
+  if (!IsUtf8Text(sql)) throw UserError("the query has a NUL byte or an invalid character; save it as UTF-8");
   const Json statements = ParseSerializerOutput(database.SerializeSyntaxTree(sql), sql).at("statements");
   if (statements.size() != 1) {
     throw UserError(std::format("the query has {} statements; submit exactly one SELECT statement per query",

@@ -122,10 +122,11 @@ std::vector<SqlTestCase> ListSqlTests() {
   return tests;
 }
 
-const SqlDataSet& GetSqlDataSet(const std::string& name) {
+const SqlDataSet& GetSqlDataSet(std::string_view name) {
   static std::map<std::string, SqlDataSet> data_sets;
-  if (!data_sets.contains(name)) data_sets.emplace(name, LoadDataSet(name));
-  return data_sets.at(name);
+  const std::string key(name);
+  if (!data_sets.contains(key)) data_sets.emplace(key, LoadDataSet(key));
+  return data_sets.at(key);
 }
 
 Manifest ComputeTestManifest(const TableDefinition& table, const RowSet& part) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <ostream>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -36,7 +37,7 @@ struct SqlDataSet {
 std::vector<SqlTestCase> ListSqlTests(const std::string& data_set);
 std::vector<SqlTestCase> ListSqlTests();
 // Loads the data set on first use. Not thread-safe.
-const SqlDataSet& GetSqlDataSet(const std::string& name);
+const SqlDataSet& GetSqlDataSet(std::string_view name);
 
 // The manifest that an owner of `part` would publish.
 Manifest ComputeTestManifest(const TableDefinition& table, const RowSet& part);

@@ -116,6 +116,13 @@ SELECT patient_id, (SELECT coalesce(sum(cost), -1) + p.birth_year FROM visits v 
 -- query: correlated_having
 SELECT patient_id, (SELECT count(*) FROM visits v WHERE v.patient_id = p.patient_id HAVING count(*) <> 2) FROM patients p;
 
+-- query: correlated_having_other_call
+SELECT patient_id, (SELECT sum(days) FROM visits v WHERE v.patient_id = p.patient_id HAVING count(*) <> 1) FROM patients p;
+
+-- query: correlated_limit_two_keys
+SELECT patient_id, (SELECT parent_id FROM patients q WHERE q.parent_id = p.parent_id AND q.birth_year = p.birth_year
+  ORDER BY parent_id DESC LIMIT 1) FROM patients p;
+
 -- query: correlated_outer_predicate
 SELECT patient_id, (SELECT count(*) FROM visits WHERE p.birth_year > 1975) FROM patients p;
 
