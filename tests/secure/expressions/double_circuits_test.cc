@@ -1,0 +1,90 @@
+// Compares the circuits with DuckDB itself, bit for bit.
+#include "secure/expressions/double_circuits.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <format>
+
+#include "common/duckdb.h"
+#include "mpc/circuits/clear_evaluator.h"
+#include "mpc/circuits/float_arithmetic.h"
+#include "tests/mpc/support/circuit_testing.h"
+
+namespace tercet {
+namespace {
+
+class DoubleCircuitsTest : public testing::Test {
+ protected:
+  // Seeded values of `type`, each with an index, in the table `samples`.
+  std::vector<BigInt> StoreSamples(const SqlType& type, size_t count) {
+    const Range range = GetTypeRange(type);
+    std::vector<BigInt> values = MakeTestIntegers(range.GetBitWidth(), range.IsSigned(), count);
+    for (const int distance : {-1, 0, 1, 2}) {
+      values.insert(values.end(), {GetPowerOfTwo(53) + distance, -GetPowerOfTwo(53) - distance, -GetPowerOfTwo(64) + distance});
+    }
+    std::erase_if(values, [&](const BigInt& value) { return !range.Contains({value, value}); });
+    std::vector<SqlRow> rows;
+    rows.reserve(values.size());
+    for (const BigInt& value : values) {
+      rows.push_back({BigInt(rows.size()), value});
+    }
+    connection.QueryRows("DROP TABLE IF EXISTS samples");
+    connection.CreateTable("samples", {{"row_index", "x"}, {kBigintType, type}, {}});
+    connection.InsertRows("samples", {kBigintType, type}, rows);
+    return values;
+  }
+
+  std::vector<BigInt> QueryDoubleBits(const std::string& sql) {
+    std::vector<BigInt> results;
+    for (const SqlRow& row : connection.QueryRows(sql).rows) {
+      results.emplace_back(std::bit_cast<uint64_t>(std::get<double>(row[0])));
+    }
+    return results;
+  }
+
+  DuckDbConnection connection{DuckDbDatabase({.thread_count = 1})};
+};
+
+TEST_F(DoubleCircuitsTest, CastsToDouble) {
+  for (const char* name : {"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT", "DECIMAL(9,2)", "DECIMAL(18,2)", "DECIMAL(18,17)", "DECIMAL(20,1)", "DECIMAL(38,0)",
+                           "DECIMAL(38,8)", "DECIMAL(38,17)", "DECIMAL(38,25)", "DECIMAL(38,37)"}) {
+    const SqlType type = ParseType(name);
+    const Range range = GetTypeRange(type);
+    const TestCircuit circuit({range.GetBitWidth()}, [&](auto& builder, auto& words) { return PackDouble(builder, CastToDouble(builder, {words[0], range.IsSigned()}, type)); });
+    const std::vector<BigInt> values = StoreSamples(type, 1500);
+    const std::vector<BigInt> expected = QueryDoubleBits("SELECT x::DOUBLE FROM samples ORDER BY row_index");
+    for (size_t row = 0; row < values.size(); ++row) {
+      ASSERT_EQ(circuit.Evaluate({values[row]}), expected[row]) << values[row] << " as " << name;
+    }
+  }
+}
+
+TEST_F(DoubleCircuitsTest, FinishesAverages) {
+  for (const char* name : {"SMALLINT", "UTINYINT", "USMALLINT", "BIGINT", "DECIMAL(4,2)", "DECIMAL(9,6)", "DECIMAL(18,2)", "DECIMAL(34,8)", "DECIMAL(34,27)"}) {
+    const SqlType type = ParseType(name);
+    const TestCircuit circuit({128, 16}, [&](auto& builder, auto& words) { return PackDouble(builder, ComputeAverage(builder, {words[0], true}, {words[1]}, type)); });
+    const std::vector<BigInt> values = StoreSamples(type, 400);
+    const std::vector<BigInt> expected = QueryDoubleBits(
+        "SELECT avg(b.x) FROM samples a JOIN samples b ON b.row_index <= a.row_index GROUP BY a.row_index ORDER BY a.row_index");
+    BigInt sum;
+    for (size_t row = 0; row < values.size(); ++row) {
+      sum += values[row];
+      ASSERT_EQ(circuit.Evaluate({sum, row + 1}), expected[row]) << sum << " / " << row + 1 << " of " << name;
+    }
+  }
+}
+
+TEST_F(DoubleCircuitsTest, KeepsARatioOfWideDecimalsWithinItsRoundBudget) {
+  const SqlType type = ParseType("DECIMAL(38,8)");
+  const TestCircuit circuit({100, 100}, [&](auto& builder, auto& words) {
+    const Float ratio = DivideFloats(builder, CastToDouble(builder, {words[0], true}, type), CastToDouble(builder, {words[1], true}, type));
+    return CastFromDouble(builder, ratio, ParseType("DECIMAL(18,6)")).value;
+  });
+  EXPECT_LE(CountAndLevels(circuit.GetCircuit()), 280U);
+  EXPECT_LE(CountAndGates(circuit.GetCircuit()), 60'000U);
+  EXPECT_EQ(circuit.Evaluate({-GetPowerOfTen(27), 3 * GetPowerOfTen(27)}, true), -333'333);
+}
+
+}  // namespace
+}  // namespace tercet
