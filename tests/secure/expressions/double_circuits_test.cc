@@ -21,7 +21,8 @@ class DoubleCircuitsTest : public testing::Test {
     const Range range = GetTypeRange(type);
     std::vector<BigInt> values = MakeTestIntegers(range.GetBitWidth(), range.IsSigned(), count);
     for (const int distance : {-1, 0, 1, 2}) {
-      values.insert(values.end(), {GetPowerOfTwo(53) + distance, -GetPowerOfTwo(53) - distance, -GetPowerOfTwo(64) + distance});
+      values.insert(values.end(), {GetPowerOfTwo(53) + distance, -GetPowerOfTwo(53) - distance,
+                                   -GetPowerOfTwo(64) + distance});
     }
     std::erase_if(values, [&](const BigInt& value) { return !range.Contains({value, value}); });
     std::vector<SqlRow> rows;
@@ -47,11 +48,14 @@ class DoubleCircuitsTest : public testing::Test {
 };
 
 TEST_F(DoubleCircuitsTest, CastsToDouble) {
-  for (const char* name : {"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT", "DECIMAL(9,2)", "DECIMAL(18,2)", "DECIMAL(18,17)", "DECIMAL(20,1)", "DECIMAL(38,0)",
-                           "DECIMAL(38,8)", "DECIMAL(38,17)", "DECIMAL(38,25)", "DECIMAL(38,37)"}) {
+  for (const char* name : {"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT", "DECIMAL(9,2)", "DECIMAL(18,2)",
+                           "DECIMAL(18,17)", "DECIMAL(20,1)", "DECIMAL(38,0)", "DECIMAL(38,8)",
+                           "DECIMAL(38,17)", "DECIMAL(38,25)", "DECIMAL(38,37)"}) {
     const SqlType type = ParseType(name);
     const Range range = GetTypeRange(type);
-    const TestCircuit circuit({range.GetBitWidth()}, [&](auto& builder, auto& words) { return PackDouble(builder, CastToDouble(builder, {words[0], range.IsSigned()}, type)); });
+    const TestCircuit circuit({range.GetBitWidth()}, [&](auto& builder, auto& words) {
+      return PackDouble(builder, CastToDouble(builder, {words[0], range.IsSigned()}, type));
+    });
     const std::vector<BigInt> values = StoreSamples(type, 1500);
     const std::vector<BigInt> expected = QueryDoubleBits("SELECT x::DOUBLE FROM samples ORDER BY row_index");
     for (size_t row = 0; row < values.size(); ++row) {
@@ -61,12 +65,16 @@ TEST_F(DoubleCircuitsTest, CastsToDouble) {
 }
 
 TEST_F(DoubleCircuitsTest, FinishesAverages) {
-  for (const char* name : {"SMALLINT", "UTINYINT", "USMALLINT", "BIGINT", "DECIMAL(4,2)", "DECIMAL(9,6)", "DECIMAL(18,2)", "DECIMAL(34,8)", "DECIMAL(34,27)"}) {
+  for (const char* name : {"SMALLINT", "UTINYINT", "USMALLINT", "BIGINT", "DECIMAL(4,2)", "DECIMAL(9,6)",
+                           "DECIMAL(18,2)", "DECIMAL(34,8)", "DECIMAL(34,27)"}) {
     const SqlType type = ParseType(name);
-    const TestCircuit circuit({128, 16}, [&](auto& builder, auto& words) { return PackDouble(builder, ComputeAverage(builder, {words[0], true}, {words[1]}, type)); });
+    const TestCircuit circuit({128, 16}, [&](auto& builder, auto& words) {
+      return PackDouble(builder, ComputeAverage(builder, {words[0], true}, {words[1]}, type));
+    });
     const std::vector<BigInt> values = StoreSamples(type, 400);
     const std::vector<BigInt> expected = QueryDoubleBits(
-        "SELECT avg(b.x) FROM samples a JOIN samples b ON b.row_index <= a.row_index GROUP BY a.row_index ORDER BY a.row_index");
+        "SELECT avg(b.x) FROM samples a JOIN samples b ON b.row_index <= a.row_index GROUP BY a.row_index "
+        "ORDER BY a.row_index");
     BigInt sum;
     for (size_t row = 0; row < values.size(); ++row) {
       sum += values[row];
@@ -78,7 +86,8 @@ TEST_F(DoubleCircuitsTest, FinishesAverages) {
 TEST_F(DoubleCircuitsTest, KeepsARatioOfWideDecimalsWithinItsRoundBudget) {
   const SqlType type = ParseType("DECIMAL(38,8)");
   const TestCircuit circuit({100, 100}, [&](auto& builder, auto& words) {
-    const Float ratio = DivideFloats(builder, CastToDouble(builder, {words[0], true}, type), CastToDouble(builder, {words[1], true}, type));
+    const Float ratio = DivideFloats(builder, CastToDouble(builder, {words[0], true}, type),
+                                     CastToDouble(builder, {words[1], true}, type));
     return CastFromDouble(builder, ratio, ParseType("DECIMAL(18,6)")).value;
   });
   EXPECT_LE(CountAndLevels(circuit.GetCircuit()), 280U);

@@ -17,7 +17,9 @@ const ValueBounds kAmountBounds = {.range = {-1000, 1000}};
 
 class ValueOperationsTest : public testing::Test {
  protected:
-  SecretValue AddAmounts(InputForm form) { return table.AddColumn(kBigintType, kAmountBounds, {BigInt(-7), kNull, BigInt(0), BigInt(900)}, form); }
+  SecretValue AddAmounts(InputForm form) {
+    return table.AddColumn(kBigintType, kAmountBounds, {BigInt(-7), kNull, BigInt(0), BigInt(900)}, form);
+  }
 
   SecretValue Evaluate(const ExpressionPtr& expression, const std::map<ColumnId, SecretValue>& columns) {
     return EvaluateExpression(rows.GetBuilder(), database, rows.GetShape(), expression, columns, {}, errors);
@@ -64,9 +66,11 @@ TEST_F(ValueOperationsTest, MaskSkipsTermsThatAreAlreadyApplied) {
 }
 
 TEST_F(ValueOperationsTest, ProductsKeepAllZeroTermsAndSumsTheCommonOnes) {
-  const std::map<ColumnId, SecretValue> columns = {{0, AddAmounts({ShareKind::kArithmetic, true})}, {1, AddAmounts({ShareKind::kArithmetic, true})}};
+  const std::map<ColumnId, SecretValue> columns = {{0, AddAmounts({ShareKind::kArithmetic, true})},
+                                                   {1, AddAmounts({ShareKind::kArithmetic, true})}};
   const ExpressionPtr first = MakeColumn(0, kBigintType);
-  const ExpressionPtr product = MakeFunction("exact_multiply", {first, MakeColumn(1, kBigintType)}, kHugeintType);
+  const ExpressionPtr product =
+      MakeFunction("exact_multiply", {first, MakeColumn(1, kBigintType)}, kHugeintType);
   EXPECT_EQ(Evaluate(product, columns).zero_unless, Conjoin(columns.at(0).not_null, columns.at(1).not_null));
   const SecretValue sum = Evaluate(MakeFunction("exact_add", {product, first}, kHugeintType), columns);
   EXPECT_EQ(sum.zero_unless, columns.at(0).not_null);
@@ -75,33 +79,50 @@ TEST_F(ValueOperationsTest, ProductsKeepAllZeroTermsAndSumsTheCommonOnes) {
 
 TEST_F(ValueOperationsTest, CoalesceWithZeroIsFreeWhereNullsAreZero) {
   const SecretValue amounts = AddAmounts({ShareKind::kArithmetic, true});
-  const SecretValue result = Evaluate(MakeFunction("coalesce", {MakeColumn(0, kBigintType), MakeConstant(BigInt(0), kBigintType)}, kBigintType), {{0, amounts}});
+  const SecretValue result =
+      Evaluate(MakeFunction("coalesce", {MakeColumn(0, kBigintType), MakeConstant(BigInt(0), kBigintType)},
+                            kBigintType),
+               {{0, amounts}});
   EXPECT_EQ(result.arithmetic, amounts.arithmetic);
   EXPECT_TRUE(result.not_null.IsTrue());
 }
 
 TEST_F(ValueOperationsTest, PredicatesThatConstantsOrBoundsDecideAreConstants) {
-  const std::map<ColumnId, SecretValue> columns = {{0, AddAmounts({})}, {1, MakeConstantValue("bank1", kVarcharType)}};
-  const auto exceed = [](int limit) { return MakePredicate(">", {MakeColumn(0, kBigintType), MakeConstant(BigInt(limit), kBigintType)}); };
-  const ExpressionPtr is_other_bank = MakePredicate("=", {MakeColumn(1, kVarcharType), MakeConstant("bank2", kVarcharType)});
+  const std::map<ColumnId, SecretValue> columns = {{0, AddAmounts({})},
+                                                   {1, MakeConstantValue("bank1", kVarcharType)}};
+  const auto exceed = [](int limit) {
+    return MakePredicate(">", {MakeColumn(0, kBigintType), MakeConstant(BigInt(limit), kBigintType)});
+  };
+  const ExpressionPtr is_other_bank =
+      MakePredicate("=", {MakeColumn(1, kVarcharType), MakeConstant("bank2", kVarcharType)});
   EXPECT_EQ(Evaluate(MakeConjunction({exceed(0), is_other_bank}), columns).constant, SqlValue(BigInt(0)));
   EXPECT_TRUE(rows.TestTrue(Evaluate(exceed(1000), columns)).is_false);
-  EXPECT_EQ(Evaluate(MakeFunction("upper", {MakeColumn(1, kVarcharType)}, kVarcharType), columns).constant, SqlValue("BANK1"));
+  EXPECT_EQ(Evaluate(MakeFunction("upper", {MakeColumn(1, kVarcharType)}, kVarcharType), columns).constant,
+            SqlValue("BANK1"));
 }
 
 TEST_F(ValueOperationsTest, CaseOverStringConstantsHasADictionary) {
   const ExpressionPtr is_null = MakePredicate("is_null", {MakeColumn(0, kBigintType)});
-  const SecretValue result = Evaluate(MakeCase({is_null, MakeConstant("none", kVarcharType), MakeConstant("some", kVarcharType)}), {{0, AddAmounts({})}});
+  const SecretValue result =
+      Evaluate(MakeCase({is_null, MakeConstant("none", kVarcharType), MakeConstant("some", kVarcharType)}),
+               {{0, AddAmounts({})}});
   EXPECT_EQ(rows.GetBuilder().GetBitWidth(rows.GetBits(result)), 1U);
   EXPECT_THAT(table.OpenColumn(result).values, ElementsAre("some", "none", "some", "some"));
 }
 
 TEST_F(ValueOperationsTest, ReencodesStringsBetweenAllEncodings) {
   const std::vector<SqlValue> values = {"b", kNull, "", "abc"};
-  const std::vector<ValueBounds> encodings = {{.max_length = 3}, {.max_length = 9}, MakeDomainBounds({"", "abc", "b"}), MakeDomainBounds({"", "a", "abc", "b", "longer"})};
+  const std::vector<ValueBounds> encodings = {{.max_length = 3},
+                                              {.max_length = 9},
+                                              MakeDomainBounds({"", "abc", "b"}),
+                                              MakeDomainBounds({"", "a", "abc", "b", "longer"})};
   for (const ValueBounds& source : encodings) {
     for (const ValueBounds& target : encodings) {
-      EXPECT_EQ(table.OpenColumn(rows.Reencode(table.AddColumn(kVarcharType, source, values, {.are_nulls_zero = true}), target)).values, values);
+      EXPECT_EQ(table
+                    .OpenColumn(rows.Reencode(
+                        table.AddColumn(kVarcharType, source, values, {.are_nulls_zero = true}), target))
+                    .values,
+                values);
     }
   }
 }
@@ -110,7 +131,8 @@ TEST_F(ValueOperationsTest, SortKeysFollowOrderBy) {
   const SecretValue amounts = AddAmounts({ShareKind::kArithmetic});
   EXPECT_THAT(RankRows(amounts, false, false), ElementsAre(0, 3, 1, 2));
   EXPECT_THAT(RankRows(amounts, true, true), ElementsAre(3, 0, 2, 1));
-  const SecretValue doubles = table.AddColumn(kDoubleType, {}, {std::numeric_limits<double>::quiet_NaN(), -0.0, 0.0, -2.5});
+  const SecretValue doubles =
+      table.AddColumn(kDoubleType, {}, {std::numeric_limits<double>::quiet_NaN(), -0.0, 0.0, -2.5});
   EXPECT_THAT(RankRows(doubles, false, false), ElementsAre(3, 1, 1, 0));
   const SecretValue strings = table.AddColumn(kVarcharType, {.max_length = 2}, {kNull, "b", kNull, "ab"});
   EXPECT_THAT(RankRows(strings, true, false), ElementsAre(2, 0, 2, 1));
@@ -118,13 +140,16 @@ TEST_F(ValueOperationsTest, SortKeysFollowOrderBy) {
 
 TEST_F(ValueOperationsTest, TestsNonzeroArithmeticValues) {
   const SecretValue amounts = AddAmounts({ShareKind::kArithmetic, true});
-  EXPECT_THAT(table.OpenBits(rows.GetBit(rows.TestNonzero(*amounts.arithmetic, kAmountBounds.range))), ElementsAre(1, 0, 0, 1));
+  EXPECT_THAT(table.OpenBits(rows.GetBit(rows.TestNonzero(*amounts.arithmetic, kAmountBounds.range))),
+              ElementsAre(1, 0, 0, 1));
 }
 
 TEST_F(ValueOperationsTest, RefusesAFunctionWithoutACircuitAndNamesIt) {
   const SecretValue names = table.AddColumn(kVarcharType, {.max_length = 8}, {"a", "b", "c", "d"});
-  EXPECT_THAT([&] { Evaluate(MakeFunction("md5", {MakeColumn(0, kVarcharType)}, kVarcharType), {{0, names}}); },
-              testing::ThrowsMessage<UserError>(testing::AllOf(testing::HasSubstr("md5(VARCHAR)"), testing::HasSubstr("`domains`"))));
+  EXPECT_THAT(
+      [&] { Evaluate(MakeFunction("md5", {MakeColumn(0, kVarcharType)}, kVarcharType), {{0, names}}); },
+      testing::ThrowsMessage<UserError>(
+          testing::AllOf(testing::HasSubstr("md5(VARCHAR)"), testing::HasSubstr("`domains`"))));
 }
 
 }  // namespace

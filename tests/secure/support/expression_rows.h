@@ -24,7 +24,8 @@ class SecretRows {
   explicit SecretRows(size_t row_count) : operations_(builder_, {.row_count = row_count}) {}
 
   const RowOperations& GetOperations() const { return operations_; }
-  SecretValue AddColumn(const SqlType& type, const ValueBounds& bounds, const std::vector<SqlValue>& values, InputForm form = {});
+  SecretValue AddColumn(const SqlType& type, const ValueBounds& bounds, const std::vector<SqlValue>& values,
+                        InputForm form = {});
   Condition AddCondition(const std::vector<bool>& values);
 
   // Opens `value` and `condition`. In rows where `condition` fails, also expects that `value` keeps the
