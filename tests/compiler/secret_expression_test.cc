@@ -314,7 +314,7 @@ TEST(SecretExpressionTest, RoundsAndCastsExactNumbers) {
                    "round(i, 1)",
                    "trunc(price)",
                    "trunc(total, 3)",
-                   "trunc(price, -1)",
+                   "trunc(price, -1)", "trunc(price, -10)",
                    "floor(price)",
                    "ceil(total)",
                    "price::BIGINT",
@@ -408,14 +408,14 @@ TEST(SecretExpressionTest, ComputesStrings) {
   ExpectAgreement({"length(s)", "strlen(u)", "s LIKE 'a%'", "s NOT LIKE '%c'", "s LIKE 'a_c'",
                    "s LIKE '%X_X%'", "s LIKE '__'", "s LIKE ''", "starts_with(s, 'ab')", "ends_with(u, 'c')",
                    "contains(s, '%')", "left(s, 2)", "left(s, 0)", "substring(s, 2)", "substring(u, 2, 2)",
-                   "substring(s, 9, 2)", "s || u", "currency || '-' || s"});
+                   "substring(s, 9, 2)", "s || u", "concat(s, ':', i)", "concat(i, s)", "n::VARCHAR", "price::VARCHAR", "total::VARCHAR", "TRY_CAST(price AS DECIMAL(2,2))::VARCHAR", "currency || '-' || s"});
 }
 
 TEST(SecretExpressionTest, LooksUpAnyFunctionOfSmallDomains) {
   ExpectAgreement({"lower(currency)", "md5(label)", "concat(currency, label)", "reverse(currency) || grade",
                    "label::INTEGER", "TRY_CAST(label AS INTEGER)", "cos(grade)", "currency IN ('EUR', 'USD')",
                    "CASE currency WHEN 'EUR' THEN 1.0 WHEN 'USD' THEN 0.85 END * price", "month(d)::VARCHAR",
-                   "upper(CASE WHEN i > 0 THEN 'a' END)", "factorial(abs(j))", "grade / 3 > 0.5",
+                   "upper(CASE WHEN i > 0 THEN 'a' END)", "gcd(j, 6)", "grade / 3 > 0.5",
                    "p::VARCHAR"});
 }
 

@@ -9,9 +9,9 @@
 namespace tercet {
 namespace {
 
-// Reduces `column` to two bits with adders on its shallowest bits, and appends their carries to `carries`
-// (Oklobdzija, Villeger and Liu, IEEE Trans. Computers 45(3), 1996).
-std::pair<Wire, Wire> CompressColumn(CircuitBuilder& builder, const Word& column, Word& carries) {
+// Reduces `column` to `bit_count` bits with adders on its shallowest bits, and appends their carries to
+// `carries` (Oklobdzija, Villeger and Liu, IEEE Trans. Computers 45(3), 1996).
+Word CompressColumn(CircuitBuilder& builder, const Word& column, size_t bit_count, Word& carries) {
   using Entry = std::pair<uint32_t, Wire>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> by_depth;
   const auto push = [&](Wire wire) { by_depth.emplace(builder.GetDepth(wire), wire); };
@@ -25,19 +25,20 @@ std::pair<Wire, Wire> CompressColumn(CircuitBuilder& builder, const Word& column
       push(wire);
     }
   }
-  // An even count keeps the deepest bit out of the adders; otherwise the carries would ripple.
-  while (by_depth.size() < 2 || by_depth.size() % 2 != 0) {
+  // A half adder comes first, so that two remaining bits include the deepest one and carries do not ripple.
+  while (by_depth.size() < bit_count || by_depth.size() % 2 != bit_count % 2) {
     push(kFalseWire);
   }
-  while (by_depth.size() > 2) {
+  while (by_depth.size() > bit_count) {
     const Wire first = pop();
     const Wire second = pop();
     const Wire third = pop();
     carries.push_back(builder.Majority(first, second, third));
     push(builder.Xor(builder.Xor(first, second), third));
   }
-  const Wire first = pop();
-  return {first, pop()};
+  Word remaining(bit_count);
+  std::ranges::generate(remaining, pop);
+  return remaining;
 }
 
 }  // namespace
@@ -91,9 +92,9 @@ std::pair<Word, Word> BitHeap::Compress() const {
   Word carries;
   for (size_t index = 0; index < columns_.size(); ++index) {
     const Word column = ConcatenateWords({columns_[index], std::exchange(carries, {}), {constant[index]}});
-    const auto [first, second] = CompressColumn(builder_, column, carries);
-    addends.first.push_back(first);
-    addends.second.push_back(second);
+    const Word remaining = CompressColumn(builder_, column, 2, carries);
+    addends.first.push_back(remaining[0]);
+    addends.second.push_back(remaining[1]);
   }
   return addends;
 }
@@ -101,6 +102,24 @@ std::pair<Word, Word> BitHeap::Compress() const {
 Word BitHeap::ComputeSum() const {
   const auto [first, second] = Compress();
   return AddWords(builder_, first, second);
+}
+
+Word BitHeap::DivideExactly(const BigInt& divisor) && {
+  // quotient = sum - (divisor - 1) * quotient, in which each quotient bit affects only higher columns.
+  Word quotient;
+  Word carries;
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const Word constant = MakeConstantWord(constant_ >> index, 1);
+    const Word column = ConcatenateWords({columns_[index], std::exchange(carries, {}), constant});
+    quotient.push_back(CompressColumn(builder_, column, 1, carries).front());
+    AddBit(quotient.back(), (1 - divisor) << index);
+  }
+  return quotient;
+}
+
+size_t CountNonzeroDigits(const BigInt& weight) {
+  const BigInt magnitude = abs(weight);
+  return mpz_hamdist(BigInt(3 * magnitude).get_mpz_t(), magnitude.get_mpz_t());
 }
 
 Word MultiplyWords(CircuitBuilder& builder, const Word& left, const Word& right, size_t bit_width) {

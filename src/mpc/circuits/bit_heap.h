@@ -29,12 +29,19 @@ class BitHeap {
   // Two words with the same sum as the heap.
   std::pair<Word, Word> Compress() const;
   Word ComputeSum() const;
+  // The sum times the inverse of the odd `divisor` modulo 2^bit_width: the quotient, if the division is exact
+  // (Jebelean, J. Symbolic Computation 15, 1993). One level per bit, and per bit about as many gates as
+  // `divisor` has nonzero digits.
+  Word DivideExactly(const BigInt& divisor) &&;
 
  private:
   CircuitBuilder& builder_;
   std::vector<Word> columns_;
   BigInt constant_;
 };
+
+// The number of nonzero digits in the non-adjacent form of `weight`: the cost of BitHeap::AddBit.
+size_t CountNonzeroDigits(const BigInt& weight);
 
 // left * right modulo 2^bit_width, for unsigned words.
 Word MultiplyWords(CircuitBuilder& builder, const Word& left, const Word& right, size_t bit_width);

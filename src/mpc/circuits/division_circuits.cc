@@ -55,6 +55,46 @@ FlooredWord DivideWeightedBits(CircuitBuilder& builder, const std::vector<Weight
           builder.OrAll(SliceWord(sum, error_width, divisor_width))};
 }
 
+// A number that is congruent to `weight` modulo `divisor`, is about as small, and is cheap in a BitHeap.
+BigInt ChooseResidue(const BigInt& weight, const BigInt& divisor) {
+  constexpr int kMaxMultiple = 4;
+  const BigInt residue = weight % divisor;
+  BigInt best = residue;
+  for (int multiple = -kMaxMultiple; multiple < kMaxMultiple; ++multiple) {
+    const BigInt candidate = residue + multiple * divisor;
+    if (CountNonzeroDigits(candidate) < CountNonzeroDigits(best)) {
+      best = candidate;
+    }
+  }
+  return best;
+}
+
+// The quotient of DivideWeightedBits, in gates proportional to the widths of quotient times divisor. A short
+// word congruent to the dividend yields the remainder, after whose subtraction the division is exact.
+Word DivideThroughRemainder(CircuitBuilder& builder, const std::vector<WeightedBit>& terms,
+                            const BigInt& divisor, size_t quotient_width) {
+  Range range;
+  for (const WeightedBit& term : terms) {
+    const BigInt residue = ChooseResidue(term.weight, divisor);
+    range = range + UniteRanges({0, 0}, {residue, residue});
+  }
+  const BigInt offset = DivideRounded(-range.minimum, divisor, Rounding::kCeiling) * divisor;
+  BitHeap residues(builder, GetBitLength(range.maximum + offset));
+  residues.AddConstant(offset);
+  const size_t shift = mpz_scan1(divisor.get_mpz_t(), 0);
+  BitHeap multiple(builder, shift + quotient_width);
+  for (const WeightedBit& term : terms) {
+    residues.AddBit(term.bit, ChooseResidue(term.weight, divisor));
+    multiple.AddBit(term.bit, term.weight);
+  }
+  const Word congruent = residues.ComputeSum();
+  const size_t excess_width = GetBitLength((range.maximum + offset) / divisor);
+  multiple.AddWord(congruent, -1);
+  multiple.AddWord(DivideWeightedBits(builder, ListWeightedBits(congruent), divisor, excess_width).value,
+                   divisor);
+  return SliceWord(std::move(multiple).DivideExactly(divisor >> shift), shift, quotient_width);
+}
+
 // The top `bit_width` bits of `word`, padded with zeros at the bottom.
 Word AlignTop(const Word& word, size_t bit_width) {
   return ReverseWord(ResizeWord(ReverseWord(word), bit_width));
@@ -136,7 +176,12 @@ Word DivideByConstant(CircuitBuilder& builder, const Word& dividend, bool is_sig
 
   const BigInt max_quotient = DivideRounded(GetPowerOfTwo(low_bits.size()) - 1, divisor, Rounding::kCeiling);
   const size_t quotient_width = GetBitLength(max_quotient) + (is_signed ? 1 : 0);
-  return DivideWeightedBits(builder, terms, divisor >> shift, quotient_width).value;
+  const BigInt reduced_divisor = divisor >> shift;
+  const bool is_quotient_long = quotient_width > 2 * GetBitLength(reduced_divisor);
+  return builder.GetForm() == CircuitForm::kRipple && is_quotient_long &&
+                 mpz_popcount(divisor.get_mpz_t()) > 1
+             ? DivideThroughRemainder(builder, terms, reduced_divisor, quotient_width)
+             : DivideWeightedBits(builder, terms, reduced_divisor, quotient_width).value;
 }
 
 Word ComputeRemainder(CircuitBuilder& builder, const Word& dividend, const Word& quotient, bool is_signed,

@@ -20,7 +20,8 @@ struct FlooredWord {
 };
 
 // DivideRounded as one sum of weighted bits. A w-bit dividend costs about w^2 / 6 gates and 2 log2(w) + 2
-// levels. The quotient is signed if `is_signed`.
+// levels. The ripple form of a long quotient needs only about 10 w gates for a divisor of 10^6. The quotient
+// is signed if `is_signed`.
 Word DivideByConstant(CircuitBuilder& builder, const Word& dividend, bool is_signed, const BigInt& divisor,
                       Rounding rounding);
 // dividend - quotient * divisor modulo 2^bit_width. Both words are signed if `is_signed`.

@@ -132,8 +132,9 @@ class Moment {
   // The number of boundaries of `part` since a fixed origin.
   std::optional<SecretValue> CountBoundaries(const std::string& part) const {
     if (part == "month" || part == "quarter") {
-      return CombineLinear(rows_, {{part == "month" ? 12 : 4, *ExtractPart("year")}, {1, *ExtractPart(part)}},
-                           kBigintType);
+      const SecretValue months =
+          CombineLinear(rows_, {{12, *ExtractPart("year")}, {1, *ExtractPart("month")}}, kBigintType, -1);
+      return DivideValue(rows_, months, part == "month" ? 1 : 3, Rounding::kTowardZero, kBigintType);
     }
     if (part == "day") {
       return rows_.Restrict(GetDays(), is_finite_);
@@ -214,13 +215,13 @@ std::optional<SecretValue> ApplyPartFunction(const RowOperations& rows, const Ex
                                              const std::vector<SecretValue>& arguments) {
   const std::string& function = call.function;
   const Moment moment(rows, arguments[1]);
-  if (function == "date_part" || function == "datepart") {
+  if (function == "date_part") {
     return moment.ExtractPart(part);
   }
-  if (function == "date_trunc" || function == "datetrunc") {
+  if (function == "date_trunc") {
     return moment.Truncate(part, call.type);
   }
-  if (function == "date_diff" || function == "datediff") {
+  if (function == "date_diff") {
     if (const auto start = moment.CountBoundaries(part)) {
       return CombineLinear(rows, {{1, *Moment(rows, arguments[2]).CountBoundaries(part)}, {-1, *start}},
                            call.type);

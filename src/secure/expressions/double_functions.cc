@@ -55,7 +55,7 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"+", 1}, {[](CircuitBuilder&, const Floats& values) { return values[0]; }}},
       {{"-", 1}, {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
       {{"abs", 1}, {ClearSign}},
-      {{"@", 1}, {ClearSign}},
+
       {{"sqrt", 1}, {AdaptUnary(ComputeFloatSquareRoot), TestNegative}},
       {{"exp", 1}, {AdaptUnary(ComputeExponential)}},
       {{"ln", 1}, {AdaptUnary(ComputeLogarithm), TestNonpositive}},
@@ -68,9 +68,7 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"/", 2}, {AdaptBinary(DivideFloats)}},
       {{"//", 2}, {AdaptBinary(DivideFloats)}},
       {{"pow", 2}, {AdaptBinary(ComputePower)}},
-      {{"power", 2}, {AdaptBinary(ComputePower)}},
-      {{"**", 2}, {AdaptBinary(ComputePower)}},
-      {{"^", 2}, {AdaptBinary(ComputePower)}},
+
   };
   if (const auto rounding = FindRounding(call.function); rounding && call.arguments.size() == 1) {
     return DoubleFunction{[rounding](CircuitBuilder& builder, const Floats& values) {

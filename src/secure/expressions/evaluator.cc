@@ -174,13 +174,28 @@ class Evaluator {
                             const Condition& guard) {
     static constexpr std::array kFamilies = {ApplyLogicFunction, ApplyExactFunction, ApplyMixedDoubleFunction,
                                              ApplyDateFunction, ApplyStringFunction};
+    // A lookup gives a string result a dictionary, which the circuits for strings cannot.
+    if (call.type.kind == TypeKind::kVarchar) {
+      if (auto result = LookUpCall(call, arguments, guard)) {
+        return *result;
+      }
+    }
     for (const auto apply : kFamilies) {
       if (std::optional<SecretValue> result = apply(rows_, call, arguments)) {
         result->type = call.type;
         return *result;
       }
     }
-    // The arguments may have few values even though the columns below them have many.
+    const std::optional<SecretValue> result = LookUpCall(call, arguments, guard);
+    if (!result) {
+      RefuseCall(call);
+    }
+    return *result;
+  }
+
+  // A lookup on the arguments, which may have few values even though the columns below them have many.
+  std::optional<SecretValue> LookUpCall(const Expression& call, const std::vector<SecretValue>& arguments,
+                                        const Condition& guard) {
     Expression template_call = call;
     std::map<ColumnId, SecretValue> parameters;
     for (ColumnId index = 0; index < arguments.size(); ++index) {
@@ -190,10 +205,7 @@ class Evaluator {
     }
     const auto result = LookUpExpression(rows_, database_, std::make_shared<const Expression>(template_call),
                                          parameters, true);
-    if (!result) {
-      RefuseCall(call);
-    }
-    return RecordFailure(*result, guard);
+    return result ? std::optional(RecordFailure(*result, guard)) : std::nullopt;
   }
 
   static bool IsDoubleTerm(const Expression& call) {

@@ -28,10 +28,10 @@ SecretValue CastNumber(const RowOperations& rows, const SecretValue& value, cons
 // `value` rounded to `digit_count` decimal places, which may be negative.
 SecretValue RoundNumber(const RowOperations& rows, const SecretValue& value, int digit_count,
                         Rounding rounding, const SqlType& type) {
-  // DuckDB returns 0 if `digit_count` removes every digit of the type, even where rounding would carry.
+  // DuckDB returns 0 if `digit_count` removes every digit of the type, even for NULL or a carry.
   if (value.type.kind == TypeKind::kDecimal && digit_count < 0 &&
       -digit_count >= value.type.precision - value.type.scale) {
-    return rows.Restrict(MakeConstantValue(BigInt(0), type), value.not_null);
+    return MakeConstantValue(BigInt(0), type);
   }
   const int scale = std::min(digit_count, value.type.scale);
   return RescaleValue(rows, RescaleValue(rows, value, scale - value.type.scale, rounding, type),
@@ -73,7 +73,7 @@ std::optional<SecretValue> ApplyUnary(const RowOperations& rows, const Expressio
   if (call.function == "+" || call.function == "-") {
     return CombineLinear(rows, {{call.function == "+" ? 1 : -1, value}}, call.type);
   }
-  if (call.function == "abs" || call.function == "@") {
+  if (call.function == "abs") {
     return ComputeAbsolute(rows, value);
   }
   if (call.function == "sign") {
@@ -98,7 +98,7 @@ std::optional<SecretValue> ApplyBinary(const RowOperations& rows, const Expressi
   if (function == "+" || function == "-") {
     return CombineLinear(rows, {{1, align(left)}, {function == "+" ? 1 : -1, align(right)}}, call.type);
   }
-  if (function == "//" || function == "divide") {
+  if (function == "//") {
     return DivideValues(rows, left, right, call.type).quotient;
   }
   if (function == "%" || function == "mod") {
@@ -118,8 +118,7 @@ std::optional<Rounding> FindRounding(const std::string& function) {
   static const std::map<std::string, Rounding> kRoundings = {{"round", Rounding::kHalfAwayFromZero},
                                                              {"trunc", Rounding::kTowardZero},
                                                              {"floor", Rounding::kFloor},
-                                                             {"ceil", Rounding::kCeiling},
-                                                             {"ceiling", Rounding::kCeiling}};
+                                                             {"ceil", Rounding::kCeiling}};
   const auto found = kRoundings.find(function);
   return found == kRoundings.end() ? std::nullopt : std::optional(found->second);
 }

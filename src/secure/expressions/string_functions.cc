@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <bit>
 #include <format>
-#include <set>
 
 #include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/circuits/shift_circuits.h"
 #include "secure/expressions/exact_arithmetic.h"
+#include "secure/expressions/number_formatting.h"
 #include "secure/expressions/row_circuit.h"
 
 namespace tercet {
@@ -157,8 +157,8 @@ SecretValue ApplyStringCircuit(
 // The pattern that `function` matches with its second argument `text`.
 std::optional<std::vector<int>> ParsePattern(const std::string& function, const std::string& text) {
   const bool is_like = function == "~~" || function == "!~~";
-  const bool is_prefix = function == "starts_with" || function == "prefix" || function == "^@";
-  const bool is_suffix = function == "ends_with" || function == "suffix";
+  const bool is_prefix = function == "starts_with";
+  const bool is_suffix = function == "ends_with";
   if (!is_like && !is_prefix && !is_suffix && function != "contains") {
     return std::nullopt;
   }
@@ -194,7 +194,7 @@ std::optional<SecretValue> ApplySubstring(const RowOperations& rows, const std::
   const BigInt start = is_left ? BigInt(1) : arguments[1].bounds.range.minimum;
   const BigInt count =
       is_left || arguments.size() == 3 ? arguments.back().bounds.range.minimum : BigInt(source_length);
-  if ((!is_left && function != "substring" && function != "substr") || start < 1 || count < 0) {
+  if ((!is_left && function != "substring") || start < 1 || count < 0) {
     return std::nullopt;
   }
   const size_t first = std::min<BigInt>(start - 1, source_length).get_ui();
@@ -209,8 +209,7 @@ std::optional<SecretValue> ApplySubstring(const RowOperations& rows, const std::
 
 std::optional<SecretValue> ApplyLength(const RowOperations& rows, const Expression& call,
                                        const SecretValue& text) {
-  static const std::set<std::string> kNames = {"length", "len", "char_length", "character_length", "strlen"};
-  if (!kNames.contains(call.function)) {
+  if (call.function != "length" && call.function != "strlen") {
     return std::nullopt;
   }
   const size_t max_length = text.bounds.max_length;
@@ -225,24 +224,55 @@ std::optional<SecretValue> ApplyLength(const RowOperations& rows, const Expressi
       });
 }
 
+SecretValue ConcatenateValues(const RowOperations& rows, const SecretValue& left, const SecretValue& right) {
+  const size_t max_length = left.bounds.max_length + right.bounds.max_length;
+  return ApplyStringCircuit(rows, "||", {left, right},
+                            {.type = kVarcharType, .bounds = {.max_length = max_length}},
+                            [](CircuitBuilder& builder, const auto& texts) {
+                              return ConcatenateStrings(builder, texts[0], texts[1]);
+                            });
+}
+
+std::optional<SecretValue> ApplyConcatenation(const RowOperations& rows,
+                                              const std::vector<SecretValue>& arguments, bool skips_nulls) {
+  std::optional<SecretValue> result;
+  for (const SecretValue& argument : arguments) {
+    if (argument.type.kind != TypeKind::kVarchar) {
+      return std::nullopt;
+    }
+    const SecretValue part =
+        skips_nulls ? rows.Select(argument.not_null, argument, MakeConstantValue("", kVarcharType))
+                    : argument;
+    result = result ? ConcatenateValues(rows, *result, part) : part;
+  }
+  return result;
+}
+
+SecretValue FormatNumber(const RowOperations& rows, const SecretValue& value) {
+  const SecretValue sign =
+      rows.Select(rows.TestLessValues(value, MakeInteger(0)), MakeConstantValue("-", kVarcharType),
+                  MakeConstantValue("", kVarcharType));
+  return ConcatenateValues(rows, sign, FormatMagnitude(rows, value));
+}
+
 }  // namespace
 
 std::optional<SecretValue> ApplyStringFunction(const RowOperations& rows, const Expression& call,
                                                const std::vector<SecretValue>& arguments) {
-  if (call.kind != ExpressionKind::kFunction || arguments.empty() ||
-      arguments[0].type.kind != TypeKind::kVarchar) {
+  if (call.kind == ExpressionKind::kCast) {
+    const TypeKind source = arguments[0].type.kind;
+    const bool is_number = source == TypeKind::kInteger || source == TypeKind::kDecimal;
+    return is_number && call.type == kVarcharType ? std::optional(FormatNumber(rows, arguments[0]))
+                                                  : std::nullopt;
+  }
+  if (arguments.empty() || arguments[0].type.kind != TypeKind::kVarchar) {
     return std::nullopt;
+  }
+  if (call.function == "||" || call.function == "concat") {
+    return ApplyConcatenation(rows, arguments, call.function == "concat");
   }
   if (arguments.size() == 1) {
     return ApplyLength(rows, call, arguments[0]);
-  }
-  if (call.function == "||" && arguments[1].type.kind == TypeKind::kVarchar) {
-    const size_t max_length = arguments[0].bounds.max_length + arguments[1].bounds.max_length;
-    return ApplyStringCircuit(rows, "||", arguments,
-                              {.type = kVarcharType, .bounds = {.max_length = max_length}},
-                              [](CircuitBuilder& builder, const auto& texts) {
-                                return ConcatenateStrings(builder, texts[0], texts[1]);
-                              });
   }
   if (!std::all_of(arguments.begin() + 1, arguments.end(),
                    [](const SecretValue& value) { return value.constant && !IsNull(*value.constant); })) {

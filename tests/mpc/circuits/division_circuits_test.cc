@@ -20,10 +20,14 @@ BigInt DivideByReference(const BigInt& dividend, const BigInt& divisor, Rounding
   return quotient;
 }
 
-void ExpectDivisionByConstant(size_t bit_width, bool is_signed, const BigInt& divisor, Rounding rounding) {
-  const TestCircuit circuit({bit_width}, [&](auto& builder, auto& words) {
-    return DivideByConstant(builder, words[0], is_signed, divisor, rounding);
-  });
+void ExpectDivisionByConstant(size_t bit_width, bool is_signed, const BigInt& divisor, Rounding rounding,
+                              CircuitForm form) {
+  const TestCircuit circuit(
+      {bit_width},
+      [&](auto& builder, auto& words) {
+        return DivideByConstant(builder, words[0], is_signed, divisor, rounding);
+      },
+      form);
   const BigInt minimum = is_signed ? BigInt(-GetPowerOfTwo(bit_width - 1)) : BigInt(0);
   const Range range = {minimum, minimum + GetPowerOfTwo(bit_width) - 1};
   for (const BigInt& value : MakeTestIntegers(bit_width, is_signed, 20)) {
@@ -45,8 +49,10 @@ TEST(DivisionCircuitsTest, DividesByAConstantWithEveryRounding) {
     for (const int divisor : {1, 2, 7, 64, 1461, 1'000'000}) {
       for (const Rounding rounding :
            {Rounding::kFloor, Rounding::kCeiling, Rounding::kTowardZero, Rounding::kHalfAwayFromZero}) {
-        ExpectDivisionByConstant(bit_width, false, divisor, rounding);
-        ExpectDivisionByConstant(bit_width, true, divisor, rounding);
+        for (const CircuitForm form : {CircuitForm::kRipple, CircuitForm::kShallow}) {
+          ExpectDivisionByConstant(bit_width, false, divisor, rounding, form);
+          ExpectDivisionByConstant(bit_width, true, divisor, rounding, form);
+        }
       }
     }
   }
