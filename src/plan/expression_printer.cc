@@ -37,6 +37,7 @@ std::optional<std::string> PrintPredicate(const std::string& function,
     return fmt::format("({})", fmt::join(arguments, infix->second));
   }
   if (function == "not") return std::format("(NOT {})", arguments.at(0));
+  if (function == "try") return std::format("TRY({})", arguments.at(0));
   if (function == "is_null") return std::format("({} IS NULL)", arguments.at(0));
   if (function == "is_not_null") return std::format("({} IS NOT NULL)", arguments.at(0));
   if (function != "in") return std::nullopt;

@@ -133,6 +133,10 @@ ExpressionPtr SimplifyCase(const ExpressionPtr& expression) {
   const ExpressionPtr& fallback = arguments[std::min(index + 1, arguments.size() - 1)];
   while (!kept.empty() && AreEqual(kept.back(), fallback)) kept.resize(kept.size() - 2);
   if (kept.empty()) return fallback;
+  if (kept.size() == 2 && expression->type == kBooleanType && IsCallOf(kept[0], {"is_null", "is_not_null"})) {
+    if (IsConstant(kept[1], 1) && IsConstant(fallback, 0)) return kept[0];
+    if (IsConstant(kept[1], 0) && IsConstant(fallback, 1)) return MakeSimplified("not", {kept[0]});
+  }
   kept.push_back(fallback);
   return ReplaceArguments(expression, std::move(kept));
 }
@@ -161,12 +165,18 @@ ExpressionPtr SimplifyCast(const ExpressionPtr& expression) {
                                                                  : expression;
 }
 
-ExpressionPtr SimplifyExactProduct(const ExpressionPtr& expression) {
+// Removes an identity element, unless the operation also changes the type in a way that no safe cast does.
+ExpressionPtr SimplifyExactOperation(const ExpressionPtr& expression) {
+  const int identity = expression->function == "exact_multiply" ? 1 : 0;
   for (const size_t index : {0, 1}) {
-    const ExpressionPtr& factor = expression->arguments[index];
-    if (IsConstant(expression->arguments[1 - index], 1) && factor->type.scale == expression->type.scale) {
-      return SimplifyOperation(MakeCast(factor, expression->type));
-    }
+    const ExpressionPtr& operand = expression->arguments[index];
+    if (!IsConstant(expression->arguments[1 - index], identity) ||
+        operand->type.scale != expression->type.scale)
+      continue;
+    ExpressionPtr stripped = StripLosslessCasts(operand);
+    if (stripped->type == expression->type) return stripped;
+    const ExpressionPtr cast = MakeCast(operand, expression->type);
+    if (cast == operand || IsLosslessCast(cast)) return SimplifyOperation(cast);
   }
   return expression;
 }
@@ -180,7 +190,7 @@ ExpressionPtr SimplifyOperation(const ExpressionPtr& expression) {
   if (expression->kind == ExpressionKind::kCase) return SimplifyCase(expression);
   if (expression->kind == ExpressionKind::kCast) return SimplifyCast(expression);
   if (IsCallOf(expression, {"and", "or"})) return SimplifyConnective(expression);
-  if (IsCallOf(expression, {"exact_multiply"})) return SimplifyExactProduct(expression);
+  if (IsCallOf(expression, {"exact_add", "exact_multiply"})) return SimplifyExactOperation(expression);
   if (IsCallOf(expression, {"not"})) return SimplifyNot(expression);
   if (IsCallOf(expression, {"in"})) return SimplifyIn(expression);
   if (IsCallOf(expression, {"is_null", "is_not_null"})) return SimplifyNullTest(expression);

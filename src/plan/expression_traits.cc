@@ -12,24 +12,31 @@ constexpr size_t kMaxRelocatedOperationCount = 200;
 using NameSet = std::set<std::string_view>;
 
 // NULL exactly if an argument is NULL, and no error but overflow.
-const NameSet kTotalFunctions = {
-    "=",           "<>",        "<",       "<=",        ">",         ">=",
-    "not",         "+",         "-",       "*",         "exact_add", "exact_multiply",
-    "abs",         "sign",      "ceil",    "ceiling",   "floor",     "round",
-    "trunc",       "&",         "|",       "xor",       "~",         "||",
-    "lower",       "upper",     "lcase",   "ucase",     "length",    "strlen",
-    "left",        "right",     "substr",  "substring", "trim",      "ltrim",
-    "rtrim",       "replace",   "reverse", "contains",  "prefix",    "suffix",
-    "starts_with", "ends_with", "strpos",  "instr",     "position",  "~~",
-    "!~~",         "~~*",       "!~~*",    "md5"};
+const NameSet kTotalFunctions = {"=",         "<>",         "<",           "<=",
+                                 ">",         ">=",         "not",         "+",
+                                 "-",         "*",          "exact_add",   "exact_multiply",
+                                 "abs",       "sign",       "ceil",        "ceiling",
+                                 "floor",     "round",      "trunc",       "&",
+                                 "|",         "xor",        "~",           "||",
+                                 "lower",     "upper",      "lcase",       "ucase",
+                                 "length",    "strlen",     "left",        "right",
+                                 "substr",    "substring",  "trim",        "ltrim",
+                                 "rtrim",     "replace",    "reverse",     "contains",
+                                 "prefix",    "suffix",     "starts_with", "ends_with",
+                                 "strpos",    "instr",      "position",    "~~",
+                                 "!~~",       "~~*",        "!~~*",        "md5",
+                                 "sha1",      "sha256",     "translate",   "strip_accents",
+                                 "bit_count", "bit_length", "ascii",       "unicode",
+                                 "isnan",     "isinf",      "isfinite",    "levenshtein"};
 
 // NULL if an argument is NULL and for some other arguments (a zero divisor, an infinite date), and no error
 // that depends on the row but overflow.
 const NameSet kPartialFunctions = {
-    "/",         "//",       "%",         "mod",     "date_part", "datepart", "date_trunc", "datetrunc",
-    "date_diff", "datediff", "year",      "quarter", "month",     "week",     "day",        "dayofmonth",
-    "dayofweek", "isodow",   "dayofyear", "hour",    "minute",    "second",   "last_day",   "monthname",
-    "dayname",   "strftime", "pow",       "power",   "exp"};
+    "/",         "//",       "%",         "mod",     "date_part",  "datepart", "date_trunc", "datetrunc",
+    "date_diff", "datediff", "year",      "quarter", "month",      "week",     "day",        "dayofmonth",
+    "dayofweek", "isodow",   "dayofyear", "hour",    "minute",     "second",   "last_day",   "monthname",
+    "dayname",   "strftime", "pow",       "power",   "exp",        "cbrt",     "atan",       "atan2",
+    "isoyear",   "yearweek", "decade",    "century", "millennium", "try"};
 
 // No error, and their own treatment of NULL.
 const NameSet kNullAwareFunctions = {"and",
@@ -58,6 +65,15 @@ bool CanCastFail(const ExpressionPtr& cast) {
   const SqlType& target = cast->type;
   if (cast->function == "try" || IsLosslessCast(cast) || target.kind == TypeKind::kVarchar) return false;
   if (source.kind == TypeKind::kBoolean) return target.kind != TypeKind::kInteger && target != kDoubleType;
+  if (IsNumber(source) && IsNumber(target)) {
+    // Rounding to a lower scale adds at most one unit.
+    const BigInt margin = target.scale < source.scale ? 1 : 0;
+    const Range range = GetTypeRange(source);
+    const auto rescale = [&](const BigInt& value) -> BigInt {
+      return value * GetPowerOfTen(target.scale) / GetPowerOfTen(source.scale);
+    };
+    return !GetTypeRange(target).Contains({rescale(range.minimum) - margin, rescale(range.maximum) + margin});
+  }
   if (IsNumber(source)) return target != kDoubleType && target != kBooleanType;
   const auto is_temporal = [](const SqlType& type) {
     return type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp;
@@ -149,7 +165,8 @@ bool CanFail(const ExpressionPtr& expression) {
 }
 
 bool CanRelocate(const ExpressionPtr& expression) {
-  return CountOperations(expression) <= kMaxRelocatedOperationCount && !CanFail(expression);
+  return CountOperations(expression) <= kMaxRelocatedOperationCount && !CanFail(expression) &&
+         !ContainsCallOf(expression, "try");
 }
 
 ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, std::vector<ExpressionPtr> arguments) {

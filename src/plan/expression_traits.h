@@ -37,8 +37,9 @@ ExpressionPtr StripLosslessCasts(ExpressionPtr expression);
 // True if `expression` can raise an error other than an arithmetic overflow. Unknown functions can. A rewrite
 // must not evaluate such an expression on additional rows.
 bool CanFail(const ExpressionPtr& expression);
-// True if `expression` cannot fail, and is small enough to be copied into other operators. The size limit
-// stops the exponential growth of chained projections that each use a column twice.
+// True if `expression` cannot fail, is not tied to cleartext by TRY, and is small enough to be copied into
+// other operators. The size limit stops the exponential growth of chained projections that each use a column
+// twice.
 bool CanRelocate(const ExpressionPtr& expression);
 
 // `expression` with `arguments` instead of its own; `expression` itself if they are the same.

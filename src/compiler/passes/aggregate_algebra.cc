@@ -50,8 +50,11 @@ ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure
   const ExpressionPtr value =
       IsCount(call) ? MakeFunction("coalesce", {measure, MakeInteger(0, measure->type)}, measure->type)
                     : measure;
-  // Unlike a cast, an exact operation is known not to fail, which leaves later passes free to move it.
-  return value->type == type ? value : MakeSum(value, MakeInteger(0, value->type), type);
+  return ConvertUnscaled(value, type);
+}
+
+ExpressionPtr ConvertUnscaled(const ExpressionPtr& value, const SqlType& type) {
+  return value->type == type ? value : SimplifyOperation(MakeSum(value, MakeInteger(0), type));
 }
 
 SqlType GetSumType(const SqlType& type) {

@@ -33,6 +33,9 @@ ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filte
 // Exact unless `type` is DOUBLE, and then not limited by the precision of the operands' types.
 ExpressionPtr MakeProduct(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);
 ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);
+// The value of `type` with the unscaled integer of `value`. Unlike a narrowing cast it is known not to fail,
+// which leaves later passes free to move it.
+ExpressionPtr ConvertUnscaled(const ExpressionPtr& value, const SqlType& type);
 ExpressionPtr MakeNegation(const ExpressionPtr& value);
 // A function of type DOUBLE, whose arguments are cast to DOUBLE.
 ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> arguments);

@@ -35,17 +35,15 @@ class CallDecomposer {
   ExpressionPtr Decompose(const SqlType& type) {
     static const std::set<std::string> kIdempotent = {"min", "max", "bool_or", "bool_and"};
     // Rows have no order, so any value is a correct choice.
-    if (call_.function == "any_value" || call_.function == "arbitrary") call_.function = "min";
+    if (call_.function == "any_value") call_.function = "min";
     if (kIdempotent.contains(call_.function)) call_.is_distinct = false;
     if (call_.is_distinct && call_.arguments.size() == 1) ExtractFilter(call_);
     const std::string& function = call_.function;
     ExpressionPtr result;
-    if (function == "avg" || function == "mean") result = DecomposeAverage();
-    if (function == "count_if" || function == "countif")
-      result = AddSum(MakeCast(call_.arguments.front(), kBigintType));
-    if (function == "var_samp" || function == "variance" || function == "var_pop")
-      result = DecomposeVariance();
-    if (function == "stddev_samp" || function == "stddev" || function == "stddev_pop") {
+    if (function == "avg") result = DecomposeAverage();
+    if (function == "count_if") result = AddSum(MakeCast(call_.arguments.front(), kBigintType));
+    if (function == "var_samp" || function == "var_pop") result = DecomposeVariance();
+    if (function == "stddev_samp" || function == "stddev_pop") {
       result = DecomposeVariance();
       if (result) result = MakeRealFunction("sqrt", {result});
     }

@@ -1,7 +1,6 @@
 #include "compiler/passes/expand_quantiles.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "common/error.h"
 #include "compiler/passes/aggregate_algebra.h"
@@ -11,40 +10,37 @@ namespace tercet {
 namespace {
 
 bool IsQuantile(const AggregateCall& call) {
-  return call.function == "quantile_disc" || call.function == "quantile_cont" ||
-         call.function == "quantile" || call.function == "median";
+  return call.function == "quantile_disc" || call.function == "quantile_cont";
 }
 
 ExpressionPtr MakeReal(double value) { return MakeConstant(value, kDoubleType); }
 
-// A fraction in [0, 1]; a negative one in SQL counts from the largest value.
+// The constant second argument of a quantile, in [0, 1].
 struct Fraction {
   explicit Fraction(const AggregateCall& call) {
-    if (call.arguments.size() < 2) return;
-    const Expression& constant = *call.arguments[1];
+    const Expression& constant = *call.arguments.at(1);
     if (const auto* exact = std::get_if<BigInt>(&constant.value)) {
-      numerator = abs(*exact);
+      numerator = *exact;
       denominator = GetPowerOfTen(constant.type.scale);
       real = numerator.get_d() / denominator.get_d();
-      is_descending = *exact < 0;
+
     } else {
-      real = std::abs(std::get<double>(constant.value));
-      is_descending = std::get<double>(constant.value) < 0;
+      real = std::get<double>(constant.value);
+
       is_exact = false;
     }
   }
 
-  BigInt numerator = 1;
-  BigInt denominator = 2;
-  double real = 0.5;
+  BigInt numerator;
+  BigInt denominator;
+  double real = 0;
   bool is_exact = true;
-  bool is_descending = false;
 };
 
 // The rows of each group in the order of `value`, with NULL last.
 struct Ordering {
   ExpressionPtr value;
-  bool is_descending = false;
+
   ExpressionPtr position;  // from 1
   ExpressionPtr count;     // of the values that are not NULL
 };
@@ -73,29 +69,24 @@ class QuantileExpander {
  private:
   ExpressionPtr ExpandCall(const AggregateCall& call, const SqlType& type) {
     const Fraction fraction(call);
-    const Ordering ordering =
-        GetOrdering(ApplyFilter(call.arguments.front(), call.filter), fraction.is_descending);
-    const TypeKind kind = ordering.value->type.kind;
-    const bool is_continuous =
-        call.function == "quantile_cont" ||
-        (call.function == "median" && kind != TypeKind::kVarchar && kind != TypeKind::kBoolean);
-    return is_continuous ? ExpandContinuous(ordering, fraction, type)
-                         : MakeCast(PickValue(ordering, TestDiscretePosition(ordering, fraction)), type);
+    const Ordering ordering = GetOrdering(ApplyFilter(call.arguments.front(), call.filter));
+    return call.function == "quantile_cont"
+               ? ExpandContinuous(ordering, fraction, type)
+               : MakeCast(PickValue(ordering, TestDiscretePosition(ordering, fraction)), type);
   }
 
-  Ordering GetOrdering(const ExpressionPtr& value, bool is_descending) {
+  Ordering GetOrdering(const ExpressionPtr& value) {
     for (const Ordering& ordering : orderings_) {
-      if (AreEqual(ordering.value, value) && ordering.is_descending == is_descending) return ordering;
+      if (AreEqual(ordering.value, value)) return ordering;
     }
     const WindowFrame whole_partition{.is_range = false, .end = std::nullopt};
-    Window window{aggregate_.groups,
-                  {{value, is_descending}},
-                  {{.call = {"row_number"}}, {{"count", {value}}, whole_partition}}};
+    Window window{
+        aggregate_.groups, {{value}}, {{.call = {"row_number"}}, {{"count", {value}}, whole_partition}}};
     std::vector<PlanColumn> columns = input_->columns;
     const ExpressionPtr position = MakeColumn(columns.emplace_back(context_.MakeFreshColumn(kBigintType)));
     const ExpressionPtr count = MakeColumn(columns.emplace_back(context_.MakeFreshColumn(kBigintType)));
     input_ = MakeNode(std::move(window), {input_}, std::move(columns));
-    return orderings_.emplace_back(value, is_descending, position, count);
+    return orderings_.emplace_back(value, position, count);
   }
 
   // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than
@@ -175,16 +166,16 @@ class QuantileExpander {
       throw UserError("a continuous quantile or median of type " + type.name +
                       " cannot be computed on shares; use quantile_disc");
     }
-    const ExpressionPtr zero = MakeInteger(0, kHugeintType);
-    const ExpressionPtr unscaled_low = MakeSum(low, zero, kHugeintType);
-    const ExpressionPtr unscaled_high = MakeSum(high, zero, kHugeintType);
+
+    const ExpressionPtr unscaled_low = ConvertUnscaled(low, kHugeintType);
+    const ExpressionPtr unscaled_high = ConvertUnscaled(high, kHugeintType);
     const ExpressionPtr distance = MakeSum(unscaled_high, MakeNegation(unscaled_low), kHugeintType);
     const ExpressionPtr real =
         type.precision > 18
             ? blend(unscaled_low, unscaled_high)
             : MakeRealFunction("trunc", {MakeRealFunction(
                                             "+", {unscaled_low, MakeRealFunction("*", {distance, weight})})});
-    return MakeSum(MakeCast(real, kHugeintType), zero, type);
+    return ConvertUnscaled(MakeCast(real, kHugeintType), type);
   }
 
   const PlanPtr& plan_;

@@ -15,8 +15,9 @@ ExpressionPtr Multiply(const ExpressionPtr& left, const ExpressionPtr& right) {
   if (!left) return right;
   if (left->type == kDoubleType || right->type == kDoubleType) return MakeProduct(left, right, kDoubleType);
   const bool is_decimal = left->type.kind == TypeKind::kDecimal || right->type.kind == TypeKind::kDecimal;
-  return MakeProduct(left, right,
-                     is_decimal ? MakeDecimalType(38, left->type.scale + right->type.scale) : kHugeintType);
+  return MakeProduct(
+      left, right,
+      is_decimal ? MakeDecimalType(38, std::min(left->type.scale + right->type.scale, 38)) : kHugeintType);
 }
 
 bool IsNumber(const ExpressionPtr& expression) {
@@ -106,7 +107,7 @@ ExpressionPtr JoinSplitter::SplitProduct(const ExpressionPtr& product) {
     result =
         Multiply(result, demands_[side].AddMeasure({"sum", factors[side] ? factors[side] : MakeInteger(1)}));
   }
-  return MakeCast(result, GetSumType(product->type));
+  return ConvertUnscaled(result, GetSumType(product->type));
 }
 
 ExpressionPtr JoinSplitter::SplitAddition(const ExpressionPtr& addition) {

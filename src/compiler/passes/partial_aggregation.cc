@@ -19,6 +19,12 @@ PartialAggregate KeepRows(const PlanPtr& plan, const Demand& demand) {
   return result;
 }
 
+// The demand on `partial` that continues `demand`.
+Demand RestateDemand(Demand demand, const PartialAggregate& partial) {
+  for (Demand::Item& item : demand.items) item.measure.argument = partial.values.at(item.placeholder);
+  return demand;
+}
+
 // Groups `input` by the keys of `demand` and by `owner_column`, which may be null.
 PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const ExpressionPtr& owner_column,
                            bool is_per_owner, PassContext& context) {
@@ -217,14 +223,35 @@ ExpressionPtr PartialAggregate::Resolve(const ExpressionPtr& expression) const {
 
 PartialAggregate AggregatePartially(const PlanPtr& plan, const Demand& demand, PassContext& context) {
   if (context.IsPublic(plan)) return KeepRows(plan, demand);
-  if (context.IsLocal(plan)) return AggregateAtOwners(plan, demand, context);
-  PartialAggregate result = AggregateInputs(plan, demand, context);
-  return result.plan == plan ? KeepRows(plan, demand) : result;
+  const bool is_local = context.IsLocal(plan);
+  PartialAggregate result = !is_local || HasManyToManyJoin(plan, context)
+                                ? AggregateInputs(plan, demand, context)
+                                : PartialAggregate{plan};
+  if (result.plan == plan)
+    return is_local ? AggregateAtOwners(plan, demand, context) : KeepRows(plan, demand);
+  return is_local ? AggregateAtOwners(result.plan, RestateDemand(demand, result), context) : result;
+}
+
+bool HasManyToManyJoin(const PlanPtr& plan, PassContext& context) {
+  const auto* join = plan->GetIf<Join>();
+  if (join != nullptr && join->type <= JoinType::kFull) {
+    const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
+    const auto has_duplicates = [&](const PlanPtr& input, const std::vector<ExpressionPtr>& input_keys) {
+      return !context.IsPublic(input) &&
+             !context.analyzer.IsUniquePerOwner(input, GetPlainColumns(input_keys));
+    };
+    if (has_duplicates(plan->inputs[0], keys.left) && has_duplicates(plan->inputs[1], keys.right))
+      return true;
+  }
+  const bool is_transparent = join != nullptr || plan->GetIf<Filter>() != nullptr ||
+                              plan->GetIf<Project>() != nullptr || plan->GetIf<Union>() != nullptr;
+  return is_transparent && std::ranges::any_of(plan->inputs, [&](const PlanPtr& input) {
+           return HasManyToManyJoin(input, context);
+         });
 }
 
 PartialAggregate AggregateFully(const PartialAggregate& partial, const Demand& demand, PassContext& context) {
-  Demand resolved = demand;
-  for (Demand::Item& item : resolved.items) item.measure.argument = partial.values.at(item.placeholder);
+  const Demand resolved = RestateDemand(demand, partial);
   if (context.analyzer.IsUnique(partial.plan, GetPlainColumns(resolved.ListKeys()))) return partial;
   return GroupRows(partial.plan, resolved, nullptr, /*is_per_owner=*/false, context);
 }

@@ -48,6 +48,10 @@ struct PartialAggregate {
 // result's plan is `plan` itself if each of them is already unique on what it must supply.
 PartialAggregate AggregatePartially(const PlanPtr& plan, const Demand& demand, PassContext& context);
 
+// True if the local `plan` pairs duplicates with duplicates, which is quadratic in the rows of a frequent
+// key. AggregatePartially then also aggregates below that join.
+bool HasManyToManyJoin(const PlanPtr& plan, PassContext& context);
+
 // Aggregates `partial` further, on shares, to one row per combination of the keys of `demand`.
 PartialAggregate AggregateFully(const PartialAggregate& partial, const Demand& demand, PassContext& context);
 

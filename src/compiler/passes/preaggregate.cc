@@ -50,7 +50,12 @@ PlanPtr PreaggregateNode(const PlanPtr& plan, const Aggregate& original, PassCon
 }  // namespace
 
 PlanPtr Preaggregate(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Aggregate>(plan, PreaggregateNode);
+  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    const auto* aggregate = node->GetIf<Aggregate>();
+    if (aggregate == nullptr || aggregate->is_per_owner) return node;
+    const bool is_worthwhile = context.IsSecret(node) || HasManyToManyJoin(node->inputs.front(), context);
+    return is_worthwhile ? PreaggregateNode(node, *aggregate, context) : node;
+  });
 }
 
 }  // namespace tercet

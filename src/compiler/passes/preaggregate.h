@@ -6,7 +6,8 @@
 //       register r                               register r
 //
 // Owners then share one row per key instead of one per row. The arguments of DISTINCT calls stay as keys. An
-// aggregate with a call that is neither decomposable nor DISTINCT, such as a median, is left alone.
+// aggregate with a call that is neither decomposable nor DISTINCT, such as a median, is left alone, and so is
+// a local one unless it reads a many-to-many join.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

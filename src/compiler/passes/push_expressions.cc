@@ -17,18 +17,20 @@ bool IsGrouped(const PlanPtr& plan) {
 
 class ExpressionPusher {
  public:
-  ExpressionPusher(std::vector<PlanPtr> inputs, PassContext& context)
-      : inputs_(std::move(inputs)), context_(context) {}
+  ExpressionPusher(std::vector<PlanPtr> inputs, bool moves_only_failing, PassContext& context)
+      : inputs_(std::move(inputs)), moves_only_failing_(moves_only_failing), context_(context) {}
 
   // With `is_unconditional`, the operator evaluates `expression` on every row of the input that it reads.
   ExpressionPtr Push(const ExpressionPtr& expression, bool is_unconditional) {
     const ExpressionPtr operand = StripLosslessCasts(expression);
     const bool is_free = IsColumn(operand) && operand->type.scale == expression->type.scale;
-    if (is_free || GetColumns(expression).empty()) return expression;
+    const bool can_fail = CanFail(expression);
+    if (is_free || GetColumns(expression).empty() || (moves_only_failing_ && !can_fail)) return expression;
     if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, "average")) {
       for (PlanPtr& input : inputs_) {
+        const bool adds_errors = can_fail && (!is_unconditional || context_.IsSecret(input));
         if (ExpressionPtr pushed =
-                PushInto(input, expression, is_unconditional || !CanFail(expression), !CanFail(expression)))
+                adds_errors ? PushWithDeferredError(input, expression) : PushInto(input, expression))
           return pushed;
       }
     }
@@ -49,9 +51,8 @@ class ExpressionPusher {
   }
 
   // Returns what replaces `expression` above `plan`, which it updates, or null if nothing does.
-  ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression, bool may_evaluate_on_plan,
-                         bool may_evaluate_below) {
-    if (!may_evaluate_on_plan || !ReadsOnly(expression, GetColumns(plan))) return nullptr;
+  ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression) {
+    if (!ReadsOnly(expression, GetColumns(plan))) return nullptr;
     if (!context_.IsSecret(plan))
       return IsConstantPerBlock(plan, expression) ? nullptr : context_.AppendColumn(plan, expression);
     if (ExpressionPtr folded =
@@ -64,7 +65,7 @@ class ExpressionPusher {
       return nullptr;
     std::vector<PlanPtr> inputs = plan->inputs;
     for (size_t side = 0; side < inputs.size(); ++side) {
-      ExpressionPtr pushed = PushInto(inputs[side], expression, may_evaluate_below, may_evaluate_below);
+      ExpressionPtr pushed = PushInto(inputs[side], expression);
       if (!pushed) continue;
       if (join != nullptr && IsNullSupplying(join->type, side)) {
         pushed = SelectUnlessPadded(inputs[side], pushed, SubstituteNulls(expression, GetColumns(expression)),
@@ -76,13 +77,30 @@ class ExpressionPusher {
     return nullptr;
   }
 
+  // Owners evaluate `expression` under TRY. The error is raised on shares, and only in a row that reaches it.
+  ExpressionPtr PushWithDeferredError(PlanPtr& plan, const ExpressionPtr& expression) {
+    // DuckDB refuses TRY around error().
+    if (ContainsCallOf(expression, "error")) return nullptr;
+    const auto make_try = [](const ExpressionPtr& value) {
+      return MakeFunction("try", {value}, value->type);
+    };
+    const ExpressionPtr value = PushInto(plan, make_try(expression));
+    if (!value) return nullptr;
+    // A hash is never NULL, not even that of NULL.
+    const ExpressionPtr hash = MakeFunction("hash", {expression}, ParseType("UBIGINT"));
+    const ExpressionPtr has_failed = PushInto(plan, MakePredicate("is_null", {make_try(hash)}));
+    const ExpressionPtr message = MakeConstant(std::string("an expression failed"), kVarcharType);
+    return MakeCase({has_failed, MakeFunction("error", {message}, expression->type), value});
+  }
+
   std::vector<PlanPtr> inputs_;
+  bool moves_only_failing_;
   PassContext& context_;
 };
 
-PlanPtr PushFromNode(const PlanPtr& plan, PassContext& context) {
+PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, PassContext& context) {
   if (!context.IsSecret(plan) || plan->GetIf<Union>() != nullptr) return plan;
-  ExpressionPusher pusher(plan->inputs, context);
+  ExpressionPusher pusher(plan->inputs, moves_only_failing, context);
   const auto* join = plan->GetIf<Join>();
   Operator op = MapExpressions(plan->op, [&](const ExpressionPtr& expression) {
     if (join == nullptr) return pusher.Push(expression, /*is_unconditional=*/true);
@@ -99,7 +117,11 @@ PlanPtr PushFromNode(const PlanPtr& plan, PassContext& context) {
 }  // namespace
 
 PlanPtr PushExpressions(const PlanPtr& plan, PassContext& context) {
-  return TransformBottomUp(plan, [&](const PlanPtr& node) { return PushFromNode(node, context); });
+  return TransformBottomUp(plan, [&](const PlanPtr& node) { return PushFromNode(node, false, context); });
+}
+
+PlanPtr PushFailingExpressions(const PlanPtr& plan, PassContext& context) {
+  return TransformBottomUp(plan, [&](const PlanPtr& node) { return PushFromNode(node, true, context); });
 }
 
 }  // namespace tercet

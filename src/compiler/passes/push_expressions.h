@@ -1,5 +1,6 @@
 // Moves each maximal subexpression of a secret operator that reads one local subplan into that subplan, where
-// its owners evaluate it in cleartext and share only the result.
+// its owners evaluate it in cleartext and share only the result. If the subexpression can fail, they also
+// share whether it did, so that a row which a secret join or filter removes raises no error.
 #pragma once
 
 #include "compiler/passes/pass_context.h"
@@ -7,5 +8,7 @@
 namespace tercet {
 
 PlanPtr PushExpressions(const PlanPtr& plan, PassContext& context);
+// Moves only the subexpressions that can fail, such as a cast of a string, which no other pass may move.
+PlanPtr PushFailingExpressions(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet

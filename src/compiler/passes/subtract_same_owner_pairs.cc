@@ -56,13 +56,25 @@ PlanPtr UniteSignedPairs(const PairJoins& joins, const std::vector<ExpressionPtr
   return MakeNode(Union{}, {all_pairs, copy}, make_columns());
 }
 
+// Prefers a value that `aggregate` sums anyway, such as a product of partial counts.
+ExpressionPtr FindPositiveTerm(const PlanPtr& input, const Aggregate& aggregate, PassContext& context) {
+  for (const AggregateCall& call : aggregate.calls) {
+    const std::optional<Measure> measure = ToMeasure(call);
+    if (!measure || !IsExactType(measure->GetType())) continue;
+    const ValueBounds bounds = context.analyzer.GetBounds(input, measure->argument);
+    if (!bounds.is_nullable && bounds.range.minimum > 0) return measure->argument;
+  }
+  return MakeInteger(1);
+}
+
 PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
   const std::optional<PairJoins> joins = SplitOwnerInequality(input, context);
   if (!joins || aggregate.calls.empty() || std::ranges::any_of(GetExpressions(plan->op), CanFail))
     return plan;
-  // Term 0 counts the pairs. Each call has a term for its value and one that counts its non-NULL arguments.
-  std::vector<ExpressionPtr> terms = {MakeInteger(1)};
+  // Each call has a term for its value and one that counts its non-NULL arguments. Term 0 is positive for
+  // each pair.
+  std::vector<ExpressionPtr> terms = {FindPositiveTerm(input, aggregate, context)};
   std::vector<std::pair<size_t, size_t>> call_terms;
   for (const AggregateCall& call : aggregate.calls) {
     const std::optional<Measure> measure = ToMeasure(call);
@@ -70,7 +82,7 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     const ExpressionPtr indicator = SimplifyWithBounds(ToMeasure({"count", {measure->argument}})->argument,
                                                        context.analyzer.GetColumnBounds(input), context);
     const size_t value_term = FindOrAppend(terms, measure->argument);
-    call_terms.emplace_back(value_term, FindOrAppend(terms, indicator));
+    call_terms.emplace_back(value_term, IsConstant(indicator, 1) ? 0 : FindOrAppend(terms, indicator));
   }
 
   const PlanPtr pairs = UniteSignedPairs(*joins, aggregate.groups, terms, context);
@@ -82,7 +94,7 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     return builder.AddMeasure({"sum", MakeColumn(pairs->columns[groups.size() + term])});
   };
   const auto test_positive = [&](size_t term) {
-    return MakePredicate(">", {sum_term(term), MakeInteger(0, kHugeintType)});
+    return MakePredicate(">", {sum_term(term), MakeInteger(0, GetSumType(terms[term]->type))});
   };
   const ExpressionPtr has_pairs = groups.empty() ? MakeBoolean(true) : test_positive(0);
   Substitution results;

@@ -196,6 +196,20 @@ class DependencyDeriver {
       graph_.columns[plan_->columns[index].id] = variables[index];
   }
 
+  // The rows of the left join that preserves one side, and those of the other side.
+  uint64_t CountFullJoinRows(const Join& join) const {
+    uint64_t count = kUnbounded;
+    for (const size_t side : {0, 1}) {
+      const PlanPtr& preserved = plan_->inputs[side];
+      const PlanPtr& other = plan_->inputs[1 - side];
+      const ColumnSet keys = GetPlainColumns(GetEquiJoinKeys(join.condition, preserved, other).right);
+      const uint64_t match_count = std::max<uint64_t>(analyzer_.GetGroupSizeBound(other, keys), 1);
+      count = std::min(count, AddBounds(MultiplyBounds(analyzer_.GetRowBound(preserved), match_count),
+                                        analyzer_.GetRowBound(other)));
+    }
+    return count;
+  }
+
   void Apply(const Join& join) {
     graph_ = std::move(inputs_[0]);
     if (join.type > JoinType::kFull) return AddComputedColumns(plan_->inputs[0]->columns.size());
@@ -216,7 +230,8 @@ class DependencyDeriver {
       AddEqualities(graph_, join.condition,
                     GetColumns(join.type == JoinType::kInner ? plan_ : plan_->inputs[1]), guard);
     }
-    graph_.row = graph_.AddComposite({graph_.row, right.row});
+    graph_.row = graph_.AddComposite({graph_.row, right.row},
+                                     {join.type == JoinType::kFull ? CountFullJoinRows(join) : kUnbounded});
     if (placement_.placement != Placement::kLocal) return;
     if (join.type == JoinType::kFull || placement_.owners.size() == 1) {
       graph_.owner = graph_.AddVariable({placement_.owners.size()});
