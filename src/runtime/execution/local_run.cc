@@ -11,7 +11,7 @@ namespace {
 void RemoveCorruptSegments(SegmentStore& store, const std::vector<std::string>& segments) {
   for (const std::string& segment : segments) {
     if (!store.HasSegment(segment) || store.VerifySegment(segment)) continue;
-    spdlog::error("segment {} is corrupt; removing it", segment);
+    spdlog::error("event=corrupt_segment_removed segment={}", segment);
     store.RemoveSegment(segment);
   }
 }

@@ -38,7 +38,7 @@ void RunGroup::WaitUntilIdle() {
 
 Run::Run(RunGroup& group, TaskIndex task, std::string description)
     : group_(group), description_(std::move(description)), status_{.task = task} {
-  spdlog::debug("{}: started", description_);
+  spdlog::debug("event=run_started {}", description_);
 }
 
 Run::Completion Run::BeginOperation() {
@@ -55,12 +55,12 @@ void Run::FinishOperation(const std::exception_ptr& error) {
   if (IsActive(old_state) && error != nullptr) {
     std::tie(status_.state, status_.error) = ClassifyError(error);
     auto level = status_.state == RunState::kBroken ? spdlog::level::err : spdlog::level::warn;
-    if (stop_source_.stop_requested()) level = spdlog::level::debug;
-    spdlog::log(level, "{}: failed after {:.3f} s: {}", description_, GetSecondsSince(start_time_),
-                status_.error);
+    if (stop_source_.stop_requested() && IsRetryable(status_.state)) level = spdlog::level::debug;
+    spdlog::log(level, "event=run_failed {} seconds={:.3f} cause=\"{}\"", description_,
+                GetSecondsSince(start_time_), status_.error);
   } else if (IsActive(old_state) && operation_count_ == 0) {
     status_.state = RunState::kDone;
-    spdlog::debug("{}: done after {:.3f} s", description_, GetSecondsSince(start_time_));
+    spdlog::debug("event=run_done {} seconds={:.3f}", description_, GetSecondsSince(start_time_));
   }
   const bool has_changed = status_.state != old_state || operation_count_ == 0;
   lock.unlock();
@@ -77,7 +77,7 @@ void Run::MarkEvaluating() {
     if (status_.state != RunState::kStarted) return;
     status_.state = RunState::kEvaluating;
   }
-  spdlog::debug("{}: has its inputs after {:.3f} s", description_, GetSecondsSince(start_time_));
+  spdlog::debug("event=run_has_inputs {} seconds={:.3f}", description_, GetSecondsSince(start_time_));
   group_.on_change_();
 }
 

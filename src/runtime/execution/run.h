@@ -47,7 +47,7 @@ class Run : public std::enable_shared_from_this<Run> {
   // Reports the end of one operation, with its exception or null. Call it exactly once.
   using Completion = std::function<void(const std::exception_ptr&)>;
 
-  // `description` is for the log.
+  // `description` holds the key=value pairs that identify the run in the log.
   Run(RunGroup& group, TaskIndex task, std::string description);
 
   // Begin an operation before the one that causes it completes.

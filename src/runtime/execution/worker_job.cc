@@ -13,6 +13,10 @@
 namespace tercet {
 namespace {
 
+std::string DescribeRun(const std::string& job_id, std::string_view kind, RunId id, const std::string& task) {
+  return std::format(R"(job="{}" kind={} run={:x} task="{}")", job_id, kind, id, task);
+}
+
 // A routine, so that an error in the assignment fails the run instead of the worker's pass.
 Routine StartSecretRoutines(WorkerServices& services, std::shared_ptr<LoadedBatch> batch,
                             SecretAssignment assignment, std::shared_ptr<Run> run) {
@@ -53,7 +57,7 @@ JobReport WorkerJob::ApplyAssignment(const JobAssignment& assignment) {
     try {
       content_->batch->checkpoints.DisposeCheckpoint(task, disposal);
     } catch (const EnvironmentError& error) {
-      spdlog::warn("{}: {}", content_->id, error.what());
+      spdlog::warn(R"(event=checkpoint_not_removed job="{}" cause="{}")", content_->id, error.what());
     }
   }
   // Read after the runs' states, so that a run is never reported done without its checkpoint.
@@ -71,7 +75,7 @@ RunStatus WorkerJob::UpdateLoading() {
   }
   if (loading_ == nullptr && !is_loaded_ && !IsFatal(loading_status_.state) &&
       loading_delay_.IsElapsed(now)) {
-    loading_ = std::make_shared<Run>(services_.runs, 0, content_->id + ": loading");
+    loading_ = std::make_shared<Run>(services_.runs, 0, std::format("job=\"{}\" kind=load", content_->id));
     loading_->StartRoutine(LoadJob(services_, environment_, content_, loading_));
   }
   return loading_status_;
@@ -95,17 +99,16 @@ std::map<RunId, RunStatus> WorkerJob::UpdateRuns(const std::map<RunId, Assignmen
 
 std::shared_ptr<Run> WorkerJob::StartRun(RunId id, const LocalAssignment& assignment) {
   const std::string& name = content_->local_job->GetTasks().at(assignment.task).name;
-  auto run = std::make_shared<Run>(services_.runs, assignment.task,
-                                   std::format("{}: local run {:x} of {}", content_->id, id, name));
+  auto run =
+      std::make_shared<Run>(services_.runs, assignment.task, DescribeRun(content_->id, "local", id, name));
   run->StartRoutine(RunLocalTask(services_, content_->local_job, id, assignment, run));
   return run;
 }
 
 std::shared_ptr<Run> WorkerJob::StartRun(RunId id, const SecretAssignment& assignment) {
-  auto run = std::make_shared<Run>(
-      services_.runs, assignment.task,
-      std::format("{}: {} run {:x} of {}", content_->id, assignment.run.IsRepair() ? "repair" : "secret", id,
-                  content_->batch->graph.DescribeTask(assignment.task)));
+  auto run = std::make_shared<Run>(services_.runs, assignment.task,
+                                   DescribeRun(content_->id, assignment.run.IsRepair() ? "repair" : "secret",
+                                               id, content_->batch->graph.DescribeTask(assignment.task)));
   run->StartRoutine(StartSecretRoutines(services_, content_->batch, assignment, run));
   return run;
 }

@@ -144,7 +144,8 @@ void BatchLeader::ObserveRun(TaskIndex index, RuntimeClock::time_point now) {
   const int holder_count = CountHolders(index, attempt);
   if (holder_count < kPartyCount) {
     if (failed_organization.empty()) return;
-    spdlog::warn("run {:x} of {} failed at {}", run.id, graph_->DescribeTask(index), failed_organization);
+    spdlog::warn("event=run_abandoned run={:x} task=\"{}\" failed_at={}", run.id, graph_->DescribeTask(index),
+                 failed_organization);
     task.retry_delay.RecordFailure(now);
   } else {
     task.retry_delay = {};
@@ -185,8 +186,7 @@ bool BatchLeader::ForgetLostAttempts() {
     TaskDirective& directive = tasks_[index].directive;
     if (!directive.is_needed || directive.attempt == 0 || tasks_[index].holder_count >= kRepairHolderCount)
       continue;
-    spdlog::warn("fewer than two parties hold the checkpoint of {}; recomputing it",
-                 graph_->DescribeTask(index));
+    spdlog::warn("event=checkpoint_beyond_repair task=\"{}\"", graph_->DescribeTask(index));
     directive.attempt = 0;
     has_lost_attempt = true;
   }

@@ -29,9 +29,9 @@ LiveWorkers WorkerRegistry::GetLiveWorkers(RuntimeClock::time_point cutoff) {
   LiveWorkers live_workers;
   for (auto& [name, worker] : workers_) {
     const bool was_live = std::exchange(worker.is_live, worker.report.IsUpdatedSince(cutoff));
-    if (was_live && !worker.is_live) spdlog::warn("worker {} missed its heartbeats", name);
+    if (was_live && !worker.is_live) spdlog::warn("event=worker_silent worker={}", name);
     if (!worker.is_live) continue;
-    if (!was_live) spdlog::info("worker {} is live", name);
+    if (!was_live) spdlog::info("event=worker_live worker={}", name);
     const WorkerReport& report = worker.report.GetState();
     live_workers[name] = {.report = &report, .assignment = {.incarnation = report.id.incarnation}};
   }
