@@ -1,10 +1,28 @@
 #include "runtime/scheduling/leader.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "runtime/protocol.h"
 
 namespace tercet {
+namespace {
+
+// The estimates to read beside the runs' measured times.
+void LogStages(const std::string& batch_id, const TaskGraph& graph) {
+  for (size_t index = 0; index < graph.GetStages().size(); ++index) {
+    const StageNode& node = graph.GetStages()[index];
+    const Stage& stage = graph.GetPlan().program.stages[index];
+    spdlog::debug(
+        "event=stage_planned batch={} stage={} tasks={} rounds={} task_bytes={} memory_bytes={} "
+        "checkpoint_bytes={}",
+        batch_id, index, node.task_count, stage.round_count, stage.task_bytes, node.memory_bytes,
+        node.checkpoint_bytes);
+  }
+}
+
+}  // namespace
 
 Leader::Leader(Transport& transport, const Federation& federation, RuntimeTimeouts timeouts) {
   for (const auto& [name, organization] : federation.organizations) {
@@ -18,6 +36,8 @@ Message Leader::ApplyReport(const Request& request, const std::function<void()>&
 }
 
 void Leader::AddBatch(const std::string& batch_id, std::shared_ptr<const TaskGraph> graph) {
+  if (batches_.contains(batch_id)) return;
+  LogStages(batch_id, *graph);
   batches_.emplace(batch_id, Batch{.leader = BatchLeader(std::move(graph))});
 }
 
