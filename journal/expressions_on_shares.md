@@ -4,7 +4,7 @@
 
 DuckDB has hundreds of scalar functions, and each dedicated circuit is code to write and to keep equal to DuckDB.
 Also, nearly every sum is preceded by "zero the value where the row is invalid or NULL", which costs one ring
-element per row: more than a whole ripple comparison of the same width, counting the conversion of the bit.
+element per row and party, as much as a whole ripple comparison of the same width.
 
 ## Lookup tables for small domains
 

@@ -83,7 +83,8 @@ std::vector<TestColumn> MakeColumns() {
       {"y", kDoubleType, {}, doubles},
       {"s", kVarcharType, {.max_length = 7}, strings},
       {"u", kVarcharType, {.max_length = 10}, strings},
-      MakeDomainColumn("currency", "VARCHAR", {"CHF", "EUR", "GBP", "JPY", "USD"}),
+      MakeExactColumn("single", "BIGINT", {5, 5}, {}), MakeExactColumn("negative", "BIGINT", {-9, -2}, {}), MakeExactColumn("one_bit", "BIGINT", {0, 1}, {}),
+MakeExactColumn("sign_bit", "BIGINT", {-1, 0}, {}), MakeDomainColumn("currency", "VARCHAR", {"CHF", "EUR", "GBP", "JPY", "USD"}),
       MakeDomainColumn("label", "VARCHAR", {"12", "7", "EUR", "ab"}),
       MakeDomainColumn("grade", "INTEGER", {BigInt(-40), BigInt(0), BigInt(3), BigInt(2000)})};
   columns[2].bounds.is_nullable = false;
@@ -144,7 +145,7 @@ struct TestTable {
   std::optional<PublicDatabase> database;
 };
 
-// Evaluates the one output of the Project `plan`. The opened conditions are the errors.
+// Evaluates the first output of the Project `plan`. The opened conditions are the errors.
 OpenedColumn EvaluateOnShares(TestTable& table, const PlanPtr& plan,
                               const std::function<InputForm(size_t)>& choose_form) {
   SecretRows secret_rows(kRowCount);
@@ -189,8 +190,9 @@ bool AreClose(const std::optional<SqlValue>& actual, const std::optional<SqlValu
 void ExpectAgreement(const std::vector<std::string>& expressions, double tolerance = 0) {
   static TestTable table;
   for (const std::string& sql : expressions) {
+    // The second output keeps a Project and a Scan in the plan, even if `sql` is a column or a constant.
     const PlanPtr plan =
-        ImportQuery(*table.database, table.catalog, std::format("SELECT {} FROM t", sql)).root;
+        ImportQuery(*table.database, table.catalog, std::format("SELECT {}, i + 1 FROM t", sql)).root;
     const SqlType& type = plan->columns[0].type;
     const auto expected = table.QueryReference(sql, 0, kRowCount);
     for (const size_t variant : {0, 1, 2}) {
@@ -209,6 +211,32 @@ void ExpectAgreement(const std::vector<std::string>& expressions, double toleran
         }
       }
     }
+  }
+}
+
+// A seeded SQL expression. In a template, # stands for an integer operand, and ? for a BOOLEAN one.
+std::string GenerateExpression(std::mt19937_64& random, char placeholder, int depth) {
+  static const std::vector<std::string> kIntegerLeaves = {"i", "j", "grade", "single", "negative", "one_bit", "sign_bit", "0", "1", "-3", "7", "NULL"};
+  static const std::vector<std::string> kIntegerTemplates = {"(# + #)", "(# - #)", "(# * #)", "(# // #)", "(# % #)", "abs(#)", "sign(#)", "round(#, -1)",
+      "GREATEST(#, #)", "LEAST(#, #)", "COALESCE(#, #)", "NULLIF(#, #)", "TRY_CAST(# AS UTINYINT)", "?", "CASE WHEN ? THEN # ELSE # END", "CASE WHEN ? THEN # END"};
+  static const std::vector<std::string> kBooleanLeaves = {"p", "q", "TRUE", "FALSE", "NULL", "(currency = 'EUR')"};
+  static const std::vector<std::string> kBooleanTemplates = {"(? AND ?)", "(? OR ?)", "(NOT ?)", "(# = #)", "(# < #)", "(# >= #)", "(# IS NULL)",
+      "(# IS DISTINCT FROM #)", "(# IN (#, 1))", "COALESCE(?, ?)", "CASE WHEN ? THEN ? ELSE ? END", "#"};
+  const bool is_integer = placeholder == '#';
+  const auto& leaves = is_integer ? kIntegerLeaves : kBooleanLeaves;
+  const auto& templates = is_integer ? kIntegerTemplates : kBooleanTemplates;
+  const auto& choices = depth == 0 || random() % 6 == 0 ? leaves : templates;
+  std::string sql;
+  for (const char character : choices[random() % choices.size()]) {
+    sql += character == '#' || character == '?' ? GenerateExpression(random, character, depth - 1) : std::string(1, character);
+  }
+  return std::format("CAST({} AS {})", sql, is_integer ? "HUGEINT" : "BOOLEAN");
+}
+
+TEST(SecretExpressionTest, AgreesOnRandomNestedExpressions) {
+  std::mt19937_64 random(1);
+  for (int index = 0; index < 200; ++index) {
+    ExpectAgreement({GenerateExpression(random, index % 2 == 0 ? '#' : '?', 3)});
   }
 }
 

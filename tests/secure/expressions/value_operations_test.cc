@@ -144,6 +144,18 @@ TEST_F(ValueOperationsTest, TestsNonzeroArithmeticValues) {
               ElementsAre(1, 0, 0, 1));
 }
 
+TEST_F(ValueOperationsTest, TheErrorFunctionFailsOnlyRowsThatReachIt) {
+  const ExpressionPtr amount = MakeColumn(0, kBigintType);
+  const ExpressionPtr failure = MakeFunction("error", {MakeConstant("too large", kVarcharType)}, kBigintType);
+  const SecretValue result = Evaluate(
+      MakeCase({MakePredicate(">", {amount, MakeConstant(BigInt(1), kBigintType)}), failure, amount}),
+      {{0, AddAmounts({})}});
+  ASSERT_EQ(errors.size(), 1U);
+  const OpenedColumn opened = table.OpenColumn(result, errors[0].condition);
+  EXPECT_THAT(opened.conditions, ElementsAre(false, false, false, true));
+  EXPECT_THAT(opened.values, ElementsAre(BigInt(-7), kNull, BigInt(0), kNull));
+}
+
 TEST_F(ValueOperationsTest, RefusesAFunctionWithoutACircuitAndNamesIt) {
   const SecretValue names = table.AddColumn(kVarcharType, {.max_length = 8}, {"a", "b", "c", "d"});
   EXPECT_THAT(
