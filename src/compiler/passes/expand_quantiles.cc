@@ -9,6 +9,9 @@
 namespace tercet {
 namespace {
 
+// DuckDB stores a wider DECIMAL in 128 bits.
+constexpr int kMaxInt64Precision = 18;
+
 bool IsQuantile(const AggregateCall& call) {
   return call.function == "quantile_disc" || call.function == "quantile_cont";
 }
@@ -169,13 +172,10 @@ class QuantileExpander {
 
     const ExpressionPtr unscaled_low = ConvertUnscaled(low, kHugeintType);
     const ExpressionPtr unscaled_high = ConvertUnscaled(high, kHugeintType);
+    const auto truncate = [](const ExpressionPtr& real) { return MakeCast(MakeRealFunction("trunc", {real}), kHugeintType); };
+    if (type.precision > kMaxInt64Precision) return ConvertUnscaled(truncate(blend(unscaled_low, unscaled_high)), type);
     const ExpressionPtr distance = MakeSum(unscaled_high, MakeNegation(unscaled_low), kHugeintType);
-    const ExpressionPtr real =
-        type.precision > 18
-            ? blend(unscaled_low, unscaled_high)
-            : MakeRealFunction("trunc", {MakeRealFunction(
-                                            "+", {unscaled_low, MakeRealFunction("*", {distance, weight})})});
-    return ConvertUnscaled(MakeCast(real, kHugeintType), type);
+    return MakeSum(low, truncate(MakeRealFunction("*", {distance, weight})), type);
   }
 
   const PlanPtr& plan_;
