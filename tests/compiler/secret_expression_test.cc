@@ -191,8 +191,8 @@ void ExpectAgreement(const std::vector<std::string>& expressions, double toleran
   static TestTable table;
   for (const std::string& sql : expressions) {
     // The second output keeps a Project and a Scan in the plan, even if `sql` is a column or a constant.
-    const PlanPtr plan =
-        ImportQuery(*table.database, table.catalog, std::format("SELECT {}, i + 1 FROM t", sql)).root;
+    // The second output keeps a Project and a Scan in the plan, even if `sql` is a column or a constant.
+const PlanPtr plan = ImportQuery(*table.database, table.catalog, std::format("SELECT {}, i + 1 FROM t", sql)).root;
     const SqlType& type = plan->columns[0].type;
     const auto expected = table.QueryReference(sql, 0, kRowCount);
     for (const size_t variant : {0, 1, 2}) {

@@ -64,6 +64,9 @@ class Evaluator {
     if (call.kind == ExpressionKind::kColumn) {
       return SimplifyValue(GetColumn(call.column));
     }
+    if (call.function == "error") {
+      return RecordFailure({.value = MakeConstantValue({}, call.type), .fails = {}}, guard);
+    }
     if (auto value = LookUpSubtree(expression, guard)) {
       return *value;
     }

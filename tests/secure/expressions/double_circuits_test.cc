@@ -30,21 +30,21 @@ class DoubleCircuitsTest : public testing::Test {
     for (const BigInt& value : values) {
       rows.push_back({BigInt(rows.size()), value});
     }
-    connection.QueryRows("DROP TABLE IF EXISTS samples");
-    connection.CreateTable("samples", {{"row_index", "x"}, {kBigintType, type}, {}});
-    connection.InsertRows("samples", {kBigintType, type}, rows);
+    connection_.QueryRows("DROP TABLE IF EXISTS samples");
+    connection_.CreateTable("samples", {{"row_index", "x"}, {kBigintType, type}, {}});
+    connection_.InsertRows("samples", {kBigintType, type}, rows);
     return values;
   }
 
   std::vector<BigInt> QueryDoubleBits(const std::string& sql) {
     std::vector<BigInt> results;
-    for (const SqlRow& row : connection.QueryRows(sql).rows) {
+    for (const SqlRow& row : connection_.QueryRows(sql).rows) {
       results.emplace_back(std::bit_cast<uint64_t>(std::get<double>(row[0])));
     }
     return results;
   }
 
-  DuckDbConnection connection{DuckDbDatabase({.thread_count = 1})};
+  DuckDbConnection connection_{DuckDbDatabase({.thread_count = 1})};
 };
 
 TEST_F(DoubleCircuitsTest, CastsToDouble) {
