@@ -10,7 +10,8 @@ namespace tercet {
 
 // Wire 0 is the constant 0, wire 1 the constant 1, the next `input_count` wires are the inputs, and
 // gate i drives wire 2 + input_count + i. Gates are in topological order, and all reach an output.
-// Cost on shares: one bit per AND gate, row and party; one round per level of AND gates.
+// Cost on shares: at most one bit per AND gate, row and party; one round per level of AND gates.
+// AND gates that are used only in one tree of XOR gates cost one bit together.
 struct Circuit {
   struct Gate {
     bool is_and = false;  // otherwise XOR

@@ -37,8 +37,8 @@ uint64_t EstimateTemporaryBytes(const Program& program, const Operation& operati
   if (const auto* conversion = std::get_if<operation::ToArithmetic>(&operation.parameters))
     schedule = conversion->adder.get();
   if (schedule != nullptr) {
-    const std::vector<uint32_t>& and_counts = schedule->GetAndCounts();
-    const size_t widest_level = and_counts.empty() ? 0 : std::ranges::max(and_counts);
+    const std::vector<uint32_t>& sum_counts = schedule->GetSumCounts();
+    const size_t widest_level = sum_counts.empty() ? 0 : std::ranges::max(sum_counts);
     return 2 * GetPlaneBytes(row_count, schedule->GetCircuit().input_count + 2 * widest_level);
   }
   if (operation.Is<operation::Sort>()) {

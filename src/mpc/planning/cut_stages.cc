@@ -19,7 +19,7 @@ constexpr uint64_t kSmallTaskBytes = uint64_t{256} << 10;
 
 bool IsLocalAndReplicated(const Operation& operation) {
   if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) {
-    return circuit->schedule->GetAndCounts().empty();
+    return circuit->schedule->GetSumCounts().empty();
   }
   return operation.Is<operation::Constant>() || (operation.IsLinear() && operation.sharing.IsReplicated());
 }

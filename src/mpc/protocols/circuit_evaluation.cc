@@ -32,20 +32,23 @@ TERCET_MULTIVERSION void RunXorGates(std::span<const Instruction> gates, uint64_
   }
 }
 
-// Packs this party's unmasked addend of each gate's result into `message`.
+// Packs this party's unmasked addend of each sum of gates into `message`.
 TERCET_MULTIVERSION void RunAndGates(std::span<const Instruction> gates, const uint64_t* slots,
                                      size_t row_count, uint8_t* message) {
   const size_t word_count = (row_count + 63) / 64;
   std::array<uint64_t, kMaximumBlockRowCount / 64> addend;
+std::fill_n(addend.data(), word_count, 0);
   BitWriter writer(message);
+uint64_t carry_mask = 0;  // all ones if `addend` holds the earlier terms of a sum
   for (const Instruction& gate : gates) {
     const uint64_t* left = slots + 2 * word_count * gate.left;
     const uint64_t* right = slots + 2 * word_count * gate.right;
 #pragma omp simd
     for (size_t i = 0; i < word_count; ++i) {
-      addend[i] = (left[i] & (right[i] ^ right[word_count + i])) ^ (left[word_count + i] & right[i]);
+      addend[i] = (addend[i] & carry_mask) ^ (left[i] & (right[i] ^ right[word_count + i])) ^ (left[word_count + i] & right[i]);
     }
-    writer.WriteBits(addend.data(), row_count);
+    carry_mask = gate.result == CircuitSchedule::kNoSlot ? UINT64_MAX : 0;
+if (carry_mask == 0) writer.WriteBits(addend.data(), row_count);
   }
   writer.Flush();
 }
@@ -64,7 +67,7 @@ class CircuitBlock {
   int GetReceiver() const { return receiver_; }
   int GetSender() const { return GetThirdParty(party_, receiver_); }
   size_t GetMessageSize(const CircuitSchedule::Level& level) const {
-    return GetPackedSize(row_count_, level.and_gates.size());
+    return GetPackedSize(row_count_, level.sum_count);
   }
 
   void LoadInputs(const CircuitSchedule::Layout& layout, std::span<const BooleanShares* const> inputs) {
@@ -96,8 +99,8 @@ class CircuitBlock {
   void StoreResults(const CircuitSchedule::Level& level, int peer, std::span<const uint8_t> message) {
     BitReader reader(message);
     const bool is_second = peer == GetNextParty(party_);
-    for (const Instruction& gate : level.and_gates)
-      reader.ReadBits(GetComponent(gate.result, is_second), row_count_);
+    for (const Instruction& gate : level.and_gates) {
+if (gate.result != CircuitSchedule::kNoSlot) reader.ReadBits(GetComponent(gate.result, is_second), row_count_);}
   }
 
   void StoreOutputs(const CircuitSchedule::Layout& layout, BooleanShares& outputs) {
@@ -181,7 +184,7 @@ ProtocolCost DeclareCircuit(Turn turn, const CircuitSchedule& schedule, size_t r
   const size_t full_block_count = row_count / block_row_count;
   const uint64_t full_size = schedule.GetMessageBytes(block_row_count);
   const uint64_t last_size = schedule.GetMessageBytes(row_count % block_row_count);
-  ProtocolCost cost{.round_count = schedule.GetAndCounts().size()};
+  ProtocolCost cost{.round_count = schedule.GetSumCounts().size()};
   for (int party = 0; party < kPartyCount; ++party) {
     cost.AddMessage(party, turn.ChooseReceiver(party, 0), (full_block_count + 1) / 2 * full_size);
     cost.AddMessage(party, turn.ChooseReceiver(party, 1), full_block_count / 2 * full_size);

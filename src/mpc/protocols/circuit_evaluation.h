@@ -1,5 +1,5 @@
 // Evaluates a Boolean circuit on replicated shares (Araki et al., CCS 2016). Reveals nothing.
-// Cost: one bit per AND gate, row and party; one round per level of AND gates.
+// Cost: one bit per sum of AND gates (see CircuitSchedule), row and party; one round per level of AND gates.
 #pragma once
 
 #include <span>

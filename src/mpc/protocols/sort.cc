@@ -15,7 +15,7 @@ constexpr size_t kGatherChunkSize = 32768;
 const CircuitSchedule& ChooseComparator(size_t bit_width, size_t total_comparison_count) {
   const auto weigh_cost = [&](const CircuitSchedule& comparator) {
     return kPartyCount * comparator.GetMessageBytes(total_comparison_count) +
-           comparator.GetAndCounts().size() * kBytesPerRound;
+           comparator.GetSumCounts().size() * kBytesPerRound;
   };
   const CircuitSchedule& shallow = *GetComparator(bit_width, CircuitForm::kShallow);
   const CircuitSchedule& blocked = *GetComparator(bit_width, CircuitForm::kBlocked);
@@ -27,7 +27,7 @@ const CircuitSchedule& ChooseComparator(size_t bit_width, size_t total_compariso
 SortParameters ChooseSortParameters(size_t bit_width, const Operation& sort) {
   const CircuitSchedule& comparator = *GetComparator(bit_width, CircuitForm::kShallow);
   const size_t limit = std::get<operation::Sort>(sort.parameters).limit;
-  const uint64_t pass_bits = 8 * kBytesPerRound * (comparator.GetAndCounts().size() + 1);
+  const uint64_t pass_bits = 8 * kBytesPerRound * (comparator.GetSumCounts().size() + 1);
   const uint64_t comparison_bits = kPartyCount * (comparator.GetMessageBytes(8) + 1);
   return {sort.shape.row_count, limit,
           std::max<size_t>(pass_bits / comparison_bits / sort.shape.partition_count, limit / 2)};
