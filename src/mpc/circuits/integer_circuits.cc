@@ -66,7 +66,34 @@ Word ComputeCarries(CircuitBuilder& builder, const Word& left, const Word& right
   return carries;
 }
 
+// The highest position that does not propagate decides the carry, which equals both of its bits. That makes
+// `generate` one sum of products, so the block costs one bit per position.
+CarrySpan ComputeBlockSpan(CircuitBuilder& builder, std::span<const Wire> left, std::span<const Wire> right) {
+  CarrySpan span;
+  for (size_t bit = left.size(); bit-- > 0;) {
+    const Wire propagate = builder.And(span.propagate, builder.Xor(left[bit], right[bit]));
+    const Wire value = std::min(left[bit], right[bit]);  // a constant, if either is one
+    span = {builder.Xor(span.generate, builder.And(builder.Xor(span.propagate, propagate), value)), propagate};
+  }
+  return span;
+}
+
 }  // namespace
+
+Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& right) {
+  Check(left.size() == right.size() && !left.empty(), "ComputeCarryOut needs words of one positive width");
+  if (builder.GetForm() == CircuitForm::kRipple) {
+    return ComputeCarries(builder, left, right, kFalseWire).back();
+  }
+  const size_t block_width = builder.GetForm() == CircuitForm::kBlocked ? 4 : 2;
+  std::vector<CarrySpan> blocks;
+  for (size_t bit = 0; bit < left.size(); bit += block_width) {
+    const size_t count = std::min(block_width, left.size() - bit);
+    blocks.push_back(ComputeBlockSpan(builder, std::span(left).subspan(bit, count), std::span(right).subspan(bit, count)));
+  }
+  ScanSpans(builder, blocks);
+  return blocks.back().generate;
+}
 
 Word MakeConstantWord(const BigInt& value, size_t bit_width) {
   Word word(bit_width);
@@ -177,7 +204,7 @@ Wire TestLess(CircuitBuilder& builder, const Word& left, const Word& right, bool
     complement.back() = CircuitBuilder::Not(complement.back());
     addend.back() = CircuitBuilder::Not(addend.back());
   }
-  return ComputeCarries(builder, complement, addend, kFalseWire).back();
+  return ComputeCarryOut(builder, complement, addend);
 }
 
 Wire TestEqual(CircuitBuilder& builder, const Word& left, const Word& right) {
