@@ -43,3 +43,8 @@ not by a third as in a hardware Wallace tree. The column compressor always combi
 
 Floating-point circuits and division by a secret never ripple: a ratio would save 11% of its gates and take 1,063
 levels instead of 267 (`doubles_on_shares.md`).
+
+## Comparators after fusing sums of products
+
+The table counts gates before the evaluator fused sums of products. A comparison now sends 1.2 bits per key bit in
+the blocked form and 1.4 in the shallow form, at the same depths: see `sums_of_products.md`.

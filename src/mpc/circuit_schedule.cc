@@ -27,7 +27,8 @@ struct GateAnalysis {
 std::vector<uint32_t> CountUses(const Circuit& circuit) {
   std::vector<uint32_t> use_counts(kConstantCount + circuit.input_count);
   for (const Circuit::Gate& gate : circuit.gates) {
-    Check(gate.left < use_counts.size() && gate.right < use_counts.size(), "a circuit is not in topological order");
+    Check(gate.left < use_counts.size() && gate.right < use_counts.size(),
+          "a circuit is not in topological order");
     ++use_counts[gate.left];
     ++use_counts[gate.right];
     use_counts.push_back(0);
@@ -43,8 +44,9 @@ GateAnalysis AnalyzeGates(const Circuit& circuit) {
   };
   const std::vector<uint32_t> use_counts = CountUses(circuit);
   const size_t wire_count = use_counts.size();
-  GateAnalysis analysis{static_cast<uint32_t>(kConstantCount + circuit.input_count), std::vector<uint32_t>(wire_count),
-                        std::vector<uint32_t>(wire_count, kNoWire), std::vector<bool>(wire_count)};
+  GateAnalysis analysis{static_cast<uint32_t>(kConstantCount + circuit.input_count),
+                        std::vector<uint32_t>(wire_count), std::vector<uint32_t>(wire_count, kNoWire),
+                        std::vector<bool>(wire_count)};
   std::vector<uint32_t> depths(wire_count);
   std::vector<TermList> sums(wire_count);  // the AND gates that affect the outputs only through this wire
   const auto get_sum = [&](uint32_t wire) { return use_counts[wire] == 1 ? sums[wire] : TermList{}; };
@@ -54,7 +56,8 @@ GateAnalysis AnalyzeGates(const Circuit& circuit) {
     depths[wire] = analysis.levels[wire] + (gate.is_and ? 1 : 0);
     TermList deep = gate.is_and ? TermList{wire, wire} : get_sum(gate.left);
     TermList shallow = gate.is_and ? TermList{} : get_sum(gate.right);
-    if (deep.first == kNoWire || (shallow.first != kNoWire && depths[shallow.first] > depths[deep.first])) std::swap(deep, shallow);
+    if (deep.first == kNoWire || (shallow.first != kNoWire && depths[shallow.first] > depths[deep.first]))
+      std::swap(deep, shallow);
     if (shallow.first != kNoWire) {
       analysis.is_fused[shallow.first] = true;
       analysis.next_terms[deep.last] = shallow.first;
@@ -158,7 +161,8 @@ Layout BuildLayout(const Circuit& circuit, size_t round_count) {
     }
     for (Instruction& gate : level.and_gates) allocator.UseOperands(gate);
     for (Instruction& gate : level.and_gates) {
-if (gate.result != kNoWire) gate.result = allocator.DefineWire(gate.result);}
+      if (gate.result != kNoWire) gate.result = allocator.DefineWire(gate.result);
+    }
   }
   for (uint32_t& output : layout.output_slots) output = allocator.UseWire(output);
   layout.slot_count = allocator.GetSlotCount();

@@ -29,7 +29,7 @@ class CircuitSchedule {
   struct Level {
     std::vector<Instruction> xor_gates;
     std::vector<Instruction> and_gates;
-size_t sum_count = 0;  // the AND gates that have a result
+    size_t sum_count = 0;  // the AND gates that have a result
   };
   // Slots 0 and 1 hold the constants.
   struct Layout {
@@ -50,7 +50,8 @@ size_t sum_count = 0;  // the AND gates that have a result
 
  private:
   Circuit circuit_;
-  std::vector<uint32_t> sum_counts_; uint64_t sum_count_ = 0;
+  std::vector<uint32_t> sum_counts_;
+  uint64_t sum_count_ = 0;
   std::array<uint64_t, 8> padding_bits_{};  // of all rounds, by row count modulo 8
   mutable std::once_flag layout_flag_;
   mutable Layout layout_;

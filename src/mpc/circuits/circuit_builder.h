@@ -22,9 +22,9 @@ using Word = std::vector<Wire>;
 
 // The trade-off between AND gates (bytes) and AND levels (rounds). The figures are for a w-bit comparison.
 enum class CircuitForm {
-  kRipple,   // w gates, w levels
-  kBlocked,  // 2.25 w gates, log2(w) + 2 levels
-  kShallow,  // 3 w gates, log2(w) + 1 levels
+  kRipple,   // w bits sent, w levels
+  kBlocked,  // 1.25 w bits sent, log2(w) + 2 levels
+  kShallow,  // 1.5 w bits sent, log2(w) + 1 levels
 };
 
 // The cheapest form for a circuit that is evaluated on `total_row_count` rows over all partitions.

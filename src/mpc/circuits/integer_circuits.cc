@@ -73,7 +73,8 @@ CarrySpan ComputeBlockSpan(CircuitBuilder& builder, std::span<const Wire> left, 
   for (size_t bit = left.size(); bit-- > 0;) {
     const Wire propagate = builder.And(span.propagate, builder.Xor(left[bit], right[bit]));
     const Wire value = std::min(left[bit], right[bit]);  // a constant, if either is one
-    span = {builder.Xor(span.generate, builder.And(builder.Xor(span.propagate, propagate), value)), propagate};
+    span = {builder.Xor(span.generate, builder.And(builder.Xor(span.propagate, propagate), value)),
+            propagate};
   }
   return span;
 }
@@ -81,7 +82,10 @@ CarrySpan ComputeBlockSpan(CircuitBuilder& builder, std::span<const Wire> left, 
 }  // namespace
 
 Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& right) {
-  Check(left.size() == right.size() && !left.empty(), "ComputeCarryOut needs words of one positive width");
+  Check(left.size() == right.size(), "ComputeCarryOut needs words of one width");
+  if (left.empty()) {
+    return kFalseWire;
+  }
   if (builder.GetForm() == CircuitForm::kRipple) {
     return ComputeCarries(builder, left, right, kFalseWire).back();
   }
@@ -89,7 +93,8 @@ Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& righ
   std::vector<CarrySpan> blocks;
   for (size_t bit = 0; bit < left.size(); bit += block_width) {
     const size_t count = std::min(block_width, left.size() - bit);
-    blocks.push_back(ComputeBlockSpan(builder, std::span(left).subspan(bit, count), std::span(right).subspan(bit, count)));
+    blocks.push_back(
+        ComputeBlockSpan(builder, std::span(left).subspan(bit, count), std::span(right).subspan(bit, count)));
   }
   ScanSpans(builder, blocks);
   return blocks.back().generate;

@@ -32,8 +32,8 @@ Word SelectWord(CircuitBuilder& builder, Wire condition, const Word& if_true, co
 // left + right + carry, with the carry-out as an additional top bit. If only the top bits are used, the
 // finished circuit is a carry-only circuit. The prefix tree is Sklansky's (IRE Trans. EC-9, 1960).
 Word AddWithCarry(CircuitBuilder& builder, const Word& left, const Word& right, Wire carry = kFalseWire);
-// The carry out of left + right, which have one width. Sends 1.25 w bits in CircuitForm::kBlocked and 1.5 w in
-// kShallow, since sums of products are reshared once; the top bit of AddWithCarry sends about 2 w.
+// The carry out of left + right, which have one width. Sends 1.25 w bits in CircuitForm::kBlocked and 1.5 w
+// in kShallow, since sums of products are reshared once; the top bit of AddWithCarry sends about 2 w.
 Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& right);
 // Modulo 2^w, where w is the width of the wider operand.
 Word AddWords(CircuitBuilder& builder, const Word& left, const Word& right);

@@ -37,18 +37,19 @@ TERCET_MULTIVERSION void RunAndGates(std::span<const Instruction> gates, const u
                                      size_t row_count, uint8_t* message) {
   const size_t word_count = (row_count + 63) / 64;
   std::array<uint64_t, kMaximumBlockRowCount / 64> addend;
-std::fill_n(addend.data(), word_count, 0);
+  std::fill_n(addend.data(), word_count, 0);
   BitWriter writer(message);
-uint64_t carry_mask = 0;  // all ones if `addend` holds the earlier terms of a sum
+  uint64_t carry_mask = 0;  // all ones if `addend` holds the earlier terms of a sum
   for (const Instruction& gate : gates) {
     const uint64_t* left = slots + 2 * word_count * gate.left;
     const uint64_t* right = slots + 2 * word_count * gate.right;
 #pragma omp simd
     for (size_t i = 0; i < word_count; ++i) {
-      addend[i] = (addend[i] & carry_mask) ^ (left[i] & (right[i] ^ right[word_count + i])) ^ (left[word_count + i] & right[i]);
+      addend[i] = (addend[i] & carry_mask) ^ (left[i] & (right[i] ^ right[word_count + i])) ^
+                  (left[word_count + i] & right[i]);
     }
     carry_mask = gate.result == CircuitSchedule::kNoSlot ? UINT64_MAX : 0;
-if (carry_mask == 0) writer.WriteBits(addend.data(), row_count);
+    if (carry_mask == 0) writer.WriteBits(addend.data(), row_count);
   }
   writer.Flush();
 }
@@ -100,7 +101,9 @@ class CircuitBlock {
     BitReader reader(message);
     const bool is_second = peer == GetNextParty(party_);
     for (const Instruction& gate : level.and_gates) {
-if (gate.result != CircuitSchedule::kNoSlot) reader.ReadBits(GetComponent(gate.result, is_second), row_count_);}
+      if (gate.result != CircuitSchedule::kNoSlot)
+        reader.ReadBits(GetComponent(gate.result, is_second), row_count_);
+    }
   }
 
   void StoreOutputs(const CircuitSchedule::Layout& layout, BooleanShares& outputs) {

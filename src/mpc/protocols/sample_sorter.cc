@@ -132,7 +132,7 @@ void SampleSorter::ApplyPass(const uint64_t* is_less) {
   }
 }
 
-// Follows the segment of a typical row. The result is within about 20% of measured sorts
+// Follows the segment of a typical row. The result is within 25% of the mean of measured sorts
 // (journal/oblivious_sort.md).
 std::vector<size_t> EstimateSortPasses(const SortParameters& parameters) {
   std::vector<size_t> passes;

@@ -25,12 +25,13 @@ bool TestRelation(Relation relation, const Value& left, const Value& right) {
 // The sign bit of `value`, which lies in the signed `range`: a carry-only circuit.
 ValueId ExtractSign(const RowOperations& rows, ValueId value, const Range& range) {
   const size_t bit_width = range.GetBitWidth();
-  return ApplyCircuit(rows, "sign of addends", {{rows.GetBuilder().AddAddends(value, bit_width)}},
-                      [&](CircuitBuilder& builder, auto words) {
-                        return Word{AddWords(builder, SliceWord(words[0], 0, bit_width),
-                                             SliceWord(words[0], bit_width, bit_width))
-                                        .back()};
-                      });
+  return ApplyCircuit(
+      rows, "sign of addends", {{rows.GetBuilder().AddAddends(value, bit_width)}},
+      [&](CircuitBuilder& builder, auto words) {
+        const Wire carry = ComputeCarryOut(builder, SliceWord(words[0], 0, bit_width - 1),
+                                           SliceWord(words[0], bit_width, bit_width - 1));
+        return Word{builder.Xor(carry, builder.Xor(words[0][bit_width - 1], words[0].back()))};
+      });
 }
 
 // Whether `value`, which lies in `range`, is zero.

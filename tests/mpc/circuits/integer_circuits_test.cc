@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "mpc/circuit_schedule.h"
 #include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/clear_evaluator.h"
 #include "mpc/circuits/lookup_circuit.h"
@@ -118,11 +119,13 @@ TEST(ComparatorCostTest, MatchesTheDocumentedFigures) {
     const TestCircuit circuit(
         {64, 64}, [](auto& builder, auto& words) { return Word{TestLess(builder, words[0], words[1])}; },
         form);
-    return std::pair<int, int>(CountAndGates(circuit.GetCircuit()), CountAndLevels(circuit.GetCircuit()));
+    // Eight rows send one byte per bit and row.
+    return std::pair<int, int>(CircuitSchedule(circuit.GetCircuit()).GetMessageBytes(8),
+                               CountAndLevels(circuit.GetCircuit()));
   };
   EXPECT_EQ(measure(CircuitForm::kRipple), std::pair(64, 64));
-  EXPECT_EQ(measure(CircuitForm::kBlocked), std::pair(135, 8));
-  EXPECT_EQ(measure(CircuitForm::kShallow), std::pair(184, 7));
+  EXPECT_EQ(measure(CircuitForm::kBlocked), std::pair(75, 8));
+  EXPECT_EQ(measure(CircuitForm::kShallow), std::pair(90, 7));
 }
 
 TEST(LookupCircuitTest, DecodesToOneHot) {

@@ -35,38 +35,42 @@ TEST(CircuitEvaluationTest, RandomCircuitsMatchCleartext) {
   }
 }
 
-TEST(CircuitEvaluationTest, SendsOneBitPerSumOfAndGatesAndParty) { CheckedProgram program(1);
-CircuitBuilder builder;
-const Word bits = builder.AddInput(8);
-const Wire shared = builder.And(bits[0], bits[1]);
-const Word terms = {shared, builder.And(bits[2], bits[3]), bits[4], builder.And(shared, bits[5]), builder.And(bits[6], bits[7])};
-const Circuit circuit = builder.Finish({builder.XorAll(terms)});
+TEST(CircuitEvaluationTest, SendsOneBitPerSumOfAndGatesAndParty) {
+  CheckedProgram program(1);
+  CircuitBuilder builder;
+  const Word bits = builder.AddInput(8);
+  const Wire shared = builder.And(bits[0], bits[1]);
+  const Word terms = {shared, builder.And(bits[2], bits[3]), bits[4], builder.And(shared, bits[5]),
+                      builder.And(bits[6], bits[7])};
+  const Circuit circuit = builder.Finish({builder.XorAll(terms)});
   program.AddOutput(
       program.AddCircuit("random", {program.AddRandomInput(ShareKind::kBoolean, {1, 800}, 8)}, circuit));
   const ProgramCost cost = program.ExpectCorrectRun();
   // One bit each for the shared gate, for the sum of the other three, and for re-randomizing the output.
-EXPECT_EQ(cost.total_bytes - cost.input_bytes, 3 * 100 * 3);
+  EXPECT_EQ(cost.total_bytes - cost.input_bytes, 3 * 100 * 3);
   EXPECT_EQ(cost.round_count, CountAndLevels(circuit) + 1);
 }
 
 TEST(CircuitEvaluationTest, FusedSumsOfMixedDepthMatchCleartext) {
-for (uint64_t seed = 0; seed < 100; ++seed) {
-CheckedProgram program(seed);
-CircuitBuilder builder;
-Word wires = builder.AddInput(10);
-while (wires.size() < 30) {
-const auto draw_wire = [&] { return wires[program.DrawBelow(wires.size())] ^ static_cast<Wire>(program.DrawBelow(2)); };
-Word terms(1 + program.DrawBelow(5));
-for (Wire& term : terms) {
-term = draw_wire();
-if (program.DrawBelow(4) > 0) term = builder.And(term, draw_wire());
-}
-wires.push_back(builder.XorAll(terms));
-}
-const ValueId input = program.AddRandomInput(ShareKind::kBoolean, {1, 70}, 10);
-program.AddOutput(program.AddCircuit("sums", {input}, builder.Finish(SliceWord(wires, 25, 5))));
-program.ExpectCorrectRun();
-}
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    CheckedProgram program(seed);
+    CircuitBuilder builder;
+    Word wires = builder.AddInput(10);
+    while (wires.size() < 30) {
+      const auto draw_wire = [&] {
+        return wires[program.DrawBelow(wires.size())] ^ static_cast<Wire>(program.DrawBelow(2));
+      };
+      Word terms(1 + program.DrawBelow(5));
+      for (Wire& term : terms) {
+        term = draw_wire();
+        if (program.DrawBelow(4) > 0) term = builder.And(term, draw_wire());
+      }
+      wires.push_back(builder.XorAll(terms));
+    }
+    const ValueId input = program.AddRandomInput(ShareKind::kBoolean, {1, 70}, 10);
+    program.AddOutput(program.AddCircuit("sums", {input}, builder.Finish(SliceWord(wires, 25, 5))));
+    program.ExpectCorrectRun();
+  }
 }
 
 TEST(CircuitEvaluationTest, BlocksOfRowsRunConcurrently) {

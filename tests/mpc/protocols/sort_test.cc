@@ -39,15 +39,23 @@ TEST(SortTest, ChoosesRadixSortForShortKeysOnly) {
   }
 }
 
+// The declared cost estimates the mean over shuffles.
 TEST(SortTest, MeasuredCostIsNearTheDeclaredCost) {
+  constexpr int kRunCount = 8;
   for (const std::optional<size_t> limit : std::vector<std::optional<size_t>>{std::nullopt, 100, 3000}) {
     CheckedProgram program(limit.value_or(0));
     AddSortedPayload(program, {1, 20000}, 91, limit);
     ASSERT_TRUE(HasComparisonSort(program));
     const ProgramCost declared = ComputeProgramCost(program.Finish());
-    const ProgramCost measured = program.ExpectCorrectRun();
-    EXPECT_NEAR(measured.total_bytes, declared.total_bytes, 0.3 * declared.total_bytes);
-    EXPECT_NEAR(measured.round_count, declared.round_count, 0.3 * declared.round_count);
+    double byte_ratio = 0;
+    double round_ratio = 0;
+    for (int run = 0; run < kRunCount; ++run) {
+      const ProgramCost measured = program.ExpectCorrectRun();
+      byte_ratio += static_cast<double>(measured.total_bytes) / declared.total_bytes / kRunCount;
+      round_ratio += static_cast<double>(measured.round_count) / declared.round_count / kRunCount;
+    }
+    EXPECT_NEAR(byte_ratio, 1, 0.25);
+    EXPECT_NEAR(round_ratio, 1, 0.25);
   }
 }
 
