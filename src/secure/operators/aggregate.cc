@@ -38,6 +38,7 @@ class Aggregator {
     SecretTable table = EvaluateArguments(input);
     ClassifyGroupColumns(table.blocks);
     const bool is_keyed = table.IsKeyedWithin({secret_columns_.begin(), secret_columns_.end()});
+    CarryDependentColumns(is_keyed ? table.key_columns : std::vector<ColumnSet>{});
     if (is_keyed && SplitNonKeyColumns(table)) return AggregateByIndex(table);
     if (is_keyed || !CanUseIndicators(table.blocks)) return AggregateBySort(table.blocks, is_keyed);
     return AggregateByIndicators(table.blocks);
@@ -56,12 +57,40 @@ class Aggregator {
     return table;
   }
 
-  void ClassifyGroupColumns(const std::vector<Block>& blocks) {
+  void ClassifyGroupColumns(std::vector<Block>& blocks) {
     for (const PlanColumn& column : group_columns_) {
       // Constants are compared by representation, which differs from equality for DOUBLE.
-      const bool is_constant = column.type.kind != TypeKind::kDouble && IsConstantPerBlock(blocks, column.id);
+      const bool is_constant =
+          column.type.kind != TypeKind::kDouble && MakeConstantPerBlock(blocks, column.id);
       (is_constant ? constant_columns_ : secret_columns_).push_back(column.id);
     }
+  }
+
+  // Splits the blocks in which `column` is secret by its value, if that at most doubles the table's rows.
+  bool MakeConstantPerBlock(std::vector<Block>& blocks, ColumnId column) const {
+    std::vector<Block> secret_blocks;
+    std::ranges::copy_if(blocks, std::back_inserter(secret_blocks),
+                         [&](const Block& block) { return !block.columns.at(column).constant; });
+    if (secret_blocks.empty()) return true;
+    const size_t value_count = CountDenseGroups(secret_blocks, {column});
+    if (value_count > kMaxSplitCount || value_count * CountRows(secret_blocks) > CountRows(blocks))
+      return false;
+    blocks = SplitByValue(context_, blocks, column);
+    return true;
+  }
+
+  // If the constant columns and `key` determine all other grouping columns, those become measures.
+  void CarryDependentColumns(const std::vector<ColumnSet>& key) {
+    ColumnSet determinants(constant_columns_.begin(), constant_columns_.end());
+    for (const ColumnSet& aliases : key) determinants.insert(aliases.begin(), aliases.end());
+    if (!context_.GetAnalyzer().IsDetermined(node_, determinants,
+                                             {secret_columns_.begin(), secret_columns_.end()}))
+      return;
+    std::erase_if(secret_columns_, [&](ColumnId column) {
+      if (determinants.contains(column)) return false;
+      measures_.push_back({MeasureKind::kCombining, "any_value", FindColumn(node_, column), {}});
+      return true;
+    });
   }
 
   // Makes every secret grouping column outside the index key constant, if they have few possible values.
@@ -130,7 +159,7 @@ class Aggregator {
     };
     context_.AddStep(std::format("secret: aggregate {} rows by an oblivious sort", CountRows(input)));
     return {.blocks = ReduceEachClass(input, [&](const std::vector<Block>& blocks) {
-              Block block = ConcatenateBlocks(builder, blocks);
+              Block block = ConcatenateBlocks(builder, MergeAlignedBlocks(blocks));
               if (is_partitioned_by_groups) return reduce(block);
               if (block.shape.partition_count > 1 && group_bound < block.shape.row_count / 2)
                 block = reduce(block);
@@ -138,16 +167,58 @@ class Aggregator {
             })};
   }
 
+  // Equal for blocks whose corresponding rows belong to the same group.
+  using Alignment = std::pair<Shape, std::vector<std::tuple<std::optional<ValueId>, std::optional<ValueId>,
+                                                            Condition, std::optional<SqlValue>, Domain>>>;
+
+  Alignment GetAlignment(const Block& block) const {
+    Alignment alignment{block.shape, {}};
+    for (const ColumnId column : secret_columns_) {
+      const SecretValue& value = block.columns.at(column);
+      alignment.second.emplace_back(value.arithmetic, value.bits, value.not_null, value.constant,
+                                    value.bounds.domain);
+    }
+    return alignment;
+  }
+
+  // Adds up blocks with the same keys in the same rows, such as those of a pivot that is not a group.
+  std::vector<Block> MergeAlignedBlocks(const std::vector<Block>& blocks) const {
+    std::vector<std::vector<Block>> classes;
+    std::vector<Alignment> alignments;
+    for (const Block& block : blocks) {
+      const Alignment alignment = GetAlignment(block);
+      const size_t index = std::ranges::find(alignments, alignment) - alignments.begin();
+      if (index == alignments.size()) {
+        alignments.push_back(alignment);
+        classes.emplace_back();
+      }
+      classes[index].push_back(block);
+    }
+    std::vector<Block> merged;
+    for (const std::vector<Block>& members : classes) {
+      Block groups = members.front();
+      groups.is_valid = {};
+      merged.push_back(members.size() == 1
+                           ? members.front()
+                           : Reduce(members, *MakeRowReducer(context_, groups, members.size()), true));
+    }
+    return merged;
+  }
+
   // With `drops_empty_groups`, output rows without a valid input row become invalid.
   Block Reduce(const std::vector<Block>& blocks, const Reducer& reducer, bool drops_empty_groups) const {
     Block result = reducer.GetGroups();
     Summation summation{.output_shape = result.shape,
                         .max_row_count = reducer.GetMaxGroupSize(),
+                        .is_row_by_row = reducer.IsRowByRow(),
                         .sum = [&](const std::vector<ValueId>& values) { return reducer.Sum(values); }};
+    std::vector<std::tuple<Alignment, size_t, Condition>> alignments;
     for (size_t index = 0; index < blocks.size(); ++index) {
-      summation.input_shapes.push_back(blocks[index].shape);
-      summation.input_conditions.push_back(
-          GetMissingTerms(blocks[index].is_valid, reducer.GetAppliedCondition(index)));
+      const Block& block = blocks[index];
+      const Condition applied = reducer.GetAppliedCondition(index);
+      alignments.emplace_back(GetAlignment(block), block.space, applied);
+      const size_t first_aligned = std::ranges::find(alignments, alignments.back()) - alignments.begin();
+      summation.inputs.push_back({block.shape, GetMissingTerms(block.is_valid, applied), first_aligned});
     }
     if (drops_empty_groups) {
       result.is_valid =

@@ -73,15 +73,9 @@ JoinMethod::JoinMethod(SecureContext& context, PlanPtr node, const std::array<Se
 }
 
 std::array<size_t, 3> JoinMethod::EstimateCost() const {
-  size_t moved_bit_count = 0;
-  for (const auto& [column, value] : build_.blocks.front().columns) {
-    const bool is_key =
-        std::ranges::any_of(key_, [&](const KeyPair& pair) { return IsColumnIn(pair.build, {column}); });
-    if (!is_key && !value.constant)
-      moved_bit_count += GetEncodedRange(value.type, value.bounds).GetBitWidth();
-  }
+  // The output has the rows of the probe side, and later operators pay for each of them.
   return {static_cast<size_t>(kind_), key_.empty() ? CountRows(build_.blocks) : slots_.size(),
-          moved_bit_count};
+          CountRows(probe_.blocks)};
 }
 
 JoinCandidates JoinMethod::FindCandidates() const {

@@ -58,10 +58,12 @@ SecretValue EvaluateContribution(SecureContext& context, const Block& block, con
 Combiner MakeCombiner(SecureContext& context, const Measure& measure) {
   const SqlType& type = measure.column.type;
   const std::vector<ExpressionPtr> operands = {MakeColumn(0, type), MakeColumn(1, type)};
-  const ExpressionPtr expression =
-      measure.function == "sum"
-          ? MakeFunction("coalesce", {MakeFunction("+", operands, type), operands[0], operands[1]}, type)
-          : MakeFunction(measure.function == "min" ? "least" : "greatest", operands, type);
+  std::vector<ExpressionPtr> arguments = operands;
+  if (measure.function == "sum") arguments.insert(arguments.begin(), MakeFunction("+", operands, type));
+  const char* function = measure.function == "min"   ? "least"
+                         : measure.function == "max" ? "greatest"
+                                                     : "coalesce";
+  const ExpressionPtr expression = MakeFunction(function, arguments, type);
   return [&context, expression](Shape shape, const SecretValue& earlier, const SecretValue& later) {
     const Block block{.shape = shape, .columns = {{0, earlier}, {1, later}}};
     return KeepBits(context.GetRows(shape), context.Evaluate(block, expression));
@@ -82,11 +84,18 @@ ValueId GetSummand(const SecureContext& context, Shape shape, const SecretValue&
 
 Condition Summation::TestAny(const SecureContext& context, const std::vector<Condition>& conditions) const {
   if (std::ranges::all_of(conditions, &Condition::is_false)) return kFalseCondition;
+  // An OR costs less than an indicator, so aligned inputs get one indicator together.
+  std::vector<std::vector<Condition>> alternatives(inputs.size());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    alternatives[is_row_by_row ? 0 : inputs[index].first_aligned_input].push_back(
+        Conjoin(inputs[index].counts, conditions[index]));
+  }
+  if (is_row_by_row) return context.GetRows(output_shape).Disjoin(alternatives.front());
   std::vector<ValueId> indicators;
-  indicators.reserve(conditions.size());
-  for (size_t input = 0; input < conditions.size(); ++input) {
-    indicators.push_back(
-        context.GetIndicator(input_shapes[input], Conjoin(input_conditions[input], conditions[input])));
+  indicators.reserve(inputs.size());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const Shape shape = inputs[index].shape;
+    indicators.push_back(context.GetIndicator(shape, context.GetRows(shape).Disjoin(alternatives[index])));
   }
   return context.GetRows(output_shape).TestNonzero(sum(indicators), {0, max_row_count});
 }
@@ -100,7 +109,7 @@ SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
   std::vector<ValueId> summands;
   for (size_t input = 0; input < contributions.size(); ++input) {
     const SecretValue& value = contributions[input];
-    const RowOperations rows = context.GetRows(summation.input_shapes[input]);
+    const RowOperations rows = context.GetRows(summation.inputs[input].shape);
     not_nulls.push_back(value.not_null);
     if (is_logical) {
       const Condition is_true = rows.TestTrue(value);
@@ -108,7 +117,7 @@ SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
                                                             : Conjoin(value.not_null, rows.Negate(is_true)));
     } else {
       summands.push_back(
-          GetSummand(context, summation.input_shapes[input], value, summation.input_conditions[input]));
+          GetSummand(context, summation.inputs[input].shape, value, summation.inputs[input].counts));
     }
   }
   SecretValue result;

@@ -10,7 +10,7 @@ enum class MeasureKind {
   kSum,        // of an exact type
   kAny,        // OR, or MAX of BOOLEAN
   kAll,        // AND, or MIN of BOOLEAN
-  kCombining,  // MIN, MAX, or SUM of DOUBLE: needs a Combiner
+  kCombining,  // min, max, any_value, or sum of DOUBLE: needs a Combiner
 };
 
 struct Measure {
@@ -36,10 +36,17 @@ ValueId GetSummand(const SecureContext& context, Shape shape, const SecretValue&
 
 // Sums one arithmetic vector per input over the rows of each group or window frame.
 struct Summation {
-  std::vector<Shape> input_shapes;
-  std::vector<Condition> input_conditions;  // the rows that count
+  struct Input {
+    Shape shape;
+    Condition counts;  // the rows that count
+    // The first input whose row i belongs to the same group as this input's row i, for every i.
+    size_t first_aligned_input = 0;
+  };
+
+  std::vector<Input> inputs;
   Shape output_shape;
-  size_t max_row_count = 0;  // that count toward one sum
+  size_t max_row_count = 0;    // that count toward one sum
+  bool is_row_by_row = false;  // output row i sums row i of all inputs
   RowMap sum;
 
   // Holds where some row that counts satisfies its input's entry of `conditions`.

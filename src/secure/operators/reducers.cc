@@ -135,31 +135,52 @@ class DenseReducer final : public Reducer {
   std::vector<std::vector<ValueId>> indicators_;  // by block, then group
 };
 
+class RowReducer final : public Reducer {
+ public:
+  RowReducer(const SecureContext& context, Block groups, size_t block_count)
+      : builder_(context.GetBuilder()), groups_(std::move(groups)), block_count_(block_count) {}
+
+  Block GetGroups() const override { return groups_; }
+  size_t GetMaxGroupSize() const override { return block_count_; }
+  bool IsRowByRow() const override { return true; }
+  ValueId Sum(const std::vector<ValueId>& values) const override { return AddVectors(builder_, values); }
+
+  SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
+    return CombineAll(groups_.shape, values, combine);
+  }
+
+ private:
+  ProgramBuilder& builder_;
+  Block groups_;
+  size_t block_count_;
+};
+
+// One row per row of `space`, with the key under each of its names in `table`.
+Block ListKeys(const SecretTable& table, size_t space) {
+  Block keys{.shape = table.index->GetShape(space), .space = space};
+  for (size_t position = 0; position < table.key_columns.size(); ++position) {
+    for (const ColumnId column : table.key_columns[position])
+      keys.columns[column] = table.index->GetKey(space, position);
+  }
+  return keys;
+}
+
 class IndexReducer final : public Reducer {
  public:
   IndexReducer(const SecureContext& context, const SecretTable& table)
-      : builder_(context.GetBuilder()), index_(table.index) {
+      : builder_(context.GetBuilder()),
+        index_(table.index),
+        groups_(ListKeys(table, index_->GetGroupSpace())) {
     for (const Block& block : table.blocks) spaces_.push_back(block.space);
-    is_one_space_ = std::ranges::count(spaces_, spaces_.front()) == std::ssize(spaces_);
-    groups_.space = is_one_space_ ? spaces_.front() : index_->GetGroupSpace();
-    groups_.shape = index_->GetShape(groups_.space);
-    if (groups_.space == index_->GetGroupSpace()) groups_.is_valid = index_->GetGrouping().IsGroup();
-    for (size_t position = 0; position < table.key_columns.size(); ++position) {
-      for (const ColumnId column : table.key_columns[position]) {
-        groups_.columns[column] = index_->GetKey(groups_.space, position);
-      }
-    }
+    groups_.is_valid = index_->GetGrouping().IsGroup();
   }
 
   Block GetGroups() const override { return groups_; }
   size_t GetMaxGroupSize() const override { return spaces_.size(); }
 
-  ValueId Sum(const std::vector<ValueId>& values) const override {
-    return is_one_space_ ? AddVectors(builder_, values) : index_->SumByKey(values, spaces_);
-  }
+  ValueId Sum(const std::vector<ValueId>& values) const override { return index_->SumByKey(values, spaces_); }
 
   SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
-    if (is_one_space_) return CombineAll(groups_.shape, values, combine);
     std::vector<std::vector<SecretValue>> values_by_space(index_->GetGroupSpace() + 1);
     for (size_t index = 0; index < values.size(); ++index)
       values_by_space[spaces_[index]].push_back(values[index]);
@@ -180,7 +201,7 @@ class IndexReducer final : public Reducer {
   ProgramBuilder& builder_;
   std::shared_ptr<const KeyIndex> index_;
   std::vector<size_t> spaces_;
-  bool is_one_space_ = false;
+
   Block groups_;
 };
 
@@ -255,7 +276,15 @@ std::unique_ptr<Reducer> MakeDenseReducer(const SecureContext& context, const st
   return std::make_unique<DenseReducer>(context, blocks, columns);
 }
 
+std::unique_ptr<Reducer> MakeRowReducer(const SecureContext& context, Block groups, size_t block_count) {
+  return std::make_unique<RowReducer>(context, std::move(groups), block_count);
+}
+
 std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const SecretTable& table) {
+  const size_t space = table.blocks.front().space;
+  if (std::ranges::count(table.blocks, space, &Block::space) == std::ssize(table.blocks)) {
+    return MakeRowReducer(context, ListKeys(table, space), table.blocks.size());
+  }
   return std::make_unique<IndexReducer>(context, table);
 }
 

@@ -17,6 +17,8 @@ class Reducer {
   virtual Block GetGroups() const = 0;
   // Bounds the number of valid rows in one group.
   virtual size_t GetMaxGroupSize() const = 0;
+  // True if output row i combines row i of each block.
+  virtual bool IsRowByRow() const { return false; }
   // The terms of a block's validity that Sum applies by itself, so that the caller need not mask by them.
   virtual Condition GetAppliedCondition(size_t /*block_index*/) const { return {}; }
   virtual ValueId Sum(const std::vector<ValueId>& values) const = 0;
@@ -31,6 +33,9 @@ size_t CountDenseGroups(const std::vector<Block>& blocks, const std::vector<Colu
 // combination, which all queries share; a sum is then a dot product. Combine needs `columns` to be empty.
 std::unique_ptr<Reducer> MakeDenseReducer(const SecureContext& context, const std::vector<Block>& blocks,
                                           const std::vector<ColumnId>& columns);
+
+// Combines `block_count` blocks row by row; row i of each belongs to the group in row i of `groups`.
+std::unique_ptr<Reducer> MakeRowReducer(const SecureContext& context, Block groups, size_t block_count);
 
 // Groups `table` by the key of its index. Free if all blocks lie in one space.
 std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const SecretTable& table);

@@ -64,8 +64,7 @@ class WindowEvaluator {
       return frames_.CombineFrames(contribution, call.frame, MakeCombiner(context_, measure));
     }
     // Invalid rows form partitions of their own, so they need no mask.
-    const Summation summation{.input_shapes = {block_.shape},
-                              .input_conditions = {{}},
+    const Summation summation{.inputs = {{.shape = block_.shape}},
                               .output_shape = block_.shape,
                               .max_row_count = block_.shape.row_count,
                               .sum = [&](const std::vector<ValueId>& values) {
