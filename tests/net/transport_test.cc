@@ -5,8 +5,8 @@
 #include <future>
 #include <latch>
 #include <numeric>
-#include <thread>
 
+#include "common/threads.h"
 #include "tests/net/support/test_network.h"
 
 namespace tercet {
@@ -63,17 +63,14 @@ TEST_F(TransportTest, DeliversHeaderPayloadAndAuthenticatedPeer) {
 }
 
 TEST_F(TransportTest, MatchesConcurrentResponsesOfAllSizesToTheirCalls) {
-  std::vector<std::jthread> threads;
-  for (uint64_t thread_index = 0; thread_index < 8; ++thread_index) {
-    threads.emplace_back([&, thread_index] {
-      for (size_t value_count = 1; value_count < 1'000'000; value_count = 3 * value_count + thread_index) {
-        std::vector<uint64_t> values(value_count);
-        std::iota(values.begin(), values.end(), thread_index << 32);
-        const Message response = client_->Call(endpoint_, kEcho, {.payload = Payload(values)});
-        EXPECT_TRUE(std::ranges::equal(response.payload.GetValues<uint64_t>(), values));
-      }
-    });
-  }
+  RunInParallel(8, [&](uint64_t thread_index) {
+    for (size_t value_count = 1; value_count < 1'000'000; value_count = 3 * value_count + thread_index) {
+      std::vector<uint64_t> values(value_count);
+      std::iota(values.begin(), values.end(), thread_index << 32);
+      const Message response = client_->Call(endpoint_, kEcho, {.payload = Payload(values)});
+      EXPECT_TRUE(std::ranges::equal(response.payload.GetValues<uint64_t>(), values));
+    }
+  });
 }
 
 TEST_F(TransportTest, DeliversOneWayMessages) {
@@ -93,9 +90,7 @@ TEST_F(TransportTest, RunsBlockedHandlersConcurrently) {
     all_running.arrive_and_wait();
     return Message();
   });
-  std::vector<std::jthread> threads(kCallCount);
-  for (auto& thread : threads)
-    thread = std::jthread([&] { EXPECT_NO_THROW(client_->Call(endpoint_, kProbe, {})); });
+  RunInParallel(kCallCount, [&](size_t) { EXPECT_NO_THROW(client_->Call(endpoint_, kProbe, {})); });
 }
 
 TEST_F(TransportTest, PreservesErrorClassAndTextInsideAnOrganization) {
