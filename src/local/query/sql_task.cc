@@ -81,9 +81,11 @@ class SqlTask {
   }
 
   std::string FormatQuery(const PlanPtr& plan) const {
-    return PrintPlan(plan,
+    std::string query = PrintPlan(plan,
                      {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
                       .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); }});
+    spdlog::debug("local query: {}", query);
+    return query;
   }
 
   void FailRelations(const std::set<size_t>& relations, ErrorClass error_class, const std::string& cause) {
