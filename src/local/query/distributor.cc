@@ -4,6 +4,7 @@
 #include <array>
 
 #include "local/exchange.h"
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -18,7 +19,7 @@ std::vector<size_t> FindColumns(const std::vector<ColumnId>& columns,
   std::vector<size_t> positions;
   for (const ColumnId column : columns) {
     const auto found = std::ranges::find_if(expressions, [&](const ExpressionPtr& expression) {
-      return expression->kind == ExpressionKind::kColumn && expression->column == column;
+      return IsColumn(expression) && expression->column == column;
     });
     if (found == expressions.end()) return {};
     positions.push_back(found - expressions.begin());
@@ -71,20 +72,13 @@ bool AreRowsGrouped(const Fragments& fragments, const std::vector<ExpressionPtr>
 
 // For each side, the expressions that the join's condition equates.
 std::array<std::vector<ExpressionPtr>, 2> FindJoinKeys(const PlanPtr& plan) {
-  const auto is_of_side = [&](const ExpressionPtr& expression, size_t side) {
-    const ColumnSet columns = GetColumns(expression);
-    return !columns.empty() && std::ranges::includes(GetColumns(plan->inputs[side]), columns);
-  };
+  const auto [left, right] =
+      GetEquiJoinKeys(plan->GetIf<Join>()->condition, plan->inputs[0], plan->inputs[1]);
   std::array<std::vector<ExpressionPtr>, 2> keys;
-  for (const ExpressionPtr& conjunct : SplitConjunction(plan->GetIf<Join>()->condition)) {
-    if (conjunct->function != "=" && conjunct->function != "is_not_distinct_from") continue;
-    const auto& operands = conjunct->arguments;
-    const size_t left = is_of_side(operands[0], 0) ? 0 : 1;
-    if (operands[0]->type != operands[1]->type || !is_of_side(operands[left], 0) ||
-        !is_of_side(operands[1 - left], 1))
-      continue;
-    keys[0].push_back(operands[left]);
-    keys[1].push_back(operands[1 - left]);
+  for (size_t i = 0; i < left.size(); ++i) {
+    if (left[i]->type != right[i]->type) continue;  // their hashes may differ
+    keys[0].push_back(left[i]);
+    keys[1].push_back(right[i]);
   }
   return keys;
 }
@@ -92,7 +86,7 @@ std::array<std::vector<ExpressionPtr>, 2> FindJoinKeys(const PlanPtr& plan) {
 // True if `fragments` are at `task_count` tasks by the hash of exactly `keys`.
 bool IsHashedBy(const Fragments& fragments, const std::vector<ExpressionPtr>& keys, size_t task_count) {
   const auto is_same_column = [](ColumnId column, const ExpressionPtr& key) {
-    return key->kind == ExpressionKind::kColumn && key->column == column;
+    return IsColumn(key) && key->column == column;
   };
   if (task_count == 1) return IsOneTask(fragments);
   return fragments.size() == 1 && fragments[0].task_count == task_count &&
@@ -102,12 +96,12 @@ bool IsHashedBy(const Fragments& fragments, const std::vector<ExpressionPtr>& ke
 }  // namespace
 
 Distributor::Distributor(const OwnerData& data, size_t worker_count, bool use_clustering,
-                         std::set<PlanPtr> partial_aggregates, SizeEstimator& estimator,
+                         std::map<PlanPtr, size_t> narrow_plans, SizeEstimator& estimator,
                          ColumnAllocator& allocator)
     : data_(data),
       worker_count_(worker_count),
       use_clustering_(use_clustering),
-      partial_aggregates_(std::move(partial_aggregates)),
+      narrow_plans_(std::move(narrow_plans)),
       estimator_(estimator),
       allocator_(allocator) {}
 
@@ -121,11 +115,19 @@ Fragments Distributor::DistributeNode(const PlanPtr& plan) {
   if (plan->GetIf<Union>()) return DistributeUnion(plan);
   if (plan->GetIf<Join>()) return DistributeJoin(plan);
   if (plan->GetIf<Sort>()) return DistributeSort(plan);
-  if (plan->GetIf<Aggregate>() && !partial_aggregates_.contains(plan)) return {DistributeAggregate(plan)};
+  if (narrow_plans_.contains(plan)) return DistributeNarrowPlan(plan);
+  if (plan->GetIf<Aggregate>()) return {DistributeAggregate(plan)};
   if (const auto* window = plan->GetIf<Window>())
     return {ApplyPerTask(plan, GroupRows(plan->inputs[0], window->partitions))};
+  return ApplyPerTask(plan, DistributePlan(plan->inputs[0]));
+}
+
+Fragments Distributor::DistributeNarrowPlan(const PlanPtr& plan) {
   Fragments fragments = ApplyPerTask(plan, DistributePlan(plan->inputs[0]));
-  for (Fragment& fragment : fragments) fragment.reads_shared_scan |= partial_aggregates_.contains(plan);
+  for (Fragment& fragment : fragments) {
+    fragment.reads_shared_scan = true;
+    narrow_plans_.emplace(fragment.plan, narrow_plans_.at(plan));
+  }
   return fragments;
 }
 
@@ -146,7 +148,7 @@ Fragment Distributor::DistributeScan(const PlanPtr& plan) const {
 Fragments Distributor::DistributeUnion(const PlanPtr& plan) {
   Fragments fragments;
   for (const PlanPtr& input : plan->inputs) {
-    const PlanPtr renaming = MakeNode(Project{MakeColumns(input->columns)}, {input}, plan->columns);
+    const PlanPtr renaming = RenameColumns(input, plan->columns);
     for (const Fragment& fragment : ApplyPerTask(renaming, DistributePlan(input))) {
       const auto peer = std::ranges::find_if(fragments, [&](const Fragment& other) {
         return other.level == fragment.level && other.task_count == fragment.task_count;
@@ -276,7 +278,7 @@ Fragment Distributor::ExchangeRows(Fragments senders, std::vector<ExpressionPtr>
   Fragment receiver{.plan = MakeNode(Values{}, {}, senders[0].plan->columns), .task_count = task_count};
   for (const Fragment& sender : senders) receiver.level = std::max(receiver.level, sender.level + 1);
   for (const ExpressionPtr& key : keys) {
-    if (key->kind == ExpressionKind::kColumn) receiver.hash_columns.push_back(key->column);
+    if (IsColumn(key)) receiver.hash_columns.push_back(key->column);
   }
   if (receiver.hash_columns.size() != keys.size()) receiver.hash_columns.clear();
   const size_t id = exchanges_.size();

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "local/query/partial_aggregation.h"
@@ -34,19 +33,23 @@ struct Exchange {
 
 class Distributor {
  public:
-  // `partial_aggregates` are nodes that each task evaluates on its own rows alone.
+  // `narrow_plans` maps the narrow plan of each SharedScan, which a task evaluates on its own rows alone, to
+  // its index.
   Distributor(const OwnerData& data, size_t worker_count, bool use_clustering,
-              std::set<PlanPtr> partial_aggregates, SizeEstimator& estimator, ColumnAllocator& allocator);
+              std::map<PlanPtr, size_t> narrow_plans, SizeEstimator& estimator, ColumnAllocator& allocator);
 
   // A node that several plans share gets the same fragments for each.
   const Fragments& DistributePlan(const PlanPtr& plan);
 
   // By receiver: the Values node that stands for the received rows.
   const std::map<PlanPtr, Exchange>& GetExchanges() const { return exchanges_; }
+  // Includes the nodes that stand for the narrow plans in fragments.
+  const std::map<PlanPtr, size_t>& GetNarrowPlans() const { return narrow_plans_; }
 
  private:
   Fragments DistributeNode(const PlanPtr& plan);
   Fragment DistributeScan(const PlanPtr& plan) const;
+  Fragments DistributeNarrowPlan(const PlanPtr& plan);
   Fragments DistributeUnion(const PlanPtr& plan);
   Fragment DistributeAggregate(const PlanPtr& plan);
   Fragments DistributeSort(const PlanPtr& plan);
@@ -62,7 +65,7 @@ class Distributor {
   const OwnerData& data_;
   size_t worker_count_;
   bool use_clustering_;
-  std::set<PlanPtr> partial_aggregates_;
+  std::map<PlanPtr, size_t> narrow_plans_;
   SizeEstimator& estimator_;
   ColumnAllocator& allocator_;
   std::map<PlanPtr, Fragments> fragments_;

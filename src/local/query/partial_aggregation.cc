@@ -16,6 +16,12 @@ bool IsDecomposableCall(const AggregateCall& call) {
 
 }  // namespace
 
+PlanPtr RenameColumns(const PlanPtr& plan, std::vector<PlanColumn> columns) {
+  Project renaming;
+  for (const PlanColumn& column : plan->columns) renaming.expressions.push_back(MakeColumn(column));
+  return MakeNode(std::move(renaming), {plan}, std::move(columns));
+}
+
 bool IsDecomposable(const Aggregate& aggregate) {
   return std::ranges::all_of(aggregate.calls, IsDecomposableCall);
 }

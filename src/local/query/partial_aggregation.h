@@ -15,6 +15,9 @@ class ColumnAllocator {
   ColumnId next_;
 };
 
+// `plan` with `columns` as its outputs, by position.
+PlanPtr RenameColumns(const PlanPtr& plan, std::vector<PlanColumn> columns);
+
 // True if each call's result follows from its own results on the parts of any split of the input.
 bool IsDecomposable(const Aggregate& aggregate);
 

@@ -2,19 +2,20 @@
 
 #include <algorithm>
 
+#include "local/snapshot/row_validation.h"
+#include "plan/expression_traits.h"
+
 namespace tercet {
 namespace {
 
-using Branches = std::optional<std::vector<ScanBranch>>;
-
-ScanBranch FlattenScan(const TableDefinition& table, const Scan& scan) {
+ScanBranch WidenScan(const TableDefinition& table, const Scan& scan) {
   Scan full_scan{.table = scan.table};
   std::vector<PlanColumn> columns;
   for (size_t i = 0; i < table.columns.size(); ++i) {
     full_scan.column_indexes.push_back(i);
     columns.push_back({static_cast<ColumnId>(i), table.columns[i].type});
   }
-  ScanBranch branch{.source = MakeNode(std::move(full_scan), {}, columns), .is_public = table.is_public};
+  ScanBranch branch{.source = MakeNode(std::move(full_scan), {}, columns)};
   for (const size_t column : scan.column_indexes) branch.outputs.push_back(MakeColumn(columns[column]));
   return branch;
 }
@@ -33,78 +34,59 @@ ScanBranch ShiftColumnIds(ScanBranch branch, ColumnId offset) {
   return branch;
 }
 
-// The IDs that `conjunct` equates, if one is below `boundary` and the other is not.
-std::optional<std::pair<ColumnId, ColumnId>> GetEquatedColumns(const ExpressionPtr& conjunct,
-                                                               ColumnId boundary) {
-  const auto is_column = [](const ExpressionPtr& argument) {
-    return argument->kind == ExpressionKind::kColumn;
-  };
-  if (conjunct->function != "=" || !std::ranges::all_of(conjunct->arguments, is_column)) return std::nullopt;
-  const auto [first, second] = std::minmax(conjunct->arguments[0]->column, conjunct->arguments[1]->column);
-  if (first >= boundary || second < boundary) return std::nullopt;
-  return std::pair(first, second);
+// Removes the equalities of a column below `boundary` and one from `boundary` on, and returns them sorted.
+std::vector<ExpressionPtr> ExtractEqualities(std::vector<ExpressionPtr>& conjuncts, ColumnId boundary) {
+  std::map<std::pair<ColumnId, ColumnId>, ExpressionPtr> by_columns;
+  std::erase_if(conjuncts, [&](const ExpressionPtr& conjunct) {
+    if (!IsCallOf(conjunct, {"="}) || !std::ranges::all_of(conjunct->arguments, IsColumn)) return false;
+    const auto [left, right] = std::ranges::minmax(conjunct->arguments, {}, &Expression::column);
+    if (left->column >= boundary || right->column < boundary) return false;
+    by_columns[{left->column, right->column}] = MakePredicate("=", {left, right});
+    return true;
+  });
+  std::vector<ExpressionPtr> equalities;
+  equalities.reserve(by_columns.size());
+  for (const auto& [columns, equality] : by_columns) equalities.push_back(equality);
+  return equalities;
 }
 
-std::optional<ScanBranch> JoinLookup(const PlanPtr& join, size_t lookup_side, ScanBranch branch,
-                                     const ScanBranch& unshifted_lookup) {
-  std::vector<PlanColumn> columns = branch.source->columns;
-  const auto boundary = static_cast<ColumnId>(columns.size());
-  const ScanBranch lookup = ShiftColumnIds(unshifted_lookup, boundary);
-  columns.insert(columns.end(), lookup.source->columns.begin(), lookup.source->columns.end());
-  Substitution outputs = GetBranchOutputs(join->inputs[1 - lookup_side], branch);
-  outputs.merge(GetBranchOutputs(join->inputs[lookup_side], lookup));
-
-  branch.conjuncts.insert(branch.conjuncts.end(), lookup.conjuncts.begin(), lookup.conjuncts.end());
-  std::set<std::pair<ColumnId, ColumnId>> equated_columns;
-  for (const ExpressionPtr& conjunct :
-       SplitConjunction(Substitute(join->GetIf<Join>()->condition, outputs))) {
-    if (const auto equated = GetEquatedColumns(conjunct, boundary)) {
-      equated_columns.insert(*equated);
-    } else {
-      branch.conjuncts.push_back(conjunct);
-    }
+// Adds input `right_side` of `join`, whose source is a Scan, to the branch of the other input.
+std::optional<ScanBranch> JoinBranches(const PlanPtr& join, size_t right_side, ScanBranch branch,
+                                       const ScanBranch& unshifted_right) {
+  const auto& [type, condition] = std::get<Join>(join->op);
+  const auto boundary = static_cast<ColumnId>(branch.source->columns.size());
+  ScanBranch right = ShiftColumnIds(unshifted_right, boundary);
+  Substitution outputs = GetBranchOutputs(join->inputs[1 - right_side], branch);
+  outputs.merge(GetBranchOutputs(join->inputs[right_side], right));
+  std::vector<ExpressionPtr> residuals = SplitConjunction(Substitute(condition, outputs));
+  std::vector<ExpressionPtr> equalities = ExtractEqualities(residuals, boundary);
+  if (equalities.empty() || (type != JoinType::kInner && !residuals.empty())) return std::nullopt;
+  if (type == JoinType::kInner) {
+    branch.conjuncts.insert(branch.conjuncts.end(), right.conjuncts.begin(), right.conjuncts.end());
+    branch.conjuncts.insert(branch.conjuncts.end(), residuals.begin(), residuals.end());
+  } else {
+    right.source = MakeFilter(right.source, MakeConjunction(right.conjuncts));
   }
-  if (equated_columns.empty()) return std::nullopt;
-  std::vector<ExpressionPtr> equalities;
-  equalities.reserve(equated_columns.size());
-  for (const auto& [first, second] : equated_columns) {
-    equalities.push_back(MakePredicate("=", {MakeColumn(columns[first]), MakeColumn(columns[second])}));
-  }
-  branch.source = MakeNode(Join{JoinType::kInner, MakeConjunction(std::move(equalities))},
-                           {branch.source, lookup.source}, std::move(columns));
+  branch.source = MakeJoin(type, branch.source, right.source, MakeConjunction(std::move(equalities)));
   branch.outputs.clear();
   for (const PlanColumn& column : join->columns) branch.outputs.push_back(outputs.at(column.id));
   return branch;
 }
 
-bool IsLookup(const std::vector<ScanBranch>& branches) {
-  return branches.size() == 1 && branches[0].is_public && branches[0].source->GetIf<Scan>() != nullptr;
-}
-
-Branches FlattenInnerJoin(const PlanPtr& join, const std::vector<std::vector<ScanBranch>>& sides) {
-  const size_t lookup_side = IsLookup(sides[1]) ? 1 : 0;
-  if (!IsLookup(sides[lookup_side])) return std::nullopt;
-  std::vector<ScanBranch> branches;
-  for (const ScanBranch& branch : sides[1 - lookup_side]) {
-    auto joined = JoinLookup(join, lookup_side, branch, sides[lookup_side][0]);
-    if (!joined) return std::nullopt;
-    branches.push_back(std::move(*joined));
+std::optional<ScanBranch> FlattenJoin(const Federation& federation, const PlanPtr& plan) {
+  const JoinType type = plan->GetIf<Join>()->type;
+  if (type != JoinType::kInner && type != JoinType::kSemi && type != JoinType::kAnti) return std::nullopt;
+  const std::array sides = {FlattenScan(federation, plan->inputs[0]),
+                            FlattenScan(federation, plan->inputs[1])};
+  if (!sides[0] || !sides[1]) return std::nullopt;
+  for (const size_t side : {1, 0}) {
+    const auto* scan = sides[side]->source->GetIf<Scan>();
+    if (scan != nullptr &&
+        (type == JoinType::kInner ? federation.tables.at(scan->table).is_public : side == 1)) {
+      return JoinBranches(plan, side, *sides[1 - side], *sides[side]);
+    }
   }
-  return branches;
-}
-
-// `plan` is a Filter, Project or Union, and `branch` belongs to its `input`.
-ScanBranch ApplyOperator(const PlanPtr& plan, const PlanPtr& input, ScanBranch branch) {
-  const Substitution outputs = GetBranchOutputs(input, branch);
-  if (const auto* filter = plan->GetIf<Filter>()) {
-    std::ranges::move(SplitConjunction(Substitute(filter->predicate, outputs)),
-                      std::back_inserter(branch.conjuncts));
-  } else if (const auto* project = plan->GetIf<Project>()) {
-    branch.outputs.clear();
-    for (const ExpressionPtr& expression : project->expressions)
-      branch.outputs.push_back(Substitute(expression, outputs));
-  }
-  return branch;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -115,27 +97,37 @@ Substitution GetBranchOutputs(const PlanPtr& plan, const ScanBranch& branch) {
   return outputs;
 }
 
-Branches FlattenScans(const Federation& federation, const PlanPtr& plan) {
-  if (const auto* scan = plan->GetIf<Scan>())
-    return std::vector{FlattenScan(federation.tables.at(scan->table), *scan)};
-  const auto* join = plan->GetIf<Join>();
-  if (join ? join->type != JoinType::kInner
-           : !plan->GetIf<Filter>() && !plan->GetIf<Project>() && !plan->GetIf<Union>()) {
-    return std::nullopt;
+std::optional<ScanBranch> FlattenScan(const Federation& federation, const PlanPtr& plan) {
+  if (const auto* scan = plan->GetIf<Scan>()) return WidenScan(federation.tables.at(scan->table), *scan);
+  if (plan->GetIf<Join>()) return FlattenJoin(federation, plan);
+  if (!plan->GetIf<Filter>() && !plan->GetIf<Project>()) return std::nullopt;
+  std::optional<ScanBranch> branch = FlattenScan(federation, plan->inputs[0]);
+  if (!branch) return std::nullopt;
+  const Substitution inputs = GetBranchOutputs(plan->inputs[0], *branch);
+  const Operator op = MapExpressions(
+      plan->op, [&](const ExpressionPtr& expression) { return Substitute(expression, inputs); });
+  if (const auto* filter = std::get_if<Filter>(&op)) {
+    std::ranges::move(SplitConjunction(filter->predicate), std::back_inserter(branch->conjuncts));
+  } else {
+    branch->outputs = std::get<Project>(op).expressions;
   }
-  std::vector<std::vector<ScanBranch>> inputs;
-  for (const PlanPtr& input : plan->inputs) {
-    Branches branches = FlattenScans(federation, input);
-    if (!branches) return std::nullopt;
-    inputs.push_back(std::move(*branches));
-  }
-  if (join) return FlattenInnerJoin(plan, inputs);
-  std::vector<ScanBranch> branches;
-  for (size_t i = 0; i < inputs.size(); ++i) {
-    for (ScanBranch& branch : inputs[i])
-      branches.push_back(ApplyOperator(plan, plan->inputs[i], std::move(branch)));
-  }
-  return branches;
+  return branch;
+}
+
+bool IsLosslessLookup(const OwnerData& data, const PlanPtr& source) {
+  const auto* join = source->GetIf<Join>();
+  if (join == nullptr || join->type != JoinType::kInner || !IsCallOf(join->condition, {"="})) return false;
+  PlanPtr base = source;
+  while (!base->inputs.empty()) base = base->inputs[0];
+  const ColumnReference key{base->GetIf<Scan>()->table, join->condition->arguments[0]->column};
+  const ColumnReference lookup_key{source->inputs[1]->GetIf<Scan>()->table,
+                                   join->condition->arguments[1]->column - source->inputs[0]->columns.size()};
+  if (key.column >= base->columns.size() || !data.snapshots.contains(key.table)) return false;
+  const auto& tables = data.catalog.federation.tables;
+  const ColumnDefinition& column = tables.at(key.table).columns[key.column];
+  return !column.is_nullable && column.domain_source == lookup_key &&
+         std::ranges::count(tables.at(lookup_key.table).unique_keys, std::vector{lookup_key.column}) > 0 &&
+         IsValidatedDomain(data.snapshots.at(key.table), key.column, data.catalog.GetDomain(key).value());
 }
 
 }  // namespace tercet

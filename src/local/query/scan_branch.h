@@ -1,10 +1,10 @@
-// Recognizes plans that are filters and projections of one private table and its public lookup tables.
+// A normal form of plans that filter and project one table, after joins that several queries may share.
 #pragma once
 
 #include <optional>
 #include <vector>
 
-#include "catalog/federation.h"
+#include "local/query/size_estimator.h"
 #include "plan/plan.h"
 #include "plan/plan_rewriting.h"
 
@@ -12,18 +12,22 @@ namespace tercet {
 
 // The rows Project(outputs)(Filter(conjuncts)(source)).
 struct ScanBranch {
-  // A scan of all columns of one table, then inner equi-joins with scans of public tables. Its ColumnIds are
-  // its column positions, so that the expressions of branches with equal sources are comparable.
+  // A scan of all columns of one table. Then joins on equal columns: inner joins with public tables, and semi
+  // and anti joins with a filtered table. Its ColumnIds are its column positions, so that the expressions of
+  // branches with equal sources are comparable.
   PlanPtr source;
-  bool is_public = false;
   std::vector<ExpressionPtr> conjuncts;
   std::vector<ExpressionPtr> outputs;
 };
 
-// Branches whose UNION ALL is `plan`, or std::nullopt if `plan` has another form.
-std::optional<std::vector<ScanBranch>> FlattenScans(const Federation& federation, const PlanPtr& plan);
+// std::nullopt if `plan` has another form.
+std::optional<ScanBranch> FlattenScan(const Federation& federation, const PlanPtr& plan);
 
-// Maps the columns of `plan` to the outputs of one of its branches.
+// Maps the columns of `plan` to the outputs of its `branch`.
 Substitution GetBranchOutputs(const PlanPtr& plan, const ScanBranch& branch);
+
+// True if the last join of `source` keeps each row of its left input exactly once, because it looks up a NOT
+// NULL column in the unique column of a public table that is its domain.
+bool IsLosslessLookup(const OwnerData& data, const PlanPtr& source);
 
 }  // namespace tercet

@@ -3,60 +3,87 @@
 #include <algorithm>
 
 #include "local/query/scan_branch.h"
+#include "local/query/union_splitting.h"
 #include "plan/canonical_plan.h"
+#include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
 
 // Limits the product of the estimated value counts of a scan's small groups and conditions. Past it, the
 // narrow aggregation would hardly reduce the rows.
-constexpr double kMaxSmallGroupCount = 1 << 20;
+constexpr double kMaxSmallGroupCount = 1 << 16;
 
 struct Candidate {
   PlanPtr aggregate;
+  ScanBranch input;
   std::set<size_t> relations;
-  std::vector<PlanPtr> branch_results;
 };
 
 // The members of one scan.
 struct Family {
-  PlanPtr source;
-  std::string source_fingerprint;
+  std::string source_class;
   std::set<std::string> large_groups;          // fingerprints; equal for all members
   std::map<std::string, double> small_groups;  // value counts, by fingerprint; conditions included
+  PlanPtr source;                              // the members' source with the most lookups
   std::vector<ScanMember> members;
-  std::vector<size_t> candidates;  // parallel to members
+  std::vector<PlanPtr> aggregates;  // parallel to members
 };
 
-std::vector<Candidate> FindCandidates(const std::map<size_t, PlanPtr>& relations) {
+// A source can stand in for another that lacks only some last, lossless lookups.
+class SourceClasses {
+ public:
+  SourceClasses(const std::vector<Candidate>& candidates, const OwnerData& data) {
+    for (const Candidate& candidate : candidates) {
+      for (PlanPtr source = candidate.input.source; IsLosslessLookup(data, source);
+           source = source->inputs[0]) {
+        extensions_.emplace(GetFingerprint(source->inputs[0]), GetFingerprint(source));
+      }
+    }
+  }
+
+  // Of two sources with one class, one extends the other.
+  std::string GetClass(const PlanPtr& source) const {
+    std::string fingerprint = GetFingerprint(source);
+    while (extensions_.contains(fingerprint)) fingerprint = extensions_.at(fingerprint);
+    return fingerprint;
+  }
+
+ private:
+  std::map<std::string, std::string> extensions_;
+};
+
+std::vector<Candidate> FindCandidates(const std::map<size_t, PlanPtr>& relations,
+                                      const Federation& federation) {
   std::vector<Candidate> candidates;
   std::map<PlanPtr, size_t> indexes;
   for (const auto& [relation, plan] : relations) {
     for (const PlanPtr& node : ListNodes(plan)) {
       const auto* aggregate = node->GetIf<Aggregate>();
       if (!aggregate || !IsDecomposable(*aggregate) || node->columns.empty()) continue;
+      std::optional<ScanBranch> input = FlattenScan(federation, node->inputs[0]);
+      if (!input) continue;
       const auto [entry, is_new] = indexes.emplace(node, candidates.size());
-      if (is_new) candidates.push_back({node});
+      if (is_new) candidates.push_back({node, std::move(*input)});
       candidates[entry->second].relations.insert(relation);
     }
   }
   return candidates;
 }
 
-ScanMember MakeMember(const Candidate& candidate, const ScanBranch& branch, ColumnAllocator& allocator) {
-  const Substitution outputs = GetBranchOutputs(candidate.aggregate->inputs[0], branch);
+ScanMember MakeMember(const Candidate& candidate) {
+  const Substitution outputs = GetBranchOutputs(candidate.aggregate->inputs[0], candidate.input);
   const auto substitute = [&](const ExpressionPtr& expression) { return Substitute(expression, outputs); };
-  ScanMember member{.predicate = MakeConjunction(branch.conjuncts),
-                    .aggregate = std::get<Aggregate>(MapExpressions(candidate.aggregate->op, substitute)),
-                    .relations = candidate.relations};
-  for (const PlanColumn& column : candidate.aggregate->columns)
-    member.columns.push_back(allocator.AllocateColumn(column.type));
-  return member;
+  return {.predicate = MakeConjunction(candidate.input.conjuncts),
+          .aggregate = std::get<Aggregate>(MapExpressions(candidate.aggregate->op, substitute)),
+          .columns = candidate.aggregate->columns,
+          .relations = candidate.relations};
 }
 
 // A family without members, whose groups are those of `member`.
-Family DescribeGroups(const PlanPtr& source, const ScanMember& member, SizeEstimator& estimator) {
-  Family family{.source = source, .source_fingerprint = GetFingerprint(source)};
+Family DescribeGroups(const PlanPtr& source, std::string source_class, const ScanMember& member,
+                      SizeEstimator& estimator) {
+  Family family{.source_class = std::move(source_class), .source = source};
   std::vector<ExpressionPtr> groups = member.aggregate.groups;
   groups.push_back(member.predicate);
   for (const AggregateCall& call : member.aggregate.calls) groups.push_back(GetCallCondition(member, call));
@@ -71,11 +98,10 @@ Family DescribeGroups(const PlanPtr& source, const ScanMember& member, SizeEstim
   return family;
 }
 
-// The first family that can take a member with the groups of `addition`, or a new one.
+// The first family that can take a member with the source and groups of `addition`, or a new one.
 Family& ChooseFamily(std::vector<Family>& families, Family addition) {
   for (Family& family : families) {
-    if (family.source_fingerprint != addition.source_fingerprint ||
-        family.large_groups != addition.large_groups)
+    if (family.source_class != addition.source_class || family.large_groups != addition.large_groups)
       continue;
     std::map<std::string, double> small_groups = family.small_groups;
     small_groups.insert(addition.small_groups.begin(), addition.small_groups.end());
@@ -83,58 +109,58 @@ Family& ChooseFamily(std::vector<Family>& families, Family addition) {
     for (const auto& [fingerprint, value_count] : small_groups) group_count *= value_count;
     if (group_count > kMaxSmallGroupCount && small_groups.size() > family.small_groups.size()) continue;
     family.small_groups = std::move(small_groups);
+    if (addition.source->columns.size() > family.source->columns.size()) family.source = addition.source;
     return family;
   }
   return families.emplace_back(std::move(addition));
 }
 
-// The rows and columns of the candidate's aggregation.
-PlanPtr CombineBranches(const Candidate& candidate, ColumnAllocator& allocator) {
-  const PlanPtr& first = candidate.branch_results[0];
-  if (candidate.branch_results.size() > 1) {
-    const PlanPtr partials = MakeNode(Union{}, candidate.branch_results, candidate.aggregate->columns);
-    return CombinePartials(candidate.aggregate, partials, allocator);
+// Filters the source by the conjuncts that all members have, except those that another conjunct may guard.
+void PushCommonConjuncts(Family& family) {
+  for (const ExpressionPtr& conjunct : SplitConjunction(family.members[0].predicate)) {
+    const auto is_same = [&](const ExpressionPtr& other) { return AreEqual(other, conjunct); };
+    const auto has_conjunct = [&](const ScanMember& member) {
+      return std::ranges::any_of(SplitConjunction(member.predicate), is_same);
+    };
+    if (CanFail(conjunct) || !std::ranges::all_of(family.members, has_conjunct)) continue;
+    family.source = MakeFilter(family.source, conjunct);
+    for (ScanMember& member : family.members) {
+      std::vector<ExpressionPtr> conjuncts = SplitConjunction(member.predicate);
+      std::erase_if(conjuncts, is_same);
+      member.predicate = MakeConjunction(std::move(conjuncts));
+    }
   }
-  Project renaming;
-  for (const PlanColumn& column : first->columns) renaming.expressions.push_back(MakeColumn(column));
-  return MakeNode(std::move(renaming), {first}, candidate.aggregate->columns);
+}
+
+std::vector<Family> BuildFamilies(const std::vector<Candidate>& candidates, const OwnerData& data,
+                                  SizeEstimator& estimator) {
+  const SourceClasses classes(candidates, data);
+  std::vector<Family> families;
+  for (const Candidate& candidate : candidates) {
+    const PlanPtr& source = candidate.input.source;
+    ScanMember member = MakeMember(candidate);
+    Family& family =
+        ChooseFamily(families, DescribeGroups(source, classes.GetClass(source), member, estimator));
+    family.members.push_back(std::move(member));
+    family.aggregates.push_back(candidate.aggregate);
+  }
+  return families;
 }
 
 }  // namespace
 
-std::vector<SharedScan> MergeScans(std::map<size_t, PlanPtr>& relations, const Federation& federation,
+std::vector<SharedScan> MergeScans(std::map<size_t, PlanPtr>& relations, const OwnerData& data,
                                    SizeEstimator& estimator, ColumnAllocator& allocator) {
-  std::vector<Candidate> candidates = FindCandidates(relations);
-  std::vector<Family> families;
-  for (size_t i = 0; i < candidates.size(); ++i) {
-    const auto branches = FlattenScans(federation, candidates[i].aggregate->inputs[0]);
-    if (!branches) continue;
-    for (const ScanBranch& branch : *branches) {
-      ScanMember member = MakeMember(candidates[i], branch, allocator);
-      Family& family = ChooseFamily(families, DescribeGroups(branch.source, member, estimator));
-      family.members.push_back(std::move(member));
-      family.candidates.push_back(i);
-    }
-  }
-
+  const Federation& federation = data.catalog.federation;
+  for (auto& [relation, plan] : relations) plan = SplitAggregatedUnions(plan, federation, allocator);
   std::vector<SharedScan> scans;
-  for (const Family& family : families) {
-    if (family.members.size() == 1) {
-      const ScanMember& member = family.members[0];
-      candidates[family.candidates[0]].branch_results.push_back(
-          MakeNode(member.aggregate, {MakeFilter(family.source, member.predicate)}, member.columns));
-      continue;
-    }
-    const SharedScan& scan = scans.emplace_back(family.source, family.members, allocator);
-    for (size_t i = 0; i < family.members.size(); ++i) {
-      candidates[family.candidates[i]].branch_results.push_back(scan.GetMemberPlan(i));
-    }
-  }
-
   std::map<PlanPtr, PlanPtr> replacements;
-  for (const Candidate& candidate : candidates) {
-    if (!candidate.branch_results.empty())
-      replacements[candidate.aggregate] = CombineBranches(candidate, allocator);
+  for (Family& family : BuildFamilies(FindCandidates(relations, federation), data, estimator)) {
+    if (family.members.size() == 1) continue;
+    PushCommonConjuncts(family);
+    const SharedScan& scan = scans.emplace_back(family.source, std::move(family.members), allocator);
+    for (size_t i = 0; i < family.aggregates.size(); ++i)
+      replacements[family.aggregates[i]] = scan.GetMemberPlan(i);
   }
   for (auto& [relation, plan] : relations) {
     plan = TransformBottomUp(plan, [&](const PlanPtr& node) {

@@ -10,8 +10,8 @@
 namespace tercet {
 
 // Rewrites the plans of `relations`, which is by index in BatchPlan::relations, to read the returned scans.
-// It merges decomposable aggregations of filters, projections, unions and public joins of private tables.
-std::vector<SharedScan> MergeScans(std::map<size_t, PlanPtr>& relations, const Federation& federation,
+// It merges decomposable aggregations of ScanBranch plans and of their unions.
+std::vector<SharedScan> MergeScans(std::map<size_t, PlanPtr>& relations, const OwnerData& data,
                                    SizeEstimator& estimator, ColumnAllocator& allocator);
 
 }  // namespace tercet

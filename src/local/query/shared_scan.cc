@@ -53,6 +53,7 @@ ExpressionPtr GetCallCondition(const ScanMember& member, const AggregateCall& ca
 struct SharedScan::WideAggregation {
   Aggregate aggregate;
   std::vector<PlanColumn> columns;
+  PlanPtr plan;  // once all calls are known
 
   PlanColumn AddCall(AggregateCall call, const SqlType& type, ColumnAllocator& allocator) {
     for (size_t i = 0; i < aggregate.calls.size(); ++i) {
@@ -63,60 +64,65 @@ struct SharedScan::WideAggregation {
   }
 };
 
+// Over the columns of `wide`.
+struct SharedScan::MemberResult {
+  WideAggregation* wide = nullptr;
+  ExpressionPtr is_present = MakeBoolean(true);
+  Project outputs;
+};
+
 SharedScan::SharedScan(PlanPtr source, std::vector<ScanMember> members, ColumnAllocator& allocator)
     : source_(std::move(source)), members_(std::move(members)) {
-  // By groups. A member whose sum can overflow gets its own, so that the error fails no other member.
-  using WideKey = std::pair<ColumnSet, std::optional<size_t>>;
-  struct MemberResult {
-    WideKey wide_key;
-    ExpressionPtr is_present = MakeBoolean(true);
-    Project outputs;
-  };
-  std::map<WideKey, WideAggregation> wides;
-  std::vector<MemberResult> results(members_.size());
-  for (size_t index = 0; index < members_.size(); ++index) {
-    const ScanMember& member = members_[index];
-    MemberResult& result = results[index];
-    std::map<ColumnId, PlanColumn> groups;
-    for (const ExpressionPtr& group : member.aggregate.groups) {
-      const PlanColumn column =
-          AddSlot({.arguments = {group}}, group->type, index, member.predicate, allocator);
-      groups[column.id] = column;
-      result.wide_key.first.insert(column.id);
-      result.outputs.expressions.push_back(MakeColumn(column));
-    }
-    if (std::ranges::any_of(member.aggregate.calls, CanOverflow)) result.wide_key.second = index;
-    const auto [entry, is_new] = wides.try_emplace(result.wide_key);
-    WideAggregation& wide = entry->second;
-    for (const auto& [id, column] : groups) {
-      if (!is_new) break;
-      wide.aggregate.groups.push_back(MakeColumn(column));
-      wide.columns.push_back(column);
-    }
-    for (const AggregateCall& call : member.aggregate.calls) {
-      const SqlType& type = member.columns[result.outputs.expressions.size()].type;
-      const ExpressionPtr condition = GetCallCondition(member, call);
-      const PlanColumn partial = AddSlot({call.function, call.arguments}, type, index, condition, allocator);
-      const ExpressionPtr argument =
-          MakeConditional(AddCondition(condition, index, allocator), MakeColumn(partial));
-      const PlanColumn combined =
-          wide.AddCall(MakeCombiningCall(call, argument), GetCombinedType(call, type), allocator);
-      result.outputs.expressions.push_back(FinishCombinedResult(call, combined, type));
-    }
-    if (!groups.empty() && !IsAlwaysTrue(member.predicate)) {
-      const ExpressionPtr flag = AddCondition(member.predicate, index, allocator);
-      result.is_present = MakeColumn(wide.AddCall({"bool_or", {flag}}, kBooleanType, allocator));
-    }
+  WideAggregations wides;
+  std::vector<MemberResult> results;
+  results.reserve(members_.size());
+  for (size_t i = 0; i < members_.size(); ++i) {
+    results.push_back(AddGroups(i, wides, allocator));
+    AddCalls(i, results.back(), allocator);
   }
   narrow_ = BuildNarrowPlan(nullptr);
-  std::map<WideKey, PlanPtr> wide_plans;
-  for (const auto& [key, wide] : wides) wide_plans[key] = MakeNode(wide.aggregate, {narrow_}, wide.columns);
-  for (size_t index = 0; index < members_.size(); ++index) {
-    const MemberResult& result = results[index];
-    member_plans_.push_back(MakeNode(result.outputs,
-                                     {MakeFilter(wide_plans.at(result.wide_key), result.is_present)},
-                                     members_[index].columns));
+  for (auto& [key, wide] : wides) wide.plan = MakeNode(wide.aggregate, {narrow_}, wide.columns);
+  for (size_t i = 0; i < members_.size(); ++i) {
+    const PlanPtr present_groups = MakeFilter(results[i].wide->plan, results[i].is_present);
+    member_plans_.push_back(MakeNode(results[i].outputs, {present_groups}, members_[i].columns));
   }
+}
+
+SharedScan::MemberResult SharedScan::AddGroups(size_t member, WideAggregations& wides,
+                                               ColumnAllocator& allocator) {
+  const Aggregate& aggregate = members_[member].aggregate;
+  MemberResult result;
+  WideAggregation new_wide;
+  ColumnSet groups;
+  for (const ExpressionPtr& group : aggregate.groups) {
+    const PlanColumn column =
+        AddSlot({.arguments = {group}}, group->type, member, members_[member].predicate, allocator);
+    result.outputs.expressions.push_back(MakeColumn(column));
+    if (!groups.insert(column.id).second) continue;
+    new_wide.aggregate.groups.push_back(MakeColumn(column));
+    new_wide.columns.push_back(column);
+  }
+  const auto sole_member =
+      std::ranges::any_of(aggregate.calls, CanOverflow) ? std::optional(member) : std::nullopt;
+  result.wide = &wides.try_emplace({groups, sole_member}, std::move(new_wide)).first->second;
+  return result;
+}
+
+void SharedScan::AddCalls(size_t member, MemberResult& result, ColumnAllocator& allocator) {
+  const ScanMember& definition = members_[member];
+  for (const AggregateCall& call : definition.aggregate.calls) {
+    const SqlType& type = definition.columns[result.outputs.expressions.size()].type;
+    const ExpressionPtr condition = GetCallCondition(definition, call);
+    const PlanColumn partial = AddSlot({call.function, call.arguments}, type, member, condition, allocator);
+    const ExpressionPtr argument =
+        MakeConditional(AddCondition(condition, member, allocator), MakeColumn(partial));
+    const PlanColumn combined =
+        result.wide->AddCall(MakeCombiningCall(call, argument), GetCombinedType(call, type), allocator);
+    result.outputs.expressions.push_back(FinishCombinedResult(call, combined, type));
+  }
+  if (definition.aggregate.groups.empty() || IsAlwaysTrue(definition.predicate)) return;
+  const ExpressionPtr flag = AddCondition(definition.predicate, member, allocator);
+  result.is_present = MakeColumn(result.wide->AddCall({"bool_or", {flag}}, kBooleanType, allocator));
 }
 
 PlanColumn SharedScan::AddSlot(AggregateCall call, const SqlType& type, size_t member,

@@ -8,6 +8,8 @@
 // aggregation, which combines the far fewer narrow rows under each member's predicate.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -44,7 +46,12 @@ class SharedScan {
     std::vector<std::pair<size_t, ExpressionPtr>> uses;
   };
   struct WideAggregation;
+  struct MemberResult;
+  // By groups. A member whose sum can overflow has its own, so that the error fails no other member.
+  using WideAggregations = std::map<std::pair<ColumnSet, std::optional<size_t>>, WideAggregation>;
 
+  MemberResult AddGroups(size_t member, WideAggregations& wides, ColumnAllocator& allocator);
+  void AddCalls(size_t member, MemberResult& result, ColumnAllocator& allocator);
   PlanColumn AddSlot(AggregateCall call, const SqlType& type, size_t member, ExpressionPtr condition,
                      ColumnAllocator& allocator);
   ExpressionPtr AddCondition(const ExpressionPtr& condition, size_t member, ColumnAllocator& allocator);

@@ -9,6 +9,7 @@
 #include "local/query/relation_errors.h"
 #include "local/snapshot/row_validation.h"
 #include "local/snapshot/table_columns.h"
+#include "plan/plan_rewriting.h"
 #include "plan/sql_printer.h"
 
 namespace tercet {
@@ -81,9 +82,9 @@ class SqlTask {
   }
 
   std::string FormatQuery(const PlanPtr& plan) const {
-    std::string query = PrintPlan(plan,
-                     {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
-                      .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); }});
+    std::string query = PrintPlan(
+        plan, {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
+               .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); }});
     spdlog::debug("local query: {}", query);
     return query;
   }
@@ -122,27 +123,33 @@ class SqlTask {
                   std::format("{}.{} has a value that its domain no longer contains", table, column.name));
   }
 
+  void StoreQuery(const std::string& table, const std::string& query) {
+    database_.GetConnection().Execute(std::format("CREATE OR REPLACE TABLE {} AS {}", table, query));
+  }
+
+  // After an error, finds the members that cause it by running each alone, and then runs the others.
+  bool StoreSharedScan(const std::string& table, const Materialization& narrow) {
+    if (!CatchDataError([&] { StoreQuery(table, FormatQuery(narrow.plan)); })) return true;
+    const SharedScan& scan = plan_.shared_scans[*narrow.shared_scan];
+    const auto store_members = [&](const std::set<size_t>& members) {
+      StoreQuery(table, FormatQuery(ReplaceInputs(scan.BuildGuardedPlan(members), narrow.plan->inputs)));
+    };
+    std::set<size_t> valid_members;
+    for (size_t i = 0; i < scan.GetMembers().size(); ++i) {
+      if (TrySql(scan.GetMembers()[i].relations, [&] { store_members({i}); })) valid_members.insert(i);
+    }
+    return TrySql(narrow.relations, [&] { store_members(valid_members); });
+  }
+
   void Materialize(const Materialization& materialization) {
     const std::string table = std::format("materialized_{}", materialized_.size());
-    const auto store_query = [&](const std::string& query) {
-      database_.GetConnection().Execute(std::format("CREATE OR REPLACE TABLE {} AS {}", table, query));
-    };
-    const auto store_plan = [&](const PlanPtr& plan) { store_query(FormatQuery(plan)); };
-    bool is_stored = false;
-    if (!materialization.shared_scan) {
-      is_stored = TrySql(materialization.relations, [&] { store_plan(materialization.plan); });
-    } else if (is_stored = !CatchDataError([&] { store_plan(materialization.plan); }); !is_stored) {
-      const SharedScan& scan = plan_.shared_scans[*materialization.shared_scan];
-      std::set<size_t> valid_members;
-      for (size_t i = 0; i < scan.GetMembers().size(); ++i) {
-        if (TrySql(scan.GetMembers()[i].relations, [&] { store_plan(scan.BuildGuardedPlan({i})); }))
-          valid_members.insert(i);
-      }
-      is_stored =
-          TrySql(materialization.relations, [&] { store_plan(scan.BuildGuardedPlan(valid_members)); });
-    }
-    if (!is_stored) store_query("FROM " + FormatParquetSource({}, GetNamedColumns(materialization.plan)));
-    materialized_[materialization.plan] = table;
+    const PlanPtr& plan = materialization.plan;
+    const bool is_stored =
+        materialization.shared_scan
+            ? StoreSharedScan(table, materialization)
+            : TrySql(materialization.relations, [&] { StoreQuery(table, FormatQuery(plan)); });
+    if (!is_stored) StoreQuery(table, "FROM " + FormatParquetSource({}, GetNamedColumns(plan)));
+    materialized_[plan] = table;
   }
 
   void SendRows(const Send& send) {

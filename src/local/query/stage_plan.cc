@@ -26,8 +26,8 @@ bool IsBlocking(const PlanPtr& node) {
 // Assigns fragments to SQL stages. A stage evaluates each of its fragments down to the scans and receivers.
 class SqlStageBuilder {
  public:
-  SqlStageBuilder(StagePlan& plan, const std::map<PlanPtr, Exchange>& exchanges)
-      : plan_(plan), exchanges_(exchanges) {}
+  SqlStageBuilder(StagePlan& plan, const Distributor& distributor)
+      : plan_(plan), exchanges_(distributor.GetExchanges()), narrow_plans_(distributor.GetNarrowPlans()) {}
 
   void AddRelation(size_t relation, const Fragments& fragments) {
     for (const Fragment& fragment : fragments) {
@@ -104,13 +104,13 @@ class SqlStageBuilder {
   }
 
   std::optional<size_t> FindSharedScan(const PlanPtr& node) const {
-    const auto found = std::ranges::find(plan_.shared_scans, node, &SharedScan::GetNarrowPlan);
-    if (found == plan_.shared_scans.end()) return std::nullopt;
-    return found - plan_.shared_scans.begin();
+    const auto found = narrow_plans_.find(node);
+    return found == narrow_plans_.end() ? std::nullopt : std::optional(found->second);
   }
 
   StagePlan& plan_;
   const std::map<PlanPtr, Exchange>& exchanges_;
+  const std::map<PlanPtr, size_t>& narrow_plans_;
   std::map<StageKey, size_t> stage_indexes_;
   std::vector<std::pair<StageKey, Emission>> emissions_;
   std::map<PlanPtr, std::set<size_t>> relations_;  // by node: those that depend on it
@@ -123,13 +123,13 @@ void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations, const Qu
   // The sources of shared scans number their columns from zero.
   ColumnAllocator allocator(std::max<ColumnId>(first_unused, 1 << 20));
   SizeEstimator estimator(plan.data);
-  if (options.share_scans)
-    plan.shared_scans = MergeScans(relations, plan.data.catalog.federation, estimator, allocator);
-  std::set<PlanPtr> narrow_plans;
-  for (const SharedScan& scan : plan.shared_scans) narrow_plans.insert(scan.GetNarrowPlan());
+  if (options.share_scans) plan.shared_scans = MergeScans(relations, plan.data, estimator, allocator);
+  std::map<PlanPtr, size_t> narrow_plans;
+  for (size_t i = 0; i < plan.shared_scans.size(); ++i)
+    narrow_plans[plan.shared_scans[i].GetNarrowPlan()] = i;
   Distributor distributor(plan.data, options.worker_count, options.use_clustering, std::move(narrow_plans),
                           estimator, allocator);
-  SqlStageBuilder builder(plan, distributor.GetExchanges());
+  SqlStageBuilder builder(plan, distributor);
   for (const auto& [relation, root] : relations)
     builder.AddRelation(relation, distributor.DistributePlan(root));
   builder.BuildStages();
@@ -184,9 +184,7 @@ std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data,
     const auto& source = data.catalog.federation.tables.at(column.table).columns[column.column].domain_source;
     if (source && !data.catalog.public_rows.contains(source->table)) continue;
     auto domain = data.catalog.GetDomain(column);
-    const auto& hashes = data.snapshots.at(column.table).domain_hashes;
-    if (!domain || (hashes.contains(column.column) && hashes.at(column.column) == HashDomain(*domain)))
-      continue;
+    if (!domain || IsValidatedDomain(data.snapshots.at(column.table), column.column, *domain)) continue;
     changed_domains.push_back({column, std::move(*domain), column_readers});
   }
   return changed_domains;

@@ -129,6 +129,11 @@ std::string HashDomain(const std::vector<SqlValue>& domain) {
   return ComputeSha256Hex(SerializeRows({domain}).dump());
 }
 
+bool IsValidatedDomain(const Snapshot& snapshot, size_t column, const std::vector<SqlValue>& domain) {
+  const auto hash = snapshot.domain_hashes.find(column);
+  return hash != snapshot.domain_hashes.end() && hash->second == HashDomain(domain);
+}
+
 std::string FormatDomainViolation(TaskDatabase& database, const std::string& value, const SqlType& type,
                                   const std::vector<SqlValue>& domain) {
   RowSet members{.column_names = {"member"}, .column_types = {type}};

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "local/snapshot/snapshot.h"
 #include "local/snapshot/source_reader.h"
 
 namespace tercet {
@@ -21,6 +22,8 @@ struct TableRules {
 TableRules GetTableRules(const Catalog& catalog, const std::string& table, const std::string& owner);
 
 std::string HashDomain(const std::vector<SqlValue>& domain);
+// True if `column` of `snapshot` was validated against exactly `domain`.
+bool IsValidatedDomain(const Snapshot& snapshot, size_t column, const std::vector<SqlValue>& domain);
 
 // Stores `domain` in the database. Returns SQL that is TRUE if the SQL `value` is neither NULL nor a member.
 std::string FormatDomainViolation(TaskDatabase& database, const std::string& value, const SqlType& type,
