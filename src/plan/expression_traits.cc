@@ -198,6 +198,7 @@ EquiJoinKeys GetEquiJoinKeys(const ExpressionPtr& condition, const PlanPtr& left
       if (!ReadsOnly(left_key, left_columns) || !ReadsOnly(right_key, right_columns)) continue;
       keys.left.push_back(left_key);
       keys.right.push_back(right_key);
+      keys.conjuncts.push_back(conjunct);
     }
   }
   return keys;

@@ -59,6 +59,7 @@ size_t FindOrAppend(std::vector<ExpressionPtr>& expressions, const ExpressionPtr
 struct EquiJoinKeys {
   std::vector<ExpressionPtr> left;
   std::vector<ExpressionPtr> right;
+  std::vector<ExpressionPtr> conjuncts;
 };
 EquiJoinKeys GetEquiJoinKeys(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right);
 // The columns that `expressions` are, apart from lossless casts. Other expressions are skipped.

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
-#include "secure/operators/join_condition.h"
 
 namespace tercet {
 namespace {
@@ -74,18 +75,16 @@ class KeyPlanner {
 
  private:
   static std::vector<KeyColumn> ListKeyColumns(const PlanPtr& node) {
-    const auto is_column = [](const ExpressionPtr& expression) {
-      return expression->kind == ExpressionKind::kColumn;
-    };
     std::vector<KeyColumn> columns;
     if (const auto* aggregate = node->GetIf<Aggregate>()) {
       for (const ExpressionPtr& group : aggregate->groups) {
-        if (is_column(group)) columns.push_back({group->column});
+        if (IsColumn(group)) columns.push_back({group->column});
       }
-    } else if (node->GetIf<Join>() != nullptr) {
-      for (const JoinEquality& equality : FindJoinEqualities(node)) {
-        if (std::ranges::all_of(equality.sides, is_column))
-          columns.push_back({equality.sides[0]->column, equality.sides[1]->column});
+    } else if (const auto* join = node->GetIf<Join>()) {
+      const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, node->inputs[0], node->inputs[1]);
+      for (size_t index = 0; index < keys.left.size(); ++index) {
+        if (IsColumn(keys.left[index]) && IsColumn(keys.right[index]))
+          columns.push_back({keys.left[index]->column, keys.right[index]->column});
       }
     }
     return columns;
@@ -222,8 +221,7 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
   }
   for (const IndexClass& index_class : classes) {
     uint64_t key_count = 0;
-    for (const auto& [fingerprint, count] : index_class.key_counts)
-      key_count += std::min(count, UINT64_MAX - key_count);
+    for (const auto& [fingerprint, count] : index_class.key_counts) key_count = AddBounds(key_count, count);
     for (PlannedIndex* index : index_class.indexes)
       index->partition_count = ChoosePartitionCount(key_count, partition_rows);
   }

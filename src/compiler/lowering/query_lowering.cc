@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "plan/analysis/dependency_graph.h"
 #include "plan/public_database.h"
 #include "secure/operators/aggregate.h"
 #include "secure/operators/join.h"
@@ -15,8 +16,6 @@ namespace {
 
 // A public table of at most this many rows becomes one block of constants per row.
 constexpr size_t kMaxConstantRows = 32;
-
-uint64_t AddSaturating(uint64_t left, uint64_t right) { return left + std::min(right, UINT64_MAX - left); }
 
 std::vector<ExpressionPtr> MakeColumns(const PlanPtr& plan) {
   std::vector<ExpressionPtr> columns;
@@ -36,7 +35,7 @@ SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std
     blocks = {ConcatenateBlocks(context_.GetBuilder(), table.blocks)};
   } else {
     const uint64_t row_bound =
-        std::min(analyzer.GetRowBound(result.rows), AddSaturating(max_result_rows, result.sort.offset));
+        std::min(analyzer.GetRowBound(result.rows), AddBounds(max_result_rows, result.sort.offset));
     blocks = {CompactRows(context_, table, row_bound)};
   }
   MaterializeSortKeys(result, blocks);
@@ -68,16 +67,27 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
 }
 
 SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
+  if (plan->GetIf<Filter>() != nullptr) return LowerFilter(plan);
   const SecretTable& input = Lower(plan->inputs.front());
-  if (const auto* filter = plan->GetIf<Filter>()) return FilterTable(context_, input, filter->predicate);
   if (const auto* project = plan->GetIf<Project>())
     return ProjectTable(context_, input, project->expressions, plan->columns);
   if (plan->GetIf<Join>() != nullptr) return JoinTables(context_, plan, {input, Lower(plan->inputs.back())});
   if (plan->GetIf<Aggregate>() != nullptr) return AggregateTable(context_, plan, input);
-  if (plan->GetIf<Window>() != nullptr) return EvaluateWindow(context_, plan, input);
+  if (plan->GetIf<Window>() != nullptr) return EvaluateWindow(context_, plan, input, plan);
   if (plan->GetIf<Union>() != nullptr) return LowerUnion(plan);
   Check(plan->GetIf<Sort>() != nullptr, "a scan cannot be secret");
   return LowerSort(plan);
+}
+
+SecretTable QueryLowering::LowerFilter(const PlanPtr& plan) {
+  const PlanPtr& input = plan->inputs.front();
+  const bool is_on_secret_window =
+      input->GetIf<Window>() != nullptr &&
+      context_.GetAnalyzer().GetProperties(input).placement == Placement::kSecret;
+  return FilterTable(context_,
+                     is_on_secret_window ? EvaluateWindow(context_, input, Lower(input->inputs.front()), plan)
+                                         : Lower(input),
+                     plan->GetIf<Filter>()->predicate);
 }
 
 SecretTable QueryLowering::LowerPublic(const PlanPtr& plan) {
@@ -119,7 +129,7 @@ SecretTable QueryLowering::LowerSort(const PlanPtr& plan) {
 
 Block QueryLowering::ApplySort(const std::vector<Block>& blocks, const Sort& sort) {
   const std::optional<uint64_t> end =
-      sort.limit ? std::optional(AddSaturating(*sort.limit, sort.offset)) : std::nullopt;
+      sort.limit ? std::optional(AddBounds(*sort.limit, sort.offset)) : std::nullopt;
   return SkipRows(context_.GetBuilder(), SortRows(context_, blocks, sort.keys, end), sort.offset);
 }
 

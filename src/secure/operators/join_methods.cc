@@ -4,7 +4,6 @@
 #include <format>
 
 #include "plan/expression_traits.h"
-#include "secure/operators/join_condition.h"
 #include "secure/operators/reducers.h"
 #include "secure/operators/row_operators.h"
 #include "secure/vectors.h"
@@ -52,9 +51,11 @@ JoinMethod::JoinMethod(SecureContext& context, PlanPtr node, const std::array<Se
       build_plan_(node_->inputs[1 - probe_side]),
       probe_(inputs[probe_side]),
       build_(inputs[1 - probe_side]) {
-  for (const JoinEquality& equality : FindJoinEqualities(node_)) {
-    equalities_.push_back({equality.conjunct, equality.sides[probe_side], equality.sides[1 - probe_side],
-                           equality.matches_nulls});
+  const EquiJoinKeys keys =
+      GetEquiJoinKeys(node_->GetIf<Join>()->condition, node_->inputs[probe_side], build_plan_);
+  for (size_t index = 0; index < keys.conjuncts.size(); ++index) {
+    const ExpressionPtr& conjunct = keys.conjuncts[index];
+    equalities_.push_back({conjunct, keys.left[index], keys.right[index], conjunct->function != "="});
   }
   if (const std::optional<std::vector<KeyPair>> key = FindIndexKey()) {
     kind_ = Kind::kKeyIndex;

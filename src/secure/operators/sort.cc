@@ -20,6 +20,8 @@ Block SortPartitions(SecureContext& context, const Block& block, const std::vect
   return SelectRows(builder, PermuteRows(builder, block, permutation), {.count = row_count});
 }
 
+}  // namespace
+
 Block CompactPartitions(SecureContext& context, const Block& block, size_t capacity) {
   if (block.shape.row_count <= capacity) return block;
   ProgramBuilder& builder = context.GetBuilder();
@@ -29,8 +31,6 @@ Block CompactPartitions(SecureContext& context, const Block& block, size_t capac
   context.AddError({ErrorClass::kTooManyRows, first_dropped.shape, first_dropped.is_valid});
   return SelectRows(builder, compacted, {.count = capacity});
 }
-
-}  // namespace
 
 ValueId BuildSortKey(SecureContext& context, const Block& block, const std::vector<SortKey>& keys) {
   const RowOperations rows = context.GetRows(block.shape);

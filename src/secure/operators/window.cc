@@ -1,15 +1,22 @@
 #include "secure/operators/window.h"
 
 #include <algorithm>
+#include <array>
 #include <format>
 
 #include "common/error.h"
+#include "plan/analysis/dependency_graph.h"
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
 #include "secure/operators/measure.h"
 #include "secure/operators/sort.h"
 #include "secure/operators/window_frames.h"
 
 namespace tercet {
 namespace {
+
+constexpr std::array<std::string_view, 5> kFramelessFunctions = {"lag", "lead", "ntile", "percent_rank",
+                                                                 "cume_dist"};
 
 // The value of the constant integer argument `index`.
 int64_t GetConstantArgument(const AggregateCall& call, size_t index, int64_t default_value) {
@@ -115,20 +122,14 @@ class WindowEvaluator {
   const WindowFrames& frames_;
 };
 
-}  // namespace
+struct SortedWindow {
+  Block rows;
+  WindowFrames frames;
+};
 
-SecretTable EvaluateWindow(SecureContext& context, const PlanPtr& node, const SecretTable& input) {
+// Sorts each partition of `block` by the SQL partition and the order of `window`, with invalid rows last.
+SortedWindow SortWindow(SecureContext& context, const Block& block, const Window& window) {
   ProgramBuilder& builder = context.GetBuilder();
-  const Window& window = *node->GetIf<Window>();
-  ColumnSet plain_partitions;
-  for (const ExpressionPtr& partition : window.partitions) {
-    if (partition->kind == ExpressionKind::kColumn) plain_partitions.insert(partition->column);
-  }
-  Block block = ConcatenateBlocks(builder, input.blocks);
-  if (!input.IsKeyedWithin(plain_partitions)) block = CollectRows(builder, block);
-  context.AddStep(
-      std::format("secret: window over {} rows by an oblivious sort", block.shape.GetTotalRowCount()));
-
   Block partition_values{.shape = block.shape};
   std::vector<ColumnId> partition_columns;
   for (const ExpressionPtr& partition : window.partitions) {
@@ -144,17 +145,76 @@ SecretTable EvaluateWindow(SecureContext& context, const PlanPtr& node, const Se
   const ValueId sorted_partition_key = builder.AddPermute(permutation, partition_key);
   const ValueId sorted_peer_key =
       rows.ConcatenateBits({builder.AddPermute(permutation, order_key), sorted_partition_key});
-  const WindowFrames frames(context, Grouping::FindRuns(builder, sorted_partition_key),
-                            Grouping::FindRuns(builder, sorted_peer_key));
+  return {PermuteRows(builder, block, permutation),
+          {context, Grouping::FindRuns(builder, sorted_partition_key),
+           Grouping::FindRuns(builder, sorted_peer_key)}};
+}
 
-  const Block sorted = PermuteRows(builder, block, permutation);
-  const WindowEvaluator evaluator(context, sorted, frames);
-  Block result = sorted;
+// The number of first rows per SQL partition that suffice to compute the rows that `consumer` keeps.
+std::optional<uint64_t> FindRowLimit(PlanAnalyzer& analyzer, const PlanPtr& node, const PlanPtr& consumer) {
+  const Window& window = *node->GetIf<Window>();
+  const bool has_peers = !analyzer.IsUnique(
+      node->inputs.front(), GetPlainColumns(GetExpressions(Window{window.partitions, window.order})));
+  std::optional<uint64_t> row_limit;
+  size_t position = node->columns.size() - window.calls.size();
+  for (const auto& [call, frame] : window.calls) {
+    const BigInt& maximum =
+        analyzer.GetProperties(consumer).columns.at(node->columns[position++].id).bounds.range.maximum;
+    const bool is_rank =
+        call.function == "rank" || call.function == "dense_rank" || call.function == "rank_dense";
+    if (call.function == "row_number" || (is_rank && !has_peers)) {
+      if (maximum >= 0 && maximum < row_limit.value_or(UINT64_MAX)) row_limit = maximum.get_ui();
+    } else if (!is_rank) {
+      const bool has_frame = std::ranges::count(kFramelessFunctions, call.function) == 0;
+      if (!has_frame || frame.end.value_or(1) > 0 || (frame.is_range && has_peers)) return std::nullopt;
+    }
+  }
+  return row_limit;
+}
+
+// Keeps the first `row_limit` rows per SQL partition in each partition of `block`, if that shrinks it.
+Block KeepFirstRows(SecureContext& context, const PlanPtr& node, const Block& block, uint64_t row_limit) {
+  const Window& window = *node->GetIf<Window>();
+  if (block.shape.partition_count == 1 || !std::ranges::all_of(window.partitions, IsColumn)) return block;
+  const uint64_t capacity =
+      MultiplyBounds(std::max<uint64_t>(row_limit, 1),
+                     context.GetAnalyzer().GetDistinctBound(node, GetPlainColumns(window.partitions)));
+  if (capacity == 0 || capacity > block.shape.row_count / 2) return block;
+  context.AddStep(
+      std::format("secret: keep at most {} of {} rows in each partition", capacity, block.shape.row_count));
+  auto [sorted, frames] = SortWindow(context, block, window);
+  const RowOperations rows = context.GetRows(block.shape);
+  const SecretValue row_number =
+      MakeArithmeticValue(frames.CountRows(kUpToCurrentRow), kBigintType, {1, block.shape.row_count});
+  sorted.is_valid = Conjoin(
+      sorted.is_valid,
+      rows.TestTrue(rows.Compare("<=", row_number, MakeConstantValue(BigInt(row_limit), kBigintType))));
+  return CompactPartitions(context, sorted, capacity);
+}
+
+}  // namespace
+
+SecretTable EvaluateWindow(SecureContext& context, const PlanPtr& node, const SecretTable& input,
+                           const PlanPtr& consumer) {
+  ProgramBuilder& builder = context.GetBuilder();
+  PlanAnalyzer& analyzer = context.GetAnalyzer();
+  const Window& window = *node->GetIf<Window>();
+  Block block = ConcatenateBlocks(builder, input.blocks);
+  if (!input.IsKeyedWithin(GetPlainColumns(window.partitions))) {
+    if (const std::optional<uint64_t> row_limit = FindRowLimit(analyzer, node, consumer))
+      block = KeepFirstRows(context, node, block, *row_limit);
+    block = CollectRows(builder, block);
+  }
+  context.AddStep(
+      std::format("secret: window over {} rows by an oblivious sort", block.shape.GetTotalRowCount()));
+  const SortedWindow sorted = SortWindow(context, block, window);
+  const WindowEvaluator evaluator(context, sorted.rows, sorted.frames);
+  Block result = sorted.rows;
   const size_t first_call = node->columns.size() - window.calls.size();
   for (size_t index = 0; index < window.calls.size(); ++index) {
     const PlanColumn& column = node->columns[first_call + index];
-    result.columns[column.id] = evaluator.Evaluate(
-        window.calls[index], column, context.GetAnalyzer().GetProperties(node).columns.at(column.id).bounds);
+    result.columns[column.id] = evaluator.Evaluate(window.calls[index], column,
+                                                   analyzer.GetProperties(node).columns.at(column.id).bounds);
   }
   return {.blocks = {result}};
 }
