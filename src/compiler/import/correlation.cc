@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/import/set_operations.h"
+#include "plan/expression_traits.h"
 
 namespace tercet::importer {
 namespace {
@@ -34,22 +35,17 @@ bool ReadsOuter(const Operator& op, const PlanPtr& inner) {
   });
 }
 
-bool IsCall(const ExpressionPtr& expression, std::string_view function) {
-  return expression->kind == ExpressionKind::kFunction && expression->function == function;
-}
-
 // True for `row_number <= 1`, which is how DuckDB flattens LIMIT 1.
 bool SelectsOneRowNumber(const ExpressionPtr& predicate, const ColumnSet& row_numbers) {
-  return (IsCall(predicate, "<=") || IsCall(predicate, "=")) &&
-         predicate->arguments[0]->kind == ExpressionKind::kColumn &&
-         row_numbers.contains(predicate->arguments[0]->column) &&
-         predicate->arguments[1]->value == SqlValue(BigInt(1));
+  return IsCallOf(predicate, {"<=", "="}) && IsColumn(predicate->arguments[0]) &&
+         row_numbers.contains(predicate->arguments[0]->column) && IsConstant(predicate->arguments[1], 1);
 }
 
 void AddPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate) {
   std::vector<ExpressionPtr> uncorrelated;
   for (const ExpressionPtr& conjunct : SplitConjunction(Substitute(predicate, subquery.computed))) {
-    if (IsCall(conjunct, "is_not_distinct_from") && AreEqual(conjunct->arguments[0], conjunct->arguments[1]))
+    if (IsCallOf(conjunct, {"is_not_distinct_from"}) &&
+        AreEqual(conjunct->arguments[0], conjunct->arguments[1]))
       continue;
     if (SelectsOneRowNumber(conjunct, subquery.row_numbers)) subquery.has_at_most_one_row = true;
     const bool is_correlated = subquery.plan == nullptr || GetColumnUse(conjunct, subquery.plan).reads_outer;
@@ -73,7 +69,7 @@ std::optional<KeyPredicates> SplitKeyPredicates(const PulledSubquery& subquery) 
       result.outer_predicates.push_back(predicate);
       continue;
     }
-    if (!IsCall(predicate, "=") && !IsCall(predicate, "is_not_distinct_from")) return std::nullopt;
+    if (!IsCallOf(predicate, {"=", "is_not_distinct_from"})) return std::nullopt;
     std::vector<ExpressionPtr> sides = predicate->arguments;
     if (GetColumnUse(sides[0], subquery.plan).reads_inner) std::swap(sides[0], sides[1]);
     if (GetColumnUse(sides[0], subquery.plan).reads_inner ||
@@ -137,8 +133,7 @@ class PredicatePuller {
     Project inner{MakeColumns(columns)};
     for (size_t index = 0; index < project.expressions.size(); ++index) {
       const ExpressionPtr& expression = project.expressions[index];
-      if (input.plan == nullptr || expression->kind == ExpressionKind::kColumn ||
-          GetColumnUse(expression, input.plan).reads_outer) {
+      if (input.plan == nullptr || IsColumn(expression) || GetColumnUse(expression, input.plan).reads_outer) {
         input.computed[node.columns[index].id] = expression;
       } else {
         inner.expressions.push_back(expression);
@@ -222,7 +217,7 @@ class PredicatePuller {
                    node.columns.end());
     ColumnSet readable = GetColumns(left->plan);
     readable.merge(GetColumns(right->plan));
-    if (!std::ranges::includes(readable, GetColumns(condition))) return std::nullopt;
+    if (!ReadsOnly(condition, readable)) return std::nullopt;
     left->plan = MakeNode(Join{join.type, condition}, {left->plan, right->plan}, std::move(columns));
     if (join.type == JoinType::kLeft && !right->has_at_most_one_row) {
       left->has_at_most_one_row = false;
@@ -303,7 +298,7 @@ JoinResult BuildLeftJoin(PlanBuilder& builder, const Decorrelation& decorrelatio
   }
   if (SplitConjunction(is_matched).empty()) return result;
   for (auto& [column, value] : result.computed) {
-    if (value->kind == ExpressionKind::kColumn && GetColumnUse(value, subquery.plan).reads_inner) continue;
+    if (IsColumn(value) && GetColumnUse(value, subquery.plan).reads_inner) continue;
     value = MakeCase({is_matched, value, MakeConstant({}, value->type)});
   }
   return result;

@@ -4,11 +4,10 @@
 #include <map>
 
 #include "compiler/import/function_allow_list.h"
+#include "plan/expression_traits.h"
 
 namespace tercet::importer {
 namespace {
-
-bool IsConstant(const ExpressionPtr& expression) { return expression->kind == ExpressionKind::kConstant; }
 
 bool IsNumber(const SqlType& type) {
   return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;

@@ -13,7 +13,7 @@ namespace {
 // Names are separated by spaces. "name=alias=alias" gives a function's other names.
 constexpr std::string_view kScalarFunctions =
     // Numbers
-    "+=add -=subtract *=multiply / //=divide % & | ~ << >> xor bit_count abs=@ sign round trunc floor "
+    "+=add -=subtract *=multiply / //=divide %=mod & | ~ << >> xor bit_count abs=@ sign round trunc floor "
     "ceil=ceiling "
     "even greatest least gcd=greatest_common_divisor lcm=least_common_multiple pow=power=**=^ sqrt cbrt exp "
     "ln log "
@@ -38,7 +38,9 @@ constexpr std::string_view kScalarFunctions =
     "make_time "
     "make_timestamp time_bucket strftime strptime try_strptime to_years to_quarters to_months to_weeks "
     "to_days "
-    "to_hours to_minutes to_seconds to_milliseconds to_microseconds to_decades to_centuries";
+    "to_hours to_minutes to_seconds to_milliseconds to_microseconds to_decades to_centuries "
+    // The binder applies this one to compared intervals
+    "normalized_interval";
 
 constexpr std::string_view kAggregateFunctions =
     "count_star count count_if=countif sum avg=mean min max any_value bool_and bool_or bit_and bit_or "

@@ -4,6 +4,8 @@
 #include <set>
 #include <span>
 
+#include "compiler/passes/aggregate_algebra.h"
+
 namespace tercet::importer {
 namespace {
 
@@ -14,11 +16,6 @@ bool IsDecomposable(const TypedCall& typed) {
                                                    "max",   "bool_and",   "bool_or"};
   const bool is_numeric_average = typed.call.function == "avg" && typed.type == kDoubleType;
   return !typed.call.is_distinct && (is_numeric_average || kFunctions.contains(typed.call.function));
-}
-
-SqlType GetSumType(const SqlType& type) {
-  if (type.kind == TypeKind::kDecimal) return MakeDecimalType(38, type.scale);
-  return type.kind == TypeKind::kDouble ? kDoubleType : kHugeintType;
 }
 
 // One partial call for each call, and two for avg: its sum, then its count.

@@ -81,19 +81,11 @@ Relation BuildMarkJoin(PlanBuilder& builder, const Subquery& subquery, std::opti
   if (required != true && !subquery.comparisons.empty()) {
     // Without a match, the result is NULL if any comparison was. Testing the two sides for NULL separately
     // keeps every join an equi-join.
-    std::vector<ExpressionPtr> unknown;
-    if (const ExpressionPtr inner_is_null = MakeNullTest(subquery, 1);
-        !AreEqual(inner_is_null, MakeBoolean(false))) {
-      unknown.push_back(add_exists(inner_is_null, required));
-    }
-    if (const ExpressionPtr outer_is_null = MakeNullTest(subquery, 0);
-        !AreEqual(outer_is_null, MakeBoolean(false))) {
-      unknown.push_back(MakeConjunction({outer_is_null, add_exists(MakeBoolean(true), std::nullopt)}));
-    }
-    if (!unknown.empty()) {
-      mark = MakeDisjunction(
-          {mark, MakeConjunction({MakeDisjunction(unknown), MakeConstant({}, kBooleanType)})});
-    }
+    const ExpressionPtr inner_has_null = add_exists(MakeNullTest(subquery, 1), required);
+    const ExpressionPtr has_rows = add_exists(MakeBoolean(true), std::nullopt);
+    const ExpressionPtr is_unknown =
+        MakeDisjunction({inner_has_null, MakeConjunction({MakeNullTest(subquery, 0), has_rows})});
+    mark = MakeDisjunction({mark, MakeConjunction({is_unknown, MakeConstant({}, kBooleanType)})});
   }
   result.columns.push_back(mark);
   return result;

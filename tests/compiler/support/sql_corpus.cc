@@ -1,6 +1,7 @@
 #include "tests/compiler/support/sql_corpus.h"
 
 #include <algorithm>
+#include <mutex>
 #include <set>
 #include <sstream>
 
@@ -92,6 +93,13 @@ SqlDataSet LoadDataSet(const std::string& name) {
 
 }  // namespace
 
+std::vector<std::string> ListSqlDataSets() {
+  std::vector<std::string> names = GetSystemFileSystem().ListDirectory(kCorpusDirectory);
+  std::erase_if(
+      names, [](const std::string& name) { return !std::filesystem::is_directory(kCorpusDirectory / name); });
+  return names;
+}
+
 std::vector<SqlTestCase> ListSqlTests(const std::string& data_set) {
   const bool is_nightly = data_set == "nightly";
   const std::filesystem::path directory =
@@ -115,15 +123,15 @@ std::vector<SqlTestCase> ListSqlTests(const std::string& data_set) {
 
 std::vector<SqlTestCase> ListSqlTests() {
   std::vector<SqlTestCase> tests;
-  for (const std::string& name : GetSystemFileSystem().ListDirectory(kCorpusDirectory)) {
-    if (std::filesystem::is_directory(kCorpusDirectory / name))
-      std::ranges::move(ListSqlTests(name), std::back_inserter(tests));
-  }
+  for (const std::string& name : ListSqlDataSets())
+    std::ranges::move(ListSqlTests(name), std::back_inserter(tests));
   return tests;
 }
 
 const SqlDataSet& GetSqlDataSet(std::string_view name) {
   static std::map<std::string, SqlDataSet> data_sets;
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   const std::string key(name);
   if (!data_sets.contains(key)) data_sets.emplace(key, LoadDataSet(key));
   return data_sets.at(key);

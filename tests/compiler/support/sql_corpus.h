@@ -33,10 +33,11 @@ struct SqlDataSet {
   DuckDbDatabase reference;                                    // each table is the union of its parts
 };
 
+std::vector<std::string> ListSqlDataSets();
 // The queries of one data set, or of all. Those of "nightly" are the 30 reports of examples/nightly.
 std::vector<SqlTestCase> ListSqlTests(const std::string& data_set);
 std::vector<SqlTestCase> ListSqlTests();
-// Loads the data set on first use. Not thread-safe.
+// Loads the data set on first use. Thread-safe.
 const SqlDataSet& GetSqlDataSet(std::string_view name);
 
 // The manifest that an owner of `part` would publish.

@@ -70,7 +70,11 @@ SELECT median(days), median(cost), quantile_cont(days, 0.3), median(diagnosis) F
 -- query: variance
 SELECT var_pop(days), var_samp(cost), stddev(days), stddev_pop(cost) FROM visits;
 
+-- query: arg_max_per_owner
+SELECT site, arg_max(patient_id, cost), arg_min(diagnosis, admitted) FROM visits GROUP BY 1;
+
 -- query: arg_max
+-- expect plan refusal: arg_max is not supported on the rows of several owners
 SELECT arg_max(patient_id, cost), arg_min(diagnosis, admitted) FROM visits;
 
 -- query: rollup

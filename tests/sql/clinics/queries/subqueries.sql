@@ -152,12 +152,12 @@ SELECT sum((SELECT v.days + 1 WHERE v.is_urgent)) FROM visits v;
 SELECT patient_id FROM visits v GROUP BY 1 HAVING count(*) > (SELECT count(*) FROM prescriptions r WHERE r.patient_id = v.patient_id);
 
 -- query: correlated_twice
-SELECT patient_id, (SELECT max(days) FROM visits v WHERE v.patient_id > p.patient_id),
+SELECT patient_id, (SELECT max(days) FROM visits v WHERE v.patient_id = p.patient_id),
   (SELECT min(dose) FROM prescriptions r WHERE r.patient_id <> p.parent_id) FROM patients p;
 
 -- query: correlated_cte
 SELECT patient_id, (WITH own AS (SELECT days FROM visits v WHERE v.patient_id = p.patient_id)
-  SELECT count(*) FROM own a, own b WHERE a.days < b.days) FROM patients p;
+  SELECT sum(x) FROM (SELECT max(days) x FROM own UNION ALL SELECT count(*) FROM own)) FROM patients p;
 
 -- query: lateral_top_two
 SELECT p.patient_id, x.days FROM patients p,

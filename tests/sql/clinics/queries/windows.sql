@@ -43,6 +43,7 @@ SELECT site, visit_id, first_value(diagnosis) OVER w, last_value(cost) OVER w FR
 WINDOW w AS (PARTITION BY patient_id ORDER BY site, visit_id);
 
 -- query: nth_value
+-- expect plan refusal: nth_value is not supported on the rows of several owners
 SELECT site, visit_id, nth_value(days, 2) OVER (PARTITION BY patient_id ORDER BY site, visit_id) FROM visits;
 
 -- query: filter

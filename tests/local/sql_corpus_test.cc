@@ -1,0 +1,117 @@
+// Runs the queries of tests/sql/ from SQL text to decoded answer, under three-party secret sharing, and
+// compares them with plain DuckDB. Optional declarations and partition sizes must not change any answer.
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "compiler/compiler.h"
+#include "plan/answer.h"
+#include "tests/compiler/support/reference_comparison.h"
+#include "tests/local/support/batch_inputs.h"
+
+namespace tercet {
+namespace {
+
+struct Configuration {
+  std::string name;
+  bool has_annotations = true;
+  bool has_declarations = true;  // domains, ranges and keys
+  uint64_t partition_rows = CompileOptions().partition_rows;
+  std::set<std::string> skipped_tests;
+};
+
+void PrintTo(const Configuration& configuration, std::ostream* stream) { *stream << configuration.name; }
+
+const std::vector<Configuration> kConfigurations = {
+    {.name = "hybrid"},
+    {.name = "hybrid_partitioned", .partition_rows = 256},
+    {.name = "strict_partitioned", .has_annotations = false, .partition_rows = 256},
+    {.name = "undeclared",
+     .has_annotations = false,
+     .has_declarations = false,
+     // Without domains, grouping by columns of both sides of a many-to-many join compares all pairs of rows.
+     .skipped_tests = {"joins_many_to_many_sums", "joins_many_to_many_residual", "q20_cross_default_pairs"}}};
+
+Federation ConfigureFederation(Federation federation, const Configuration& configuration) {
+  for (auto& [name, table] : federation.tables) {
+    if (!configuration.has_declarations) table.keys.clear();
+    for (ColumnDefinition& column : table.columns) {
+      if (!configuration.has_annotations) column.visible_to.clear();
+      if (!configuration.has_declarations) column = {column.name, column.type, column.is_nullable};
+    }
+  }
+  return federation;
+}
+
+void AddSnapshots(const SqlDataSet& data_set, TestFederation& federation) {
+  for (const auto& [table, rows] : data_set.catalog.public_rows) federation.AddRows(table, "", rows);
+  for (const auto& [table, parts] : data_set.parts) {
+    for (const auto& [owner, part] : parts) federation.AddRows(table, owner, part.rows);
+  }
+}
+
+void CheckOutcome(const SqlTestCase& test, const QueryPlan& query, const std::vector<ClearColumn>& outputs) {
+  if (const auto& refusal =
+          test.expected_import_refusal ? test.expected_import_refusal : test.expected_plan_refusal) {
+    EXPECT_THAT(query.refusal, ::testing::Optional(::testing::HasSubstr(*refusal))) << test.name;
+    return;
+  }
+  ASSERT_FALSE(query.refusal) << test.name << ": " << *query.refusal << "\n" << test.sql;
+  const Answer answer = DecodeAnswer(query.columns, outputs.at(query.output));
+  EXPECT_TRUE(CompareWithReference(test, answer.error ? std::nullopt : std::optional(answer.rows)))
+      << answer.error.value_or("");
+}
+
+// `tests` belong to one data set.
+void CheckBatch(const std::vector<SqlTestCase>& tests, const Configuration& configuration) {
+  SCOPED_TRACE("configuration " + configuration.name);
+  const SqlDataSet& data_set = GetSqlDataSet(tests.front().data_set);
+  TestFederation federation(ConfigureFederation(data_set.catalog.federation, configuration));
+  AddSnapshots(data_set, federation);
+  std::vector<QueryText> queries;
+  queries.reserve(tests.size());
+  for (const SqlTestCase& test : tests) queries.push_back({test.name, test.sql});
+  const BatchPlan plan = CompileBatch(federation.GetCatalog(), queries,
+                                      {.recipient = federation.GetCatalog().federation.recipients.front(),
+                                       .hash_seed = 7,
+                                       .partition_rows = configuration.partition_rows});
+  const HarnessResult result = RunProgram(plan.program, BatchInputs(federation, plan).GetProvider());
+  for (size_t index = 0; index < tests.size(); ++index)
+    CheckOutcome(tests[index], plan.queries.at(index), result.outputs);
+}
+
+// The queries of a batch share scans and indexes, but a refusal or an error affects only its own query.
+class SqlBatchTest : public ::testing::TestWithParam<std::string> {};
+
+TEST_P(SqlBatchTest, MatchesDuckDbInEveryConfiguration) {
+  std::vector<std::future<void>> runs;
+  for (const Configuration& configuration : kConfigurations) {
+    std::vector<SqlTestCase> tests = ListSqlTests(GetParam());
+    std::erase_if(tests,
+                  [&](const SqlTestCase& test) { return configuration.skipped_tests.contains(test.name); });
+    runs.push_back(std::async(std::launch::async, CheckBatch, std::move(tests), configuration));
+  }
+  for (std::future<void>& run : runs) run.get();
+}
+
+INSTANTIATE_TEST_SUITE_P(Corpus, SqlBatchTest, ::testing::ValuesIn(ListSqlDataSets()),
+                         [](const auto& parameter) { return parameter.param; });
+
+// Each query as a batch of its own. Disabled because it takes minutes; use it to isolate a failure of
+// SqlBatchTest.
+class SqlQueryTest : public ::testing::TestWithParam<std::tuple<SqlTestCase, Configuration>> {};
+
+TEST_P(SqlQueryTest, DISABLED_MatchesDuckDb) {
+  CheckBatch({std::get<0>(GetParam())}, std::get<1>(GetParam()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Corpus, SqlQueryTest,
+                         ::testing::Combine(::testing::ValuesIn(ListSqlTests()),
+                                            ::testing::ValuesIn(kConfigurations)),
+                         [](const auto& parameter) {
+                           const SqlTestCase& test = std::get<0>(parameter.param);
+                           return test.data_set + "_" + test.name + "_" + std::get<1>(parameter.param).name;
+                         });
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,62 @@
+// The operators are covered by tests/compiler/import/corpus_test.cc.
+#include "plan/sql_printer.h"
+
+#include <gmock/gmock.h>
+
+#include "common/duckdb.h"
+#include "plan/plan_formatter.h"
+
+namespace tercet {
+namespace {
+
+using ::testing::ElementsAre;
+
+class SqlPrinterTest : public ::testing::Test {
+ protected:
+  DuckDbConnection connection_{DuckDbDatabase()};
+  const PlanColumn amount_{1, kBigintType};
+  const PlanPtr scan_ = MakeNode(Scan{"odd \"name\"", {1}}, {}, {amount_});
+  const PlanPtr filter_ =
+      MakeFilter(scan_, MakePredicate(">", {MakeColumn(amount_), MakeConstant(BigInt(5), kBigintType)}));
+  const PlanPtr doubled_ = MakeNode(Union{}, {filter_, filter_}, {{2, kBigintType}});
+};
+
+TEST_F(SqlPrinterTest, QuotesTableNamesAndKeepsStringsAsText) {
+  connection_.Execute(R"(CREATE TABLE "odd ""name""" AS SELECT 'x', 7::BIGINT)");
+  const std::string text = "'); SELECT 1; --";
+  const PlanPtr plan = MakeNode(Project{{MakeConstant(text, kVarcharType), MakeColumn(amount_)}}, {scan_},
+                                {{3, kVarcharType}, amount_});
+  const RowSet result = connection_.QueryRows(PrintPlan(plan));
+  EXPECT_THAT(result.column_names, ElementsAre("c3", "c1"));
+  EXPECT_THAT(result.rows, ElementsAre(SqlRow{text, BigInt(7)}));
+}
+
+TEST_F(SqlPrinterTest, PrintsASharedNodeOnce) {
+  size_t scan_count = 0;
+  const std::string sql = PrintPlan(doubled_, {.get_table_source = [&scan_count](const std::string&) {
+                                      ++scan_count;
+                                      return "(VALUES ('x', 5), ('y', 6))";
+                                    }});
+  EXPECT_EQ(scan_count, 1);
+  EXPECT_THAT(connection_.QueryRows(sql).rows, ElementsAre(SqlRow{BigInt(6)}, SqlRow{BigInt(6)}));
+}
+
+TEST_F(SqlPrinterTest, ReplacesASubplanAndCastsItsColumns) {
+  const RowSet result = connection_.QueryRows(PrintPlan(
+      doubled_, {.get_replacement = [this](const PlanPtr& node) {
+        return node == filter_ ? std::optional<std::string>("(SELECT 3::TINYINT AS other)") : std::nullopt;
+      }}));
+  EXPECT_THAT(result.column_types, ElementsAre(kBigintType));
+  EXPECT_THAT(result.rows, ElementsAre(SqlRow{BigInt(3)}, SqlRow{BigInt(3)}));
+}
+
+TEST_F(SqlPrinterTest, FormatsASharedNodeOnce) {
+  EXPECT_EQ(FormatPlan(doubled_, {{amount_.id, "amount"}}),
+            "Union -> #2\n"
+            "  Filter amount > 5\n"
+            "    Scan odd \"name\" -> amount\n"
+            "  Filter amount > 5 (as above)\n");
+}
+
+}  // namespace
+}  // namespace tercet
