@@ -56,7 +56,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentCopy, segment_id, source)
 
 struct SegmentList {
   std::string snapshot_id;
-  std::string text;  // of SerializeSnapshot
+  std::string text;  // opaque to the worker
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentList, snapshot_id, text)
 

@@ -26,19 +26,21 @@ void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
   }
 }
 
-// The IDs of the snapshots of `owner` that the batch reads, by table.
-std::map<std::string, std::string> ListOwnSnapshots(const LogState& state, const BatchRecord& batch,
-                                                    const std::string& owner) {
-  std::map<std::string, std::string> snapshot_ids;
-  for (const size_t query : ListPlannedQueries(batch)) {
-    for (const std::string& table : batch.queries[query].tables) {
-      const std::map<std::string, uint64_t>& parts = batch.versions.at(table);
-      if (!parts.contains(owner)) continue;
-      const SnapshotRecord& snapshot = *state.GetSnapshots().at(parts.at(owner)).record;
-      if (!snapshot.public_rows) snapshot_ids[table] = snapshot.snapshot_id;
+// The IDs of the private snapshots of this organization that `queries` read, by table.
+std::map<std::string, std::string> ListOwnSnapshots(const CoordinatorContext& context, const BatchRecord& batch,
+                                                    const std::vector<size_t>& queries) {
+  return context.log.ReadState([&](const LogState& state) {
+    std::map<std::string, std::string> snapshot_ids;
+    for (const size_t query : queries) {
+      for (const std::string& table : batch.queries[query].tables) {
+        const std::map<std::string, uint64_t>& parts = batch.versions.at(table);
+        if (!parts.contains(context.organization)) continue;
+        const SnapshotRecord& snapshot = *state.GetSnapshots().at(parts.at(context.organization)).record;
+        if (!snapshot.public_rows) snapshot_ids[table] = snapshot.snapshot_id;
+      }
     }
-  }
-  return snapshot_ids;
+    return snapshot_ids;
+  });
 }
 
 }  // namespace
@@ -109,6 +111,23 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
     if (batch.outcomes[planned_queries[index]].kind == QueryOutcome::Kind::kPending) continue;
     context_.runtime.FinishQuery(record.batch_id, index);
   }
+  FailQueriesOfLostSnapshots(batch);
+}
+
+void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
+  const std::set<std::string> lost_ids = replicas_.GetHealth().lost_snapshot_ids;
+  if (lost_ids.empty()) return;
+  std::map<std::string, std::vector<size_t>> queries_by_table;
+  for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kPending)) {
+    for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, *batch.record, {query})) {
+      if (lost_ids.contains(snapshot_id)) queries_by_table[table].push_back(query);
+    }
+  }
+  for (const auto& [table, queries] : queries_by_table) {
+    const std::string failure = std::format("snapshot {} of table {} has lost all replicas of a segment; add it again",
+                                            batch.record->versions.at(table).at(context_.organization), table);
+    context_.log.CommitRecord(TerminationRecord{batch.record->batch_id, queries, failure}, kLogTimeout);
+  }
 }
 
 void BatchExecutor::StartBatch(const BatchRecord& batch) {
@@ -117,10 +136,9 @@ void BatchExecutor::StartBatch(const BatchRecord& batch) {
   VerifyPlan(batch, *plan);
   BatchSpec spec{batch.batch_id, MakeCatalog(context_.federation, input.catalog), input.queries,
                  input.options};
-  const auto snapshot_ids = context_.log.ReadState(
-      [&](const LogState& state) { return ListOwnSnapshots(state, batch, context_.organization); });
-  for (const auto& [table, snapshot_id] : snapshot_ids)
+  for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, batch, ListPlannedQueries(batch))) {
     spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
+  }
   // The lock delays the runtime's first callback until the batch is registered.
   const std::scoped_lock lock(mutex_);
   context_.runtime.StartBatch(std::move(spec), plan);

@@ -35,6 +35,7 @@ class BatchExecutor {
   };
 
   void UpdateBatch(const LoggedBatch& batch);
+  void FailQueriesOfLostSnapshots(const LoggedBatch& batch);
   // Throws UserError if this organization must not run the batch.
   void StartBatch(const BatchRecord& batch);
   std::optional<RunningBatch> FindRunningBatch(const std::string& batch_id) const;

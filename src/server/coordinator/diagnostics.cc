@@ -106,7 +106,7 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context,
     diagnoses[first_index + node] = DiagnoseNode(context, nodes[node].first, nodes[node].second);
   });
 
-  if (const std::optional<size_t> replica_count = replicas.GetMinReplicaCount()) {
+  if (const std::optional<size_t> replica_count = replicas.GetHealth().min_replica_count) {
     const size_t expected_count = std::clamp<size_t>(workers.size(), 1, kReplicaCount);
     diagnoses.push_back(
         {"snapshots", *replica_count >= expected_count,

@@ -21,6 +21,18 @@ std::set<std::string> SubtractIds(const std::set<std::string>& ids,
   return difference;
 }
 
+std::string FetchList(const CoordinatorContext& context, const std::string& snapshot_id) {
+  for (const WorkerAddress& worker : context.ListLiveWorkers()) {
+    try {
+      return context.CallWorker(worker, kReadSegmentList, snapshot_id);
+    } catch (const EnvironmentError& error) {
+      spdlog::debug("event=segment_list_unavailable snapshot={} cause=\"{}\"", snapshot_id, error.what());
+    }
+  }
+  throw EnvironmentError(
+      std::format("no running worker of {} has the segment list of snapshot {}", context.organization, snapshot_id));
+}
+
 }  // namespace
 
 std::vector<size_t> PlaceSegment(size_t segment, size_t worker_count) {
@@ -42,7 +54,9 @@ void SnapshotReplicas::StoreSnapshot(const SnapshotRecord& record, const Snapsho
         std::format("waiting for {} running workers to store the replicas", required_count));
   }
   // The list comes first, so that CollectGarbage sees an undecided snapshot wherever it sees its segments.
-  const SegmentList list{record.snapshot_id, SerializeSnapshot(snapshot)};
+  nlohmann::json document = {{"snapshot", SerializeSnapshot(snapshot)}};
+  for (const WorkerAddress& worker : workers) document["workers"].push_back(worker.name);
+  const SegmentList list{record.snapshot_id, document.dump()};
   segment_lists_.WriteValue(list.snapshot_id, list.text);
   RunInParallel(workers.size(),
                 [&](size_t worker) { context_.CallWorker(workers[worker], kStoreSegmentList, list); });
@@ -58,45 +72,63 @@ void SnapshotReplicas::StoreSnapshot(const SnapshotRecord& record, const Snapsho
   context_.log.CommitRecord(record, kSnapshotCommitTimeout);
 }
 
-Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
-  if (const auto text = segment_lists_.ReadValue(snapshot_id)) return ParseSnapshot(*text);
-  for (const WorkerAddress& worker : context_.ListLiveWorkers()) {
-    try {
-      const std::string text = context_.CallWorker(worker, kReadSegmentList, snapshot_id);
-      segment_lists_.WriteValue(snapshot_id, text);
-      return ParseSnapshot(text);
-    } catch (const EnvironmentError& error) {
-      spdlog::debug("event=segment_list_unavailable snapshot={} cause=\"{}\"", snapshot_id, error.what());
-    }
+Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) { return LoadList(snapshot_id).snapshot; }
+
+SnapshotReplicas::StoredList SnapshotReplicas::LoadList(const std::string& snapshot_id) {
+  std::optional<std::string> text = segment_lists_.ReadValue(snapshot_id);
+  if (!text) {
+    text = FetchList(context_, snapshot_id);
+    segment_lists_.WriteValue(snapshot_id, *text);
   }
-  throw EnvironmentError(std::format("no running worker of {} has the segment list of snapshot {}",
-                                     context_.organization, snapshot_id));
+  const nlohmann::json document = nlohmann::json::parse(*text);
+  return {*text, ParseSnapshot(document.at("snapshot").get<std::string>()), document.at("workers")};
 }
 
 void SnapshotReplicas::RepairReplicas() {
   // In this order, so that the inventories include everything that these snapshots stored.
-  const std::set<std::string> snapshot_ids = ListLiveSnapshotIds();
-  std::vector<WorkerInventory> inventories = CollectInventories();
-  std::set<std::string> segment_ids;
+  StorageInventory live{.snapshot_ids = ListLiveSnapshotIds()};
+  const std::vector<WorkerInventory> inventories = CollectInventories();
+  ReplicaHealth health;
   std::exception_ptr error;
-  for (const std::string& snapshot_id : snapshot_ids) {
+  for (const std::string& snapshot_id : live.snapshot_ids) {
     try {
-      const Snapshot snapshot = LoadSnapshot(snapshot_id);
-      for (const Segment& segment : snapshot.segments) segment_ids.insert(segment.id);
+      const StoredList list = LoadList(snapshot_id);
+      for (const Segment& segment : list.snapshot.segments) live.segment_ids.insert(segment.id);
+      AssessSnapshot(snapshot_id, list, inventories, health);
       for (const WorkerInventory& inventory : inventories) {
         if (inventory.items.snapshot_ids.contains(snapshot_id)) continue;
-        context_.CallWorker(inventory.worker, kStoreSegmentList, {snapshot_id, SerializeSnapshot(snapshot)});
+        context_.CallWorker(inventory.worker, kStoreSegmentList, {snapshot_id, list.text});
       }
     } catch (const EnvironmentError&) {
       error = std::current_exception();  // the other snapshots are still repaired
     }
   }
-  RestoreSegments(segment_ids, inventories);
+  {
+    const std::scoped_lock lock(health_mutex_);
+    health_ = std::move(health);
+  }
+  RestoreSegments(live.segment_ids, inventories);
   if (error) std::rethrow_exception(error);
-  CollectGarbage();
+  if (HasGarbage(live, inventories)) CollectGarbage();
 }
 
-std::optional<size_t> SnapshotReplicas::GetMinReplicaCount() const { return min_replica_count_.load(); }
+ReplicaHealth SnapshotReplicas::GetHealth() const {
+  const std::scoped_lock lock(health_mutex_);
+  return health_;
+}
+
+void SnapshotReplicas::AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
+                                      const std::vector<WorkerInventory>& inventories, ReplicaHealth& health) const {
+  std::set<std::string> absent_names = list.worker_names;
+  for (const WorkerStatus& worker : context_.runtime.ListWorkers()) absent_names.insert(worker.name);
+  for (const WorkerInventory& inventory : inventories) absent_names.erase(inventory.worker.name);
+  for (const Segment& segment : list.snapshot.segments) {
+    const size_t replica_count = std::ranges::count_if(
+        inventories, [&](const WorkerInventory& inventory) { return inventory.items.segment_ids.contains(segment.id); });
+    health.min_replica_count = std::min(health.min_replica_count.value_or(replica_count), replica_count);
+    if (replica_count == 0 && absent_names.empty()) health.lost_snapshot_ids.insert(snapshot_id);
+  }
+}
 
 std::vector<SnapshotReplicas::WorkerInventory> SnapshotReplicas::CollectInventories() const {
   std::vector<WorkerInventory> inventories;
@@ -120,16 +152,14 @@ std::set<std::string> SnapshotReplicas::ListLiveSnapshotIds() const {
 }
 
 void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids,
-                                       std::vector<WorkerInventory>& inventories) {
+                                       std::vector<WorkerInventory> inventories) const {
   std::vector<std::pair<WorkerAddress, SegmentCopy>> copies;
-  std::optional<uint32_t> min_replica_count;
   for (const std::string& segment_id : segment_ids) {
     std::vector<WorkerInventory*> holders;
     std::vector<WorkerInventory*> candidates;
     for (WorkerInventory& inventory : inventories) {
       (inventory.items.segment_ids.contains(segment_id) ? holders : candidates).push_back(&inventory);
     }
-    min_replica_count = std::min<uint32_t>(min_replica_count.value_or(kReplicaCount), holders.size());
     if (holders.empty() || holders.size() >= kReplicaCount || candidates.empty()) continue;
     WorkerInventory& target = *std::ranges::min(
         candidates, {}, [](const WorkerInventory* inventory) { return inventory->items.segment_ids.size(); });
@@ -137,7 +167,6 @@ void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids,
     copies.push_back(
         {target.worker, {segment_id, GetSegmentFile(holders.front()->worker.address, segment_id)}});
   }
-  min_replica_count_ = min_replica_count;
   RunInParallel(
       copies.size(),
       [&](size_t index) {
@@ -150,6 +179,15 @@ void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids,
         }
       },
       inventories.size() * kCopiesPerWorker);
+}
+
+bool SnapshotReplicas::HasGarbage(const StorageInventory& live, const std::vector<WorkerInventory>& inventories) const {
+  const auto is_live = [&](const std::string& snapshot_id) { return live.snapshot_ids.contains(snapshot_id); };
+  return !std::ranges::all_of(segment_lists_.ListKeys(), is_live) ||
+         std::ranges::any_of(inventories, [&](const WorkerInventory& inventory) {
+           return !std::ranges::all_of(inventory.items.snapshot_ids, is_live) ||
+                  !std::ranges::includes(live.segment_ids, inventory.items.segment_ids);
+         });
 }
 
 void SnapshotReplicas::CollectGarbage() {

@@ -2,7 +2,7 @@
 // coordinator and on every worker. Nothing records the placement: the workers' inventories are the truth.
 #pragma once
 
-#include <atomic>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <shared_mutex>
@@ -21,6 +21,12 @@ inline constexpr size_t kReplicaCount = 2;
 // every table is on the same workers, and the second replicas of one worker are spread over all others.
 std::vector<size_t> PlaceSegment(size_t segment, size_t worker_count);
 
+struct ReplicaHealth {
+  std::optional<size_t> min_replica_count;  // over all segments, on running workers; std::nullopt if none
+  // Snapshots with a segment that no worker has, although every worker that could have it is running.
+  std::set<std::string> lost_snapshot_ids;
+};
+
 // Thread-safe.
 class SnapshotReplicas {
  public:
@@ -35,25 +41,35 @@ class SnapshotReplicas {
 
   // Restores missing replicas, and removes the files of dropped and abandoned snapshots. One thread calls it.
   void RepairReplicas();
-  // The least number of replicas of any segment, as of the last repair; std::nullopt without segments.
-  std::optional<size_t> GetMinReplicaCount() const;
+  // As of the last repair.
+  ReplicaHealth GetHealth() const;
 
  private:
   struct WorkerInventory {
     WorkerAddress worker;
     StorageInventory items;
   };
+  struct StoredList {
+    std::string text;
+    Snapshot snapshot;
+    std::set<std::string> worker_names;  // of the workers that first stored the snapshot
+  };
 
+  StoredList LoadList(const std::string& snapshot_id);
   std::vector<WorkerInventory> CollectInventories() const;
   // This organization's logged private snapshots that are not dropped.
   std::set<std::string> ListLiveSnapshotIds() const;
-  void RestoreSegments(const std::set<std::string>& segment_ids, std::vector<WorkerInventory>& inventories);
+  void AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
+                      const std::vector<WorkerInventory>& inventories, ReplicaHealth& health) const;
+  void RestoreSegments(const std::set<std::string>& segment_ids, std::vector<WorkerInventory> inventories) const;
+  bool HasGarbage(const StorageInventory& live, const std::vector<WorkerInventory>& inventories) const;
   void CollectGarbage();
 
   const CoordinatorContext& context_;
   ChecksummedStore segment_lists_;
   std::shared_mutex storage_mutex_;  // shared while storing, exclusive while collecting garbage
-  std::atomic<std::optional<uint32_t>> min_replica_count_;
+  mutable std::mutex health_mutex_;
+  ReplicaHealth health_;
 };
 
 }  // namespace tercet

@@ -1,8 +1,12 @@
 #include "server/worker/snapshot_storage.h"
 
+#include <spdlog/spdlog.h>
+
+#include "common/threads.h"
+
 namespace tercet {
 
-SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory)
+SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory, std::chrono::milliseconds scrub_interval)
     : transport_(transport),
       incoming_directory_(state_directory / "incoming"),
       segments_(state_directory / "segments"),
@@ -15,6 +19,7 @@ SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::pa
   ServeMethod(transport, kReadSegmentList, [this](const std::string& id) { return ReadSegmentList(id); });
   ServeMethod(transport, kGetInventory, [this](NoBody) { return GetInventory(); });
   ServeMethod(transport, kRemoveStoredItems, [this](const StorageInventory& items) { RemoveItems(items); });
+  scrub_thread_ = std::jthread([this, scrub_interval](const std::stop_token& stop_token) { ScrubSegments(scrub_interval, stop_token); });
 }
 
 void SnapshotStorage::StoreSegment(const SegmentCopy& copy) {
@@ -43,6 +48,21 @@ StorageInventory SnapshotStorage::GetInventory() const {
 void SnapshotStorage::RemoveItems(const StorageInventory& items) {
   for (const std::string& segment_id : items.segment_ids) segments_.RemoveSegment(segment_id);
   for (const std::string& snapshot_id : items.snapshot_ids) segment_lists_.RemoveValue(snapshot_id);
+}
+
+void SnapshotStorage::ScrubSegments(std::chrono::milliseconds interval, const std::stop_token& stop_token) {
+  for (size_t turn = 0; SleepFor(interval, stop_token); ++turn) {
+    try {
+      const std::vector<std::string> segment_ids = segments_.ListSegments();
+      if (segment_ids.empty()) continue;
+      const std::string& segment_id = segment_ids[turn % segment_ids.size()];
+      if (segments_.VerifySegment(segment_id) || !segments_.HasSegment(segment_id)) continue;
+      spdlog::error("event=segment_corrupt segment={}", segment_id);
+      segments_.RemoveSegment(segment_id);
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("event=scrub_failed cause=\"{}\"", error.what());
+    }
+  }
 }
 
 }  // namespace tercet

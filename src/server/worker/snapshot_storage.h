@@ -1,7 +1,9 @@
 // A worker's replicas of segments and segment lists. The coordinator decides what it holds.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
+#include <thread>
 
 #include "local/snapshot/segment_store.h"
 #include "server/checksummed_store.h"
@@ -13,7 +15,7 @@ namespace tercet {
 class SnapshotStorage {
  public:
   // Registers its handlers.
-  SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory);
+  SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory, std::chrono::milliseconds scrub_interval);
 
   SegmentStore& GetSegmentStore() { return segments_; }
 
@@ -22,11 +24,14 @@ class SnapshotStorage {
   std::string ReadSegmentList(const std::string& snapshot_id) const;
   StorageInventory GetInventory() const;
   void RemoveItems(const StorageInventory& items);
+  // Removes corrupt segments, so that the coordinator restores them while the other replica is intact.
+  void ScrubSegments(std::chrono::milliseconds interval, const std::stop_token& stop_token);
 
   Transport& transport_;
   const std::filesystem::path incoming_directory_;
   SegmentStore segments_;
   ChecksummedStore segment_lists_;
+  std::jthread scrub_thread_;
 };
 
 }  // namespace tercet

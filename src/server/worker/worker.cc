@@ -17,7 +17,7 @@ class Worker : public Node {
       : federation_(std::move(federation)),
         transport_(std::move(transport_options)),
         plan_cache_(federation_),
-        storage_(transport_, config.state_directory),
+        storage_(transport_, config.state_directory, options.scrub_interval),
         source_files_(transport_, config, federation_),
         runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
     ServeNodeDescription(transport_, federation_);

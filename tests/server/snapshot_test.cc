@@ -1,0 +1,131 @@
+// Adding, replicating and dropping snapshots.
+#include <gmock/gmock.h>
+
+#include <format>
+
+#include "server/coordinator/snapshot_replicas.h"
+#include "tests/server/support/test_deployment.h"
+
+namespace tercet {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+const std::vector<std::string> kNorthWorkers = {"north/worker1", "north/worker2", "north/worker3"};
+
+class SnapshotTest : public testing::Test {
+ protected:
+  SnapshotTest() { deployment_.AddDefaultSnapshots(); }
+
+  // The workers that have each segment file.
+  std::map<std::string, std::vector<std::string>> ListHolders(const std::vector<std::string>& workers = kNorthWorkers) const {
+    std::map<std::string, std::vector<std::string>> holders;
+    for (const std::string& worker : workers) {
+      for (const std::string& name : deployment_.ListStateFiles(worker, "segments")) holders[name].push_back(worker);
+    }
+    return holders;
+  }
+
+  bool IsReplicated(size_t segment_count, const std::vector<std::string>& workers = kNorthWorkers) const {
+    const auto holders = ListHolders(workers);
+    return holders.size() == segment_count &&
+           std::ranges::all_of(holders, [](const auto& segment) { return segment.second.size() >= kReplicaCount; });
+  }
+
+  BatchStatus RunTotalQuery(const std::string& batch_id) {
+    deployment_.ApproveAtAllOwners({kTotalQuery});
+    office_.Submit({batch_id, {kTotalQuery}});
+    return office_.WaitForBatch(batch_id);
+  }
+
+  TestDeployment deployment_;
+  Client& office_ = deployment_.GetClient("office");
+  Client& north_ = deployment_.GetClient("north");
+};
+
+TEST(PlaceSegmentTest, SpreadsBothReplicasOverAllPairsOfWorkers) {
+  EXPECT_THAT(PlaceSegment(5, 1), testing::ElementsAre(0));
+  std::set<std::vector<size_t>> placements;
+  for (size_t segment = 0; segment < 20; ++segment) {
+    const std::vector<size_t> workers = PlaceSegment(segment, 5);
+    EXPECT_NE(workers.at(0), workers.at(1));
+    placements.insert(workers);
+  }
+  EXPECT_EQ(placements.size(), 20);
+}
+
+TEST_F(SnapshotTest, InvalidDataNamesTheUsersFileAndStoresNothing) {
+  const auto holders = ListHolders();
+  const std::string path = deployment_.WriteInputFile("invalid.csv", "id,region,amount\n1,Atlantis,5\n");
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path}}); }, ThrowsMessage<UserError>(AllOf(HasSubstr(path), HasSubstr("region"))));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path, path}}); }, ThrowsMessage<UserError>(HasSubstr("listed twice")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"refunds", {path}}); }, ThrowsMessage<UserError>(HasSubstr("not an owner")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"regions", {path}}); }, ThrowsMessage<UserError>(HasSubstr("not the publisher")));
+  EXPECT_EQ(north_.ListSnapshots().size(), 4);
+  EXPECT_EQ(ListHolders(), holders);
+  for (const std::string& worker : kNorthWorkers) EXPECT_THAT(deployment_.ListStateFiles(worker, "uploads"), IsEmpty());
+  EXPECT_FALSE(deployment_.HasSentText("Atlantis"));
+}
+
+TEST_F(SnapshotTest, ReadsEachFileOfASharedImportDirectoryOnce) {
+  for (int part = 0; part < 4; ++part) {
+    deployment_.WriteInputFile(std::format("parts/{}.csv", part), std::format("id,region,amount\n{},EU,1\n", part));
+  }
+  const AddedSnapshot added = north_.AddSnapshot({.table = "sales", .worker_patterns = {"parts/*.csv", "parts/0.csv"}, .min_row_bound = 4096});
+  EXPECT_EQ(added.file_count, 4);
+  EXPECT_EQ(added.row_count, 4);
+  EXPECT_EQ(added.info.manifest.row_bound, 4096);
+  EXPECT_EQ(deployment_.AddSales("north", "").info.manifest.row_bound, 4096);
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"absent/*"}}); }, ThrowsMessage<UserError>(HasSubstr("no file")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"../schema.sql"}}); }, ThrowsMessage<UserError>(HasSubstr("outside")));
+}
+
+TEST_F(SnapshotTest, SurvivesTheSuccessiveLossOfEveryDisk) {
+  const size_t segment_count = ListHolders().size();
+  ASSERT_TRUE(IsReplicated(segment_count));
+  for (const std::string& worker : kNorthWorkers) {
+    deployment_.WipeNode("north/coordinator");
+    deployment_.WipeNode(worker);
+    ASSERT_TRUE(WaitUntil([&] { return IsReplicated(segment_count) && !deployment_.ListStateFiles(worker, "segment_lists").empty(); }));
+  }
+  RunTotalQuery("night");
+  EXPECT_EQ(FetchCsv(office_, "night", "total"), kTotalAnswer);
+}
+
+TEST_F(SnapshotTest, ReplacesACorruptReplicaAndThoseOfAStoppedWorker) {
+  const auto holders = ListHolders();
+  const auto& [name, workers] = *holders.begin();
+  const std::filesystem::path path = deployment_.GetStateDirectory(workers.front()) / "segments" / name;
+  WriteFileAtomically(path, "corrupt");
+  ASSERT_TRUE(WaitUntil([&] {
+    std::error_code error;
+    return std::filesystem::file_size(path, error) != 7 && IsReplicated(holders.size());
+  }));
+  deployment_.StopNode("north/worker1");
+  EXPECT_TRUE(WaitUntil([&] { return IsReplicated(holders.size(), {"north/worker2", "north/worker3"}); }));
+}
+
+TEST_F(SnapshotTest, LosingEveryReplicaFailsTheQueriesThatReadIt) {
+  deployment_.WipeNode("west/worker1");
+  const QueryStatus status = RunTotalQuery("night").queries.at(0);
+  EXPECT_EQ(status.state, QueryState::kFailed);
+  EXPECT_THAT(status.error, testing::Optional(AllOf(HasSubstr("west"), HasSubstr("sales has lost all replicas"))));
+}
+
+TEST_F(SnapshotTest, DropsOnlyItsOwnUnpinnedSnapshotsAndFreesTheirFiles) {
+  deployment_.ApproveAtAllOwners({kTotalQuery});
+  deployment_.StopNode("west/worker1");
+  const uint64_t version = office_.Submit({"night", {kTotalQuery}}).versions.at("sales").at("north");
+  EXPECT_THAT([&] { office_.DropSnapshot(version); }, ThrowsMessage<UserError>(HasSubstr("office has no snapshot")));
+  EXPECT_THAT([&] { north_.DropSnapshot(version); }, ThrowsMessage<UserError>(HasSubstr("pinned by the unfinished batch night")));
+  EXPECT_EQ(office_.Cancel("night", {"total"}).queries.at(0).state, QueryState::kCancelled);
+  north_.DropSnapshot(version);
+  EXPECT_EQ(office_.ListSnapshots().size(), 3);
+  EXPECT_TRUE(WaitUntil([&] { return ListHolders().empty() && deployment_.ListStateFiles("north/coordinator", "segment_lists").empty(); }));
+}
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,82 @@
+// A federation of real nodes in this process, connected by mutual TLS on loopback.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "common/files.h"
+#include "server/client.h"
+#include "server/node.h"
+
+namespace tercet {
+
+// The computing parties are office, which owns nothing, north and south. The table `sales` belongs to north,
+// south and west. Answers go to office or to auditor, which neither computes nor owns data. North has three
+// workers, and every other organization one. Nodes are named "north/coordinator", "north/worker1" and so on.
+class TestDeployment {
+ public:
+  struct SentMessage {
+    std::string sender;
+    EgressKey key;
+    std::string bytes;  // the header and the payload
+  };
+
+  // Returns once every organization is ready.
+  TestDeployment();
+  ~TestDeployment();
+
+  void StartNode(const std::string& node);
+  void StopNode(const std::string& node);
+  // Restarts the node with an empty state directory.
+  void WipeNode(const std::string& node);
+  std::filesystem::path GetStateDirectory(const std::string& node) const;
+  // The files in a directory of the node's state; none if the directory is missing.
+  std::vector<std::string> ListStateFiles(const std::string& node, const std::string& directory) const;
+
+  // The organization's owner.
+  Client& GetClient(const std::string& organization) { return *clients_.at(organization); }
+  std::filesystem::path GetUserConfigPath(const std::string& organization, Role role) const;
+  // Writes a file below the workers' import directory, and returns its path.
+  std::string WriteInputFile(const std::string& name, const std::string& content) const;
+  // Adds a snapshot of `sales` from CSV rows of (id, region, amount).
+  AddedSnapshot AddSales(const std::string& owner, const std::string& rows);
+  // Adds the public table `regions`, and two sales for each owner.
+  void AddDefaultSnapshots();
+  void ApproveAtAllOwners(const std::vector<QueryText>& queries, const std::string& recipient = "");
+
+  // Every message so far that left an organization and is not of class kControl.
+  std::vector<SentMessage> ListDataMessages() const;
+  // Whether any message that left an organization contains `text`.
+  bool HasSentText(const std::string& text) const;
+
+ private:
+  std::string ReserveAddress();
+  // Returns the organization's section of the federation file.
+  std::string CreateOrganization(const std::string& organization, size_t worker_count);
+
+  TemporaryDirectory directory_;
+  asio::io_context io_context_;
+  std::vector<asio::ip::tcp::socket> reserved_ports_;
+  std::map<std::string, NodeConfig> node_configs_;
+  mutable std::mutex mutex_;
+  std::vector<SentMessage> sent_messages_;
+  std::map<std::string, std::unique_ptr<Node>> nodes_;
+  std::map<std::string, std::unique_ptr<Client>> clients_;
+};
+
+inline const QueryText kTotalQuery{"total", "SELECT region, sum(amount) AS total FROM sales GROUP BY region ORDER BY region"};
+inline const std::string kTotalAnswer = "region,total\nEU,111.50\nUS,222.00\n";  // over AddDefaultSnapshots
+inline const QueryText kCountQuery{"count", "SELECT count(*) AS sale_count FROM sales"};
+
+// Polls until `condition` holds. Returns false after a time that only a failing test reaches.
+[[nodiscard]] bool WaitUntil(const std::function<bool()>& condition);
+// Waits for the batch, and returns the query's answer as CSV.
+std::string FetchCsv(Client& client, const std::string& batch_id, const std::string& query_name);
+
+}  // namespace tercet
