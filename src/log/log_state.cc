@@ -22,14 +22,14 @@ void CheckQueryIndex(const LoggedBatch& batch, size_t query) {
   }
 }
 
+}  // namespace
+
 bool IsParticipant(const BatchRecord& batch, const ComputingParties& parties,
                    const std::string& organization) {
   return organization == batch.recipient || std::ranges::count(parties, organization) > 0 ||
          std::ranges::any_of(batch.versions,
                              [&](const auto& table) { return table.second.contains(organization); });
 }
-
-}  // namespace
 
 std::vector<size_t> LoggedBatch::ListQueries(QueryOutcome::Kind kind) const {
   std::vector<size_t> queries;

@@ -48,6 +48,10 @@ struct LoggedBatch {
   bool IsFinished() const { return ListQueries(QueryOutcome::Kind::kPending).empty(); }
 };
 
+// Whether `organization` computes, receives or supplies data, and may therefore fail the batch's queries.
+bool IsParticipant(const BatchRecord& batch, const ComputingParties& parties,
+                   const std::string& organization);
+
 // Not thread-safe.
 class LogState {
  public:

@@ -11,12 +11,20 @@
 namespace tercet {
 namespace {
 
-// Loads `answer` as the table "answer", with unique column names, and returns a query that restores the names
-// and appends `cast` to each column.
-std::string LoadAnswer(DuckDbConnection& connection, RowSet answer, std::string_view cast) {
+// The type in which a column of `type` is written.
+std::string GetWrittenType(const SqlType& type, AnswerFormat format) {
+  if (format == AnswerFormat::kTable) return "VARCHAR";
+  // DuckDB would write these to Parquet as DOUBLE, and lose digits.
+  if (format == AnswerFormat::kParquet && type.name.ends_with("HUGEINT")) return "DECIMAL(38,0)";
+  return type.name;
+}
+
+// Loads `answer` under unique column names, and returns the query that reads it for `format`.
+std::string LoadAnswer(DuckDbConnection& connection, RowSet answer, AnswerFormat format) {
   std::string select_list;
   for (size_t column = 0; column < answer.column_names.size(); ++column) {
-    select_list += std::format("{}c{}{} AS {}", column == 0 ? "" : ", ", column, cast,
+    select_list += std::format("{}c{}::{} AS {}", column == 0 ? "" : ", ", column,
+                               GetWrittenType(answer.column_types[column], format),
                                QuoteIdentifier(answer.column_names[column]));
     answer.column_names[column] = std::format("c{}", column);
   }
@@ -24,12 +32,17 @@ std::string LoadAnswer(DuckDbConnection& connection, RowSet answer, std::string_
   return std::format("SELECT {} FROM answer", select_list);
 }
 
-std::string CopyAnswer(const RowSet& answer, std::string_view copy_options) {
+std::string CopyAnswer(const RowSet& answer, AnswerFormat format, std::string_view copy_options) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.GetPath() / "answer";
   DuckDbConnection connection(DuckDbDatabase({.enable_external_access = true}));
-  const std::string query = LoadAnswer(connection, answer, "");
-  connection.Execute(std::format("COPY ({}) TO {} ({})", query, QuoteString(path.string()), copy_options));
+  const std::string query = LoadAnswer(connection, answer, format);
+  try {
+    connection.Execute(std::format("COPY ({}) TO {} ({})", query, QuoteString(path.string()), copy_options));
+  } catch (const DuckDbError& error) {
+    if (error.GetKind() != DuckDbErrorKind::kData) throw EnvironmentError(error.what());
+    throw UserError(std::format("the answer does not fit this format; fetch it as CSV ({})", error.what()));
+  }
   return ReadFile(path);
 }
 
@@ -42,7 +55,7 @@ std::string FormatAnswerTable(const RowSet& answer) {
                                                               kind == TypeKind::kDecimal ||
                                                               kind == TypeKind::kDouble});
   }
-  for (const SqlRow& row : connection.QueryRows(LoadAnswer(connection, answer, "::VARCHAR")).rows) {
+  for (const SqlRow& row : connection.QueryRows(LoadAnswer(connection, answer, AnswerFormat::kTable)).rows) {
     std::vector<std::string>& cells = table.rows.emplace_back();
     for (const SqlValue& value : row) cells.push_back(IsNull(value) ? "NULL" : std::get<std::string>(value));
   }
@@ -56,11 +69,11 @@ std::string FormatAnswer(const RowSet& answer, AnswerFormat format) {
     case AnswerFormat::kTable:
       return FormatAnswerTable(answer);
     case AnswerFormat::kCsv:
-      return CopyAnswer(answer, "FORMAT csv, HEADER");
+      return CopyAnswer(answer, format, "FORMAT csv, HEADER");
     case AnswerFormat::kJson:
-      return CopyAnswer(answer, "FORMAT json, ARRAY");
+      return CopyAnswer(answer, format, "FORMAT json, ARRAY");
     case AnswerFormat::kParquet:
-      return CopyAnswer(answer, "FORMAT parquet");
+      return CopyAnswer(answer, format, "FORMAT parquet");
   }
   FailCheck("unknown AnswerFormat");
 }

@@ -25,15 +25,15 @@ struct Client::State {
         timeout(timeout),
         transport(MakeTransportOptions(config, federation)) {}
 
-  // Repeats `function` while it throws EnvironmentError, until `timeout` after the first failure.
+  // Repeats `function` while it throws EnvironmentError, until `deadline`; by default, until `timeout` after
+  // the first failure.
   template <typename Function>
-  auto RetryCall(const Function& function) const {
-    for (std::optional<Clock::time_point> deadline;;) {
-      const Clock::time_point start_time = Clock::now();
+  auto RetryCall(const Function& function, std::optional<Clock::time_point> deadline = std::nullopt) const {
+    while (true) {
       try {
         return function();
       } catch (const EnvironmentError&) {
-        if (!deadline) deadline = start_time + timeout;
+        if (!deadline) deadline = Clock::now() + timeout;
         if (Clock::now() >= *deadline) throw;
       }
       std::this_thread::sleep_for(kRetryInterval);
@@ -44,7 +44,8 @@ struct Client::State {
   ResponseBody CallCoordinator(const Method<RequestBody, ResponseBody>& method,
                                const std::type_identity_t<RequestBody>& request) {
     return RetryCall(
-        [&] { return CallMethod(transport, coordinator, method, request, {.timeout = timeout}); });
+        [&] { return CallMethod(transport, coordinator, method, request, {.timeout = timeout}); },
+        Clock::now() + timeout);
   }
 
   const Federation federation;

@@ -14,7 +14,7 @@ namespace tercet {
 struct NodeOptions {
   LogTimeouts log_timeouts;
   RuntimeTimeouts runtime_timeouts;
-  std::chrono::milliseconds repair_interval{2000};  // between checks of the snapshots' replicas
+  std::chrono::milliseconds repair_interval{2000};   // between checks of the snapshots' replicas
   std::chrono::milliseconds scrub_interval{10'000};  // a worker verifies one segment's checksum in each
   EgressTap tap;
 };

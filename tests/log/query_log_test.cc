@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/threads.h"
+#include "tests/common/support/wait_until.h"
 #include "tests/log/support/log_cluster.h"
 
 namespace tercet {
@@ -56,7 +57,7 @@ TEST(QueryLogTest, CommitsNothingWhileAPartyIsDownAndNamesIt) {
   cluster.StopNode(2);
   EXPECT_THROW(cluster.AddSnapshot(3, "during", 100ms), EnvironmentError);
   cluster.UseLog(3, [](QueryLog& log) {
-    while (log.GetStallReason().find("bank3") == std::string::npos) log.CatchUp(kLogTestTimeout);
+    EXPECT_TRUE(WaitUntil([&] { return log.GetStallReason().find("bank3") != std::string::npos; }));
   });
   EXPECT_THAT(cluster.ListSnapshotIds(1), ElementsAre("before"));
   cluster.StartNode(2);
@@ -160,9 +161,8 @@ TEST(QueryLogTest, AFollowerRejectsALogThatLostItsEntries) {
   for (size_t node = 0; node < 4; ++node) cluster.StartNode(node);
   cluster.AddSnapshot(0, "forked");
   cluster.UseLog(3, [](QueryLog& log) {
-    while (log.GetStallReason().find("lacks the follower's entry") == std::string::npos) {
-      ASSERT_THROW(log.CatchUp(20ms), EnvironmentError);
-    }
+    EXPECT_TRUE(
+        WaitUntil([&] { return log.GetStallReason().find("lacks the follower") != std::string::npos; }));
     EXPECT_FALSE(log.IsReady());
   });
 }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/duckdb.h"
+#include "common/error.h"
 #include "common/files.h"
 
 namespace tercet {
@@ -30,11 +31,13 @@ TEST_F(AnswerWriterTest, CsvEqualsDuckDbsOwnCopy) {
 }
 
 TEST_F(AnswerWriterTest, ParquetKeepsValuesAndIsReproducible) {
-  const RowSet answer = connection_.QueryRows(std::string("SELECT * REPLACE (total // 10 AS total) FROM (") + kQuery + ")");
+  const RowSet answer =
+      connection_.QueryRows(std::string("SELECT * REPLACE (total // 100 AS total) FROM (") + kQuery + ")");
   const std::filesystem::path path = directory_.GetPath() / "answer.parquet";
   WriteAnswer(answer, AnswerFormat::kParquet, path);
   EXPECT_EQ(connection_.QueryRows("FROM read_parquet(" + QuoteString(path.string()) + ")").rows, answer.rows);
   EXPECT_EQ(FormatAnswer(answer, AnswerFormat::kParquet), ReadFile(path));
+  EXPECT_THROW(FormatAnswer(connection_.QueryRows(kQuery), AnswerFormat::kParquet), UserError);  // 39 digits
 }
 
 TEST_F(AnswerWriterTest, JsonKeepsEveryDigit) {
@@ -43,13 +46,15 @@ TEST_F(AnswerWriterTest, JsonKeepsEveryDigit) {
       "12345678901234567890123::HUGEINT AS total, 12345678901234.5678::DECIMAL(18,4) AS price");
   const std::string text = FormatAnswer(answer, AnswerFormat::kJson);
   EXPECT_EQ(nlohmann::json::parse(text).at(0).at("name"), "a\"b");
-  for (const char* field : {"\"absent\":null", "\"amount\":1234567890123456789.01", "\"total\":12345678901234567890123", "\"price\":12345678901234.5678"}) {
+  for (const char* field : {"\"absent\":null", "\"amount\":1234567890123456789.01",
+                            "\"total\":12345678901234567890123", "\"price\":12345678901234.5678"}) {
     EXPECT_THAT(text, testing::HasSubstr(field));
   }
 }
 
 TEST_F(AnswerWriterTest, ATableAlignsNumbersAndEscapesControlCharacters) {
-  const RowSet answer = connection_.QueryRows("FROM (VALUES ('Zürich', 1.5), (chr(27) || '[2J', NULL)) AS t(city, amount)");
+  const RowSet answer =
+      connection_.QueryRows("FROM (VALUES ('Zürich', 1.5), (chr(27) || '[2J', NULL)) AS t(city, amount)");
   EXPECT_EQ(FormatAnswer(answer, AnswerFormat::kTable),
             "city     amount\n"
             "-------  ------\n"

@@ -31,7 +31,8 @@ TEST_F(BatchTest, ReleasesOnlyToARecipientThatNeitherComputesNorOwnsData) {
   const BatchStatus status = office_.WaitForBatch("night");
   EXPECT_EQ(status.queries.at(0).state, QueryState::kReleased);
   EXPECT_GT(status.rounds, 0);
-  EXPECT_THAT([&] { office_.Fetch("night", "total"); }, ThrowsMessage<UserError>(HasSubstr("only users of auditor")));
+  EXPECT_THAT([&] { office_.Fetch("night", "total"); },
+              ThrowsMessage<UserError>(HasSubstr("only users of auditor")));
 
   std::multiset<std::string> senders;
   for (const auto& message : deployment_.ListDataMessages()) {
@@ -40,7 +41,8 @@ TEST_F(BatchTest, ReleasesOnlyToARecipientThatNeitherComputesNorOwnsData) {
   }
   EXPECT_THAT(senders, testing::ElementsAre("north", "office", "south"));
   EXPECT_THAT(deployment_.GetClient("north").Audit().egress,
-              testing::Contains(testing::FieldsAre("coordinator", "night", "output_shares", "total", "auditor", 1, testing::Gt(0))));
+              testing::Contains(testing::FieldsAre("coordinator", "night", "output_shares", "total",
+                                                   "auditor", 1, testing::Gt(0))));
 }
 
 TEST_F(BatchTest, RefusesEachQueryWithItsCauseAndRunsTheOthers) {
@@ -65,11 +67,14 @@ TEST_F(BatchTest, RefusesEachQueryWithItsCauseAndRunsTheOthers) {
 TEST_F(BatchTest, ARepeatedSubmissionIsTheSameBatchOnTheSameSnapshots) {
   deployment_.ApproveAtAllOwners({kTotalQuery});
   std::array<BatchStatus, 3> statuses;
-  RunInParallel(statuses.size(), [&](size_t index) { statuses[index] = office_.Submit({"night", {kTotalQuery}}); });
+  RunInParallel(statuses.size(),
+                [&](size_t index) { statuses[index] = office_.Submit({"night", {kTotalQuery}}); });
   const uint64_t old_version = statuses[0].versions.at("sales").at("west");
   deployment_.AddSales("west", "1,EU,1000\n");
-  for (const BatchStatus& status : statuses) EXPECT_EQ(status.log_index, office_.Submit({"night", {kTotalQuery}, "office"}).log_index);
-  EXPECT_THAT([&] { office_.Submit({"night", {kCountQuery}}); }, ThrowsMessage<UserError>(HasSubstr("another batch ID")));
+  for (const BatchStatus& status : statuses)
+    EXPECT_EQ(status.log_index, office_.Submit({"night", {kTotalQuery}, "office"}).log_index);
+  EXPECT_THAT([&] { office_.Submit({"night", {kCountQuery}}); },
+              ThrowsMessage<UserError>(HasSubstr("another batch ID")));
   EXPECT_EQ(FetchCsv(office_, "night", "total"), kTotalAnswer);
 
   office_.Submit({"latest", {kTotalQuery}});
@@ -80,7 +85,9 @@ TEST_F(BatchTest, ARepeatedSubmissionIsTheSameBatchOnTheSameSnapshots) {
 
 TEST_F(BatchTest, AnApprovalEndsWithItsRevocationOrItsPinnedInputs) {
   Client& west = deployment_.GetClient("west");
-  const auto get_refusal = [&](const std::string& batch_id) { return office_.Submit({batch_id, {kCountQuery}}).queries.at(0).error; };
+  const auto get_refusal = [&](const std::string& batch_id) {
+    return office_.Submit({batch_id, {kCountQuery}}).queries.at(0).error;
+  };
   deployment_.ApproveAtAllOwners({kCountQuery});
   EXPECT_THAT(west.Revoke({kCountQuery, kTotalQuery}, ""), testing::ElementsAre("total"));
   const ApprovalReport report = west.Approve({.queries = {kCountQuery}, .is_dry_run = true}).at(0);
@@ -100,7 +107,8 @@ TEST_F(BatchTest, AnApprovalMayPrecedeTheSnapshots) {
   const QueryText query{"refunds", "SELECT sum(amount) AS total FROM refunds"};
   deployment_.ApproveAtAllOwners({query});
   deployment_.GetClient("south").AddSnapshot({"refunds"});
-  deployment_.GetClient("west").AddSnapshot({"refunds", {deployment_.WriteInputFile("refunds.csv", "amount\n5\n")}});
+  deployment_.GetClient("west").AddSnapshot(
+      {"refunds", {deployment_.WriteInputFile("refunds.csv", "amount\n5\n")}});
   office_.Submit({"night", {query}});
   EXPECT_EQ(FetchCsv(office_, "night", "refunds"), "total\n5.00\n");
 }
@@ -124,18 +132,24 @@ TEST_F(BatchTest, ACancellationThatRacesTheReleaseGivesOneOutcome) {
   // The cancellation starts ever later: at once, then when one, two and three parties have stored the output.
   for (size_t stored_count = 0; stored_count <= 3; ++stored_count) {
     const std::string batch_id = std::format("race{}", stored_count);
-    const std::string prefix = std::format("{}-", office_.Submit({batch_id, {kTotalQuery}, "auditor"}).log_index);
+    const std::string prefix =
+        std::format("{}-", office_.Submit({batch_id, {kTotalQuery}, "auditor"}).log_index);
     const auto has_output = [&](const char* node) {
-      return std::ranges::any_of(deployment_.ListStateFiles(node, "outputs"), [&](const auto& name) { return name.starts_with(prefix); });
+      return std::ranges::any_of(deployment_.ListStateFiles(node, "outputs"),
+                                 [&](const auto& name) { return name.starts_with(prefix); });
     };
     ASSERT_TRUE(WaitUntil([&] {
-      return std::cmp_greater_equal(std::ranges::count_if(std::array{"office/coordinator", "north/coordinator", "south/coordinator"}, has_output), stored_count);
+      return std::cmp_greater_equal(
+          std::ranges::count_if(std::array{"office/coordinator", "north/coordinator", "south/coordinator"},
+                                has_output),
+          stored_count);
     }));
     const QueryState state = office_.Cancel(batch_id, {}).queries.at(0).state;
     EXPECT_EQ(auditor.WaitForBatch(batch_id).queries.at(0).state, state);
-    const bool has_received_shares = std::ranges::any_of(deployment_.ListDataMessages(), [&](const auto& message) {
-      return message.key.batch_id == batch_id && message.key.recipient == "auditor";
-    });
+    const bool has_received_shares =
+        std::ranges::any_of(deployment_.ListDataMessages(), [&](const auto& message) {
+          return message.key.batch_id == batch_id && message.key.recipient == "auditor";
+        });
     EXPECT_EQ(state, has_received_shares ? QueryState::kReleased : QueryState::kCancelled);
   }
 }
@@ -147,10 +161,14 @@ TEST_F(BatchTest, ChecksRolesAndRequests) {
   EXPECT_THROW(analyst.AddSnapshot({"sales"}), UserError);
   EXPECT_THROW(analyst.DropSnapshot(analyst.ListSnapshots().back().version), UserError);
   EXPECT_THROW(analyst.Audit(), UserError);
-  EXPECT_THAT([&] { analyst.Submit({"night", {kTotalQuery}, "west"}); }, ThrowsMessage<UserError>(HasSubstr("may not receive")));
-  EXPECT_THAT([&] { analyst.Submit({"../night", {kTotalQuery}}); }, ThrowsMessage<UserError>(HasSubstr("batch ID")));
-  EXPECT_THAT([&] { analyst.Submit({"night", {{"../total", "SELECT 1"}}}); }, ThrowsMessage<UserError>(HasSubstr("query name")));
-  EXPECT_THAT([&] { analyst.Submit({"night", {kTotalQuery, kTotalQuery}}); }, ThrowsMessage<UserError>(HasSubstr("two queries")));
+  EXPECT_THAT([&] { analyst.Submit({"night", {kTotalQuery}, "west"}); },
+              ThrowsMessage<UserError>(HasSubstr("may not receive")));
+  EXPECT_THAT([&] { analyst.Submit({"../night", {kTotalQuery}}); },
+              ThrowsMessage<UserError>(HasSubstr("batch ID")));
+  EXPECT_THAT([&] { analyst.Submit({"night", {{"../total", "SELECT 1"}}}); },
+              ThrowsMessage<UserError>(HasSubstr("query name")));
+  EXPECT_THAT([&] { analyst.Submit({"night", {kTotalQuery, kTotalQuery}}); },
+              ThrowsMessage<UserError>(HasSubstr("two queries")));
   EXPECT_THAT([&] { analyst.GetStatus("night"); }, ThrowsMessage<UserError>(HasSubstr("no batch night")));
   EXPECT_THAT(analyst.Diagnose(), testing::Each(testing::Field(&Diagnosis::is_healthy, true)));
 }

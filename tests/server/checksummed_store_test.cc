@@ -22,7 +22,8 @@ TEST(ChecksummedStoreTest, ACrashAtAnyWriteLeavesTheOldOrTheNewValue) {
       has_returned = false;
     }
     file_system.Crash();
-    EXPECT_THAT(store.ReadValue("key").value(), testing::AnyOf("new\nvalue", has_returned ? "new\nvalue" : "old"));
+    EXPECT_THAT(store.ReadValue("key").value(),
+                testing::AnyOf("new\nvalue", has_returned ? "new\nvalue" : "old"));
     EXPECT_THAT(store.ListKeys(), testing::ElementsAre("key"));
   }
 }

@@ -21,7 +21,9 @@ class RecoveryTest : public testing::Test {
     deployment_.ApproveAtAllOwners({kTotalQuery, kCountQuery}, "auditor");
   }
 
-  void SubmitBatch(const std::string& batch_id) { auditor_.Submit({batch_id, {kTotalQuery, kCountQuery}, "auditor"}); }
+  void SubmitBatch(const std::string& batch_id) {
+    auditor_.Submit({batch_id, {kTotalQuery, kCountQuery}, "auditor"});
+  }
 
   void WipeCoordinator(const std::string& organization) {
     deployment_.WipeNode(organization + "/coordinator");
@@ -29,8 +31,9 @@ class RecoveryTest : public testing::Test {
   }
 
   bool IsWaitingFor(const std::string& batch_id, const std::string& organization) {
-    return std::ranges::any_of(auditor_.GetStatus(batch_id).waiting_for,
-                               [&](const std::string& reason) { return reason.find(organization) != std::string::npos; });
+    return std::ranges::any_of(auditor_.GetStatus(batch_id).waiting_for, [&](const std::string& reason) {
+      return reason.find(organization) != std::string::npos;
+    });
   }
 
   TestDeployment deployment_;
@@ -51,7 +54,8 @@ TEST_F(RecoveryTest, AnAnswerSurvivesTheSuccessiveLossOfEveryCoordinatorsDisk) {
 TEST_F(RecoveryTest, CorruptAnswersAndSharesAreRebuiltOnTheNextFetch) {
   SubmitBatch("night");
   EXPECT_EQ(FetchCsv(auditor_, "night", "total"), kTotalAnswer);
-  for (const auto& [node, directory] : {std::pair("auditor/coordinator", "answers"), {"south/coordinator", "outputs"}}) {
+  for (const auto& [node, directory] :
+       {std::pair("auditor/coordinator", "answers"), {"south/coordinator", "outputs"}}) {
     for (const std::string& name : deployment_.ListStateFiles(node, directory)) {
       const std::filesystem::path path = deployment_.GetStateDirectory(node) / directory / name;
       std::string bytes = ReadFile(path);
@@ -69,8 +73,10 @@ TEST_F(RecoveryTest, SharesLostAtTwoPartiesFailTheFetchButNotTheFederation) {
     deployment_.StopNode(node);
     std::filesystem::remove_all(deployment_.GetStateDirectory(node));
   }
-  for (const char* node : {"north/coordinator", "south/coordinator", "auditor/coordinator"}) deployment_.StartNode(node);
-  EXPECT_THAT([&] { auditor_.Fetch("night", "total"); }, ThrowsMessage<UserError>(HasSubstr("lost their shares")));
+  for (const char* node : {"north/coordinator", "south/coordinator", "auditor/coordinator"})
+    deployment_.StartNode(node);
+  EXPECT_THAT([&] { auditor_.Fetch("night", "total"); },
+              ThrowsMessage<UserError>(HasSubstr("lost their shares")));
   SubmitBatch("next");
   EXPECT_EQ(FetchCsv(auditor_, "next", "total"), kTotalAnswer);
 }
@@ -80,7 +86,8 @@ TEST_F(RecoveryTest, AStalledBatchNamesWhatItWaitsForAndResumes) {
   SubmitBatch("night");
   deployment_.StopNode("south/coordinator");
   EXPECT_TRUE(WaitUntil([&] { return IsWaitingFor("night", "south"); }));
-  EXPECT_THAT([&] { auditor_.Fetch("night", "total"); }, ThrowsMessage<UserError>(HasSubstr("still running")));
+  EXPECT_THAT([&] { auditor_.Fetch("night", "total"); },
+              ThrowsMessage<UserError>(HasSubstr("still running")));
   deployment_.StartNode("south/coordinator");
   EXPECT_TRUE(WaitUntil([&] { return IsWaitingFor("night", "west"); }));
   WipeCoordinator("office");
@@ -93,7 +100,8 @@ TEST_F(RecoveryTest, QueuedBatchesAllFinishDespiteRandomWipes) {
   std::mt19937 random(1);
   deployment_.StopNode("west/worker1");
   for (int index = 0; index < kBatchCount; ++index) SubmitBatch(std::format("batch{}", index));
-  EXPECT_TRUE(WaitUntil([&] { return IsWaitingFor(std::format("batch{}", kBatchCount - 1), "earlier batches"); }));
+  EXPECT_TRUE(
+      WaitUntil([&] { return IsWaitingFor(std::format("batch{}", kBatchCount - 1), "earlier batches"); }));
   deployment_.StartNode("west/worker1");
   for (int index = 0; index < kBatchCount; ++index) {
     if (index % 2 == 0) WipeCoordinator(kOrganizations[random() % kOrganizations.size()]);

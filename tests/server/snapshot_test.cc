@@ -21,18 +21,21 @@ class SnapshotTest : public testing::Test {
   SnapshotTest() { deployment_.AddDefaultSnapshots(); }
 
   // The workers that have each segment file.
-  std::map<std::string, std::vector<std::string>> ListHolders(const std::vector<std::string>& workers = kNorthWorkers) const {
+  std::map<std::string, std::vector<std::string>> ListHolders(
+      const std::vector<std::string>& workers = kNorthWorkers) const {
     std::map<std::string, std::vector<std::string>> holders;
     for (const std::string& worker : workers) {
-      for (const std::string& name : deployment_.ListStateFiles(worker, "segments")) holders[name].push_back(worker);
+      for (const std::string& name : deployment_.ListStateFiles(worker, "segments"))
+        holders[name].push_back(worker);
     }
     return holders;
   }
 
   bool IsReplicated(size_t segment_count, const std::vector<std::string>& workers = kNorthWorkers) const {
     const auto holders = ListHolders(workers);
-    return holders.size() == segment_count &&
-           std::ranges::all_of(holders, [](const auto& segment) { return segment.second.size() >= kReplicaCount; });
+    return holders.size() == segment_count && std::ranges::all_of(holders, [](const auto& segment) {
+             return segment.second.size() >= kReplicaCount;
+           });
   }
 
   BatchStatus RunTotalQuery(const std::string& batch_id) {
@@ -60,27 +63,36 @@ TEST(PlaceSegmentTest, SpreadsBothReplicasOverAllPairsOfWorkers) {
 TEST_F(SnapshotTest, InvalidDataNamesTheUsersFileAndStoresNothing) {
   const auto holders = ListHolders();
   const std::string path = deployment_.WriteInputFile("invalid.csv", "id,region,amount\n1,Atlantis,5\n");
-  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path}}); }, ThrowsMessage<UserError>(AllOf(HasSubstr(path), HasSubstr("region"))));
-  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path, path}}); }, ThrowsMessage<UserError>(HasSubstr("listed twice")));
-  EXPECT_THAT([&] { north_.AddSnapshot({"refunds", {path}}); }, ThrowsMessage<UserError>(HasSubstr("not an owner")));
-  EXPECT_THAT([&] { north_.AddSnapshot({"regions", {path}}); }, ThrowsMessage<UserError>(HasSubstr("not the publisher")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path}}); },
+              ThrowsMessage<UserError>(AllOf(HasSubstr(path), HasSubstr("region"))));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path, path}}); },
+              ThrowsMessage<UserError>(HasSubstr("listed twice")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"refunds", {path}}); },
+              ThrowsMessage<UserError>(HasSubstr("not an owner")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"regions", {path}}); },
+              ThrowsMessage<UserError>(HasSubstr("not the publisher")));
   EXPECT_EQ(north_.ListSnapshots().size(), 4);
   EXPECT_EQ(ListHolders(), holders);
-  for (const std::string& worker : kNorthWorkers) EXPECT_THAT(deployment_.ListStateFiles(worker, "uploads"), IsEmpty());
+  for (const std::string& worker : kNorthWorkers)
+    EXPECT_THAT(deployment_.ListStateFiles(worker, "uploads"), IsEmpty());
   EXPECT_FALSE(deployment_.HasSentText("Atlantis"));
 }
 
 TEST_F(SnapshotTest, ReadsEachFileOfASharedImportDirectoryOnce) {
   for (int part = 0; part < 4; ++part) {
-    deployment_.WriteInputFile(std::format("parts/{}.csv", part), std::format("id,region,amount\n{},EU,1\n", part));
+    deployment_.WriteInputFile(std::format("parts/{}.csv", part),
+                               std::format("id,region,amount\n{},EU,1\n", part));
   }
-  const AddedSnapshot added = north_.AddSnapshot({.table = "sales", .worker_patterns = {"parts/*.csv", "parts/0.csv"}, .min_row_bound = 4096});
+  const AddedSnapshot added = north_.AddSnapshot(
+      {.table = "sales", .worker_patterns = {"parts/*.csv", "parts/0.csv"}, .min_row_bound = 4096});
   EXPECT_EQ(added.file_count, 4);
   EXPECT_EQ(added.row_count, 4);
   EXPECT_EQ(added.info.manifest.row_bound, 4096);
   EXPECT_EQ(deployment_.AddSales("north", "").info.manifest.row_bound, 4096);
-  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"absent/*"}}); }, ThrowsMessage<UserError>(HasSubstr("no file")));
-  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"../schema.sql"}}); }, ThrowsMessage<UserError>(HasSubstr("outside")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"absent/*"}}); },
+              ThrowsMessage<UserError>(HasSubstr("no file")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"../schema.sql"}}); },
+              ThrowsMessage<UserError>(HasSubstr("outside")));
 }
 
 TEST_F(SnapshotTest, SurvivesTheSuccessiveLossOfEveryDisk) {
@@ -89,7 +101,9 @@ TEST_F(SnapshotTest, SurvivesTheSuccessiveLossOfEveryDisk) {
   for (const std::string& worker : kNorthWorkers) {
     deployment_.WipeNode("north/coordinator");
     deployment_.WipeNode(worker);
-    ASSERT_TRUE(WaitUntil([&] { return IsReplicated(segment_count) && !deployment_.ListStateFiles(worker, "segment_lists").empty(); }));
+    ASSERT_TRUE(WaitUntil([&] {
+      return IsReplicated(segment_count) && !deployment_.ListStateFiles(worker, "segment_lists").empty();
+    }));
   }
   RunTotalQuery("night");
   EXPECT_EQ(FetchCsv(office_, "night", "total"), kTotalAnswer);
@@ -112,19 +126,24 @@ TEST_F(SnapshotTest, LosingEveryReplicaFailsTheQueriesThatReadIt) {
   deployment_.WipeNode("west/worker1");
   const QueryStatus status = RunTotalQuery("night").queries.at(0);
   EXPECT_EQ(status.state, QueryState::kFailed);
-  EXPECT_THAT(status.error, testing::Optional(AllOf(HasSubstr("west"), HasSubstr("sales has lost all replicas"))));
+  EXPECT_THAT(status.error,
+              testing::Optional(AllOf(HasSubstr("west"), HasSubstr("sales has lost all replicas"))));
 }
 
 TEST_F(SnapshotTest, DropsOnlyItsOwnUnpinnedSnapshotsAndFreesTheirFiles) {
   deployment_.ApproveAtAllOwners({kTotalQuery});
   deployment_.StopNode("west/worker1");
   const uint64_t version = office_.Submit({"night", {kTotalQuery}}).versions.at("sales").at("north");
-  EXPECT_THAT([&] { office_.DropSnapshot(version); }, ThrowsMessage<UserError>(HasSubstr("office has no snapshot")));
-  EXPECT_THAT([&] { north_.DropSnapshot(version); }, ThrowsMessage<UserError>(HasSubstr("pinned by the unfinished batch night")));
+  EXPECT_THAT([&] { office_.DropSnapshot(version); },
+              ThrowsMessage<UserError>(HasSubstr("office has no snapshot")));
+  EXPECT_THAT([&] { north_.DropSnapshot(version); },
+              ThrowsMessage<UserError>(HasSubstr("pinned by the unfinished batch night")));
   EXPECT_EQ(office_.Cancel("night", {"total"}).queries.at(0).state, QueryState::kCancelled);
   north_.DropSnapshot(version);
   EXPECT_EQ(office_.ListSnapshots().size(), 3);
-  EXPECT_TRUE(WaitUntil([&] { return ListHolders().empty() && deployment_.ListStateFiles("north/coordinator", "segment_lists").empty(); }));
+  EXPECT_TRUE(WaitUntil([&] {
+    return ListHolders().empty() && deployment_.ListStateFiles("north/coordinator", "segment_lists").empty();
+  }));
 }
 
 }  // namespace

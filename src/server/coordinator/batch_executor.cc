@@ -27,7 +27,8 @@ void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
 }
 
 // The IDs of the private snapshots of this organization that `queries` read, by table.
-std::map<std::string, std::string> ListOwnSnapshots(const CoordinatorContext& context, const BatchRecord& batch,
+std::map<std::string, std::string> ListOwnSnapshots(const CoordinatorContext& context,
+                                                    const BatchRecord& batch,
                                                     const std::vector<size_t>& queries) {
   return context.log.ReadState([&](const LogState& state) {
     std::map<std::string, std::string> snapshot_ids;
@@ -99,6 +100,7 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
     try {
       StartBatch(record);
     } catch (const UserError& error) {
+      if (!IsParticipant(record, context_.federation.computing_parties, context_.organization)) throw;
       spdlog::error("event=batch_rejected batch={} cause=\"{}\"", record.batch_id, error.what());
       context_.log.CommitRecord(
           TerminationRecord{record.batch_id, batch.ListQueries(QueryOutcome::Kind::kPending), error.what()},
@@ -124,8 +126,9 @@ void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
     }
   }
   for (const auto& [table, queries] : queries_by_table) {
-    const std::string failure = std::format("snapshot {} of table {} has lost all replicas of a segment; add it again",
-                                            batch.record->versions.at(table).at(context_.organization), table);
+    const std::string failure =
+        std::format("snapshot {} of table {} has lost all replicas of a segment; add it again",
+                    batch.record->versions.at(table).at(context_.organization), table);
     context_.log.CommitRecord(TerminationRecord{batch.record->batch_id, queries, failure}, kLogTimeout);
   }
 }

@@ -29,8 +29,8 @@ std::string FetchList(const CoordinatorContext& context, const std::string& snap
       spdlog::debug("event=segment_list_unavailable snapshot={} cause=\"{}\"", snapshot_id, error.what());
     }
   }
-  throw EnvironmentError(
-      std::format("no running worker of {} has the segment list of snapshot {}", context.organization, snapshot_id));
+  throw EnvironmentError(std::format("no running worker of {} has the segment list of snapshot {}",
+                                     context.organization, snapshot_id));
 }
 
 }  // namespace
@@ -72,7 +72,9 @@ void SnapshotReplicas::StoreSnapshot(const SnapshotRecord& record, const Snapsho
   context_.log.CommitRecord(record, kSnapshotCommitTimeout);
 }
 
-Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) { return LoadList(snapshot_id).snapshot; }
+Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
+  return LoadList(snapshot_id).snapshot;
+}
 
 SnapshotReplicas::StoredList SnapshotReplicas::LoadList(const std::string& snapshot_id) {
   std::optional<std::string> text = segment_lists_.ReadValue(snapshot_id);
@@ -118,13 +120,15 @@ ReplicaHealth SnapshotReplicas::GetHealth() const {
 }
 
 void SnapshotReplicas::AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
-                                      const std::vector<WorkerInventory>& inventories, ReplicaHealth& health) const {
+                                      const std::vector<WorkerInventory>& inventories,
+                                      ReplicaHealth& health) const {
   std::set<std::string> absent_names = list.worker_names;
   for (const WorkerStatus& worker : context_.runtime.ListWorkers()) absent_names.insert(worker.name);
   for (const WorkerInventory& inventory : inventories) absent_names.erase(inventory.worker.name);
   for (const Segment& segment : list.snapshot.segments) {
-    const size_t replica_count = std::ranges::count_if(
-        inventories, [&](const WorkerInventory& inventory) { return inventory.items.segment_ids.contains(segment.id); });
+    const size_t replica_count = std::ranges::count_if(inventories, [&](const WorkerInventory& inventory) {
+      return inventory.items.segment_ids.contains(segment.id);
+    });
     health.min_replica_count = std::min(health.min_replica_count.value_or(replica_count), replica_count);
     if (replica_count == 0 && absent_names.empty()) health.lost_snapshot_ids.insert(snapshot_id);
   }
@@ -181,8 +185,11 @@ void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids,
       inventories.size() * kCopiesPerWorker);
 }
 
-bool SnapshotReplicas::HasGarbage(const StorageInventory& live, const std::vector<WorkerInventory>& inventories) const {
-  const auto is_live = [&](const std::string& snapshot_id) { return live.snapshot_ids.contains(snapshot_id); };
+bool SnapshotReplicas::HasGarbage(const StorageInventory& live,
+                                  const std::vector<WorkerInventory>& inventories) const {
+  const auto is_live = [&](const std::string& snapshot_id) {
+    return live.snapshot_ids.contains(snapshot_id);
+  };
   return !std::ranges::all_of(segment_lists_.ListKeys(), is_live) ||
          std::ranges::any_of(inventories, [&](const WorkerInventory& inventory) {
            return !std::ranges::all_of(inventory.items.snapshot_ids, is_live) ||

@@ -61,7 +61,8 @@ class SnapshotReplicas {
   std::set<std::string> ListLiveSnapshotIds() const;
   void AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
                       const std::vector<WorkerInventory>& inventories, ReplicaHealth& health) const;
-  void RestoreSegments(const std::set<std::string>& segment_ids, std::vector<WorkerInventory> inventories) const;
+  void RestoreSegments(const std::set<std::string>& segment_ids,
+                       std::vector<WorkerInventory> inventories) const;
   bool HasGarbage(const StorageInventory& live, const std::vector<WorkerInventory>& inventories) const;
   void CollectGarbage();
 

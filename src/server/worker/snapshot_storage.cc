@@ -6,7 +6,8 @@
 
 namespace tercet {
 
-SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory, std::chrono::milliseconds scrub_interval)
+SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory,
+                                 std::chrono::milliseconds scrub_interval)
     : transport_(transport),
       incoming_directory_(state_directory / "incoming"),
       segments_(state_directory / "segments"),
@@ -19,7 +20,9 @@ SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::pa
   ServeMethod(transport, kReadSegmentList, [this](const std::string& id) { return ReadSegmentList(id); });
   ServeMethod(transport, kGetInventory, [this](NoBody) { return GetInventory(); });
   ServeMethod(transport, kRemoveStoredItems, [this](const StorageInventory& items) { RemoveItems(items); });
-  scrub_thread_ = std::jthread([this, scrub_interval](const std::stop_token& stop_token) { ScrubSegments(scrub_interval, stop_token); });
+  scrub_thread_ = std::jthread([this, scrub_interval](const std::stop_token& stop_token) {
+    ScrubSegments(scrub_interval, stop_token);
+  });
 }
 
 void SnapshotStorage::StoreSegment(const SegmentCopy& copy) {

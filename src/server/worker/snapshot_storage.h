@@ -15,7 +15,8 @@ namespace tercet {
 class SnapshotStorage {
  public:
   // Registers its handlers.
-  SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory, std::chrono::milliseconds scrub_interval);
+  SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory,
+                  std::chrono::milliseconds scrub_interval);
 
   SegmentStore& GetSegmentStore() { return segments_; }
 

@@ -26,15 +26,6 @@ std::string GetNodeName(const TestCluster::NodeId& id) {
 
 }  // namespace
 
-bool WaitUntil(const std::function<bool()>& condition) {
-  const auto deadline = RuntimeClock::now() + std::chrono::minutes(2);
-  while (!condition()) {
-    if (RuntimeClock::now() > deadline) return false;
-    std::this_thread::sleep_for(milliseconds(2));
-  }
-  return true;
-}
-
 TestCluster::TestCluster(const TestFederation& data, TestClusterOptions options)
     : data_(data),
       options_(std::move(options)),

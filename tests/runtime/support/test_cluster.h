@@ -12,13 +12,11 @@
 #include "plan/answer.h"
 #include "runtime/runtime_coordinator.h"
 #include "runtime/runtime_worker.h"
+#include "tests/common/support/wait_until.h"
 #include "tests/local/support/test_federation.h"
 #include "tests/net/support/test_network.h"
 
 namespace tercet {
-
-// Polls `condition`. False after two minutes, which only a failing test waits for.
-[[nodiscard]] bool WaitUntil(const std::function<bool()>& condition);
 
 struct TestClusterOptions {
   std::map<std::string, size_t> worker_counts;  // default: 2

@@ -1,7 +1,6 @@
 #include "tests/server/support/test_deployment.h"
 
 #include <format>
-#include <thread>
 
 #include "common/threads.h"
 #include "net/certificate_authority.h"
@@ -15,7 +14,8 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kTestTimeout{120};
-const std::map<std::string, size_t> kWorkerCounts = {{"office", 1}, {"north", 3}, {"south", 1}, {"west", 1}, {"auditor", 1}};
+const std::map<std::string, size_t> kWorkerCounts = {
+    {"office", 1}, {"north", 3}, {"south", 1}, {"west", 1}, {"auditor", 1}};
 
 constexpr std::string_view kSchema = R"(
 CREATE TABLE regions (region VARCHAR NOT NULL);
@@ -36,12 +36,14 @@ tables.refunds.owners = ["south", "west"]
 TestDeployment::TestDeployment() {
   std::string federation_text(kPolicy);
   fs::create_directories(directory_.GetPath() / "import");
-  for (const auto& [organization, worker_count] : kWorkerCounts) federation_text += CreateOrganization(organization, worker_count);
+  for (const auto& [organization, worker_count] : kWorkerCounts)
+    federation_text += CreateOrganization(organization, worker_count);
   WriteFileAtomically(directory_.GetPath() / "schema.sql", kSchema);
   WriteFileAtomically(directory_.GetPath() / "federation.toml", federation_text);
   for (const auto& [node, config] : node_configs_) StartNode(node);
   for (const auto& [organization, worker_count] : kWorkerCounts) {
-    clients_[organization] = std::make_unique<Client>(GetUserConfigPath(organization, Role::kOwner), kTestTimeout);
+    clients_[organization] =
+        std::make_unique<Client>(GetUserConfigPath(organization, Role::kOwner), kTestTimeout);
     clients_[organization]->WaitUntilReady(worker_count);
   }
 }
@@ -70,7 +72,14 @@ std::string TestDeployment::CreateOrganization(const std::string& organization, 
     const Role role = index == 0 ? Role::kCoordinator : Role::kWorker;
     const std::string name = index == 0 ? "coordinator" : std::format("worker{}", index);
     const std::string address = index == 0 ? coordinator_address : ReserveAddress();
-    NodeConfig config{organization, role, name, address, address, coordinator_address, federation_file, issue_credentials(role, name)};
+    NodeConfig config{organization,
+                      role,
+                      name,
+                      address,
+                      address,
+                      coordinator_address,
+                      federation_file,
+                      issue_credentials(role, name)};
     config.state_directory = directory / name;
     config.import_directory = directory_.GetPath() / "import";
     config.thread_count = 2;
@@ -78,11 +87,12 @@ std::string TestDeployment::CreateOrganization(const std::string& organization, 
     node_configs_[std::format("{}/{}", organization, name)] = config;
   }
   for (const Role role : {Role::kOwner, Role::kAnalyst}) {
-    SaveClientConfig({organization, coordinator_address, federation_file, issue_credentials(role, std::string(GetRoleName(role)))},
+    SaveClientConfig({organization, coordinator_address, federation_file,
+                      issue_credentials(role, std::string(GetRoleName(role)))},
                      GetUserConfigPath(organization, role));
   }
-  return std::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = '''\n{}'''\n", organization, coordinator_address,
-                     authority.certificate);
+  return std::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = '''\n{}'''\n", organization,
+                     coordinator_address, authority.certificate);
 }
 
 void TestDeployment::StartNode(const std::string& node) {
@@ -109,9 +119,12 @@ void TestDeployment::WipeNode(const std::string& node) {
   StartNode(node);
 }
 
-fs::path TestDeployment::GetStateDirectory(const std::string& node) const { return node_configs_.at(node).state_directory; }
+fs::path TestDeployment::GetStateDirectory(const std::string& node) const {
+  return node_configs_.at(node).state_directory;
+}
 
-std::vector<std::string> TestDeployment::ListStateFiles(const std::string& node, const std::string& directory) const {
+std::vector<std::string> TestDeployment::ListStateFiles(const std::string& node,
+                                                        const std::string& directory) const {
   return GetSystemFileSystem().ListDirectory(GetStateDirectory(node) / directory);
 }
 
@@ -126,7 +139,8 @@ std::string TestDeployment::WriteInputFile(const std::string& name, const std::s
 }
 
 AddedSnapshot TestDeployment::AddSales(const std::string& owner, const std::string& rows) {
-  return GetClient(owner).AddSnapshot({"sales", {WriteInputFile(owner + ".csv", "id,region,amount\n" + rows)}});
+  return GetClient(owner).AddSnapshot(
+      {"sales", {WriteInputFile(owner + ".csv", "id,region,amount\n" + rows)}});
 }
 
 void TestDeployment::AddDefaultSnapshots() {
@@ -144,23 +158,17 @@ void TestDeployment::ApproveAtAllOwners(const std::vector<QueryText>& queries, c
 std::vector<TestDeployment::SentMessage> TestDeployment::ListDataMessages() const {
   const std::scoped_lock lock(mutex_);
   std::vector<SentMessage> messages;
-  std::ranges::copy_if(sent_messages_, std::back_inserter(messages),
-                       [](const SentMessage& message) { return message.key.egress_class != EgressClass::kControl; });
+  std::ranges::copy_if(sent_messages_, std::back_inserter(messages), [](const SentMessage& message) {
+    return message.key.egress_class != EgressClass::kControl;
+  });
   return messages;
 }
 
 bool TestDeployment::HasSentText(const std::string& text) const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(sent_messages_, [&](const SentMessage& message) { return message.bytes.find(text) != std::string::npos; });
-}
-
-bool WaitUntil(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(10ms);
-  }
-  return true;
+  return std::ranges::any_of(sent_messages_, [&](const SentMessage& message) {
+    return message.bytes.find(text) != std::string::npos;
+  });
 }
 
 std::string FetchCsv(Client& client, const std::string& batch_id, const std::string& query_name) {

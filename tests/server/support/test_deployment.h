@@ -13,6 +13,7 @@
 #include "common/files.h"
 #include "server/client.h"
 #include "server/node.h"
+#include "tests/common/support/wait_until.h"
 
 namespace tercet {
 
@@ -70,12 +71,11 @@ class TestDeployment {
   std::map<std::string, std::unique_ptr<Client>> clients_;
 };
 
-inline const QueryText kTotalQuery{"total", "SELECT region, sum(amount) AS total FROM sales GROUP BY region ORDER BY region"};
+inline const QueryText kTotalQuery{
+    "total", "SELECT region, sum(amount) AS total FROM sales GROUP BY region ORDER BY region"};
 inline const std::string kTotalAnswer = "region,total\nEU,111.50\nUS,222.00\n";  // over AddDefaultSnapshots
 inline const QueryText kCountQuery{"count", "SELECT count(*) AS sale_count FROM sales"};
 
-// Polls until `condition` holds. Returns false after a time that only a failing test reaches.
-[[nodiscard]] bool WaitUntil(const std::function<bool()>& condition);
 // Waits for the batch, and returns the query's answer as CSV.
 std::string FetchCsv(Client& client, const std::string& batch_id, const std::string& query_name);
 
