@@ -20,7 +20,7 @@ RingVector DrawVector(size_t bit_width, uint32_t step = 0) {
 }
 
 template <typename Kernel>
-void MeasureKernel(benchmark::State& state, Kernel kernel) {
+void MeasureKernel(benchmark::State& state, const Kernel& kernel) {
   while (state.KeepRunning()) kernel();
   state.SetItemsProcessed(state.iterations() * kShape.row_count);
 }

@@ -53,7 +53,7 @@ class IntegerSampler {
 
 void XorKeystream(const RandomStream& stream, std::span<uint8_t> bytes) {
   Check(bytes.size() < uint64_t{1} << 36, "a keystream would overflow its 32-bit block index");
-  thread_local const CipherContext context = MakeCipherContext();
+  thread_local CipherContext context = MakeCipherContext();
   const std::array<uint32_t, 4> counter = {stream.operation, stream.step, stream.substream, 0};
   bool is_successful = EVP_EncryptInit_ex2(context.get(), nullptr, stream.key.data(),
                                            reinterpret_cast<const uint8_t*>(counter.data()), nullptr) == 1;
