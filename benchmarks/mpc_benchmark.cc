@@ -85,10 +85,10 @@ void MeasureComparison(benchmark::State& state) {
   ProgramBuilder builder;
   const ValueId addends =
       builder.AddAddends(builder.AddInput(0, std::nullopt, kArithmetic, kShape), kRingWidth);
-  MeasureProgram(state, builder, builder.AddCircuit("sign", {addends}, [] {
+  MeasureProgram(state, builder, builder.AddCircuit("carry", {addends}, [] {
     CircuitBuilder circuit(CircuitForm::kBlocked);
     const Word left = circuit.AddInput(kRingWidth);
-    return circuit.Finish({AddWords(circuit, left, circuit.AddInput(kRingWidth)).back()});
+    return circuit.Finish({ComputeCarryOut(circuit, left, circuit.AddInput(kRingWidth))});
   }));
 }
 

@@ -21,8 +21,8 @@ PlacementRoles GetPlacementRoles(const std::vector<int>& pairs) {
 
 std::vector<int> ListFactorPairs(const Operation& permutation, size_t partition, bool is_inverse) {
   std::vector<int> pairs;
-pairs.reserve(permutation.factor_pairs.size());
-for (const PairRotation& rotation : permutation.factor_pairs) pairs.push_back(rotation.GetPair(partition));
+  pairs.reserve(permutation.factor_pairs.size());
+  for (const PairRotation& rotation : permutation.factor_pairs) pairs.push_back(rotation.GetPair(partition));
   if (is_inverse) std::ranges::reverse(pairs);
   return pairs;
 }

@@ -134,7 +134,7 @@ class ProgramRunner {
       return LoadExport(input.source_stage, source_partition, party, input.export_index);
     }
     std::vector<Shares> cells;
-cells.reserve(program_.stages[input.source_stage].partition_count);
+    cells.reserve(program_.stages[input.source_stage].partition_count);
     for (size_t source = 0; source < program_.stages[input.source_stage].partition_count; ++source) {
       cells.push_back(SliceCell(LoadExport(input.source_stage, source, party, input.export_index), partition,
                                 definition.shape.partition_count));
