@@ -54,7 +54,7 @@ ExpressionPtr JoinSplitter::SplitKey(const ExpressionPtr& expression) {
 ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition) {
   std::vector<ExpressionPtr> conjuncts = SplitConjunction(condition);
   for (ExpressionPtr& conjunct : conjuncts) {
-    const auto [left, right] = GetEquiJoinKeys(conjunct, join_->inputs[0], join_->inputs[1]);
+    const auto [left, right, equalities] = GetEquiJoinKeys(conjunct, join_->inputs[0], join_->inputs[1]);
     conjunct = left.empty() ? SplitKey(conjunct)
                             : ReplaceArguments(conjunct, {demands_[0].AddKey(left.front()),
                                                           demands_[1].AddKey(right.front())});

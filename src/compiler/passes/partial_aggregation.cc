@@ -127,7 +127,8 @@ class JoinAggregator {
 
  private:
   void PassGroupedColumns(ColumnSet grouped) {
-    const auto [left, right] = GetEquiJoinKeys(join_.condition, plan_->inputs[0], plan_->inputs[1]);
+    const auto [left, right, equalities] =
+        GetEquiJoinKeys(join_.condition, plan_->inputs[0], plan_->inputs[1]);
     for (size_t index = 0; index < left.size(); ++index) {
       ColumnSet pair = GetPlainColumns({left[index], right[index]});
       if (std::ranges::find_first_of(pair, grouped) != pair.end()) grouped.merge(pair);

@@ -72,7 +72,7 @@ bool AreRowsGrouped(const Fragments& fragments, const std::vector<ExpressionPtr>
 
 // For each side, the expressions that the join's condition equates.
 std::array<std::vector<ExpressionPtr>, 2> FindJoinKeys(const PlanPtr& plan) {
-  const auto [left, right] =
+  const auto [left, right, equalities] =
       GetEquiJoinKeys(plan->GetIf<Join>()->condition, plan->inputs[0], plan->inputs[1]);
   std::array<std::vector<ExpressionPtr>, 2> keys;
   for (size_t i = 0; i < left.size(); ++i) {

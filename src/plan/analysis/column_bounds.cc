@@ -154,7 +154,7 @@ class BoundsDeriver {
 
   void NarrowToMatches(const ExpressionPtr& condition, BoundsByColumn& columns) const {
     NarrowBounds(condition, columns, analyzer_.GetDatabase());
-    const auto [left, right] = GetEquiJoinKeys(condition, plan_->inputs[0], plan_->inputs[1]);
+    const auto [left, right, equalities] = GetEquiJoinKeys(condition, plan_->inputs[0], plan_->inputs[1]);
     for (size_t index = 0; index < left.size(); ++index) {
       if (!IsColumn(left[index]) || !IsColumn(right[index]) || left[index]->type != right[index]->type)
         continue;
