@@ -69,8 +69,8 @@ ValueId MatchCode(const RowOperations& rows, ValueId planes, const BigInt& code)
                       });
 }
 
-ValueId CompareOperands(const RowOperations& rows, Relation relation, const Operand& left,
-                        const Operand& right, bool is_double) {
+ValueId CompareOperands(const RowOperations& rows, Relation relation, const CircuitOperand& left,
+                        const CircuitOperand& right, bool is_double) {
   const std::string name =
       std::format("{} {}", relation == Relation::kEqual ? "equal" : "less", is_double ? "double" : "integer");
   return ApplyCircuit(rows, name, {left, right}, [&](CircuitBuilder& builder, auto words) {
@@ -183,12 +183,12 @@ Condition CompareStrings(const RowOperations& rows, Relation relation, const Sec
 
 Condition CompareDoubles(const RowOperations& rows, Relation relation, const SecretValue& left,
                          const SecretValue& right) {
-  const Operand first = GetOperand(rows, left);
-  const Operand second = GetOperand(rows, right);
+  const CircuitOperand first = GetOperand(rows, left);
+  const CircuitOperand second = GetOperand(rows, right);
   if (first.planes || second.planes) {
     return {.terms = {CompareOperands(rows, relation, first, second, true)}};
   }
-  const auto get_key = [](const Operand& operand) {
+  const auto get_key = [](const CircuitOperand& operand) {
     CircuitBuilder folder;
     return GetConstantValue(
         GetDoubleOrderKey(folder, MakeConstantWord(operand.constant, operand.constant_width)));

@@ -11,7 +11,7 @@ namespace tercet {
 
 DoubleTerm MakeDoubleTerm(const RowOperations& rows, const SecretValue& value) {
   if (value.type.kind != TypeKind::kDouble) {
-    const Operand operand = GetOperand(rows, value);
+    const CircuitOperand operand = GetOperand(rows, value);
     return {value.type.name,
             {operand},
             [type = value.type, is_signed = operand.is_signed](CircuitBuilder& builder, auto words) {
@@ -44,7 +44,7 @@ DoubleTerm MakeAverageTerm(const RowOperations& rows, const SecretValue& sum, co
     quotient.not_null = Conjoin(quotient.not_null, has_rows);
     return quotient;
   }
-  const std::vector<Operand> operands = {GetOperand(rows, sum), GetOperand(rows, count)};
+  const std::vector<CircuitOperand> operands = {GetOperand(rows, sum), GetOperand(rows, count)};
   return {"average " + argument_type.name, operands,
           [operands, argument_type](CircuitBuilder& builder, auto words) {
             return ComputeAverage(builder, {words[0], operands[0].is_signed},

@@ -17,7 +17,7 @@ namespace tercet {
 // A DOUBLE whose circuit is not built yet.
 struct DoubleTerm {
   std::string name;  // identifies `build`
-  std::vector<Operand> operands;
+  std::vector<CircuitOperand> operands;
   std::function<Float(CircuitBuilder&, std::span<const Word>)> build;  // takes one word per operand
   Condition not_null;
 };

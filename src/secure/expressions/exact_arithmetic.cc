@@ -56,7 +56,7 @@ DivisionResult DivideByConstantValue(const RowOperations& rows, const SecretValu
     return result;
   }
   const Range range = GetRemainderRange(dividend.bounds.range, abs(divisor));
-  const std::vector<Operand> operands = {GetOperand(rows, dividend), GetOperand(rows, quotient)};
+  const std::vector<CircuitOperand> operands = {GetOperand(rows, dividend), GetOperand(rows, quotient)};
   const ValueId bits =
       ApplyCircuit(rows, std::format("remainder {} {}", divisor.get_str(), range.GetBitWidth()), operands,
                    [&](CircuitBuilder& builder, auto words) {
@@ -77,7 +77,7 @@ DivisionResult DivideBySecretValue(const RowOperations& rows, const SecretValue&
       UniteRanges(dividend.bounds.range, {0, 0}) * ClampRange(divisor.bounds.range, {-1, 1});
   const Range remainder_range =
       GetRemainderRange(dividend.bounds.range, std::max<BigInt>(divisor.bounds.range.GetMagnitude(), 1));
-  std::vector<Operand> operands = {GetOperand(rows, dividend), GetOperand(rows, divisor)};
+  std::vector<CircuitOperand> operands = {GetOperand(rows, dividend), GetOperand(rows, divisor)};
   const ValueId quotient = ApplyCircuit(
       rows, std::format("quotient {}", quotient_range.GetBitWidth()), operands,
       [&](CircuitBuilder& builder, auto words) {
@@ -202,7 +202,7 @@ SecretValue DivideValue(const RowOperations& rows, const SecretValue& value, con
   if (range.minimum == range.maximum) {
     return rows.Restrict(MakeConstantValue(range.minimum, type), value.not_null);
   }
-  const Operand operand = GetOperand(rows, value);
+  const CircuitOperand operand = GetOperand(rows, value);
   const std::string name =
       std::format("divide {} {} {}", divisor.get_str(), static_cast<int>(rounding), range.GetBitWidth());
   const ValueId bits = ApplyCircuit(rows, name, {operand}, [&](CircuitBuilder& builder, auto words) {

@@ -48,7 +48,7 @@ SecretValue FormatMagnitude(const RowOperations& rows, const SecretValue& value)
   const size_t min_digit_count = scale + (scale > 0 && value.type.precision == value.type.scale ? 0 : 1);
   const size_t digit_count = std::max(value.bounds.range.GetMagnitude().get_str().size(), min_digit_count);
   const size_t point_count = scale > 0 ? 1 : 0;
-  const Operand operand = GetOperand(rows, value);
+  const CircuitOperand operand = GetOperand(rows, value);
   const ValueId bits = ApplyCircuit(
       rows, std::format("format {} {} {}", scale, min_digit_count, digit_count), {operand},
       [&](CircuitBuilder& builder, auto words) {

@@ -61,7 +61,7 @@ SecretValue RowOperations::Reencode(const SecretValue& value, const ValueBounds&
       .type = value.type, .bounds = bounds, .not_null = value.not_null, .zero_unless = value.zero_unless};
   const size_t bit_width = GetEncodedRange(value.type, bounds).GetBitWidth();
   if (value.constant) {
-    const Operand operand = GetOperand(*this, value, bounds);
+    const CircuitOperand operand = GetOperand(*this, value, bounds);
     result.bits = ResizeOperand(*this, operand, bit_width);
     if (IsExactType(value.type)) {
       result.arithmetic = builder_.AddConstant(ShareKind::kArithmetic, shape_, {operand.constant});
@@ -83,12 +83,12 @@ SecretValue RowOperations::Reencode(const SecretValue& value, const ValueBounds&
 ValueId RowOperations::GetSortKey(const SecretValue& value, bool is_descending, bool are_nulls_first) const {
   const bool is_nullable = value.bounds.is_nullable;
   const bool is_double = value.type.kind == TypeKind::kDouble;
-  const Operand encoding = GetOperand(*this, value);
+  const CircuitOperand encoding = GetOperand(*this, value);
   if (!is_nullable && !is_double && !is_descending && !encoding.is_signed) {
     return GetBits(value);
   }
   const Condition not_null = is_nullable ? value.not_null : Condition{};
-  const std::vector<Operand> operands = {
+  const std::vector<CircuitOperand> operands = {
       encoding, GetOperand(*this, GetMissingTerms(not_null, value.zero_unless)), GetOperand(*this, not_null)};
   const std::string name =
       std::format("sort key {} {} {} {}", is_nullable, is_double, is_descending, are_nulls_first);

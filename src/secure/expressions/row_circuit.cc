@@ -8,14 +8,14 @@
 
 namespace tercet {
 
-Operand GetOperand(const RowOperations& rows, const SecretValue& value) {
+CircuitOperand GetOperand(const RowOperations& rows, const SecretValue& value) {
   if (value.constant) {
     return GetOperand(rows, value, value.bounds);
   }
   return {.planes = rows.GetBits(value), .is_signed = GetEncodedRange(value.type, value.bounds).IsSigned()};
 }
 
-Operand GetOperand(const RowOperations& rows, const SecretValue& value, const ValueBounds& bounds) {
+CircuitOperand GetOperand(const RowOperations& rows, const SecretValue& value, const ValueBounds& bounds) {
   if (!value.constant) {
     return GetOperand(rows, rows.Reencode(value, bounds));
   }
@@ -25,20 +25,21 @@ Operand GetOperand(const RowOperations& rows, const SecretValue& value, const Va
           .constant_width = range.GetBitWidth()};
 }
 
-Operand GetOperand(const RowOperations& rows, const Condition& condition) {
+CircuitOperand GetOperand(const RowOperations& rows, const Condition& condition) {
   if (condition.is_false || condition.IsTrue()) {
     return {.constant = condition.is_false ? 0 : 1, .constant_width = 1};
   }
   return {.planes = rows.GetBit(condition)};
 }
 
-ValueId ApplyCircuit(const RowOperations& rows, const std::string& name, const std::vector<Operand>& operands,
-                     const CircuitBody& body, CircuitForm leanest_form) {
+ValueId ApplyCircuit(const RowOperations& rows, const std::string& name,
+                     const std::vector<CircuitOperand>& operands, const CircuitBody& body,
+                     CircuitForm leanest_form) {
   ProgramBuilder& program = rows.GetBuilder();
   const CircuitForm form = std::max(ChooseCircuitForm(rows.GetShape().GetTotalRowCount()), leanest_form);
   std::string full_name = name + " " + GetFormName(form);
   std::vector<ValueId> inputs;
-  for (const Operand& operand : operands) {
+  for (const CircuitOperand& operand : operands) {
     full_name += operand.is_signed ? " s" : " u";
     if (operand.planes) {
       inputs.push_back(*operand.planes);
@@ -51,7 +52,7 @@ ValueId ApplyCircuit(const RowOperations& rows, const std::string& name, const s
     CircuitBuilder builder(form);
     std::vector<Word> words;
     words.reserve(operands.size());
-    for (const Operand& operand : operands) {
+    for (const CircuitOperand& operand : operands) {
       words.push_back(operand.planes ? builder.AddInput(program.GetBitWidth(*operand.planes))
                                      : MakeConstantWord(operand.constant, operand.constant_width));
     }
@@ -76,7 +77,7 @@ ValueId ApplyLookup(const RowOperations& rows, ValueId key, const std::vector<Lo
   });
 }
 
-ValueId ResizeOperand(const RowOperations& rows, const Operand& operand, size_t bit_width) {
+ValueId ResizeOperand(const RowOperations& rows, const CircuitOperand& operand, size_t bit_width) {
   if (!operand.planes) {
     return rows.GetBuilder().AddConstant(ShareKind::kBoolean, rows.GetShape(), {operand.constant}, bit_width);
   }

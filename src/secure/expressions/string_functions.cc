@@ -137,7 +137,7 @@ Word ConcatenateStrings(CircuitBuilder& builder, const StringWord& left, const S
 SecretValue ApplyStringCircuit(
     const RowOperations& rows, std::string name, const std::vector<SecretValue>& strings, SecretValue result,
     const std::function<Word(CircuitBuilder&, const std::vector<StringWord>&)>& body) {
-  std::vector<Operand> operands;
+  std::vector<CircuitOperand> operands;
   for (const SecretValue& text : strings) {
     name += std::format(" {}", text.bounds.max_length);
     operands.push_back(GetOperand(rows, text, {.max_length = text.bounds.max_length}));

@@ -41,7 +41,7 @@ ValueId RowOperations::GetArithmetic(const SecretValue& value) const {
   if (value.arithmetic) {
     return *value.arithmetic;
   }
-  const Operand operand = GetOperand(*this, value);
+  const CircuitOperand operand = GetOperand(*this, value);
   return operand.planes ? builder_.AddArithmetic(*operand.planes, operand.is_signed)
                         : builder_.AddConstant(ShareKind::kArithmetic, shape_, {operand.constant});
 }

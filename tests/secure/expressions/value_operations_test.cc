@@ -119,7 +119,7 @@ TEST_F(ValueOperationsTest, ReencodesStringsBetweenAllEncodings) {
                                               MakeDomainBounds({"", "a", "abc", "b", "longer"})};
   for (const ValueBounds& source : encodings) {
     for (const ValueBounds& target : encodings) {
-      EXPECT_EQ(table
+      EXPECT_EQ(table_
                     .OpenColumn(rows_.Reencode(
                         table_.AddColumn(kVarcharType, source, values, {.are_nulls_zero = true}), target))
                     .values,
