@@ -8,6 +8,7 @@
 #include "common/crypto.h"
 #include "common/error.h"
 #include "compiler/import/importer.h"
+#include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/query_lowering.h"
 #include "compiler/passes/optimizer.h"
 #include "compiler/passes/release_policy.h"
@@ -64,30 +65,59 @@ class BatchCompiler {
         registry_(catalog.federation, builder_, plan_) {}
 
   BatchPlan Compile(const std::vector<QueryText>& queries) {
-    std::vector<OptimizedQuery> optimized(queries.size());
-    std::vector<PlannedIndex*> indexes;
+    std::vector<CompiledQuery> compiled(queries.size());
     for (size_t index = 0; index < queries.size(); ++index) {
       QueryPlan& query = plan_.queries.emplace_back(QueryPlan{.name = queries[index].name});
-      RefuseOnError(query, [&] { optimized[index] = Optimize(queries[index].sql, query); });
-      for (PlannedIndex& planned : optimized[index].indexes) indexes.push_back(&planned);
+      RefuseOnError(query, [&] { compiled[index] = Optimize(queries[index].sql, query); });
     }
-    AssignPartitionCounts(analyzer_, indexes, options_.partition_rows);
+    AssignPartitionCounts(analyzer_, ListIndexes(compiled), options_.partition_rows);
     for (size_t index = 0; index < queries.size(); ++index) {
       QueryPlan& query = plan_.queries[index];
-      if (!query.refusal) RefuseOnError(query, [&] { Lower(optimized[index], query); });
+      if (!query.refusal) RefuseOnError(query, [&] { LowerAlone(compiled[index], query); });
     }
-    plan_.program = builder_.Finish(outputs_);
-    plan_.cost = ComputeCost(plan_.program, layouts_);
+    // Only accepted queries contribute keys to a shared sort.
+    ShareObliviousSorts(catalog_.federation, ListIndexes(compiled));
+    std::vector<ValueId> outputs;
+    std::set<size_t> layouts;
+    for (size_t index = 0; index < queries.size(); ++index) {
+      if (plan_.queries[index].refusal) continue;
+      CompiledQuery& query = compiled[index];
+      const auto is_unshared = [](const PlannedIndex& planned) { return planned.other_key_lists.empty(); };
+      if (!std::ranges::all_of(query.indexes, is_unshared)) query.lowered = Lower(query);
+      plan_.queries[index].output = outputs.size();
+      plan_.queries[index].columns = query.lowered.output.columns;
+      outputs.push_back(query.lowered.output.value);
+      layouts.merge(query.lowered.layouts);
+    }
+    plan_.program = builder_.Finish(outputs);
+    plan_.cost = ComputeCost(plan_.program, layouts);
     plan_.hash = ComputeHash();
     return std::move(plan_);
   }
 
  private:
-  struct OptimizedQuery {
+  struct LoweredQuery {
+    SecretOutput output;
+    std::set<size_t> layouts;
+    std::vector<std::string> steps;
+    std::set<std::string> disclosures;
+  };
+  struct CompiledQuery {
     ResultPlan result;
     std::vector<std::string> column_names;
     std::vector<PlannedIndex> indexes;
+    LoweredQuery lowered;
   };
+
+  // The indexes of the queries that are not refused.
+  std::vector<PlannedIndex*> ListIndexes(std::vector<CompiledQuery>& compiled) const {
+    std::vector<PlannedIndex*> indexes;
+    for (size_t index = 0; index < compiled.size(); ++index) {
+      if (plan_.queries[index].refusal) continue;
+      for (PlannedIndex& planned : compiled[index].indexes) indexes.push_back(&planned);
+    }
+    return indexes;
+  }
 
   // Compilation reads public metadata only, so its messages may be shown to anyone.
   static void RefuseOnError(QueryPlan& query, const std::function<void()>& step) {
@@ -101,7 +131,7 @@ class BatchCompiler {
     }
   }
 
-  OptimizedQuery Optimize(const std::string& sql, QueryPlan& query) {
+  CompiledQuery Optimize(const std::string& sql, QueryPlan& query) {
     const Query imported = ImportQuery(database_, catalog_, sql);
     query.tables = ListTables(imported.root);
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
@@ -112,24 +142,25 @@ class BatchCompiler {
     return {std::move(result), optimized.column_names, std::move(indexes)};
   }
 
-  void Lower(const OptimizedQuery& optimized, QueryPlan& query) {
+  LoweredQuery Lower(const CompiledQuery& query) {
     SecureContext context(builder_, analyzer_, options_.hash_seed);
-    LocalTables local_tables(context, registry_, optimized.indexes, options_.partition_rows);
-    SecretOutput output =
-        QueryLowering(context, local_tables).LowerResult(optimized.result, optimized.column_names);
-    query.cost = ComputeCost(builder_.Finish({output.value}), local_tables.GetLayouts());
-    CheckLimits(catalog_.federation.limits, query.cost, context.GetSteps());
-    query.output = outputs_.size();
-    query.columns = std::move(output.columns);
-    query.steps = context.GetSteps();
-    query.disclosures.assign(local_tables.GetDisclosures().begin(), local_tables.GetDisclosures().end());
+    LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
+    SecretOutput output = QueryLowering(context, local_tables).LowerResult(query.result, query.column_names);
+    return {std::move(output), local_tables.GetLayouts(), context.GetSteps(), local_tables.GetDisclosures()};
+  }
+
+  // Describes the query, and checks its limits, as if it ran alone.
+  void LowerAlone(CompiledQuery& compiled, QueryPlan& query) {
+    const LoweredQuery& lowered = compiled.lowered = Lower(compiled);
+    query.cost = ComputeCost(builder_.Finish({lowered.output.value}), lowered.layouts);
+    CheckLimits(catalog_.federation.limits, query.cost, lowered.steps);
+    query.steps = lowered.steps;
+    query.disclosures.assign(lowered.disclosures.begin(), lowered.disclosures.end());
     query.disclosures.push_back(fmt::format("{} learns the answer ({}), or the class of an error instead.",
-                                            options_.recipient, fmt::join(optimized.column_names, ", ")));
+                                            options_.recipient, fmt::join(compiled.column_names, ", ")));
     query.disclosures.push_back(fmt::format(
         "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests.",
         fmt::join(catalog_.federation.computing_parties, ", ")));
-    outputs_.push_back(output.value);
-    layouts_.insert(local_tables.GetLayouts().begin(), local_tables.GetLayouts().end());
   }
 
   QueryCost ComputeCost(const Program& program, const std::set<size_t>& layouts) const {
@@ -158,8 +189,6 @@ class BatchCompiler {
   ProgramBuilder builder_;
   BatchPlan plan_;
   InputRegistry registry_;
-  std::vector<ValueId> outputs_;
-  std::set<size_t> layouts_;
 };
 
 }  // namespace

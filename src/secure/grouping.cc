@@ -37,6 +37,35 @@ Grouping Grouping::FindRuns(ProgramBuilder& builder, ValueId key) {
   return {builder, std::nullopt, is_group_end, BuildCompaction(builder, is_group_end), SIZE_MAX};
 }
 
+Grouping Grouping::SelectRows(std::vector<RowSegment> segments, size_t max_group_size) const {
+  const Shape shape = GetShape();
+  const auto select = [&](ValueId value) {
+    for (RowSegment& segment : segments) segment.source = value;
+    return builder_->AddRows(segments);
+  };
+  const ValueId ones = builder_->AddConstant(ShareKind::kArithmetic, shape, {1});
+  std::vector<RowSegment> indicator;
+  size_t row = 0;
+  for (const RowSegment& segment : segments) {
+    indicator.push_back({.count = segment.start - row});
+    indicator.push_back({.source = ones, .count = segment.count});
+    row = segment.start + segment.count;
+  }
+  indicator.push_back({.count = shape.row_count - row});
+  const ValueId ranks = Unsort(builder_->AddPrefixSum(Sort(builder_->AddRows(indicator))));
+  const ValueId sort = builder_->AddPlacement(builder_->AddLinear({{1, select(ranks)}}, -1));
+
+  // Groups are numbered from 1, so the last row differs from the zero that is shifted in after it.
+  const ValueId earlier_ends = ShiftRows(*builder_, builder_->AddArithmetic(is_group_end_, false), -1);
+  const ValueId all_numbers = builder_->AddLinear({{1, Unsort(builder_->AddPrefixSum(earlier_ends))}}, 1);
+  const ValueId numbers = builder_->AddPermute(sort, select(all_numbers));
+  const RowOperations rows(*builder_, builder_->GetShape(numbers));
+  const BigInt max_number = shape.row_count;
+  const ValueId is_group_end = rows.GetBit(rows.TestNonzero(
+      SubtractVectors(*builder_, numbers, ShiftRows(*builder_, numbers, 1)), {-max_number, max_number}));
+  return {*builder_, sort, is_group_end, BuildCompaction(*builder_, is_group_end), max_group_size};
+}
+
 ValueId Grouping::Sort(ValueId value) const { return sort_ ? builder_->AddPermute(*sort_, value) : value; }
 
 ValueId Grouping::Unsort(ValueId sorted) const {

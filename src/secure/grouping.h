@@ -30,6 +30,10 @@ class Grouping {
   // Groups runs of equal values of the Boolean `key`.
   static Grouping FindRuns(ProgramBuilder& builder, ValueId key);
 
+  // The grouping of the ascending, disjoint row ranges `segments` of the original order, concatenated; their
+  // `source` is ignored. Costs a few permutations of row numbers instead of a sort.
+  Grouping SelectRows(std::vector<RowSegment> segments, size_t max_group_size) const;
+
   Shape GetShape() const { return builder_->GetShape(is_group_end_); }
   Condition IsGroup() const { return {.terms = {TakeLast(is_group_end_)}}; }
   // In sorted order, one plane.

@@ -119,6 +119,17 @@ TEST(CompilerTest, QueriesOfABatchShareWork) {
   EXPECT_LT(plan.cost.bytes, plan.queries[0].cost.bytes + plan.queries[1].cost.bytes);
 }
 
+TEST(CompilerTest, StrictBatchSortsRelatedKeysOnce) {
+  const Catalog catalog = RemoveAnnotations(MakeNightlyCatalog());
+  const std::vector<QueryText> queries = {ListReports("q08").front(), ListReports("q14").front(),
+                                          ListReports("q17").front()};
+  const BatchPlan plan = Compile(catalog, queries);
+  uint64_t separate_bytes = 0;
+  for (const QueryPlan& query : plan.queries) separate_bytes += query.cost.bytes;
+  // The three queries sort 10, 10 and 6 lists' worth of keys alone, and 16 together.
+  EXPECT_LT(plan.cost.bytes, 0.8 * separate_bytes);
+}
+
 TEST(CompilerTest, PlanSizeDoesNotDependOnTheRowCount) {
   const auto count_operations = [](uint64_t key_count) {
     return Compile(MakeNightlyCatalog(400'000'000, key_count), ListReports("q08")).program.operations.size();

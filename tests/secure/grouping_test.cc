@@ -30,7 +30,7 @@ class GroupingTest : public testing::TestWithParam<size_t> {
 
   std::vector<BigInt> Open(ValueId value) {
     if (builder_.GetKind(value) == ShareKind::kArithmetic) {
-      value = RowOperations(builder_, {1, GetParam()})
+      value = RowOperations(builder_, builder_.GetShape(value))
                   .GetBits(MakeArithmeticValue(value, kBigintType, {0, (1 << kValueWidth) - 1}));
     }
     const InputProvider provide = [&](size_t input_id, size_t /*partition*/, const Operation& input) {
@@ -67,6 +67,19 @@ TEST_P(GroupingTest, SpreadsEachGroupsValueToItsRows) {
   const ValueId masked = builder_.AddMask(*grouping_.IsGroup().terms.begin(), SumValues());
   const std::vector<BigInt> spread = Open(grouping_.Unsort(grouping_.SpreadGroups(masked)));
   for (size_t row = 0; row < GetParam(); ++row) EXPECT_EQ(spread[row], sums_.at(keys_[row]));
+}
+
+TEST_P(GroupingTest, GroupsASubsetOfTheRowsWithoutAnotherSort) {
+  const RowSegment segment{.source = bits_, .count = (GetParam() + 1) / 2, .start = GetParam() / 4};
+  const Grouping subset = grouping_.SelectRows({segment}, SIZE_MAX);
+  std::map<BigInt, BigInt> expected;
+  for (size_t row = segment.start; row < segment.start + segment.count; ++row)
+    expected[keys_[row]] += values_[row];
+  const std::vector<BigInt> sums =
+      Open(subset.SumGroups(subset.Sort(builder_.AddArithmetic(builder_.AddRows({segment}), false))));
+  EXPECT_EQ(std::ranges::count(Open(*subset.IsGroup().terms.begin()), 1), expected.size());
+  size_t row = 0;
+  for (const auto& [key, sum] : expected) EXPECT_EQ(sums[row++], sum);
 }
 
 TEST_P(GroupingTest, CompactionKeepsTheOrderOfBothClasses) {

@@ -1,10 +1,7 @@
 #include "compiler/lowering/key_planner.h"
 
 #include <algorithm>
-#include <map>
 
-#include "plan/analysis/dependency_graph.h"
-#include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -13,8 +10,6 @@ namespace {
 
 // Building an oblivious index costs about as many bytes per row as using it for this many blocks.
 constexpr double kObliviousIndexCost = 4;
-// The cells of an exchange grow with the square of this number.
-constexpr uint64_t kMaxPartitionCount = 16'384;
 
 // Columns of one node.
 struct NodeKey {
@@ -195,40 +190,6 @@ class KeyPlanner {
 
 std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan) {
   return KeyPlanner(analyzer).Run(plan);
-}
-
-void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedIndex*>& indexes,
-                           uint64_t partition_rows) {
-  struct IndexClass {
-    std::map<std::string, uint64_t> key_counts;  // by the key list's fingerprint
-    std::vector<PlannedIndex*> indexes;
-  };
-  std::vector<IndexClass> classes;
-  for (PlannedIndex* index : indexes) {
-    IndexClass merged{.indexes = {index}};
-    for (const KeyedRelation& relation : index->relations) {
-      merged.key_counts[GetFingerprint(relation.key_list)] = CountListedKeys(analyzer, relation.key_list);
-    }
-    std::erase_if(classes, [&](const IndexClass& other) {
-      if (std::ranges::none_of(other.key_counts,
-                               [&](const auto& entry) { return merged.key_counts.contains(entry.first); }))
-        return false;
-      merged.key_counts.insert(other.key_counts.begin(), other.key_counts.end());
-      std::ranges::copy(other.indexes, std::back_inserter(merged.indexes));
-      return true;
-    });
-    classes.push_back(std::move(merged));
-  }
-  for (const IndexClass& index_class : classes) {
-    uint64_t key_count = 0;
-    for (const auto& [fingerprint, count] : index_class.key_counts) key_count = AddBounds(key_count, count);
-    for (PlannedIndex* index : index_class.indexes)
-      index->partition_count = ChoosePartitionCount(key_count, partition_rows);
-  }
-}
-
-size_t ChoosePartitionCount(uint64_t row_count, uint64_t partition_rows) {
-  return std::min(row_count == 0 ? 1 : (row_count - 1) / partition_rows + 1, kMaxPartitionCount);
 }
 
 }  // namespace tercet

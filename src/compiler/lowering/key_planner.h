@@ -1,4 +1,4 @@
-// Chooses the key indexes of a query, by cost, and their partition counts across a batch.
+// Chooses the key indexes of a query by cost.
 //
 // For each secret join and aggregate, from the leaves up, it traces the key columns down to the local
 // subplans. If each of those can be laid out by that key, they become parts of one index. An operator
@@ -14,16 +14,11 @@ namespace tercet {
 struct PlannedIndex {
   std::vector<KeyedRelation> relations;
   size_t partition_count = 1;
+  // Key lists of other queries that are sorted together with those of `relations`.
+  std::vector<PlanPtr> other_key_lists;
 };
 
 // A local subplan occurs in at most one of the results.
 std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan);
-
-// Gives indexes that have a key list in common the same partition count, so that they share their inputs.
-// The key lists of such a class have about `partition_rows` rows per partition together.
-void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedIndex*>& indexes,
-                           uint64_t partition_rows);
-
-size_t ChoosePartitionCount(uint64_t row_count, uint64_t partition_rows);
 
 }  // namespace tercet

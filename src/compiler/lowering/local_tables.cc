@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/owner_blocks.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_formatter.h"
@@ -70,56 +71,79 @@ std::vector<size_t> LocalTables::AddLayouts(
   return layouts;
 }
 
-std::vector<size_t> LocalTables::AddIndexLayouts(const KeyedRelation& relation, size_t partition_count) {
-  return AddLayouts(
-      relation.key_list, analyzer_.GetProperties(relation.key_list).owners, partition_count,
-      [&](const std::string& owner) { return analyzer_.GetRowBound(relation.key_list, owner); });
+std::vector<size_t> LocalTables::AddIndexLayouts(const PlanPtr& key_list, size_t partition_count) {
+  return AddLayouts(key_list, analyzer_.GetProperties(key_list).owners, partition_count,
+                    [&](const std::string& owner) { return analyzer_.GetRowBound(key_list, owner); });
+}
+
+LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_lists,
+                                               size_t partition_count) {
+  // Sorted parts make equal indexes of different queries the same operations.
+  std::set<size_t> layouts;
+  SharedKeys keys;
+  for (const PlanPtr& key_list : key_lists) {
+    std::ranges::copy(AddIndexLayouts(key_list, partition_count), std::inserter(layouts, layouts.end()));
+    for (size_t position = 0; position < key_list->columns.size(); ++position) {
+      const ValueBounds& bounds =
+          analyzer_.GetProperties(key_list).columns.at(key_list->columns[position].id).bounds;
+      if (position == keys.bounds.size()) keys.bounds.push_back(bounds);
+      keys.bounds[position] = UniteBounds(keys.bounds[position], bounds);
+    }
+  }
+  // A last key column tells listed keys from padding, so a listed key has at most one row per part.
+  keys.bounds.push_back({.is_nullable = false});
+  for (const size_t layout : layouts) {
+    keys.layouts.push_back(layout);
+    Block& part = keys.parts.emplace_back(Block{.shape = registry_.GetPlan().layouts[layout].shape});
+    for (size_t position = 0; position < keys.bounds.size(); ++position) {
+      part.columns[position] = ShareColumn(
+          context_, registry_, MakeKeyInput(registry_.GetPlan(), layout, position, keys.bounds[position]));
+    }
+  }
+  return keys;
 }
 
 const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned) {
   if (const auto found = built_indexes_.find(&planned); found != built_indexes_.end()) return found->second;
-  // Sorted parts make equal indexes of different queries the same operations.
-  std::set<size_t> layouts;
-  std::vector<ValueBounds> key_bounds;
-  for (const KeyedRelation& relation : planned.relations) {
-    std::ranges::copy(AddIndexLayouts(relation, planned.partition_count),
-                      std::inserter(layouts, layouts.end()));
-    for (size_t position = 0; position < relation.key.size(); ++position) {
-      const ValueBounds& bounds = analyzer_.GetProperties(relation.key_list)
-                                      .columns.at(relation.key_list->columns[position].id)
-                                      .bounds;
-      if (position == key_bounds.size()) key_bounds.push_back(bounds);
-      key_bounds[position] = UniteBounds(key_bounds[position], bounds);
-    }
-  }
-  // A last key column tells listed keys from padding, so a listed key has at most one row per part.
-  key_bounds.push_back({.is_nullable = false});
-  std::vector<Block> keys;
-  for (const size_t layout : layouts) {
-    Block& part = keys.emplace_back(Block{.shape = registry_.GetPlan().layouts[layout].shape});
-    for (size_t position = 0; position < key_bounds.size(); ++position) {
-      part.columns[position] = ShareColumn(
-          context_, registry_, MakeKeyInput(registry_.GetPlan(), layout, position, key_bounds[position]));
-    }
-  }
+  std::vector<PlanPtr> key_lists;
+  std::ranges::transform(planned.relations, std::back_inserter(key_lists), &KeyedRelation::key_list);
+  const SharedKeys keys = ShareKeys(key_lists, planned.partition_count);
 
   const Federation& federation = analyzer_.GetCatalog().federation;
+  const std::optional<std::string> organization = FindIndexBuilder(federation, planned.relations);
   const KeyedRelation& first = planned.relations.front();
-  const std::string key_text = FormatColumns(first.plan, first.key, federation);
-  BuiltIndex built{.layouts = {layouts.begin(), layouts.end()}};
-  if (const std::optional<std::string> organization = FindIndexBuilder(federation, planned.relations)) {
-    built.index = std::make_shared<const KeyIndex>(
-        context_.GetBuilder(), keys, RequestHybridGrouping(*organization, built.layouts, key_bounds),
-        "hybrid key index of " + key_text);
+  const std::string name = fmt::format("{} key index of {}", organization ? "hybrid" : "oblivious",
+                                       FormatColumns(first.plan, first.key, federation));
+  if (organization) {
     DescribeHybridIndex(*organization, planned);
     context_.AddStep(fmt::format("hybrid: {} sorts {} padded keys in cleartext and shares the {}",
-                                 *organization, CountRows(keys), built.index->GetName()));
+                                 *organization, CountRows(keys.parts), name));
   } else {
-    built.index = BuildObliviousIndex(context_, keys, keys.size(), "oblivious key index of " + key_text);
-    context_.AddStep(
-        fmt::format("secret: sort {} padded keys into the {}", CountRows(keys), built.index->GetName()));
+    context_.AddStep(fmt::format("secret: sort {} padded keys into the {}", CountRows(keys.parts), name));
   }
-  return built_indexes_[&planned] = std::move(built);
+  std::ranges::copy(planned.other_key_lists, std::back_inserter(key_lists));
+  const Grouping grouping = organization
+                                ? RequestHybridGrouping(*organization, keys.layouts, keys.bounds)
+                                : SortKeys(ShareKeys(key_lists, planned.partition_count), keys.layouts);
+  return built_indexes_[&planned] = {
+             std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, grouping, name),
+             keys.layouts};
+}
+
+// Sorts all `keys`, and groups the rows of the parts of `layouts`.
+Grouping LocalTables::SortKeys(const SharedKeys& keys, const std::vector<size_t>& layouts) {
+  const std::shared_ptr<const KeyIndex> index =
+      BuildObliviousIndex(context_, keys.parts, keys.parts.size(), "");
+  std::vector<RowSegment> segments;
+  size_t start = 0;
+  for (size_t part = 0; part < keys.parts.size(); ++part) {
+    const size_t row_count = keys.parts[part].shape.row_count;
+    if (std::ranges::binary_search(layouts, keys.layouts[part]))
+      segments.push_back({.count = row_count, .start = start});
+    start += row_count;
+  }
+  return layouts == keys.layouts ? index->GetGrouping()
+                                 : index->GetGrouping().SelectRows(segments, layouts.size());
 }
 
 Grouping LocalTables::RequestHybridGrouping(const std::string& organization,
@@ -170,7 +194,7 @@ SecretTable LocalTables::ShareByIndex(const KeyedRelation& relation, const Plann
   SecretTable table{.index = built.index};
   for (const ColumnId column : relation.key) table.key_columns.push_back({column});
   const OwnerBlockBuilder block_builder(context_, registry_, relation, relation.plan);
-  for (const size_t layout : AddIndexLayouts(relation, planned.partition_count)) {
+  for (const size_t layout : AddIndexLayouts(relation.key_list, planned.partition_count)) {
     if (!analyzer_.GetProperties(relation.plan).owners.contains(registry_.GetPlan().layouts[layout].owner))
       continue;
     for (Block& block : block_builder.BuildBlocks(layout)) {

@@ -30,6 +30,11 @@ class LocalTables {
   const std::set<std::string>& GetDisclosures() const { return disclosures_; }
 
  private:
+  struct SharedKeys {
+    std::vector<size_t> layouts;      // ascending
+    std::vector<Block> parts;         // parallel to `layouts`
+    std::vector<ValueBounds> bounds;  // by key column
+  };
   struct BuiltIndex {
     std::shared_ptr<const KeyIndex> index;
     std::vector<size_t> layouts;  // by part
@@ -39,7 +44,9 @@ class LocalTables {
   std::vector<size_t> AddLayouts(const PlanPtr& key_list, const std::set<std::string>& owners,
                                  size_t partition_count,
                                  const std::function<uint64_t(const std::string&)>& get_key_bound);
-  std::vector<size_t> AddIndexLayouts(const KeyedRelation& relation, size_t partition_count);
+  std::vector<size_t> AddIndexLayouts(const PlanPtr& key_list, size_t partition_count);
+  SharedKeys ShareKeys(const std::vector<PlanPtr>& key_lists, size_t partition_count);
+  Grouping SortKeys(const SharedKeys& keys, const std::vector<size_t>& layouts);
   const BuiltIndex& GetIndex(const PlannedIndex& planned);
   Grouping RequestHybridGrouping(const std::string& organization, const std::vector<size_t>& layouts,
                                  const std::vector<ValueBounds>& key_bounds);

@@ -1,0 +1,77 @@
+#include "compiler/lowering/index_sharing.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+#include "plan/analysis/dependency_graph.h"
+#include "plan/canonical_plan.h"
+
+namespace tercet {
+namespace {
+
+// The cells of an exchange grow with the square of this number.
+constexpr uint64_t kMaxPartitionCount = 16'384;
+
+using KeyLists = std::map<std::string, PlanPtr>;  // by fingerprint
+
+struct RelatedIndexes {
+  KeyLists key_lists;
+  std::vector<PlannedIndex*> indexes;
+};
+
+KeyLists GetKeyLists(const PlannedIndex& index) {
+  KeyLists key_lists;
+  for (const KeyedRelation& relation : index.relations)
+    key_lists[GetFingerprint(relation.key_list)] = relation.key_list;
+  return key_lists;
+}
+
+std::vector<RelatedIndexes> GroupRelatedIndexes(const std::vector<PlannedIndex*>& indexes) {
+  std::vector<RelatedIndexes> groups;
+  for (PlannedIndex* index : indexes) {
+    RelatedIndexes merged{GetKeyLists(*index), {index}};
+    const auto is_merged = [&](const auto& entry) { return merged.key_lists.contains(entry.first); };
+    std::erase_if(groups, [&](const RelatedIndexes& other) {
+      if (std::ranges::none_of(other.key_lists, is_merged)) return false;
+      merged.key_lists.insert(other.key_lists.begin(), other.key_lists.end());
+      std::ranges::copy(other.indexes, std::back_inserter(merged.indexes));
+      return true;
+    });
+    groups.push_back(std::move(merged));
+  }
+  return groups;
+}
+
+}  // namespace
+
+size_t ChoosePartitionCount(uint64_t row_count, uint64_t partition_rows) {
+  return std::min(row_count == 0 ? 1 : (row_count - 1) / partition_rows + 1, kMaxPartitionCount);
+}
+
+void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedIndex*>& indexes,
+                           uint64_t partition_rows) {
+  for (const RelatedIndexes& group : GroupRelatedIndexes(indexes)) {
+    uint64_t key_count = 0;
+    for (const auto& [fingerprint, key_list] : group.key_lists)
+      key_count = AddBounds(key_count, CountListedKeys(analyzer, key_list));
+    for (PlannedIndex* index : group.indexes)
+      index->partition_count = ChoosePartitionCount(key_count, partition_rows);
+  }
+}
+
+void ShareObliviousSorts(const Federation& federation, std::vector<PlannedIndex*> indexes) {
+  std::erase_if(indexes, [&](const PlannedIndex* index) {
+    return FindIndexBuilder(federation, index->relations).has_value();
+  });
+  for (const RelatedIndexes& group : GroupRelatedIndexes(indexes)) {
+    for (PlannedIndex* index : group.indexes) {
+      const KeyLists own_lists = GetKeyLists(*index);
+      for (const auto& [fingerprint, key_list] : group.key_lists) {
+        if (!own_lists.contains(fingerprint)) index->other_key_lists.push_back(key_list);
+      }
+    }
+  }
+}
+
+}  // namespace tercet

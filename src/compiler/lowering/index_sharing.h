@@ -1,0 +1,22 @@
+// Lets the key indexes of a batch share inputs and sorts. Indexes are related if they have a key list in
+// common, directly or through other indexes.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "compiler/lowering/key_planner.h"
+
+namespace tercet {
+
+// The partition count that gives about `partition_rows` rows per partition.
+size_t ChoosePartitionCount(uint64_t row_count, uint64_t partition_rows);
+
+// Gives related indexes one partition count, chosen for all their key lists together.
+void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedIndex*>& indexes,
+                           uint64_t partition_rows);
+
+// Sets PlannedIndex::other_key_lists so that related oblivious indexes derive from one sort.
+void ShareObliviousSorts(const Federation& federation, std::vector<PlannedIndex*> indexes);
+
+}  // namespace tercet
