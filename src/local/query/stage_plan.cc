@@ -60,6 +60,7 @@ class SqlStageBuilder {
   void CompleteStage(size_t index) {
     LocalStage& stage = plan_.stages[index];
     std::vector<PlanPtr> roots;
+    roots.reserve(stage.sends.size() + stage.emissions.size());
     for (const Send& send : stage.sends) roots.push_back(send.plan);
     for (const Emission& emission : stage.emissions) roots.push_back(emission.plan);
     std::vector<PlanPtr> nodes;

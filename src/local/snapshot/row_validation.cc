@@ -22,14 +22,20 @@ struct Spelling {
   std::string description;
 };
 
+// Zeros may follow the last digit of the scale, unless the point could then separate thousands, as in 1.500.
+std::string FormatNumberPattern(int scale) {
+  if (scale >= 3) return std::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", scale);
+  return std::format(R"([+-]?\d*(\.\d{{0,{0}}}0{{0,{1}}}|\.\d{{{0}}}0{{{2},}})?)", scale, 2 - scale,
+                     4 - scale);
+}
+
 // DuckDB's casts round surplus digits, drop a time zone, and accept dates that could be misread.
 Spelling GetCsvSpelling(const SqlType& type) {
   switch (type.kind) {
     case TypeKind::kInteger:
-      return {R"([+-]?\d+)", "digits without separators"};
     case TypeKind::kDecimal:
-      return {std::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale),
-              std::format("a decimal point, at most {} decimal digits and no separators", type.scale)};
+      return {FormatNumberPattern(type.scale),
+              std::format("at most {} digits after a decimal point, and no thousands separator", type.scale)};
     case TypeKind::kDate:
       return {R"(\d{4}[-/]\d\d?[-/]\d\d?)", "YYYY-MM-DD"};
     case TypeKind::kTimestamp:
@@ -53,6 +59,24 @@ std::vector<RowCheck> GetCsvChecks(const TableDefinition& table) {
          std::format("is not a valid {} (expected {})", type.name, spelling.description)});
   }
   return checks;
+}
+
+// A file with a space after each separator would store keys that match no other owner's.
+void CheckLeadingSpaces(TaskDatabase& database, const TableDefinition& table, const std::string& source,
+                        const std::filesystem::path& path) {
+  std::vector<std::string> items;
+  for (const std::string& name : GetPositionalNames(GetAllColumnIndexes(table))) {
+    items.push_back(std::format("bool_and(starts_with({}, ' '))", name));
+  }
+  const SqlRow flags =
+      database.GetConnection().QueryRows(std::format("SELECT {} FROM {}", JoinSql(items), source)).rows[0];
+  for (size_t i = 0; i < flags.size(); ++i) {
+    if (flags[i] != SqlValue(BigInt(1))) continue;
+    throw UserError(
+        std::format("{}: column {}: every value starts with a space; remove the spaces after the separators, "
+                    "or use Parquet if they belong to the values",
+                    path.string(), table.columns[i].name));
+  }
 }
 
 std::string FormatCsvConversion(const TableDefinition& table, const std::string& source) {
@@ -147,6 +171,7 @@ std::string ValidateSourceRows(TaskDatabase& database, const TableRules& rules,
                                const std::filesystem::path& path, RowRange rows) {
   std::string source = FormatSourceRows(database, rules.table, path, rows);
   if (IsCsvFile(path)) {
+    CheckLeadingSpaces(database, rules.table, source, path);
     RunChecks(database, rules.table, GetCsvChecks(rules.table), source, path, rows.first);
     source = FormatCsvConversion(rules.table, source);
   }

@@ -96,9 +96,10 @@ Segment WriteSegment(TaskDatabase& database, const SnapshotSpecification& specif
   std::vector<std::string> order;
   order.reserve(specification.cluster_columns.size());
   for (const size_t column : specification.cluster_columns) order.push_back("source." + names[column]);
-  database.GetConnection().Execute(
-      std::format("COPY (SELECT {} FROM {} AS source({}) {} {}) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false)",
-                  FormatStoredColumns(columns), source, JoinSql(names), order.empty() ? "" : "ORDER BY", JoinSql(order), QuoteString(path.string())));
+  database.GetConnection().Execute(std::format(
+      "COPY (SELECT {} FROM {} AS source({}) {} {}) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false)",
+      FormatStoredColumns(columns), source, JoinSql(names), order.empty() ? "" : "ORDER BY", JoinSql(order),
+      QuoteString(path.string())));
   return {.id = ComputeSegmentId(path),
           .row_count = CountRows(database, FormatParquetSource({path}, columns)),
           .byte_count = std::filesystem::file_size(path)};

@@ -11,6 +11,8 @@
 namespace tercet {
 namespace {
 
+constexpr size_t kMaxTitleLines = 10;
+
 std::string ToLowerCase(std::string text) {
   std::ranges::transform(text, text.begin(), [](unsigned char character) { return std::tolower(character); });
   return text;
@@ -35,27 +37,46 @@ bool IsLosslessConversion(const SqlType& source, const SqlType& target) {
          (source.name == "DATE" || source.name == "TIMESTAMP_S" || source.name == "TIMESTAMP_MS");
 }
 
-std::string FormatReaderCall(const std::filesystem::path& path) {
-  if (!IsCsvFile(path))
-    return std::format("read_parquet({}, hive_partitioning = false)", QuoteInputPath(path));
-  // The sniffer finds the separator and skips a title. It must not guess types or treat rows as comments.
-  return std::format(
-      "read_csv({}, header = true, all_varchar = true, comment = '', quote = '\"', escape = '\"', "
-      "allow_quoted_nulls = false, hive_partitioning = false)",
-      QuoteInputPath(path));
+struct FileReader {
+  std::string call;                            // SQL
+  std::map<std::string, NamedColumn> columns;  // by lower-case name
+
+  bool HasColumns(const TableDefinition& table) const {
+    return std::ranges::all_of(table.columns, [&](const ColumnDefinition& column) {
+      return columns.contains(ToLowerCase(column.name));
+    });
+  }
+};
+
+FileReader DescribeReader(TaskDatabase& database, const std::string& call) {
+  FileReader reader{call};
+  const std::string sql = std::format("SELECT column_name, column_type FROM (DESCRIBE FROM {})", call);
+  for (const SqlRow& row : database.GetConnection().QueryRows(sql).rows) {
+    const auto& name = std::get<std::string>(row[0]);
+    reader.columns[ToLowerCase(name)] = {name, ParseType(std::get<std::string>(row[1]))};
+  }
+  return reader;
 }
 
-// By lower-case name.
-std::map<std::string, NamedColumn> DescribeColumns(TaskDatabase& database, const std::string& reader_call) {
-  std::map<std::string, NamedColumn> columns;
-  for (const SqlRow& row :
-       database.GetConnection()
-           .QueryRows("SELECT column_name, column_type FROM (DESCRIBE FROM " + reader_call + ")")
-           .rows) {
-    const auto& name = std::get<std::string>(row[0]);
-    columns[ToLowerCase(name)] = {name, ParseType(std::get<std::string>(row[1]))};
+FileReader ChooseReader(TaskDatabase& database, const TableDefinition& table,
+                        const std::filesystem::path& path) {
+  const std::string arguments = QuoteInputPath(path) + ", hive_partitioning = false";
+  if (!IsCsvFile(path)) return DescribeReader(database, std::format("read_parquet({})", arguments));
+  // The sniffer finds the separator. It must not guess types or treat rows as comments.
+  const std::string call_prefix = std::format(
+      R"(read_csv({}, header = true, all_varchar = true, comment = '', quote = '"', escape = '"', allow_quoted_nulls = false)",
+      arguments);
+  FileReader reader = DescribeReader(database, call_prefix + ")");
+  // It takes a title for the header if the title has as many separators.
+  for (size_t skip = 1; skip <= kMaxTitleLines && !reader.HasColumns(table); ++skip) {
+    try {
+      FileReader candidate = DescribeReader(database, std::format("{}, skip = {})", call_prefix, skip));
+      if (candidate.HasColumns(table)) reader = std::move(candidate);
+    } catch (const DuckDbError& error) {
+      if (error.GetKind() != DuckDbErrorKind::kData) throw;
+    }
   }
-  return columns;
+  return reader;
 }
 
 std::string FormatColumn(const ColumnDefinition& column,
@@ -64,6 +85,7 @@ std::string FormatColumn(const ColumnDefinition& column,
   const auto found = file_columns.find(ToLowerCase(column.name));
   if (found == file_columns.end()) {
     std::vector<std::string> names;
+    names.reserve(file_columns.size());
     for (const auto& [key, file_column] : file_columns) names.push_back(file_column.name);
     throw UserError(std::format("{}: column {} is missing; the file has the columns {}", path.string(),
                                 column.name, JoinSql(names)));
@@ -96,8 +118,7 @@ bool IsCsvFile(const std::filesystem::path& path) {
 
 std::string FormatSourceRows(TaskDatabase& database, const TableDefinition& table,
                              const std::filesystem::path& path, std::optional<RowRange> rows) {
-  const std::string reader_call = FormatReaderCall(path);
-  const auto file_columns = DescribeColumns(database, reader_call);
+  const auto [reader_call, file_columns] = ChooseReader(database, table, path);
   std::vector<std::string> items;
   items.reserve(table.columns.size());
   for (size_t i = 0; i < table.columns.size(); ++i) {

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "local/job_runner.h"
+#include "local/query/scan_merging.h"
 #include "tests/local/support/relation_fixture.h"
 
 namespace tercet {
@@ -17,6 +18,7 @@ using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
 // The first column of each is unique.
+// NOLINTBEGIN(bugprone-suspicious-missing-comma): long queries span lines.
 const std::vector<std::string> kQueries = {
     // Aggregations that share scans.
     "SELECT customer, count(*), sum(amount), min(days), max(code) FROM loans GROUP BY 1",
@@ -31,11 +33,24 @@ const std::vector<std::string> kQueries = {
     "SELECT 1, count(*), sum(amount) FROM loans",
     "SELECT loan, sum(units), count(*) FROM payments GROUP BY 1",
     "SELECT loan, max(units) FROM payments WHERE units % 2 = 0 GROUP BY 1",
+    // Aggregations that share a semi or anti join, which needs an exchange for `payments`.
+    "SELECT customer, count(*) FROM loans l WHERE NOT EXISTS (FROM loans o WHERE o.customer = l.customer AND "
+    "o.days > 195) GROUP BY 1",
+    "SELECT customer, sum(amount) FROM loans l WHERE NOT EXISTS (FROM loans o WHERE o.customer = l.customer "
+    "AND o.days > 195) GROUP BY 1",
+    "SELECT days, count(*) FROM loans SEMI JOIN payments ON loan = id WHERE days > 9 GROUP BY 1",
+    "SELECT days, max(code) FROM loans SEMI JOIN payments ON loan = id WHERE days > 9 AND amount > 0 GROUP "
+    "BY 1",
+    // Aggregations of `trades`, whose lookup of `rates` is lossless.
+    "SELECT customer, count(*) FROM trades GROUP BY 1",
+    "SELECT customer, sum(amount * rate) FROM trades JOIN rates USING (currency) GROUP BY 1",
     // Unions, and a table that the owner lacks.
     "SELECT customer, sum(amount * rate) FROM (SELECT customer, currency, amount FROM loans UNION ALL SELECT "
     "customer, currency, amount FROM trades) JOIN rates USING (currency) GROUP BY 1",
     "SELECT customer FROM loans UNION SELECT customer FROM trades UNION SELECT customer FROM register",
     "SELECT id FROM loans WHERE days < 9 UNION ALL SELECT -1 - id FROM trades UNION ALL SELECT -9999",
+    "SELECT customer, sum(n) FROM (SELECT customer, days AS n FROM loans UNION ALL SELECT customer, count(*) "
+    "% 3 FROM trades GROUP BY 1) GROUP BY 1",
     "SELECT 1, count(*) FROM register",
     // Aggregations that do not decompose, and nested ones.
     "SELECT customer, count(DISTINCT currency), quantile_disc(amount, 0.5) FROM loans GROUP BY 1",
@@ -70,6 +85,7 @@ const std::vector<std::string> kQueries = {
     "SELECT id, amount FROM loans ORDER BY amount DESC, id LIMIT 20 OFFSET 5",
     "SELECT id FROM trades ORDER BY id OFFSET 4490",
 };
+// NOLINTEND(bugprone-suspicious-missing-comma)
 
 constexpr uint64_t GetErrorBit(ErrorClass error_class) {
   return uint64_t{1} << static_cast<int>(error_class);
@@ -106,10 +122,12 @@ TEST_P(QueryJobOptionsTest, FailsOnlyTheRelationsThatCauseAnError) {
       "SELECT customer, sum(code::INTEGER) FROM loans GROUP BY 1",
       "SELECT customer, count(*) FROM loans WHERE code::INTEGER > 3 GROUP BY 1",
       "SELECT customer, sum((1::HUGEINT << 126) + days) FROM loans GROUP BY 1",
+      "SELECT customer, sum(code::INTEGER) FROM loans ANTI JOIN payments ON loan = id GROUP BY 1",
       "SELECT customer, count(*) FROM loans JOIN payments ON code::BIGINT = loan GROUP BY 1",
       "SELECT customer, (count(*) * 50)::TINYINT FROM loans GROUP BY 1"};
   const std::vector<std::string> valid = {
       "SELECT customer, sum(days) FROM loans GROUP BY 1",
+      "SELECT customer, count(*) FROM loans ANTI JOIN payments ON loan = id GROUP BY 1",
       "SELECT customer, sum(code::INTEGER) FROM loans WHERE code <> 'x' GROUP BY 1",
       "SELECT customer, sum((1::HUGEINT << 126) + days) FROM loans WHERE id = 5 GROUP BY 1"};
   for (const std::string& sql : valid) batch_.AddQuery(sql, 1, "SELECT customer FROM loans");
@@ -172,13 +190,17 @@ TEST_F(QueryJobTest, ReportsAValueThatItsDomainNoLongerContains) {
   RelationBatch batch(fixture);
   batch.AddQuery("SELECT currency, count(*) FROM loans GROUP BY 1");
   batch.AddQuery("SELECT days, count(*) FROM loans GROUP BY 1");
-  fixture.GetFederation().AddQuery("rates", "a", "VALUES ('EUR', 1), ('USD', 1), ('JPY', 1), ('CHF', 1)");
+  // The lookup stops being lossless, so the last query must not share it.
+  batch.AddQuery("SELECT customer, sum(rate) FROM trades JOIN rates USING (currency) GROUP BY 1");
+  batch.AddQuery("SELECT customer, count(*) FROM trades GROUP BY 1");
+  fixture.GetFederation().AddQuery("rates", "a", "VALUES ('EUR', 1), ('USD', 1), ('JPY', 1), ('GBP', 1)");
   batch.Run({});
   EXPECT_EQ(batch.GetErrorWord(0), 0);
   fixture.GetFederation().AddQuery("rates", "a", "VALUES ('EUR', 1), ('USD', 1)");
   batch.Run({});
   EXPECT_EQ(batch.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
   EXPECT_EQ(batch.GetErrorWord(1), 0);
+  ExpectReferenceRows(batch, 3, "SELECT customer, count(*) FROM trades GROUP BY 1");
 }
 
 TEST_F(QueryJobTest, NeedsNoExchangeForAggregationsByTheClusteringKey) {
@@ -188,8 +210,31 @@ TEST_F(QueryJobTest, NeedsNoExchangeForAggregationsByTheClusteringKey) {
   EXPECT_THAT(batch_.MakeJob({.worker_count = 4, .use_clustering = false}).GetTasks(), SizeIs(11));
 }
 
+TEST_F(QueryJobTest, MergesAggregationsOfOneTableAndKey) {
+  const std::vector<std::vector<std::string>> groups = {
+      {"SELECT customer, count(*) FROM trades GROUP BY 1",
+       "SELECT customer, sum(amount * rate) FROM trades JOIN rates USING (currency) WHERE id > 5 GROUP BY 1",
+       "SELECT customer, max(amount) FROM (SELECT customer, amount FROM trades UNION ALL SELECT NULL, total "
+       "FROM capital) GROUP BY 1"},
+      {"SELECT currency, count(*) FROM trades GROUP BY 1", "SELECT 1, min(id) FROM trades"},
+      {"SELECT customer, count(*) FROM loans ANTI JOIN payments ON loan = id GROUP BY 1",
+       "SELECT customer, sum(days) FROM loans ANTI JOIN payments ON loan = id GROUP BY 1"}};
+  std::map<size_t, PlanPtr> relations;
+  for (const auto& group : groups) {
+    for (const std::string& sql : group)
+      relations.emplace(relations.size(), GetSharedFixture().ImportPlan(sql));
+  }
+  const TestFederation& federation = GetSharedFixture().GetFederation();
+  const OwnerData data{federation.GetCatalog(), federation.GetSnapshots("a")};
+  SizeEstimator estimator(data);
+  ColumnAllocator allocator(1000);
+  const std::vector<SharedScan> scans = MergeScans(relations, data, estimator, allocator);
+  ASSERT_THAT(scans, SizeIs(groups.size()));
+  for (size_t i = 0; i < scans.size(); ++i) EXPECT_THAT(scans[i].GetMembers(), SizeIs(groups[i].size()));
+}
+
 TEST_F(QueryJobTest, WritesEqualFilesInEveryAttempt) {
-  for (const size_t i : {0, 2, 10, 19, 33}) batch_.AddQuery(kQueries[i]);
+  for (size_t i = 0; i < kQueries.size(); i += 3) batch_.AddQuery(kQueries[i]);
   const QueryJob job = batch_.MakeJob({.worker_count = 4});
   RunJob(job, &store_, directory_.GetPath() / "first", 4);
   RunJob(batch_.MakeJob({.worker_count = 4}), &store_, directory_.GetPath() / "second", 2);

@@ -138,6 +138,7 @@ TEST_F(SnapshotJobTest, RoundsTheManifest) {
   EXPECT_EQ(manifest.columns[2].max_length, 12);
   EXPECT_EQ(manifest.columns[3].max_length, 4);
   std::vector<bool> flags;
+  flags.reserve(manifest.columns.size());
   for (const ColumnBounds& column : manifest.columns) flags.push_back(column.has_few_values);
   EXPECT_THAT(flags, ElementsAre(true, false, false, true, false, false));
 }
@@ -214,7 +215,9 @@ TEST_F(SnapshotJobTest, ReadsCsvAsExported) {
   const std::vector<std::string> files = {
       std::string(kCsvHeader) + "1,1,007,EUR,10.5,2026-02-01\n1,2,\"a;b,c\",,,\n",
       "\xEF\xBB\xBFID;Bank;Customer;Currency;Amount;Opened\r\n1;1;007;EUR; "
-      "10.500;2026/02/01\r\n\r\n;;;;;\r\n2;1;\"a;b,c\";;\"\";\r\n",
+      "10.5000;2026/02/01\r\n\r\n;;;;;\r\n2;1;\"a;b,c\";;\"\";\r\n",
+      "Loan book,,,,,\n,,,,,\n" + std::string(kCsvHeader) +
+          "1,1.0,007,EUR,10.5,2026-02-01\n1,2,\"a;b,c\",,,\n",
       "Loan book\n" + std::string(kCsvHeader) + "1,1,007,EUR,10.5,2026-02-01\n1,2,\"a;b,c\",,,\n"};
   for (const std::string& content : files) ExpectRows(AddLoans({WriteText("0.csv", content)}), expected);
 }
@@ -223,6 +226,8 @@ TEST_F(SnapshotJobTest, RefusesCsvValuesThatCouldBeMisread) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"1,2,x,EUR,1.005,2026-02-01", "row 2, column amount: the value 1.005"},
       {"1,2,x,EUR,\"1,5\",2026-02-01", "row 2, column amount: the value 1,5"},
+      {"1,2,x,EUR,1.500,2026-02-01", "row 2, column amount: the value 1.500"},
+      {"1,2.000,x,EUR,1,2026-02-01", "row 2, column id: the value 2.000"},
       {"1,2.5,x,EUR,1,2026-02-01", "row 2, column id: the value 2.5"},
       {"1,2,x,EUR,1,01/02/03", "row 2, column opened: the value 01/02/03"},
       {"1,2,x,EUR,1,2026-02-30", "row 2, column opened: the value 2026-02-30"},
@@ -231,6 +236,11 @@ TEST_F(SnapshotJobTest, RefusesCsvValuesThatCouldBeMisread) {
     ExpectRefusal({WriteText("0.csv", std::format("{}1,1,x,EUR,1,2026-02-01\n{}\n", kCsvHeader, line))},
                   cause);
   }
+}
+
+TEST_F(SnapshotJobTest, RefusesCsvWithASpaceAfterEachSeparator) {
+  ExpectRefusal({WriteText("0.csv", std::string(kCsvHeader) + "1, 1, x, EUR, 1, 2026-02-01\n")},
+                "column customer: every value starts with a space");
 }
 
 TEST_F(SnapshotJobTest, ValidatesAndSortsPublicTables) {

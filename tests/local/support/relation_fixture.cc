@@ -1,5 +1,7 @@
 #include "tests/local/support/relation_fixture.h"
 
+#include <algorithm>
+#include <format>
 #include <numeric>
 
 #include "compiler/import/importer.h"
@@ -17,7 +19,7 @@ const std::string kSchema = R"(
   CREATE TABLE rates (currency VARCHAR NOT NULL, rate DECIMAL(8,4) NOT NULL);
   CREATE TABLE loans (id BIGINT NOT NULL, customer VARCHAR, currency VARCHAR, amount DECIMAL(18,2),
                       days INTEGER, code VARCHAR, weight DOUBLE);
-  CREATE TABLE trades (id BIGINT NOT NULL, customer VARCHAR, currency VARCHAR, amount DECIMAL(18,2));
+  CREATE TABLE trades (id BIGINT NOT NULL, customer VARCHAR, currency VARCHAR NOT NULL, amount DECIMAL(18,2));
   CREATE TABLE payments (loan BIGINT, units HUGEINT);
   CREATE TABLE capital (total DECIMAL(18,2));
   CREATE TABLE register (customer VARCHAR, sector VARCHAR);
@@ -26,6 +28,7 @@ const std::string kSchema = R"(
 const std::string kDeclarations = R"(
   [tables.rates]
   public = true
+  unique = [["currency"]]
   [tables.loans]
   owners = ["a"]
   keys = [["customer"]]
@@ -33,6 +36,7 @@ const std::string kDeclarations = R"(
   [tables.trades]
   owners = ["a"]
   keys = [["customer"]]
+  domains.currency = "rates.currency"
   [tables.payments]
   owners = ["a"]
   [tables.capital]
@@ -42,13 +46,13 @@ const std::string kDeclarations = R"(
 )";
 
 const std::vector<std::pair<std::string, std::string>> kData = {
-    {"rates", "VALUES ('EUR', 1), ('USD', 0.9), ('JPY', 0.0061)"},
+    {"rates", "VALUES ('EUR', 1), ('USD', 0.9), ('JPY', 0.0061), ('CHF', 1.1)"},
     {"loans",
      "SELECT i, 'customer number ' || nullif(hash(i) % 700, 0), ['EUR', 'USD', 'JPY'][i % 4], "
      "nullif(hash(i, 1) % 900, 3)::INTEGER / 4 - 50, hash(i, 2) % 200, if(i = 4321, 'x', (i % 9)::VARCHAR), "
      "i % 64 / 8 FROM range(9000) AS t(i)"},
     {"trades",
-     "SELECT i, 'customer number ' || nullif(400 + hash(i, 3) % 600, 500), ['EUR', 'USD', 'GBP'][i % 3 + 1], "
+     "SELECT i, 'customer number ' || nullif(400 + hash(i, 3) % 600, 500), ['EUR', 'USD', 'JPY'][i % 3 + 1], "
      "i / 2 FROM range(4500) AS t(i)"},
     {"payments", "SELECT nullif(hash(i, 4) % 3000, 1), (1::HUGEINT << 100) + i FROM range(8500) AS t(i)"},
     {"capital", "VALUES (1000)"}};
@@ -65,7 +69,7 @@ RelationFixture::RelationFixture()
   reference_.Execute(kSchema);
   for (const auto& [table, query] : kData) {
     federation_.AddQuery(table, "a", query);
-    reference_.Execute("INSERT INTO " + table + " " + query);
+    reference_.Execute(std::format("INSERT INTO {} {}", table, query));
   }
   database_ = std::make_unique<PublicDatabase>(federation_.GetCatalog());
 }
