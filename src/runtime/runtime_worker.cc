@@ -9,6 +9,7 @@
 #include "common/files.h"
 #include "runtime/execution/worker_job.h"
 #include "runtime/protocol.h"
+#include "runtime/support/allocator.h"
 #include "runtime/support/byte_list.h"
 #include "runtime/support/reconcile_loop.h"
 #include "runtime/support/state_replication.h"
@@ -43,6 +44,7 @@ class RuntimeWorker::Implementation {
             transport, environment_.coordinator, kUpdateWorkerReport, environment_.options.timeouts)),
         services_(transport, report_.id, run_directory_, config.thread_count, segments,
                   [this] { loop_.RequestPass(); }) {
+    ConfigureAllocator();
     transport.RegisterHandler(kUpdateWorkerAssignment, [this](const Request& request) {
       const std::lock_guard lock(mutex_);
       return assignment_.ApplyUpdate(request.header, [this] { loop_.RequestPass(); });
@@ -50,8 +52,10 @@ class RuntimeWorker::Implementation {
     transport.RegisterHandler(kReadCheckpoints,
                               [this](const Request& request) { return ReadCheckpoints(request); });
     loop_.Start(environment_.options.timeouts.heartbeat_interval, [this] { RunPass(); });
-    cleanup_loop_.Start(environment_.options.timeouts.heartbeat_interval * 4,
-                        [this] { RemoveUnassignedFiles(); });
+    cleanup_loop_.Start(environment_.options.timeouts.heartbeat_interval * 4, [this] {
+      ReleaseFreeMemory();
+      RemoveUnassignedFiles();
+    });
   }
 
   ~Implementation() {

@@ -14,9 +14,7 @@ constexpr uint64_t kChunkBytes = uint64_t{1} << 20;
 
 // The size of one party's two components of one partition.
 uint64_t EstimateSerializedBytes(const Operation& value) {
-  const uint64_t row_bits =
-      value.kind == ShareKind::kBoolean ? value.bit_width : (value.bit_width + 63) / 64 * 64;
-  return 2 * ((value.shape.row_count * row_bits + 7) / 8);
+  return 2 * ((value.shape.row_count * value.bit_width + 7) / 8);
 }
 
 void AppendToChunks(size_t input_index, uint64_t byte_count, std::vector<InputChunk>& chunks) {
@@ -44,15 +42,13 @@ TaskGraph::TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::stri
 void TaskGraph::AddSupplies(size_t stage) {
   StageNode& node = stages_[stage];
   const std::vector<StageInput>& inputs = plan_->program.stages[stage].inputs;
-  std::array<uint64_t, kPartyCount> received_bytes{};
+
   for (size_t input_index = 0; input_index < inputs.size(); ++input_index) {
     const StageInput& input = inputs[input_index];
     if (input.source != StageInput::Source::kSupplier) continue;
     uint64_t byte_count = 0;
     for (int party = 0; party < kPartyCount; ++party) {
-      const uint64_t size = GetInputMessageSize(plan_->program.operations[input.value], 0, party);
-      received_bytes[party] += size;
-      byte_count += size;
+      byte_count += GetInputMessageSize(plan_->program.operations[input.value], 0, party);
     }
     StageSupply& supply = node.supplies[GetSupplier(*plan_, input.input_id)];
     const InputSource& source = plan_->inputs.at(input.input_id);
@@ -71,7 +67,7 @@ void TaskGraph::AddSupplies(size_t stage) {
       node.supply_round_count = std::max<uint64_t>(node.supply_round_count, 1);
     }
   }
-  node.memory_bytes += std::ranges::max(received_bytes);
+
   for (const auto& [organization, supply] : node.supplies) organizations_.insert(organization);
 }
 
@@ -87,7 +83,7 @@ void TaskGraph::AddImports(size_t stage) {
     if (input.source == StageInput::Source::kSupplier) continue;
     Check(input.source_stage < stage, "the stages are not in topological order");
     reads_all_partitions[input.source_stage] |= input.source != StageInput::Source::kSamePartition;
-    node.memory_bytes += EstimateSerializedBytes(plan_->program.operations[input.value]);
+
     if (input.source == StageInput::Source::kExchange) {
       exchange_inputs[input.source_stage].push_back(input_index);
     } else {

@@ -120,6 +120,9 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
         local_scheduler_->DiscardOutputs(output.task);
     }
   }
+  // The leader waits for three checkpoints, so it must learn that this one is gone.
+  if (state == RunState::kDone && party_ != kNoParty && !HasResult(task, run.assignment.run))
+    state = RunState::kFailed;
   report_.runs[task] = run.participation;
   if (worker == nullptr || state > RunState::kDone) return;
   worker->assignment.jobs[key_.id].secret_runs[run.participation.run] = run.assignment;
@@ -214,6 +217,12 @@ const BatchDispatcher::HeldCheckpoint* BatchDispatcher::FindShares(TaskIndex tas
   const HeldCheckpoint* held = FindValue(checkpoints_, task);
   if (directive == nullptr || held == nullptr) return nullptr;
   return held->record.attempt == directive->attempt && held->record.has_shares ? held : nullptr;
+}
+
+bool BatchDispatcher::HasResult(TaskIndex task, const RunDirective& run) const {
+  if (run.IsRepair()) return FindShares(task) != nullptr;
+  const HeldCheckpoint* held = FindValue(checkpoints_, task);
+  return held != nullptr && held->record.attempt == run.id && held->record.has_shares;
 }
 
 std::map<size_t, LocalOutput> BatchDispatcher::ListPartitionOutputs(TaskIndex task) const {

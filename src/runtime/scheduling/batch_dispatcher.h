@@ -59,6 +59,8 @@ class BatchDispatcher {
   const TaskDirective* FindDirective(TaskIndex task) const;
   // Null unless this organization holds the shares of the task's completed attempt.
   const HeldCheckpoint* FindShares(TaskIndex task) const;
+  // Whether this organization holds the checkpoint that `run` is to leave.
+  bool HasResult(TaskIndex task, const RunDirective& run) const;
   // By layout: the local outputs that this organization reads to supply `task`.
   std::map<size_t, LocalOutput> ListPartitionOutputs(TaskIndex task) const;
   std::string FindPreferredWorker(TaskIndex task) const;

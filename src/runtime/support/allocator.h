@@ -1,0 +1,14 @@
+// Keeps a worker's resident memory near what its tasks use, which the memory budget assumes.
+//
+// By default glibc retains freed blocks of up to 32 MiB in one arena per thread. A secret task moves between
+// threads, so each arena grows to the task's peak (journal/runtime_memory.md).
+#pragma once
+
+namespace tercet {
+
+// Affects the whole process: large blocks are mapped separately, and unmapped when they are freed.
+void ConfigureAllocator();
+// Returns the arenas' free pages to the operating system.
+void ReleaseFreeMemory();
+
+}  // namespace tercet

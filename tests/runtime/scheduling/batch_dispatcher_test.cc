@@ -1,0 +1,91 @@
+#include "runtime/scheduling/batch_dispatcher.h"
+
+#include <gmock/gmock.h>
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kTaskMemoryBytes = uint64_t{100} << 20;
+constexpr size_t kTaskCount = 4;
+const JobKey kJob{"batch", "fingerprint"};
+
+std::shared_ptr<const TaskGraph> MakeGraph() {
+  BatchPlan plan;
+  plan.program.stages.push_back({.partition_count = kTaskCount, .peak_memory_bytes = kTaskMemoryBytes});
+  return std::make_shared<const TaskGraph>(std::make_shared<const BatchPlan>(std::move(plan)),
+                                           std::array<std::string, kPartyCount>{"a", "b", "c"});
+}
+
+// Each of two workers has the memory for one task. The run of task i has the ID i + 1.
+class BatchDispatcherTest : public testing::Test {
+ protected:
+  BatchDispatcherTest() {
+    for (const std::string name : {"first", "second"}) {
+      reports_[name] = {
+          .id = {name, name + ":1", 1}, .thread_count = 1, .memory_budget_bytes = kTaskMemoryBytes * 3 / 2};
+      GetJob(name) = {.fingerprint = kJob.fingerprint, .loading = {.state = RunState::kDone}};
+    }
+    for (TaskIndex task = 0; task < kTaskCount; ++task) {
+      schedule_.tasks[task] = {.is_needed = true, .run = {.id = task + 1, .ticket = kTaskCount - task}};
+    }
+  }
+
+  JobReport& GetJob(const std::string& worker) { return reports_[worker].jobs[kJob.id]; }
+
+  void StartRun(TaskIndex task, const std::string& worker) {
+    schedule_.tasks[task].run.participants["b"] = reports_[worker].id;
+  }
+
+  BatchReport RunPass() {
+    workers_.clear();
+    for (const auto& [name, report] : reports_) workers_[name].report = &report;
+    dispatcher_.ObserveWorkers(&schedule_, workers_, {});
+    for (const auto& [ticket, task] : dispatcher_.ListProposals()) {
+      if (!dispatcher_.OfferWorker(task, workers_)) break;
+    }
+    return dispatcher_.AssignRuns(workers_, {});
+  }
+
+  std::map<std::string, WorkerReport> reports_;
+  LiveWorkers workers_;
+  BatchSchedule schedule_;
+  BatchDispatcher dispatcher_{kJob, MakeGraph(), "b", nullptr};
+};
+
+TEST_F(BatchDispatcherTest, OffersFreeMemoryToTheEarliestTickets) {
+  StartRun(0, "first");
+  const BatchReport report = RunPass();
+  EXPECT_THAT(report.runs, testing::ElementsAre(testing::Key(0), testing::Key(3)));
+  EXPECT_EQ(report.runs.at(3).worker.name, "second");
+  EXPECT_THAT(workers_["first"].assignment.jobs[kJob.id].secret_runs, testing::ElementsAre(testing::Key(1)));
+}
+
+TEST_F(BatchDispatcherTest, RunDoesNotMoveToARestartedWorker) {
+  StartRun(0, "first");
+  ++reports_["first"].id.incarnation;
+  EXPECT_EQ(RunPass().runs.at(0).state, RunState::kFailed);
+  EXPECT_THAT(workers_["first"].assignment.jobs[kJob.id].secret_runs, testing::IsEmpty());
+}
+
+TEST_F(BatchDispatcherTest, RunFailsIfItsCheckpointIsLostBeforeTheOtherPartiesFinish) {
+  StartRun(0, "first");
+  GetJob("first").secret_runs[1] = {.state = RunState::kDone};
+  GetJob("first").checkpoints[0] = {.attempt = 1, .has_shares = true};
+  EXPECT_EQ(RunPass().runs.at(0).state, RunState::kDone);
+  reports_.erase("first");
+  EXPECT_EQ(RunPass().runs.at(0).state, RunState::kFailed);
+}
+
+TEST_F(BatchDispatcherTest, DisposesOfSupersededAndUnneededCheckpointsOnly) {
+  schedule_.tasks = {
+      {0, {.attempt = 10, .is_needed = true}}, {1, {.attempt = 11}}, {2, {.attempt = 12, .is_needed = true}}};
+  for (const auto& [task, attempt] : std::map<TaskIndex, AttemptId>{{0, 10}, {1, 11}, {2, 99}}) {
+    GetJob("first").checkpoints[task] = {.attempt = attempt, .has_shares = true};
+  }
+  EXPECT_FALSE(RunPass().checkpoints.contains(2));
+  const std::map<TaskIndex, CheckpointDisposal> expected = {{1, {11, true}}, {2, {99, false}}};
+  EXPECT_EQ(workers_["first"].assignment.jobs[kJob.id].disposals, expected);
+}
+
+}  // namespace
+}  // namespace tercet
