@@ -361,7 +361,7 @@ TEST(SecretExpressionTest, ComputesDoublesBitForBit) {
                    "CAST(price / NULLIF(i, 0) AS DECIMAL(18,2))",
                    "i / j",
                    "x * y - x + 1",
-                   "x // y",
+                   "x // y", "i / 7 % 0.25", "degrees(x)", "radians(i)",
                    "-abs(x)",
                    "x + price",
                    "round(x)",
@@ -388,7 +388,7 @@ TEST(SecretExpressionTest, ComputesDoublesBitForBit) {
 }
 
 TEST(SecretExpressionTest, ApproximatesTranscendentalFunctions) {
-  ExpectAgreement({"ln(x)", "log10(n)", "log2(x)", "exp(x)", "power(x, y)", "power(i, 2)"}, 1e-13);
+  ExpectAgreement({"ln(x)", "log10(n)", "log2(x)", "log(j, x)", "cbrt(x)", "exp(x)", "power(x, y)", "power(i, 2)"}, 1e-13);
 }
 
 TEST(SecretExpressionTest, RaisesErrorsOnlyInTakenBranches) {

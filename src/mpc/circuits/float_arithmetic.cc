@@ -4,6 +4,7 @@
 
 #include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/integer_circuits.h"
+#include "mpc/circuits/lookup_circuit.h"
 #include "mpc/circuits/shift_circuits.h"
 
 namespace tercet {
@@ -52,6 +53,29 @@ Float ClassifySum(CircuitBuilder& builder, const Float& left, const Float& right
       .is_zero = is_zero,
       .is_infinite = builder.Xor(CircuitBuilder::Not(is_finite), is_nan),
       .is_nan = is_nan};
+}
+
+// `number` modulo `modulus`, whose top bit is 1 and which is narrower than `number`.
+Word ReduceWord(CircuitBuilder& builder, const Word& number, const Word& modulus) {
+  const size_t excess_width = number.size() - modulus.size();
+  const Word aligned = ConcatenateWords({Word(excess_width, kFalseWire), modulus});
+  const Word quotient = DivideNormalized(builder, number, aligned, excess_width).value;
+  return SubtractWords(builder, ResizeWord(number, modulus.size()),
+                       MultiplyWords(builder, quotient, modulus, modulus.size()));
+}
+
+// factor * 2^exponent modulo `modulus`, by repeated squaring.
+Word ReduceScaledWord(CircuitBuilder& builder, const Word& factor, const Word& exponent,
+                      const Word& modulus) {
+  // The top bits of `exponent` give a first power of at most 2^31, which is below `modulus`.
+  constexpr size_t kSeedWidth = 5;
+  const size_t squaring_count = std::max(exponent.size(), kSeedWidth) - kSeedWidth;
+  Word power = DecodeWord(builder, SliceWord(exponent, squaring_count, kSeedWidth));
+  for (size_t bit = squaring_count; bit-- > 0;) {
+    const Word square = MultiplyWords(builder, power, power, 2 * power.size() + 1);
+    power = ReduceWord(builder, ShiftLeft(builder, square, {exponent[bit]}), modulus);
+  }
+  return ReduceWord(builder, MultiplyWords(builder, factor, power, factor.size() + power.size()), modulus);
 }
 
 }  // namespace
@@ -110,6 +134,24 @@ Float DivideFloats(CircuitBuilder& builder, const Float& dividend, const Float& 
   quotient.min_exponent = dividend.min_exponent - divisor.max_exponent;
   quotient.max_exponent = dividend.max_exponent - divisor.min_exponent;
   return RoundFloat(builder, NormalizeFloat(builder, quotient, 1), precision);
+}
+
+Float ComputeFloatRemainder(CircuitBuilder& builder, const Float& dividend, const Float& divisor) {
+  const size_t precision = dividend.significand.size();
+  const Word distance = SubtractWords(builder, dividend.exponent, divisor.exponent);
+  const size_t distance_width = GetBitLength(std::max(dividend.max_exponent - divisor.min_exponent, 0));
+  Float reduced = divisor;
+  reduced.significand = ReduceScaledWord(builder, dividend.significand, ResizeWord(distance, distance_width),
+                                         divisor.significand);
+  reduced.is_zero = CircuitBuilder::Not(builder.OrAll(reduced.significand));
+
+  const Wire is_unchanged = builder.OrAll(Word{dividend.is_zero, divisor.is_infinite, distance.back()});
+  Float remainder =
+      SelectFloat(builder, is_unchanged, dividend, NormalizeFloat(builder, reduced, precision - 1));
+  remainder.sign = dividend.sign;
+  return InvalidateFloat(
+      builder, builder.OrAll(Word{TestNonfinite(builder, dividend), divisor.is_zero, divisor.is_nan}),
+      remainder);
 }
 
 Float ComputeFloatSquareRoot(CircuitBuilder& builder, const Float& value) {

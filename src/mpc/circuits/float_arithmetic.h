@@ -10,6 +10,8 @@ Float AddFloats(CircuitBuilder& builder, const Float& left, const Float& right);
 // Cheaper with a constant as `right`.
 Float MultiplyFloats(CircuitBuilder& builder, const Float& left, const Float& right);
 Float DivideFloats(CircuitBuilder& builder, const Float& dividend, const Float& divisor);
+// C's fmod, which is exact.
+Float ComputeFloatRemainder(CircuitBuilder& builder, const Float& dividend, const Float& divisor);
 Float ComputeFloatSquareRoot(CircuitBuilder& builder, const Float& value);
 
 }  // namespace tercet

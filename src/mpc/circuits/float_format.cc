@@ -96,6 +96,13 @@ Wire TestNegative(CircuitBuilder& builder, const Float& value) {
   return builder.And(value.sign, CircuitBuilder::Not(builder.Xor(value.is_zero, value.is_nan)));
 }
 
+Float InvalidateFloat(CircuitBuilder& builder, Wire condition, Float value) {
+  value.is_zero = builder.And(value.is_zero, CircuitBuilder::Not(condition));
+  value.is_infinite = builder.And(value.is_infinite, CircuitBuilder::Not(condition));
+  value.is_nan = builder.Or(value.is_nan, condition);
+  return value;
+}
+
 Float SelectFloat(CircuitBuilder& builder, Wire condition, const Float& if_true, const Float& if_false) {
   return {.sign = builder.Select(condition, if_true.sign, if_false.sign),
           .is_zero = builder.Select(condition, if_true.is_zero, if_false.is_zero),

@@ -35,6 +35,8 @@ Wire TestExponentBelow(CircuitBuilder& builder, const Float& value, int limit);
 Wire TestNonfinite(CircuitBuilder& builder, const Float& value);
 // Whether `value` is below zero.
 Wire TestNegative(CircuitBuilder& builder, const Float& value);
+// Makes `value` NaN where `condition` holds.
+Float InvalidateFloat(CircuitBuilder& builder, Wire condition, Float value);
 // The operands have one precision.
 Float SelectFloat(CircuitBuilder& builder, Wire condition, const Float& if_true, const Float& if_false);
 

@@ -116,14 +116,6 @@ Float ComputeExtendedLogarithm(CircuitBuilder& builder, const Float& value) {
   return result;
 }
 
-// Makes `value` NaN where `condition` holds.
-Float InvalidateFloat(CircuitBuilder& builder, Wire condition, Float value) {
-  value.is_zero = builder.And(value.is_zero, CircuitBuilder::Not(condition));
-  value.is_infinite = builder.And(value.is_infinite, CircuitBuilder::Not(condition));
-  value.is_nan = builder.Or(value.is_nan, condition);
-  return value;
-}
-
 // 2^fraction for a fixed-point word below 1: a table for its top bits, and a Taylor series for the others.
 Word ComputeFractionalPowerOfTwo(CircuitBuilder& builder, const Word& fraction) {
   constexpr int kTermCount = 7;
@@ -193,6 +185,14 @@ Float ComputeLogarithmToBase(CircuitBuilder& builder, const Float& value, int ba
 
 Float ComputeExponential(CircuitBuilder& builder, const Float& value) {
   return ComputeExtendedExponential(builder, RoundFloat(builder, value, kExtendedPrecision));
+}
+
+Float ComputeCubeRoot(CircuitBuilder& builder, const Float& value) {
+  const Float third = MakeExtendedConstant(GetPowerOfTwo(kFractionWidth) / 3);
+  Float root = ComputeExtendedExponential(
+      builder, MultiplyFloats(builder, ComputeExtendedLogarithm(builder, value), third));
+  root.sign = value.sign;
+  return root;
 }
 
 Float ComputePower(CircuitBuilder& builder, const Float& base, const Float& exponent) {

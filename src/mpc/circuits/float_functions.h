@@ -11,6 +11,7 @@ Float ComputeLogarithm(CircuitBuilder& builder, const Float& value);
 // The logarithm to the positive constant `base`, which is not 1.
 Float ComputeLogarithmToBase(CircuitBuilder& builder, const Float& value, int base);
 Float ComputeExponential(CircuitBuilder& builder, const Float& value);
+Float ComputeCubeRoot(CircuitBuilder& builder, const Float& value);
 Float ComputePower(CircuitBuilder& builder, const Float& base, const Float& exponent);
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <numbers>
 
 #include "mpc/circuits/float_arithmetic.h"
 #include "mpc/circuits/float_functions.h"
@@ -13,9 +14,22 @@ namespace tercet {
 namespace {
 
 using Floats = std::vector<Float>;
+using FloatTest = Wire (*)(CircuitBuilder&, const Floats&);
 
-Wire TestNonpositive(CircuitBuilder& builder, const Float& value) {
-  return builder.Xor(TestNegative(builder, value), value.is_zero);
+Wire TestInvalidRoot(CircuitBuilder& builder, const Floats& values) {
+  return TestNegative(builder, values[0]);
+}
+
+// The arguments must be positive, and the first of two, which is the base, must not be 1.
+Wire TestInvalidLogarithm(CircuitBuilder& builder, const Floats& values) {
+  Word failures;
+  for (const Float& value : values) {
+    failures.push_back(builder.Xor(TestNegative(builder, value), value.is_zero));
+  }
+  if (values.size() == 2) {
+    failures.push_back(AddFloats(builder, values[0], MakeConstantFloat(-1)).is_zero);
+  }
+  return builder.OrAll(failures);
 }
 
 FloatOperation AdaptUnary(Float (*operation)(CircuitBuilder&, const Float&)) {
@@ -26,6 +40,16 @@ FloatOperation AdaptBinary(Float (*operation)(CircuitBuilder&, const Float&, con
   return [operation](CircuitBuilder& builder, const Floats& values) {
     return operation(builder, values[0], values[1]);
   };
+}
+
+FloatOperation MakeScaling(double factor) {
+  return [factor](CircuitBuilder& builder, const Floats& values) {
+    return MultiplyFloats(builder, values[0], MakeConstantFloat(factor));
+  };
+}
+
+Float DivideLogarithms(CircuitBuilder& builder, const Float& base, const Float& value) {
+  return DivideFloats(builder, ComputeLogarithm(builder, value), ComputeLogarithm(builder, base));
 }
 
 FloatOperation MakeLogarithm(int base) {
@@ -46,7 +70,7 @@ Float SubtractFloats(CircuitBuilder& builder, const Float& left, const Float& ri
 
 struct DoubleFunction {
   FloatOperation operation;
-  Wire (*test_error)(CircuitBuilder&, const Float&) = nullptr;  // on the first argument
+  FloatTest test_error = nullptr;
 };
 
 // By name and argument count.
@@ -56,17 +80,22 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"-", 1}, {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
       {{"abs", 1}, {ClearSign}},
 
-      {{"sqrt", 1}, {AdaptUnary(ComputeFloatSquareRoot), TestNegative}},
+      {{"sqrt", 1}, {AdaptUnary(ComputeFloatSquareRoot), TestInvalidRoot}},
+      {{"cbrt", 1}, {AdaptUnary(ComputeCubeRoot)}},
+      {{"degrees", 1}, {MakeScaling(180 / std::numbers::pi)}},
+      {{"radians", 1}, {MakeScaling(std::numbers::pi / 180)}},
       {{"exp", 1}, {AdaptUnary(ComputeExponential)}},
-      {{"ln", 1}, {AdaptUnary(ComputeLogarithm), TestNonpositive}},
-      {{"log", 1}, {MakeLogarithm(10), TestNonpositive}},
-      {{"log10", 1}, {MakeLogarithm(10), TestNonpositive}},
-      {{"log2", 1}, {MakeLogarithm(2), TestNonpositive}},
+      {{"ln", 1}, {AdaptUnary(ComputeLogarithm), TestInvalidLogarithm}},
+      {{"log", 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
+      {{"log10", 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
+      {{"log2", 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
       {{"+", 2}, {AdaptBinary(AddFloats)}},
       {{"-", 2}, {AdaptBinary(SubtractFloats)}},
       {{"*", 2}, {AdaptBinary(MultiplyFloats)}},
       {{"/", 2}, {AdaptBinary(DivideFloats)}},
       {{"//", 2}, {AdaptBinary(DivideFloats)}},
+      {{"%", 2}, {AdaptBinary(ComputeFloatRemainder)}},
+      {{"log", 2}, {AdaptBinary(DivideLogarithms), TestInvalidLogarithm}},
       {{"pow", 2}, {AdaptBinary(ComputePower)}},
 
   };
@@ -79,11 +108,14 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
   return found == kFunctions.end() ? std::nullopt : std::optional(found->second);
 }
 
-Condition TestTerm(const RowOperations& rows, const DoubleTerm& term, const std::string& name,
-                   Wire (*test)(CircuitBuilder&, const Float&)) {
-  return {.terms = {ApplyDoubleTerm(rows, term, name, [&](CircuitBuilder& builder, const Float& value) {
-            return Word{test(builder, value)};
-          })}};
+Condition TestTerms(const RowOperations& rows, const std::vector<DoubleTerm>& terms, const std::string& name,
+                    FloatTest test) {
+  // The outcome travels as the sign of a term that has nothing else.
+  const DoubleTerm outcome = CombineDoubleTerms(
+      name, terms,
+      [test](CircuitBuilder& builder, const Floats& values) { return Float{.sign = test(builder, values)}; });
+  return {.terms = {ApplyDoubleTerm(rows, outcome, "sign bit",
+                                    [](CircuitBuilder&, const Float& value) { return Word{value.sign}; })}};
 }
 
 // The planes of sign(value), isnan(value), isinf(value) or isfinite(value).
@@ -113,14 +145,14 @@ FallibleTerm ApplyDoubleFunction(const RowOperations& rows, const Expression& ca
   FallibleTerm result{CombineDoubleTerms(call.function, arguments, function.operation)};
   if (function.test_error != nullptr) {
     result.fails = Conjoin(result.term.not_null,
-                           TestTerm(rows, arguments[0], "error in " + call.function, function.test_error));
+                           TestTerms(rows, arguments, "error in " + call.function, function.test_error));
   }
   if (call.function == "//") {
-    const auto test_nonzero = [](CircuitBuilder&, const Float& value) {
-      return CircuitBuilder::Not(value.is_zero);
+    const auto test_nonzero = [](CircuitBuilder&, const Floats& values) {
+      return CircuitBuilder::Not(values[0].is_zero);
     };
     result.term.not_null =
-        Conjoin(result.term.not_null, TestTerm(rows, arguments[1], "nonzero", test_nonzero));
+        Conjoin(result.term.not_null, TestTerms(rows, {arguments[1]}, "nonzero", test_nonzero));
   }
   return result;
 }

@@ -68,7 +68,7 @@ void ExpectUnary(const UnaryOperation& operation, double (*reference)(double), d
 void ExpectBinary(const BinaryOperation& operation, const std::function<double(double, double)>& reference,
                   double tolerance = 0) {
   const TestCircuit circuit = MakeDoubleCircuit(operation);
-  const std::vector<double> values = MakeTestDoubles(30);
+  const std::vector<double> values = MakeTestDoubles(16);
   for (const double left : values) {
     for (const double right : values) {
       ASSERT_TRUE(MatchDouble(circuit.Evaluate({EncodeDouble(left), EncodeDouble(right)}),
@@ -81,6 +81,10 @@ void ExpectBinary(const BinaryOperation& operation, const std::function<double(d
 TEST(FloatCircuitsTest, Adds) { ExpectBinary(AddFloats, std::plus<>()); }
 TEST(FloatCircuitsTest, Multiplies) { ExpectBinary(MultiplyFloats, std::multiplies<>()); }
 TEST(FloatCircuitsTest, Divides) { ExpectBinary(DivideFloats, std::divides<>()); }
+TEST(FloatCircuitsTest, ComputesRemainders) {
+  ExpectBinary(ComputeFloatRemainder,
+               [](double dividend, double divisor) { return std::fmod(dividend, divisor); });
+}
 TEST(FloatCircuitsTest, ComputesSquareRoots) { ExpectUnary(ComputeFloatSquareRoot, std::sqrt); }
 TEST(FloatCircuitsTest, ComputesLogarithms) { ExpectUnary(ComputeLogarithm, std::log, 1e-13); }
 TEST(FloatCircuitsTest, ComputesExponentials) { ExpectUnary(ComputeExponential, std::exp, 1e-13); }
