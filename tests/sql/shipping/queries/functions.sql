@@ -1,6 +1,6 @@
 -- query: integers
-SELECT sum(xor(pieces, 5) + bit_count(pieces) + (pieces | 2) + (~pieces) + (pieces::INTEGER << 2) + (pieces >> 1)),
-  sum(gcd(pieces, 12) + lcm(pieces, 4) + add(pieces::INTEGER, 1) + divide(pieces, 2) + mod(pieces, 3) + @(-pieces)) FROM shipments;
+SELECT sum(xor(pieces, 5)::INTEGER + bit_count(pieces) + (pieces | 2) + (~pieces) + (pieces::INTEGER << 2) + (pieces >> 1)),
+  sum(gcd(pieces, 12)::INTEGER + lcm(pieces, 4) + add(pieces::INTEGER, 1) + divide(pieces, 2) + mod(pieces, 3) + @(-pieces)) FROM shipments;
 
 -- query: rounding
 SELECT sum(trunc(price) + ceiling(price) + round(price, 1) + trunc(price, 2) + price % 7), sum(even(mass) + round_even(mass, 0)) FROM shipments;
