@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// With at most this many combinations of its groups' domains, a secret aggregate needs no sort.
+inline constexpr uint64_t kMaxDotProductGroups = 32;
+
 // An aggregate that gives the same result on the results of any split of its rows: sum, min, max, bool_or or
 // bool_and. A count is a sum of ones, and a FILTER is a CASE in the argument.
 struct Measure {

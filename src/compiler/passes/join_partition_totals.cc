@@ -7,7 +7,7 @@
 namespace tercet {
 namespace {
 
-constexpr uint64_t kMaxPartitionCount = 32;
+
 
 bool IsPartitionTotal(const WindowCall& call, const Window& window) {
   const auto covers_all_rows = [&](const std::optional<int64_t>& bound) {
@@ -20,7 +20,7 @@ PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& co
   const PlanPtr& input = plan->inputs.front();
   const auto is_total = [&](const WindowCall& call) { return IsPartitionTotal(call, window); };
   if (!std::ranges::all_of(window.calls, is_total) ||
-      CountDomainCombinations(input, window.partitions, context) > kMaxPartitionCount)
+      CountDomainCombinations(input, window.partitions, context) > kMaxDotProductGroups)
     return plan;
   Aggregate aggregate{window.partitions};
   std::vector<PlanColumn> columns;

@@ -4,6 +4,7 @@
 #include <array>
 #include <string_view>
 
+#include "compiler/passes/aggregate_by_join_key.h"
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/join_partition_totals.h"
@@ -53,7 +54,7 @@ constexpr std::array kPasses = {
     Pass{"reduce_existence_joins", ReduceExistenceJoins}, kPreaggregate, kInline,
     Pass{"remove_distinct", RemoveDistinct, false}, kInline, kPrune,
     // The last two passes leave aggregates that need fewer keys, so aggregate once more, now also on shares.
-    Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs}, kPreaggregate, kInline,
+    Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs}, Pass{"aggregate_by_join_key", AggregateByJoinKey}, kPreaggregate, kInline,
     Pass{"remove_unique_aggregates", RemoveUniqueAggregates}, kInline,
     Pass{"expand_quantiles", ExpandQuantiles, false}, kInline, kSimplify, kPrune,
     // Leave to the owners what else they can compute, and share nothing more than is used.

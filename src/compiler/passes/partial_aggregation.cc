@@ -12,6 +12,9 @@
 namespace tercet {
 namespace {
 
+// A secret input of a union with at most this many groups is aggregated alone, where its own layout still helps.
+constexpr uint64_t kMaxGroupsPerUnionInput = 256;
+
 PartialAggregate KeepRows(const PlanPtr& plan, const Demand& demand) {
   PartialAggregate result{plan};
   for (const Demand::Item& item : demand.items)
@@ -83,7 +86,11 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const Demand& demand, 
     Substitution renaming;
     for (size_t index = 0; index < plan->columns.size(); ++index)
       renaming[plan->columns[index].id] = MakeColumn(input->columns[index]);
-    const PartialAggregate partial = AggregatePartially(input, demand.Rewrite(renaming), context);
+    const Demand input_demand = demand.Rewrite(renaming);
+    PartialAggregate partial = AggregatePartially(input, input_demand, context);
+    if (context.IsSecret(input) && demand.IsGroupedAbove() && CountDomainCombinations(plan, demand.ListKeys(), context) <= kMaxGroupsPerUnionInput) {
+      partial = AggregateFully(partial, input_demand, context);
+    }
     has_changed = has_changed || partial.plan != input;
     Project project;
     for (const Demand::Item& item : demand.items)
@@ -147,10 +154,7 @@ class JoinAggregator {
     };
     for (const size_t side : {1, 0}) {
       const Demand& demand = splitter_.GetDemand(side);
-      const std::vector<ExpressionPtr> keys = demand.ListKeys();
-      const bool is_grouped_above = !keys.empty() && std::ranges::all_of(keys, [&](const ExpressionPtr& key) {
-        return IsColumn(key) && demand.grouped_columns.contains(key->column);
-      });
+      const bool is_grouped_above = !demand.ListKeys().empty() && demand.IsGroupedAbove();
       const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
       if (is_grouped_above || (!stays_with_owners && is_many_to_many()))
         sides_[side] = AggregateFully(sides_[side], demand, context_);
@@ -205,6 +209,10 @@ std::vector<ExpressionPtr> Demand::ListKeys() const {
     if (item.IsKey()) keys.push_back(item.measure.argument);
   }
   return keys;
+}
+
+bool Demand::IsGroupedAbove() const {
+  return std::ranges::all_of(ListKeys(), [&](const ExpressionPtr& key) { return IsColumn(key) && grouped_columns.contains(key->column); });
 }
 
 Demand Demand::Rewrite(const Substitution& definitions) const {

@@ -24,6 +24,8 @@ class Demand {
   ExpressionPtr AddKey(const ExpressionPtr& expression);
   ExpressionPtr AddMeasure(const Measure& measure);
   std::vector<ExpressionPtr> ListKeys() const;
+  // True if every key is one of `grouped_columns`.
+  bool IsGroupedAbove() const;
   // The same placeholders, for the input of a node whose outputs are `definitions`.
   Demand Rewrite(const Substitution& definitions) const;
 

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "common/error.h"
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -45,6 +46,9 @@ class RowLevelTracer {
         if (window->order.empty() && call.frame.is_range && !is_positional)
           KeepIdentifiedRows(sources, window->partitions);
       }
+    } else if (const auto* join = plan->GetIf<Join>(); join != nullptr && join->type <= JoinType::kFull) {
+      const auto [left, right] = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
+      for (size_t index = 0; index < left.size(); ++index) equal_sources_.push_back(CollectSources({left[index], right[index]}));
     } else if (plan->GetIf<Union>() != nullptr) {
       for (size_t index = 0; index < columns.size(); ++index) {
         for (const PlanPtr& input : plan->inputs)
@@ -76,7 +80,13 @@ class RowLevelTracer {
   // Keeps the sources of the scans of which `groups` read a whole unique key. A key is unique within one
   // owner's part, but a key that two owners happen to share protects neither.
   void KeepIdentifiedRows(Sources& sources, const std::vector<ExpressionPtr>& groups) {
-    const Sources grouped = CollectSources(groups);
+    Sources grouped = CollectSources(groups);
+    for (size_t previous_size = 0; previous_size < grouped.size();) {
+      previous_size = grouped.size();
+      for (const Sources& equal : equal_sources_) {
+        if (std::ranges::find_first_of(equal, grouped) != equal.end()) grouped.insert(equal.begin(), equal.end());
+      }
+    }
     std::erase_if(sources, [&](const Source& source) {
       const auto is_grouped = [&](size_t column) {
         return grouped.contains({source.scan_id, {source.column.table, column}});
@@ -89,6 +99,7 @@ class RowLevelTracer {
 
   const Federation& federation_;
   std::map<ColumnId, Sources> sources_;
+  std::vector<Sources> equal_sources_;  // by joins
 };
 
 bool MayRelease(const TableDefinition& table, size_t column, const std::string& recipient) {

@@ -1,0 +1,54 @@
+# Pre-aggregation
+
+**Problem.** Only per-key partial aggregates may cross an organization's boundary: 15 million rows, not 2.4 billion. Conclave
+splits an aggregate only directly above a union. The nightly reports have joins, outer joins, `CASE` over both sides and
+`COUNT(DISTINCT)` between the two.
+
+## Design
+
+One rule per shape (aggregate over join, over left join, over union, ...) was rejected on paper, because the shapes nest. Instead
+one recursion takes a *demand*, a list of keys and decomposable measures, and returns a smaller relation with an expression for
+each. A join splits the demand between its sides; a local subplan answers it with a `GROUP BY`. Whatever cannot be factored becomes a
+key, so a missed rule costs rows and never correctness. The same recursion reduces the right side of semi joins.
+
+Partial aggregates group by the owner column where there is one, although a per-owner flag would do: `GROUP BY bank_id,
+counterparty_id` written by the user then has the same fingerprint, and the two share one input.
+
+## What each later step gained
+
+Bytes from the cost model, for one query alone under the hybrid policy, with the manifests of 2.4 million rows scaled by 1,000.
+
+| Query | Change | Before | After |
+| --- | --- | --- | --- |
+| q20 | Aggregate the secret input of a union before the union | 312 GB | 61 GB |
+| q15 | Sum by the join key before the aggregate by country | 151 GB | 38 GB |
+
+In q20 the union of all pairs and the local same-owner term hid the fact that the groups were constant per block, so 500 million
+rows went through a sort. In q15 the sort by country saw one row per (bank, counterparty, currency).
+
+## Wrong guesses
+
+- Treating `COUNT(DISTINCT x)` only as two levels of aggregation drags every sum of the query through the key index once per
+  group. With few groups the sums now have an aggregate of their own.
+- The rewrite of `<>` on the owner column first counted pairs with a measure of its own, beside the query's count. It now reuses
+  any term that is positive for every pair.
+- Random queries found two wrong answers that the 289 written ones missed. Factoring a product whose type drops the scale
+  (variance) rescaled it twice. And DuckDB 1.5.1 interpolates a `DECIMAL` median as `low + trunc(delta * weight)`, while its
+  newer source truncates the sum; the two differ for negative values.
+
+## Errors
+
+Moving an expression below a secret join evaluates it on rows that the join would have removed.
+
+| Option | Cost | Use |
+| --- | --- | --- |
+| Leave it on shares | One shared row per input row, and many functions have no circuit | No |
+| Evaluate under `TRY`, share a failure bit as a key, raise the error on shares | Twice the blocks | Expressions that can fail: casts, `sqrt`, `ln` |
+| Widen to 38 digits | 21 more bits on 92 for the nightly sums, and 128-bit products at the owners (estimate) | No |
+| Move it anyway | An overflow in a removed row fails the query | Arithmetic |
+
+Every nightly measure can overflow `DECIMAL(18,8)` in principle, so the second or third option would tax all reports for a case that
+needs a single loan of EUR 10 billion. The last row is a known deviation from "rewrites add no errors".
+
+DuckDB's common subexpression elimination moves an expression that occurs under two `TRY`s out of both, and the error escapes. The
+printer hides each `TRY` in a lambda.
