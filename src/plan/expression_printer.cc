@@ -37,8 +37,10 @@ std::optional<std::string> PrintPredicate(const std::string& function,
     return fmt::format("({})", fmt::join(arguments, infix->second));
   }
   if (function == "not") return std::format("(NOT {})", arguments.at(0));
-  // The lambda hides the argument from DuckDB's common subexpression elimination, which would move it out of TRY.
-  if (function == "try") return std::format("list_transform([0], lambda unused: TRY({}))[1]", arguments.at(0));
+  // The lambda hides the argument from DuckDB's common subexpression elimination, which would move it out of
+  // TRY.
+  if (function == "try")
+    return std::format("list_transform([0], lambda unused: TRY({}))[1]", arguments.at(0));
   if (function == "is_null") return std::format("({} IS NULL)", arguments.at(0));
   if (function == "is_not_null") return std::format("({} IS NOT NULL)", arguments.at(0));
   if (function != "in") return std::nullopt;

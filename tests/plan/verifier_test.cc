@@ -12,10 +12,13 @@ const PlanPtr kInput = MakeNode(Values{}, {}, {{1, kBigintType}, {2, kBooleanTyp
 
 void ExpectProblem(const PlanPtr& plan, const std::string& problem) {
   EXPECT_THAT([&] { VerifyPlan(plan, {}, "some_pass"); },
-              testing::ThrowsMessage<InternalError>(AllOf(testing::HasSubstr("some_pass"), testing::HasSubstr(problem))));
+              testing::ThrowsMessage<InternalError>(
+                  AllOf(testing::HasSubstr("some_pass"), testing::HasSubstr(problem))));
 }
 
-TEST(VerifierTest, AcceptsWellFormedPlan) { EXPECT_NO_THROW(VerifyPlan(MakeFilter(kInput, MakeColumn(2, kBooleanType)), {}, "test")); }
+TEST(VerifierTest, AcceptsWellFormedPlan) {
+  EXPECT_NO_THROW(VerifyPlan(MakeFilter(kInput, MakeColumn(2, kBooleanType)), {}, "test"));
+}
 
 TEST(VerifierTest, RejectsUnresolvedAndIllTypedReferences) {
   ExpectProblem(MakeFilter(kInput, MakeColumn(3, kBooleanType)), "no input has a referenced column");

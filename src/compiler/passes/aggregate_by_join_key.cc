@@ -10,11 +10,13 @@ namespace {
 
 bool ReadOnly(const std::vector<ExpressionPtr>& expressions, const PlanPtr& input) {
   const ColumnSet columns = GetColumns(input);
-  return std::ranges::all_of(expressions, [&](const ExpressionPtr& expression) { return ReadsOnly(expression, columns); });
+  return std::ranges::all_of(expressions,
+                             [&](const ExpressionPtr& expression) { return ReadsOnly(expression, columns); });
 }
 
 // `repeated` and `unique` are the inputs of the join below `plan`.
-PlanPtr SplitAggregate(const PlanPtr& plan, const PlanPtr& repeated, const PlanPtr& unique, PassContext& context) {
+PlanPtr SplitAggregate(const PlanPtr& plan, const PlanPtr& repeated, const PlanPtr& unique,
+                       PassContext& context) {
   const Aggregate& aggregate = *plan->GetIf<Aggregate>();
   const PlanPtr& join = plan->inputs.front();
   Substitution renaming;
@@ -25,7 +27,9 @@ PlanPtr SplitAggregate(const PlanPtr& plan, const PlanPtr& repeated, const PlanP
   for (const ExpressionPtr& conjunct : SplitConjunction(join->GetIf<Join>()->condition)) {
     const auto [left, right] = GetEquiJoinKeys(conjunct, repeated, unique);
     needs_join = needs_join || left.empty();
-    if (!left.empty()) equalities.push_back(ReplaceArguments(conjunct, {inner.AddGroup(left.front()), Substitute(right.front(), renaming)}));
+    if (!left.empty())
+      equalities.push_back(
+          ReplaceArguments(conjunct, {inner.AddGroup(left.front()), Substitute(right.front(), renaming)}));
   }
   std::vector<ExpressionPtr> groups = aggregate.groups;
   for (ExpressionPtr& group : groups) group = Substitute(group, renaming);
@@ -37,31 +41,39 @@ PlanPtr SplitAggregate(const PlanPtr& plan, const PlanPtr& repeated, const PlanP
     const Measure measure = ToMeasure(call).value();
     needs_join = needs_join || !ReadOnly({measure.argument}, repeated) || CanFail(measure.argument);
     const PlanColumn& column = GetCallColumn(plan, index);
-    results[column.id] = FinishCall(call, outer.AddMeasure({measure.function, inner.AddMeasure(measure)}), column.type);
+    results[column.id] =
+        FinishCall(call, outer.AddMeasure({measure.function, inner.AddMeasure(measure)}), column.type);
   }
   const PlanPtr by_key = inner.Build(needs_join ? join : repeated);
-  return MakeProjection(outer.Build(MakeJoin(JoinType::kInner, by_key, unique_copy, MakeConjunction(std::move(equalities)))), plan->columns, results);
+  return MakeProjection(
+      outer.Build(MakeJoin(JoinType::kInner, by_key, unique_copy, MakeConjunction(std::move(equalities)))),
+      plan->columns, results);
 }
 
 PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
   const auto* join = input->GetIf<Join>();
   if (join == nullptr || join->type != JoinType::kInner || !context.IsSecret(input)) return plan;
-  const bool is_decomposable = std::ranges::all_of(aggregate.calls, [](const AggregateCall& call) { return ToMeasure(call).has_value(); });
-  if (!is_decomposable || CountDomainCombinations(input, aggregate.groups, context) <= kMaxDotProductGroups) return plan;
+  const bool is_decomposable = std::ranges::all_of(
+      aggregate.calls, [](const AggregateCall& call) { return ToMeasure(call).has_value(); });
+  if (!is_decomposable || CountDomainCombinations(input, aggregate.groups, context) <= kMaxDotProductGroups)
+    return plan;
   for (const size_t side : {0, 1}) {
     const PlanPtr& repeated = input->inputs[side];
     const PlanPtr& unique = input->inputs[1 - side];
     const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, repeated, unique);
     if (keys.left.empty() || !ReadOnly(aggregate.groups, unique)) continue;
     if (!context.analyzer.IsUnique(unique, GetPlainColumns(keys.right))) continue;
-    if (!context.analyzer.IsUnique(repeated, GetPlainColumns(keys.left))) return SplitAggregate(plan, repeated, unique, context);
+    if (!context.analyzer.IsUnique(repeated, GetPlainColumns(keys.left)))
+      return SplitAggregate(plan, repeated, unique, context);
   }
   return plan;
 }
 
 }  // namespace
 
-PlanPtr AggregateByJoinKey(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Aggregate>(plan, RewriteAggregate); }
+PlanPtr AggregateByJoinKey(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Aggregate>(plan, RewriteAggregate);
+}
 
 }  // namespace tercet

@@ -1,12 +1,14 @@
-// Where a secret aggregate needs a sort, and its groups come from the unique side of an n:1 join, first sums the other
-// side by the join key. That runs on the key index, and leaves the sort one row per row of the unique side:
+// Where a secret aggregate needs a sort, and its groups come from the unique side of an n:1 join, first sums
+// the other side by the join key. That runs on the key index, and leaves the sort one row per row of the
+// unique side:
 //
 //   Aggregate(r.country; SUM(x))               Aggregate(r.country; SUM(partial))
 //     Join(l.key = r.key)              ->        Join(l.key = r.key)
 //       loans l                                    Aggregate(l.key; SUM(x) AS partial) over loans l
 //       register r                                 register r
 //
-// If x or the condition also reads other columns of r, the inner aggregate reads a copy of the join instead of l.
+// If x or the condition also reads other columns of r, the inner aggregate reads a copy of the join instead
+// of l.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -7,8 +7,6 @@
 namespace tercet {
 namespace {
 
-
-
 bool IsPartitionTotal(const WindowCall& call, const Window& window) {
   const auto covers_all_rows = [&](const std::optional<int64_t>& bound) {
     return !bound || (call.frame.is_range && window.order.empty());

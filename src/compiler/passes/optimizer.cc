@@ -54,7 +54,8 @@ constexpr std::array kPasses = {
     Pass{"reduce_existence_joins", ReduceExistenceJoins}, kPreaggregate, kInline,
     Pass{"remove_distinct", RemoveDistinct, false}, kInline, kPrune,
     // The last two passes leave aggregates that need fewer keys, so aggregate once more, now also on shares.
-    Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs}, Pass{"aggregate_by_join_key", AggregateByJoinKey}, kPreaggregate, kInline,
+    Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs},
+    Pass{"aggregate_by_join_key", AggregateByJoinKey}, kPreaggregate, kInline,
     Pass{"remove_unique_aggregates", RemoveUniqueAggregates}, kInline,
     Pass{"expand_quantiles", ExpandQuantiles, false}, kInline, kSimplify, kPrune,
     // Leave to the owners what else they can compute, and share nothing more than is used.

@@ -12,7 +12,8 @@
 namespace tercet {
 namespace {
 
-// A secret input of a union with at most this many groups is aggregated alone, where its own layout still helps.
+// A secret input of a union with at most this many groups is aggregated alone, where its own layout still
+// helps.
 constexpr uint64_t kMaxGroupsPerUnionInput = 256;
 
 PartialAggregate KeepRows(const PlanPtr& plan, const Demand& demand) {
@@ -88,7 +89,8 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const Demand& demand, 
       renaming[plan->columns[index].id] = MakeColumn(input->columns[index]);
     const Demand input_demand = demand.Rewrite(renaming);
     PartialAggregate partial = AggregatePartially(input, input_demand, context);
-    if (context.IsSecret(input) && demand.IsGroupedAbove() && CountDomainCombinations(plan, demand.ListKeys(), context) <= kMaxGroupsPerUnionInput) {
+    if (context.IsSecret(input) && demand.IsGroupedAbove() &&
+        CountDomainCombinations(plan, demand.ListKeys(), context) <= kMaxGroupsPerUnionInput) {
       partial = AggregateFully(partial, input_demand, context);
     }
     has_changed = has_changed || partial.plan != input;
@@ -212,7 +214,9 @@ std::vector<ExpressionPtr> Demand::ListKeys() const {
 }
 
 bool Demand::IsGroupedAbove() const {
-  return std::ranges::all_of(ListKeys(), [&](const ExpressionPtr& key) { return IsColumn(key) && grouped_columns.contains(key->column); });
+  return std::ranges::all_of(ListKeys(), [&](const ExpressionPtr& key) {
+    return IsColumn(key) && grouped_columns.contains(key->column);
+  });
 }
 
 Demand Demand::Rewrite(const Substitution& definitions) const {

@@ -48,7 +48,8 @@ class RowLevelTracer {
       }
     } else if (const auto* join = plan->GetIf<Join>(); join != nullptr && join->type <= JoinType::kFull) {
       const auto [left, right] = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
-      for (size_t index = 0; index < left.size(); ++index) equal_sources_.push_back(CollectSources({left[index], right[index]}));
+      for (size_t index = 0; index < left.size(); ++index)
+        equal_sources_.push_back(CollectSources({left[index], right[index]}));
     } else if (plan->GetIf<Union>() != nullptr) {
       for (size_t index = 0; index < columns.size(); ++index) {
         for (const PlanPtr& input : plan->inputs)
@@ -84,7 +85,8 @@ class RowLevelTracer {
     for (size_t previous_size = 0; previous_size < grouped.size();) {
       previous_size = grouped.size();
       for (const Sources& equal : equal_sources_) {
-        if (std::ranges::find_first_of(equal, grouped) != equal.end()) grouped.insert(equal.begin(), equal.end());
+        if (std::ranges::find_first_of(equal, grouped) != equal.end())
+          grouped.insert(equal.begin(), equal.end());
       }
     }
     std::erase_if(sources, [&](const Source& source) {

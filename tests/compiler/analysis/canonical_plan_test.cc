@@ -18,8 +18,14 @@ std::string FingerprintColumns(const std::string& sql, const std::vector<size_t>
 }
 
 TEST(CanonicalPlanTest, GivesOneFingerprintToTheSameMeasureOfTwoQueries) {
-  EXPECT_EQ(FingerprintColumns("SELECT patient_id, sum(cost * severity), count(*) FROM visits JOIN diagnoses ON code = diagnosis WHERE days > 0 AND is_urgent GROUP BY site, patient_id", {0, 1}),
-            FingerprintColumns("SELECT min(admitted), sum(weighted), patient_id FROM (SELECT *, severity * cost AS weighted FROM diagnoses, visits WHERE is_urgent AND diagnosis = code) WHERE 0 < days GROUP BY patient_id, site", {2, 1}));
+  EXPECT_EQ(
+      FingerprintColumns("SELECT patient_id, sum(cost * severity), count(*) FROM visits JOIN diagnoses ON "
+                         "code = diagnosis WHERE days > 0 AND is_urgent GROUP BY site, patient_id",
+                         {0, 1}),
+      FingerprintColumns(
+          "SELECT min(admitted), sum(weighted), patient_id FROM (SELECT *, severity * cost AS weighted FROM "
+          "diagnoses, visits WHERE is_urgent AND diagnosis = code) WHERE 0 < days GROUP BY patient_id, site",
+          {2, 1}));
 }
 
 TEST(CanonicalPlanTest, TellsApartFiltersAndOutputOrders) {
@@ -29,8 +35,10 @@ TEST(CanonicalPlanTest, TellsApartFiltersAndOutputOrders) {
 }
 
 TEST(CanonicalPlanTest, PrunesSharedNodeToTheNeedsOfAllParents) {
-  const PlanPtr shared = MakeNode(Scan{"t", {0, 1, 2}}, {}, {{0, kBigintType}, {1, kBigintType}, {2, kBigintType}});
-  const PlanPtr join = MakeJoin(JoinType::kInner, SelectColumns(shared, {0}), SelectColumns(shared, {1, 2}), MakeBoolean(true));
+  const PlanPtr shared =
+      MakeNode(Scan{"t", {0, 1, 2}}, {}, {{0, kBigintType}, {1, kBigintType}, {2, kBigintType}});
+  const PlanPtr join = MakeJoin(JoinType::kInner, SelectColumns(shared, {0}), SelectColumns(shared, {1, 2}),
+                                MakeBoolean(true));
   const PlanPtr pruned = PruneColumns(join, {0, 2});
   const PlanPtr& scan = pruned->inputs[0]->inputs[0];
   EXPECT_EQ(scan, pruned->inputs[1]->inputs[0]);

@@ -1,5 +1,5 @@
-// These tests are in this module because they write plans as SQL. optimizer_test.cc checks that properties are sound;
-// these check that they are tight.
+// These tests are in this module because they write plans as SQL. optimizer_test.cc checks that properties
+// are sound; these check that they are tight.
 #include "plan/properties.h"
 
 #include <gmock/gmock.h>
@@ -37,7 +37,9 @@ Catalog MakeLargeCatalog() {
 
 class PropertiesTest : public testing::Test {
  protected:
-  PlanPtr Optimize(const std::string& sql) { return OptimizeQuery(ImportQuery(database_, catalog_, sql), analyzer_).root; }
+  PlanPtr Optimize(const std::string& sql) {
+    return OptimizeQuery(ImportQuery(database_, catalog_, sql), analyzer_).root;
+  }
   Placement GetPlacement(const std::string& sql) { return analyzer_.GetProperties(Optimize(sql)).placement; }
   uint64_t GetRowBound(const std::string& sql) { return analyzer_.GetRowBound(Optimize(sql)); }
 
@@ -48,7 +50,8 @@ class PropertiesTest : public testing::Test {
 
   // Appends the row bound of each maximal local subplan of `plan`.
   void CollectSharedRowBounds(const PlanPtr& plan, std::vector<uint64_t>& bounds) {
-    if (analyzer_.GetPlacement(plan).placement == Placement::kLocal) return bounds.push_back(analyzer_.GetRowBound(plan));
+    if (analyzer_.GetPlacement(plan).placement == Placement::kLocal)
+      return bounds.push_back(analyzer_.GetRowBound(plan));
     for (const PlanPtr& input : plan->inputs) CollectSharedRowBounds(input, bounds);
   }
 
@@ -59,23 +62,30 @@ class PropertiesTest : public testing::Test {
 
 TEST_F(PropertiesTest, PlacesNodesThatDistributeOverOwnersLocally) {
   EXPECT_EQ(GetPlacement("SELECT max(eur_rate) FROM fx_rates"), Placement::kPublic);
-  EXPECT_EQ(GetPlacement("SELECT count(*) FROM loans LEFT JOIN fx_rates USING (currency) GROUP BY bank_id"), Placement::kLocal);
+  EXPECT_EQ(GetPlacement("SELECT count(*) FROM loans LEFT JOIN fx_rates USING (currency) GROUP BY bank_id"),
+            Placement::kLocal);
   EXPECT_EQ(GetPlacement("FROM loans JOIN bank_capital USING (bank_id)"), Placement::kLocal);
   EXPECT_EQ(GetPlacement("SELECT avg(length(sector)) FROM counterparties"), Placement::kLocal);
-  EXPECT_EQ(GetPlacement("SELECT currency FROM loans UNION ALL SELECT sector FROM counterparties"), Placement::kLocal);
+  EXPECT_EQ(GetPlacement("SELECT currency FROM loans UNION ALL SELECT sector FROM counterparties"),
+            Placement::kLocal);
 }
 
 TEST_F(PropertiesTest, PlacesOtherNodesInSecret) {
   EXPECT_EQ(GetPlacement("SELECT count(*) FROM loans"), Placement::kSecret);
   EXPECT_EQ(GetPlacement("FROM fx_rates LEFT JOIN loans USING (currency)"), Placement::kSecret);
-  EXPECT_EQ(GetPlacement("FROM loans l JOIN bank_capital b ON l.bank_id + 1 = b.bank_id"), Placement::kSecret);
-  EXPECT_EQ(GetPlacement("SELECT loan_id FROM loans UNION ALL SELECT count(*) FROM counterparties"), Placement::kSecret);
-  EXPECT_EQ(GetPlacement("SELECT currency FROM loans UNION ALL SELECT currency FROM fx_rates"), Placement::kSecret);
+  EXPECT_EQ(GetPlacement("FROM loans l JOIN bank_capital b ON l.bank_id + 1 = b.bank_id"),
+            Placement::kSecret);
+  EXPECT_EQ(GetPlacement("SELECT loan_id FROM loans UNION ALL SELECT count(*) FROM counterparties"),
+            Placement::kSecret);
+  EXPECT_EQ(GetPlacement("SELECT currency FROM loans UNION ALL SELECT currency FROM fx_rates"),
+            Placement::kSecret);
 }
 
 TEST_F(PropertiesTest, BoundsSumOfPartialSumsByRowsTimesMaximum) {
   const BigInt maximum = (GetPowerOfTen(18) - 1) * (kBankCount * kRowsPerOwner);
-  const std::string sql = "SELECT sum(outstanding_amount * eur_rate) FROM loans JOIN counterparties USING (counterparty_id) JOIN fx_rates USING (currency) GROUP BY sector";
+  const std::string sql =
+      "SELECT sum(outstanding_amount * eur_rate) FROM loans JOIN counterparties USING (counterparty_id) JOIN "
+      "fx_rates USING (currency) GROUP BY sector";
   EXPECT_EQ(GetFirstColumn(sql).bounds.range, (Range{-maximum, maximum}));
 }
 
@@ -84,7 +94,8 @@ TEST_F(PropertiesTest, DerivesSmallDomains) {
     const Domain domain = GetFirstColumn(sql).bounds.domain;
     return domain ? domain->size() : 0;
   };
-  EXPECT_EQ(get_domain_size("SELECT count(DISTINCT bank_id) FROM loans GROUP BY counterparty_id"), kBankCount);
+  EXPECT_EQ(get_domain_size("SELECT count(DISTINCT bank_id) FROM loans GROUP BY counterparty_id"),
+            kBankCount);
   EXPECT_EQ(get_domain_size("SELECT quarter(origination_date) FROM loans"), 4);
   EXPECT_EQ(get_domain_size("SELECT CASE WHEN days_past_due > 90 THEN 'bad' ELSE 'good' END FROM loans"), 2);
   EXPECT_EQ(get_domain_size("SELECT left(supervisory_rating, 1) FROM counterparties"), 4);
@@ -93,31 +104,44 @@ TEST_F(PropertiesTest, DerivesSmallDomains) {
 }
 
 TEST_F(PropertiesTest, DerivesNullability) {
-  EXPECT_FALSE(GetFirstColumn("SELECT sum(outstanding_amount) FROM loans GROUP BY currency").bounds.is_nullable);
-  EXPECT_FALSE(GetFirstColumn("SELECT undrawn_amount FROM loans WHERE undrawn_amount > 0").bounds.is_nullable);
+  EXPECT_FALSE(
+      GetFirstColumn("SELECT sum(outstanding_amount) FROM loans GROUP BY currency").bounds.is_nullable);
+  EXPECT_FALSE(
+      GetFirstColumn("SELECT undrawn_amount FROM loans WHERE undrawn_amount > 0").bounds.is_nullable);
   EXPECT_TRUE(GetFirstColumn("SELECT sum(outstanding_amount) FROM loans").bounds.is_nullable);
-  EXPECT_TRUE(GetFirstColumn("SELECT year(origination_date) FROM loans").bounds.is_nullable);  // of 'infinity'
+  EXPECT_TRUE(
+      GetFirstColumn("SELECT year(origination_date) FROM loans").bounds.is_nullable);  // of 'infinity'
 }
 
 TEST_F(PropertiesTest, BoundsRowsByPublicMetadata) {
   EXPECT_EQ(GetRowBound("FROM bank_capital"), kBankCount);
   EXPECT_EQ(GetRowBound("FROM loans WHERE counterparty_id = 'X'"), kBankCount * kRowsPerOwner);
   EXPECT_EQ(GetRowBound("SELECT DISTINCT counterparty_id, currency FROM loans"), kBankCount * kKeysPerOwner);
-  EXPECT_EQ(GetRowBound("SELECT DISTINCT counterparty_id FROM loans JOIN counterparties USING (counterparty_id)"), kKeysPerOwner);
+  EXPECT_EQ(
+      GetRowBound("SELECT DISTINCT counterparty_id FROM loans JOIN counterparties USING (counterparty_id)"),
+      kKeysPerOwner);
   EXPECT_EQ(GetRowBound("SELECT DISTINCT country FROM counterparties"), kFewValuesBound);
-  EXPECT_EQ(GetRowBound("FROM counterparties a FULL JOIN counterparties b USING (counterparty_id)"), 2 * kKeysPerOwner);
+  EXPECT_EQ(GetRowBound("FROM counterparties a FULL JOIN counterparties b USING (counterparty_id)"),
+            2 * kKeysPerOwner);
 }
 
 TEST_F(PropertiesTest, BoundsRankFilterOnlyIfOrderHasNoTies) {
-  EXPECT_EQ(GetRowBound("FROM loans QUALIFY row_number() OVER (PARTITION BY bank_id ORDER BY days_past_due) <= 5"), 5 * kBankCount);
-  EXPECT_EQ(GetRowBound("FROM loans QUALIFY rank() OVER (PARTITION BY bank_id ORDER BY loan_id) <= 5"), 5 * kBankCount);
-  EXPECT_EQ(GetRowBound("FROM loans QUALIFY rank() OVER (PARTITION BY bank_id ORDER BY days_past_due) <= 5"), kBankCount * kRowsPerOwner);
+  EXPECT_EQ(
+      GetRowBound("FROM loans QUALIFY row_number() OVER (PARTITION BY bank_id ORDER BY days_past_due) <= 5"),
+      5 * kBankCount);
+  EXPECT_EQ(GetRowBound("FROM loans QUALIFY rank() OVER (PARTITION BY bank_id ORDER BY loan_id) <= 5"),
+            5 * kBankCount);
+  EXPECT_EQ(GetRowBound("FROM loans QUALIFY rank() OVER (PARTITION BY bank_id ORDER BY days_past_due) <= 5"),
+            kBankCount * kRowsPerOwner);
 }
 
 TEST_F(PropertiesTest, HidesColumnThatHiddenColumnAffects) {
-  EXPECT_THAT(GetFirstColumn("SELECT DISTINCT lower(counterparty_id) FROM loans").visible_to, ElementsAre("office"));
-  EXPECT_THAT(GetFirstColumn("SELECT counterparty_id FROM loans WHERE days_past_due > 90").visible_to, IsEmpty());
-  EXPECT_THAT(GetFirstColumn("SELECT counterparty_id FROM loans JOIN fx_rates USING (currency)").visible_to, IsEmpty());
+  EXPECT_THAT(GetFirstColumn("SELECT DISTINCT lower(counterparty_id) FROM loans").visible_to,
+              ElementsAre("office"));
+  EXPECT_THAT(GetFirstColumn("SELECT counterparty_id FROM loans WHERE days_past_due > 90").visible_to,
+              IsEmpty());
+  EXPECT_THAT(GetFirstColumn("SELECT counterparty_id FROM loans JOIN fx_rates USING (currency)").visible_to,
+              IsEmpty());
   EXPECT_THAT(GetFirstColumn("SELECT count(*) FROM loans GROUP BY counterparty_id").visible_to, IsEmpty());
 }
 
@@ -126,10 +150,13 @@ TEST_F(PropertiesTest, TracesOnlyUnchangedColumns) {
     const PlanPtr plan = Optimize(sql);
     return analyzer_.TraceOrigins(plan, GetColumnIds(plan->columns));
   };
-  EXPECT_THAT(trace("SELECT counterparty_id FROM loans WHERE days_past_due > 0 UNION ALL SELECT counterparty_id FROM trades"),
+  EXPECT_THAT(trace("SELECT counterparty_id FROM loans WHERE days_past_due > 0 UNION ALL SELECT "
+                    "counterparty_id FROM trades"),
               ElementsAre(KeyOrigin{"loans", {2}}, KeyOrigin{"trades", {2}}));
   EXPECT_THAT(trace("SELECT lower(counterparty_id) FROM loans"), IsEmpty());
-  EXPECT_THAT(trace("SELECT b.counterparty_id FROM counterparties a LEFT JOIN counterparties b ON a.parent_id = b.counterparty_id"), IsEmpty());
+  EXPECT_THAT(trace("SELECT b.counterparty_id FROM counterparties a LEFT JOIN counterparties b ON "
+                    "a.parent_id = b.counterparty_id"),
+              IsEmpty());
 }
 
 TEST_F(PropertiesTest, NightlyReportsShareRowsByKeyAndNotByTableSize) {

@@ -12,13 +12,17 @@ using testing::HasSubstr;
 using testing::Not;
 
 // Checks the answer of the optimized `sql`, and returns the text of its secret operators.
-std::string FormatSecretOperators(const std::string& sql, const std::set<std::string>& disabled_passes = {}, bool expects_error = false) {
+std::string FormatSecretOperators(const std::string& sql, const std::set<std::string>& disabled_passes = {},
+                                  bool expects_error = false) {
   PlanChecker& checker = GetPlanChecker("clinics");
   const PlanPtr plan = checker.Optimize(sql, disabled_passes).root;
-  EXPECT_TRUE(CompareWithReference({.data_set = "clinics", .sql = sql, .expects_error = expects_error}, checker.Evaluate(plan))) << FormatPlan(plan);
+  EXPECT_TRUE(CompareWithReference({.data_set = "clinics", .sql = sql, .expects_error = expects_error},
+                                   checker.Evaluate(plan)))
+      << FormatPlan(plan);
   std::string text;
   for (const PlanPtr& node : ListNodes(plan)) {
-    if (checker.GetAnalyzer().GetPlacement(node).placement == Placement::kSecret) text += FormatNode(node) + "\n";
+    if (checker.GetAnalyzer().GetPlacement(node).placement == Placement::kSecret)
+      text += FormatNode(node) + "\n";
   }
   return text;
 }
@@ -30,26 +34,33 @@ TEST(PushExpressionsTest, EvaluatesSingleSideExpressionAtTheOwner) {
 }
 
 TEST(PushExpressionsTest, KeepsTheValueOfPaddedRows) {
-  EXPECT_THAT(FormatSecretOperators("SELECT coalesce(upper(region), 'none') FROM visits LEFT JOIN patients USING (patient_id)"), Not(HasSubstr("upper")));
+  EXPECT_THAT(FormatSecretOperators(
+                  "SELECT coalesce(upper(region), 'none') FROM visits LEFT JOIN patients USING (patient_id)"),
+              Not(HasSubstr("upper")));
 }
 
 TEST(PushExpressionsTest, LeavesFunctionOfOwnerColumnToTheLowering) {
-  EXPECT_THAT(FormatSecretOperators("SELECT site % 2, name FROM visits JOIN patients USING (patient_id)"), HasSubstr("%"));
+  EXPECT_THAT(FormatSecretOperators("SELECT site % 2, name FROM visits JOIN patients USING (patient_id)"),
+              HasSubstr("%"));
 }
 
 // The only negative cost belongs to patient 5, who has no region.
-constexpr std::string_view kSumOfRoots = "SELECT sum(sqrt(cost)) FROM visits JOIN patients USING (patient_id) WHERE ";
+constexpr std::string_view kSumOfRoots =
+    "SELECT sum(sqrt(cost)) FROM visits JOIN patients USING (patient_id) WHERE ";
 
 TEST(PushExpressionsTest, RaisesNoErrorInRowThatSecretJoinRemoves) {
   EXPECT_THAT(FormatSecretOperators(std::string(kSumOfRoots) + "region IS NOT NULL"), Not(HasSubstr("sqrt")));
 }
 
 TEST(PushExpressionsTest, RaisesErrorInRowThatSecretJoinKeeps) {
-  EXPECT_THAT(FormatSecretOperators(std::string(kSumOfRoots) + "region IS NULL", {}, /*expects_error=*/true), Not(HasSubstr("sqrt")));
+  EXPECT_THAT(FormatSecretOperators(std::string(kSumOfRoots) + "region IS NULL", {}, /*expects_error=*/true),
+              Not(HasSubstr("sqrt")));
 }
 
 TEST(PushExpressionsTest, RaisesNoErrorInBranchThatOtherSideRulesOut) {
-  EXPECT_THAT(FormatSecretOperators("SELECT CASE WHEN region IS NOT NULL THEN sqrt(cost) END FROM visits JOIN patients USING (patient_id)"), Not(HasSubstr("sqrt")));
+  EXPECT_THAT(FormatSecretOperators("SELECT CASE WHEN region IS NOT NULL THEN sqrt(cost) END FROM visits "
+                                    "JOIN patients USING (patient_id)"),
+              Not(HasSubstr("sqrt")));
 }
 
 }  // namespace
