@@ -23,11 +23,15 @@ std::optional<AggregateCall> ToCount(const ExpressionPtr& argument) {
 
 }  // namespace
 
-SqlType Measure::GetType() const { return function == "sum" ? GetSumType(argument->type) : argument->type; }
+SqlType DecomposableCall::GetType() const {
+  return function == "sum" ? GetSumType(argument->type) : argument->type;
+}
 
-ExpressionPtr Measure::EvaluateOnRow() const { return SimplifyOperation(MakeCast(argument, GetType())); }
+ExpressionPtr DecomposableCall::EvaluateOnRow() const {
+  return SimplifyOperation(MakeCast(argument, GetType()));
+}
 
-std::optional<Measure> ToMeasure(const AggregateCall& call) {
+std::optional<DecomposableCall> ToMeasure(const AggregateCall& call) {
   static const std::set<std::string> kDecomposable = {"sum", "min", "max", "bool_or", "bool_and"};
   if (call.is_distinct) return std::nullopt;
   if (IsCount(call)) {
@@ -35,15 +39,15 @@ std::optional<Measure> ToMeasure(const AggregateCall& call) {
     if (call.filter) conditions.push_back(call.filter);
     for (const ExpressionPtr& argument : call.arguments)
       conditions.push_back(MakePredicate("is_not_null", {argument}));
-    return Measure{
+    return DecomposableCall{
         "sum", SimplifyExpression(MakeCase({MakeConjunction(conditions), MakeInteger(1), MakeInteger(0)}))};
   }
   if (!kDecomposable.contains(call.function) || call.arguments.size() != 1) return std::nullopt;
   const ExpressionPtr& argument = call.arguments.front();
   if (argument->type.kind == TypeKind::kOther) return std::nullopt;
   const bool needs_integer = call.function == "sum" && argument->type == kBooleanType;
-  return Measure{call.function,
-                 ApplyFilter(needs_integer ? MakeCast(argument, kBigintType) : argument, call.filter)};
+  return DecomposableCall{
+      call.function, ApplyFilter(needs_integer ? MakeCast(argument, kBigintType) : argument, call.filter)};
 }
 
 ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure, const SqlType& type) {
@@ -111,7 +115,7 @@ ExpressionPtr AggregateBuilder::AddCall(AggregateCall call, const SqlType& type)
   return MakeColumn(call_columns_.emplace_back(context_.MakeFreshColumn(type)));
 }
 
-ExpressionPtr AggregateBuilder::AddMeasure(const Measure& measure) {
+ExpressionPtr AggregateBuilder::AddMeasure(const DecomposableCall& measure) {
   const SqlType type = measure.GetType();
   if (measure.function != "sum") return AddCall({measure.function, {measure.argument}}, type);
   const ExpressionPtr operand = StripLosslessCasts(measure.argument);

@@ -14,7 +14,7 @@ inline constexpr uint64_t kMaxDotProductGroups = 32;
 
 // An aggregate that gives the same result on the results of any split of its rows: sum, min, max, bool_or or
 // bool_and. A count is a sum of ones, and a FILTER is a CASE in the argument.
-struct Measure {
+struct DecomposableCall {
   SqlType GetType() const;
   // The measure of a single row.
   ExpressionPtr EvaluateOnRow() const;
@@ -24,7 +24,7 @@ struct Measure {
 };
 
 // std::nullopt if `call` is DISTINCT or not decomposable.
-std::optional<Measure> ToMeasure(const AggregateCall& call);
+std::optional<DecomposableCall> ToMeasure(const AggregateCall& call);
 // The result of `call`, of `type`, from the result of ToMeasure(call). Over no rows a count is 0, not NULL.
 ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure, const SqlType& type);
 
@@ -54,7 +54,7 @@ class AggregateBuilder {
   void AddGroupsOf(const PlanPtr& original, const std::vector<ExpressionPtr>& groups);
   ExpressionPtr AddCall(AggregateCall call, const SqlType& type);
   // The result has the type measure.GetType().
-  ExpressionPtr AddMeasure(const Measure& measure);
+  ExpressionPtr AddMeasure(const DecomposableCall& measure);
   bool HasGroups() const { return !aggregate_.groups.empty(); }
 
   PlanPtr Build(PlanPtr input, bool is_per_owner = false) const;

@@ -25,11 +25,11 @@ PlanPtr SplitAggregate(const PlanPtr& plan, const PlanPtr& repeated, const PlanP
   std::vector<ExpressionPtr> equalities;
   bool needs_join = false;
   for (const ExpressionPtr& conjunct : SplitConjunction(join->GetIf<Join>()->condition)) {
-    const auto [left, right] = GetEquiJoinKeys(conjunct, repeated, unique);
-    needs_join = needs_join || left.empty();
-    if (!left.empty())
-      equalities.push_back(
-          ReplaceArguments(conjunct, {inner.AddGroup(left.front()), Substitute(right.front(), renaming)}));
+    const EquiJoinKeys keys = GetEquiJoinKeys(conjunct, repeated, unique);
+    needs_join = needs_join || keys.left.empty();
+    if (!keys.left.empty())
+      equalities.push_back(ReplaceArguments(
+          conjunct, {inner.AddGroup(keys.left.front()), Substitute(keys.right.front(), renaming)}));
   }
   std::vector<ExpressionPtr> groups = aggregate.groups;
   for (ExpressionPtr& group : groups) group = Substitute(group, renaming);
@@ -38,7 +38,7 @@ PlanPtr SplitAggregate(const PlanPtr& plan, const PlanPtr& repeated, const PlanP
   Substitution results;
   for (size_t index = 0; index < aggregate.calls.size(); ++index) {
     const AggregateCall& call = aggregate.calls[index];
-    const Measure measure = ToMeasure(call).value();
+    const DecomposableCall measure = ToMeasure(call).value();
     needs_join = needs_join || !ReadOnly({measure.argument}, repeated) || CanFail(measure.argument);
     const PlanColumn& column = GetCallColumn(plan, index);
     results[column.id] =

@@ -172,8 +172,11 @@ class QuantileExpander {
 
     const ExpressionPtr unscaled_low = ConvertUnscaled(low, kHugeintType);
     const ExpressionPtr unscaled_high = ConvertUnscaled(high, kHugeintType);
-    const auto truncate = [](const ExpressionPtr& real) { return MakeCast(MakeRealFunction("trunc", {real}), kHugeintType); };
-    if (type.precision > kMaxInt64Precision) return ConvertUnscaled(truncate(blend(unscaled_low, unscaled_high)), type);
+    const auto truncate = [](const ExpressionPtr& real) {
+      return MakeCast(MakeRealFunction("trunc", {real}), kHugeintType);
+    };
+    if (type.precision > kMaxInt64Precision)
+      return ConvertUnscaled(truncate(blend(unscaled_low, unscaled_high)), type);
     const ExpressionPtr distance = MakeSum(unscaled_high, MakeNegation(unscaled_low), kHugeintType);
     return MakeSum(low, truncate(MakeRealFunction("*", {distance, weight})), type);
   }

@@ -62,7 +62,7 @@ ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition) {
   return MakeConjunction(std::move(conjuncts));
 }
 
-ExpressionPtr JoinSplitter::SplitMeasure(const Measure& measure) {
+ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
   const ExpressionPtr& argument = measure.argument;
   const std::optional<size_t> side = FindSide(argument);
   if (!side && argument->kind == ExpressionKind::kCase) {

@@ -19,7 +19,7 @@ class JoinSplitter {
   // Like SplitKey. The operands of an equi-join may fail, since any join evaluates them on all rows.
   ExpressionPtr SplitCondition(const ExpressionPtr& condition);
   // Over the pairs, SUM(l.x) is SUM(x) * COUNT(r), and SUM(l.x * r.y) is SUM(x) * SUM(y).
-  ExpressionPtr SplitMeasure(const Measure& measure);
+  ExpressionPtr SplitMeasure(const DecomposableCall& measure);
 
   Demand& GetDemand(size_t side) { return demands_[side]; }
 

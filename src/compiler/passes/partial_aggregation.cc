@@ -197,7 +197,7 @@ ExpressionPtr Demand::AddKey(const ExpressionPtr& expression) {
   return GetColumns(expression).empty() ? expression : AddMeasure({"", expression});
 }
 
-ExpressionPtr Demand::AddMeasure(const Measure& measure) {
+ExpressionPtr Demand::AddMeasure(const DecomposableCall& measure) {
   auto item = std::ranges::find_if(items, [&](const Item& other) {
     return other.measure.function == measure.function && AreEqual(other.measure.argument, measure.argument);
   });

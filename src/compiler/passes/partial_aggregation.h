@@ -13,7 +13,7 @@ class Demand {
  public:
   struct Item {
     ColumnId placeholder = 0;
-    Measure measure;  // for a key, `function` is empty
+    DecomposableCall measure;  // for a key, `function` is empty
 
     bool IsKey() const { return measure.function.empty(); }
   };
@@ -22,7 +22,7 @@ class Demand {
 
   // Rows that differ in a key are never combined. A constant is its own placeholder.
   ExpressionPtr AddKey(const ExpressionPtr& expression);
-  ExpressionPtr AddMeasure(const Measure& measure);
+  ExpressionPtr AddMeasure(const DecomposableCall& measure);
   std::vector<ExpressionPtr> ListKeys() const;
   // True if every key is one of `grouped_columns`.
   bool IsGroupedAbove() const;

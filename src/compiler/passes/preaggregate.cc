@@ -21,7 +21,7 @@ PlanPtr PreaggregateNode(const PlanPtr& plan, const Aggregate& original, PassCon
       if (call.filter) call.filter = demand.AddKey(call.filter);
       continue;
     }
-    std::optional<Measure> measure = ToMeasure(call);
+    std::optional<DecomposableCall> measure = ToMeasure(call);
     if (!measure) return plan;
     measure->argument =
         SimplifyWithBounds(measure->argument, context.analyzer.GetColumnBounds(input), context);

@@ -47,9 +47,9 @@ class RowLevelTracer {
           KeepIdentifiedRows(sources, window->partitions);
       }
     } else if (const auto* join = plan->GetIf<Join>(); join != nullptr && join->type <= JoinType::kFull) {
-      const auto [left, right] = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
-      for (size_t index = 0; index < left.size(); ++index)
-        equal_sources_.push_back(CollectSources({left[index], right[index]}));
+      const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
+      for (size_t index = 0; index < keys.left.size(); ++index)
+        equal_sources_.push_back(CollectSources({keys.left[index], keys.right[index]}));
     } else if (plan->GetIf<Union>() != nullptr) {
       for (size_t index = 0; index < columns.size(); ++index) {
         for (const PlanPtr& input : plan->inputs)

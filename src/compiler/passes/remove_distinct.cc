@@ -103,7 +103,7 @@ PlanPtr AggregateTwice(const PlanPtr& plan, const Aggregate& aggregate, const Ag
   for (size_t index = 0; index < aggregate.calls.size(); ++index) {
     const AggregateCall& call = aggregate.calls[index];
     const PlanColumn& column = GetCallColumn(plan, index);
-    if (const std::optional<Measure> measure = ToMeasure(call)) {
+    if (const std::optional<DecomposableCall> measure = ToMeasure(call)) {
       results[column.id] =
           FinishCall(call, outer.AddMeasure({measure->function, inner.AddMeasure(*measure)}), column.type);
     } else {

@@ -12,7 +12,7 @@ PlanPtr RemoveIfUnique(const PlanPtr& plan, const Aggregate& aggregate, PassCont
     return plan;
   Substitution definitions = GetDefinitions(plan);
   for (size_t index = 0; index < aggregate.calls.size(); ++index) {
-    const std::optional<Measure> measure = ToMeasure(aggregate.calls[index]);
+    const std::optional<DecomposableCall> measure = ToMeasure(aggregate.calls[index]);
     if (!measure) return plan;
     const PlanColumn& column = GetCallColumn(plan, index);
     definitions[column.id] = FinishCall(aggregate.calls[index], measure->EvaluateOnRow(), column.type);

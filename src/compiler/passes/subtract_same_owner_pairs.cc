@@ -59,7 +59,7 @@ PlanPtr UniteSignedPairs(const PairJoins& joins, const std::vector<ExpressionPtr
 // Prefers a value that `aggregate` sums anyway, such as a product of partial counts.
 ExpressionPtr FindPositiveTerm(const PlanPtr& input, const Aggregate& aggregate, PassContext& context) {
   for (const AggregateCall& call : aggregate.calls) {
-    const std::optional<Measure> measure = ToMeasure(call);
+    const std::optional<DecomposableCall> measure = ToMeasure(call);
     if (!measure || !IsExactType(measure->GetType())) continue;
     const ValueBounds bounds = context.analyzer.GetBounds(input, measure->argument);
     if (!bounds.is_nullable && bounds.range.minimum > 0) return measure->argument;
@@ -77,7 +77,7 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
   std::vector<ExpressionPtr> terms = {FindPositiveTerm(input, aggregate, context)};
   std::vector<std::pair<size_t, size_t>> call_terms;
   for (const AggregateCall& call : aggregate.calls) {
-    const std::optional<Measure> measure = ToMeasure(call);
+    const std::optional<DecomposableCall> measure = ToMeasure(call);
     if (!measure || measure->function != "sum" || !IsExactType(measure->GetType())) return plan;
     const ExpressionPtr indicator = SimplifyWithBounds(ToMeasure({"count", {measure->argument}})->argument,
                                                        context.analyzer.GetColumnBounds(input), context);
