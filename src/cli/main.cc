@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <iostream>
 #include <system_error>
 
@@ -68,5 +69,6 @@ int main(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("tercet"));
   spdlog::cfg::load_env_levels();
   tercet::RaiseOpenFileLimit();
+  std::signal(SIGXFSZ, SIG_IGN);  // a file size limit fails the write, as a full disk does
   return tercet::RunCommandLine(argument_count, arguments);
 }

@@ -3,17 +3,12 @@ from pathlib import Path
 
 import pytest
 
-import nightly
 from harness import SmallFederation, Tercet
 
 
-def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--executable", type=Path, default=nightly.DEFAULT_EXECUTABLE, help="the tercet to test")
-
-
 @pytest.fixture
-def tercet(request: pytest.FixtureRequest, tmp_path: Path) -> Tercet:
-    return Tercet(request.config.getoption("--executable").resolve(), tmp_path)
+def tercet(executable: Path, tmp_path: Path) -> Tercet:
+    return Tercet(executable, tmp_path)
 
 
 @pytest.fixture

@@ -1,0 +1,281 @@
+"""Holds a recorded history against Tercet's promises. It reads nothing but the history.
+
+1. Every released answer equals the reference on the snapshots that its batch pinned.
+2. Only shares, declared outputs and annotated columns leave an organization.
+3. An accepted query stays accepted, keeps its input versions, and has one outcome and one answer.
+4. Faults stall or refuse queries. They never fail one, and after the heal every accepted query finishes.
+"""
+
+import argparse
+import itertools
+import re
+import sys
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+from history import EXIT_REFUSED, EXIT_UNAVAILABLE, Event, read_history
+from workload import COMPUTING_PARTIES, ORGANIZATIONS, RECIPIENTS, Workload, get_marker
+
+Batch = dict[str, Any]
+QueryKey = tuple[str, str]  # the batch's ID and the query's name
+
+
+@dataclass(frozen=True, order=True)
+class Violation:
+    kind: str
+    detail: str
+
+
+def get_query_key(event: Event) -> QueryKey:
+    return event.request["batch_id"], event.request["query"]
+
+
+def get_versions(batch: Batch) -> dict[str, int]:
+    return {owner: version for owners in batch["versions"].values() for owner, version in owners.items()}
+
+
+class Checker:
+    def __init__(self, events: Sequence[Event]) -> None:
+        self.events = events
+        self.workload = Workload(**self.select_events("start")[0].request)
+        # Every description of a batch that any client received, in the order of arrival.
+        self.observations: list[tuple[Event, Batch]] = []
+        for event in self.select_events("submit", "status", "cancel"):
+            if output := event.parse_output():
+                self.observations += [
+                    (event, batch) for batch in (output if isinstance(output, list) else [output])
+                ]
+        self.batches = {batch["batch_id"]: batch for _, batch in self.observations}
+        self.answers = [event for event in self.select_events("fetch") if event.exit_code == 0]
+        # Outcomes by query: each state, and when a client first saw it.
+        self.outcomes: dict[QueryKey, dict[str, float]] = defaultdict(dict)
+        for event, batch in self.observations:
+            for query in batch["queries"]:
+                if query["state"] != "running":
+                    self.outcomes[batch["batch_id"], query["name"]].setdefault(query["state"], event.end_time)
+        for event in self.answers:
+            self.outcomes[get_query_key(event)].setdefault("released", event.end_time)
+        self.confirmed_snapshots = {
+            int(match[1]): event
+            for event in self.select_events("snapshot add")
+            if (match := re.match(r"added snapshot (\d+)", event.output))
+        }
+
+    def select_events(self, *operations: str) -> list[Event]:
+        return [event for event in self.events if event.operation in operations]
+
+    def get_final_output(self, operation: str, organization: str) -> Any:
+        """The response to the last such request after the heal, or None."""
+        heal_time = self.select_events("healed")[0].end_time
+        events = [event for event in self.select_events(operation) if event.start_time >= heal_time]
+        events = [event for event in events if event.organization == organization]
+        return events[-1].parse_output() if events else None
+
+    def find_violations(self) -> list[Violation]:
+        if not self.select_events("end"):
+            return [Violation("incomplete_history", "the schedule did not reach its end")]
+        checks = [
+            self.check_answers,
+            self.check_egress,
+            self.check_markers,
+            self.check_acceptances,
+            self.check_input_versions,
+            self.check_single_outcome,
+            self.check_durable_answers,
+            self.check_durable_snapshots,
+            self.check_outcome_causes,
+            self.check_completion,
+            self.check_processes,
+        ]
+        return sorted({violation for check in checks for violation in check()})
+
+    def list_possible_generations(self, owner: str, version: int) -> list[int]:
+        """A version that no client saw confirmed belongs to a request whose response was lost."""
+        if version in self.confirmed_snapshots:
+            return [self.confirmed_snapshots[version].request["generation"]]
+        requests = [event for event in self.select_events("snapshot add") if event.organization == owner]
+        return [event.request["generation"] for event in requests if event.exit_code != 0]
+
+    def check_answers(self) -> Iterator[Violation]:
+        @cache
+        def compute_answer(query: str, generations: tuple[tuple[str, int], ...]) -> str:
+            return self.workload.compute_answer(query, dict(generations))
+
+        for event in self.answers:
+            batch_id, query = get_query_key(event)
+            versions = get_versions(self.batches[batch_id]) if batch_id in self.batches else {}
+            required_owners = set(ORGANIZATIONS) - (set() if query == "segments" else {"office"})
+            choices = [
+                [(owner, generation) for generation in self.list_possible_generations(owner, versions[owner])]
+                for owner in sorted(required_owners & set(versions))
+            ]
+            if len(choices) < len(required_owners):
+                yield Violation("wrong_answer", f"{batch_id}/{query} omits an owner: {versions}")
+            elif all(event.output != compute_answer(query, choice) for choice in itertools.product(*choices)):
+                yield Violation("wrong_answer", f"{batch_id}/{query} on {versions}: {event.output!r}")
+
+    def is_permitted_egress(self, row: dict[str, Any]) -> bool:
+        recipient, batch = row["recipient"], self.batches.get(row["batch_id"], {})
+        is_released = "released" in self.outcomes.get((row["batch_id"], row["label"]), {})
+        return {
+            "control": True,
+            "shares": recipient in COMPUTING_PARTIES,
+            "annotated_column": self.workload.is_hybrid and recipient == "office",
+            "output_shares": recipient == batch.get("recipient") and is_released,
+        }.get(row["egress_class"], False)
+
+    def check_egress(self) -> Iterator[Violation]:
+        for organization in ORGANIZATIONS:
+            audit = self.get_final_output("audit", organization)
+            if audit is None:
+                yield Violation("stall", f"`tercet audit` fails at {organization} after the heal")
+            for row in audit["egress"] if audit else []:
+                if row["message_count"] > 0 and not self.is_permitted_egress(row):
+                    yield Violation("leak", f"{organization} sent {row}")
+        for event in self.answers:
+            if event.organization != self.batches.get(event.request["batch_id"], {}).get("recipient"):
+                yield Violation("leak", f"{event.organization} fetched {event.request}")
+
+    def check_markers(self) -> Iterator[Violation]:
+        for event, owner, column in itertools.product(self.events, ORGANIZATIONS, ["customer", "note"]):
+            is_annotated = self.workload.is_hybrid and column == "customer" and event.organization == "office"
+            if (
+                get_marker(owner, column) in event.output + event.error
+                and event.organization != owner
+                and not is_annotated
+            ):
+                where = f"{event.operation} {event.request}"
+                yield Violation("leak", f"{owner}'s {column} reached {event.organization}: {where}")
+
+    def check_acceptances(self) -> Iterator[Violation]:
+        def describe_acceptance(batch: Batch) -> tuple[Any, ...]:
+            names = [query["name"] for query in batch["queries"]]
+            return batch["log_index"], batch["recipient"], batch["versions"], names
+
+        for event, batch in self.observations:
+            batch_id, acceptance = batch["batch_id"], describe_acceptance(batch)
+            if acceptance != describe_acceptance(self.batches[batch_id]):
+                later_acceptance = describe_acceptance(self.batches[batch_id])
+                yield Violation("changed_acceptance", f"{batch_id}: {acceptance}, then {later_acceptance}")
+            if event.operation == "submit" and acceptance[-1] != event.request["queries"]:
+                yield Violation("changed_acceptance", f"{batch_id} was accepted again with other queries")
+            for later in self.select_events("status"):
+                is_later = later.start_time > event.end_time and later.organization == event.organization
+                if is_later and later.request.get("batch_id") == batch_id and later.exit_code == EXIT_REFUSED:
+                    yield Violation("lost_acceptance", f"{batch_id} at {later.organization}: {later.error}")
+        for organization in ORGANIZATIONS:
+            if (batches := self.get_final_output("status", organization)) is not None:
+                listed_ids = [batch["batch_id"] for batch in batches]
+                for batch_id in set(self.batches) - set(listed_ids):
+                    yield Violation("lost_acceptance", f"{batch_id} is missing at {organization}")
+                if len(set(listed_ids)) < len(listed_ids):
+                    yield Violation("double_release", f"{organization} lists a batch twice: {listed_ids}")
+
+    def check_input_versions(self) -> Iterator[Violation]:
+        """A batch reads every snapshot that was confirmed before its first submission, or a newer one."""
+        for batch_id, batch in self.batches.items():
+            submissions = [
+                event for event in self.select_events("submit") if event.request["batch_id"] == batch_id
+            ]
+            start_time = min(event.start_time for event in submissions)
+            for version, event in self.confirmed_snapshots.items():
+                if (
+                    event.end_time < start_time
+                    and get_versions(batch).get(event.organization, version) < version
+                ):
+                    yield Violation(
+                        "stale_input", f"{batch_id} ignores snapshot {version} of {event.organization}"
+                    )
+
+    def check_single_outcome(self) -> Iterator[Violation]:
+        for key, states in self.outcomes.items():
+            if len(states) > 1:
+                yield Violation("double_release", f"{key} has the outcomes {sorted(states)}")
+        first_answers: dict[QueryKey, str] = {}
+        for event in self.answers:
+            if first_answers.setdefault(get_query_key(event), event.output) != event.output:
+                yield Violation("double_release", f"{get_query_key(event)} has two different answers")
+
+    def check_durable_answers(self) -> Iterator[Violation]:
+        """Once the recipient has seen a release, it never refuses to fetch the answer."""
+        release_times: dict[tuple[str, QueryKey], float] = {}
+        for event, batch in self.observations:
+            for query in batch["queries"]:
+                if query["state"] == "released" and event.organization == batch["recipient"]:
+                    release_times.setdefault(
+                        (event.organization, (batch["batch_id"], query["name"])), event.end_time
+                    )
+        for event in self.select_events("fetch"):
+            release_time = release_times.get((event.organization, get_query_key(event)), event.end_time)
+            if event.exit_code == EXIT_REFUSED and event.start_time > release_time:
+                yield Violation("lost_answer", f"{get_query_key(event)}: {event.error}")
+
+    def check_durable_snapshots(self) -> Iterator[Violation]:
+        for organization in ORGANIZATIONS:
+            snapshots = self.get_final_output("snapshot list", organization) or []
+            owners = {snapshot["version"]: snapshot["owner"] for snapshot in snapshots}
+            for version, event in self.confirmed_snapshots.items():
+                if event.organization == organization and owners.get(version) != organization:
+                    yield Violation("lost_snapshot", f"version {version} of {organization}")
+
+    def check_outcome_causes(self) -> Iterator[Violation]:
+        cancellations = {get_query_key(event) for event in self.select_events("cancel")}
+        for _, batch in self.observations:
+            for query in batch["queries"]:
+                key, state = (batch["batch_id"], query["name"]), query["state"]
+                is_needless_refusal = state == "refused" and batch["batch_id"].endswith("-final")
+                if (
+                    state == "failed"
+                    or is_needless_refusal
+                    or (state == "cancelled" and key not in cancellations)
+                ):
+                    yield Violation("failed_query", f"{key} is {state}: {query['error']}")
+
+    def check_completion(self) -> Iterator[Violation]:
+        heal_time = self.select_events("healed")[0].end_time
+        fetched_keys = {get_query_key(event) for event in self.answers if event.start_time >= heal_time}
+        for organization in ORGANIZATIONS:
+            batches = self.get_final_output("status", organization)
+            if batches is None:
+                yield Violation("stall", f"`tercet status` fails at {organization} after the heal")
+            for batch in batches or []:
+                for query in batch["queries"]:
+                    key = batch["batch_id"], query["name"]
+                    if query["state"] == "running":
+                        yield Violation("stall", f"{key} at {organization} waits for {batch['waiting_for']}")
+                    elif query["state"] == "released" and key not in fetched_keys:
+                        yield Violation("stall", f"{key} is released, but cannot be fetched after the heal")
+        for recipient in RECIPIENTS:
+            if f"{recipient}-final" not in self.batches:
+                yield Violation("stall", f"{recipient} cannot submit after the heal")
+        for event in self.select_events("timeout"):
+            yield Violation("stall", event.error)
+
+    def check_processes(self) -> Iterator[Violation]:
+        for event in self.events:
+            if event.exit_code not in (None, 0, EXIT_REFUSED, EXIT_UNAVAILABLE):
+                yield Violation("crash", f"`{event.operation}` exited with {event.exit_code}: {event.error}")
+        # The supervisor logs only the exits that it did not cause.
+        for node_exit in re.findall(
+            r"\S+ (?:was killed by|exited with) [^;,\n]+", self.select_events("end")[0].output
+        ):
+            yield Violation("crash", node_exit)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("history", type=Path, help="a history.jsonl of run_schedules.py")
+    violations = Checker(read_history(parser.parse_args().history)).find_violations()
+    for violation in violations:
+        print(f"{violation.kind}: {violation.detail}")
+    sys.exit(1 if violations else 0)
+
+
+if __name__ == "__main__":
+    main()

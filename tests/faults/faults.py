@@ -1,0 +1,178 @@
+"""Seeded fault schedules, and their injection."""
+
+import random
+import resource
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from cluster import Cluster
+from history import Event
+from workload import NODE_NAMES, ORGANIZATIONS
+
+# The guarantee covers one damaged disk at a time.
+DISK_LOSS_KINDS = ["wipe", "rollback", "corrupt"]
+NODE_KINDS = ["kill", "pause", "restart", "full_disk"]
+ORGANIZATION_KINDS = ["kill", "pause"]
+PARTITION_KINDS = ["partition", "partition_from", "partition_to"]
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    target: str  # an organization, or "organization/node"
+    # Until the episode's next fault, or after its last one until the repairs.
+    duration_seconds: float
+
+
+# Faults that overlap. They are repaired in reverse order.
+Episode = list[Fault]
+
+
+def generate_episode(generator: random.Random) -> Episode:
+    episode: Episode = []
+    kind_groups = [DISK_LOSS_KINDS, NODE_KINDS, NODE_KINDS, ORGANIZATION_KINDS, PARTITION_KINDS]
+    for kinds in generator.sample(kind_groups, generator.choice([1, 2, 2, 3])):
+        target = generator.choice(ORGANIZATIONS)
+        if kinds in (DISK_LOSS_KINDS, NODE_KINDS):
+            target += "/" + generator.choice(NODE_NAMES)
+        if kinds is PARTITION_KINDS or not any(is_overlapping(fault, target) for fault in episode):
+            # A few faults outlast the heartbeat timeout.
+            duration_seconds = (
+                generator.uniform(4, 8) if generator.random() < 0.15 else generator.uniform(0.1, 2)
+            )
+            episode.append(Fault(generator.choice(kinds), target, round(duration_seconds, 2)))
+    return episode
+
+
+def is_overlapping(fault: Fault, target: str) -> bool:
+    return fault.kind not in PARTITION_KINDS and (
+        fault.target.startswith(target) or target.startswith(fault.target)
+    )
+
+
+def generate_schedule(seed: int, fault_seconds: float) -> list[Episode]:
+    generator = random.Random(f"{seed} faults")
+    schedule: list[Episode] = []
+    while sum(fault.duration_seconds for episode in schedule for fault in episode) < fault_seconds:
+        schedule.append(generate_episode(generator))
+    return schedule
+
+
+def corrupt_files(directory: Path, generator: random.Random) -> None:
+    """Overwrite 16 bytes of, truncate or delete about half of the files."""
+    for path in sorted(path for path in directory.rglob("*") if path.is_file()):
+        offset = generator.randint(0, max(0, path.stat().st_size - 16))
+        damage = generator.choices(["none", "overwrite", "truncate", "delete"], weights=[5, 3, 1, 1])[0]
+        with path.open("r+b") as file:
+            file.seek(offset)
+            if damage == "overwrite":
+                file.write(generator.randbytes(16))
+            elif damage == "truncate":
+                file.truncate()
+        if damage == "delete":
+            path.unlink()
+
+
+class FaultInjector:
+    """Each inject_ method applies a fault on entry, and repairs it on exit."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.generator = random.Random(f"{cluster.workload.seed} injector")
+
+    def run_schedule(self, schedule: list[Episode]) -> None:
+        has_lost_disk = False
+        for episode in schedule:
+            loses_disk = any(fault.kind in DISK_LOSS_KINDS for fault in episode)
+            if loses_disk and has_lost_disk and not self.cluster.wait_until_healthy():
+                return self.cluster.history.append_event(
+                    Event("timeout", error="`tercet doctor` keeps failing")
+                )
+            has_lost_disk |= loses_disk
+            self.run_episode(episode)
+            time.sleep(self.generator.uniform(0, 1.5))
+
+    def run_episode(self, episode: Episode) -> None:
+        with ExitStack() as repairs:
+            for fault in episode:
+                repairs.callback(self.record_fault, "repair", fault)
+                self.record_fault("fault", fault)
+                repairs.enter_context(getattr(self, f"inject_{fault.kind}")(fault.target))
+                time.sleep(fault.duration_seconds)
+
+    def record_fault(self, operation: str, fault: Fault) -> None:
+        self.cluster.history.append_event(Event(operation, request=asdict(fault)))
+
+    @contextmanager
+    def run_commands(self, injection: list[str], repair: list[str]) -> Iterator[None]:
+        self.cluster.run_dev(*injection)
+        yield
+        self.cluster.run_dev(*repair)
+
+    def inject_kill(self, target: str) -> AbstractContextManager[None]:
+        return self.run_commands(["kill", target], ["restart", target])
+
+    def inject_pause(self, target: str) -> AbstractContextManager[None]:
+        return self.run_commands(["pause", target], ["resume", target])
+
+    def inject_partition(self, organization: str) -> AbstractContextManager[None]:
+        return self.run_commands(["partition", organization], ["heal"])
+
+    def inject_partition_from(self, organization: str) -> AbstractContextManager[None]:
+        return self.run_commands(
+            ["partition", "--one-way", organization, self.choose_others(organization)], ["heal"]
+        )
+
+    def inject_partition_to(self, organization: str) -> AbstractContextManager[None]:
+        return self.run_commands(
+            ["partition", "--one-way", self.choose_others(organization), organization], ["heal"]
+        )
+
+    def choose_others(self, organization: str) -> str:
+        others = [name for name in ORGANIZATIONS if name != organization]
+        return ",".join(self.generator.sample(others, self.generator.randint(1, len(others))))
+
+    @contextmanager
+    def inject_restart(self, node: str) -> Iterator[None]:
+        self.cluster.run_dev("restart", node)
+        yield
+
+    @contextmanager
+    def inject_wipe(self, target: str) -> Iterator[None]:
+        self.cluster.run_dev("wipe", *target.split(","))
+        yield
+
+    @contextmanager
+    def inject_corrupt(self, node: str) -> Iterator[None]:
+        with self.inject_kill(node):
+            corrupt_files(self.cluster.get_node_directory(node), self.generator)
+        yield
+
+    @contextmanager
+    def inject_rollback(self, node: str) -> Iterator[None]:
+        """Back up the node's state on entry, and restore it on exit."""
+        directory, backup_directory = self.cluster.get_node_directory(node), self.cluster.directory / "backup"
+        with self.inject_kill(node):
+            shutil.copytree(directory, backup_directory)
+        yield
+        with self.inject_kill(node):
+            shutil.rmtree(directory)
+            backup_directory.rename(directory)
+
+    @contextmanager
+    def inject_full_disk(self, node: str) -> Iterator[None]:
+        """A file size limit of zero fails every write, with EFBIG where a full disk gives ENOSPC."""
+        self.set_file_size_limit(node, 0)
+        yield
+        self.set_file_size_limit(node, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
+
+    def set_file_size_limit(self, node: str, byte_count: int) -> None:
+        process_id = self.cluster.get_nodes()[node]["process_id"]
+        if process_id > 0:
+            with suppress(ProcessLookupError):
+                hard_limit = resource.getrlimit(resource.RLIMIT_FSIZE)[1]
+                resource.prlimit(process_id, resource.RLIMIT_FSIZE, (byte_count, hard_limit))

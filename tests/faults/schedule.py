@@ -1,0 +1,121 @@
+"""One fault schedule: start a federation, inject faults under load, heal, and read everything back."""
+
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from functools import partial
+from pathlib import Path
+
+from clients import Analyst, Owners
+from cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, wait_until
+from faults import Episode, FaultInjector
+from history import EXIT_REFUSED, Event
+from workload import ORGANIZATIONS, QUERIES, RECIPIENTS, Workload, get_marker
+
+
+def run_schedule(executable: Path, directory: Path, seed: int, schedule: list[Episode]) -> Path:
+    """Return the history file. The nodes' state and logs stay in `directory`, which must be new."""
+    generator = random.Random(f"{seed} setting")
+    # The largest size has several partitions.
+    workload = Workload(seed, generator.choice([300, 300, 3_000, 20_000]), is_hybrid=generator.random() < 0.7)
+    directory.mkdir(parents=True)
+    workload.write_federation(directory)
+    cluster = Cluster(executable, directory, workload)
+    cluster.history.append_event(Event("start", request=asdict(workload)))
+    try:
+        delay_ms = generator.choice([0, 1, 3])
+        cluster.run_dev("up", "--federation=federation.toml", "--threads=1", f"--delay-ms={delay_ms}")
+        prepare_inputs(cluster)
+        run_load(cluster, schedule)
+        cluster.history.append_event(Event("healed"))
+        read_final_state(cluster)
+    finally:
+        cluster.run_dev("down", check=False)
+    scan_files(cluster)
+    cluster.history.append_event(Event("end", output=(cluster.state_directory / "dev.log").read_text()))
+    return directory / "history.jsonl"
+
+
+def prepare_inputs(cluster: Cluster) -> None:
+    def approve_queries(owner: str) -> list[Event]:
+        files = [f"{name}.sql" for name in QUERIES]
+        return [cluster.run_client("approve", owner, [f"--recipient={name}", *files]) for name in RECIPIENTS]
+
+    with ThreadPoolExecutor() as executor:
+        events = list(executor.map(partial(cluster.add_snapshot, generation=0), ORGANIZATIONS))
+        events += [event for events in executor.map(approve_queries, ORGANIZATIONS) for event in events]
+    for event in events:
+        if event.exit_code != 0:
+            raise RuntimeError(
+                f"`{event.operation}` failed at {event.organization} without a fault: {event.error}"
+            )
+
+
+def run_load(cluster: Cluster, schedule: list[Episode]) -> None:
+    stop = threading.Event()
+    analysts = [Analyst(cluster, name) for name in RECIPIENTS]
+    clients: list[Analyst | Owners] = [*analysts, Owners(cluster)]
+    with ThreadPoolExecutor(len(clients)) as executor:
+        futures = [executor.submit(client.run_until, stop) for client in clients]
+        try:
+            # The first fault meets accepted batches.
+            deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+            wait_until(lambda: all(analyst.accepted_batches for analyst in analysts), deadline)
+            FaultInjector(cluster).run_schedule(schedule)
+        finally:
+            stop.set()
+    for future in futures:
+        future.result()
+
+
+def read_final_state(cluster: Cluster) -> None:
+    """Only records; the checker decides whether the last response to each request is acceptable."""
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+
+    def repeat_until_answered(call: partial[Event]) -> None:
+        wait_until(lambda: call().exit_code in (0, EXIT_REFUSED), deadline)
+
+    def wait_for_outcomes(organization: str) -> list[tuple[str, str]]:
+        """Return the released queries of which `organization` is the recipient."""
+        while True:
+            batches = cluster.list_batches(organization).parse_output() or []
+            queries = [(batch, query) for batch in batches for query in batch["queries"]]
+            is_current = {f"{name}-final" for name in RECIPIENTS} <= {batch["batch_id"] for batch in batches}
+            if time.monotonic() > deadline or (
+                is_current and all(query["state"] != "running" for _, query in queries)
+            ):
+                return [
+                    (batch["batch_id"], query["name"])
+                    for batch, query in queries
+                    if batch["recipient"] == organization and query["state"] == "released"
+                ]
+            time.sleep(0.3)
+
+    def read_organization(organization: str) -> None:
+        if organization in RECIPIENTS:
+            repeat_until_answered(
+                partial(cluster.submit_batch, organization, f"{organization}-final", list(QUERIES))
+            )
+        for batch_id, query in wait_for_outcomes(organization):
+            repeat_until_answered(partial(cluster.fetch_answer, organization, batch_id, query))
+        repeat_until_answered(partial(cluster.run_client, "snapshot list", organization, ["--format=json"]))
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(read_organization, ORGANIZATIONS))
+    for organization in ORGANIZATIONS:
+        repeat_until_answered(partial(cluster.run_client, "audit", organization, ["--format=json"]))
+
+
+def scan_files(cluster: Cluster) -> None:
+    """Record which owners' markers are in each organization's state and logs."""
+    markers = [get_marker(owner, column) for owner in ORGANIZATIONS for column in ("customer", "note")]
+    for organization in ORGANIZATIONS:
+        for path in (cluster.state_directory / organization).rglob("*"):
+            content = path.read_bytes() if path.is_file() else b""
+            if found_markers := [marker for marker in markers if marker.encode() in content]:
+                request = {"path": str(path.relative_to(cluster.directory))}
+                cluster.history.append_event(
+                    Event("scan", organization, request, output=" ".join(found_markers))
+                )

@@ -1,0 +1,18 @@
+"""A short run of the fault suite. docs/fault_testing.md describes longer ones."""
+
+import pytest
+
+from checker import Checker
+from faults import generate_schedule
+from history import read_history
+from schedule import run_schedule
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_history_keeps_the_promises(executable, tmp_path, seed):
+    history = run_schedule(executable, tmp_path / "run", seed, generate_schedule(seed, fault_seconds=10))
+    assert Checker(read_history(history)).find_violations() == []
+
+
+def test_seed_determines_the_schedule():
+    assert generate_schedule(7, 60) == generate_schedule(7, 60) != generate_schedule(8, 60)
