@@ -31,7 +31,7 @@ package: build
 sanitize: build/sanitize/build.ninja
 	$(BIN)/cmake --build build/sanitize -j $(JOBS)
 	$(BIN)/ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure
-	$(BIN)/python -m pytest -m smoke --executable build/sanitize/bin/tercet
+	$(BIN)/python -m pytest -m smoke --executable=build/sanitize/bin/tercet
 
 lint: build/release/build.ninja
 	@$(BIN)/clang-format --dry-run --Werror $(CPP_FILES)

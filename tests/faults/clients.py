@@ -21,7 +21,7 @@ class Client:
         self._durations: dict[str, float] = {}
 
     def call_unreliably(self, operation: str, call: Callable[..., Event]) -> Event:
-        """Sometimes kill the client part-way through its usual time, which loses the request or the response."""
+        """Sometimes kill the client part-way, which loses the request or the response."""
         if operation in self._durations and self.generator.random() < LOST_MESSAGE_PROBABILITY:
             return call(kill_after_seconds=self._durations[operation] * self.generator.uniform(0.5, 1))
         event = call()

@@ -104,7 +104,7 @@ class Cluster:
         return self.run_client("fetch", organization, [batch_id, query, "--format=csv"], request, **options)
 
     def wait_until_healthy(self) -> bool:
-        """Wait as an operator would before taking down another disk: until `tercet doctor` passes everywhere."""
+        """Wait until `tercet doctor` passes everywhere, as an operator would before replacing a disk."""
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
 
         def wait_for_organization(organization: str) -> bool:

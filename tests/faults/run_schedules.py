@@ -1,7 +1,7 @@
 """Run seeded fault schedules on real processes, and check each history.
 
 Needs only the tercet executable and Python 3.11. A seed fixes the data and the faults, but not the timing.
-Writes one line per schedule to results.jsonl. A failed schedule keeps its history, and its nodes' state and logs.
+Writes one line per schedule to results.jsonl. A failed schedule keeps its history, state and logs.
 """
 
 import argparse

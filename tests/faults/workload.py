@@ -38,7 +38,8 @@ HYBRID_ANNOTATION = 'visible_to.customer = ["office"]\n'
 QUERIES = {
     "regions": "SELECT region, sum(amount) AS total FROM sales GROUP BY region ORDER BY region",
     "largest": "SELECT customer, sum(amount) AS total FROM sales GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
-    "segments": "SELECT segment, sum(amount) AS total FROM sales JOIN customers USING (customer) GROUP BY 1 ORDER BY 1",
+    "segments": """SELECT segment, sum(amount) AS total FROM sales JOIN customers USING (customer)
+        GROUP BY 1 ORDER BY 1""",
 }
 
 Row = tuple[str | int, ...]
