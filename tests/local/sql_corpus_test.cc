@@ -4,10 +4,8 @@
 
 #include <future>
 
-#include "compiler/compiler.h"
-#include "plan/answer.h"
 #include "tests/compiler/support/reference_comparison.h"
-#include "tests/local/support/batch_inputs.h"
+#include "tests/local/support/sql_batch.h"
 
 namespace tercet {
 namespace {
@@ -43,21 +41,14 @@ Federation ConfigureFederation(Federation federation, const Configuration& confi
   return federation;
 }
 
-void AddSnapshots(const SqlDataSet& data_set, TestFederation& federation) {
-  for (const auto& [table, rows] : data_set.catalog.public_rows) federation.AddRows(table, "", rows);
-  for (const auto& [table, parts] : data_set.parts) {
-    for (const auto& [owner, part] : parts) federation.AddRows(table, owner, part.rows);
-  }
-}
-
-void CheckOutcome(const SqlTestCase& test, const QueryPlan& query, const std::vector<ClearColumn>& outputs) {
+void CheckResult(const SqlTestCase& test, const SqlResult& result) {
   if (const auto& refusal =
           test.expected_import_refusal ? test.expected_import_refusal : test.expected_plan_refusal) {
-    EXPECT_THAT(query.refusal, ::testing::Optional(::testing::HasSubstr(*refusal))) << test.name;
+    EXPECT_THAT(result.refusal, ::testing::Optional(::testing::HasSubstr(*refusal))) << test.name;
     return;
   }
-  ASSERT_FALSE(query.refusal) << test.name << ": " << *query.refusal << "\n" << test.sql;
-  const Answer answer = DecodeAnswer(query.columns, outputs.at(query.output));
+  ASSERT_FALSE(result.refusal) << test.name << ": " << *result.refusal << "\n" << test.sql;
+  const Answer& answer = result.answer;
   EXPECT_TRUE(CompareWithReference(test, answer.error ? std::nullopt : std::optional(answer.rows)))
       << answer.error.value_or("");
 }
@@ -68,16 +59,12 @@ void CheckBatch(const std::vector<SqlTestCase>& tests, const Configuration& conf
   const SqlDataSet& data_set = GetSqlDataSet(tests.front().data_set);
   TestFederation federation(ConfigureFederation(data_set.catalog.federation, configuration));
   AddSnapshots(data_set, federation);
-  std::vector<QueryText> queries;
-  queries.reserve(tests.size());
-  for (const SqlTestCase& test : tests) queries.push_back({test.name, test.sql});
-  const BatchPlan plan = CompileBatch(federation.GetCatalog(), queries,
-                                      {.recipient = federation.GetCatalog().federation.recipients.front(),
-                                       .hash_seed = 7,
-                                       .partition_rows = configuration.partition_rows});
-  const HarnessResult result = RunProgram(plan.program, BatchInputs(federation, plan).GetProvider());
-  for (size_t index = 0; index < tests.size(); ++index)
-    CheckOutcome(tests[index], plan.queries.at(index), result.outputs);
+  std::vector<std::string> queries;
+  std::ranges::transform(tests, std::back_inserter(queries), &SqlTestCase::sql);
+  const std::vector<SqlResult> results =
+      RunSqlBatch(federation, federation.GetCatalog(), queries,
+                  {.hash_seed = 7, .partition_rows = configuration.partition_rows});
+  for (size_t index = 0; index < tests.size(); ++index) CheckResult(tests[index], results[index]);
 }
 
 // The queries of a batch share scans and indexes, but a refusal or an error affects only its own query.

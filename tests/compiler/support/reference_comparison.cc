@@ -19,16 +19,6 @@ std::optional<RowSet> QueryUnlessDataError(const SqlDataSet& data_set, const std
   }
 }
 
-bool HasOrderBy(const SqlDataSet& data_set, const std::string& sql) {
-  const RowSet result =
-      DuckDbConnection(data_set.reference)
-          .QueryRows(std::format(
-              "SELECT list_contains(json_serialize_sql({})->>'$.statements[0].node.modifiers[*].type', "
-              "'ORDER_MODIFIER')",
-              QuoteString(sql)));
-  return result.rows.at(0).at(0) == SqlValue(BigInt(1));
-}
-
 bool AreValuesClose(const SqlValue& left, const SqlValue& right) {
   const auto* first = std::get_if<double>(&left);
   const auto* second = std::get_if<double>(&right);
@@ -72,6 +62,33 @@ std::optional<RowSet> EvaluateOnReference(const SqlDataSet& data_set, const Plan
   return QueryUnlessDataError(data_set, PrintPlan(plan));
 }
 
+bool HasOrderBy(const SqlDataSet& data_set, const std::string& sql) {
+  const RowSet result =
+      DuckDbConnection(data_set.reference)
+          .QueryRows(std::format(
+              "SELECT list_contains(json_serialize_sql({})->>'$.statements[0].node.modifiers[*].type', "
+              "'ORDER_MODIFIER')",
+              QuoteString(sql)));
+  return result.rows.at(0).at(0) == SqlValue(BigInt(1));
+}
+
+::testing::AssertionResult CompareRows(RowSet actual, const RowSet& expected, bool is_ordered) {
+  if (actual.column_types != expected.column_types) {
+    ::testing::AssertionResult failure = ::testing::AssertionFailure() << "expected the column types";
+    for (const SqlType& type : expected.column_types) failure << " " << type.name;
+    failure << ", not";
+    for (const SqlType& type : actual.column_types) failure << " " << type.name;
+    return failure;
+  }
+  if (!is_ordered) AlignRows(actual.rows, expected.rows);
+  const auto [actual_row, expected_row] = std::ranges::mismatch(actual.rows, expected.rows, AreRowsClose);
+  if (actual_row == actual.rows.end() && expected_row == expected.rows.end())
+    return ::testing::AssertionSuccess();
+  const size_t index = actual_row - actual.rows.begin();
+  return ::testing::AssertionFailure()
+         << "expected " << FormatRows(expected, index) << "actual " << FormatRows(actual, index);
+}
+
 ::testing::AssertionResult CompareWithReference(const SqlTestCase& test,
                                                 const std::optional<RowSet>& actual) {
   const SqlDataSet& data_set = GetSqlDataSet(test.data_set);
@@ -83,20 +100,8 @@ std::optional<RowSet> EvaluateOnReference(const SqlDataSet& data_set, const Plan
     return actual ? fail() << "expected a data error, not " << FormatRows(*actual, 0)
                   : ::testing::AssertionSuccess();
   if (!actual) return fail() << "unexpected data error";
-  if (actual->column_types != expected->column_types) {
-    ::testing::AssertionResult failure = fail() << "expected the column types";
-    for (const SqlType& type : expected->column_types) failure << " " << type.name;
-    failure << ", not";
-    for (const SqlType& type : actual->column_types) failure << " " << type.name;
-    return failure;
-  }
-  RowSet aligned = *actual;
-  if (!HasOrderBy(data_set, test.sql)) AlignRows(aligned.rows, expected->rows);
-  const auto [actual_row, expected_row] = std::ranges::mismatch(aligned.rows, expected->rows, AreRowsClose);
-  if (actual_row == aligned.rows.end() && expected_row == expected->rows.end())
-    return ::testing::AssertionSuccess();
-  const size_t index = actual_row - aligned.rows.begin();
-  return fail() << "expected " << FormatRows(*expected, index) << "actual " << FormatRows(aligned, index);
+  ::testing::AssertionResult comparison = CompareRows(*actual, *expected, HasOrderBy(data_set, test.sql));
+  return comparison ? comparison : fail() << comparison.message();
 }
 
 }  // namespace tercet

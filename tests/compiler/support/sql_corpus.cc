@@ -39,16 +39,6 @@ std::optional<std::string> FindDirective(const std::string& text, std::string_vi
   return sections.size() > 1 ? std::optional(sections[1].name) : std::nullopt;
 }
 
-size_t CountDistinct(const RowSet& part, const std::vector<size_t>& columns) {
-  std::set<SqlRow> keys;
-  for (const SqlRow& row : part.rows) {
-    SqlRow key;
-    for (const size_t column : columns) key.push_back(row[column]);
-    keys.insert(std::move(key));
-  }
-  return keys.size();
-}
-
 // Runs the shared statements and those of `organization` on empty tables.
 DuckDbConnection LoadOrganization(const Federation& federation, const std::vector<Section>& data,
                                   const std::string& organization) {
@@ -62,33 +52,6 @@ DuckDbConnection LoadOrganization(const Federation& federation, const std::vecto
     }
   }
   return connection;
-}
-
-SqlDataSet LoadDataSet(const std::string& name) {
-  SqlDataSet data_set;
-  Catalog& catalog = data_set.catalog;
-  catalog.federation = LoadFederation(name == "nightly" ? kNightlyDirectory / "hybrid.toml"
-                                                        : kCorpusDirectory / name / "federation.toml");
-  const std::vector<Section> data =
-      SplitSections(ReadFile(kCorpusDirectory / name / "data.sql"), "-- owner: ");
-  std::map<std::string, DuckDbConnection> connections;
-  DuckDbConnection reference(data_set.reference);
-  for (const auto& [table_name, table] : catalog.federation.tables) {
-    reference.CreateTable(table_name, MakeEmptyRowSet(table));
-    for (const std::string& owner : table.is_public ? std::vector<std::string>{"public"} : table.owners) {
-      if (!connections.contains(owner))
-        connections.emplace(owner, LoadOrganization(catalog.federation, data, owner));
-      const RowSet part = connections.at(owner).QueryRows("FROM " + QuoteIdentifier(table_name));
-      reference.InsertRows(table_name, part.column_types, part.rows);
-      if (table.is_public) {
-        catalog.public_rows[table_name] = part.rows;
-      } else {
-        catalog.manifests[table_name][owner] = ComputeTestManifest(table, part);
-        data_set.parts[table_name][owner] = part;
-      }
-    }
-  }
-  return data_set;
 }
 
 }  // namespace
@@ -128,13 +91,54 @@ std::vector<SqlTestCase> ListSqlTests() {
   return tests;
 }
 
+SqlDataSet LoadSqlDataSet(const std::filesystem::path& federation_path,
+                          const std::filesystem::path& data_path) {
+  SqlDataSet data_set;
+  Catalog& catalog = data_set.catalog;
+  catalog.federation = LoadFederation(federation_path);
+  const std::vector<Section> data = SplitSections(ReadFile(data_path), "-- owner: ");
+  std::map<std::string, DuckDbConnection> connections;
+  DuckDbConnection reference(data_set.reference);
+  for (const auto& [table_name, table] : catalog.federation.tables) {
+    reference.CreateTable(table_name, MakeEmptyRowSet(table));
+    for (const std::string& owner : table.is_public ? std::vector<std::string>{"public"} : table.owners) {
+      if (!connections.contains(owner))
+        connections.emplace(owner, LoadOrganization(catalog.federation, data, owner));
+      const RowSet part = connections.at(owner).QueryRows("FROM " + QuoteIdentifier(table_name));
+      reference.InsertRows(table_name, part.column_types, part.rows);
+      if (table.is_public) {
+        catalog.public_rows[table_name] = part.rows;
+      } else {
+        catalog.manifests[table_name][owner] = ComputeTestManifest(table, part);
+        data_set.parts[table_name][owner] = part;
+      }
+    }
+  }
+  return data_set;
+}
+
 const SqlDataSet& GetSqlDataSet(std::string_view name) {
   static std::map<std::string, SqlDataSet> data_sets;
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   const std::string key(name);
-  if (!data_sets.contains(key)) data_sets.emplace(key, LoadDataSet(key));
+  if (!data_sets.contains(key)) {
+    const std::filesystem::path directory = kCorpusDirectory / key;
+    data_sets.emplace(key, LoadSqlDataSet(key == "nightly" ? kNightlyDirectory / "hybrid.toml"
+                                                           : directory / "federation.toml",
+                                          directory / "data.sql"));
+  }
   return data_sets.at(key);
+}
+
+size_t CountDistinct(const RowSet& part, const std::vector<size_t>& columns) {
+  std::set<SqlRow> keys;
+  for (const SqlRow& row : part.rows) {
+    SqlRow key;
+    for (const size_t column : columns) key.push_back(row[column]);
+    keys.insert(std::move(key));
+  }
+  return keys.size();
 }
 
 Manifest ComputeTestManifest(const TableDefinition& table, const RowSet& part) {

@@ -37,9 +37,13 @@ std::vector<std::string> ListSqlDataSets();
 // The queries of one data set, or of all. Those of "nightly" are the 30 reports of examples/nightly.
 std::vector<SqlTestCase> ListSqlTests(const std::string& data_set);
 std::vector<SqlTestCase> ListSqlTests();
+SqlDataSet LoadSqlDataSet(const std::filesystem::path& federation_path,
+                          const std::filesystem::path& data_path);
 // Loads the data set on first use. Thread-safe.
 const SqlDataSet& GetSqlDataSet(std::string_view name);
 
+// NULL counts as a value.
+size_t CountDistinct(const RowSet& part, const std::vector<size_t>& columns);
 // The manifest that an owner of `part` would publish.
 Manifest ComputeTestManifest(const TableDefinition& table, const RowSet& part);
 

@@ -1,0 +1,28 @@
+// A quick run of the differential tester. differential_tester.cc runs any range of seeds.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "tests/local/support/differential/scenario.h"
+
+namespace tercet {
+namespace {
+
+class DifferentialTest : public ::testing::TestWithParam<uint64_t> {};
+
+TEST_P(DifferentialTest, MatchesDuckDb) {
+  const Scenario scenario = GenerateScenario(GetParam());
+  const std::vector<QueryOutcome> outcomes = RunScenario(scenario);
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    const auto& [verdict, detail] = outcomes[index];
+    EXPECT_TRUE(verdict != Verdict::kWrongAnswer && verdict != Verdict::kCrash)
+        << scenario.queries[index] << "\n"
+        << detail;
+  }
+  EXPECT_GE(std::ranges::count(outcomes, Verdict::kEqual, &QueryOutcome::verdict), kScenarioQueryCount / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, ::testing::Range<uint64_t>(0, 6));
+
+}  // namespace
+}  // namespace tercet

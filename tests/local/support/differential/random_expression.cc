@@ -1,0 +1,167 @@
+#include "tests/local/support/differential/random_expression.h"
+
+#include <algorithm>
+#include <map>
+
+namespace tercet {
+namespace {
+
+using Strings = std::vector<std::string>;
+using enum ValueKind;
+
+const std::map<ValueKind, Strings> kLiterals = {{kInteger, {"0", "1", "2", "3", "(-1)", "7", "100"}},
+                                                {kDecimal, {"0.5", "1.25", "(-2.5)", "0.001", "30.00"}},
+                                                {kDyadic, {"0.25::DOUBLE", "2::DOUBLE", "(-1.5)::DOUBLE"}},
+                                                {kRatio, {"0.1::DOUBLE", "1::DOUBLE"}},
+                                                {kString, {"'a'", "'ab'", "''", "'k1'", "'é'"}},
+                                                {kDate, {"DATE '2024-01-01'", "DATE '2024-02-29'"}},
+                                                {kBoolean, {"true", "false"}}};
+
+const std::map<ValueKind, Strings> kPatterns = {
+    {kInteger,
+     {"(<i>::BIGINT + <i>)", "(<i>::BIGINT - <i>)", "(<i>::HUGEINT * <i>)", "(-<i>::BIGINT)", "abs(<i>)",
+      "sign(<n>)::INTEGER", "(<i> // <i>)", "(<i> % 3)", "<b>::INTEGER", "<d>::HUGEINT", "(<t> - <t>)",
+      "year(<t>)", "month(<t>)", "length(<s>)", "TRY_CAST(<n> AS TINYINT)::INTEGER"}},
+    {kDecimal,
+     {"(<d> + <n>)", "(<n> - <d>)", "(<d>::DECIMAL(28,4) * <n>)", "round(<d>, 1)", "round(<d>)", "floor(<d>)",
+      "ceil(<d>)", "abs(<d>)", "<i>::DECIMAL(36,2)", "<d>::DECIMAL(34,1)", "TRY_CAST(<r> AS DECIMAL(18,3))"}},
+    {kDyadic, {"(<f> + <f>)", "(<f> * 2)", "(-<f>)", "abs(<f>)", "floor(<f>)", "(<i> % 100)::DOUBLE"}},
+    {kRatio,
+     {"(<n> / nullif(<n>, 0))", "(<n> / 3)", "(<r> * <f>)", "(<r> - <r>)", "round(<r>, 2)", "sqrt(abs(<f>))",
+      "<d>::DOUBLE"}},
+    {kString, {"(<s> || <s>)", "upper(<s>)", "left(<s>, 1)", "substring(<s>, 2, 2)"}},
+    {kDate, {"(<t> + 30)", "(<t> - 1)", "date_trunc('month', <t>)::DATE", "(<t> + INTERVAL 1 MONTH)::DATE"}},
+    {kBoolean,
+     {"(<a> = <a>)", "(<a> <> <a>)", "(<a> < <a>)", "(<a> >= <a>)", "(<n> > <n>)", "(<n> <= <n>)",
+      "(<r> > <n>)", "(<a> IS NULL)", "(<a> IS NOT NULL)", "(<a> IS DISTINCT FROM <a>)",
+      "(<a> IN (<a>, <a>))", "(<i> IN (1, 2, NULL))", "(<a> BETWEEN <a> AND <a>)", "(<b> AND <b>)",
+      "(<b> OR <b>)", "(NOT <b>)", "(<s> LIKE 'a%')"}}};
+
+// Here <a> is the kind of the result.
+const Strings kGenericPatterns = {"CASE WHEN <b> THEN <a> ELSE <a> END",
+                                  "CASE WHEN <b> THEN <a> END",
+                                  "coalesce(<a>, <a>)",
+                                  "nullif(<a>, <a>)",
+                                  "greatest(<a>, <a>)",
+                                  "least(<a>, <a>)"};
+
+struct CallPattern {
+  std::string pattern;
+  char result_kind;
+};
+
+// These also work over a window frame.
+const std::vector<CallPattern> kSimpleAggregates = {
+    {"count(*)", 'i'}, {"count(<a>)", 'i'}, {"sum(<i>)", 'i'},     {"sum(<d>)", 'd'},
+    {"sum(<d>)", 'd'}, {"sum(<f>)", 'f'},   {"min(<a>)", 'a'},     {"max(<a>)", 'a'},
+    {"avg(<n>)", 'r'}, {"avg(<f>)", 'r'},   {"bool_or(<b>)", 'b'}, {"bool_and(<b>)", 'b'}};
+const std::vector<CallPattern> kOtherAggregates = {
+    {"count(DISTINCT <a>)", 'i'}, {"count(DISTINCT <a>)", 'i'},     {"sum(DISTINCT <i>)", 'i'},
+    {"avg(DISTINCT <d>)", 'r'},   {"quantile_disc(<a>, 0.5)", 'a'}, {"quantile_disc(<d>, 0.9)", 'd'},
+    {"median(<d>)", 'd'}};
+const std::vector<CallPattern> kInexactAggregates = {
+    {"var_samp(<i> % 1000)", 'x'}, {"stddev_pop(<i> % 1000)", 'x'}, {"quantile_cont(abs(<i>), 0.3)", 'x'}};
+const std::vector<CallPattern> kPeerFunctions = {
+    {"rank()", 'i'}, {"dense_rank()", 'i'}, {"percent_rank()", 'r'}, {"cume_dist()", 'r'}};
+const std::vector<CallPattern> kPositionFunctions = {{"row_number()", 'i'},     {"ntile(3)", 'i'},
+                                                     {"lag(<a>)", 'a'},         {"lead(<a>, 2)", 'a'},
+                                                     {"first_value(<a>)", 'a'}, {"last_value(<a>)", 'a'}};
+
+}  // namespace
+
+TypedSql ExpressionGenerator::DrawColumn(size_t key_percent) {
+  std::vector<RandomColumn> options;
+  if (random_.DrawPercent(key_percent))
+    std::ranges::copy_if(columns_, std::back_inserter(options), &RandomColumn::is_key);
+  const RandomColumn column = random_.DrawOption(options.empty() ? columns_ : options);
+  return {column.name, column.kind, column.is_key};
+}
+
+std::string ExpressionGenerator::GenerateExpression(ValueKind kind, size_t depth) {
+  const bool has_column = std::ranges::count(columns_, kind, &RandomColumn::kind) > 0;
+  // A predicate or a ratio can be made from other columns at any depth.
+  if (depth == 0 && (has_column || (kind != kBoolean && kind != kRatio))) return GenerateLeaf(kind);
+  if (depth == 0) return ExpandPattern(kind == kBoolean ? "(<a> > <a>)" : "(<n> / 7)", 'b', 0).sql;
+  if (has_column && random_.DrawPercent(kind == kBoolean ? 15 : 45)) return GenerateLeaf(kind);
+  std::string pattern = random_.DrawOption(kPatterns.at(kind));
+  if (random_.DrawPercent(25)) {
+    pattern = random_.DrawOption(kGenericPatterns);
+    for (size_t index = 0; (index = pattern.find("<a>")) != std::string::npos;)
+      pattern[index + 1] = static_cast<char>(kind);
+  }
+  return ExpandPattern(pattern, static_cast<char>(kind), depth - 1).sql;
+}
+
+TypedSql ExpressionGenerator::GenerateValue() {
+  if (random_.DrawPercent(50)) return DrawColumn();
+  const ValueKind kind = random_.DrawPercent(60)
+                             ? DrawColumn().kind
+                             : random_.DrawOption<ValueKind>({kBoolean, kRatio, kInteger, kDecimal});
+  return {GenerateExpression(kind, random_.DrawBetween(1, 2)), kind};
+}
+
+TypedSql ExpressionGenerator::GenerateAggregate(bool allows_inexact) {
+  const size_t choice = random_.DrawBelow(100);
+  const CallPattern call = random_.DrawOption(choice < 70                     ? kSimpleAggregates
+                                              : choice > 90 && allows_inexact ? kInexactAggregates
+                                                                              : kOtherAggregates);
+  TypedSql result = ExpandPattern(call.pattern, call.result_kind, random_.DrawBelow(2));
+  if (random_.DrawPercent(20)) result.sql += " FILTER (WHERE " + GenerateExpression(kBoolean, 1) + ")";
+  return result;
+}
+
+TypedSql ExpressionGenerator::GenerateWindowCall(const std::string& total_order) {
+  std::string specification = random_.DrawPercent(75) ? "PARTITION BY " + DrawColumn(50).sql : "";
+  std::string order = " ORDER BY " + DrawColumn().sql;
+  order += random_.DrawOption<std::string>({"", " DESC", " NULLS FIRST"});
+  const size_t choice = random_.DrawBelow(5);
+  const CallPattern call = random_.DrawOption(choice == 0   ? kPeerFunctions
+                                              : choice == 1 ? kPositionFunctions
+                                                            : kSimpleAggregates);
+  if (choice != 2) specification += order;
+  if (choice == 1 || choice == 3) specification += ", " + total_order;
+  if (choice == 3) {
+    specification +=
+        " ROWS BETWEEN " +
+        random_.DrawOption<std::string>({"UNBOUNDED PRECEDING AND CURRENT ROW", "2 PRECEDING AND CURRENT ROW",
+                                         "1 PRECEDING AND 1 FOLLOWING", "1 FOLLOWING AND UNBOUNDED FOLLOWING",
+                                         "3 PRECEDING AND 1 PRECEDING"});
+  }
+  TypedSql result = ExpandPattern(call.pattern, call.result_kind, 0);
+  result.sql += " OVER (" + specification + ")";
+  return result;
+}
+
+TypedSql ExpressionGenerator::ExpandPattern(const std::string& pattern, char result_kind, size_t depth) {
+  const ValueKind any_kind = DrawColumn().kind;
+  const auto resolve_kind = [&](char letter) {
+    if (letter == 'n') return random_.DrawOption<ValueKind>({kInteger, kDecimal});
+    return letter == 'a' ? any_kind : static_cast<ValueKind>(letter);
+  };
+  std::string sql;
+  for (size_t index = 0; index < pattern.size(); ++index) {
+    if (pattern[index] == '<' && index + 2 < pattern.size() && pattern[index + 2] == '>' &&
+        std::islower(pattern[index + 1]) != 0) {
+      sql += GenerateExpression(resolve_kind(pattern[index + 1]), depth);
+      index += 2;
+    } else {
+      sql += pattern[index];
+    }
+  }
+  return {sql, resolve_kind(result_kind)};
+}
+
+std::string ExpressionGenerator::GenerateLeaf(ValueKind kind) {
+  Strings options;
+  for (const RandomColumn& column : columns_) {
+    if (column.kind == kind) options.push_back(column.name);
+  }
+  if (!options.empty() && random_.DrawPercent(80)) return random_.DrawOption(options);
+  // Keeps a numeric expression dependent on the data where no column has its kind.
+  const auto integer = std::ranges::find(columns_, kInteger, &RandomColumn::kind);
+  if (kind == kDecimal && integer != columns_.end() && random_.DrawPercent(60))
+    return "(" + integer->name + " % 1000 * 0.5)";
+  return random_.DrawOption(kLiterals.at(kind));
+}
+
+}  // namespace tercet

@@ -1,0 +1,232 @@
+#include "tests/local/support/differential/random_select.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "tests/local/support/differential/random_expression.h"
+
+namespace tercet {
+namespace {
+
+using Strings = std::vector<std::string>;
+using Values = std::vector<TypedSql>;
+
+// Column names are unique within a query, so no reference needs a table alias.
+struct Select {
+  std::string sql;
+  std::vector<RandomColumn> columns;
+};
+
+Values ListColumns(const Select& select) {
+  Values values;
+  for (const RandomColumn& column : select.columns)
+    values.push_back({column.name, column.kind, column.is_key});
+  return values;
+}
+
+std::string JoinValues(const Values& values) {
+  Strings items;
+  std::ranges::transform(values, std::back_inserter(items), &TypedSql::sql);
+  return fmt::format("{}", fmt::join(items, ", "));
+}
+
+// Each draw is a statement of its own, because the order in which C++ evaluates arguments is unspecified.
+class SelectGenerator {
+ public:
+  SelectGenerator(RandomSource& random, const std::vector<RandomTable>& tables)
+      : random_(random), tables_(tables) {}
+
+  std::string GenerateQuery() {
+    const size_t depth = random_.DrawOption<size_t>({1, 1, 2, 2, 2, 3});
+    const Select select =
+        random_.DrawPercent(50) ? GenerateAggregate(GenerateRelation(depth), true) : GenerateRelation(depth);
+    const bool is_exact = std::ranges::count(select.columns, ValueKind::kInexact, &RandomColumn::kind) == 0;
+    return is_exact && random_.DrawPercent(40)
+               ? fmt::format("FROM ({}) ORDER BY {}", select.sql, GenerateTotalOrder(select))
+               : select.sql;
+  }
+
+ private:
+  Select GenerateRelation(size_t depth) {
+    if (depth == 0) return GenerateScan();
+    const Select input = GenerateRelation(depth - 1);
+    const size_t choice = random_.DrawBelow(100);
+    if (choice < 32) return GenerateJoin(input, GenerateRelation(random_.DrawBelow(depth)));
+    if (choice < 54) return GenerateAggregate(input, false);
+    if (choice < 64) return GenerateProjection(input);
+    if (choice < 78) return GenerateSubquery(input, GenerateRelation(random_.DrawBelow(depth)));
+    if (choice < 86) return GenerateSetOperation(input, GenerateRelation(random_.DrawBelow(depth)));
+    if (choice < 95) return GenerateWindow(input);
+    const std::string order = GenerateTotalOrder(input);
+    const size_t limit = random_.DrawBetween(1, 8);
+    return {fmt::format("FROM ({}) ORDER BY {} LIMIT {} OFFSET {}", input.sql, order, limit,
+                        random_.DrawBelow(2)),
+            input.columns};
+  }
+
+  Select MakeSelect(const Values& outputs, const std::string& clauses) {
+    Select select;
+    Strings items;
+    for (const TypedSql& output : outputs) {
+      select.columns.push_back({fmt::format("c{}", column_count_++), output.kind, output.is_key});
+      items.push_back(output.sql + " " + select.columns.back().name);
+    }
+    select.sql = fmt::format("SELECT {} {}", fmt::join(items, ", "), clauses);
+    return select;
+  }
+
+  ExpressionGenerator MakeGenerator(const Select& first, const Select& second = {}) {
+    std::vector<RandomColumn> columns = first.columns;
+    std::ranges::copy(second.columns, std::back_inserter(columns));
+    return {random_, columns};
+  }
+
+  std::string GenerateFilter(const Select& input, size_t percent) {
+    return random_.DrawPercent(percent)
+               ? " WHERE " + MakeGenerator(input).GenerateExpression(ValueKind::kBoolean, 1)
+               : "";
+  }
+
+  std::string GenerateTotalOrder(const Select& input) {
+    Values keys = ListColumns(input);
+    std::swap(keys.front(), keys[random_.DrawBelow(keys.size())]);
+    for (TypedSql& key : keys) key.sql += random_.DrawOption<std::string>({"", "", " DESC", " NULLS FIRST"});
+    return JoinValues(keys);
+  }
+
+  Select GenerateScan() {
+    const RandomTable& table =
+        tables_[random_.DrawPercent(12) ? 0 : random_.DrawBetween(1, tables_.size() - 1)];
+    const Select all{table.name, table.columns};
+    return MakeSelect(ListColumns(all), "FROM " + table.name + GenerateFilter(all, 20));
+  }
+
+  Select GenerateProjection(const Select& input) {
+    ExpressionGenerator generator = MakeGenerator(input);
+    Values outputs = {generator.DrawColumn(100)};
+    for (size_t count = random_.DrawBetween(1, 3); count > 0; --count)
+      outputs.push_back(generator.GenerateValue());
+    const std::string filter = GenerateFilter(input, 50);
+    return MakeSelect(outputs, fmt::format("FROM ({}){}", input.sql, filter));
+  }
+
+  // A comparison of a column of `left` with one of the same kind of `right`, if there is one.
+  std::string GenerateComparison(const Select& left, const Select& right, size_t key_percent,
+                                 const Strings& operators) {
+    const TypedSql column = MakeGenerator(left).DrawColumn(key_percent);
+    Select candidates = right;
+    std::erase_if(candidates.columns, [&](const RandomColumn& other) { return other.kind != column.kind; });
+    if (candidates.columns.empty())
+      return MakeGenerator(left, right).GenerateExpression(ValueKind::kBoolean, 1);
+    const std::string other = MakeGenerator(candidates).DrawColumn(column.is_key ? 100 : 0).sql;
+    return fmt::format("{} {} {}", column.sql, random_.DrawOption(operators), other);
+  }
+
+  std::string GenerateCondition(const Select& left, const Select& right) {
+    std::string condition =
+        GenerateComparison(left, right, 85, {"=", "=", "=", "=", "=", "=", "=", "IS NOT DISTINCT FROM", "<"});
+    if (random_.DrawPercent(25))
+      condition += " AND " + GenerateComparison(left, right, 0, {"=", "<>", "<", ">="});
+    if (random_.DrawPercent(12))
+      condition += " AND " + MakeGenerator(left, right).GenerateExpression(ValueKind::kBoolean, 1);
+    return condition;
+  }
+
+  Select GenerateJoin(const Select& left, const Select& right) {
+    const auto type = random_.DrawOption<std::string>(
+        {"INNER", "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"});
+    const std::string condition = GenerateCondition(left, right);
+    Values outputs;
+    for (const Select* side : {&left, &right}) {
+      outputs.push_back(MakeGenerator(*side).DrawColumn(100));
+      for (const TypedSql& column : ListColumns(*side)) {
+        if (!column.is_key && random_.DrawPercent(60)) outputs.push_back(column);
+      }
+    }
+    return MakeSelect(outputs,
+                      fmt::format("FROM ({}) {} JOIN ({}) ON {}", left.sql, type, right.sql, condition));
+  }
+
+  Select GenerateAggregate(const Select& input, bool allows_inexact) {
+    ExpressionGenerator generator = MakeGenerator(input);
+    Values outputs;
+    Strings ordinals;
+    for (size_t count = random_.DrawOption<size_t>({0, 1, 1, 1, 1, 2, 2}); count > 0; --count) {
+      outputs.push_back(random_.DrawPercent(80) ? generator.DrawColumn(allows_inexact ? 15 : 60)
+                                                : generator.GenerateValue());
+      ordinals.push_back(std::to_string(outputs.size()));
+    }
+    std::string grouping = fmt::format("({})", fmt::join(ordinals, ", "));
+    if (!ordinals.empty() && random_.DrawPercent(10))
+      grouping = random_.DrawOption<std::string>({"ROLLUP ", "CUBE "}) + grouping;
+    for (size_t count = random_.DrawBetween(ordinals.empty() ? 1 : 0, 3); count > 0; --count) {
+      outputs.push_back(generator.GenerateAggregate(allows_inexact));
+    }
+    if (random_.DrawPercent(15)) grouping += fmt::format(" HAVING count(*) > {}", random_.DrawBetween(1, 2));
+    const std::string filter = GenerateFilter(input, 20);
+    return MakeSelect(outputs, fmt::format("FROM ({}){} GROUP BY {}", input.sql, filter, grouping));
+  }
+
+  Select GenerateSubquery(const Select& outer, const Select& inner) {
+    const size_t choice = random_.DrawBelow(3);
+    std::string source = fmt::format("FROM ({})", inner.sql);
+    if (choice == 0 || random_.DrawPercent(45)) source += " WHERE " + GenerateCondition(outer, inner);
+    TypedSql value{"", ValueKind::kBoolean};
+    if (choice == 0) {
+      value.sql = fmt::format("{}EXISTS ({})", random_.DrawOption<std::string>({"", "NOT "}), source);
+    } else if (choice == 1) {
+      const TypedSql column = MakeGenerator(inner).DrawColumn(70);
+      const std::string operand = MakeGenerator(outer).GenerateExpression(column.kind, 0);
+      const auto keyword =
+          random_.DrawOption<std::string>({"IN", "IN", "NOT IN", "NOT IN", "> ANY", "<= ALL"});
+      value.sql = fmt::format("({} {} (SELECT {} {}))", operand, keyword, column.sql, source);
+    } else {
+      value = MakeGenerator(inner).GenerateAggregate(false);
+      value.sql = fmt::format("(SELECT {} {})", value.sql, source);
+    }
+    Values outputs = ListColumns(outer);
+    if (random_.DrawPercent(35)) {
+      outputs.push_back(value);
+      return MakeSelect(outputs, fmt::format("FROM ({})", outer.sql));
+    }
+    if (choice == 2) value.sql += " >= " + MakeGenerator(outer).GenerateExpression(value.kind, 0);
+    return MakeSelect(outputs, fmt::format("FROM ({}) WHERE {}", outer.sql, value.sql));
+  }
+
+  Select GenerateSetOperation(const Select& left, const Select& right) {
+    Values left_outputs;
+    Values right_outputs;
+    for (size_t count = random_.DrawBetween(1, 3); left_outputs.size() < count;) {
+      left_outputs.push_back(MakeGenerator(left).DrawColumn(left_outputs.empty() ? 100 : 0));
+      const TypedSql key = MakeGenerator(right).DrawColumn(100);
+      const ValueKind kind = left_outputs.back().kind;
+      right_outputs.push_back(left_outputs.back().is_key && key.kind == kind
+                                  ? key
+                                  : TypedSql{MakeGenerator(right).GenerateExpression(kind, 0)});
+    }
+    const auto keyword =
+        random_.DrawOption<std::string>({"UNION ALL", "UNION ALL", "UNION ALL", "UNION", "INTERSECT",
+                                         "EXCEPT", "INTERSECT ALL", "EXCEPT ALL"});
+    return MakeSelect(left_outputs, fmt::format("FROM ({}) {} SELECT {} FROM ({})", left.sql, keyword,
+                                                JoinValues(right_outputs), right.sql));
+  }
+
+  Select GenerateWindow(const Select& input) {
+    Values outputs = ListColumns(input);
+    outputs.push_back(MakeGenerator(input).GenerateWindowCall(GenerateTotalOrder(input)));
+    return MakeSelect(outputs, fmt::format("FROM ({})", input.sql));
+  }
+
+  RandomSource& random_;
+  const std::vector<RandomTable>& tables_;  // the first is public
+  size_t column_count_ = 0;
+};
+
+}  // namespace
+
+std::string GenerateSelect(RandomSource& random, const std::vector<RandomTable>& tables) {
+  return SelectGenerator(random, tables).GenerateQuery();
+}
+
+}  // namespace tercet

@@ -1,0 +1,151 @@
+#include "tests/local/support/differential/scenario.h"
+
+#include <fmt/ranges.h>
+
+#include "common/files.h"
+#include "compiler/passes/optimizer.h"
+#include "tests/compiler/support/random_query.h"
+#include "tests/compiler/support/reference_comparison.h"
+#include "tests/local/support/differential/random_select.h"
+#include "tests/local/support/sql_batch.h"
+
+namespace tercet {
+namespace {
+
+// Keeps a scenario within seconds. A dearer query counts as refused.
+constexpr uint64_t kMaxQueryBytes = 100'000'000;
+
+// The optimizer's own generator aims at its rewrites, and knows only the "clinics" data set.
+void AddOptimizerQueries(RandomSource& random, Scenario& scenario) {
+  const std::filesystem::path directory = TERCET_SOURCE_DIRECTORY "/tests/sql/clinics";
+  scenario.schema_sql = ReadFile(directory / "schema.sql");
+  scenario.federation_toml = ReadFile(directory / "federation.toml");
+  scenario.data_sql = ReadFile(directory / "data.sql");
+  while (scenario.queries.size() < kScenarioQueryCount)
+    scenario.queries.push_back(GenerateRandomQuery(random.DrawBelow(UINT32_MAX)));
+}
+
+void AddSchemaQueries(RandomSource& random, size_t max_part_rows, Scenario& scenario) {
+  const RandomDataSet data_set = GenerateDataSet(random, max_part_rows);
+  scenario.schema_sql = data_set.schema_sql;
+  scenario.federation_toml = data_set.federation_toml;
+  scenario.data_sql = data_set.data_sql;
+  while (scenario.queries.size() < kScenarioQueryCount)
+    scenario.queries.push_back(GenerateSelect(random, data_set.tables));
+}
+
+// std::nullopt if DuckDB fails for any reason.
+std::optional<RowSet> QueryReference(const SqlDataSet& data_set, const std::string& sql,
+                                     bool uses_optimizer) {
+  try {
+    DuckDbConnection connection(data_set.reference);
+    if (!uses_optimizer) connection.Execute("PRAGMA disable_optimizer");
+    return connection.QueryRows(sql);
+  } catch (const DuckDbError&) {
+    return std::nullopt;
+  }
+}
+
+QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, const SqlResult& result) {
+  if (result.refusal)
+    return {result.refusal->starts_with("the compiler failed") ? Verdict::kCrash : Verdict::kRefused,
+            *result.refusal};
+  const std::optional<RowSet> expected = QueryReference(data_set, sql, true);
+  if (!expected) return {result.answer.error ? Verdict::kEqual : Verdict::kReferenceFailed, "DuckDB fails"};
+  const auto compare = [&](const std::optional<RowSet>& reference) {
+    if (!result.answer.error)
+      return reference ? CompareRows(result.answer.rows, *reference, HasOrderBy(data_set, sql))
+                       : ::testing::AssertionFailure();
+    return ::testing::AssertionResult(!reference) << "unexpected error: " << *result.answer.error;
+  };
+  const ::testing::AssertionResult comparison = compare(expected);
+  if (comparison) return {};
+  if (compare(QueryReference(data_set, sql, false)))
+    return {Verdict::kReferenceFailed, "DuckDB agrees only without its optimizer"};
+  return {Verdict::kWrongAnswer, comparison.message()};
+}
+
+class ScenarioRunner {
+ public:
+  ScenarioRunner(const Scenario& scenario, const std::filesystem::path& directory)
+      : options_(scenario.options),
+        data_set_(LoadSqlDataSet(directory / "federation.toml", directory / "data.sql")),
+        federation_(data_set_.catalog.federation) {
+    AddSnapshots(data_set_, federation_);
+    catalog_ = federation_.GetCatalog();
+    catalog_.federation.limits.max_bytes = kMaxQueryBytes;
+    if (!scenario.has_exact_bounds) return;
+    for (const auto& [table, parts] : data_set_.parts) {
+      for (const auto& [owner, part] : parts) {
+        Manifest& manifest = catalog_.manifests.at(table).at(owner);
+        manifest.row_bound = std::max<size_t>(part.rows.size(), 1);
+        for (size_t key = 0; key < manifest.key_bounds.size(); ++key) {
+          manifest.key_bounds[key] =
+              std::max<size_t>(CountDistinct(part, catalog_.federation.tables.at(table).keys[key]), 1);
+        }
+      }
+    }
+  }
+
+  std::vector<QueryOutcome> RunQueries(const std::vector<std::string>& queries) {
+    std::vector<QueryOutcome> outcomes;
+    try {
+      const std::vector<SqlResult> results = RunSqlBatch(federation_, catalog_, queries, options_);
+      for (size_t index = 0; index < queries.size(); ++index)
+        outcomes.push_back(JudgeResult(data_set_, queries[index], results[index]));
+    } catch (const std::exception& error) {
+      if (queries.size() == 1) return {{Verdict::kCrash, error.what()}};
+      outcomes.clear();
+      for (const std::string& sql : queries) outcomes.push_back(RunQueries({sql}).front());
+      if (std::ranges::count(outcomes, Verdict::kCrash, &QueryOutcome::verdict) == 0) {
+        outcomes.front() = {Verdict::kCrash, fmt::format("only the whole batch fails: {}", error.what())};
+      }
+    }
+    return outcomes;
+  }
+
+ private:
+  CompileOptions options_;
+  SqlDataSet data_set_;
+  TestFederation federation_;
+  Catalog catalog_;
+};
+
+}  // namespace
+
+Scenario GenerateScenario(uint64_t seed) {
+  RandomSource random(seed);
+  Scenario scenario{.options = {.hash_seed = seed}, .has_exact_bounds = random.DrawPercent(90)};
+  if (random.DrawPercent(15)) {
+    AddOptimizerQueries(random, scenario);
+  } else {
+    AddSchemaQueries(random, random.DrawOption<size_t>({3, 8, 8, 12, 12, 50}), scenario);
+  }
+  if (random.DrawPercent(50))
+    scenario.options.partition_rows = scenario.has_exact_bounds ? random.DrawBetween(8, 40) : 256;
+  const auto disabled_percent = random.DrawOption<size_t>({0, 0, 10, 30});
+  for (const std::string& pass : ListOptionalPasses()) {
+    if (random.DrawPercent(disabled_percent)) scenario.options.disabled_passes.insert(pass);
+  }
+  return scenario;
+}
+
+void WriteScenario(const Scenario& scenario, const std::filesystem::path& directory) {
+  std::string queries = fmt::format("-- partition_rows: {}; exact bounds: {}; disabled passes: {}\n",
+                                    scenario.options.partition_rows, scenario.has_exact_bounds,
+                                    fmt::join(scenario.options.disabled_passes, " "));
+  for (size_t index = 0; index < scenario.queries.size(); ++index)
+    queries += fmt::format("\n-- query: q{}\n{};\n", index, scenario.queries[index]);
+  WriteFileAtomically(directory / "schema.sql", scenario.schema_sql);
+  WriteFileAtomically(directory / "federation.toml", scenario.federation_toml);
+  WriteFileAtomically(directory / "data.sql", scenario.data_sql);
+  WriteFileAtomically(directory / "queries" / "random.sql", queries);
+}
+
+std::vector<QueryOutcome> RunScenario(const Scenario& scenario) {
+  const TemporaryDirectory directory;
+  WriteScenario(scenario, directory.GetPath());
+  return ScenarioRunner(scenario, directory.GetPath()).RunQueries(scenario.queries);
+}
+
+}  // namespace tercet

@@ -1,0 +1,47 @@
+// One seeded batch of the differential tester, run on shares and compared with plain DuckDB.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "compiler/compiler.h"
+
+namespace tercet {
+
+inline constexpr size_t kScenarioQueryCount = 20;
+
+struct Scenario {
+  std::string schema_sql;
+  std::string federation_toml;
+  std::string data_sql;
+  std::vector<std::string> queries;
+  CompileOptions options;  // without a recipient
+  // Replaces the manifests' rounded counts by exact ones. That exposes a bound that the compiler
+  // underestimates, and keeps joins that compare all pairs small.
+  bool has_exact_bounds = false;
+};
+
+Scenario GenerateScenario(uint64_t seed);
+// Writes a data set in the format of tests/sql/.
+void WriteScenario(const Scenario& scenario, const std::filesystem::path& directory);
+
+enum class Verdict {
+  kEqual,            // the same answer, or an error in both
+  kRefused,          // by a UserError of the compiler
+  kReferenceFailed,  // DuckDB rejects the query, fails on the data, or contradicts itself without its
+                     // optimizer
+  kWrongAnswer,      // including an error that DuckDB does not raise
+  kCrash,            // an exception, a broken invariant or a signal
+};
+
+struct QueryOutcome {
+  Verdict verdict = Verdict::kEqual;
+  std::string detail;  // the refusal, or what differs
+};
+
+// One outcome per query. Does not throw for a failure of the batch, but runs its queries separately then.
+std::vector<QueryOutcome> RunScenario(const Scenario& scenario);
+
+}  // namespace tercet
