@@ -242,3 +242,12 @@ void DuckDbConnection::InsertRows(std::string_view table, const std::vector<SqlT
 void DuckDbConnection::Cancel() { GetDriver().ConnectionCancel(&state_->connection.handle, nullptr); }
 
 }  // namespace tercet
+
+#ifdef __SANITIZE_ADDRESS__
+// When a statement fails, DuckDB 1.5.1's StatementExecuteQuery compares the error message after freeing it.
+// Only the status code depends on that comparison; the message that Tercet reads is copied before.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char* __asan_default_suppressions() {
+  return "interceptor_via_fun:duckdb_adbc::StatementExecuteQuery";
+}
+#endif
