@@ -47,7 +47,7 @@ AVG of a 100-bit sum, cast to DECIMAL, costs 25,751 / 155.
 
 ## Known differences from DuckDB
 
-- `ln`, `log`, `exp`, `cbrt` and `pow` work with 64-bit significands and round once. The last bit may differ from the C library's.
+- `ln`, `log`, `exp`, `cbrt`, `pow`, `sin`, `cos` and `tan` work with 64-bit significands and round once. The last bit may differ from the C library's.
 - DuckDB checks a DOUBLE against an integer type's maximum before rounding, so `127.6::DOUBLE::TINYINT` wraps to
   -128. On shares it is an out-of-range error.
 - AVG follows DuckDB on x86-64. Where long double has another width, DuckDB's own last bit differs.

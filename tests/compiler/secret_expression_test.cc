@@ -388,7 +388,7 @@ TEST(SecretExpressionTest, ComputesDoublesBitForBit) {
 }
 
 TEST(SecretExpressionTest, ApproximatesTranscendentalFunctions) {
-  ExpectAgreement({"ln(x)", "log10(n)", "log2(x)", "log(j, x)", "cbrt(x)", "exp(x)", "power(x, y)", "power(i, 2)"}, 1e-13);
+  ExpectAgreement({"ln(x)", "log10(n)", "log2(x)", "log(j, x)", "cbrt(x)", "sin(x)", "tan(i)", "exp(x)", "power(x, y)", "power(i, 2)"}, 1e-13);
 }
 
 TEST(SecretExpressionTest, RaisesErrorsOnlyInTakenBranches) {

@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kFractionWidth = 52;
 constexpr size_t kBiasedExponentWidth = 11;
-constexpr int kMaxExponent = 1023;  // also the bias
 constexpr int kMinNormalExponent = -1022;
 constexpr int kMinSubnormalExponent = -1074;
 

@@ -13,6 +13,7 @@ namespace tercet {
 inline constexpr size_t kDoublePrecision = 53;
 inline constexpr size_t kExtendedPrecision = 64;  // x87 long double
 inline constexpr size_t kExponentWidth = 13;
+inline constexpr int kMaxExponent = 1023;  // of binary64; also its bias
 
 // At most one of the three flags holds. Without any, the magnitude is 1.fraction * 2^exponent, also for
 // subnormal numbers; with one, `exponent` and `significand` are arbitrary.

@@ -1,9 +1,9 @@
 #include "mpc/circuits/float_functions.h"
 
-#include <algorithm>
 #include <vector>
 
 #include "mpc/circuits/bit_heap.h"
+#include "mpc/circuits/fixed_point.h"
 #include "mpc/circuits/float_arithmetic.h"
 #include "mpc/circuits/float_conversion.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -12,9 +12,8 @@
 namespace tercet {
 namespace {
 
-// Fixed-point words have this many fraction bits, and constants are computed with twice as many.
-constexpr size_t kFractionWidth = 72;
-constexpr size_t kConstantWidth = 2 * kFractionWidth;
+// Constants are computed with this many fraction bits.
+constexpr size_t kConstantWidth = 2 * kFixedFractionWidth;
 constexpr size_t kTableIndexWidth = 8;
 // 2^11 exceeds the binary logarithm of every binary64 number.
 constexpr size_t kLogarithmIntegerWidth = 11;
@@ -32,46 +31,9 @@ BigInt GetScaledLogarithm(const BigInt& numerator, const BigInt& denominator) {
   return logarithm;
 }
 
-// 1 / ln(base), with kFractionWidth fraction bits.
+// 1 / ln(base), with kFixedFractionWidth fraction bits.
 BigInt GetReciprocalLogarithm(int base) {
-  return GetPowerOfTwo(kConstantWidth + kFractionWidth) / GetScaledLogarithm(base, 1);
-}
-
-Float MakeExtendedConstant(const BigInt& fixed_point) {
-  CircuitBuilder folder;
-  return ConvertToFloat(folder, MakeConstantWord(fixed_point, GetBitLength(fixed_point)), false,
-                        kExtendedPrecision, kFractionWidth);
-}
-
-// The product of two fixed-point words, in `bit_width` bits, plus `addend`.
-Word MultiplyAdd(CircuitBuilder& builder, const Word& left, const Word& right, const Word& addend,
-                 size_t bit_width) {
-  BitHeap heap(builder, bit_width);
-  heap.AddProduct(left, right, kFractionWidth);
-  heap.AddWord(addend);
-  return heap.ComputeSum();
-}
-
-// The polynomial with the positive fixed-point `coefficients`, by Estrin's scheme. `argument` is below 1,
-// and all partial sums are below 2.
-Word EvaluatePolynomial(CircuitBuilder& builder, const std::vector<BigInt>& coefficients, Word argument) {
-  std::vector<Word> sums;
-  sums.reserve(coefficients.size());
-  for (const BigInt& coefficient : coefficients) {
-    sums.push_back(MakeConstantWord(coefficient, GetBitLength(coefficient)));
-  }
-  while (sums.size() > 1) {
-    std::vector<Word> next;
-    for (size_t index = 0; index < sums.size(); index += 2) {
-      const Word high = index + 1 < sums.size() ? sums[index + 1] : Word{};
-      next.push_back(MultiplyAdd(builder, argument, high, sums[index],
-                                 std::min(sums[index].size(), kFractionWidth) + 1));
-    }
-    sums = std::move(next);
-    argument = MultiplyAdd(builder, argument, argument, {},
-                           std::max(2 * argument.size(), kFractionWidth) - kFractionWidth);
-  }
-  return sums.front();
+  return GetPowerOfTwo(kConstantWidth + kFixedFractionWidth) / GetScaledLogarithm(base, 1);
 }
 
 // ln(m) for m = `reduced` in [3/4, 3/2), as 2 z (1 + z^2/3 + z^4/5 + ...) with z = (m - 1) / (m + 1). The
@@ -83,17 +45,17 @@ Float ComputeReducedLogarithm(CircuitBuilder& builder, const Word& reduced) {
   const Float ratio = DivideFloats(
       builder, ConvertToFloat(builder, SubtractWords(builder, reduced, one), true, kExtendedPrecision),
       ConvertToFloat(builder, AddWords(builder, reduced, one), false, kExtendedPrecision));
-  const Word magnitude =
-      ResizeWord(ConvertToFixedPoint(builder, ratio, 0, kFractionWidth).magnitude, kFractionWidth - 2);
+  const Word magnitude = ResizeWord(ConvertToFixedPoint(builder, ratio, 0, kFixedFractionWidth).magnitude,
+                                    kFixedFractionWidth - 2);
   std::vector<BigInt> coefficients;
   coefficients.reserve(kTermCount);
   for (int term = 0; term < kTermCount; ++term) {
-    coefficients.emplace_back(GetPowerOfTwo(kFractionWidth) / (2 * term + 1));
+    coefficients.emplace_back(GetPowerOfTwo(kFixedFractionWidth) / (2 * term + 1));
   }
-  const Word series = EvaluatePolynomial(builder, coefficients,
-                                         MultiplyAdd(builder, magnitude, magnitude, {}, kFractionWidth - 4));
+  const Word series = EvaluatePolynomial(
+      builder, coefficients, MultiplyAdd(builder, magnitude, magnitude, {}, kFixedFractionWidth - 4));
   return MultiplyFloats(builder, ratio,
-                        ConvertToFloat(builder, series, false, kExtendedPrecision, kFractionWidth - 1));
+                        ConvertToFloat(builder, series, false, kExtendedPrecision, kFixedFractionWidth - 1));
 }
 
 // ln|value| with kExtendedPrecision.
@@ -101,13 +63,13 @@ Float ComputeExtendedLogarithm(CircuitBuilder& builder, const Float& value) {
   const Wire is_halved = value.significand[value.significand.size() - 2];
   const Word reduced =
       SelectWord(builder, is_halved, value.significand, ConcatenateWords({{kFalseWire}, value.significand}));
-  BitHeap heap(builder, kFractionWidth + kLogarithmIntegerWidth);
-  const BigInt logarithm_of_two = GetScaledLogarithm(2, 1) >> (kConstantWidth - kFractionWidth);
+  BitHeap heap(builder, kFixedFractionWidth + kLogarithmIntegerWidth);
+  const BigInt logarithm_of_two = GetScaledLogarithm(2, 1) >> (kConstantWidth - kFixedFractionWidth);
   heap.AddWord(value.exponent, logarithm_of_two, true);
   heap.AddBit(is_halved, logarithm_of_two);
-  Float result =
-      AddFloats(builder, ConvertToFloat(builder, heap.ComputeSum(), true, kExtendedPrecision, kFractionWidth),
-                ComputeReducedLogarithm(builder, reduced));
+  Float result = AddFloats(
+      builder, ConvertToFloat(builder, heap.ComputeSum(), true, kExtendedPrecision, kFixedFractionWidth),
+      ComputeReducedLogarithm(builder, reduced));
 
   result.is_infinite = builder.Xor(value.is_zero, value.is_infinite);
   result.is_nan = value.is_nan;
@@ -124,34 +86,34 @@ Word ComputeFractionalPowerOfTwo(CircuitBuilder& builder, const Word& fraction) 
   for (size_t index = 0; index < kEntryCount; ++index) {
     entries[index].key = index;
     mpz_root(entries[index].value.get_mpz_t(),
-             GetPowerOfTwo(index + kFractionWidth * kEntryCount).get_mpz_t(), kEntryCount);
+             GetPowerOfTwo(index + kFixedFractionWidth * kEntryCount).get_mpz_t(), kEntryCount);
   }
-  std::vector<BigInt> coefficients = {GetPowerOfTwo(kFractionWidth)};
+  std::vector<BigInt> coefficients = {GetPowerOfTwo(kFixedFractionWidth)};
   for (int degree = 1; degree < kTermCount; ++degree) {
     coefficients.emplace_back((coefficients.back() * GetScaledLogarithm(2, 1) >> kConstantWidth) / degree);
   }
-  const size_t low_width = kFractionWidth - kTableIndexWidth;
+  const size_t low_width = kFixedFractionWidth - kTableIndexWidth;
   const Word coarse =
-      LookUpWord(builder, SliceWord(fraction, low_width, kTableIndexWidth), entries, kFractionWidth + 1);
+      LookUpWord(builder, SliceWord(fraction, low_width, kTableIndexWidth), entries, kFixedFractionWidth + 1);
   return MultiplyAdd(builder, coarse,
                      EvaluatePolynomial(builder, coefficients, ResizeWord(fraction, low_width)), {},
-                     kFractionWidth + 1);
+                     kFixedFractionWidth + 1);
 }
 
 // e^value for a `value` of kExtendedPrecision, rounded to kDoublePrecision.
 Float ComputeExtendedExponential(CircuitBuilder& builder, const Float& value) {
   const Float scaled = MultiplyFloats(builder, value, MakeExtendedConstant(GetReciprocalLogarithm(2)));
-  const FixedPoint fixed = ConvertToFixedPoint(builder, scaled, kLogarithmIntegerWidth, kFractionWidth);
+  const FixedPoint fixed = ConvertToFixedPoint(builder, scaled, kLogarithmIntegerWidth, kFixedFractionWidth);
   const Word logarithm =
-      NegateWordIf(builder, value.sign, ResizeWord(fixed.magnitude, kFractionWidth + kExponentWidth));
+      NegateWordIf(builder, value.sign, ResizeWord(fixed.magnitude, kFixedFractionWidth + kExponentWidth));
   const Wire is_extreme = CircuitBuilder::Not(builder.Or(fixed.fits, value.is_nan));
   return RoundFloat(
       builder,
       {.is_zero = builder.And(is_extreme, value.sign),
        .is_infinite = builder.And(is_extreme, CircuitBuilder::Not(value.sign)),
        .is_nan = value.is_nan,
-       .exponent = SliceWord(logarithm, kFractionWidth, kExponentWidth),
-       .significand = ComputeFractionalPowerOfTwo(builder, ResizeWord(logarithm, kFractionWidth)),
+       .exponent = SliceWord(logarithm, kFixedFractionWidth, kExponentWidth),
+       .significand = ComputeFractionalPowerOfTwo(builder, ResizeWord(logarithm, kFixedFractionWidth)),
        .min_exponent = -(1 << kLogarithmIntegerWidth),
        .max_exponent = 1 << kLogarithmIntegerWidth},
       kDoublePrecision);
@@ -188,7 +150,7 @@ Float ComputeExponential(CircuitBuilder& builder, const Float& value) {
 }
 
 Float ComputeCubeRoot(CircuitBuilder& builder, const Float& value) {
-  const Float third = MakeExtendedConstant(GetPowerOfTwo(kFractionWidth) / 3);
+  const Float third = MakeExtendedConstant(GetPowerOfTwo(kFixedFractionWidth) / 3);
   Float root = ComputeExtendedExponential(
       builder, MultiplyFloats(builder, ComputeExtendedLogarithm(builder, value), third));
   root.sign = value.sign;

@@ -1,4 +1,4 @@
-// Logarithm, exponential and power of binary64 numbers, with the special cases of C's log, exp and pow.
+// Elementary functions of binary64 numbers, with the special cases of the C library's functions.
 // They are computed with 64-bit significands and rounded once: the relative error is below 1e-13, but the
 // last bit may differ from the C library's.
 #pragma once
@@ -13,5 +13,9 @@ Float ComputeLogarithmToBase(CircuitBuilder& builder, const Float& value, int ba
 Float ComputeExponential(CircuitBuilder& builder, const Float& value);
 Float ComputeCubeRoot(CircuitBuilder& builder, const Float& value);
 Float ComputePower(CircuitBuilder& builder, const Float& base, const Float& exponent);
+
+Float ComputeSine(CircuitBuilder& builder, const Float& angle);
+Float ComputeCosine(CircuitBuilder& builder, const Float& angle);
+Float ComputeTangent(CircuitBuilder& builder, const Float& angle);
 
 }  // namespace tercet

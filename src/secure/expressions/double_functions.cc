@@ -20,6 +20,8 @@ Wire TestInvalidRoot(CircuitBuilder& builder, const Floats& values) {
   return TestNegative(builder, values[0]);
 }
 
+Wire TestInfinite(CircuitBuilder&, const Floats& values) { return values[0].is_infinite; }
+
 // The arguments must be positive, and the first of two, which is the base, must not be 1.
 Wire TestInvalidLogarithm(CircuitBuilder& builder, const Floats& values) {
   Word failures;
@@ -84,6 +86,9 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"cbrt", 1}, {AdaptUnary(ComputeCubeRoot)}},
       {{"degrees", 1}, {MakeScaling(180 / std::numbers::pi)}},
       {{"radians", 1}, {MakeScaling(std::numbers::pi / 180)}},
+      {{"sin", 1}, {AdaptUnary(ComputeSine), TestInfinite}},
+      {{"cos", 1}, {AdaptUnary(ComputeCosine), TestInfinite}},
+      {{"tan", 1}, {AdaptUnary(ComputeTangent), TestInfinite}},
       {{"exp", 1}, {AdaptUnary(ComputeExponential)}},
       {{"ln", 1}, {AdaptUnary(ComputeLogarithm), TestInvalidLogarithm}},
       {{"log", 1}, {MakeLogarithm(10), TestInvalidLogarithm}},

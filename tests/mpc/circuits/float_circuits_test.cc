@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <numbers>
 #include <random>
 
 #include "mpc/circuits/float_arithmetic.h"
@@ -25,8 +26,8 @@ double DecodeDouble(const BigInt& bits) { return std::bit_cast<double>(uint64_t{
 std::vector<double> MakeTestDoubles(size_t seeded_count) {
   std::vector<double> values = {Limits::quiet_NaN()};
   for (const double value : {0.0, 0.5, 1.0, 1.5, 2.0, 2.5, 0x1.fffffffffffffp-2, 0x1.0000000000001p0, 0x1p-53,
-                             0x1.fffffffffffffp51, Limits::denorm_min(), 3 * Limits::denorm_min(),
-                             Limits::min(), Limits::max(), Limits::infinity()}) {
+                             std::numbers::pi, 0x1.fffffffffffffp51, Limits::denorm_min(),
+                             3 * Limits::denorm_min(), Limits::min(), Limits::max(), Limits::infinity()}) {
     values.insert(values.end(), {value, -value});
   }
   std::mt19937_64 random(1);
@@ -88,6 +89,11 @@ TEST(FloatCircuitsTest, ComputesRemainders) {
 TEST(FloatCircuitsTest, ComputesSquareRoots) { ExpectUnary(ComputeFloatSquareRoot, std::sqrt); }
 TEST(FloatCircuitsTest, ComputesLogarithms) { ExpectUnary(ComputeLogarithm, std::log, 1e-13); }
 TEST(FloatCircuitsTest, ComputesExponentials) { ExpectUnary(ComputeExponential, std::exp, 1e-13); }
+TEST(FloatCircuitsTest, ComputesTrigonometricFunctions) {
+  ExpectUnary(ComputeSine, std::sin, 1e-13);
+  ExpectUnary(ComputeCosine, std::cos, 1e-13);
+  ExpectUnary(ComputeTangent, std::tan, 1e-13);
+}
 TEST(FloatCircuitsTest, ComputesPowers) {
   ExpectBinary(ComputePower, [](double base, double exponent) { return std::pow(base, exponent); }, 1e-13);
 }
