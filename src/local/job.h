@@ -46,6 +46,8 @@ inline std::filesystem::path GetOutputPath(const std::filesystem::path& output_d
 
 // A task occupies one core. DuckDB spills to the output directory above this limit.
 inline constexpr uint64_t kLocalTaskMemoryBytes = uint64_t{512} << 20;
+// The limit of a query task after a statement has failed for lack of memory.
+inline constexpr uint64_t kMaxLocalTaskMemoryBytes = uint64_t{3} << 30;
 
 // Immutable and thread-safe.
 class LocalJob {

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <format>
+#include <utility>
+
 #include "common/error.h"
 #include "local/job.h"
 
@@ -26,6 +29,12 @@ TaskDatabase::TaskDatabase(const std::filesystem::path& parent_directory, const 
 DuckDbConnection& TaskDatabase::GetConnection() {
   ThrowIfStopped(stop_token_);
   return connection_;
+}
+
+bool TaskDatabase::RaiseMemoryLimit() {
+  if (std::exchange(is_memory_limit_raised_, true)) return false;
+  GetConnection().Execute(std::format("SET memory_limit = '{}B'", kMaxLocalTaskMemoryBytes));
+  return true;
 }
 
 std::filesystem::path TaskDatabase::MakeTemporaryPath() {

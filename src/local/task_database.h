@@ -23,12 +23,15 @@ class TaskDatabase {
   // Throws EnvironmentError once a stop is requested. A statement that is already running throws DuckDbError.
   DuckDbConnection& GetConnection();
   const std::stop_token& GetStopToken() const { return stop_token_; }
+  // For operators that cannot spill, such as quantiles. Returns false if the limit is at its maximum already.
+  bool RaiseMemoryLimit();
   // A temporary path that does not exist yet.
   std::filesystem::path MakeTemporaryPath();
 
  private:
   TemporaryDirectory directory_;
   size_t path_count_ = 0;
+  bool is_memory_limit_raised_ = false;
   DuckDbConnection connection_;
   std::stop_token stop_token_;
   std::stop_callback<std::function<void()>> stop_callback_;

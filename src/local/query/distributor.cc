@@ -187,15 +187,18 @@ Fragment Distributor::DistributeAggregate(const PlanPtr& plan) {
 }
 
 Fragments Distributor::DistributeSort(const PlanPtr& plan) {
-  const auto& sort = std::get<Sort>(plan->op);
+  Sort sort = std::get<Sort>(plan->op);
   Fragments fragments = DistributePlan(plan->inputs[0]);
   if (!sort.limit && sort.offset == 0) return fragments;
-  if (IsOneTask(fragments)) return ApplyPerTask(plan, std::move(fragments));
+  // Without ties, the chosen rows do not depend on how the input is distributed.
+  for (const PlanColumn& column : plan->columns) sort.keys.push_back({MakeColumn(column)});
+  const PlanPtr total_sort = MakeNode(sort, plan->inputs, plan->columns);
+  if (IsOneTask(fragments)) return ApplyPerTask(total_sort, std::move(fragments));
   if (sort.limit && *sort.limit <= UINT32_MAX && sort.offset <= UINT32_MAX) {
     const Sort first_rows{.keys = sort.keys, .limit = *sort.limit + sort.offset};
     fragments = ApplyPerTask(MakeNode(first_rows, plan->inputs, plan->columns), std::move(fragments));
   }
-  return {ApplyPerTask(plan, ExchangeRows(std::move(fragments), {}, 1))};
+  return {ApplyPerTask(total_sort, ExchangeRows(std::move(fragments), {}, 1))};
 }
 
 Fragments Distributor::DistributeJoin(const PlanPtr& plan) {

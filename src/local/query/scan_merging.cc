@@ -20,12 +20,19 @@ struct Candidate {
   std::set<size_t> relations;
 };
 
+// What decides whether members can share a scan.
+struct ScanShape {
+  std::string source_class;
+  std::set<std::string> large_groups;          // fingerprints
+  std::map<std::string, double> small_groups;  // value counts, by fingerprint; conditions included
+
+  auto operator<=>(const ScanShape&) const = default;
+};
+
 // The members of one scan.
 struct Family {
-  std::string source_class;
-  std::set<std::string> large_groups;          // fingerprints; equal for all members
-  std::map<std::string, double> small_groups;  // value counts, by fingerprint; conditions included
-  PlanPtr source;                              // the members' source with the most lookups
+  ScanShape shape;  // with the small groups of all members
+  PlanPtr source;   // the members' source with the most lookups
   std::vector<ScanMember> members;
   std::vector<PlanPtr> aggregates;  // parallel to members
 };
@@ -80,39 +87,39 @@ ScanMember MakeMember(const Candidate& candidate) {
           .relations = candidate.relations};
 }
 
-// A family without members, whose groups are those of `member`.
-Family DescribeGroups(const PlanPtr& source, std::string source_class, const ScanMember& member,
-                      SizeEstimator& estimator) {
-  Family family{.source_class = std::move(source_class), .source = source};
+ScanShape GetScanShape(const PlanPtr& source, const ScanMember& member, const SourceClasses& classes,
+                       SizeEstimator& estimator) {
+  ScanShape shape{.source_class = classes.GetClass(source)};
   std::vector<ExpressionPtr> groups = member.aggregate.groups;
   groups.push_back(member.predicate);
   for (const AggregateCall& call : member.aggregate.calls) groups.push_back(GetCallCondition(member, call));
   for (const ExpressionPtr& group : groups) {
     const double value_count = estimator.EstimateValues(source, group);
     if (value_count > kFewValuesBound) {
-      family.large_groups.insert(GetFingerprint(group));
+      shape.large_groups.insert(GetFingerprint(group));
     } else {
-      family.small_groups[GetFingerprint(group)] = value_count;
+      shape.small_groups[GetFingerprint(group)] = value_count;
     }
   }
-  return family;
+  return shape;
 }
 
-// The first family that can take a member with the source and groups of `addition`, or a new one.
-Family& ChooseFamily(std::vector<Family>& families, Family addition) {
-  for (Family& family : families) {
-    if (family.source_class != addition.source_class || family.large_groups != addition.large_groups)
+// The index of the first family that can take a member of `shape`, or of a new one.
+size_t ChooseFamily(std::vector<Family>& families, const ScanShape& shape) {
+  for (size_t i = 0; i < families.size(); ++i) {
+    ScanShape& family_shape = families[i].shape;
+    if (family_shape.source_class != shape.source_class || family_shape.large_groups != shape.large_groups)
       continue;
-    std::map<std::string, double> small_groups = family.small_groups;
-    small_groups.insert(addition.small_groups.begin(), addition.small_groups.end());
+    std::map<std::string, double> small_groups = family_shape.small_groups;
+    small_groups.insert(shape.small_groups.begin(), shape.small_groups.end());
     double group_count = 1;
     for (const auto& [fingerprint, value_count] : small_groups) group_count *= value_count;
-    if (group_count > kMaxSmallGroupCount && small_groups.size() > family.small_groups.size()) continue;
-    family.small_groups = std::move(small_groups);
-    if (addition.source->columns.size() > family.source->columns.size()) family.source = addition.source;
-    return family;
+    if (group_count > kMaxSmallGroupCount && small_groups.size() > family_shape.small_groups.size()) continue;
+    family_shape.small_groups = std::move(small_groups);
+    return i;
   }
-  return families.emplace_back(std::move(addition));
+  families.push_back({shape});
+  return families.size() - 1;
 }
 
 // Filters the source by the conjuncts that all members have, except those that another conjunct may guard.
@@ -136,11 +143,15 @@ std::vector<Family> BuildFamilies(const std::vector<Candidate>& candidates, cons
                                   SizeEstimator& estimator) {
   const SourceClasses classes(candidates, data);
   std::vector<Family> families;
+  // Equal aggregations of two relations share a scan, so that their floating-point sums are equal too.
+  std::map<ScanShape, size_t> family_indexes;
   for (const Candidate& candidate : candidates) {
     const PlanPtr& source = candidate.input.source;
     ScanMember member = MakeMember(candidate);
-    Family& family =
-        ChooseFamily(families, DescribeGroups(source, classes.GetClass(source), member, estimator));
+    const auto [entry, is_new] = family_indexes.try_emplace(GetScanShape(source, member, classes, estimator));
+    if (is_new) entry->second = ChooseFamily(families, entry->first);
+    Family& family = families[entry->second];
+    if (!family.source || source->columns.size() > family.source->columns.size()) family.source = source;
     family.members.push_back(std::move(member));
     family.aggregates.push_back(candidate.aggregate);
   }

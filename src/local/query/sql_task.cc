@@ -24,17 +24,6 @@ std::vector<NamedColumn> GetNamedColumns(const PlanPtr& plan) {
 
 std::string GetPublicTableName(const std::string& table) { return "public " + table; }
 
-// DuckDB's message if `run_sql` fails because of the data.
-std::optional<std::string> CatchDataError(const std::function<void()>& run_sql) {
-  try {
-    run_sql();
-    return std::nullopt;
-  } catch (const DuckDbError& error) {
-    if (error.GetKind() != DuckDbErrorKind::kData) throw;
-    return error.what();
-  }
-}
-
 class SqlTask {
  public:
   SqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage, const LocalTaskFiles& files)
@@ -94,9 +83,23 @@ class SqlTask {
     errors_.AddError(relations, error_class);
   }
 
-  // Returns false, and fails `relations`, if `run_sql` fails because of the data.
+  // DuckDB's message if `run_sql` fails in a way that another attempt would repeat.
+  std::optional<std::string> CatchQueryError(const std::function<void()>& run_sql) {
+    while (true) {
+      try {
+        run_sql();
+        return std::nullopt;
+      } catch (const DuckDbError& error) {
+        const DuckDbErrorKind kind = error.GetKind();
+        if (kind == DuckDbErrorKind::kInterrupted || kind == DuckDbErrorKind::kEnvironment) throw;
+        if (kind != DuckDbErrorKind::kOutOfMemory || !database_.RaiseMemoryLimit()) return error.what();
+      }
+    }
+  }
+
+  // Returns false, and fails `relations`, if `run_sql` fails in that way.
   bool TrySql(const std::set<size_t>& relations, const std::function<void()>& run_sql) {
-    const std::optional<std::string> error = CatchDataError(run_sql);
+    const std::optional<std::string> error = CatchQueryError(run_sql);
     if (error) FailRelations(relations, ErrorClass::kOutOfRange, *error);
     return !error;
   }
@@ -129,7 +132,7 @@ class SqlTask {
 
   // After an error, finds the members that cause it by running each alone, and then runs the others.
   bool StoreSharedScan(const std::string& table, const Materialization& narrow) {
-    if (!CatchDataError([&] { StoreQuery(table, FormatQuery(narrow.plan)); })) return true;
+    if (!CatchQueryError([&] { StoreQuery(table, FormatQuery(narrow.plan)); })) return true;
     const SharedScan& scan = plan_.shared_scans[*narrow.shared_scan];
     const auto store_members = [&](const std::set<size_t>& members) {
       StoreQuery(table, FormatQuery(ReplaceInputs(scan.BuildGuardedPlan(members), narrow.plan->inputs)));

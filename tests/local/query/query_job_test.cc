@@ -162,6 +162,12 @@ TEST_F(QueryJobTest, OrdersRowsByKeyAndDropsUnlistedKeys) {
       GetSharedFixture().GetReference().QueryRows(sql + " HAVING days > 20 ORDER BY ALL NULLS FIRST").rows);
 }
 
+TEST_F(QueryJobTest, BreaksTiesOfALimitByTheOtherColumns) {
+  batch_.AddQuery("SELECT id, currency FROM loans ORDER BY currency LIMIT 10");
+  batch_.Run({.worker_count = 4});
+  ExpectReferenceRows(batch_, 0, "SELECT id, currency FROM loans ORDER BY currency, id LIMIT 10");
+}
+
 TEST_F(QueryJobTest, PivotsBySelector) {
   batch_.AddQuery("SELECT customer, currency, sum(amount) FROM loans GROUP BY ALL");
   const ExpressionPtr currency = MakeColumn(batch_.GetPlan().relations[0].plan->columns[1]);
