@@ -45,6 +45,8 @@ Other operations, from binary64 words to a binary64 word:
 
 AVG of a 100-bit sum, cast to DECIMAL, costs 25,751 / 155.
 
+The figures in this file predate the carry-out circuit at the end of `circuit_forms.md`, which changes those of the ratio by less than 1%.
+
 ## Known differences from DuckDB
 
 - `ln`, `log`, `exp`, `cbrt`, `pow`, `sin`, `cos` and `tan` work with 64-bit significands and round once. The last bit may differ from the C library's.

@@ -1,24 +1,49 @@
 #include "mpc/circuits/clear_evaluator.h"
 
 #include <algorithm>
+#include <span>
 #include <vector>
 
 namespace tercet {
 
-BigInt EvaluateCircuit(const Circuit& circuit, const BigInt& inputs) {
-  std::vector<uint8_t> wires = {0, 1};
-  wires.reserve(2 + circuit.input_count + circuit.gates.size());
-  for (size_t index = 0; index < circuit.input_count; ++index) {
-    wires.push_back(static_cast<uint8_t>(mpz_tstbit(inputs.get_mpz_t(), index)));
+namespace {
+
+constexpr size_t kLaneCount = 64;
+
+// The value of every wire. Bit i belongs to rows[i], of which there are at most kLaneCount.
+std::vector<uint64_t> EvaluateWires(const Circuit& circuit, std::span<const BigInt> rows) {
+  std::vector<uint64_t> wires(2 + circuit.input_count);
+  wires[1] = UINT64_MAX;
+  for (size_t lane = 0; lane < rows.size(); ++lane) {
+    for (size_t index = 0; index < circuit.input_count; ++index) {
+      wires[2 + index] |= static_cast<uint64_t>(mpz_tstbit(rows[lane].get_mpz_t(), index)) << lane;
+    }
   }
+  wires.reserve(wires.size() + circuit.gates.size());
   for (const Circuit::Gate& gate : circuit.gates) {
     wires.push_back(gate.is_and ? wires[gate.left] & wires[gate.right]
                                 : wires[gate.left] ^ wires[gate.right]);
   }
-  BigInt outputs;
-  for (size_t index = 0; index < circuit.outputs.size(); ++index) {
-    if (wires[circuit.outputs[index]] != 0) {
-      mpz_setbit(outputs.get_mpz_t(), index);
+  return wires;
+}
+
+}  // namespace
+
+BigInt EvaluateCircuit(const Circuit& circuit, const BigInt& inputs) {
+  return EvaluateCircuitOnRows(circuit, {inputs}).front();
+}
+
+std::vector<BigInt> EvaluateCircuitOnRows(const Circuit& circuit, const std::vector<BigInt>& rows) {
+  std::vector<BigInt> outputs(rows.size());
+  std::vector<uint64_t> wires;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (row % kLaneCount == 0) {
+      wires = EvaluateWires(circuit, std::span(rows).subspan(row, std::min(kLaneCount, rows.size() - row)));
+    }
+    for (size_t index = 0; index < circuit.outputs.size(); ++index) {
+      if ((wires[circuit.outputs[index]] >> (row % kLaneCount) & 1) != 0) {
+        mpz_setbit(outputs[row].get_mpz_t(), index);
+      }
     }
   }
   return outputs;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <vector>
 
 #include "common/big_int.h"
 #include "mpc/circuit.h"
@@ -10,6 +11,8 @@ namespace tercet {
 
 // Bit i of `inputs`, in two's complement, is input i. Bit i of the result is output i.
 BigInt EvaluateCircuit(const Circuit& circuit, const BigInt& inputs);
+// The same for each of `rows`, 64 at a time.
+std::vector<BigInt> EvaluateCircuitOnRows(const Circuit& circuit, const std::vector<BigInt>& rows);
 
 size_t CountAndGates(const Circuit& circuit);
 // The number of AND gates on the longest path.

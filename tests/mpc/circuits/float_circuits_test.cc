@@ -6,6 +6,7 @@
 #include <numbers>
 #include <random>
 
+#include "mpc/circuits/clear_evaluator.h"
 #include "mpc/circuits/float_arithmetic.h"
 #include "mpc/circuits/float_conversion.h"
 #include "mpc/circuits/float_functions.h"
@@ -57,26 +58,32 @@ testing::AssertionResult MatchDouble(const BigInt& bits, double expected, double
   return testing::AssertionFailure() << "actual " << actual << ", expected " << expected;
 }
 
-void ExpectUnary(const UnaryOperation& operation, double (*reference)(double), double tolerance = 0) {
-  const TestCircuit circuit =
-      MakeDoubleCircuit([&](auto& builder, auto& value, auto&) { return operation(builder, value); });
-  for (const double value : MakeTestDoubles(400)) {
-    ASSERT_TRUE(MatchDouble(circuit.Evaluate({EncodeDouble(value), 0}), reference(value), tolerance))
-        << value;
+void ExpectOnPairs(const BinaryOperation& operation, const std::function<double(double, double)>& reference,
+                   const std::vector<double>& left_values, const std::vector<double>& right_values,
+                   double tolerance) {
+  std::vector<BigInt> rows;
+  for (const double left : left_values) {
+    for (const double right : right_values) {
+      rows.emplace_back(EncodeDouble(left) + (EncodeDouble(right) << 64));
+    }
   }
+  const std::vector<BigInt> results = EvaluateCircuitOnRows(MakeDoubleCircuit(operation).GetCircuit(), rows);
+  for (size_t row = 0; row < rows.size(); ++row) {
+    const double left = left_values[row / right_values.size()];
+    const double right = right_values[row % right_values.size()];
+    ASSERT_TRUE(MatchDouble(results[row], reference(left, right), tolerance)) << left << ", " << right;
+  }
+}
+
+void ExpectUnary(const UnaryOperation& operation, double (*reference)(double), double tolerance = 0) {
+  ExpectOnPairs([&](auto& builder, auto& value, auto&) { return operation(builder, value); },
+                [&](double value, double) { return reference(value); }, MakeTestDoubles(2000), {0},
+                tolerance);
 }
 
 void ExpectBinary(const BinaryOperation& operation, const std::function<double(double, double)>& reference,
                   double tolerance = 0) {
-  const TestCircuit circuit = MakeDoubleCircuit(operation);
-  const std::vector<double> values = MakeTestDoubles(16);
-  for (const double left : values) {
-    for (const double right : values) {
-      ASSERT_TRUE(MatchDouble(circuit.Evaluate({EncodeDouble(left), EncodeDouble(right)}),
-                              reference(left, right), tolerance))
-          << left << ", " << right;
-    }
-  }
+  ExpectOnPairs(operation, reference, MakeTestDoubles(100), MakeTestDoubles(100), tolerance);
 }
 
 TEST(FloatCircuitsTest, Adds) { ExpectBinary(AddFloats, std::plus<>()); }
