@@ -23,7 +23,29 @@ namespace fs = std::filesystem;
 
 fs::path GetParent(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
-class SystemFile : public WritableFile {
+void CheckRange(const fs::path& path, uint64_t file_size, uint64_t offset, uint64_t byte_count) {
+  if (offset <= file_size && byte_count <= file_size - offset) return;
+  throw EnvironmentError(std::format("cannot read {} bytes at offset {} of {}, which has {} bytes",
+                                     byte_count, offset, path.string(), file_size));
+}
+
+class BufferedFile : public ReadableFile {
+ public:
+  BufferedFile(fs::path path, std::string content) : path_(std::move(path)), content_(std::move(content)) {}
+
+  uint64_t GetSize() const override { return content_.size(); }
+
+  std::string ReadRange(uint64_t offset, uint64_t byte_count) const override {
+    CheckRange(path_, GetSize(), offset, byte_count);
+    return content_.substr(offset, byte_count);
+  }
+
+ private:
+  fs::path path_;
+  std::string content_;
+};
+
+class SystemFile : public WritableFile, public ReadableFile {
  public:
   SystemFile(fs::path path, int flags, mode_t permissions = 0666)
       : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, permissions)) {
@@ -49,11 +71,28 @@ class SystemFile : public WritableFile {
     if (fchmod(descriptor_, 0600) != 0) FailOperation("restrict the permissions of", path_);
   }
 
-  std::string ReadToEnd() {
+  uint64_t GetSize() const override {
     struct stat status{};
     if (fstat(descriptor_, &status) != 0) FailOperation("read", path_);
+    return status.st_size;
+  }
+
+  std::string ReadRange(uint64_t offset, uint64_t byte_count) const override {
+    CheckRange(path_, GetSize(), offset, byte_count);
+    std::string bytes(byte_count, '\0');
+    for (size_t size = 0; size < byte_count;) {
+      const ssize_t read_count =
+          pread(descriptor_, bytes.data() + size, byte_count - size, static_cast<off_t>(offset + size));
+      if (read_count == 0) FailOperation("read", path_, std::make_error_code(std::errc::io_error));
+      if (read_count < 0 && errno != EINTR) FailOperation("read", path_);
+      if (read_count > 0) size += read_count;
+    }
+    return bytes;
+  }
+
+  std::string ReadToEnd() {
     // The size is only a hint: pipes and the files of /proc report zero.
-    std::string content(status.st_size + 4096, '\0');
+    std::string content(GetSize() + 4096, '\0');
     size_t size = 0;
     while (true) {
       if (size == content.size()) content.resize(2 * size);
@@ -74,6 +113,10 @@ class SystemFile : public WritableFile {
 class SystemFileSystem : public FileSystem {
  public:
   std::string ReadFile(const fs::path& path) override { return SystemFile(path, O_RDONLY).ReadToEnd(); }
+
+  std::unique_ptr<ReadableFile> OpenForReading(const fs::path& path) override {
+    return std::make_unique<SystemFile>(path, O_RDONLY);
+  }
 
   std::unique_ptr<WritableFile> OpenForWriting(const fs::path& path, WriteMode mode) override {
     const int flags = O_WRONLY | O_CREAT | (mode == WriteMode::kAppend ? O_APPEND : O_TRUNC);
@@ -123,6 +166,10 @@ class SystemFileSystem : public FileSystem {
 };
 
 }  // namespace
+
+std::unique_ptr<ReadableFile> FileSystem::OpenForReading(const fs::path& path) {
+  return std::make_unique<BufferedFile>(path, ReadFile(path));
+}
 
 FileSystem& GetSystemFileSystem() {
   static SystemFileSystem file_system;

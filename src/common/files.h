@@ -1,6 +1,7 @@
 // File access behind an interface, so that tests can drop unsynced writes and stop at any write.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -20,6 +21,15 @@ class WritableFile {
   virtual void Sync() = 0;
 };
 
+// A file open for reading at any offset. It keeps its content if its name is replaced. Thread-safe.
+class ReadableFile {
+ public:
+  virtual ~ReadableFile() = default;
+  virtual uint64_t GetSize() const = 0;
+  // Throws EnvironmentError if the range exceeds the file.
+  virtual std::string ReadRange(uint64_t offset, uint64_t byte_count) const = 0;
+};
+
 enum class WriteMode {
   kTruncate,
   kTruncateOwnerOnly,  // permissions 0600, for private keys
@@ -31,6 +41,8 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
   virtual std::string ReadFile(const std::filesystem::path& path) = 0;
+  // The default implementation holds the result of ReadFile.
+  virtual std::unique_ptr<ReadableFile> OpenForReading(const std::filesystem::path& path);
   // Creates the file if it is missing.
   virtual std::unique_ptr<WritableFile> OpenForWriting(const std::filesystem::path& path, WriteMode mode) = 0;
   virtual bool Exists(const std::filesystem::path& path) = 0;

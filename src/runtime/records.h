@@ -96,12 +96,13 @@ struct WorkerReport {
   WorkerId id;
   size_t thread_count = 0;
   uint64_t memory_budget_bytes = 0;
+  bool is_disk_full = false;  // a write has recently failed for lack of space
   std::set<std::string> segments;
   std::map<std::string, JobReport> jobs;
 
   using Self = WorkerReport;
-  static constexpr auto kFields =
-      std::tuple(&Self::id, &Self::thread_count, &Self::memory_budget_bytes, &Self::segments, &Self::jobs);
+  static constexpr auto kFields = std::tuple(&Self::id, &Self::thread_count, &Self::memory_budget_bytes,
+                                             &Self::is_disk_full, &Self::segments, &Self::jobs);
   bool operator==(const WorkerReport&) const = default;
 };
 
@@ -136,13 +137,14 @@ struct TaskDirective {
 
 struct BatchSchedule {
   std::string plan_hash;
+  bool is_queued = false;                    // behind earlier batches, so nobody loads it yet
   std::string failure;                       // if not empty, every unfinished query fails with it
   std::map<TaskIndex, TaskDirective> tasks;  // all tasks; none until the three parties have reported
   std::set<std::string> waiting_for;
 
   using Self = BatchSchedule;
   static constexpr auto kFields =
-      std::tuple(&Self::plan_hash, &Self::failure, &Self::tasks, &Self::waiting_for);
+      std::tuple(&Self::plan_hash, &Self::is_queued, &Self::failure, &Self::tasks, &Self::waiting_for);
   bool operator==(const BatchSchedule&) const = default;
 };
 

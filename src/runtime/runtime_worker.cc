@@ -19,6 +19,8 @@ namespace {
 
 // A message may reach a worker before its run does. If the run never comes, the sender's run fails.
 constexpr std::chrono::seconds kEarlyMessageTimeout{30};
+// After a write fails for lack of space, other workers are preferred for this long.
+constexpr std::chrono::seconds kDiskFullDuration{30};
 constexpr uint64_t kCheckpointResponseBytes = uint64_t{16} << 20;
 
 // Job IDs are chosen by users, so they are not used as file names.
@@ -91,6 +93,7 @@ class RuntimeWorker::Implementation {
     const auto now = RuntimeClock::now();
     const std::vector<std::string> segments = services_.segments.ListSegments();
     report_.segments = {segments.begin(), segments.end()};
+    report_.is_disk_full = services_.runs.WasDiskFullSince(now - kDiskFullDuration);
     services_.router.ExpireMessages(now - kEarlyMessageTimeout);
     {
       const std::lock_guard lock(mutex_);

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "catalog/federation.h"
+#include "common/files.h"
 #include "local/job.h"
 #include "local/snapshot/segment_store.h"
 #include "net/node_config.h"
@@ -25,6 +26,7 @@ struct RuntimeWorkerOptions {
   std::map<std::string, LocalJobFactory> job_factories;  // by LocalJobRequest::kind
   std::function<BatchPlan(const Catalog&, const std::vector<QueryText>&, const CompileOptions&)>
       compile_batch = CompileBatch;
+  FileSystem* checkpoint_file_system = &GetSystemFileSystem();  // must outlive the worker
   RuntimeTimeouts timeouts;
 };
 

@@ -31,12 +31,20 @@ TaskGraph::TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::stri
     const size_t index = stages_.size();
     stages_.push_back({.first_task = task_stages_.size(),
                        .task_count = stage.partition_count,
-                       .memory_bytes = stage.peak_memory_bytes});
+                       .memory_bytes = stage.peak_memory_bytes,
+                       .bytes_per_round = stage.task_bytes / std::max<uint64_t>(stage.round_count, 1)});
     task_stages_.insert(task_stages_.end(), stage.partition_count, index);
     AddSupplies(index);
     AddImports(index);
   }
   AddOutputs();
+  for (size_t index = stages_.size(); index-- > 0;) {
+    const uint64_t round_count = plan_->program.stages[index].round_count + stages_[index].later_round_count;
+    for (const StageDependency& dependency : stages_[index].dependencies) {
+      uint64_t& later_round_count = stages_[dependency.stage].later_round_count;
+      later_round_count = std::max(later_round_count, round_count);
+    }
+  }
 }
 
 void TaskGraph::AddSupplies(size_t stage) {

@@ -69,6 +69,8 @@ struct StageNode {
   bool has_output = false;
   uint64_t supply_round_count = 0;  // hops before the inputs are shared
   uint64_t memory_bytes = 0;        // of one task at one party, with its inputs
+  uint64_t bytes_per_round = 0;     // of one task, on average
+  uint64_t later_round_count = 0;   // of the longest chain of stages that depends on this one
   uint64_t checkpoint_bytes = 0;    // estimated
 };
 

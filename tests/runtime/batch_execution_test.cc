@@ -4,20 +4,14 @@
 #include <atomic>
 #include <set>
 
-#include "runtime/task_graph.h"
+#include "runtime/scheduling/leader.h"
 #include "tests/runtime/support/sales_workload.h"
 
 namespace tercet {
 namespace {
 
-using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
-
-bool IsWaitingFor(TestCluster& cluster, const std::string& organization, const std::string& phrase) {
-  const auto progress = cluster.GetCoordinator(organization).GetProgress("batch");
-  return progress && testing::Matches(Contains(HasSubstr(phrase)))(progress->waiting_for);
-}
 
 size_t CountRuntimeFiles(const TestCluster& cluster) {
   size_t file_count = 0;
@@ -58,6 +52,20 @@ TEST(BatchExecutionTest, ConcurrentBatchesFinishWithMemoryForOneTask) {
   ExpectSalesAnswers(cluster, "second");
 }
 
+TEST(BatchExecutionTest, BatchBeyondTheLimitWaitsUntilAnEarlierOneIsReleased) {
+  TestCluster cluster(GetSalesData(), {});
+  // These stall, because no other organization starts them.
+  const auto plan = cluster.CompilePlan(MakeSalesBatch("stalled"));
+  for (size_t index = 0; index < kMaxActiveBatchCount; ++index) {
+    cluster.StartBatchAt("office", MakeSalesBatch("stalled" + std::to_string(index)), plan);
+  }
+  cluster.StartBatch(MakeSalesBatch("batch"));
+  ASSERT_TRUE(WaitUntil([&] { return cluster.IsWaitingFor("south", "batch", "earlier batches"); }));
+  EXPECT_FALSE(cluster.FindResult("batch", 0));
+  cluster.ReleaseBatch("stalled3");
+  ExpectSalesAnswers(cluster, "batch");
+}
+
 TEST(BatchExecutionTest, SharesAndKeysReachOnlyTheirRecipientsAndKeysAreFresh) {
   std::mutex mutex;
   std::map<EgressClass, std::set<std::string>> recipients;
@@ -85,7 +93,8 @@ TEST(BatchExecutionTest, WaitsForALateOwnerAndNamesIt) {
   const BatchSpec spec = MakeSalesBatch("batch");
   const auto plan = cluster.CompilePlan(spec);
   for (const char* name : {"office", "north", "helper", "registry"}) cluster.StartBatchAt(name, spec, plan);
-  ASSERT_TRUE(WaitUntil([&] { return IsWaitingFor(cluster, "helper", "south, which has not started"); }));
+  ASSERT_TRUE(
+      WaitUntil([&] { return cluster.IsWaitingFor("helper", "batch", "south, which has not started"); }));
   EXPECT_FALSE(cluster.FindResult("batch", 0));
   cluster.StartBatchAt("south", spec, plan);
   ExpectSalesAnswers(cluster, "batch");

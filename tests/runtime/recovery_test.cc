@@ -77,6 +77,26 @@ TEST_F(RecoveryTest, TwoWipedPartiesCauseRecomputation) {
   EXPECT_NE(cluster_.WaitForResult("batch", kLastQuery).attempt_id, attempt_id);
 }
 
+TEST_F(RecoveryTest, RolledBackDiskDoesNotBringBackAnOldAttempt) {
+  const std::string old_attempt_id = RunBatch();
+  const TemporaryDirectory backup;
+  const std::filesystem::path state_directory = cluster_.GetStateDirectory({"office"}).parent_path();
+  StopOrganization("office");
+  std::filesystem::copy(state_directory, backup.GetPath(), std::filesystem::copy_options::recursive);
+  RestartOrganization("north", true);
+  RestartOrganization("office", true);
+  ExpectSalesAnswers(cluster_, "batch");
+  const std::string attempt_id = cluster_.WaitForResult("batch", kLastQuery).attempt_id;
+  ASSERT_NE(attempt_id, old_attempt_id);
+
+  StopOrganization("office");
+  std::filesystem::remove_all(state_directory);
+  std::filesystem::copy(backup.GetPath(), state_directory, std::filesystem::copy_options::recursive);
+  RestartOrganization("office", false);
+  ExpectSalesAnswers(cluster_, "batch");
+  EXPECT_EQ(cluster_.WaitForResult("batch", kLastQuery).attempt_id, attempt_id);
+}
+
 TEST_F(RecoveryTest, CorruptCheckpointsAreRepaired) {
   RunBatch();
   StopOrganization("helper");
@@ -102,8 +122,7 @@ TEST_F(RecoveryTest, StallsAndNamesAStoppedParty) {
   StopOrganization("helper");
   cluster_.StartBatch(MakeSalesBatch("batch"));
   ASSERT_TRUE(WaitUntil([&] {
-    return testing::Matches(testing::Contains("the coordinator of helper, which does not respond"))(
-        cluster_.GetCoordinator("south").GetProgress("batch")->waiting_for);
+    return cluster_.IsWaitingFor("south", "batch", "the coordinator of helper, which does not respond");
   }));
   EXPECT_EQ(share_message_count_, 0);
   RestartOrganization("helper", false);

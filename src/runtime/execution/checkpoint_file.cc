@@ -91,11 +91,11 @@ void CheckpointWriter::FinishFile(bool needs_sync) {
   if (needs_sync) file_->Sync();
 }
 
-CheckpointFile::CheckpointFile(const std::filesystem::path& path)
-    : path_(path), stream_(path, std::ios::binary | std::ios::ate) {
-  if (!stream_) ThrowCorruption("cannot be opened");
-  file_size_ = static_cast<uint64_t>(stream_.tellg());
-  const auto footer = CopyFromBytes<Footer>(ReadRange(file_size_ - sizeof(Footer), sizeof(Footer)));
+CheckpointFile::CheckpointFile(const std::filesystem::path& path, FileSystem& file_system)
+    : path_(path), file_(file_system.OpenForReading(path)) {
+  if (file_->GetSize() < sizeof(Footer)) ThrowCorruption("is truncated");
+  const auto footer =
+      CopyFromBytes<Footer>(file_->ReadRange(file_->GetSize() - sizeof(Footer), sizeof(Footer)));
   if (footer.magic != kMagic) ThrowCorruption("has no footer");
   if (footer.version != kVersion)
     ThrowCorruption(std::format("has version {}, not {}", footer.version, kVersion));
@@ -111,23 +111,14 @@ bool CheckpointFile::HasPlanHash(const std::string& plan_hash) const {
   return plan_digest_ == ComputeSha256(plan_hash);
 }
 
-std::string CheckpointFile::ReadSection(size_t section) {
+std::string CheckpointFile::ReadSection(size_t section) const {
   if (section >= section_count_) ThrowCorruption(std::format("has no section {}", section));
   const auto entry = CopyFromBytes<SectionEntry>(
-      ReadRange(table_offset_ + section * sizeof(SectionEntry), sizeof(SectionEntry)));
-  std::string bytes = ReadRange(entry.offset, entry.byte_count);
+      file_->ReadRange(table_offset_ + section * sizeof(SectionEntry), sizeof(SectionEntry)));
+  std::string bytes = file_->ReadRange(entry.offset, entry.byte_count);
   if (entry.checksum != ComputeSectionChecksum(record_.attempt, section, bytes)) {
     ThrowCorruption(std::format("has a corrupt section {}", section));
   }
-  return bytes;
-}
-
-std::string CheckpointFile::ReadRange(uint64_t offset, uint64_t byte_count) {
-  if (offset > file_size_ || byte_count > file_size_ - offset) ThrowCorruption("is truncated");
-  std::string bytes(byte_count, '\0');
-  stream_.seekg(static_cast<std::streamoff>(offset));
-  if (!stream_.read(bytes.data(), static_cast<std::streamsize>(byte_count)))
-    ThrowCorruption("cannot be read");
   return bytes;
 }
 

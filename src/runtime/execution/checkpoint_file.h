@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <fstream>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -39,20 +38,18 @@ class CheckpointWriter {
 // Throws EnvironmentError if the file is missing, truncated, corrupt or of another version.
 class CheckpointFile {
  public:
-  explicit CheckpointFile(const std::filesystem::path& path);
+  CheckpointFile(const std::filesystem::path& path, FileSystem& file_system);
 
   bool HasPlanHash(const std::string& plan_hash) const;
   TaskIndex GetTask() const { return task_; }
   const CheckpointRecord& GetRecord() const { return record_; }
-  std::string ReadSection(size_t section);
+  std::string ReadSection(size_t section) const;
 
  private:
-  std::string ReadRange(uint64_t offset, uint64_t byte_count);
   [[noreturn]] void ThrowCorruption(const std::string& cause) const;
 
   const std::filesystem::path path_;
-  std::ifstream stream_;
-  uint64_t file_size_ = 0;
+  const std::unique_ptr<ReadableFile> file_;
   uint64_t table_offset_ = 0;
   uint64_t section_count_ = 0;
   std::string plan_digest_;

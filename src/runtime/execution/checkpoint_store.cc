@@ -17,7 +17,7 @@ CheckpointStore::CheckpointStore(std::filesystem::path directory, std::string pl
   for (const std::string& name : file_system_.ListDirectory(directory_)) {
     const std::filesystem::path path = directory_ / name;
     try {
-      const CheckpointFile file(path);
+      const CheckpointFile file(path, file_system_);
       if (file.HasPlanHash(plan_hash_) && path == GetPath(file.GetTask())) {
         records_[file.GetTask()] = file.GetRecord();
         continue;
@@ -72,7 +72,7 @@ std::vector<Payload> CheckpointStore::ReadSections(std::span<const SectionAddres
   uint64_t byte_count = 0;
   for (const SectionAddress& address : sections) {
     try {
-      if (!file || file->GetTask() != address.task) file.emplace(GetPath(address.task));
+      if (!file || file->GetTask() != address.task) file.emplace(GetPath(address.task), file_system_);
       if (file->GetRecord().attempt != address.attempt || !file->GetRecord().has_shares) break;
       contents.emplace_back(file->ReadSection(address.section));
     } catch (const EnvironmentError&) {

@@ -1,7 +1,6 @@
 #include "runtime/execution/file_service.h"
 
 #include <algorithm>
-#include <fstream>
 #include <vector>
 
 #include "common/files.h"
@@ -15,15 +14,10 @@ namespace {
 constexpr uint64_t kChunkBytes = uint64_t{8} << 20;
 
 Message ReadChunk(const std::filesystem::path& path, uint64_t offset) {
-  std::ifstream stream(path, std::ios::binary | std::ios::ate);
-  const auto file_size = static_cast<uint64_t>(stream.tellg());
-  if (!stream || offset > file_size) throw EnvironmentError("cannot read " + path.string());
-  std::string chunk(std::min(kChunkBytes, file_size - offset), '\0');
-  if (!stream.seekg(static_cast<std::streamoff>(offset)).read(chunk.data(), std::ssize(chunk))) {
-    throw EnvironmentError("cannot read " + path.string());
-  }
-  Message response{.payload = Payload(std::move(chunk))};
-  response.header = file_size;
+  const auto file = GetSystemFileSystem().OpenForReading(path);
+  Message response{.payload =
+                       Payload(file->ReadRange(offset, std::min(kChunkBytes, file->GetSize() - offset)))};
+  response.header = file->GetSize();
   return response;
 }
 

@@ -21,7 +21,7 @@ LoadedBatch::LoadedBatch(const JobDescription& description, const Federation& fe
     : spec(ParseBatchSpec(description.parameters, federation)),
       graph(CompilePlan(spec, description.plan_hash, options), federation.computing_parties),
       query_job(CreateQueryJob(graph, spec, organization, description.worker_count)),
-      checkpoints(checkpoint_directory, description.plan_hash) {}
+      checkpoints(checkpoint_directory, description.plan_hash, *options.checkpoint_file_system) {}
 
 std::string GetStageLabel(size_t stage) { return "stage " + std::to_string(stage); }
 

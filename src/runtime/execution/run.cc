@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <system_error>
 
 namespace tercet {
@@ -23,6 +25,13 @@ std::pair<RunState, std::string> ClassifyError(const std::exception_ptr& excepti
   } catch (const std::exception& error) {
     return {RunState::kBroken, error.what()};
   }
+}
+
+// DuckDB reports the cause of a failed write only as text.
+bool IsDiskFullError(const std::string& error) {
+  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int code) {
+    return error.find(std::generic_category().message(code)) != std::string::npos;
+  });
 }
 
 double GetSecondsSince(RuntimeClock::time_point time) {
@@ -54,13 +63,11 @@ void Run::FinishOperation(const std::exception_ptr& error) {
   --operation_count_;
   if (IsActive(old_state) && error != nullptr) {
     std::tie(status_.state, status_.error) = ClassifyError(error);
-    auto level = status_.state == RunState::kBroken ? spdlog::level::err : spdlog::level::warn;
-    if (stop_source_.stop_requested() && IsRetryable(status_.state)) level = spdlog::level::debug;
-    spdlog::log(level, "event=run_failed {} seconds={:.3f} cause=\"{}\"", description_,
-                GetSecondsSince(start_time_), status_.error);
+    if (IsDiskFullError(status_.error)) group_.disk_full_time_ = RuntimeClock::now();
+    LogError();
   } else if (IsActive(old_state) && operation_count_ == 0) {
     status_.state = RunState::kDone;
-    spdlog::debug("event=run_done {} seconds={:.3f}", description_, GetSecondsSince(start_time_));
+    LogStep("run_done", start_time_);
   }
   const bool has_changed = status_.state != old_state || operation_count_ == 0;
   lock.unlock();
@@ -71,14 +78,25 @@ void Run::FinishOperation(const std::exception_ptr& error) {
   if (--group_.operation_count_ == 0) group_.idle_condition_.notify_all();
 }
 
+void Run::LogError() const {
+  if (stop_source_.stop_requested() && IsRetryable(status_.state)) return LogStep("run_stopped", start_time_);
+  spdlog::log(status_.state == RunState::kBroken ? spdlog::level::err : spdlog::level::warn,
+              R"(event=run_failed {} seconds={:.4f} cause="{}")", description_, GetSecondsSince(start_time_),
+              status_.error);
+}
+
 void Run::MarkEvaluating() {
   {
     const std::lock_guard lock(mutex_);
     if (status_.state != RunState::kStarted) return;
     status_.state = RunState::kEvaluating;
   }
-  spdlog::debug("event=run_has_inputs {} seconds={:.3f}", description_, GetSecondsSince(start_time_));
+  LogStep("run_has_inputs", start_time_);
   group_.on_change_();
+}
+
+void Run::LogStep(std::string_view event, RuntimeClock::time_point start_time) const {
+  spdlog::debug("event={} {} seconds={:.4f}", event, description_, GetSecondsSince(start_time));
 }
 
 RunStatus Run::GetStatus() const {

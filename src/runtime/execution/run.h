@@ -1,6 +1,7 @@
 // One run on one worker: its state, and the concurrent operations that it consists of.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <exception>
 #include <functional>
@@ -30,6 +31,8 @@ class RunGroup {
 
   // Returns once no run has a pending operation.
   void WaitUntilIdle();
+  // Whether a run has failed for lack of disk space since `time`.
+  bool WasDiskFullSince(RuntimeClock::time_point time) const { return disk_full_time_.load() >= time; }
 
  private:
   friend class Run;
@@ -37,6 +40,7 @@ class RunGroup {
   const std::function<void()> on_change_;
   std::mutex mutex_;
   std::condition_variable idle_condition_;
+  std::atomic<RuntimeClock::time_point> disk_full_time_ = RuntimeClock::time_point::min();
   size_t operation_count_ = 0;
 };
 
@@ -54,6 +58,8 @@ class Run : public std::enable_shared_from_this<Run> {
   Completion BeginOperation();
   void StartRoutine(Routine routine) { std::move(routine).Start(BeginOperation()); }
   void MarkEvaluating();
+  // Logs, at the debug level, that a step which began at `start_time` has ended.
+  void LogStep(std::string_view event, RuntimeClock::time_point start_time) const;
   void RequestStop() { stop_source_.request_stop(); }
 
   RunStatus GetStatus() const;
@@ -64,6 +70,7 @@ class Run : public std::enable_shared_from_this<Run> {
 
  private:
   void FinishOperation(const std::exception_ptr& error);
+  void LogError() const;
 
   RunGroup& group_;
   const std::string description_;

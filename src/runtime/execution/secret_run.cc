@@ -47,6 +47,7 @@ void SecretRun::SendMessage(const MessageType& type, const std::string& recipien
 }
 
 std::vector<Payload> SecretRun::ReadSections(const std::vector<SectionAddress>& sections) const {
+  const auto start_time = RuntimeClock::now();
   std::map<std::string, std::vector<size_t>> indexes_by_address;
   for (size_t index = 0; index < sections.size(); ++index) {
     indexes_by_address[assignment.checkpoints.at(sections[index].task).address].push_back(index);
@@ -62,13 +63,16 @@ std::vector<Payload> SecretRun::ReadSections(const std::vector<SectionAddress>& 
     for (size_t position = 0; position < indexes.size(); ++position)
       contents[indexes[position]] = received[position];
   }
+  if (!sections.empty()) run->LogStep("checkpoints_read", start_time);
   return contents;
 }
 
 void SecretRun::WriteCheckpoint(const CheckpointRecord& record,
                                 const std::function<void(CheckpointWriter&)>& write_sections) const {
+  const auto start_time = RuntimeClock::now();
   batch->checkpoints.WriteCheckpoint(assignment.task, record, node.has_output, write_sections,
                                      run->GetStopToken());
+  run->LogStep("checkpoint_written", start_time);
   run->CheckNotStopped();
 }
 

@@ -3,11 +3,30 @@
 #include <algorithm>
 #include <ranges>
 
+#include "net/identity.h"
+
 namespace tercet {
 namespace {
 
 // Added to each run's estimate, for its messages and bookkeeping.
 constexpr uint64_t kRunOverheadBytes = uint64_t{1} << 20;
+
+// Three times what six links of 1 Gbit/s carry in a round of 30 ms, since a task's rounds are uneven.
+constexpr uint64_t kMaxBytesPerRound = uint64_t{64} << 20;
+
+// Further runs would then add no throughput. They would only slow the others down, so that a crash loses more
+// unfinished work.
+bool AreLinksAndCoresFull(const LiveWorkers& workers) {
+  uint64_t bytes_per_round = 0;
+  size_t run_count = 0;
+  size_t thread_count = 0;
+  for (const LiveWorker& worker : std::views::values(workers)) {
+    bytes_per_round += worker.secret_load.bytes_per_round;
+    run_count += worker.secret_load.run_count;
+    thread_count += worker.report->thread_count;
+  }
+  return bytes_per_round >= kMaxBytesPerRound && run_count >= thread_count;
+}
 
 }  // namespace
 
@@ -52,6 +71,8 @@ void BatchDispatcher::ObserveLoading(const LiveWorkers& workers) {
     is_loading |= IsActive(state);
     report_.is_ready |= state == RunState::kDone;
     report_.is_broken |= IsFatal(state);
+    if (worker.report->is_disk_full)
+      report_.waiting_for.insert("free disk space on " + DescribePeer({organization_, Role::kWorker, name}));
   }
   report_.is_ready &= !is_loading;
 }
@@ -126,8 +147,7 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
   report_.runs[task] = run.participation;
   if (worker == nullptr || state > RunState::kDone) return;
   worker->assignment.jobs[key_.id].secret_runs[run.participation.run] = run.assignment;
-  if (IsActive(state) && party_ != kNoParty)
-    worker->secret_memory_bytes += EstimateMemory(task, run.assignment.run);
+  if (IsActive(state) && party_ != kNoParty) worker->AddSecretRun(EstimateLoad(task, run.assignment.run));
 }
 
 std::map<uint64_t, TaskIndex> BatchDispatcher::ListProposals() const {
@@ -141,24 +161,26 @@ std::map<uint64_t, TaskIndex> BatchDispatcher::ListProposals() const {
 
 bool BatchDispatcher::OfferWorker(TaskIndex task, LiveWorkers& workers) {
   const RunDirective& run = FindDirective(task)->run;
-  const uint64_t memory_bytes = EstimateMemory(task, run);
+  const SecretLoad load = EstimateLoad(task, run);
+  // A task that is alone in its stage is on a chain of rounds, so it does not wait for the links.
+  if (graph_->GetStage(task).task_count > 1 && AreLinksAndCoresFull(workers)) return true;
   const Participation* previous = FindValue(previous_runs_, task);
   const bool was_offered = previous != nullptr && previous->run == run.id;
   const std::string preferred_worker = FindPreferredWorker(task);
   // The leader may be starting the previous offer, so it stands if it can. Otherwise the least loaded worker
   // wins, and the one with the task's inputs wins a tie.
-  const auto get_rank = [&](const LiveWorker& worker) {
-    return std::tuple(!was_offered || previous->worker != worker.GetId(),
-                      worker.secret_memory_bytes / worker.report->thread_count,
-                      worker.GetId().name != preferred_worker);
+  const auto get_rank = [&](const LiveWorker* worker) {
+    return std::tuple(!was_offered || previous->worker != worker->GetId(),
+                      worker->secret_load.memory_bytes / worker->report->thread_count,
+                      worker->GetId().name != preferred_worker);
   };
-  LiveWorker* best_worker = nullptr;
-  for (LiveWorker& worker : std::views::values(workers)) {
-    if (worker.FindLoadedJob(key_) == nullptr || !worker.CanAdmitSecretRun(memory_bytes)) continue;
-    if (best_worker == nullptr || get_rank(worker) < get_rank(*best_worker)) best_worker = &worker;
-  }
-  if (best_worker == nullptr) return false;
-  best_worker->secret_memory_bytes += memory_bytes;
+  std::vector<LiveWorker*> candidates = ListLoadedWorkers(workers);
+  PreferWorkersWithDiskSpace(candidates);
+  std::erase_if(candidates,
+                [&](const LiveWorker* worker) { return !worker->CanAdmitSecretRun(load.memory_bytes); });
+  if (candidates.empty()) return false;
+  LiveWorker* best_worker = std::ranges::min(candidates, {}, get_rank);
+  best_worker->AddSecretRun(load);
   report_.runs[task] = {run.id, RunState::kOffered, best_worker->GetId()};
   return true;
 }
@@ -168,10 +190,7 @@ void BatchDispatcher::ReportQueuedTask() {
 }
 
 BatchReport BatchDispatcher::AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now) {
-  std::vector<const LiveWorker*> loaded_workers;
-  for (const LiveWorker& worker : std::views::values(workers)) {
-    if (worker.FindLoadedJob(key_) != nullptr) loaded_workers.push_back(&worker);
-  }
+  const std::vector<LiveWorker*> loaded_workers = ListLoadedWorkers(workers);
   std::set<TaskIndex> required_tasks;
   for (TaskIndex task = 0; task < graph_->GetTaskCount(); ++task) {
     if (!is_outstanding_[task] || !graph_->GetStage(task).supplies.contains(organization_)) continue;
@@ -187,7 +206,7 @@ BatchReport BatchDispatcher::AssignRuns(LiveWorkers& workers, RuntimeClock::time
   return report_;
 }
 
-void BatchDispatcher::ReportSupply(TaskIndex task, const std::vector<const LiveWorker*>& loaded_workers) {
+void BatchDispatcher::ReportSupply(TaskIndex task, const std::vector<LiveWorker*>& loaded_workers) {
   Participation supply{.worker = loaded_workers[task % loaded_workers.size()]->GetId()};
   bool is_complete = true;
   for (const auto& [layout, output] : ListPartitionOutputs(task)) {
@@ -249,9 +268,18 @@ std::string BatchDispatcher::FindPreferredWorker(TaskIndex task) const {
   return {};
 }
 
-uint64_t BatchDispatcher::EstimateMemory(TaskIndex task, const RunDirective& run) const {
+std::vector<LiveWorker*> BatchDispatcher::ListLoadedWorkers(LiveWorkers& workers) const {
+  std::vector<LiveWorker*> loaded_workers;
+  for (LiveWorker& worker : std::views::values(workers)) {
+    if (worker.FindLoadedJob(key_) != nullptr) loaded_workers.push_back(&worker);
+  }
+  return loaded_workers;
+}
+
+SecretLoad BatchDispatcher::EstimateLoad(TaskIndex task, const RunDirective& run) const {
   const StageNode& stage = graph_->GetStage(task);
-  return kRunOverheadBytes + (run.IsRepair() ? 2 * stage.checkpoint_bytes : stage.memory_bytes);
+  if (run.IsRepair()) return {1, kRunOverheadBytes + 2 * stage.checkpoint_bytes, stage.checkpoint_bytes};
+  return {1, kRunOverheadBytes + stage.memory_bytes, stage.bytes_per_round};
 }
 
 }  // namespace tercet

@@ -29,7 +29,8 @@ class BatchDispatcher {
   void ObserveWorkers(const BatchSchedule* schedule, LiveWorkers& workers, RuntimeClock::time_point now);
   // The tasks for which this computing party is to offer a worker, by ticket.
   std::map<uint64_t, TaskIndex> ListProposals() const;
-  // False if no worker has the memory. Offers last for one pass, so an earlier ticket can displace them.
+  // False if no worker has the memory; no later ticket may then get an offer. Makes no offer either while
+  // enough runs are in flight. Offers last for one pass, so an earlier ticket can displace them.
   bool OfferWorker(TaskIndex task, LiveWorkers& workers);
   // Notes that a proposal waits for memory.
   void ReportQueuedTask();
@@ -54,7 +55,7 @@ class BatchDispatcher {
   void ObserveCheckpoints(LiveWorker& worker);
   void ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& workers);
   StartedRun CreateRun(TaskIndex task, const RunDirective& directive) const;
-  void ReportSupply(TaskIndex task, const std::vector<const LiveWorker*>& loaded_workers);
+  void ReportSupply(TaskIndex task, const std::vector<LiveWorker*>& loaded_workers);
 
   const TaskDirective* FindDirective(TaskIndex task) const;
   // Null unless this organization holds the shares of the task's completed attempt.
@@ -64,7 +65,8 @@ class BatchDispatcher {
   // By layout: the local outputs that this organization reads to supply `task`.
   std::map<size_t, LocalOutput> ListPartitionOutputs(TaskIndex task) const;
   std::string FindPreferredWorker(TaskIndex task) const;
-  uint64_t EstimateMemory(TaskIndex task, const RunDirective& run) const;
+  std::vector<LiveWorker*> ListLoadedWorkers(LiveWorkers& workers) const;
+  SecretLoad EstimateLoad(TaskIndex task, const RunDirective& run) const;
 
   const JobKey key_;
   const std::shared_ptr<const TaskGraph> graph_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "runtime/support/random_id.h"
@@ -30,7 +31,11 @@ BatchLeader::Summary BatchLeader::Task::GetSummary() const {
 }
 
 BatchLeader::BatchLeader(std::shared_ptr<const TaskGraph> graph)
-    : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()) {}
+    : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()), ticket_order_(tasks_.size()) {
+  std::iota(ticket_order_.begin(), ticket_order_.end(), 0);
+  std::ranges::stable_sort(ticket_order_, std::greater(),
+                           [&](TaskIndex index) { return graph_->GetStage(index).later_round_count; });
+}
 
 BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
                                           const std::set<size_t>& finished_queries,
@@ -44,7 +49,7 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
       has_adopted_checkpoints_ = true;
       MarkNeededTasks(finished_queries);
     } while (ForgetLostAttempts());
-    for (TaskIndex index = 0; index < tasks_.size(); ++index) AdvanceRun(index, now, next_ticket);
+    for (const TaskIndex index : ticket_order_) AdvanceRun(index, now, next_ticket);
     for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of " + supplier);
   }
   BatchSchedule schedule{

@@ -73,6 +73,9 @@ class BatchLeader {
 
   const std::shared_ptr<const TaskGraph> graph_;
   std::vector<Task> tasks_;
+  // Of tasks that become ready together, those with the most rounds after them go first, so that those
+  // rounds overlap with other stages' traffic.
+  std::vector<TaskIndex> ticket_order_;
   bool has_adopted_checkpoints_ = false;
   std::string failure_;
   // Valid during one pass.

@@ -59,16 +59,15 @@ std::optional<BatchProgress> BatchSet::GetProgress(const std::string& batch_id,
 void BatchSet::ObserveWorkers(const Schedule& schedule, size_t worker_count, LiveWorkers& workers,
                               RuntimeClock::time_point now) {
   for (auto& [batch_id, batch] : batches_) {
-    const bool has_part = batch.graph->GetOrganizations().contains(organization_);
-    if (has_part && worker_count > 0 && !batch.dispatcher && !batch.is_broken)
-      CreateDispatcher(batch, worker_count);
-    if (!batch.dispatcher) continue;
     // No data moves unless the leader compiled the same plan.
     const BatchSchedule* batch_schedule = FindValue(schedule, batch_id);
     if (batch_schedule != nullptr && batch_schedule->plan_hash != batch.graph->GetPlan().hash) {
       batch_schedule = nullptr;
     }
-    batch.dispatcher->ObserveWorkers(batch_schedule, workers, now);
+    const bool can_load = batch_schedule != nullptr && !batch_schedule->is_queued && worker_count > 0 &&
+                          batch.graph->GetOrganizations().contains(organization_);
+    if (can_load && !batch.dispatcher && !batch.is_broken) CreateDispatcher(batch, worker_count);
+    if (batch.dispatcher) batch.dispatcher->ObserveWorkers(batch_schedule, workers, now);
   }
 }
 

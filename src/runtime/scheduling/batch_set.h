@@ -38,7 +38,8 @@ class BatchSet {
     BatchSpec spec;
     std::shared_ptr<const TaskGraph> graph;
     std::optional<ResultDelivery> delivery;  // at a computing party
-    // The local stage depends on the number of workers, so this exists once one has joined.
+    // Exists once the batch has left the queue and a worker has joined: the local stage depends on their
+    // number.
     std::optional<BatchDispatcher> dispatcher;
     bool is_broken = false;
   };

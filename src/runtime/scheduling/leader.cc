@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "runtime/protocol.h"
@@ -36,26 +37,34 @@ Message Leader::ApplyReport(const Request& request, const std::function<void()>&
 }
 
 void Leader::AddBatch(const std::string& batch_id, std::shared_ptr<const TaskGraph> graph) {
-  if (batches_.contains(batch_id)) return;
+  if (std::ranges::count(batches_, batch_id, &Batch::id) > 0) return;
   LogStages(batch_id, *graph);
-  batches_.emplace(batch_id, Batch{.leader = BatchLeader(std::move(graph))});
+  batches_.push_back({batch_id, graph->GetPlan().hash, BatchLeader(std::move(graph))});
 }
 
 void Leader::FinishQuery(const std::string& batch_id, size_t query) {
-  if (Batch* batch = FindValue(batches_, batch_id)) batch->finished_queries.insert(query);
+  const auto batch = std::ranges::find(batches_, batch_id, &Batch::id);
+  if (batch != batches_.end()) batch->finished_queries.insert(query);
 }
 
-void Leader::RemoveBatch(const std::string& batch_id) { batches_.erase(batch_id); }
+void Leader::RemoveBatch(const std::string& batch_id) {
+  batches_.remove_if([&](const Batch& batch) { return batch.id == batch_id; });
+}
 
 void Leader::PublishSchedule(RuntimeClock::time_point now, RuntimeClock::time_point cutoff) {
   const auto schedule = std::make_shared<Schedule>();
-  for (auto& [batch_id, batch] : batches_) {
+  for (Batch& batch : batches_) {
+    if (schedule->size() >= kMaxActiveBatchCount) {
+      (*schedule)[batch.id] = {
+          .plan_hash = batch.plan_hash, .is_queued = true, .waiting_for = {"earlier batches"}};
+      continue;
+    }
     BatchReports reports;
     for (const auto& [name, follower] : followers_) {
       if (follower.report.IsUpdatedSince(cutoff))
-        reports[name] = FindValue(follower.report.GetState(), batch_id);
+        reports[name] = FindValue(follower.report.GetState(), batch.id);
     }
-    (*schedule)[batch_id] = batch.leader.UpdateSchedule(reports, batch.finished_queries, now, next_ticket_);
+    (*schedule)[batch.id] = batch.leader.UpdateSchedule(reports, batch.finished_queries, now, next_ticket_);
   }
   for (const Follower& follower : std::views::values(followers_)) follower.publisher->PublishState(schedule);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -13,6 +14,9 @@
 #include "runtime/support/state_replication.h"
 
 namespace tercet {
+
+// Each loaded batch occupies memory on every worker, outside its budget. Later batches wait in a queue.
+inline constexpr size_t kMaxActiveBatchCount = 8;
 
 // Not thread-safe.
 class Leader {
@@ -34,12 +38,14 @@ class Leader {
   };
 
   struct Batch {
+    std::string id;
+    std::string plan_hash;
     BatchLeader leader;
     std::set<size_t> finished_queries;
   };
 
   std::map<std::string, Follower> followers_;  // by organization, this one included
-  std::map<std::string, Batch> batches_;
+  std::list<Batch> batches_;                   // in the order of AddBatch
   uint64_t next_ticket_ = 0;
 };
 

@@ -1,8 +1,10 @@
 // A live worker during one scheduling pass: what it reported, and what the pass has assigned to it so far.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "local/job.h"
 #include "runtime/records.h"
@@ -14,12 +16,18 @@ struct JobKey {
   std::string fingerprint;
 };
 
+struct SecretLoad {
+  size_t run_count = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t bytes_per_round = 0;
+};
+
 struct LiveWorker {
   const WorkerReport* report = nullptr;
   WorkerAssignment assignment;
   // The load, over all jobs.
   size_t local_run_count = 0;
-  uint64_t secret_memory_bytes = 0;
+  SecretLoad secret_load;
 
   const WorkerId& GetId() const { return report->id; }
 
@@ -33,21 +41,33 @@ struct LiveWorker {
     return job_report != nullptr && job_report->loading.state == RunState::kDone ? job_report : nullptr;
   }
 
+  void AddSecretRun(const SecretLoad& load) {
+    secret_load.run_count += load.run_count;
+    secret_load.memory_bytes += load.memory_bytes;
+    secret_load.bytes_per_round += load.bytes_per_round;
+  }
+
   // One run of each kind is admitted whatever the budget, so that neither stage can stop the other.
   bool CanAdmitLocalRun() const {
     return local_run_count == 0 ||
            (local_run_count < report->thread_count && HasMemory(kLocalTaskMemoryBytes));
   }
   bool CanAdmitSecretRun(uint64_t memory_bytes) const {
-    return secret_memory_bytes == 0 || HasMemory(memory_bytes);
+    return secret_load.run_count == 0 || HasMemory(memory_bytes);
   }
   bool HasMemory(uint64_t memory_bytes) const {
-    return local_run_count * kLocalTaskMemoryBytes + secret_memory_bytes + memory_bytes <=
+    return local_run_count * kLocalTaskMemoryBytes + secret_load.memory_bytes + memory_bytes <=
            report->memory_budget_bytes;
   }
 };
 
 using LiveWorkers = std::map<std::string, LiveWorker>;  // by name
+
+// Removes the workers with a full disk, unless all have one.
+inline void PreferWorkersWithDiskSpace(std::vector<LiveWorker*>& candidates) {
+  const auto is_disk_full = [](const LiveWorker* worker) { return worker->report->is_disk_full; };
+  if (!std::ranges::all_of(candidates, is_disk_full)) std::erase_if(candidates, is_disk_full);
+}
 
 // Null if that incarnation of the worker is not live.
 inline LiveWorker* FindLiveWorker(LiveWorkers& workers, const WorkerId& id) {

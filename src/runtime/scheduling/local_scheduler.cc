@@ -163,6 +163,7 @@ LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers) 
     return nullptr;
   }
   std::vector<LiveWorker*>& candidates = workers_by_segment_count.rbegin()->second;
+  PreferWorkersWithDiskSpace(candidates);
   std::erase_if(candidates, [&](const LiveWorker* worker) {
     return !worker->CanAdmitLocalRun() || worker->FindLoadedJob(key_) == nullptr ||
            (!task.runs.empty() && task.runs[0].worker == worker->GetId());

@@ -5,6 +5,12 @@
 #include "runtime/protocol.h"
 
 namespace tercet {
+namespace {
+
+// One failed update may be a broken connection to a live worker. The next one opens a new connection.
+constexpr size_t kUnreachableFailureCount = 2;
+
+}  // namespace
 
 Message WorkerRegistry::ApplyReport(const Request& request, const std::function<void()>& on_change) {
   return workers_[request.peer.name].report.ApplyUpdate(request.header, on_change);
@@ -28,7 +34,11 @@ std::vector<WorkerStatus> WorkerRegistry::ListWorkers(RuntimeClock::time_point c
 LiveWorkers WorkerRegistry::GetLiveWorkers(RuntimeClock::time_point cutoff) {
   LiveWorkers live_workers;
   for (auto& [name, worker] : workers_) {
-    const bool was_live = std::exchange(worker.is_live, worker.report.IsUpdatedSince(cutoff));
+    const bool has_heartbeat = worker.report.IsUpdatedSince(cutoff);
+    if (has_heartbeat) UpdatePublisher(worker);
+    const bool was_live = std::exchange(
+        worker.is_live, has_heartbeat && worker.publisher->GetFailureCount() < kUnreachableFailureCount);
+    if (has_heartbeat && !worker.is_live) worker.publisher->RepeatState();
     if (was_live && !worker.is_live) spdlog::warn("event=worker_silent worker={}", name);
     if (!worker.is_live) continue;
     if (!was_live) spdlog::info("event=worker_live worker={}", name);
@@ -48,14 +58,17 @@ std::vector<std::string> WorkerRegistry::ListSilentWorkers() const {
 
 void WorkerRegistry::PublishAssignments(LiveWorkers workers) {
   for (auto& [name, worker] : workers) {
-    const Endpoint endpoint{transport_.GetIdentity().GetPeer().organization, worker.GetId().address};
-    auto& publisher = workers_.at(name).publisher;
-    if (publisher == nullptr || publisher->GetEndpoint() != endpoint) {
-      publisher = std::make_shared<StatePublisher<WorkerAssignment>>(transport_, endpoint,
-                                                                     kUpdateWorkerAssignment, timeouts_);
-    }
-    publisher->PublishState(std::make_shared<const WorkerAssignment>(std::move(worker.assignment)));
+    workers_.at(name).publisher->PublishState(
+        std::make_shared<const WorkerAssignment>(std::move(worker.assignment)));
   }
+}
+
+void WorkerRegistry::UpdatePublisher(Worker& worker) {
+  const Endpoint endpoint{transport_.GetIdentity().GetPeer().organization,
+                          worker.report.GetState().id.address};
+  if (worker.publisher != nullptr && worker.publisher->GetEndpoint() == endpoint) return;
+  worker.publisher = std::make_shared<StatePublisher<WorkerAssignment>>(transport_, endpoint,
+                                                                        kUpdateWorkerAssignment, timeouts_);
 }
 
 }  // namespace tercet

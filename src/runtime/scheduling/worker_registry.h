@@ -24,7 +24,8 @@ class WorkerRegistry {
   std::vector<WorkerStatus> ListWorkers(RuntimeClock::time_point cutoff) const;
   size_t GetWorkerCount() const { return workers_.size(); }
 
-  // With empty assignments. The result refers to the reports until the next ApplyReport.
+  // With empty assignments. The result refers to the reports until the next ApplyReport. It omits the
+  // workers that refuse connections, so a crashed worker's tasks move before its heartbeats time out.
   LiveWorkers GetLiveWorkers(RuntimeClock::time_point cutoff);
   // The names of the other workers, as of the last GetLiveWorkers.
   std::vector<std::string> ListSilentWorkers() const;
@@ -36,6 +37,8 @@ class WorkerRegistry {
     std::shared_ptr<StatePublisher<WorkerAssignment>> publisher;
     bool is_live = false;
   };
+
+  void UpdatePublisher(Worker& worker);
 
   Transport& transport_;
   const RuntimeTimeouts timeouts_;

@@ -32,11 +32,23 @@ class StatePublisher : public std::enable_shared_from_this<StatePublisher<State>
     SendUpdate(lock);
   }
 
+  // Sends a heartbeat, or retries an update, with the last state.
+  void RepeatState() {
+    std::unique_lock lock(mutex_);
+    SendUpdate(lock);
+  }
+
+  // The number of updates that have failed since the last successful one.
+  size_t GetFailureCount() {
+    const std::lock_guard lock(mutex_);
+    return failure_count_;
+  }
+
  private:
   void SendUpdate(std::unique_lock<std::mutex>& lock) {
     const auto now = RuntimeClock::now();
     const bool is_heartbeat_due = now - send_time_ >= timeouts_.heartbeat_interval / 2;
-    if (is_sending_ || (has_failed_ && !is_heartbeat_due)) return;
+    if (is_sending_ || (failure_count_ > 0 && !is_heartbeat_due)) return;
     nlohmann::json delta = ComputeDelta(*acknowledged_state_, *latest_state_);
     if (delta.is_null() && !is_heartbeat_due) return;
 
@@ -58,7 +70,7 @@ class StatePublisher : public std::enable_shared_from_this<StatePublisher<State>
                       uint64_t version) {
     std::unique_lock lock(mutex_);
     is_sending_ = false;
-    has_failed_ = has_failed;
+    failure_count_ = has_failed ? failure_count_ + 1 : 0;
     if (has_failed) return;
     acknowledged_state_ = is_applied ? std::move(state) : std::make_shared<const State>();
     acknowledged_version_ = is_applied ? version : 0;
@@ -71,11 +83,11 @@ class StatePublisher : public std::enable_shared_from_this<StatePublisher<State>
   const RuntimeTimeouts timeouts_;
 
   std::mutex mutex_;
-  std::shared_ptr<const State> latest_state_;
+  std::shared_ptr<const State> latest_state_ = std::make_shared<const State>();
   std::shared_ptr<const State> acknowledged_state_ = std::make_shared<const State>();
   uint64_t acknowledged_version_ = 0;  // zero stands for the default-constructed state
   bool is_sending_ = false;
-  bool has_failed_ = false;
+  size_t failure_count_ = 0;
   RuntimeClock::time_point send_time_;
 };
 

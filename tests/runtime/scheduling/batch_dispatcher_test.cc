@@ -11,7 +11,10 @@ const JobKey kJob{"batch", "fingerprint"};
 
 std::shared_ptr<const TaskGraph> MakeGraph() {
   BatchPlan plan;
-  plan.program.stages.push_back({.partition_count = kTaskCount, .peak_memory_bytes = kTaskMemoryBytes});
+  plan.program.stages.push_back({.partition_count = kTaskCount,
+                                 .peak_memory_bytes = kTaskMemoryBytes,
+                                 .task_bytes = uint64_t{250} << 20,
+                                 .round_count = 10});
   return std::make_shared<const TaskGraph>(std::make_shared<const BatchPlan>(std::move(plan)),
                                            std::array<std::string, kPartyCount>{"a", "b", "c"});
 }
@@ -58,6 +61,13 @@ TEST_F(BatchDispatcherTest, OffersFreeMemoryToTheEarliestTickets) {
   EXPECT_THAT(report.runs, testing::ElementsAre(testing::Key(0), testing::Key(3)));
   EXPECT_EQ(report.runs.at(3).worker.name, "second");
   EXPECT_THAT(workers_["first"].assignment.jobs[kJob.id].secret_runs, testing::ElementsAre(testing::Key(1)));
+}
+
+TEST_F(BatchDispatcherTest, OffersNoMoreRunsThanFillTheLinksOrTheThreads) {
+  for (auto& [name, report] : reports_) report.memory_budget_bytes = 10 * kTaskMemoryBytes;
+  EXPECT_EQ(RunPass().runs.size(), 3);
+  reports_["first"].thread_count = kTaskCount;
+  EXPECT_EQ(RunPass().runs.size(), kTaskCount);
 }
 
 TEST_F(BatchDispatcherTest, RunDoesNotMoveToARestartedWorker) {

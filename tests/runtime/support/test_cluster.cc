@@ -1,5 +1,6 @@
 #include "tests/runtime/support/test_cluster.h"
 
+#include <algorithm>
 #include <ranges>
 #include <thread>
 
@@ -116,6 +117,10 @@ void TestCluster::StartWorker(const NodeId& id) {
   }
   RuntimeWorkerOptions options = options_.worker_options;
   options.timeouts = kTimeouts;
+  if (const auto entry = options_.checkpoint_file_systems.find(id.organization + "/" + config.name);
+      entry != options_.checkpoint_file_systems.end()) {
+    options.checkpoint_file_system = entry->second;
+  }
   node.worker =
       std::make_unique<RuntimeWorker>(*node.transport, config, federation_, *node.segments, options);
   node.transport->StartServing();
@@ -166,6 +171,13 @@ void TestCluster::ReleaseBatch(const std::string& batch_id) {
     batches.erase(batch_id);
     GetCoordinator(organization).ReleaseBatch(batch_id);
   }
+}
+
+bool TestCluster::IsWaitingFor(const std::string& organization, const std::string& batch_id,
+                               const std::string& text) {
+  return std::ranges::any_of(
+      GetCoordinator(organization).GetProgress(batch_id).value().waiting_for,
+      [&](const std::string& phrase) { return phrase.find(text) != std::string::npos; });
 }
 
 std::optional<TestCluster::Result> TestCluster::FindResult(const std::string& batch_id, size_t query) {

@@ -22,6 +22,8 @@ struct TestClusterOptions {
   std::map<std::string, size_t> worker_counts;  // default: 2
   uint64_t memory_budget_bytes = uint64_t{1} << 30;
   RuntimeWorkerOptions worker_options;
+  std::map<std::string, FileSystem*>
+      checkpoint_file_systems;  // by "organization/worker0"; default: the real one
   // Sees each message that leaves an organization. Called on several threads.
   std::function<void(const std::string& sender, const EgressKey& key, const Message& message)> tap;
 };
@@ -65,6 +67,8 @@ class TestCluster {
   void StartBatch(const BatchSpec& spec);
   void ReleaseBatch(const std::string& batch_id);
 
+  // Whether a phrase of the batch's status at `organization` contains `text`.
+  bool IsWaitingFor(const std::string& organization, const std::string& batch_id, const std::string& text);
   // The result that the three computing parties' current coordinators agree on, if there is one.
   std::optional<Result> FindResult(const std::string& batch_id, size_t query);
   // Throws InternalError after a timeout.
