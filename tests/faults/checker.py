@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from history import EXIT_REFUSED, EXIT_UNAVAILABLE, Event, read_history
-from workload import COMPUTING_PARTIES, ORGANIZATIONS, RECIPIENTS, Workload, get_marker
+from workload import COMPUTING_PARTIES, ORGANIZATIONS, Workload, get_marker
 
 Batch = dict[str, Any]
 QueryKey = tuple[str, str]  # the batch's ID and the query's name
@@ -176,11 +176,15 @@ class Checker:
                     yield Violation("double_release", f"{organization} lists a batch twice: {listed_ids}")
 
     def check_input_versions(self) -> Iterator[Violation]:
-        """A batch reads every snapshot that was confirmed before its first submission, or a newer one."""
+        """A batch reads the versions that it names, or else none older than the last confirmed one."""
         for batch_id, batch in self.batches.items():
             submissions = [
                 event for event in self.select_events("submit") if event.request["batch_id"] == batch_id
             ]
+            if requested_versions := submissions[0].request["versions"]:
+                if not set(requested_versions) <= set(get_versions(batch).values()):
+                    yield Violation("stale_input", f"{batch_id} ignores its versions {requested_versions}")
+                continue
             start_time = min(event.start_time for event in submissions)
             for version, event in self.confirmed_snapshots.items():
                 if (
@@ -249,9 +253,9 @@ class Checker:
                         yield Violation("stall", f"{key} at {organization} waits for {batch['waiting_for']}")
                     elif query["state"] == "released" and key not in fetched_keys:
                         yield Violation("stall", f"{key} is released, but cannot be fetched after the heal")
-        for recipient in RECIPIENTS:
-            if f"{recipient}-final" not in self.batches:
-                yield Violation("stall", f"{recipient} cannot submit after the heal")
+        for event in self.select_events("submit"):
+            if event.start_time >= heal_time and event.request["batch_id"] not in self.batches:
+                yield Violation("stall", f"cannot submit {event.request} after the heal: {event.error}")
         for event in self.select_events("timeout"):
             yield Violation("stall", event.error)
 

@@ -14,6 +14,7 @@ CLIENT_RETRY_SECONDS = 3
 COMMAND_TIMEOUT_SECONDS = 30
 DEV_TIMEOUT_SECONDS = 120
 RECOVERY_TIMEOUT_SECONDS = 120
+POLL_INTERVAL_SECONDS = 0.3
 
 
 def wait_until(condition: Callable[[], bool], deadline: float) -> bool:
@@ -21,7 +22,7 @@ def wait_until(condition: Callable[[], bool], deadline: float) -> bool:
     while not condition():
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.3)
+        time.sleep(POLL_INTERVAL_SECONDS)
     return True
 
 
@@ -82,12 +83,19 @@ class Cluster:
         arguments = [TABLE_BY_OWNER[owner], str(path)]
         return self.run_client("snapshot add", owner, arguments, {"generation": generation}, **options)
 
-    def submit_batch(self, recipient: str, batch_id: str, queries: Sequence[str], **options: float) -> Event:
-        arguments = [f"--batch-id={batch_id}", f"--recipient={recipient}", "--format=json"]
-        arguments += [f"{name}.sql" for name in queries]
-        return self.run_client(
-            "submit", recipient, arguments, {"batch_id": batch_id, "queries": queries}, **options
-        )
+    def submit_batch(
+        self,
+        recipient: str,
+        batch_id: str,
+        queries: Sequence[str],
+        versions: Sequence[int] = (),
+        **options: float,
+    ) -> Event:
+        arguments = [f"{name}.sql" for name in queries]
+        arguments += [f"--batch-id={batch_id}", f"--recipient={recipient}", "--format=json"]
+        arguments += [f"--snapshot={version}" for version in versions]
+        request = {"batch_id": batch_id, "queries": queries, "versions": versions}
+        return self.run_client("submit", recipient, arguments, request, **options)
 
     def get_status(self, organization: str, batch_id: str) -> Event:
         return self.run_client("status", organization, [batch_id, "--format=json"], {"batch_id": batch_id})

@@ -34,9 +34,10 @@ Episode = list[Fault]
 
 def generate_episode(generator: random.Random) -> Episode:
     episode: Episode = []
+    main_target = generator.choice(ORGANIZATIONS)  # faults within one organization interact the most
     kind_groups = [DISK_LOSS_KINDS, NODE_KINDS, NODE_KINDS, ORGANIZATION_KINDS, PARTITION_KINDS]
     for kinds in generator.sample(kind_groups, generator.choice([1, 2, 2, 3])):
-        target = generator.choice(ORGANIZATIONS)
+        target = generator.choice([main_target, generator.choice(ORGANIZATIONS)])
         if kinds in (DISK_LOSS_KINDS, NODE_KINDS):
             target += "/" + generator.choice(NODE_NAMES)
         if kinds is PARTITION_KINDS or not any(is_overlapping(fault, target) for fault in episode):

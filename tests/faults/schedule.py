@@ -1,15 +1,17 @@
 """One fault schedule: start a federation, inject faults under load, heal, and read everything back."""
 
+import itertools
 import random
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
 from clients import Analyst, Owners
-from cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, wait_until
+from cluster import POLL_INTERVAL_SECONDS, RECOVERY_TIMEOUT_SECONDS, Cluster, wait_until
 from faults import Episode, FaultInjector
 from history import EXIT_REFUSED, Event
 from workload import ORGANIZATIONS, QUERIES, RECIPIENTS, Workload, get_marker
@@ -30,7 +32,7 @@ def run_schedule(executable: Path, directory: Path, seed: int, schedule: list[Ep
         prepare_inputs(cluster)
         run_load(cluster, schedule)
         cluster.history.append_event(Event("healed"))
-        read_final_state(cluster)
+        FinalReader(cluster).read_federation()
     finally:
         cluster.run_dev("down", check=False)
     scan_files(cluster)
@@ -70,42 +72,65 @@ def run_load(cluster: Cluster, schedule: list[Episode]) -> None:
         future.result()
 
 
-def read_final_state(cluster: Cluster) -> None:
-    """Only records; the checker decides whether the last response to each request is acceptable."""
-    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+class FinalReader:
+    """Reads everything back after the heal. The checker judges the last response to each request."""
 
-    def repeat_until_answered(call: partial[Event]) -> None:
-        wait_until(lambda: call().exit_code in (0, EXIT_REFUSED), deadline)
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
 
-    def wait_for_outcomes(organization: str) -> list[tuple[str, str]]:
-        """Return the released queries of which `organization` is the recipient."""
-        while True:
-            batches = cluster.list_batches(organization).parse_output() or []
-            queries = [(batch, query) for batch in batches for query in batch["queries"]]
-            is_current = {f"{name}-final" for name in RECIPIENTS} <= {batch["batch_id"] for batch in batches}
-            if time.monotonic() > deadline or (
-                is_current and all(query["state"] != "running" for _, query in queries)
-            ):
-                return [
-                    (batch["batch_id"], query["name"])
-                    for batch, query in queries
-                    if batch["recipient"] == organization and query["state"] == "released"
-                ]
-            time.sleep(0.3)
-
-    def read_organization(organization: str) -> None:
-        if organization in RECIPIENTS:
-            repeat_until_answered(
-                partial(cluster.submit_batch, organization, f"{organization}-final", list(QUERIES))
+    def read_federation(self) -> None:
+        with ThreadPoolExecutor() as executor:
+            self.submit_batches(list(executor.map(self.list_own_snapshots, ORGANIZATIONS)))
+            list(executor.map(self.fetch_all_answers, ORGANIZATIONS))
+        for organization in ORGANIZATIONS:
+            self.repeat_until_answered(
+                partial(self.cluster.run_client, "audit", organization, ["--format=json"])
             )
-        for batch_id, query in wait_for_outcomes(organization):
-            repeat_until_answered(partial(cluster.fetch_answer, organization, batch_id, query))
-        repeat_until_answered(partial(cluster.run_client, "snapshot list", organization, ["--format=json"]))
 
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(read_organization, ORGANIZATIONS))
-    for organization in ORGANIZATIONS:
-        repeat_until_answered(partial(cluster.run_client, "audit", organization, ["--format=json"]))
+    def repeat_until_answered(self, call: Callable[[], Event]) -> Event:
+        while (event := call()).exit_code not in (0, EXIT_REFUSED) and time.monotonic() < self.deadline:
+            time.sleep(POLL_INTERVAL_SECONDS)
+        return event
+
+    def list_own_snapshots(self, owner: str) -> list[int]:
+        event = self.repeat_until_answered(
+            partial(self.cluster.run_client, "snapshot list", owner, ["--format=json"])
+        )
+        return [snapshot["version"] for snapshot in event.parse_output() or [] if snapshot["owner"] == owner]
+
+    def submit_batches(self, versions_by_owner: list[list[int]]) -> None:
+        """Read every snapshot, since a newer one would hide the loss of an older. Then run all queries."""
+        for index, versions in enumerate(itertools.zip_longest(*versions_by_owner)):
+            pinned_versions = [version for version in versions if version is not None]
+            self.repeat_until_answered(
+                partial(
+                    self.cluster.submit_batch,
+                    "office",
+                    f"snapshots-{index}-final",
+                    ["segments"],
+                    pinned_versions,
+                )
+            )
+        for recipient in RECIPIENTS:
+            self.repeat_until_answered(
+                partial(self.cluster.submit_batch, recipient, f"{recipient}-final", list(QUERIES))
+            )
+
+    def fetch_all_answers(self, organization: str) -> None:
+        while True:
+            batches = self.cluster.list_batches(organization).parse_output() or []
+            queries = [(batch, query) for batch in batches for query in batch["queries"]]
+            is_current = any(batch["batch_id"] == f"{RECIPIENTS[-1]}-final" for batch in batches)
+            is_finished = is_current and all(query["state"] != "running" for _, query in queries)
+            if is_finished or time.monotonic() > self.deadline:
+                break
+            time.sleep(POLL_INTERVAL_SECONDS)
+        for batch, query in queries:
+            if batch["recipient"] == organization and query["state"] == "released":
+                self.repeat_until_answered(
+                    partial(self.cluster.fetch_answer, organization, batch["batch_id"], query["name"])
+                )
 
 
 def scan_files(cluster: Cluster) -> None:
