@@ -81,9 +81,6 @@ struct ToArithmetic {
 struct Rows {
   std::vector<RowSegment> segments;
 };
-struct Gather {
-  std::shared_ptr<const std::vector<uint32_t>> source_rows;
-};
 struct Sort {
   size_t limit = 0;
 };
@@ -104,7 +101,7 @@ using OperationParameters =
                  operation::ScaleRows, operation::Products, operation::RowSum, operation::PrefixSum,
                  operation::Addends, operation::ToArithmetic, operation::Rows, operation::Sort,
                  operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
-                 operation::Broadcast, operation::Gather>;
+                 operation::Broadcast>;
 
 struct Operation {
   OperationParameters parameters;
@@ -125,7 +122,7 @@ struct Operation {
   // Whether the operation applies to each component or addend of its operands separately.
   bool IsLinear() const {
     return Is<operation::Linear>() || Is<operation::ScaleRows>() || Is<operation::RowSum>() ||
-           Is<operation::PrefixSum>() || Is<operation::Rows>() || Is<operation::Gather>();
+           Is<operation::PrefixSum>() || Is<operation::Rows>();
   }
   // The pairs that apply the first factor of this permutation, or of its inverse.
   const PairRotation& GetFirstPairs(bool is_inverse) const {

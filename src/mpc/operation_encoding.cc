@@ -57,7 +57,6 @@ class OperationEncoder {
     EncodeAll(conversion.is_signed, conversion.adder);
   }
   void Encode(const operation::Rows& rows) { Encode(rows.segments); }
-  void Encode(const operation::Gather& gather) { Encode(*gather.source_rows); }
   void Encode(const operation::Sort& sort) { Encode(sort.limit); }
   void Encode(const operation::Permute& permute) { Encode(permute.is_inverse); }
 

@@ -305,17 +305,6 @@ ValueId ProgramBuilder::AddRows(const std::vector<RowSegment>& segments) {
   return state_->InternOperation(std::move(result));
 }
 
-ValueId ProgramBuilder::AddGather(ValueId value, std::vector<uint32_t> source_rows) {
-  state_->CheckVector(value);
-  Check(!source_rows.empty() && std::ranges::max(source_rows) < GetShape(value).row_count,
-        "source_rows is empty or out of range");
-  const size_t row_count = source_rows.size();
-  Operation gather = state_->DeriveOperation(
-      operation::Gather{std::make_shared<std::vector<uint32_t>>(std::move(source_rows))}, {value});
-  gather.shape.row_count = row_count;
-  return state_->InternOperation(std::move(gather));
-}
-
 ValueId ProgramBuilder::AddSort(ValueId key, std::optional<size_t> limit) {
   const size_t row_count = GetShape(key).row_count;
   const Operation sort{operation::Sort{std::min(limit.value_or(row_count), row_count)},

@@ -95,9 +95,6 @@ class ProgramBuilder {
   // least one segment has a source.
   ValueId AddRows(const std::vector<RowSegment>& segments);
 
-  // Row i of the result is row source_rows[i] of `value`. Local.
-  ValueId AddGather(ValueId value, std::vector<uint32_t> source_rows);
-
   // The permutation that sorts stably by the unsigned Boolean `key`, ascending. With a `limit`, only the
   // first `limit` output rows are in order. Opens only values that are independent of the data (I4).
   ValueId AddSort(ValueId key, std::optional<size_t> limit = std::nullopt);

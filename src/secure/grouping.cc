@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "mpc/planning/run_merge.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -31,12 +30,6 @@ Grouping Grouping::SortByKey(ProgramBuilder& builder, ValueId key, std::optional
   const ValueId is_group_end = FindRunEnds(builder, builder.AddPermute(sort, key));
   return {builder, sort, is_group_end, BuildCompaction(builder, is_group_end),
           max_group_size.value_or(SIZE_MAX)};
-}
-
-Grouping Grouping::MergeByKey(ProgramBuilder& builder, ValueId key, const std::vector<size_t>& run_lengths) {
-  const ValueId sort = AddRunMerge(builder, key, run_lengths);
-  const ValueId is_group_end = FindRunEnds(builder, builder.AddPermute(sort, key));
-  return {builder, sort, is_group_end, BuildCompaction(builder, is_group_end), run_lengths.size()};
 }
 
 Grouping Grouping::FindRuns(ProgramBuilder& builder, ValueId key) {

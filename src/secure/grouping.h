@@ -27,8 +27,6 @@ class Grouping {
            size_t max_group_size);
   // Groups equal values of the Boolean `key` by an oblivious sort. Groups are in ascending order of `key`.
   static Grouping SortByKey(ProgramBuilder& builder, ValueId key, std::optional<size_t> max_group_size = {});
-  // Likewise, for a `key` whose rows are ascending runs of `run_lengths` with distinct keys.
-  static Grouping MergeByKey(ProgramBuilder& builder, ValueId key, const std::vector<size_t>& run_lengths);
   // Groups runs of equal values of the Boolean `key`.
   static Grouping FindRuns(ProgramBuilder& builder, ValueId key);
 

@@ -113,21 +113,6 @@ std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context
                                                     std::optional<size_t> max_group_size, std::string name) {
   ProgramBuilder& builder = context.GetBuilder();
   const Block all_keys = ConcatenateBlocks(builder, keys);
-  if (max_group_size == keys.size()) {
-    // Each part is an owner's layout: ascending keys, NULL first, then padding, which the last column marks.
-    const RowOperations rows = context.GetRows(all_keys.shape);
-    std::vector<ValueId> sort_keys;
-    for (const auto& [column, value] : all_keys.columns) {
-      if (value.constant) continue;
-      const bool is_presence = column + 1 == all_keys.columns.size();
-      sort_keys.insert(is_presence ? sort_keys.end() : sort_keys.begin(),
-                       rows.GetSortKey(value, is_presence, true));
-    }
-    std::vector<size_t> run_lengths;
-    for (const Block& part : keys) run_lengths.push_back(part.shape.row_count);
-    const Grouping grouping = Grouping::MergeByKey(builder, rows.ConcatenateBits(sort_keys), run_lengths);
-    return std::make_shared<const KeyIndex>(builder, keys, grouping, std::move(name));
-  }
   std::vector<ColumnId> columns;
   for (const auto& [column, value] : all_keys.columns) columns.push_back(column);
   const Grouping grouping =

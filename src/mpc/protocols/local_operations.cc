@@ -73,9 +73,6 @@ Vector ComputeComponent(const Operation& operation, const ComponentOperands<Vect
                ? Vector::MakeFromValues(operation.shape.row_count, operation.bit_width, *constant->values)
                : Vector::MakeZeros(operation.shape.row_count, operation.bit_width);
   }
-  if (const auto* gather = std::get_if<operation::Gather>(&operation.parameters)) {
-    return TruncateVector(GatherRows(*operands.vectors[0], *gather->source_rows), operation.bit_width);
-  }
   if (operation.Is<operation::PrefixSum>()) {
     Vector result = TruncateVector(*operands.vectors[0], operation.bit_width);
     AccumulateRows(result);
