@@ -6,10 +6,10 @@ CONDA ?= $(shell command -v micromamba || command -v mamba || command -v conda)
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 / 2097152); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 CPP_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
-# A regular expression: `make lint TIDY_FILES=src/net/` runs clang-tidy on that directory only.
+# A regular expression: `make tidy TIDY_FILES=src/net/` runs clang-tidy on that directory only.
 TIDY_FILES ?= .
 
-.PHONY: build test demo package lint format sanitize environment clean
+.PHONY: build test demo package lint check-format check-python tidy format sanitize environment clean
 .NOTPARALLEL:
 
 build: build/release/build.ninja
@@ -33,11 +33,17 @@ sanitize: build/sanitize/build.ninja
 	$(BIN)/ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure
 	$(BIN)/python -m pytest -m smoke --executable=build/sanitize/bin/tercet
 
-lint: build/release/build.ninja
-	@$(BIN)/clang-format --dry-run --Werror $(CPP_FILES)
-	$(BIN)/ruff check
+lint: check-format check-python tidy
+
+check-format: environment
+	@$(BIN)/clang-format --dry-run --Werror --ferror-limit=1 $(CPP_FILES)
 	$(BIN)/ruff format --check
+
+check-python: environment
+	$(BIN)/ruff check
 	$(BIN)/mypy
+
+tidy: build/release/build.ninja
 	$(BIN)/cmake --build build/release --target build.ninja
 	$(BIN)/python $(BIN)/run-clang-tidy -quiet -hide-progress -j $(JOBS) -p build/release \
 	  -clang-tidy-binary $(BIN)/clang-tidy -extra-arg=-Wno-unknown-warning-option \
