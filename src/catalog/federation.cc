@@ -56,12 +56,17 @@ std::string ReadCertificate(const TomlEntry& entry, const std::filesystem::path&
 Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::path& directory) {
   const std::string& name = entry.GetName();
   if (const auto cause = FindOrganizationNameError(name)) entry.Fail(*cause);
-  entry.CheckKeys({"address", "ca_certificate"});
+  entry.CheckKeys({"address", "ca_certificate", "retired_ca_certificates"});
   Organization organization{.name = name};
   if (const auto member = entry.FindMember("address"))
     organization.coordinator_address = ReadAddress(*member);
   if (const auto member = entry.FindMember("ca_certificate")) {
     organization.ca_certificate = ReadCertificate(*member, directory);
+  }
+  if (const auto member = entry.FindMember("retired_ca_certificates")) {
+    for (const TomlEntry& element : member->GetElements()) {
+      organization.retired_ca_certificates.push_back(ReadCertificate(element, directory));
+    }
   }
   return organization;
 }

@@ -18,6 +18,8 @@ struct Organization {
   std::string name;
   std::string coordinator_address;  // "host:port"; empty until deployed
   std::string ca_certificate;       // PEM text; empty until deployed
+  // Earlier CAs. They verify old log entries, and authenticate nobody.
+  std::vector<std::string> retired_ca_certificates;
 };
 
 struct ColumnReference {

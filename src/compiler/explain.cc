@@ -136,4 +136,10 @@ std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan) {
   return result.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+std::vector<std::vector<std::string>> ListStageQueries(const BatchPlan& plan) {
+  std::vector<std::vector<std::string>> queries;
+  for (StageSummary& summary : SummarizeStages(plan)) queries.push_back(std::move(summary.queries));
+  return queries;
+}
+
 }  // namespace tercet

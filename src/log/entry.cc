@@ -23,9 +23,25 @@ LogPosition ComputeNextPosition(const LogPosition& previous, int64_t unix_time, 
                                               unix_time, statement.ComputeId(), statement.signature))};
 }
 
+Peer FindSigner(const std::string& organization, std::string_view bytes, std::string_view signature,
+                std::span<const TrustStore> trust_stores) {
+  std::string first_error;
+  for (const TrustStore& trust_store : trust_stores) {
+    try {
+      return trust_store.VerifySignature(bytes, signature);
+    } catch (const UserError& error) {
+      if (first_error.empty()) first_error = error.what();
+    }
+  }
+  throw UserError(
+      std::format("a signature of {} is invalid ({}); if its CA was replaced, list the old one in "
+                  "retired_ca_certificates",
+                  organization, first_error));
+}
+
 void VerifyCoordinatorSignature(const std::string& organization, std::string_view bytes,
-                                std::string_view signature, const TrustStore& trust_store) {
-  const Peer signer = trust_store.VerifySignature(bytes, signature);
+                                std::string_view signature, std::span<const TrustStore> trust_stores) {
+  const Peer signer = FindSigner(organization, bytes, signature, trust_stores);
   if (signer.organization != organization || signer.role != Role::kCoordinator) {
     throw UserError(std::format("expected a signature by the coordinator of {}, found one by {}",
                                 organization, DescribePeer(signer)));
@@ -47,13 +63,13 @@ Statement SignStatement(const Identity& identity, std::string text) {
   return statement;
 }
 
-void VerifyStatement(const Statement& statement, const TrustStore& trust_store) {
+void VerifyStatement(const Statement& statement, std::span<const TrustStore> trust_stores) {
   if (statement.text.size() > kMaxStatementBytes) {
     throw UserError(std::format("the log statement has {} bytes; the limit is {}", statement.text.size(),
                                 kMaxStatementBytes));
   }
   VerifyCoordinatorSignature(statement.author, FormatSignedStatement(statement), statement.signature,
-                             trust_store);
+                             trust_stores);
 }
 
 LogEntry MakeNextEntry(const LogPosition& previous, int64_t unix_time, Statement statement) {
@@ -77,10 +93,10 @@ std::string SignPosition(const Identity& identity, uint64_t epoch, const LogPosi
 }
 
 void VerifyCommitCertificate(const CommitCertificate& certificate, const ComputingParties& parties,
-                             const TrustStore& trust_store) {
+                             std::span<const TrustStore> trust_stores) {
   const std::string bytes = FormatSignedPosition(certificate.epoch, certificate.position);
   for (size_t party = 0; party < parties.size(); ++party) {
-    VerifyCoordinatorSignature(parties[party], bytes, certificate.signatures[party], trust_store);
+    VerifyCoordinatorSignature(parties[party], bytes, certificate.signatures[party], trust_stores);
   }
 }
 

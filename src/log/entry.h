@@ -27,9 +27,10 @@ struct Statement {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Statement, author, text, signature)
 
+// A signature is valid if any of `trust_stores` accepts it.
 Statement SignStatement(const Identity& identity, std::string text);
 // Throws UserError unless the author's coordinator signed the text and it has at most kMaxStatementBytes.
-void VerifyStatement(const Statement& statement, const TrustStore& trust_store);
+void VerifyStatement(const Statement& statement, std::span<const TrustStore> trust_stores);
 
 // Identifies an entry and, through the chain, all earlier ones. The empty log has index 0 and no hash.
 struct LogPosition {
@@ -62,6 +63,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitCertificate, epoch, position, signature
 std::string SignPosition(const Identity& identity, uint64_t epoch, const LogPosition& position);
 // Throws UserError unless each party's coordinator made its signature.
 void VerifyCommitCertificate(const CommitCertificate& certificate, const ComputingParties& parties,
-                             const TrustStore& trust_store);
+                             std::span<const TrustStore> trust_stores);
 
 }  // namespace tercet

@@ -126,6 +126,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const OutputRecord& record) {
     QueryOutcome& outcome = batch.outcomes[output.query];
     if (outcome.kind != QueryOutcome::Kind::kPending) continue;
     outcome.outputs[party] = output;
+    outcome.confirmation_time = entry.unix_time;
     if (std::ranges::count(outcome.outputs, output.attempt_id, &StoredOutput::attempt_id) == 3) {
       outcome.kind = QueryOutcome::Kind::kCommitted;
     }

@@ -34,6 +34,7 @@ struct QueryOutcome {
   std::string message;  // why there is no answer
   // The latest output that each party has confirmed. Three equal attempt IDs commit it.
   std::array<StoredOutput, 3> outputs;
+  int64_t confirmation_time = 0;  // the Unix time of the latest confirmation; 0 without any
 
   const std::string& GetAttemptId() const { return outputs[0].attempt_id; }  // requires kCommitted
 };

@@ -87,10 +87,13 @@ using LogCall = std::function<nlohmann::json(const std::string& organization, co
 // What all parts of one coordinator's log share.
 struct LogContext {
   Identity identity;
-  TrustStore trust_store;
+  std::vector<TrustStore> trust_stores;  // the current CAs, then retired ones
   ComputingParties parties;
   LogCall call;
   LogTimeouts timeouts;
+
+  // For new statements and certificates, which a retired CA must not vouch for.
+  std::span<const TrustStore> GetCurrentTrust() const { return std::span(trust_stores).first(1); }
 };
 
 }  // namespace tercet

@@ -62,11 +62,20 @@ void QueryLog::FollowSequencer() {
     } catch (const std::exception& error) {
       {
         const std::scoped_lock lock(mutex_);
-        stall_reason_ = std::format("the log's sequencer at {} ({})", context_.parties[0], error.what());
+        stall_reason_ = error.what();
         last_response_time_ = Clock::now();
       }
       SleepFor(context_.timeouts.retry_interval, stop_token);
     }
+  }
+}
+
+FollowResponse QueryLog::RequestEntries(const FollowRequest& request) const {
+  try {
+    return context_.call(context_.parties[0], kFollowLog, request, context_.timeouts.call_timeout,
+                         stop_source_.get_token());
+  } catch (const std::runtime_error& error) {
+    throw EnvironmentError(std::format("the log's sequencer at {} ({})", context_.parties[0], error.what()));
   }
 }
 
@@ -79,13 +88,17 @@ void QueryLog::FetchEntries() {
   FollowResponse response;
   std::vector<LogEntry> entries;
   do {
-    response = context_.call(context_.parties[0], kFollowLog, request, context_.timeouts.call_timeout,
-                             stop_source_.get_token());
+    response = RequestEntries(request);
     request = {.known = VerifyChain(request.known, response.entries), .is_long_poll = false};
     std::ranges::move(response.entries, std::back_inserter(entries));
   } while (request.known.index < response.certificate.position.index);
-  if (!entries.empty()) replica_.CommitEntries(committed, entries, response.certificate);
-  ApplyCommittedEntries();
+  try {
+    if (!entries.empty()) replica_.CommitEntries(committed, entries, response.certificate);
+    ApplyCommittedEntries();
+  } catch (const std::runtime_error& error) {
+    throw EnvironmentError(
+        std::format("{} to store the log ({})", context_.identity.GetPeer().organization, error.what()));
+  }
   {
     const std::scoped_lock lock(mutex_);
     if (!is_ready_ && is_reconciled) spdlog::info("event=log_ready index={}", state_.GetIndex());

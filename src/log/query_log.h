@@ -58,6 +58,7 @@ class QueryLog {
 
  private:
   void FollowSequencer();
+  FollowResponse RequestEntries(const FollowRequest& request) const;
   // Fetches, stores and applies the entries up to the sequencer's latest certificate.
   void FetchEntries();
   void ApplyCommittedEntries();

@@ -57,7 +57,7 @@ bool LogReplica::HasReconciled() const {
 
 void LogReplica::CommitEntries(const LogPosition& previous, std::span<const LogEntry> entries,
                                const CommitCertificate& certificate) {
-  VerifyCommitCertificate(certificate, context_.parties, context_.trust_store);
+  VerifyCommitCertificate(certificate, context_.parties, context_.GetCurrentTrust());
   if (VerifyChain(previous, entries) != certificate.position) {
     throw EnvironmentError(
         std::format("the certificate of index {} does not cover its entries", certificate.position.index));
@@ -83,7 +83,7 @@ void LogReplica::MergeEntries(const LogPosition& previous, std::span<const LogEn
   if (kept_index < store_.GetMetadata().certificate.position.index) {
     throw EnvironmentError(std::format("refusing to replace the committed log entry {}", kept_index + 1));
   }
-  for (const LogEntry& entry : entries) VerifyStatement(entry.statement, context_.trust_store);
+  for (const LogEntry& entry : entries) VerifyStatement(entry.statement, context_.trust_stores);
   store_.WriteUpdate(kept_index, entries, metadata);
 }
 
@@ -109,10 +109,10 @@ LogPosition LogReplica::AuditLog() const {
     const std::vector<LogEntry> entries = ReadEntries(position.index + 1, certificate.position.index);
     if (entries.empty()) break;
     position = VerifyChain(position, entries);
-    for (const LogEntry& entry : entries) VerifyStatement(entry.statement, context_.trust_store);
+    for (const LogEntry& entry : entries) VerifyStatement(entry.statement, context_.trust_stores);
   }
   if (position != certificate.position) throw EnvironmentError("the log does not end at its certificate");
-  if (position.index > 0) VerifyCommitCertificate(certificate, context_.parties, context_.trust_store);
+  if (position.index > 0) VerifyCommitCertificate(certificate, context_.parties, context_.trust_stores);
   return position;
 }
 

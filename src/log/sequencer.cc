@@ -40,7 +40,7 @@ void Sequencer::Stop() {
 }
 
 uint64_t Sequencer::CommitStatement(Statement statement) {
-  VerifyStatement(statement, context_.trust_store);
+  VerifyStatement(statement, context_.GetCurrentTrust());
   std::future<uint64_t> committed_index;
   {
     const std::scoped_lock lock(mutex_);

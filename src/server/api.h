@@ -96,7 +96,9 @@ struct EgressRow {
   std::string label;
   std::string recipient;
   uint64_t message_count = 0;
-  uint64_t byte_count = 0;
+  uint64_t byte_count = 0;           // without TLS overhead
+  std::vector<std::string> queries;  // that needed the messages; they share the bytes
+  std::string rule;                  // why the recipient may have them
 };
 
 struct AuditReport {

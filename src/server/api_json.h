@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryStatus, name, state, error, shared_rows,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchStatus, batch_id, recipient, log_index, versions, queries, rounds,
                                    finished_task_count, task_count, waiting_for)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EgressRow, node, batch_id, egress_class, label, recipient, message_count,
-                                   byte_count)
+                                   byte_count, queries, rule)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReport, entry_count, last_hash, egress, unreachable_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnosis, subject, is_healthy, detail)
 

@@ -15,6 +15,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kRetryInterval{50};
 constexpr std::chrono::milliseconds kStatusTimeout{2000};
+// Long enough for the coordinator to give up first, and to name what it was waiting for.
+constexpr std::chrono::milliseconds kMinCallTimeout{8000};
 
 }  // namespace
 
@@ -44,7 +46,10 @@ struct Client::State {
   ResponseBody CallCoordinator(const Method<RequestBody, ResponseBody>& method,
                                const std::type_identity_t<RequestBody>& request) {
     return RetryCall(
-        [&] { return CallMethod(transport, coordinator, method, request, {.timeout = timeout}); },
+        [&] {
+          return CallMethod(transport, coordinator, method, request,
+                            {.timeout = std::max(timeout, kMinCallTimeout)});
+        },
         Clock::now() + timeout);
   }
 
@@ -105,7 +110,15 @@ std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, c
   return state_->CallCoordinator(kRevoke, {queries, recipient});
 }
 
-BatchStatus Client::Submit(const BatchRequest& request) { return state_->CallCoordinator(kSubmit, request); }
+BatchStatus Client::Submit(const BatchRequest& request) {
+  try {
+    return state_->CallCoordinator(kSubmit, request);
+  } catch (const EnvironmentError& error) {
+    throw EnvironmentError(
+        std::format("{}; batch {} may still be accepted, so submit it again with the same ID", error.what(),
+                    request.batch_id));
+  }
+}
 
 BatchStatus Client::GetStatus(const std::string& batch_id) {
   return state_->CallCoordinator(kGetStatus, {batch_id});

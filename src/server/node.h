@@ -17,6 +17,7 @@ struct NodeOptions {
   std::chrono::milliseconds repair_interval{2000};   // between checks of the snapshots' replicas
   std::chrono::milliseconds scrub_interval{10'000};  // a worker verifies one segment's checksum in each
   EgressTap tap;
+  FileSystem* file_system = &GetSystemFileSystem();  // for a coordinator's ChecksummedStores
 };
 
 // Serves on its own threads until it is destroyed. Destruction writes nothing that recovery needs, so it is

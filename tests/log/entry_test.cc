@@ -14,20 +14,20 @@ class EntryTest : public testing::Test {
   }
 
   TestNetwork network_{kLogOrganizations};
-  TrustStore trust_store_ = network_.GetTrustStore();
+  std::vector<TrustStore> trust_stores_ = {network_.GetTrustStore()};
 };
 
 TEST_F(EntryTest, AStatementIsValidOnlyForItsTextAndAuthor) {
   const Statement statement = SignStatement(IssueCoordinator("bank1"), "text");
-  EXPECT_NO_THROW(VerifyStatement(statement, trust_store_));
-  EXPECT_THROW(VerifyStatement({"bank1", "other text", statement.signature}, trust_store_), UserError);
-  EXPECT_THROW(VerifyStatement({"bank2", "text", statement.signature}, trust_store_), UserError);
+  EXPECT_NO_THROW(VerifyStatement(statement, trust_stores_));
+  EXPECT_THROW(VerifyStatement({"bank1", "other text", statement.signature}, trust_stores_), UserError);
+  EXPECT_THROW(VerifyStatement({"bank2", "text", statement.signature}, trust_stores_), UserError);
 }
 
 TEST_F(EntryTest, OnlyACoordinatorSignsStatements) {
   for (const Role role : {Role::kWorker, Role::kOwner, Role::kAnalyst}) {
     EXPECT_THROW(
-        VerifyStatement(SignStatement(network_.IssueIdentity("bank1", role, "name"), "text"), trust_store_),
+        VerifyStatement(SignStatement(network_.IssueIdentity("bank1", role, "name"), "text"), trust_stores_),
         UserError);
   }
 }
@@ -51,14 +51,14 @@ TEST_F(EntryTest, ACertificateNeedsAllThreePartiesInOneEpoch) {
   CommitCertificate certificate{2, position};
   for (size_t party = 0; party < 3; ++party)
     certificate.signatures[party] = SignPosition(IssueCoordinator(kLogParties[party]), 2, position);
-  EXPECT_NO_THROW(VerifyCommitCertificate(certificate, kLogParties, trust_store_));
+  EXPECT_NO_THROW(VerifyCommitCertificate(certificate, kLogParties, trust_stores_));
   for (const std::string& signature :
        {std::string(), certificate.signatures[0], SignPosition(IssueCoordinator("bank1"), 2, position),
         SignPosition(IssueCoordinator("bank3"), 1, position),
         SignPosition(IssueCoordinator("bank3"), 2, {7, "other hash"})}) {
     CommitCertificate invalid = certificate;
     invalid.signatures[2] = signature;
-    EXPECT_THROW(VerifyCommitCertificate(invalid, kLogParties, trust_store_), UserError);
+    EXPECT_THROW(VerifyCommitCertificate(invalid, kLogParties, trust_stores_), UserError);
   }
 }
 

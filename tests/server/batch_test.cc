@@ -42,7 +42,8 @@ TEST_F(BatchTest, ReleasesOnlyToARecipientThatNeitherComputesNorOwnsData) {
   EXPECT_THAT(senders, testing::ElementsAre("north", "office", "south"));
   EXPECT_THAT(deployment_.GetClient("north").Audit().egress,
               testing::Contains(testing::FieldsAre("coordinator", "night", "output_shares", "total",
-                                                   "auditor", 1, testing::Gt(0))));
+                                                   "auditor", 1, testing::Gt(0),
+                                                   testing::ElementsAre("total"), "approved recipient")));
 }
 
 TEST_F(BatchTest, RefusesEachQueryWithItsCauseAndRunsTheOthers) {

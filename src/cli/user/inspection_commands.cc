@@ -1,4 +1,6 @@
 // audit and doctor.
+#include <spdlog/fmt/ranges.h>
+
 #include <algorithm>
 #include <format>
 #include <iostream>
@@ -11,21 +13,31 @@
 namespace tercet {
 namespace {
 
+constexpr size_t kMaxListedQueryCount = 2;
+
 struct InspectionOptions {
   ClientOptions client;
   std::string batch_id;
+  std::string query_name;
   std::string format;
 };
+
+std::string SummarizeQueries(const std::vector<std::string>& queries) {
+  if (queries.size() <= kMaxListedQueryCount) return fmt::format("{}", fmt::join(queries, ", "));
+  return std::format("{} queries", queries.size());
+}
 
 // Sums the rows of the nodes.
 std::string FormatEgressTable(const std::vector<EgressRow>& rows) {
   std::map<std::vector<std::string>, std::pair<uint64_t, uint64_t>> totals;
   for (const EgressRow& row : rows) {
-    auto& [message_count, byte_count] = totals[{row.batch_id, row.recipient, row.egress_class, row.label}];
+    auto& [message_count, byte_count] = totals[{row.batch_id, row.recipient, row.egress_class, row.label,
+                                                row.rule, SummarizeQueries(row.queries)}];
     message_count += row.message_count;
     byte_count += row.byte_count;
   }
-  TextTable table{{{"batch"}, {"to"}, {"class"}, {"content"}, {"messages", true}, {"bytes", true}}};
+  TextTable table{
+      {{"batch"}, {"to"}, {"class"}, {"content"}, {"rule"}, {"for"}, {"messages", true}, {"bytes", true}}};
   for (const auto& [key, counts] : totals) {
     std::vector<std::string>& cells = table.rows.emplace_back(key);
     cells.insert(cells.end(), {std::to_string(counts.first), std::to_string(counts.second)});
@@ -33,17 +45,37 @@ std::string FormatEgressTable(const std::vector<EgressRow>& rows) {
   return FormatTextTable(table);
 }
 
+std::string FormatRecipientTotals(const std::vector<EgressRow>& rows) {
+  std::map<std::string, uint64_t> byte_counts;
+  for (const EgressRow& row : rows) byte_counts[row.recipient] += row.byte_count;
+  TextTable table{{{"total to"}, {"bytes", true}}};
+  for (const auto& [recipient, byte_count] : byte_counts)
+    table.rows.push_back({recipient, std::to_string(byte_count)});
+  return FormatTextTable(table);
+}
+
 void RunAudit(const InspectionOptions& options) {
-  AuditReport report = options.client.MakeClient()->Audit();
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  // A misspelled name must not look like a query for which nothing left.
   if (!options.batch_id.empty()) {
-    std::erase_if(report.egress, [&](const EgressRow& row) { return row.batch_id != options.batch_id; });
+    const std::vector<QueryStatus> queries = client->GetStatus(options.batch_id).queries;
+    if (!options.query_name.empty() &&
+        std::ranges::count(queries, options.query_name, &QueryStatus::name) == 0) {
+      throw UserError(std::format("batch {} has no query named {}", options.batch_id, options.query_name));
+    }
   }
+  AuditReport report = client->Audit();
+  std::erase_if(report.egress, [&](const EgressRow& row) {
+    return (!options.batch_id.empty() && row.batch_id != options.batch_id) ||
+           (!options.query_name.empty() && std::ranges::count(row.queries, options.query_name) == 0);
+  });
   if (options.format == "json") {
     std::cout << FormatJson(report);
   } else {
     std::cout << std::format(
-        "verified the hashes and signatures of {} log entries; the last hash is {}\n\n{}", report.entry_count,
-        report.last_hash, FormatEgressTable(report.egress));
+        "verified the hashes and signatures of {} log entries; the last hash is {}\n\n{}\n{}",
+        report.entry_count, report.last_hash, FormatEgressTable(report.egress),
+        FormatRecipientTotals(report.egress));
   }
   for (const std::string& node : report.unreachable_nodes) {
     std::cerr << std::format("error: worker {} is unreachable, so its ledger is missing\n", node);
@@ -82,6 +114,7 @@ void AddInspectionCommands(CLI::App& app) {
       AddClientCommand(app, "audit", "Verify the log, and list what left this organization", RunAudit);
   audit.footer("Exits with 1 if the log fails verification, and with 3 if a worker's ledger is missing.");
   audit.add_option("batch-id", audit_options.batch_id, "List only this batch");
+  audit.add_option("query", audit_options.query_name, "List only what this query needed");
   AddReportFormatOption(audit, audit_options.format);
 
   auto [doctor, doctor_options] = AddClientCommand(

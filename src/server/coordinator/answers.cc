@@ -29,7 +29,7 @@ bool HasPartitionOverflow(const ClearColumn& output) {
 }  // namespace
 
 Answers::Answers(const CoordinatorContext& context)
-    : context_(context), store_(context.state_directory / "answers") {}
+    : context_(context), store_(context.state_directory / "answers", context.file_system) {}
 
 bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const {
   return errors_.contains({batch.log_index, query});

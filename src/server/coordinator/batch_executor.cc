@@ -47,8 +47,11 @@ std::map<std::string, std::string> ListOwnSnapshots(const CoordinatorContext& co
 }  // namespace
 
 BatchExecutor::BatchExecutor(const CoordinatorContext& context, SnapshotReplicas& replicas,
-                             OutputShares& output_shares)
-    : context_(context), replicas_(replicas), output_shares_(output_shares) {}
+                             OutputShares& output_shares, EgressAttribution& egress_attribution)
+    : context_(context),
+      replicas_(replicas),
+      output_shares_(output_shares),
+      egress_attribution_(egress_attribution) {}
 
 void BatchExecutor::UpdateBatches() {
   const std::set<std::string> unfinished_ids =
@@ -98,7 +101,7 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
       throw EnvironmentError("its federation file has another policy than the batch");
     }
     try {
-      StartBatch(record);
+      StartBatch(batch);
     } catch (const UserError& error) {
       if (!IsParticipant(record, context_.federation.computing_parties, context_.organization)) throw;
       spdlog::error("event=batch_rejected batch={} cause=\"{}\"", record.batch_id, error.what());
@@ -133,7 +136,8 @@ void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
   }
 }
 
-void BatchExecutor::StartBatch(const BatchRecord& batch) {
+void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
+  const BatchRecord& batch = *logged_batch.record;
   const CompileInput input = MakeCompileInput(context_, batch);
   const std::shared_ptr<const BatchPlan> plan = context_.plan_cache.CompilePlan(input);
   VerifyPlan(batch, *plan);
@@ -141,7 +145,13 @@ void BatchExecutor::StartBatch(const BatchRecord& batch) {
                  input.options};
   for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, batch, ListPlannedQueries(batch))) {
     spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
+    if (nlohmann::json(spec.snapshots[table].manifest) !=
+        nlohmann::json(input.catalog.manifests.at(table).at(context_.organization))) {
+      throw UserError(
+          std::format("the logged manifest of table {} differs from the stored snapshot's", table));
+    }
   }
+  egress_attribution_.RecordPlan(logged_batch, *plan);
   // The lock delays the runtime's first callback until the batch is registered.
   const std::scoped_lock lock(mutex_);
   context_.runtime.StartBatch(std::move(spec), plan);
@@ -158,20 +168,33 @@ std::optional<BatchExecutor::RunningBatch> BatchExecutor::FindRunningBatch(
 }
 
 BatchProgress BatchExecutor::GetProgress(const std::string& batch_id) const {
-  if (std::optional<BatchProgress> progress = context_.runtime.GetProgress(batch_id))
-    return std::move(*progress);
+  BatchProgress progress = context_.runtime.GetProgress(batch_id).value_or(BatchProgress{});
   const std::scoped_lock lock(mutex_);
-  const auto reason = wait_reasons_.find(batch_id);
-  if (reason == wait_reasons_.end()) return {};
-  return {.waiting_for = {reason->second}};
+  if (wait_reasons_.contains(batch_id)) progress.waiting_for.push_back(wait_reasons_.at(batch_id));
+  const auto batch = running_batches_.find(batch_id);
+  if (batch != running_batches_.end() && !batch->second.storage_error.empty()) {
+    progress.waiting_for.push_back(
+        std::format("the disk of this coordinator ({})", batch->second.storage_error));
+  }
+  return progress;
 }
 
 void BatchExecutor::HandleOutput(const QueryOutput& output) {
   const std::optional<RunningBatch> batch = FindRunningBatch(output.batch_id);
   if (!batch) return;
-  output_shares_.StoreOutput(output.batch_id,
-                             {batch->planned_queries.at(output.query), output.attempt_id, output.round_count},
-                             {batch->plan->queries.at(output.query).columns, output.shares});
+  const auto set_storage_error = [&](const std::string& error) {
+    const std::scoped_lock lock(mutex_);
+    if (running_batches_.contains(output.batch_id)) running_batches_[output.batch_id].storage_error = error;
+  };
+  try {
+    output_shares_.StoreOutput(
+        output.batch_id, {batch->planned_queries.at(output.query), output.attempt_id, output.round_count},
+        {batch->plan->queries.at(output.query).columns, output.shares});
+    set_storage_error("");
+  } catch (const EnvironmentError& error) {
+    set_storage_error(error.what());
+    throw;
+  }
 }
 
 void BatchExecutor::HandleFailure(const QueryFailure& failure) {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <string>
 
+#include "server/coordinator/egress_attribution.h"
 #include "server/coordinator/output_shares.h"
 #include "server/coordinator/snapshot_replicas.h"
 
@@ -18,7 +19,8 @@ inline constexpr size_t kMaxRunningBatchCount = 8;
 // Thread-safe.
 class BatchExecutor {
  public:
-  BatchExecutor(const CoordinatorContext& context, SnapshotReplicas& replicas, OutputShares& output_shares);
+  BatchExecutor(const CoordinatorContext& context, SnapshotReplicas& replicas, OutputShares& output_shares,
+                EgressAttribution& egress_attribution);
 
   // Starts, trims and releases batches. One thread calls it, after each change of the log.
   void UpdateBatches();
@@ -32,17 +34,19 @@ class BatchExecutor {
   struct RunningBatch {
     std::shared_ptr<const BatchPlan> plan;
     std::vector<size_t> planned_queries;  // from the plan's query indexes to the log's
+    std::string storage_error;            // of the last output
   };
 
   void UpdateBatch(const LoggedBatch& batch);
   void FailQueriesOfLostSnapshots(const LoggedBatch& batch);
   // Throws UserError if this organization must not run the batch.
-  void StartBatch(const BatchRecord& batch);
+  void StartBatch(const LoggedBatch& logged_batch);
   std::optional<RunningBatch> FindRunningBatch(const std::string& batch_id) const;
 
   const CoordinatorContext& context_;
   SnapshotReplicas& replicas_;
   OutputShares& output_shares_;
+  EgressAttribution& egress_attribution_;
   mutable std::mutex mutex_;
   std::map<std::string, RunningBatch> running_batches_;
   std::map<std::string, std::string> wait_reasons_;  // of unfinished batches that are not running

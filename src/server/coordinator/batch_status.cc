@@ -6,6 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr std::chrono::milliseconds kLongPollTime{250};
+constexpr std::chrono::seconds kLateConfirmationTime{3};
 
 QueryState GetQueryState(QueryOutcome::Kind kind) {
   switch (kind) {
@@ -21,6 +22,21 @@ QueryState GetQueryState(QueryOutcome::Kind kind) {
       return QueryState::kCancelled;
   }
   FailCheck("unknown QueryOutcome::Kind");
+}
+
+// The parties that have not confirmed an output long after another one has, as after a failed write.
+std::set<std::string> ListLateParties(const LoggedBatch& batch, const ComputingParties& parties) {
+  const int64_t threshold =
+      std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() - kLateConfirmationTime);
+  std::set<std::string> late_parties;
+  for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kPending)) {
+    const QueryOutcome& outcome = batch.outcomes[query];
+    if (outcome.confirmation_time == 0 || outcome.confirmation_time > threshold) continue;
+    for (size_t party = 0; party < parties.size(); ++party) {
+      if (outcome.outputs[party].attempt_id.empty()) late_parties.insert(parties[party]);
+    }
+  }
+  return late_parties;
 }
 
 }  // namespace
@@ -51,6 +67,9 @@ BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
   status.finished_task_count = progress.finished_task_count;
   status.task_count = progress.task_count;
   status.waiting_for = std::move(progress.waiting_for);
+  for (const std::string& party : ListLateParties(batch, context_.federation.computing_parties)) {
+    status.waiting_for.push_back(party + " to store its shares of an output");
+  }
   for (const std::string& reason : {context_.log.GetStallReason(), answers_.GetStallReason()}) {
     if (!reason.empty()) status.waiting_for.push_back(reason);
   }

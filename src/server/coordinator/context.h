@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "common/files.h"
 #include "log/query_log.h"
 #include "runtime/runtime_coordinator.h"
 #include "server/plan_cache.h"
@@ -27,6 +28,7 @@ inline constexpr std::chrono::seconds kBulkCallTimeout{300};
 struct CoordinatorContext {
   std::string organization;
   std::filesystem::path state_directory;
+  FileSystem& file_system;
   const Federation& federation;
   Transport& transport;
   QueryLog& log;

@@ -33,7 +33,13 @@ LogContext MakeLogContext(Transport& transport, const Federation& federation, co
     const Endpoint endpoint{organization, federation.organizations.at(organization).coordinator_address};
     return DecodeBody(transport.Call(endpoint, type, EncodeBody(request), {timeout, stop_token}).payload);
   };
-  return {transport.GetIdentity(), transport.GetTrustStore(), federation.computing_parties, std::move(call),
+  std::vector<TrustStore> trust_stores = {transport.GetTrustStore()};
+  for (const auto& [name, organization] : federation.organizations) {
+    for (const std::string& certificate : organization.retired_ca_certificates) {
+      trust_stores.emplace_back(std::map<std::string, std::string>{{name, certificate}});
+    }
+  }
+  return {transport.GetIdentity(), std::move(trust_stores), federation.computing_parties, std::move(call),
           timeouts};
 }
 
@@ -55,12 +61,20 @@ class Coordinator : public Node {
                 [this](const QueryFailure& failure) { executor_.HandleFailure(failure); },
                 options.runtime_timeouts})),
         plan_cache_(federation_),
-        context_{config.organization, config.state_directory,  federation_, transport_, log_, *runtime_,
-                 plan_cache_,         stop_source_.get_token()},
+        context_{config.organization,
+                 config.state_directory,
+                 *options.file_system,
+                 federation_,
+                 transport_,
+                 log_,
+                 *runtime_,
+                 plan_cache_,
+                 stop_source_.get_token()},
         replicas_(context_),
         output_shares_(context_),
         answers_(context_),
-        executor_(context_, replicas_, output_shares_),
+        egress_attribution_(context_),
+        executor_(context_, replicas_, output_shares_, egress_attribution_),
         status_service_(context_, executor_, answers_) {
     ServeCoordinators();
     ServeUsers();
@@ -118,7 +132,7 @@ class Coordinator : public Node {
     ServeWhenReady(kCancel,
                    [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
-    ServeWhenReady(kAudit, [this](NoBody) { return AuditOrganization(context_); });
+    ServeWhenReady(kAudit, [this](NoBody) { return AuditOrganization(context_, egress_attribution_); });
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
       return DiagnoseOrganization(context_, replicas_, policy_hash);
     });
@@ -190,6 +204,7 @@ class Coordinator : public Node {
   SnapshotReplicas replicas_;
   OutputShares output_shares_;
   Answers answers_;
+  EgressAttribution egress_attribution_;
   BatchExecutor executor_;
   BatchStatusService status_service_;
   std::list<Loop> loops_;

@@ -59,7 +59,7 @@ Diagnosis DiagnoseLog(const CoordinatorContext& context) {
 
 }  // namespace
 
-AuditReport AuditOrganization(const CoordinatorContext& context) {
+AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution) {
   AuditReport report{.egress = ReadEgressRows(context.transport)};
   try {
     const LogPosition position = context.log.AuditLog();
@@ -76,6 +76,7 @@ AuditReport AuditOrganization(const CoordinatorContext& context) {
       report.unreachable_nodes.push_back(worker.name);
     }
   }
+  attribution.AttributeRows(report.egress);
   return report;
 }
 

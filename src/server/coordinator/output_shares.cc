@@ -22,18 +22,22 @@ std::string MakeCommittedKey(const LoggedBatch& batch, size_t query) {
   return MakeKey(batch, query, batch.outcomes[query].GetAttemptId());
 }
 
-// Permits the batch's committed outputs, each under its query's name, to go to `recipient`.
+// Permits the batch's committed outputs to go to `recipient`.
 Message MakeSharesMessage(const CoordinatorContext& context, const LoggedBatch& batch, size_t query,
                           EgressClass egress_class, const std::string& recipient,
                           const SharedOutput& output) {
   const BatchRecord& record = *batch.record;
+  const auto get_label = [&](size_t index) {
+    const std::string& name = record.queries[index].name;
+    return egress_class == EgressClass::kOutputShares ? name : GetRepairLabel(name);
+  };
   std::vector<EgressRule> rules;
   for (const size_t committed : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
-    rules.push_back({egress_class, record.queries[committed].name, recipient});
+    rules.push_back({egress_class, get_label(committed), recipient});
   }
   Message message = EncodeBody(output);
   message.batch_id = record.batch_id;
-  message.label = record.queries[query].name;
+  message.label = get_label(query);
   if (recipient != context.organization) context.transport.GetEgressGate().AllowBatch(record.batch_id, rules);
   return message;
 }
@@ -43,7 +47,7 @@ Message MakeSharesMessage(const CoordinatorContext& context, const LoggedBatch& 
 OutputShares::OutputShares(const CoordinatorContext& context)
     : context_(context),
       party_(context.FindParty(context.organization)),
-      store_(context.state_directory / "outputs") {
+      store_(context.state_directory / "outputs", context.file_system) {
   if (!party_) return;
   context.transport.RegisterHandler(kReleaseOutput.type, [this](const Request& request) {
     return ReleaseOutput(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));

@@ -23,6 +23,9 @@ void from_json(const nlohmann::json& json, SharedOutput& output);
 
 inline constexpr std::chrono::seconds kOutputTimeout{30};
 
+// The egress label of kRepairOutput. That of kReleaseOutput is the query's name.
+inline std::string GetRepairLabel(const std::string& query_name) { return "repair of " + query_name; }
+
 struct OutputRequest {
   std::string batch_id;
   size_t query = 0;

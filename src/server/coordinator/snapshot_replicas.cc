@@ -42,7 +42,7 @@ std::vector<size_t> PlaceSegment(size_t segment, size_t worker_count) {
 }
 
 SnapshotReplicas::SnapshotReplicas(const CoordinatorContext& context)
-    : context_(context), segment_lists_(context.state_directory / "segment_lists") {}
+    : context_(context), segment_lists_(context.state_directory / "segment_lists", context.file_system) {}
 
 void SnapshotReplicas::StoreSnapshot(const SnapshotRecord& record, const Snapshot& snapshot,
                                      const std::vector<WorkerFile>& sources) {

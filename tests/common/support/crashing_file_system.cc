@@ -38,6 +38,7 @@ class CrashingFileSystem::OpenFile : public WritableFile {
 void CrashingFileSystem::FailAfterWrites(size_t write_count) {
   const std::lock_guard lock(mutex_);
   remaining_write_count_ = write_count;
+  has_failed_ = false;
 }
 
 void CrashingFileSystem::Crash() {
@@ -47,6 +48,7 @@ void CrashingFileSystem::Crash() {
   }
   entries_ = durable_entries_;
   remaining_write_count_.reset();
+  has_failed_ = false;
 }
 
 std::string CrashingFileSystem::ReadFile(const fs::path& path) {
@@ -118,7 +120,10 @@ void CrashingFileSystem::Sync(const fs::path& path) {
 
 std::unique_lock<std::mutex> CrashingFileSystem::BeginWrite() {
   std::unique_lock lock(mutex_);
-  if (remaining_write_count_ == 0) throw EnvironmentError("injected write failure");
+  if (remaining_write_count_ == 0) {
+    has_failed_ = true;
+    throw EnvironmentError("injected write failure");
+  }
   if (remaining_write_count_) --*remaining_write_count_;
   return lock;
 }

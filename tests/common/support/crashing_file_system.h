@@ -1,6 +1,7 @@
 // An in-memory file system that loses what was not synced, for crash-point tests.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -15,6 +16,8 @@ class CrashingFileSystem : public FileSystem {
  public:
   // After `write_count` more modifying operations, each later one throws EnvironmentError, until Crash.
   void FailAfterWrites(size_t write_count);
+  // Whether such an operation has thrown since the last FailAfterWrites or Crash.
+  bool HasFailed() const { return has_failed_; }
   // Drops everything that is not durable, invalidates open files, and accepts writes again.
   void Crash();
 
@@ -43,6 +46,7 @@ class CrashingFileSystem : public FileSystem {
   Entries entries_;
   Entries durable_entries_;
   std::optional<size_t> remaining_write_count_;
+  std::atomic<bool> has_failed_ = false;
 };
 
 }  // namespace tercet

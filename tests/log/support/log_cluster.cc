@@ -26,7 +26,7 @@ void LogCluster::StartNode(size_t node) {
     return SendMessage({node, receiver, type, request});
   };
   LogContext context{network_.IssueIdentity(kLogOrganizations[node], Role::kCoordinator, "coordinator"),
-                     network_.GetTrustStore(),
+                     {network_.GetTrustStore()},
                      kLogParties,
                      std::move(call),
                      {.retry_interval = 2ms, .poll_interval = 20ms}};

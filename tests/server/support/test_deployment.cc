@@ -97,7 +97,7 @@ std::string TestDeployment::CreateOrganization(const std::string& organization, 
 
 void TestDeployment::StartNode(const std::string& node) {
   const NodeConfig& config = node_configs_.at(node);
-  const NodeOptions options{
+  NodeOptions options{
       .log_timeouts = {.retry_interval = 20ms, .poll_interval = 100ms},
       .runtime_timeouts = {.heartbeat_interval = 50ms, .heartbeat_timeout = 2s, .recovery_delay = 200ms},
       .repair_interval = 50ms,
@@ -108,6 +108,7 @@ void TestDeployment::StartNode(const std::string& node) {
         const std::scoped_lock lock(mutex_);
         sent_messages_.push_back({config.organization, key, std::move(bytes)});
       }};
+  if (crashing_disks_.contains(node)) options.file_system = &crashing_disks_.at(node).GetFileSystem();
   nodes_[node] = tercet::StartNode(config, options);
 }
 
@@ -117,6 +118,13 @@ void TestDeployment::WipeNode(const std::string& node) {
   StopNode(node);
   fs::remove_all(GetStateDirectory(node));
   StartNode(node);
+}
+
+CrashingDisk& TestDeployment::InstallCrashingDisk(const std::string& node) {
+  StopNode(node);
+  CrashingDisk& disk = crashing_disks_.try_emplace(node, GetStateDirectory(node) / "log").first->second;
+  WipeNode(node);
+  return disk;
 }
 
 fs::path TestDeployment::GetStateDirectory(const std::string& node) const {

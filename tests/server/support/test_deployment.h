@@ -14,6 +14,7 @@
 #include "server/client.h"
 #include "server/node.h"
 #include "tests/common/support/wait_until.h"
+#include "tests/server/support/crashing_disk.h"
 
 namespace tercet {
 
@@ -36,6 +37,10 @@ class TestDeployment {
   void StopNode(const std::string& node);
   // Restarts the node with an empty state directory.
   void WipeNode(const std::string& node);
+  // Wipes the coordinator, and restarts it on a disk that the test can fail.
+  CrashingDisk& InstallCrashingDisk(const std::string& node);
+  // Applies to the node's next start.
+  NodeConfig& GetNodeConfig(const std::string& node) { return node_configs_.at(node); }
   std::filesystem::path GetStateDirectory(const std::string& node) const;
   // The files in a directory of the node's state; none if the directory is missing.
   std::vector<std::string> ListStateFiles(const std::string& node, const std::string& directory) const;
@@ -67,6 +72,7 @@ class TestDeployment {
   std::map<std::string, NodeConfig> node_configs_;
   mutable std::mutex mutex_;
   std::vector<SentMessage> sent_messages_;
+  std::map<std::string, CrashingDisk> crashing_disks_;
   std::map<std::string, std::unique_ptr<Node>> nodes_;
   std::map<std::string, std::unique_ptr<Client>> clients_;
 };

@@ -1,0 +1,112 @@
+#include "server/coordinator/egress_attribution.h"
+
+#include <spdlog/fmt/ranges.h>
+
+#include <set>
+
+#include "compiler/explain.h"
+#include "plan/plan_rewriting.h"
+#include "runtime/execution/loaded_batch.h"
+#include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/release_protocol.h"
+
+namespace tercet {
+namespace {
+
+// The hybrid indexes on which the query's output depends.
+std::set<size_t> ListQueryIndexes(const BatchPlan& plan, const QueryPlan& query) {
+  const std::vector<Operation>& operations = plan.program.operations;
+  std::vector<bool> is_needed(operations.size());
+  is_needed[plan.program.outputs[query.output].value] = true;
+  std::set<size_t> indexes;
+  for (size_t value = operations.size(); value-- > 0;) {
+    if (!is_needed[value]) continue;
+    for (const ValueId operand : operations[value].operands) is_needed[operand] = true;
+    const auto* input = std::get_if<operation::Input>(&operations[value].parameters);
+    if (input == nullptr) continue;
+    if (const auto* source = std::get_if<IndexInput>(&plan.inputs[input->input_id]))
+      indexes.insert(source->index);
+  }
+  return indexes;
+}
+
+// The annotated columns from which `owner` derives the keys of `index`.
+std::set<std::string> ListIndexColumns(const Federation& federation, const BatchPlan& plan,
+                                       const HybridIndex& index, const std::string& owner) {
+  std::set<std::string> columns;
+  for (const HybridIndex::Part& part : index.parts) {
+    const RowLayout& layout = plan.layouts[part.layout];
+    if (layout.owner != owner) continue;
+    for (const PlanPtr& node : ListNodes(plan.relations[layout.keys].plan)) {
+      const auto* scan = std::get_if<Scan>(&node->operation);
+      if (scan == nullptr) continue;
+      for (const size_t column_index : scan->column_indexes) {
+        const ColumnDefinition& column = federation.tables.at(scan->table).columns[column_index];
+        if (column.visible_to.contains(index.organization)) columns.insert(scan->table + "." + column.name);
+      }
+    }
+  }
+  return columns;
+}
+
+}  // namespace
+
+EgressAttribution::EgressAttribution(const CoordinatorContext& context)
+    : context_(context), store_(context.state_directory / "egress_labels", context.file_system) {}
+
+EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& plan) const {
+  Purposes purposes;
+  const std::vector<std::vector<std::string>> stage_queries = ListStageQueries(plan);
+  for (size_t stage = 0; stage < stage_queries.size(); ++stage) {
+    purposes[GetStageLabel(stage)] = {stage_queries[stage], "computing party"};
+  }
+  for (const QueryPlan& query : plan.queries) {
+    if (query.refusal) continue;
+    purposes[GetRepairLabel(query.name)] = {{query.name}, "computing party"};
+    for (const size_t index : ListQueryIndexes(plan, query))
+      purposes[GetIndexLabel(index)].queries.push_back(query.name);
+  }
+  for (size_t index = 0; index < plan.hybrid_indexes.size(); ++index) {
+    const auto columns =
+        ListIndexColumns(context_.federation, plan, plan.hybrid_indexes[index], context_.organization);
+    purposes[GetIndexLabel(index)].rule = fmt::format("visible_to of {}", fmt::join(columns, ", "));
+  }
+  return purposes;
+}
+
+void EgressAttribution::RecordPlan(const LoggedBatch& batch, const BatchPlan& plan) {
+  store_.WriteValue(std::to_string(batch.log_index), nlohmann::json(DescribeLabels(plan)).dump());
+}
+
+EgressAttribution::Purposes EgressAttribution::LoadPurposes(const std::string& batch_id) {
+  const std::optional<LoggedBatch> batch = context_.FindBatch(batch_id);
+  if (!batch) return {};
+  if (const auto text = store_.ReadValue(std::to_string(batch->log_index)))
+    return nlohmann::json::parse(*text);
+  if (batch->record->policy_hash != context_.federation.policy_hash) return {};
+  const auto plan = context_.plan_cache.CompilePlan(MakeCompileInput(context_, *batch->record));
+  if (plan->hash != batch->record->plan_hash) return {};
+  RecordPlan(*batch, *plan);
+  return DescribeLabels(*plan);
+}
+
+void EgressAttribution::AttributeRows(std::vector<EgressRow>& rows) {
+  std::map<std::string, Purposes> purposes_by_batch;
+  for (EgressRow& row : rows) {
+    if (row.egress_class == GetEgressClassName(EgressClass::kControl)) {
+      row.rule = "public metadata";
+    } else if (row.egress_class == GetEgressClassName(EgressClass::kOutputShares)) {
+      row.queries = {row.label};
+      row.rule = "approved recipient";
+    } else {
+      if (!purposes_by_batch.contains(row.batch_id))
+        purposes_by_batch[row.batch_id] = LoadPurposes(row.batch_id);
+      const Purpose& purpose =
+          purposes_by_batch[row.batch_id].try_emplace(row.label, Purpose{.rule = "unknown"}).first->second;
+      row.queries = purpose.queries;
+      row.rule = purpose.rule;
+    }
+  }
+}
+
+}  // namespace tercet
