@@ -66,6 +66,8 @@ Client::~Client() = default;
 
 const Federation& Client::GetFederation() const { return state_->federation; }
 
+const std::string& Client::GetOrganization() const { return state_->coordinator.organization; }
+
 void Client::WaitUntilReady(size_t worker_count) {
   state_->RetryCall([&] {
     const size_t live_count = state_->CallCoordinator(kListLiveWorkers, nullptr).size();

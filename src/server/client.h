@@ -61,6 +61,7 @@ class Client {
   std::vector<Diagnosis> Diagnose();
 
   const Federation& GetFederation() const;
+  const std::string& GetOrganization() const;
 
  private:
   struct State;

@@ -1,9 +1,11 @@
 """Runs the executable as a user would, on a three-organization federation that is quick to compute."""
 
 import json
+import socket
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -109,6 +111,14 @@ class SmallFederation:
 
 def read_report(output_directory: Path) -> dict[str, Any]:
     return json.loads((output_directory / "report.json").read_text())
+
+
+def reserve_address(stack: ExitStack) -> str:
+    """Hold a free port on which a node can still listen."""
+    reservation = stack.enter_context(socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
 def is_running(process_id: int) -> bool:

@@ -1,7 +1,6 @@
 """A deployment as docs/operations.md describes it: the package, `tercet init` and `tercet node`."""
 
 import shutil
-import socket
 import subprocess
 import tarfile
 from contextlib import ExitStack
@@ -9,7 +8,7 @@ from contextlib import ExitStack
 import pytest
 
 import nightly
-from harness import OWNERS, POLICY, Tercet
+from harness import OWNERS, POLICY, Tercet, reserve_address
 
 
 @pytest.fixture
@@ -23,14 +22,6 @@ def packaged_tercet(tercet, tmp_path):
         archive.extractall(tmp_path / "installed", filter="data")
     (executable,) = (tmp_path / "installed").glob("*/bin/tercet")
     return Tercet(executable, tmp_path)
-
-
-def reserve_address(stack):
-    """Hold a free port on which a node can still listen."""
-    reservation = stack.enter_context(socket.socket())
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    return f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
 def test_packaged_nodes_answer_a_query(packaged_tercet, federation, tmp_path):

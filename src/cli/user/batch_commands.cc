@@ -7,7 +7,9 @@
 #include "cli/user/batch_output.h"
 #include "cli/user/client_options.h"
 #include "common/crypto.h"
+#include "common/error.h"
 #include "server/api_json.h"
+#include "server/request_validation.h"
 
 namespace tercet {
 namespace {
@@ -76,6 +78,11 @@ void RunFetch(const BatchOptions& options) {
 void RunBatch(const BatchOptions& options) {
   ValidateAnswerOptions(options.answers, options.query_paths.size());
   const std::unique_ptr<Client> client = options.client.MakeClient();
+  const std::string recipient = ResolveRecipient(client->GetFederation(), options.recipient);
+  if (recipient != client->GetOrganization()) {
+    throw UserError(
+        std::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));
+  }
   const std::string batch_id =
       options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
   std::cerr << std::format("submitting batch {}\n", batch_id);

@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
+#include "common/error.h"
 #include "common/text_table.h"
 #include "server/api_json.h"
 

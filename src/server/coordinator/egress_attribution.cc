@@ -38,7 +38,7 @@ std::set<std::string> ListIndexColumns(const Federation& federation, const Batch
     const RowLayout& layout = plan.layouts[part.layout];
     if (layout.owner != owner) continue;
     for (const PlanPtr& node : ListNodes(plan.relations[layout.keys].plan)) {
-      const auto* scan = std::get_if<Scan>(&node->operation);
+      const auto* scan = std::get_if<Scan>(&node->op);
       if (scan == nullptr) continue;
       for (const size_t column_index : scan->column_indexes) {
         const ColumnDefinition& column = federation.tables.at(scan->table).columns[column_index];
