@@ -30,7 +30,7 @@ extrapolates to 210 s for 1.7 billion rows on 40 cores, without the network. Wit
 - Tables with different segment counts are not coarsened to a common count, since the coarser stage would repeat the larger table's scan. Their
   partial aggregates are exchanged instead.
 - A hot key is not split. At full scale the largest counterparty has 2.6% of a bank's rows, so its segment is about 8 times the average. Its task
-  is listed first. On 40 cores it takes about as long as all other tasks together, and on 80 it is the critical path.
+  is listed first. It is one core's whole share of the work on 40 cores, and the critical path on 80.
 
 ## Open: streaming
 

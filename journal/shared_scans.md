@@ -29,7 +29,8 @@ The last row is faster, presumably because a task has a fixed cost: about 70 sma
 3. **Own hash aggregation in C++ over one DuckDB projection.** Estimated at 550 ns per loan row. Not built: it would bypass the SQL engine that
    an owner may want to replace.
 
-The first version merged only aggregations with identical joins, and made 11 passes over `loans`. Three rewrites cut that to 5:
+The first version merged only aggregations with identical joins, and made 10 passes over `loans`. Three rewrites removed 6, and a lower limit on
+the groups of one scan added one:
 
 | Rewrite | Passes removed | Their time in a 2.0 s task |
 | --- | --- | --- |

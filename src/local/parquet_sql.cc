@@ -1,5 +1,7 @@
 #include "local/parquet_sql.h"
 
+#include <fmt/ranges.h>
+
 #include <format>
 
 namespace tercet {
@@ -19,12 +21,7 @@ std::string FormatSelectList(const std::vector<std::string>& items) {
 }  // namespace
 
 std::string JoinSql(const std::vector<std::string>& items, std::string_view separator) {
-  std::string text;
-  for (size_t i = 0; i < items.size(); ++i) {
-    if (i > 0) text += separator;
-    text += items[i];
-  }
-  return text;
+  return fmt::format("{}", fmt::join(items, separator));
 }
 
 std::string QuoteInputPath(const std::filesystem::path& path) {
