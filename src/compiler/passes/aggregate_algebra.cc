@@ -68,6 +68,8 @@ SqlType GetSumType(const SqlType& type) {
 
 ExpressionPtr MakeInteger(const BigInt& value, const SqlType& type) { return MakeConstant(value, type); }
 
+ExpressionPtr MakeReal(double value) { return MakeConstant(value, kDoubleType); }
+
 ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filter) {
   return filter ? MakeCase({filter, value, MakeConstant({}, value->type)}) : value;
 }

@@ -31,6 +31,7 @@ ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure
 // DuckDB's result type of SUM.
 SqlType GetSumType(const SqlType& type);
 ExpressionPtr MakeInteger(const BigInt& value, const SqlType& type = kBigintType);
+ExpressionPtr MakeReal(double value);
 // `value` where `filter`, which may be null, holds, and NULL elsewhere.
 ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filter);
 // Exact unless `type` is DOUBLE, and then not limited by the precision of the operands' types.

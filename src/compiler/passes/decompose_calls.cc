@@ -1,20 +1,10 @@
 #include "compiler/passes/decompose_calls.h"
 
-#include <functional>
-
-#include "compiler/passes/aggregate_algebra.h"
-#include "compiler/passes/remove_distinct.h"
+#include "compiler/passes/moments.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
-
-// Adds a call to the rewritten node, and returns its output.
-using CallAdder = std::function<ExpressionPtr(const AggregateCall& call, const SqlType& type)>;
-
-bool IsExactNumber(const SqlType& type) {
-  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
-}
 
 // Moves the condition of a first argument CASE WHEN condition THEN value END into the FILTER.
 void ExtractFilter(AggregateCall& call) {
@@ -27,108 +17,86 @@ void ExtractFilter(AggregateCall& call) {
   call.arguments.front() = operands[1];
 }
 
-class CallDecomposer {
- public:
-  CallDecomposer(AggregateCall call, const CallAdder& add_call)
-      : call_(std::move(call)), add_call_(add_call) {}
-
-  ExpressionPtr Decompose(const SqlType& type) {
-    static const std::set<std::string> kIdempotent = {"min", "max", "bool_or", "bool_and"};
-    // Rows have no order, so any value is a correct choice.
-    if (call_.function == "any_value") call_.function = "min";
-    if (kIdempotent.contains(call_.function)) call_.is_distinct = false;
-    if (call_.is_distinct && call_.arguments.size() == 1) ExtractFilter(call_);
-    const std::string& function = call_.function;
-    ExpressionPtr result;
-    if (function == "avg") result = DecomposeAverage();
-    if (function == "count_if") result = AddSum(MakeCast(call_.arguments.front(), kBigintType));
-    if (function == "var_samp" || function == "var_pop") result = DecomposeVariance();
-    if (function == "stddev_samp" || function == "stddev_pop") {
-      result = DecomposeVariance();
-      if (result) result = MakeRealFunction("sqrt", {result});
-    }
-    return result ? MakeCast(result, type) : add_call_(call_, type);
-  }
-
- private:
-  ExpressionPtr AddSum(const ExpressionPtr& argument) const {
-    return add_call_({"sum", {argument}, call_.is_distinct, call_.filter}, GetSumType(argument->type));
-  }
-
-  ExpressionPtr AddCount(const ExpressionPtr& argument) const {
-    return add_call_({"count", {argument}, call_.is_distinct, call_.filter}, kBigintType);
-  }
-
-  ExpressionPtr DecomposeAverage() const {
-    const ExpressionPtr& argument = call_.arguments.front();
-    if (!IsExactNumber(argument->type) && argument->type != kDoubleType) return nullptr;
-    const ExpressionPtr sum = AddSum(argument);
-    return MakeFunction("average", {sum, AddCount(argument), MakeConstant({}, argument->type)}, kDoubleType);
-  }
-
-  // Null unless the argument is an exact number: in floating point the difference would cancel.
-  ExpressionPtr DecomposeVariance() const {
-    const ExpressionPtr& argument = call_.arguments.front();
-    const ExpressionPtr& exact =
-        argument->kind == ExpressionKind::kCast ? argument->arguments.front() : argument;
-    if (!IsExactNumber(exact->type) || call_.is_distinct) return nullptr;
-    const auto multiply = [](const ExpressionPtr& left, const ExpressionPtr& right) {
-      return MakeProduct(left, right, kHugeintType);
-    };
-    const ExpressionPtr count = AddCount(exact);
-    const ExpressionPtr sum = AddSum(exact);
-    const ExpressionPtr square_sum = AddSum(multiply(exact, exact));
-    const ExpressionPtr numerator =
-        MakeSum(multiply(count, square_sum), MakeNegation(multiply(sum, sum)), kHugeintType);
-    const ExpressionPtr degrees =
-        call_.function.ends_with("_pop") ? count : MakeSum(count, MakeInteger(-1), kBigintType);
-    const ExpressionPtr unit = MakeConstant(GetPowerOfTen(2 * exact->type.scale).get_d(), kDoubleType);
-    return ApplyFilter(
-        MakeRealFunction("/", {numerator, MakeRealFunction("*", {multiply(count, degrees), unit})}),
-        MakePredicate(">", {degrees, MakeInteger(0)}));
-  }
-
-  AggregateCall call_;
-  const CallAdder& add_call_;
-};
-
-PlanPtr DecomposeAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
-  AggregateBuilder builder(context);
-  builder.AddGroupsOf(plan, aggregate.groups);
-  const CallAdder add_call = [&](AggregateCall call, const SqlType& type) {
-    call.is_distinct = call.is_distinct && !AreArgumentsDistinct(call, plan, context);
-    return builder.AddCall(std::move(call), type);
-  };
-  Substitution results;
-  for (size_t index = 0; index < aggregate.calls.size(); ++index) {
-    const PlanColumn& column = GetCallColumn(plan, index);
-    results[column.id] = CallDecomposer(aggregate.calls[index], add_call).Decompose(column.type);
-  }
-  return MakeProjection(builder.Build(plan->inputs.front()), plan->columns, results);
+void RestrictCall(AggregateCall& call, const ExpressionPtr& condition) {
+  call.filter = call.filter ? MakeConjunction({call.filter, condition}) : condition;
 }
 
-PlanPtr DecomposeWindow(const PlanPtr& plan, const Window& original, PassContext& context) {
-  Window window{original.partitions, original.order};
-  std::vector<PlanColumn> columns = plan->inputs.front()->columns;
-  size_t index = columns.size();
-  Substitution results;
-  for (const WindowCall& call : original.calls) {
-    const CallAdder add_call = [&](const AggregateCall& part, const SqlType& type) {
-      window.calls.push_back({part, call.frame});
-      return MakeColumn(columns.emplace_back(context.MakeFreshColumn(type)));
-    };
-    const PlanColumn& column = plan->columns[index++];
-    results[column.id] = CallDecomposer(call.call, add_call).Decompose(column.type);
-  }
-  return MakeProjection(MakeNode(std::move(window), plan->inputs, std::move(columns)), plan->columns,
-                        results);
+ExpressionPtr TestPosition(const ExpressionPtr& position, const ExpressionPtr& expected) {
+  return MakePredicate("=", {position, expected});
+}
+
+// Replaces DISTINCT by a filter for each value's first row, if every frame that has the value has that row. A
+// ROWS frame need not, because the two windows may order peers differently.
+void KeepFirstOccurrences(AggregateCall& call, CallRewriter& rewriter) {
+  const WindowFrame& frame = rewriter.GetFrame();
+  if (!rewriter.CoversPartition() && (frame.start || !frame.is_range)) return;
+  std::vector<ExpressionPtr> values;
+  values.reserve(call.arguments.size());
+  for (const ExpressionPtr& argument : call.arguments) values.push_back(ApplyFilter(argument, call.filter));
+  const std::vector<SortKey> order =
+      rewriter.CoversPartition() ? std::vector<SortKey>() : rewriter.GetOrder();
+  RestrictCall(call, TestPosition(rewriter.AddPosition(values, order), MakeInteger(1)));
+  call.is_distinct = false;
+}
+
+ExpressionPtr DecomposeAverage(const AggregateCall& call, CallRewriter& rewriter) {
+  const SqlType& type = call.arguments.front()->type;
+  if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal && type != kDoubleType)
+    return nullptr;
+  const ExpressionPtr sum =
+      rewriter.AddCall({"sum", call.arguments, call.is_distinct, call.filter}, GetSumType(type));
+  const ExpressionPtr count =
+      rewriter.AddCall({"count", call.arguments, call.is_distinct, call.filter}, kBigintType);
+  return MakeFunction("average", {sum, count, MakeConstant({}, type)}, kDoubleType);
+}
+
+// DuckDB skips the rows in which either argument is NULL.
+ExpressionPtr DecomposeArgumentOfExtreme(AggregateCall call, CallRewriter& rewriter) {
+  if (!rewriter.CoversPartition()) return nullptr;
+  const ExpressionPtr value = call.arguments.at(0);
+  RestrictCall(call, MakePredicate("is_not_null", {value}));
+  const ExpressionPtr key = ApplyFilter(call.arguments.at(1), call.filter);
+  const ExpressionPtr position = rewriter.AddPosition({}, {{key, call.function == "arg_max"}});
+  const ExpressionPtr is_first =
+      MakeConjunction({TestPosition(position, MakeInteger(1)), MakePredicate("is_not_null", {key})});
+  return rewriter.AddCall({"max", {value}, false, is_first}, value->type);
+}
+
+// In a frame that starts with the partition, the value is that of the partition's n-th row once the frame has
+// n rows.
+ExpressionPtr DecomposeNthValue(const AggregateCall& call, CallRewriter& rewriter) {
+  const ExpressionPtr& value = call.arguments.at(0);
+  if (rewriter.GetFrame().start || !IsConstant(call.arguments.at(1))) return nullptr;
+  const ExpressionPtr ordinal = MakeCast(call.arguments[1], kBigintType);
+  const ExpressionPtr is_selected = TestPosition(rewriter.AddPosition({}, rewriter.GetOrder()), ordinal);
+  const ExpressionPtr selected =
+      rewriter
+          .AddInputWindow({}, {}, {{{"max", {value}, false, is_selected}, kWholePartition}}, {value->type})
+          .front();
+  return ApplyFilter(rewriter.AddCall({"first_value", {selected}}, value->type),
+                     MakePredicate(">=", {rewriter.AddCall({"count_star"}, kBigintType), ordinal}));
+}
+
+ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewriter& rewriter) {
+  static const std::set<std::string> kIdempotent = {"min",      "max",     "bool_or",
+                                                    "bool_and", "arg_min", "arg_max"};
+  if (kIdempotent.contains(call.function)) call.is_distinct = false;
+  if (call.is_distinct && call.arguments.size() == 1) ExtractFilter(call);
+  // RemoveDistinct has cheaper methods for the other calls of an Aggregate.
+  if (call.is_distinct && (rewriter.IsWindow() || IsMoment(call))) KeepFirstOccurrences(call, rewriter);
+  ExpressionPtr result;
+  if (call.function == "avg") result = DecomposeAverage(call, rewriter);
+  if (call.function == "arg_min" || call.function == "arg_max")
+    result = DecomposeArgumentOfExtreme(call, rewriter);
+  if (call.function == "nth_value") result = DecomposeNthValue(call, rewriter);
+  if (IsMoment(call) && !call.is_distinct) result = DecomposeMoment(call, rewriter);
+  return result ? result : rewriter.AddCall(std::move(call), type);
 }
 
 }  // namespace
 
 PlanPtr DecomposeCalls(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Window>(context.RewriteSecretNodes<Aggregate>(plan, DecomposeAggregate),
-                                            DecomposeWindow);
+  return CallRewriter::RewriteCalls(plan, context, DecomposeCall);
 }
 
 }  // namespace tercet

@@ -2,7 +2,8 @@
 // owners:
 //
 //   AVG(x)       ->  average(SUM(x), COUNT(x))
-//   VAR_SAMP(x)  ->  (n * SUM(x * x) - SUM(x) * SUM(x)) / (n * (n - 1)), with an exact numerator
+//   VAR_SAMP(x)  ->  (n * SUM(x * x) - SUM(x) * SUM(x)) / (n * (n - 1)), and the like (moments.h)
+//   ARG_MAX(x, y), NTH_VALUE(x, n), DISTINCT in a window  ->  a filter on ROW_NUMBER() of a window below
 //
 // It also drops DISTINCT where duplicates do not matter or cannot occur.
 #pragma once

@@ -1,9 +1,7 @@
 #include "compiler/passes/expand_quantiles.h"
 
-#include <algorithm>
-
 #include "common/error.h"
-#include "compiler/passes/aggregate_algebra.h"
+#include "compiler/passes/call_rewriter.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -15,8 +13,6 @@ constexpr int kMaxInt64Precision = 18;
 bool IsQuantile(const AggregateCall& call) {
   return call.function == "quantile_disc" || call.function == "quantile_cont";
 }
-
-ExpressionPtr MakeReal(double value) { return MakeConstant(value, kDoubleType); }
 
 // The constant second argument of a quantile, in [0, 1].
 struct Fraction {
@@ -50,26 +46,8 @@ struct Ordering {
 
 class QuantileExpander {
  public:
-  QuantileExpander(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context)
-      : plan_(plan),
-        aggregate_(aggregate),
-        context_(context),
-        input_(plan->inputs.front()),
-        builder_(context) {}
+  explicit QuantileExpander(CallRewriter& rewriter) : rewriter_(rewriter) {}
 
-  PlanPtr Expand() {
-    builder_.AddGroupsOf(plan_, aggregate_.groups);
-    Substitution results;
-    for (size_t index = 0; index < aggregate_.calls.size(); ++index) {
-      const AggregateCall& call = aggregate_.calls[index];
-      const PlanColumn& column = GetCallColumn(plan_, index);
-      results[column.id] =
-          IsQuantile(call) ? ExpandCall(call, column.type) : builder_.AddCall(call, column.type);
-    }
-    return MakeProjection(builder_.Build(input_), plan_->columns, results);
-  }
-
- private:
   ExpressionPtr ExpandCall(const AggregateCall& call, const SqlType& type) {
     const Fraction fraction(call);
     const Ordering ordering = GetOrdering(ApplyFilter(call.arguments.front(), call.filter));
@@ -78,18 +56,12 @@ class QuantileExpander {
                : MakeCast(PickValue(ordering, TestDiscretePosition(ordering, fraction)), type);
   }
 
+ private:
   Ordering GetOrdering(const ExpressionPtr& value) {
-    for (const Ordering& ordering : orderings_) {
-      if (AreEqual(ordering.value, value)) return ordering;
-    }
-    const WindowFrame whole_partition{.is_range = false, .end = std::nullopt};
-    Window window{
-        aggregate_.groups, {{value}}, {{.call = {"row_number"}}, {{"count", {value}}, whole_partition}}};
-    std::vector<PlanColumn> columns = input_->columns;
-    const ExpressionPtr position = MakeColumn(columns.emplace_back(context_.MakeFreshColumn(kBigintType)));
-    const ExpressionPtr count = MakeColumn(columns.emplace_back(context_.MakeFreshColumn(kBigintType)));
-    input_ = MakeNode(std::move(window), {input_}, std::move(columns));
-    return orderings_.emplace_back(value, position, count);
+    const std::vector<ExpressionPtr> outputs = rewriter_.AddInputWindow(
+        {}, {{value}}, {{.call = {"row_number"}}, {{"count", {value}}, kWholePartition}},
+        {kBigintType, kBigintType});
+    return {value, outputs[0], outputs[1]};
   }
 
   // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than
@@ -97,8 +69,8 @@ class QuantileExpander {
   ExpressionPtr PickValue(const Ordering& ordering, const ExpressionPtr& is_selected) {
     const SqlType& type = ordering.value->type;
     if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal)
-      return builder_.AddCall({"max", {ordering.value}, false, is_selected}, type);
-    return MakeCast(builder_.AddCall({"sum", {ordering.value}, false, is_selected}, GetSumType(type)), type);
+      return rewriter_.AddCall({"max", {ordering.value}, false, is_selected}, type);
+    return MakeCast(rewriter_.AddCall({"sum", {ordering.value}, false, is_selected}, GetSumType(type)), type);
   }
 
   // Holds in the first row whose position is at least `count` * `fraction` + `offset` / denominator.
@@ -150,7 +122,7 @@ class QuantileExpander {
     };
     const ExpressionPtr low = pick("floor");
     const ExpressionPtr high = pick("ceil");
-    const ExpressionPtr offset = make_offset(builder_.AddCall({"count", {ordering.value}}, kBigintType));
+    const ExpressionPtr offset = make_offset(rewriter_.AddCall({"count", {ordering.value}}, kBigintType));
     const ExpressionPtr weight = MakeRealFunction("-", {offset, MakeRealFunction("floor", {offset})});
     return MakeCase({MakePredicate("=", {weight, MakeReal(0)}), MakeCast(low, type),
                      Interpolate(low, high, weight, type)});
@@ -181,24 +153,18 @@ class QuantileExpander {
     return MakeSum(low, truncate(MakeRealFunction("*", {distance, weight})), type);
   }
 
-  const PlanPtr& plan_;
-  const Aggregate& aggregate_;
-  PassContext& context_;
-  PlanPtr input_;
-  AggregateBuilder builder_;
-  std::vector<Ordering> orderings_;
+  CallRewriter& rewriter_;
 };
 
-PlanPtr ExpandAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
-  return std::ranges::any_of(aggregate.calls, IsQuantile)
-             ? QuantileExpander(plan, aggregate, context).Expand()
-             : plan;
+ExpressionPtr ExpandQuantile(const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
+  if (!IsQuantile(call) || call.is_distinct || !rewriter.CoversPartition()) return nullptr;
+  return QuantileExpander(rewriter).ExpandCall(call, type);
 }
 
 }  // namespace
 
 PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Aggregate>(plan, ExpandAggregate);
+  return CallRewriter::RewriteCalls(plan, context, ExpandQuantile);
 }
 
 }  // namespace tercet

@@ -1,5 +1,6 @@
-// Rewrites the quantiles of a secret aggregate as a window that numbers each group's rows in order, and calls
-// that pick the rows at DuckDB's positions. All quantiles of one argument share one sort.
+// Rewrites the quantiles of a secret aggregate, or of whole window partitions, as a window that numbers each
+// group's rows in order, and calls that pick the rows at DuckDB's positions. All quantiles of one argument
+// share one sort.
 //
 //   Aggregate(g; QUANTILE_DISC(x, q))  ->  Aggregate(g; SUM(x) FILTER (WHERE position = MAX(1, CEIL(n * q))))
 //                                            Window(PARTITION BY g ORDER BY x; ROW_NUMBER() AS position,

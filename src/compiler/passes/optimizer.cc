@@ -47,8 +47,8 @@ constexpr std::array kPasses = {
     // more.
     kPrune, kSimplify, kPushFilters, kInline, kSimplify, kPrune, kPushFilters, kInline,
     // Place. From here on it is settled which operators are secret.
-    Pass{"reorder_joins", ReorderJoins}, Pass{"push_failing_expressions", PushFailingExpressions},
-    Pass{"decompose_calls", DecomposeCalls, false}, kInline,
+    Pass{"reorder_joins", ReorderJoins}, Pass{"decompose_calls", DecomposeCalls, false},
+    Pass{"push_failing_expressions", PushFailingExpressions}, kInline,
     // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
     // removal.
     Pass{"reduce_existence_joins", ReduceExistenceJoins}, kPreaggregate, kInline,

@@ -20,8 +20,9 @@ MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
       return is_boolean ? MeasureKind::kAll : MeasureKind::kCombining;
   }
   throw UserError(std::format(
-      "the aggregate {}{} is not supported on the rows of several owners; compute it per owner (group by the "
-      "owner column), or use count, sum, avg, min, max, bool_and, bool_or, a variance or a quantile",
+      "the aggregate {}{} is not supported on the rows of several owners, or not over this window frame; "
+      "compute it per owner "
+      "(group by the owner column), or use an aggregate and a frame that docs/sql.md lists for shares",
       function, call.is_distinct ? "(DISTINCT ...)" : ""));
 }
 

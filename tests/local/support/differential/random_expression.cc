@@ -19,17 +19,35 @@ const std::map<ValueKind, Strings> kLiterals = {{kInteger, {"0", "1", "2", "3", 
 
 const std::map<ValueKind, Strings> kPatterns = {
     {kInteger,
-     {"(<i>::BIGINT + <i>)", "(<i>::BIGINT - <i>)", "(<i>::HUGEINT * <i>)", "(-<i>::BIGINT)", "abs(<i>)",
-      "sign(<n>)::INTEGER", "(<i> // <i>)", "(<i> % 3)", "<b>::INTEGER", "<d>::HUGEINT", "(<t> - <t>)",
-      "year(<t>)", "month(<t>)", "length(<s>)", "TRY_CAST(<n> AS TINYINT)::INTEGER"}},
+     {"(<i>::BIGINT + <i>)",
+      "(<i>::BIGINT - <i>)",
+      "(<i>::HUGEINT * <i>)",
+      "(-<i>::BIGINT)",
+      "abs(<i>)",
+      "sign(<n>)::INTEGER",
+      "(<i> // <i>)",
+      "(<i> % 3)",
+      "<b>::INTEGER",
+      "<d>::HUGEINT",
+      "(<t> - <t>)",
+      "year(<t>)",
+      "month(<t>)",
+      "length(<s>)",
+      "TRY_CAST(<n> AS TINYINT)::INTEGER",
+      "<n>::SMALLINT",
+      "(<i> * <i>)",
+      "(<i> % <i>)",
+      "TRY_CAST(<r> AS BIGINT)",
+      "dayofweek(<t>)"}},
     {kDecimal,
      {"(<d> + <n>)", "(<n> - <d>)", "(<d>::DECIMAL(28,4) * <n>)", "round(<d>, 1)", "round(<d>)", "floor(<d>)",
-      "ceil(<d>)", "abs(<d>)", "<i>::DECIMAL(36,2)", "<d>::DECIMAL(34,1)", "TRY_CAST(<r> AS DECIMAL(18,3))"}},
+      "ceil(<d>)", "abs(<d>)", "<i>::DECIMAL(36,2)", "<d>::DECIMAL(34,1)", "TRY_CAST(<r> AS DECIMAL(18,3))",
+      "<d>::DECIMAL(5,1)", "(<d> * <d>)", "round(<d>, -1)", "(<d> % 7)"}},
     {kDyadic, {"(<f> + <f>)", "(<f> * 2)", "(-<f>)", "abs(<f>)", "floor(<f>)", "(<i> % 100)::DOUBLE"}},
     {kRatio,
-     {"(<n> / nullif(<n>, 0))", "(<n> / 3)", "(<r> * <f>)", "(<r> - <r>)", "round(<r>, 2)", "sqrt(abs(<f>))",
-      "<d>::DOUBLE"}},
-    {kString, {"(<s> || <s>)", "upper(<s>)", "left(<s>, 1)", "substring(<s>, 2, 2)"}},
+     {"(<n> / nullif(<n>, 0))", "(<n> / 3)", "(<n> / <n>)", "(<r> * <f>)", "(<r> - <r>)", "round(<r>, 2)",
+      "sqrt(abs(<f>))", "<d>::DOUBLE"}},
+    {kString, {"(<s> || <s>)", "upper(<s>)", "<i>::VARCHAR", "left(<s>, 1)", "substring(<s>, 2, 2)"}},
     {kDate, {"(<t> + 30)", "(<t> - 1)", "date_trunc('month', <t>)::DATE", "(<t> + INTERVAL 1 MONTH)::DATE"}},
     {kBoolean,
      {"(<a> = <a>)", "(<a> <> <a>)", "(<a> < <a>)", "(<a> >= <a>)", "(<n> > <n>)", "(<n> <= <n>)",
@@ -60,12 +78,16 @@ const std::vector<CallPattern> kOtherAggregates = {
     {"avg(DISTINCT <d>)", 'r'},   {"quantile_disc(<a>, 0.5)", 'a'}, {"quantile_disc(<d>, 0.9)", 'd'},
     {"median(<d>)", 'd'}};
 const std::vector<CallPattern> kInexactAggregates = {
-    {"var_samp(<i> % 1000)", 'x'}, {"stddev_pop(<i> % 1000)", 'x'}, {"quantile_cont(abs(<i>), 0.3)", 'x'}};
+    {"var_samp(<i> % 1000)", 'x'},           {"stddev_pop(<f>)", 'x'},
+    {"var_pop(DISTINCT <d> % 100)", 'x'},    {"covar_samp(<f>, <i> % 1000)", 'x'},
+    {"corr(<i> % 1000, <d> % 100)", 'x'},    {"regr_slope(<f>, <f>)", 'x'},
+    {"regr_r2(<d> % 100, <i> % 1000)", 'x'}, {"regr_intercept(<i> % 1000, <i> % 1000)", 'x'},
+    {"quantile_cont(<i>, 0.3)", 'x'}};
 const std::vector<CallPattern> kPeerFunctions = {
     {"rank()", 'i'}, {"dense_rank()", 'i'}, {"percent_rank()", 'r'}, {"cume_dist()", 'r'}};
-const std::vector<CallPattern> kPositionFunctions = {{"row_number()", 'i'},     {"ntile(3)", 'i'},
-                                                     {"lag(<a>)", 'a'},         {"lead(<a>, 2)", 'a'},
-                                                     {"first_value(<a>)", 'a'}, {"last_value(<a>)", 'a'}};
+const std::vector<CallPattern> kPositionFunctions = {
+    {"row_number()", 'i'},     {"ntile(3)", 'i'},        {"lag(<a>)", 'a'},         {"lead(<a>, 2)", 'a'},
+    {"first_value(<a>)", 'a'}, {"last_value(<a>)", 'a'}, {"nth_value(<a>, 2)", 'a'}};
 
 }  // namespace
 
@@ -107,6 +129,8 @@ TypedSql ExpressionGenerator::GenerateAggregate(bool allows_inexact) {
                                                                               : kOtherAggregates);
   TypedSql result = ExpandPattern(call.pattern, call.result_kind, random_.DrawBelow(2));
   if (random_.DrawPercent(20)) result.sql += " FILTER (WHERE " + GenerateExpression(kBoolean, 1) + ")";
+  // A relative tolerance does not cover the rounding noise of a result near zero. The offset avoids ties.
+  if (result.kind == kInexact) result.sql = "round(" + result.sql + " + 0.0123456789, 5)";
   return result;
 }
 
@@ -114,11 +138,13 @@ TypedSql ExpressionGenerator::GenerateWindowCall(const std::string& total_order)
   std::string specification = random_.DrawPercent(75) ? "PARTITION BY " + DrawColumn(50).sql : "";
   std::string order = " ORDER BY " + DrawColumn().sql;
   order += random_.DrawOption<std::string>({"", " DESC", " NULLS FIRST"});
-  const size_t choice = random_.DrawBelow(5);
+  const size_t choice = random_.DrawBelow(6);
   const CallPattern call = random_.DrawOption(choice == 0   ? kPeerFunctions
                                               : choice == 1 ? kPositionFunctions
+                                              : choice == 5 ? kOtherAggregates
                                                             : kSimpleAggregates);
-  if (choice != 2) specification += order;
+  if (choice != 2 && (choice != 5 || call.pattern.find("DISTINCT") != std::string::npos))
+    specification += order;
   if (choice == 1 || choice == 3) specification += ", " + total_order;
   if (choice == 3) {
     specification +=

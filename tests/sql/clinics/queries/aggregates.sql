@@ -74,8 +74,17 @@ SELECT var_pop(days), var_samp(cost), stddev(days), stddev_pop(cost) FROM visits
 SELECT site, arg_max(patient_id, cost), arg_min(diagnosis, admitted) FROM visits GROUP BY 1;
 
 -- query: arg_max
--- expect plan refusal: arg_max is not supported on the rows of several owners
 SELECT arg_max(patient_id, cost), arg_min(diagnosis, admitted) FROM visits;
+
+-- query: arg_max_skips_nulls
+SELECT patient_id, arg_max(diagnosis, days * 100 + visit_id + site * 20), arg_min(cost, admitted + visit_id) FILTER (days > 0) FROM visits GROUP BY 1;
+
+-- query: variance_of_distinct_values
+SELECT diagnosis, var_pop(DISTINCT days), stddev_samp(DISTINCT cost) FILTER (site = 1) FROM visits GROUP BY 1;
+
+-- query: regression
+SELECT diagnosis, covar_pop(cost, days), covar_samp(cost, days), corr(cost, days), regr_slope(cost, days), regr_intercept(cost, days),
+  regr_r2(cost, days), regr_count(cost, days) FROM visits GROUP BY 1;
 
 -- query: rollup
 SELECT diagnosis, is_urgent, grouping(diagnosis, is_urgent), count(*), sum(cost), avg(cost), max(days) FROM visits

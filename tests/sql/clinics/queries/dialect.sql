@@ -88,11 +88,9 @@ SELECT count(*) FROM visits v SEMI JOIN patients p ON v.patient_id = p.patient_i
 SELECT diagnosis, count(*) OVER (), sum(count(*)) OVER (ORDER BY diagnosis) FROM visits GROUP BY 1;
 
 -- query: window_distinct
--- expect plan refusal: count(DISTINCT ...) is not supported on the rows of several owners
 SELECT site, visit_id, count(DISTINCT diagnosis) OVER (PARTITION BY patient_id) FROM visits;
 
 -- query: window_quantile
--- expect plan refusal: quantile_cont is not supported on the rows of several owners
 SELECT diagnosis, median(sum(days)) OVER () FROM visits GROUP BY 1;
 
 -- query: window_mixed_frame

@@ -43,11 +43,23 @@ SELECT site, visit_id, first_value(diagnosis) OVER w, last_value(cost) OVER w FR
 WINDOW w AS (PARTITION BY patient_id ORDER BY site, visit_id);
 
 -- query: nth_value
--- expect plan refusal: nth_value is not supported on the rows of several owners
 SELECT site, visit_id, nth_value(days, 2) OVER (PARTITION BY patient_id ORDER BY site, visit_id) FROM visits;
 
 -- query: filter
 SELECT site, visit_id, count(*) FILTER (is_urgent) OVER (PARTITION BY patient_id) FROM visits;
+
+-- query: nth_value_with_equal_rows
+SELECT days, nth_value(days, 2) OVER (PARTITION BY diagnosis ORDER BY days ROWS UNBOUNDED PRECEDING) FROM visits;
+
+-- query: running_distinct_count
+SELECT days, count(DISTINCT diagnosis) FILTER (is_urgent) OVER (ORDER BY days) FROM visits;
+
+-- query: moving_variance
+SELECT site, visit_id, var_samp(days) OVER (ORDER BY site, visit_id ROWS 2 PRECEDING) FROM visits;
+
+-- query: moving_quantile
+-- expect plan refusal: quantile_disc is not supported
+SELECT quantile_disc(days, 0.5) OVER (ORDER BY site, visit_id ROWS 2 PRECEDING) FROM visits;
 
 -- query: qualify
 SELECT diagnosis, cost FROM visits QUALIFY row_number() OVER (PARTITION BY diagnosis ORDER BY cost DESC) <= 2;

@@ -23,6 +23,9 @@ SELECT origin, sum(mass), avg(mass), min(mass), max(mass) FROM shipments GROUP B
 -- query: double_arithmetic
 SELECT origin, max(mass) * 2.5 - min(mass) / 3, sqrt(sum(pieces)) FROM shipments GROUP BY 1;
 
+-- query: double_variance
+SELECT origin, var_samp(mass), stddev_pop(mass + 1e9), corr(mass, price), var_pop(pieces * 0 + 0.1::DOUBLE) FROM shipments GROUP BY 1;
+
 -- query: double_order
 SELECT customer, max(mass) AS heaviest FROM shipments GROUP BY 1 ORDER BY heaviest DESC, customer LIMIT 5;
 

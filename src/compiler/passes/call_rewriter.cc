@@ -1,0 +1,79 @@
+#include "compiler/passes/call_rewriter.h"
+
+#include "compiler/passes/remove_distinct.h"
+#include "plan/canonical_plan.h"
+
+namespace tercet {
+
+PlanPtr CallRewriter::RewriteCalls(const PlanPtr& plan, PassContext& context, const Rewrite& rewrite) {
+  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    const bool has_calls = node->GetIf<Aggregate>() != nullptr || node->GetIf<Window>() != nullptr;
+    return has_calls && context.IsSecret(node) ? CallRewriter(node, context).RewriteNode(rewrite) : node;
+  });
+}
+
+CallRewriter::CallRewriter(PlanPtr plan, PassContext& context)
+    : plan_(std::move(plan)), context_(context), input_(plan_->inputs.front()), aggregate_(context) {}
+
+bool CallRewriter::CoversPartition() const {
+  return !frame_.start && (!frame_.end || (frame_.is_range && window_.order.empty()));
+}
+
+ExpressionPtr CallRewriter::AddCall(AggregateCall call, const SqlType& type) {
+  if (IsWindow()) {
+    window_.calls.push_back({std::move(call), frame_});
+    return MakeColumn(window_outputs_.emplace_back(context_.MakeFreshColumn(type)));
+  }
+  call.is_distinct = call.is_distinct && !AreArgumentsDistinct(call, plan_, context_);
+  return aggregate_.AddCall(std::move(call), type);
+}
+
+std::vector<ExpressionPtr> CallRewriter::AddInputWindow(const std::vector<ExpressionPtr>& subpartitions,
+                                                        std::vector<SortKey> order,
+                                                        std::vector<WindowCall> calls,
+                                                        const std::vector<SqlType>& types) {
+  Window window{window_.partitions, std::move(order), std::move(calls)};
+  window.partitions.insert(window.partitions.end(), subpartitions.begin(), subpartitions.end());
+  std::vector<ExpressionPtr>& outputs = input_windows_[GetFingerprint(MakeNode(window, {}, {}))];
+  if (!outputs.empty()) return outputs;
+  std::vector<PlanColumn> columns = input_->columns;
+  for (const SqlType& type : types)
+    outputs.push_back(MakeColumn(columns.emplace_back(context_.MakeFreshColumn(type))));
+  input_ = MakeNode(std::move(window), {input_}, std::move(columns));
+  return outputs;
+}
+
+ExpressionPtr CallRewriter::AddPosition(const std::vector<ExpressionPtr>& subpartitions,
+                                        std::vector<SortKey> order) {
+  return AddInputWindow(subpartitions, std::move(order), {{.call = {"row_number"}}}, {kBigintType}).front();
+}
+
+PlanPtr CallRewriter::RewriteNode(const Rewrite& rewrite) {
+  std::vector<WindowCall> calls;
+  const auto* aggregate = plan_->GetIf<Aggregate>();
+  if (aggregate != nullptr) {
+    aggregate_.AddGroupsOf(plan_, aggregate->groups);
+    window_.partitions = aggregate->groups;
+    for (const AggregateCall& call : aggregate->calls) calls.push_back({call, kWholePartition});
+  } else {
+    window_ = *plan_->GetIf<Window>();
+    calls = std::exchange(window_.calls, {});
+  }
+  Substitution results;
+  bool is_rewritten = false;
+  size_t index = plan_->columns.size() - calls.size();
+  for (const auto& [call, frame] : calls) {
+    frame_ = frame;
+    const PlanColumn& column = plan_->columns[index++];
+    const ExpressionPtr result = rewrite(call, column.type, *this);
+    is_rewritten = is_rewritten || result != nullptr;
+    results[column.id] = result != nullptr ? MakeCast(result, column.type) : AddCall(call, column.type);
+  }
+  if (!is_rewritten) return plan_;
+  if (aggregate != nullptr) return MakeProjection(aggregate_.Build(input_), plan_->columns, results);
+  std::vector<PlanColumn> columns = input_->columns;
+  columns.insert(columns.end(), window_outputs_.begin(), window_outputs_.end());
+  return MakeProjection(MakeNode(window_, {input_}, std::move(columns)), plan_->columns, results);
+}
+
+}  // namespace tercet

@@ -1,0 +1,127 @@
+#include "compiler/passes/moments.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace tercet {
+namespace {
+
+ExpressionPtr Divide(const ExpressionPtr& left, const ExpressionPtr& right) {
+  return MakeRealFunction("/", {left, right});
+}
+ExpressionPtr TestZero(const ExpressionPtr& real) { return MakePredicate("=", {real, MakeReal(0)}); }
+
+// The exact number that the binder cast to DOUBLE, or null.
+ExpressionPtr FindExactOperand(const ExpressionPtr& argument) {
+  const bool is_cast = argument->kind == ExpressionKind::kCast && argument->function.empty();
+  const ExpressionPtr& operand = is_cast ? argument->arguments.front() : argument;
+  return operand->type.kind == TypeKind::kInteger || operand->type.kind == TypeKind::kDecimal ? operand
+                                                                                              : nullptr;
+}
+
+bool HasExactOperands(const AggregateCall& call) {
+  return std::ranges::all_of(
+      call.arguments, [](const ExpressionPtr& argument) { return FindExactOperand(argument) != nullptr; });
+}
+
+// The sums over the rows in which no argument is NULL. Operand 0 is y and operand 1 is x, as in SQL.
+class Moments {
+ public:
+  Moments(const AggregateCall& call, CallRewriter& rewriter)
+      : rewriter_(rewriter),
+        arguments_(call.arguments),
+        type_(HasExactOperands(call) ? kHugeintType : kDoubleType) {
+    std::vector<ExpressionPtr> conditions;
+    if (call.filter) conditions.push_back(call.filter);
+    for (ExpressionPtr& argument : arguments_) {
+      if (type_ != kDoubleType) argument = FindExactOperand(argument);
+      if (arguments_.size() > 1) conditions.push_back(MakePredicate("is_not_null", {argument}));
+    }
+    if (!conditions.empty()) filter_ = MakeConjunction(std::move(conditions));
+    count_ = rewriter.AddCall({"count", {arguments_.front()}, false, filter_}, kBigintType);
+  }
+
+  const ExpressionPtr& GetCount() const { return count_; }
+  ExpressionPtr ComputeMean(size_t index) const { return Divide(AddSum(arguments_[index]), count_); }
+
+  // NULL unless there are more than `lost_degrees` rows.
+  ExpressionPtr ComputeCovariance(size_t left_index, size_t right_index, int lost_degrees = 0) const {
+    const ExpressionPtr left = GetShiftedOperand(left_index);
+    const ExpressionPtr right = GetShiftedOperand(right_index);
+    const ExpressionPtr left_sum = AddSum(left);
+    const ExpressionPtr right_sum = AddSum(right);
+    const ExpressionPtr product_sum = AddSum(MakeProduct(left, right, type_));
+    const ExpressionPtr co_moment = MakeSum(MakeProduct(count_, product_sum, type_),
+                                            MakeNegation(MakeProduct(left_sum, right_sum, type_)), type_);
+    const ExpressionPtr degrees =
+        lost_degrees == 0 ? count_ : MakeSum(count_, MakeInteger(-lost_degrees), kBigintType);
+    const ExpressionPtr unit = MakeReal(GetPowerOfTen(left->type.scale + right->type.scale).get_d());
+    return ApplyFilter(
+        Divide(co_moment, MakeRealFunction("*", {MakeProduct(count_, degrees, kHugeintType), unit})),
+        MakePredicate(">", {degrees, MakeInteger(0)}));
+  }
+
+ private:
+  ExpressionPtr AddSum(const ExpressionPtr& value) const {
+    return rewriter_.AddCall({"sum", {value}, false, filter_}, GetSumType(value->type));
+  }
+
+  ExpressionPtr GetShiftedOperand(size_t index) const {
+    const ExpressionPtr& argument = arguments_[index];
+    if (type_ != kDoubleType) return argument;
+    const WindowCall minimum{{"min", {argument}, false, filter_}, kWholePartition};
+    return MakeRealFunction("-",
+                            {argument, rewriter_.AddInputWindow({}, {}, {minimum}, {kDoubleType}).front()});
+  }
+
+  CallRewriter& rewriter_;
+  std::vector<ExpressionPtr> arguments_;
+  SqlType type_;  // of products: HUGEINT, for unscaled integers of any size, or DOUBLE
+  ExpressionPtr filter_;
+  ExpressionPtr count_;
+};
+
+ExpressionPtr DecomposeRegression(const std::string& function, const Moments& moments) {
+  const ExpressionPtr null = MakeConstant({}, kDoubleType);
+  const ExpressionPtr not_a_number = MakeReal(std::numeric_limits<double>::quiet_NaN());
+  const ExpressionPtr covariance = moments.ComputeCovariance(0, 1);
+  const ExpressionPtr x_variance = moments.ComputeCovariance(1, 1);
+  const ExpressionPtr slope = Divide(covariance, x_variance);
+  if (function == "regr_slope") return MakeCase({TestZero(x_variance), not_a_number, slope});
+  if (function == "regr_intercept") {
+    const ExpressionPtr y_mean = moments.ComputeMean(0);
+    return MakeCase(
+        {TestZero(x_variance), null,
+         MakeRealFunction("-", {y_mean, MakeRealFunction("*", {slope, moments.ComputeMean(1)})})});
+  }
+  const ExpressionPtr y_variance = moments.ComputeCovariance(0, 0);
+  if (function == "regr_r2") {
+    return MakeCase({TestZero(x_variance), null, TestZero(y_variance), MakeReal(1),
+                     MakeRealFunction("*", {slope, Divide(covariance, y_variance)})});
+  }
+  const ExpressionPtr variances = MakeRealFunction("*", {x_variance, y_variance});
+  return MakeCase(
+      {TestZero(variances), not_a_number, Divide(covariance, MakeRealFunction("sqrt", {variances}))});
+}
+
+}  // namespace
+
+bool IsMoment(const AggregateCall& call) {
+  static const std::set<std::string> kFunctions = {"var_samp",       "var_pop",   "stddev_samp", "stddev_pop",
+                                                   "covar_samp",     "covar_pop", "corr",        "regr_slope",
+                                                   "regr_intercept", "regr_r2",   "regr_count"};
+  return kFunctions.contains(call.function);
+}
+
+ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter) {
+  const std::string& function = call.function;
+  if (!HasExactOperands(call) && !rewriter.CoversPartition()) return nullptr;
+  const Moments moments(call, rewriter);
+  if (function == "regr_count") return moments.GetCount();
+  if (function == "corr" || function.starts_with("regr_")) return DecomposeRegression(function, moments);
+  const ExpressionPtr covariance =
+      moments.ComputeCovariance(0, call.arguments.size() - 1, function.ends_with("_samp") ? 1 : 0);
+  return function.starts_with("stddev") ? MakeRealFunction("sqrt", {covariance}) : covariance;
+}
+
+}  // namespace tercet
