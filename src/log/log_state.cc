@@ -64,7 +64,15 @@ void LogState::ApplyRecord(const LogEntry& entry, SnapshotRecord record) {
   const SnapshotKey key{entry.statement.author, record.snapshot_id};
   if (dropped_snapshots_.contains(key))
     throw UserError("the snapshot was dropped or abandoned; add it again");
-  if (!snapshot_versions_.emplace(key, entry.position.index).second) return;
+  if (snapshot_versions_.contains(key)) return;
+  for (auto later = snapshots_.upper_bound(record.base_index); later != snapshots_.end(); ++later) {
+    if (later->second.owner == entry.statement.author && later->second.record->table == record.table) {
+      throw UserError(
+          std::format("snapshot {} of table {} was added at the same time; add this one again if it is newer",
+                      later->first, record.table));
+    }
+  }
+  snapshot_versions_[key] = entry.position.index;
   snapshots_[entry.position.index] = {entry.statement.author, entry.unix_time,
                                       std::make_shared<const SnapshotRecord>(std::move(record))};
 }
@@ -81,16 +89,28 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
   dropped_snapshots_.emplace(entry.statement.author, record.snapshot_id);
 }
 
+// Of two decisions, the one with the higher base index stands, and a revocation wins a tie.
 void LogState::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record) {
   for (const ApprovedQuery& query : record.queries) {
-    approvals_[{entry.statement.author, query.sql_hash, record.recipient}][record.policy_hash] =
-        query.required_versions;
+    const auto decision = decisions_.find({entry.statement.author, query.sql_hash, record.recipient});
+    if (decision != decisions_.end() && decision->second.required_versions.empty() &&
+        decision->second.base_index >= record.base_index) {
+      throw UserError(
+          std::format("{} was revoked at the same time; approve it again if it should run", query.name));
+    }
+  }
+  for (const ApprovedQuery& query : record.queries) {
+    Decision& decision = decisions_[{entry.statement.author, query.sql_hash, record.recipient}];
+    if (decision.base_index > record.base_index) continue;
+    decision.base_index = record.base_index;
+    decision.required_versions[record.policy_hash] = query.required_versions;
   }
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const RevocationRecord& record) {
   for (const std::string& sql_hash : record.sql_hashes) {
-    approvals_.erase({entry.statement.author, sql_hash, record.recipient});
+    Decision& decision = decisions_[{entry.statement.author, sql_hash, record.recipient}];
+    if (decision.base_index <= record.base_index) decision = {.base_index = record.base_index};
   }
 }
 
@@ -240,14 +260,16 @@ std::set<std::string> LogState::ListMissingApprovals(const BatchRecord& batch,
 
 bool LogState::HasApproval(const std::string& owner, const std::string& sql_hash,
                            const std::string& recipient) const {
-  return approvals_.contains({owner, sql_hash, recipient});
+  const auto decision = decisions_.find({owner, sql_hash, recipient});
+  return decision != decisions_.end() && !decision->second.required_versions.empty();
 }
 
 bool LogState::IsApprovedBy(const std::string& owner, const BatchRecord& batch,
                             const std::string& sql_hash) const {
-  const auto policies = approvals_.find({owner, sql_hash, batch.recipient});
-  if (policies == approvals_.end() || !policies->second.contains(batch.policy_hash)) return false;
-  for (const auto& [table, parts] : policies->second.at(batch.policy_hash)) {
+  const auto decision = decisions_.find({owner, sql_hash, batch.recipient});
+  if (decision == decisions_.end() || !decision->second.required_versions.contains(batch.policy_hash))
+    return false;
+  for (const auto& [table, parts] : decision->second.required_versions.at(batch.policy_hash)) {
     for (const auto& [part_owner, version] : parts) {
       if (FindVersion(batch.versions, table, part_owner) != version) return false;
     }

@@ -90,6 +90,11 @@ class LogState {
  private:
   using SnapshotKey = std::pair<std::string, std::string>;                // owner, snapshot ID
   using ApprovalKey = std::tuple<std::string, std::string, std::string>;  // owner, SQL hash, recipient
+  struct Decision {
+    uint64_t base_index = 0;
+    std::map<std::string, SnapshotVersions>
+        required_versions;  // by approved policy; empty after a revocation
+  };
 
   // Each throws UserError before its first change if the record breaks a rule.
   void ApplyRecord(const LogEntry& entry, SnapshotRecord record);
@@ -111,7 +116,7 @@ class LogState {
   std::map<uint64_t, LoggedSnapshot> snapshots_;
   std::map<SnapshotKey, uint64_t> snapshot_versions_;
   std::set<SnapshotKey> dropped_snapshots_;
-  std::map<ApprovalKey, std::map<std::string, SnapshotVersions>> approvals_;  // required versions by policy
+  std::map<ApprovalKey, Decision> decisions_;
   std::map<std::string, LoggedBatch> batches_;
   std::set<std::string> unfinished_batch_ids_;
   std::optional<uint64_t> hash_seed_;

@@ -124,6 +124,11 @@ bool QueryLog::IsReady() const {
   return is_ready_;
 }
 
+uint64_t QueryLog::GetIndex() const {
+  const std::scoped_lock lock(mutex_);
+  return state_.GetIndex();
+}
+
 std::string QueryLog::GetStallReason() const {
   const std::scoped_lock lock(mutex_);
   if (Clock::now() - last_response_time_ > 3 * context_.timeouts.poll_interval) {

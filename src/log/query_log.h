@@ -43,6 +43,8 @@ class QueryLog {
   // Returns once the state includes every entry that was committed before this call. Costs one round trip.
   void CatchUp(std::chrono::milliseconds timeout);
 
+  // Of the last applied entry.
+  uint64_t GetIndex() const;
   // `function` runs under a lock, so it must not block or call this object.
   template <typename Function>
   auto ReadState(const Function& function) const {

@@ -28,11 +28,12 @@ struct nlohmann::adl_serializer<std::optional<Value>> {
 
 namespace tercet {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRecord, snapshot_id, policy_hash, table, manifest, public_rows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRecord, snapshot_id, policy_hash, table, manifest, public_rows,
+                                   base_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DropRecord, snapshot_id, is_abandonment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovedQuery, name, sql_hash, required_versions)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRecord, policy_hash, recipient, queries)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRecord, recipient, sql_hashes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRecord, policy_hash, recipient, queries, base_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRecord, recipient, sql_hashes, base_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchQuery, name, sql, refusal, tables, shared_rows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchRecord, batch_id, request_hash, policy_hash, recipient, hash_seed,
                                    versions, queries, plan_hash)

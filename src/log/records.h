@@ -1,5 +1,8 @@
 // What the log's statements say (docs/log.md). Every field is public metadata (I6). A record speaks for its
 // statement's author: nobody can add a snapshot, approve or confirm in another organization's name.
+//
+// `base_index` is the log's length when the author made the record. A statement whose author gave up on it
+// can arrive much later, and must not override the author's later decisions.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +28,7 @@ struct SnapshotRecord {
   std::string table;
   Manifest manifest;
   std::optional<std::vector<SqlRow>> public_rows;  // for a public table
+  uint64_t base_index = 0;
 };
 
 // Drops one of the author's snapshots. If it has not been added yet, it never can be.
@@ -43,12 +47,14 @@ struct ApprovalRecord {
   std::string policy_hash;
   std::string recipient;
   std::vector<ApprovedQuery> queries;
+  uint64_t base_index = 0;
 };
 
 // Withdraws the author's approvals under every policy.
 struct RevocationRecord {
   std::string recipient;
   std::vector<std::string> sql_hashes;
+  uint64_t base_index = 0;
 };
 
 struct BatchQuery {

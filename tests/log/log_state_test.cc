@@ -96,9 +96,37 @@ TEST_F(LogStateTest, ARepeatedApprovalStatementDoesNotUndoARevocation) {
   EXPECT_THAT(ApplyRecord("office", MakeBatch("night")), HasSubstr("bank1 has not approved"));
 }
 
+TEST_F(LogStateTest, ADelayedDecisionDoesNotOverrideALaterOne) {
+  const auto approve = [&](uint64_t base_index) {
+    ApprovalRecord approval = MakeApproval();
+    approval.base_index = base_index;
+    return ApplyRecord("bank1", approval);
+  };
+  const auto revoke = [&](uint64_t base_index) {
+    ApplyRecord("bank1", RevocationRecord{"office", {ComputeSha256Hex(kSql)}, base_index});
+  };
+  const auto is_approved = [&] { return state_.HasApproval("bank1", ComputeSha256Hex(kSql), "office"); };
+  approve(5);
+  revoke(5);
+  EXPECT_THAT(approve(4), HasSubstr("revoked"));
+  EXPECT_THAT(approve(5), HasSubstr("revoked"));
+  EXPECT_FALSE(is_approved());
+  EXPECT_EQ(approve(7), kApplied);
+  revoke(5);
+  EXPECT_TRUE(is_approved());
+}
+
+TEST_F(LogStateTest, ADelayedSnapshotDoesNotBecomeTheLatest) {
+  EXPECT_EQ(ApplyRecord("bank1", SnapshotRecord{"new", "policy", "loans", {}, {}, 5}), kApplied);
+  EXPECT_THAT(ApplyRecord("bank1", SnapshotRecord{"old", "policy", "loans", {}, {}, 5}),
+              HasSubstr("at the same time"));
+  EXPECT_EQ(state_.GetLatestVersions("policy").at("loans").at("bank1"), 6);
+  EXPECT_EQ(ApplyRecord("bank2", SnapshotRecord{"new", "policy", "loans", {}, {}, 5}), kApplied);
+}
+
 TEST_F(LogStateTest, AnApprovalCanRequireAnotherOwnersVersion) {
   ApplyRecord("bank1", MakeApproval({{"loans", {{"bank2", 2}}}}));
-  ApplyRecord("bank2", SnapshotRecord{"second", "policy", "loans"});
+  ApplyRecord("bank2", SnapshotRecord{"second", "policy", "loans", {}, {}, state_.GetIndex()});
   BatchRecord batch = MakeBatch("night");
   EXPECT_THAT(ApplyRecord("office", batch), HasSubstr("bank1 has not approved"));
   batch.versions["loans"]["bank2"] = 2;

@@ -153,7 +153,7 @@ TEST(QueryLogTest, CatchesUpInSeveralChunks) {
   }
 }
 
-TEST(QueryLogTest, AFollowerRejectsALogThatLostItsEntries) {
+TEST(QueryLogTest, AFollowerRejectsALogThatLostItsEntriesAndCanRestoreIt) {
   LogCluster cluster;
   cluster.AddSnapshot(3, "first");
   for (size_t node = 0; node < 4; ++node) cluster.StopNode(node);
@@ -165,6 +165,15 @@ TEST(QueryLogTest, AFollowerRejectsALogThatLostItsEntries) {
         WaitUntil([&] { return log.GetStallReason().find("lacks the follower") != std::string::npos; }));
     EXPECT_FALSE(log.IsReady());
   });
+
+  for (size_t node = 0; node < 4; ++node) cluster.StopNode(node);
+  for (size_t node = 0; node < 3; ++node) {
+    cluster.WipeDisk(node);
+    std::filesystem::copy(cluster.GetDirectory(3), cluster.GetDirectory(node));
+  }
+  for (size_t node = 0; node < 4; ++node) cluster.StartNode(node);
+  cluster.AddSnapshot(3, "second");
+  EXPECT_THAT(cluster.ListSnapshotIds(1), ElementsAre("first", "second"));
 }
 
 TEST(QueryLogTest, OnlyTheSequencerMayDriveAReplica) {

@@ -52,6 +52,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
   ApprovalRecord record{context.federation.policy_hash,
                         ResolveRecipient(context.federation, request.recipient)};
   context.log.CatchUp(kLogTimeout);
+  record.base_index = context.log.GetIndex();
   const SnapshotVersions versions = SelectVersions(context);
   Catalog catalog = MakeCatalog(context.federation, LoadCatalogContent(context, versions));
   AddPlaceholderManifests(catalog);
@@ -75,6 +76,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
 std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request) {
   ValidateQueries(request.queries);
   RevocationRecord record{ResolveRecipient(context.federation, request.recipient)};
+  record.base_index = context.log.GetIndex();
   std::vector<std::string> unapproved_names;
   for (const QueryText& query : request.queries) {
     const std::string& sql_hash = record.sql_hashes.emplace_back(ComputeSha256Hex(query.sql));

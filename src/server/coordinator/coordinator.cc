@@ -178,7 +178,7 @@ class Coordinator : public Node {
       std::string last_error;
       while (!stop_source_.stop_requested()) {
         if (!log_.WaitForState([](const LogState&) { return true; }, kLoopInterval)) continue;
-        const uint64_t index = log_.ReadState([](const LogState& state) { return state.GetIndex(); });
+        const uint64_t index = log_.GetIndex();
         try {
           iteration();
           loop.has_completed = true;

@@ -53,8 +53,7 @@ Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& sub
 Diagnosis DiagnoseLog(const CoordinatorContext& context) {
   const std::string stall_reason = context.log.GetStallReason();
   if (!stall_reason.empty()) return {"log", false, "waiting for " + stall_reason};
-  const uint64_t index = context.log.ReadState([](const LogState& state) { return state.GetIndex(); });
-  return {"log", true, std::format("{} committed entries", index)};
+  return {"log", true, std::format("{} committed entries", context.log.GetIndex())};
 }
 
 }  // namespace

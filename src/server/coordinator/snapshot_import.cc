@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <format>
+#include <ranges>
 #include <thread>
 
 #include "common/crypto.h"
@@ -30,7 +31,7 @@ SnapshotInfo DescribeSnapshot(const LogState& state, uint64_t version) {
 std::optional<SnapshotInfo> FindAddedSnapshot(const CoordinatorContext& context,
                                               const std::string& request_id) {
   return context.log.ReadState([&](const LogState& state) -> std::optional<SnapshotInfo> {
-    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+    for (const auto& [version, snapshot] : std::views::reverse(state.GetSnapshots())) {
       if (snapshot.owner == context.organization &&
           snapshot.record->snapshot_id.starts_with(request_id + ".")) {
         return DescribeSnapshot(state, version);
@@ -79,6 +80,7 @@ class SnapshotImporter {
     const WorkerAddress& worker = sources_.empty() ? workers.front() : sources_.front().worker;
     record_.public_rows = context_.CallWorker(worker, kReadPublicTable, request, kBulkCallTimeout);
     record_.manifest.row_bound = record_.public_rows->size();
+    record_.base_index = context_.log.GetIndex();
     context_.log.CommitRecord(record_, kCallTimeout);
     return record_.manifest.row_bound;
   }
@@ -169,6 +171,8 @@ AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& r
     spdlog::info("event=snapshot_added table={} version={}", info.table, info.version);
     return {info, sources.size(), row_count};
   } catch (const UserError& error) {
+    // The log rejects this attempt if an earlier one committed at the same time.
+    if (const auto info = FindAddedSnapshot(context, request.request_id)) return {*info};
     throw UserError(ReplaceSourcePaths(error.what(), sources));
   }
 }

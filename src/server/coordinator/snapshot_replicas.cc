@@ -44,7 +44,7 @@ std::vector<size_t> PlaceSegment(size_t segment, size_t worker_count) {
 SnapshotReplicas::SnapshotReplicas(const CoordinatorContext& context)
     : context_(context), segment_lists_(context.state_directory / "segment_lists", context.file_system) {}
 
-void SnapshotReplicas::StoreSnapshot(const SnapshotRecord& record, const Snapshot& snapshot,
+void SnapshotReplicas::StoreSnapshot(SnapshotRecord record, const Snapshot& snapshot,
                                      const std::vector<WorkerFile>& sources) {
   const std::shared_lock lock(storage_mutex_);
   const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
@@ -69,6 +69,7 @@ void SnapshotReplicas::StoreSnapshot(const SnapshotRecord& record, const Snapsho
         }
       },
       workers.size() * kCopiesPerWorker);
+  record.base_index = context_.log.GetIndex();
   context_.log.CommitRecord(record, kSnapshotCommitTimeout);
 }
 

@@ -34,8 +34,7 @@ class SnapshotReplicas {
 
   // Syncs the segment list and the segments, whose files are `sources`, then commits `record`. After an
   // exception, RepairReplicas removes what was stored, unless the record has committed.
-  void StoreSnapshot(const SnapshotRecord& record, const Snapshot& snapshot,
-                     const std::vector<WorkerFile>& sources);
+  void StoreSnapshot(SnapshotRecord record, const Snapshot& snapshot, const std::vector<WorkerFile>& sources);
   // Throws EnvironmentError if no reachable node has the segment list.
   Snapshot LoadSnapshot(const std::string& snapshot_id);
 

@@ -89,7 +89,9 @@ void LogCluster::UseLog(size_t node, const std::function<void(QueryLog&)>& funct
 }
 
 void LogCluster::AddSnapshot(size_t node, const std::string& snapshot_id, std::chrono::milliseconds timeout) {
-  UseLog(node, [&](QueryLog& log) { log.CommitRecord(SnapshotRecord{.snapshot_id = snapshot_id}, timeout); });
+  UseLog(node, [&](QueryLog& log) {
+    log.CommitRecord(SnapshotRecord{.snapshot_id = snapshot_id, .table = snapshot_id}, timeout);
+  });
 }
 
 std::vector<std::string> LogCluster::ListSnapshotIds(size_t node) {
