@@ -27,7 +27,7 @@ Only the second was built. Padding makes every shape public, so little is lost b
 ## Numbers
 
 The nightly batch has 17,000 to 36,000 operations, depending on the partition count, and compiles in 0.9 to 1.8 s. Sharing
-between queries saves only 3 to 5% of the secret stage's bytes (hybrid, full-scale manifests). The guess was much more. The
+between queries saves only 2 to 5% of the secret stage's bytes (hybrid, full-scale manifests). The guess was much more. The
 reason is that the reports use six different sets of key lists, and a sum over one set is not a sum over another. One index over all
 lists would share more sums, but each would permute 65 million rows instead of 12 to 38 million.
 

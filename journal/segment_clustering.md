@@ -31,6 +31,8 @@ extrapolates to 210 s for 1.7 billion rows on 40 cores, without the network. Wit
   partial aggregates are exchanged instead.
 - A hot key is not split. At full scale the largest counterparty has 2.6% of a bank's rows, so its segment is about 8 times the average. Its task
   is listed first. It is one core's whole share of the work on 40 cores, and the critical path on 80.
+- A segment above 8 million rows is not sorted. In the first full-scale run, sorting the hot key's 30 million rows spilled more than the
+  3.1 GiB that its worker's disk had free, and the task failed until other tasks had released their files.
 
 ## Open: streaming
 

@@ -13,6 +13,8 @@ namespace tercet {
 namespace {
 
 const std::string kRowChannel = "table";
+// A larger segment consists mostly of one hot key, so sorting it gains little and spills gigabytes.
+constexpr uint64_t kMaxSortedRows = 8 << 20;
 
 std::string GetUniqueChannel(size_t key) { return std::format("unique_{}", key); }
 std::string GetKeyChannel(size_t key) { return std::format("key_{}", key); }
@@ -95,7 +97,9 @@ Segment WriteSegment(TaskDatabase& database, const SnapshotSpecification& specif
   // Adjacent equal keys compress well, and keep the hash table entries of an aggregation in the cache.
   std::vector<std::string> order;
   order.reserve(specification.cluster_columns.size());
-  for (const size_t column : specification.cluster_columns) order.push_back("source." + names[column]);
+  if (CountRows(database, source) <= kMaxSortedRows) {
+    for (const size_t column : specification.cluster_columns) order.push_back("source." + names[column]);
+  }
   database.GetConnection().Execute(std::format(
       "COPY (SELECT {} FROM {} AS source({}) {} {}) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false)",
       FormatStoredColumns(columns), source, JoinSql(names), order.empty() ? "" : "ORDER BY", JoinSql(order),
