@@ -84,12 +84,13 @@ class Tester {
   void CollectChild() {
     int status = 0;
     const uint64_t seed = children_.extract(wait(&status)).mapped();
-    const Scenario scenario = MakeScenario(seed);
-    query_count_ += scenario.queries.size();
+    const size_t query_count = options_.query_index ? 1 : kScenarioQueryCount;
+    query_count_ += query_count;
     if (status != 0) {
       const std::string label = WTERMSIG(status) == SIGALRM ? "TIMEOUT of the batch" : "CRASH of the batch";
-      counts_[label] += scenario.queries.size();
-      ReportFailure(scenario, seed, fmt::format("{}: seed {}, wait status {}", label, seed, status));
+      counts_[label] += query_count;
+      ReportFailure(MakeScenario(seed), seed,
+                    fmt::format("{}: seed {}, wait status {}", label, seed, status));
       return;
     }
     const nlohmann::json results = nlohmann::json::parse(ReadFile(GetResultPath(seed)));
@@ -98,6 +99,7 @@ class Tester {
       const std::string label = GetLabel(outcome);
       ++counts_[label];
       if (outcome.verdict != Verdict::kWrongAnswer && outcome.verdict != Verdict::kCrash) continue;
+      const Scenario scenario = MakeScenario(seed);
       ReportFailure(
           scenario, seed,
           fmt::format("{}: seed {}, query {}\n{}\n{}", label, seed, options_.query_index.value_or(index),
@@ -108,7 +110,7 @@ class Tester {
   static std::string GetLabel(const QueryOutcome& outcome) {
     switch (outcome.verdict) {
       case Verdict::kEqual:
-        return "equal";
+        return "equal: " + outcome.detail;
       case Verdict::kRefused:
         return "refused: " + GetRefusalCause(outcome.detail);
       case Verdict::kReferenceFailed:

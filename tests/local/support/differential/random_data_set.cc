@@ -23,6 +23,7 @@ const std::vector<ValuePool>& GetValuePools() {
       {"INTEGER", kInteger, {"0", "1", "2", "3"}},
       {"INTEGER", kInteger, {"-128", "-7", "-1", "0", "1", "7", "8", "127", "255"}},
       {"BIGINT", kInteger, {"-4294967296", "-5", "0", "2", "5", "1000000"}},
+      {"BIGINT", kInteger, {"-9223372036854775807", "-1", "32768", "9223372036854775807"}},
       {"HUGEINT", kInteger, {"-9", "1", "3", "12"}},
       {"UINTEGER", kInteger, {"0", "1", "2", "64"}},
       {"DECIMAL(9,2)", kDecimal, {"-30.00", "-0.05", "0.00", "0.50", "1.25", "2.50", "30.00", "999.99"}},
@@ -34,7 +35,8 @@ const std::vector<ValuePool>& GetValuePools() {
        kString,
        {"", " ", "A", "a", "a very long string that has more than 32 bytes", "ab", "é", "日本"}},
       {"DATE", kDate, {"1969-12-31", "2023-12-31", "2024-01-01", "2024-02-29", "2024-03-01", "2031-07-15"}},
-      {"BOOLEAN", kBoolean, {"false", "true"}}};
+      {"BOOLEAN", kBoolean, {"false", "true"}},
+      {"TINYINT", kInteger, {"-127", "-2", "3", "11", "127"}}};
   return kPools;
 }
 

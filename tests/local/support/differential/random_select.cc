@@ -38,7 +38,7 @@ class SelectGenerator {
       : random_(random), tables_(tables) {}
 
   std::string GenerateQuery() {
-    const size_t depth = random_.DrawOption<size_t>({1, 1, 2, 2, 2, 3});
+    const size_t depth = random_.DrawOption<size_t>({1, 2, 2, 2, 3, 3, 4});
     const Select select =
         random_.DrawPercent(50) ? GenerateAggregate(GenerateRelation(depth), true) : GenerateRelation(depth);
     const bool is_exact = std::ranges::count(select.columns, ValueKind::kInexact, &RandomColumn::kind) == 0;

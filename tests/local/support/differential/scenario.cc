@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <functional>
+#include <ranges>
+
 #include "common/files.h"
 #include "compiler/passes/optimizer.h"
 #include "tests/compiler/support/random_query.h"
@@ -15,14 +18,37 @@ namespace {
 // Keeps a scenario within seconds. A dearer query counts as refused.
 constexpr uint64_t kMaxQueryBytes = 100'000'000;
 
+// True if DuckDB's answer to `sql` is an error, or has a value other than NULL and 0.
+bool HasInformativeAnswer(DuckDbConnection& connection, const std::string& sql) {
+  const auto is_informative = [](const SqlValue& value) {
+    return !IsNull(value) && value != SqlValue(BigInt(0));
+  };
+  try {
+    const RowSet answer = connection.QueryRows(sql);
+    return std::ranges::any_of(answer.rows | std::views::join, is_informative);
+  } catch (const DuckDbError&) {
+    return true;
+  }
+}
+
+// Random predicates leave no rows in a third of the queries, so most of those are drawn again.
+void AddQueries(RandomSource& random, const std::function<std::string()>& generate_query,
+                Scenario& scenario) {
+  DuckDbConnection connection{DuckDbDatabase()};
+  connection.Execute(scenario.schema_sql + scenario.data_sql);
+  while (scenario.queries.size() < kScenarioQueryCount) {
+    const std::string sql = generate_query();
+    if (random.DrawPercent(10) || HasInformativeAnswer(connection, sql)) scenario.queries.push_back(sql);
+  }
+}
+
 // The optimizer's own generator aims at its rewrites, and knows only the "clinics" data set.
 void AddOptimizerQueries(RandomSource& random, Scenario& scenario) {
   const std::filesystem::path directory = TERCET_SOURCE_DIRECTORY "/tests/sql/clinics";
   scenario.schema_sql = ReadFile(directory / "schema.sql");
   scenario.federation_toml = ReadFile(directory / "federation.toml");
   scenario.data_sql = ReadFile(directory / "data.sql");
-  while (scenario.queries.size() < kScenarioQueryCount)
-    scenario.queries.push_back(GenerateRandomQuery(random.DrawBelow(UINT32_MAX)));
+  AddQueries(random, [&] { return GenerateRandomQuery(random.DrawBelow(UINT32_MAX)); }, scenario);
 }
 
 void AddSchemaQueries(RandomSource& random, size_t max_part_rows, Scenario& scenario) {
@@ -30,8 +56,7 @@ void AddSchemaQueries(RandomSource& random, size_t max_part_rows, Scenario& scen
   scenario.schema_sql = data_set.schema_sql;
   scenario.federation_toml = data_set.federation_toml;
   scenario.data_sql = data_set.data_sql;
-  while (scenario.queries.size() < kScenarioQueryCount)
-    scenario.queries.push_back(GenerateSelect(random, data_set.tables));
+  AddQueries(random, [&] { return GenerateSelect(random, data_set.tables); }, scenario);
 }
 
 // std::nullopt if DuckDB fails for any reason.
@@ -59,7 +84,7 @@ QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, con
     return ::testing::AssertionResult(!reference) << "unexpected error: " << *result.answer.error;
   };
   const ::testing::AssertionResult comparison = compare(expected);
-  if (comparison) return {};
+  if (comparison) return {Verdict::kEqual, expected->rows.empty() ? "no rows" : "one or more rows"};
   if (compare(QueryReference(data_set, sql, false)))
     return {Verdict::kReferenceFailed, "DuckDB agrees only without its optimizer"};
   return {Verdict::kWrongAnswer, comparison.message()};

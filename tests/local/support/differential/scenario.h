@@ -38,7 +38,7 @@ enum class Verdict {
 
 struct QueryOutcome {
   Verdict verdict = Verdict::kEqual;
-  std::string detail;  // the refusal, or what differs
+  std::string detail;  // the refusal, what differs, or the kind of answer
 };
 
 // One outcome per query. Does not throw for a failure of the batch, but runs its queries separately then.
