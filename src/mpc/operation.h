@@ -30,6 +30,10 @@ struct PairRotation {
 
   bool operator==(const PairRotation&) const = default;
   int GetPair(size_t partition) const { return pairs[partition % kPeriod]; }
+  // How many of `partition_count` partitions have the same roles as `partition`, which is below kPeriod.
+  static size_t CountEqualRoles(size_t partition, size_t partition_count) {
+    return (partition_count - partition - 1) / kPeriod + 1;
+  }
 };
 
 struct Sharing {
@@ -70,6 +74,13 @@ struct ScaleRows {
 };
 // Operands 2i and 2i + 1 are pair i. Rows are summed as by RowSum if the result has fewer rows.
 struct Products {};
+// A Products operation of one pair, of which the first operand is still a Boolean value of one plane.
+struct BitProduct {};
+// The result's kind selects the quotients or the remainders of ProgramBuilder::AddAddendDivision.
+struct DivideAddends {
+  size_t ring_width = 0;
+  uint64_t divisor = 1;
+};
 struct RowSum {};
 struct PrefixSum {};
 struct Addends {};
@@ -101,7 +112,7 @@ using OperationParameters =
                  operation::ScaleRows, operation::Products, operation::RowSum, operation::PrefixSum,
                  operation::Addends, operation::ToArithmetic, operation::Rows, operation::Sort,
                  operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
-                 operation::Broadcast>;
+                 operation::Broadcast, operation::DivideAddends, operation::BitProduct>;
 
 struct Operation {
   OperationParameters parameters;

@@ -57,6 +57,7 @@ class OperationEncoder {
     EncodeAll(conversion.is_signed, conversion.adder);
   }
   void Encode(const operation::Rows& rows) { Encode(rows.segments); }
+  void Encode(const operation::DivideAddends& division) { EncodeAll(division.ring_width, division.divisor); }
   void Encode(const operation::Sort& sort) { Encode(sort.limit); }
   void Encode(const operation::Permute& permute) { Encode(permute.is_inverse); }
 

@@ -71,18 +71,29 @@ size_t FindOperationIndex(const Stage& stage, ValueId value) {
   return std::ranges::lower_bound(stage.operations, value) - stage.operations.begin();
 }
 
+ProgramCost ComputeStageCost(const Program& program, const Stage& stage) {
+  ProgramCost cost;
+  ProtocolCost links;
+  for (size_t partition = 0; partition < std::min(stage.partition_count, PairRotation::kPeriod);
+       ++partition) {
+    const uint64_t count = PairRotation::CountEqualRoles(partition, stage.partition_count);
+    AddStageTraffic(program, stage, partition, count, links, cost.total_bytes, cost.input_bytes);
+  }
+  cost.link_bytes = links.link_bytes;
+  cost.total_bytes += links.GetTotalBytes();
+  return cost;
+}
+
 ProgramCost ComputeProgramCost(const Program& program) {
   ProgramCost cost{.round_count = CountRounds(program)};
   ProtocolCost links;
   for (const Stage& stage : program.stages) {
-    for (size_t partition = 0; partition < std::min(stage.partition_count, PairRotation::kPeriod);
-         ++partition) {
-      const uint64_t count = (stage.partition_count - partition - 1) / PairRotation::kPeriod + 1;
-      AddStageTraffic(program, stage, partition, count, links, cost.total_bytes, cost.input_bytes);
-    }
+    const ProgramCost stage_cost = ComputeStageCost(program, stage);
+    links.AddCost({stage_cost.link_bytes});
+    cost.input_bytes += stage_cost.input_bytes;
+    cost.total_bytes += stage_cost.total_bytes;
   }
   cost.link_bytes = links.link_bytes;
-  cost.total_bytes += links.GetTotalBytes();
   for (const ValueId input : ListInputs(program)) {
     cost.input_row_count += program.operations[input].shape.GetTotalRowCount();
   }

@@ -68,6 +68,8 @@ struct ProgramCost {
 };
 
 ProgramCost ComputeProgramCost(const Program& program);
+// The byte counts of all tasks of one stage.
+ProgramCost ComputeStageCost(const Program& program, const Stage& stage);
 
 // The operation::Input operations of `program`, ascending.
 std::vector<ValueId> ListInputs(const Program& program);

@@ -195,7 +195,7 @@ ValueId ProgramBuilder::AddProducts(const std::vector<std::pair<ValueId, ValueId
   return AddLinear(terms);
 }
 
-// An arithmetic mask converts the bit once, for all the values that it masks.
+// An arithmetic mask converts the bit once for all the values that it masks; Finish fuses a single use.
 ValueId ProgramBuilder::AddMask(ValueId bit, ValueId value) {
   Check(GetBitWidth(bit) == 1, "the bit of a mask has more than one plane");
   if (GetKind(value) == ShareKind::kArithmetic) return AddProducts({{AddArithmetic(bit, false), value}});
@@ -245,6 +245,15 @@ ValueId ProgramBuilder::AddAddends(ValueId value, size_t bit_width) {
   }
   return state_->InternOperation(
       {operation::Addends{}, {value}, ShareKind::kBoolean, GetShape(value), 2 * bit_width});
+}
+
+AddendDivision ProgramBuilder::AddAddendDivision(ValueId value, size_t ring_width, uint64_t divisor) {
+  state_->CheckKind(value, ShareKind::kArithmetic);
+  Check(ring_width > 0 && divisor > 0, "ring_width or divisor is 0");
+  const operation::DivideAddends division{ring_width, divisor};
+  const size_t plane_count = 2 * (GetBitLength(divisor) + 1);
+  return {state_->InternOperation(state_->DeriveOperation(division, {value})),
+          state_->InternOperation({division, {value}, ShareKind::kBoolean, GetShape(value), plane_count})};
 }
 
 ValueId ProgramBuilder::AddArithmetic(ValueId value, bool is_signed) {

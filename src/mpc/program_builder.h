@@ -48,6 +48,13 @@ struct RowSegment {
   size_t period = SIZE_MAX;
 };
 
+// For two addends a and b in [0, 2^ring_width), whose sum is a value modulo 2^ring_width.
+struct AddendDivision {
+  ValueId quotient_sum = 0;  // arithmetic: a / divisor + b / divisor
+  // Boolean: for a, then for b, the remainder in GetBitLength(divisor) planes and then the addend's top bit.
+  ValueId remainders = 0;
+};
+
 class ProgramBuilder {
  public:
   ProgramBuilder();
@@ -86,6 +93,10 @@ class ProgramBuilder {
 
   // 2 * bit_width planes: two addends whose sum is `value` modulo 2^bit_width, the first in the low planes.
   ValueId AddAddends(ValueId value, size_t bit_width);
+  // Divides each addend of a two-party sharing of `value`, which is local. Both results must flow into one
+  // value
+  // before any exchange, so that they see the same addends. See AddQuotient, which does.
+  AddendDivision AddAddendDivision(ValueId value, size_t ring_width, uint64_t divisor);
   // The integer that the planes of `value` represent.
   ValueId AddArithmetic(ValueId value, bool is_signed);
   // Makes AddArithmetic(boolean, ...) return `arithmetic`, which holds the same integers.

@@ -92,7 +92,7 @@ class ProgramGenerator {
   ValueId AddArithmeticConsumer(ValueId value) {
     const Shape shape = builder_.GetShape(value);
     const ValueId other = ChooseOperand(kArithmetic, shape);
-    switch (program_.DrawBelow(6)) {
+    switch (program_.DrawBelow(7)) {
       case 0:
         return program_.AddLinear({{program_.DrawRows(1, DrawWidth())[0], value}}, -7);
       case 1:
@@ -103,6 +103,11 @@ class ProgramGenerator {
         return program_.AddProducts({{value, other}, {other, AddSource(kArithmetic, shape)}});
       case 4:
         return program_.AddRowSum(value, Choose<size_t>({1, 2, 6, shape.row_count}));
+      case 5: {
+        const auto [minimum, maximum] = std::ranges::minmax(program_.GetExpectedRows(value));
+        return program_.AddQuotient(value, {minimum, maximum},
+                                    Choose<uint64_t>({1, 2, 7, 1'000'000, UINT64_MAX}));
+      }
       default:
         return program_.AddBoolean(value, DrawWidth());
     }

@@ -29,6 +29,7 @@ TEST(TaskEvaluatorTest, EveryMessageIsFreshlyMasked) {
   program.AddOutput(program.AddMask(bit, product), 64);
   program.AddOutput(program.AddArithmetic(bits, false), 64);
   program.AddOutput(number, 64);
+  program.AddOutput(program.AddQuotient(number, {0, GetPowerOfTwo(62)}, 1000), 64);
   program.AddOutput(program.AddPermute(program.AddSort(bit), number), 64);
   program.AddOutput(program.AddPermute(program.AddRandomInput(kPermutation, shape, 0, 0), bits));
   // Disjoint 16-byte windows of the messages.

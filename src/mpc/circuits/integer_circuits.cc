@@ -89,7 +89,10 @@ Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& righ
   if (builder.GetForm() == CircuitForm::kRipple) {
     return ComputeCarries(builder, left, right, kFalseWire).back();
   }
-  const size_t block_width = builder.GetForm() == CircuitForm::kBlocked ? 4 : 2;
+  return ComputeCarryOut(builder, left, right, builder.GetForm() == CircuitForm::kBlocked ? 4 : 2);
+}
+
+Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& right, size_t block_width) {
   std::vector<CarrySpan> blocks;
   for (size_t bit = 0; bit < left.size(); bit += block_width) {
     const size_t count = std::min(block_width, left.size() - bit);

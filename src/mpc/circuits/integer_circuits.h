@@ -35,6 +35,9 @@ Word AddWithCarry(CircuitBuilder& builder, const Word& left, const Word& right, 
 // The carry out of left + right, which have one width. Sends 1.25 w bits in CircuitForm::kBlocked and 1.5 w
 // in kShallow, since sums of products are reshared once; the top bit of AddWithCarry sends about 2 w.
 Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& right);
+// The same for nonempty words in any form: (1 + 1 / block_width) w bits, block_width + log2(w / block_width)
+// levels.
+Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& right, size_t block_width);
 // Modulo 2^w, where w is the width of the wider operand.
 Word AddWords(CircuitBuilder& builder, const Word& left, const Word& right);
 Word SubtractWords(CircuitBuilder& builder, const Word& left, const Word& right);

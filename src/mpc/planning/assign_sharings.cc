@@ -38,6 +38,10 @@ double CountBits(const Operation& operation) {
   return static_cast<double>(operation.shape.row_count * operation.bit_width);
 }
 
+double CountOperandBits(const Operation& operation) {
+  return static_cast<double>(operation.shape.row_count * GetOperandRingWidth(operation));
+}
+
 class SharingPlanner {
  public:
   explicit SharingPlanner(OperationGraph graph)
@@ -49,8 +53,12 @@ class SharingPlanner {
     for (ValueId value = 0; value < values_.size(); ++value)
       values_[value].first_pairs = GetFirstPairs(graph_.operations[value]);
     for (ValueId value = values_.size(); value-- > 0;) PropagatePreferredPairs(value);
-    for (ValueId value = 0; value < values_.size(); ++value)
-      values_[value].lazy_sharing = GetLazySharing(value);
+    for (ValueId value = 0; value < values_.size(); ++value) {
+      ValueState& state = values_[value];
+      state.lazy_sharing = GetLazySharing(value);
+      if (graph_.operations[value].Is<operation::DivideAddends>())
+        state.first_pairs = state.lazy_sharing.rotation;
+    }
     for (ValueId value = values_.size(); value-- > 0;) PropagateCost(value);
     result_.operations.reserve(values_.size() + values_.size() / 2);
     for (ValueId value = 0; value < values_.size(); ++value) EmitOperation(value);
@@ -60,7 +68,8 @@ class SharingPlanner {
 
  private:
   struct ValueState {
-    std::optional<PairRotation> first_pairs;  // of a Permute or Placement: who must hold its last operand
+    std::optional<PairRotation>
+        first_pairs;  // who must hold the last operand, if the operation prescribes it
     std::optional<PairRotation>
         preferred_pairs;       // the first pairs of a permutation that the value flows into
     Sharing lazy_sharing;      // if no ancestor is replicated before it has to be
@@ -92,7 +101,14 @@ class SharingPlanner {
 
   Sharing GetLazySharing(ValueId value) const {
     const Operation& operation = graph_.operations[value];
-    if (operation.Is<operation::Products>()) return {Form::kThreeParty};
+    if (operation.Is<operation::Products>() || operation.Is<operation::BitProduct>())
+      return {Form::kThreeParty};
+    if (operation.Is<operation::DivideAddends>()) {
+      // Depends only on the operand, so that quotients and remainders are those of the same addends.
+      const ValueId operand = operation.operands[0];
+      if (values_[operand].lazy_sharing.form == Form::kTwoParty) return values_[operand].lazy_sharing;
+      return {Form::kTwoParty, ChooseConversionPairs(operand, operation.shape.partition_count)};
+    }
     if (operation.Is<operation::ToArithmetic>()) {
       return {Form::kTwoParty, values_[value].preferred_pairs.value_or(
                                    ChooseConversionPairs(value, operation.shape.partition_count))};
@@ -113,10 +129,10 @@ class SharingPlanner {
     const Operation& operation = graph_.operations[consumer];
     const Sharing& sharing = values_[operand].lazy_sharing;
     if (const std::optional<PairRotation>& pairs = values_[consumer].first_pairs) {
-      return sharing == Sharing{Form::kTwoParty, *pairs} ? 0 : CountBits(operation);
+      return sharing == Sharing{Form::kTwoParty, *pairs} ? 0 : CountOperandBits(operation);
     }
     if (operation.Is<operation::Addends>())
-      return CountBits(operation) / (sharing.form == Form::kTwoParty ? 2 : 1);
+      return CountOperandBits(operation) * (sharing.form == Form::kTwoParty ? 1 : 2);
     return kInfiniteCost;
   }
 

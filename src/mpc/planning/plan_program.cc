@@ -29,15 +29,43 @@ OperationGraph ExtractGraph(std::span<const Operation> operations, const std::ve
         operand = new_ids[operand];
       stack.pop_back();
     }
-    // Re-randomizes the output (I5).
-    graph.outputs.push_back(graph.operations.size());
-    graph.operations.push_back({operation::Reshare{},
-                                {new_ids[output]},
-                                ShareKind::kBoolean,
-                                operations[output].shape,
-                                operations[output].bit_width});
+    graph.outputs.push_back(new_ids[output]);
   }
   return graph;
+}
+
+// A converted bit costs three words per row for any number of products; a BitProduct costs two for one.
+// Returns whether a conversion became unused.
+bool FuseBitProducts(std::vector<Operation>& operations) {
+  std::vector<uint32_t> use_counts(operations.size());
+  for (const Operation& operation : operations) {
+    for (const ValueId operand : operation.operands) ++use_counts[operand];
+  }
+  const auto is_single_use_bit = [&](ValueId value) {
+    const auto* conversion = std::get_if<operation::ToArithmetic>(&operations[value].parameters);
+    return conversion != nullptr && !conversion->is_signed && use_counts[value] == 1 &&
+           operations[operations[value].operands[0]].bit_width == 1;
+  };
+  bool has_fused = false;
+  for (Operation& operation : operations) {
+    if (!operation.Is<operation::Products>() || operation.operands.size() != 2) continue;
+    if (is_single_use_bit(operation.operands[1])) std::swap(operation.operands[0], operation.operands[1]);
+    if (!is_single_use_bit(operation.operands[0])) continue;
+    operation.parameters = operation::BitProduct{};
+    operation.operands[0] = operations[operation.operands[0]].operands[0];
+    has_fused = true;
+  }
+  return has_fused;
+}
+
+// Re-randomizes each output (I5).
+void ReshareOutputs(OperationGraph& graph) {
+  for (ValueId& output : graph.outputs) {
+    const Operation& source = graph.operations[output];
+    Operation reshare{operation::Reshare{}, {output}, source.kind, source.shape, source.bit_width};
+    output = graph.operations.size();
+    graph.operations.push_back(std::move(reshare));
+  }
 }
 
 // Gives each arithmetic value the widest ring that a consumer needs.
@@ -46,7 +74,7 @@ void AssignRingWidths(std::vector<Operation>& operations) {
     if (operation.kind == ShareKind::kArithmetic) operation.bit_width = 1;
   }
   for (const Operation& consumer : std::views::reverse(operations)) {
-    const size_t demand = consumer.Is<operation::Addends>() ? consumer.bit_width / 2 : consumer.bit_width;
+    const size_t demand = GetOperandRingWidth(consumer);
     for (const ValueId value : consumer.operands) {
       Operation& operand = operations[value];
       if (operand.kind == ShareKind::kArithmetic) operand.bit_width = std::max(operand.bit_width, demand);
@@ -64,6 +92,12 @@ void AssignConversionAdders(std::vector<Operation>& operations) {
 
 }  // namespace
 
+size_t GetOperandRingWidth(const Operation& operation) {
+  if (const auto* division = std::get_if<operation::DivideAddends>(&operation.parameters))
+    return division->ring_width;
+  return operation.Is<operation::Addends>() ? operation.bit_width / 2 : operation.bit_width;
+}
+
 std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
   std::vector<uint32_t> levels;
   levels.reserve(operations.size());
@@ -77,13 +111,18 @@ std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
 
 Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs) {
   OperationGraph graph = ExtractGraph(operations, outputs);
+  if (FuseBitProducts(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);
+  ReshareOutputs(graph);
   AssignRingWidths(graph.operations);
   AssignFactorPairs(graph.operations);
   graph = AssignSharings(std::move(graph));
   AssignRingWidths(graph.operations);  // of the new Reshare operations
   AssignConversionAdders(graph.operations);
   Program program = CutStages(std::move(graph));
-  for (Stage& stage : program.stages) EstimateStage(program, stage);
+  for (Stage& stage : program.stages) {
+    EstimateStage(program, stage);
+    BalanceLinks(program, stage);
+  }
   return program;
 }
 

@@ -16,6 +16,9 @@ struct OperationGraph {
 
 Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs);
 
+// The ring width that `operation` needs of its arithmetic operands.
+size_t GetOperandRingWidth(const Operation& operation);
+
 // The number of Exchange and Broadcast operations on the longest path to each value, itself included.
 std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations);
 
@@ -30,5 +33,9 @@ OperationGraph AssignSharings(OperationGraph graph);
 
 // Groups operations into stages, by level and connected component, and links the stages. Sets no estimates.
 Program CutStages(OperationGraph graph);
+
+// Greedily moves the conversions of an estimated stage to the least loaded links. Rotation alone leaves an
+// imbalance: a computing party's permutations load only the links between the other two.
+void BalanceLinks(Program& program, const Stage& stage);
 
 }  // namespace tercet

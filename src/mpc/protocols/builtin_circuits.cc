@@ -26,12 +26,13 @@ std::shared_ptr<const CircuitSchedule> GetCachedCircuit(const std::string& name,
 
 }  // namespace
 
-std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, CircuitForm form) {
-  return GetCachedCircuit(std::format("less {}", bit_width), form, [&](CircuitBuilder& builder) {
-    const Word left = builder.AddInput(bit_width);
-    const Word right = builder.AddInput(bit_width);
-    return Word{TestLess(builder, left, right)};
-  });
+std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, size_t block_width) {
+  return GetCachedCircuit(std::format("less {} {}", bit_width, block_width), CircuitForm::kBlocked,
+                          [&](CircuitBuilder& builder) {
+                            const Word left = builder.AddInput(bit_width);
+                            const Word right = builder.AddInput(bit_width);
+                            return Word{ComputeCarryOut(builder, InvertWord(left), right, block_width)};
+                          });
 }
 
 std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_signed, size_t ring_width,

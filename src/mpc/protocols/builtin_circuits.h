@@ -9,7 +9,8 @@
 namespace tercet {
 
 // Inputs: two unsigned words of `bit_width` bits. Output: whether the first is less than the second.
-std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, CircuitForm form);
+// See ComputeCarryOut for `block_width`.
+std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, size_t block_width);
 
 // Inputs: a word of `value_width` bits and a mask of `ring_width` bits. Output: their sum in the ring.
 std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_signed, size_t ring_width,

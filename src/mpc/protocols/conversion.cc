@@ -193,6 +193,55 @@ ProtocolCost DeclareConvertToArithmetic(Turn turn, size_t value_width, const Ope
                            std::get<operation::ToArithmetic>(conversion.parameters).adder.get());
 }
 
+// The outsider knows the bit b and the addend x; the pair knows the bit c and the addend y. Then
+//   (b XOR c)(x + y) = b x + c y + c u + b v,  where u = (1 - 2b) x and v = (1 - 2c) y.
+// The outsider shares u and b between the members of the pair, who know c and v.
+Protocol<RingVector> MultiplyByBit(ProtocolContext& context, const BooleanShares& bit,
+                                   const ArithmeticShares& value, const Operation& product) {
+  const int party = context.GetParty();
+  const int pair = context.GetTurn().ChoosePair();
+  const Transfer transfer = GetOutsiderTransfer(context.GetTurn(), pair);
+  const size_t row_count = bit.first.row_count;
+  const size_t ring_width = product.bit_width;
+  const bool is_outsider = party == transfer.sender;
+  BitPlanes own_bit = SelectComponent(bit, party, pair);
+  RingVector own_addend = TruncateVector(SelectComponent(value, party, pair), ring_width);
+  if (is_outsider) {
+    AddVector(own_bit, bit.first);
+    AddVector(own_addend, value.first);
+  }
+  RingVector bit_value = RingVector::MakeZeros(row_count, ring_width);
+  AddPlaneBits(bit_value, own_bit.GetPlane(0));
+  RingVector sum = RingVector::MakeZeros(product.shape.row_count, ring_width);
+  if (party != transfer.GetHelper()) AddRowProducts(sum, bit_value, own_addend);
+  NegateRows(own_addend, own_bit.GetPlane(0));
+
+  const std::array masks = {context.DrawStream(transfer.GetMaskPair()),
+                            context.DrawStream(transfer.GetMaskPair())};
+  if (is_outsider) {
+    AddMask(own_addend, *masks[0]);
+    AddMask(bit_value, *masks[1]);
+    context.SendVector(transfer.receiver, own_addend);
+    context.SendVector(transfer.receiver, bit_value);
+  }
+  co_await context.AwaitRound();
+  for (size_t i = 0; i < masks.size() && !is_outsider; ++i) {
+    RingVector share = party == transfer.receiver
+                           ? context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width)
+                           : RingVector::MakeZeros(row_count, ring_width);
+    if (party == transfer.GetHelper()) SubtractMask(share, *masks[i]);
+    AddRowProducts(sum, share, i == 0 ? bit_value : own_addend);
+  }
+  co_return sum;
+}
+
+ProtocolCost DeclareMultiplyByBit(Turn turn, uint64_t vector_size) {
+  const Transfer transfer = GetOutsiderTransfer(turn, turn.ChoosePair());
+  ProtocolCost cost{.round_count = 1};
+  cost.AddMessage(transfer.sender, transfer.receiver, 2 * vector_size);
+  return cost;
+}
+
 std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width,
                                                              const Operation& conversion) {
   const auto weigh_cost = [&](const CircuitSchedule* adder) {

@@ -25,6 +25,12 @@ Protocol<RingVector> ConvertToArithmetic(ProtocolContext& context, const Boolean
                                          const Operation& conversion);
 ProtocolCost DeclareConvertToArithmetic(Turn turn, size_t value_width, const Operation& conversion);
 
+// Evaluates the operation::BitProduct `product`, and returns this party's addend of its three-party result.
+// Reveals nothing. Two words per row of the operands, one round.
+Protocol<RingVector> MultiplyByBit(ProtocolContext& context, const BooleanShares& bit,
+                                   const ArithmeticShares& value, const Operation& product);
+ProtocolCost DeclareMultiplyByBit(Turn turn, uint64_t vector_size);
+
 // The adder that makes `conversion` cheapest in bytes and rounds together, or null.
 std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width, const Operation& conversion);
 

@@ -1,5 +1,6 @@
 #include "mpc/protocols/dispatch.h"
 
+#include "mpc/protocols/addend_division.h"
 #include "mpc/protocols/circuit_evaluation.h"
 #include "mpc/protocols/conversion.h"
 #include "mpc/protocols/permute.h"
@@ -60,6 +61,18 @@ Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& op
     result.first = co_await ConvertToArithmetic(context, operands[0].GetShares<BitPlanes>(), operation);
     co_return result;
   }
+  if (operation.Is<operation::BitProduct>()) {
+    ArithmeticShares result;
+    result.first = co_await MultiplyByBit(context, operands[0].GetShares<BitPlanes>(),
+                                          operands[1].GetShares<RingVector>(), operation);
+    co_return result;
+  }
+  if (operation.Is<operation::DivideAddends>()) {
+    const size_t ring_width = std::get<operation::DivideAddends>(operation.parameters).ring_width;
+    co_return DivideAddend(
+        context, ExtractPairAddend<RingVector>(context, operands[0], operation.sharing.rotation, ring_width),
+        operation);
+  }
   if (operation.Is<operation::Sort>())
     co_return co_await SortByKey(context, operands[0].GetShares<BitPlanes>(), operation);
   if (operation.Is<operation::Placement>()) {
@@ -94,6 +107,8 @@ ProtocolCost DeclareOperation(std::span<const Operation> operations, Turn turn) 
   }
   if (operation.Is<operation::ToArithmetic>())
     return DeclareConvertToArithmetic(turn, operand.bit_width, operation);
+  if (operation.Is<operation::BitProduct>())
+    return DeclareMultiplyByBit(turn, GetPackedSize(operand.shape.row_count, operation.bit_width));
   if (operation.Is<operation::Sort>()) return DeclareSortByKey(turn, operand.bit_width, operation);
   if (operation.Is<operation::Placement>())
     return DeclareBuildPlacement(ListFactorPairs(operation, turn.partition), row_count);

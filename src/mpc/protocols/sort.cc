@@ -11,21 +11,31 @@ namespace {
 
 constexpr size_t kGatherChunkSize = 32768;
 
-// The comparator with the fewest gates among those of logarithmic depth, unless one round saved outweighs it.
-const CircuitSchedule& ChooseComparator(size_t bit_width, size_t total_comparison_count) {
+constexpr size_t kMinimumBlockWidth = 2;
+// With this many tasks in flight the links stay busy during a round, so a deeper comparator costs little
+// time.
+constexpr size_t kManyPartitionCount = 64;
+
+// Longer blocks send fewer bits in more rounds. Their length is limited because a sort's passes are
+// dependent.
+const CircuitSchedule& ChooseComparator(size_t bit_width, size_t comparison_count, size_t partition_count) {
   const auto weigh_cost = [&](const CircuitSchedule& comparator) {
-    return kPartyCount * comparator.GetMessageBytes(total_comparison_count) +
+    return kPartyCount * comparator.GetMessageBytes(comparison_count) * partition_count +
            comparator.GetSumCounts().size() * kBytesPerRound;
   };
-  const CircuitSchedule& shallow = *GetComparator(bit_width, CircuitForm::kShallow);
-  const CircuitSchedule& blocked = *GetComparator(bit_width, CircuitForm::kBlocked);
-  return weigh_cost(blocked) < weigh_cost(shallow) ? blocked : shallow;
+  const size_t maximum_block_width = partition_count >= kManyPartitionCount ? 8 : 4;
+  const CircuitSchedule* best = GetComparator(bit_width, kMinimumBlockWidth).get();
+  for (size_t block_width = 2 * kMinimumBlockWidth; block_width <= maximum_block_width; block_width *= 2) {
+    const CircuitSchedule* comparator = GetComparator(bit_width, block_width).get();
+    if (weigh_cost(*comparator) < weigh_cost(*best)) best = comparator;
+  }
+  return *best;
 }
 
 // A pass may spend as many bytes as its rounds are worth. The last passes of a large sort, in which few rows
 // are unfinished, may keep half the size of the first.
 SortParameters ChooseSortParameters(size_t bit_width, const Operation& sort) {
-  const CircuitSchedule& comparator = *GetComparator(bit_width, CircuitForm::kShallow);
+  const CircuitSchedule& comparator = *GetComparator(bit_width, kMinimumBlockWidth);
   const size_t limit = std::get<operation::Sort>(sort.parameters).limit;
   const uint64_t pass_bits = 8 * kBytesPerRound * (comparator.GetSumCounts().size() + 1);
   const uint64_t comparison_bits = kPartyCount * (comparator.GetMessageBytes(8) + 1);
@@ -73,7 +83,7 @@ Protocol<BitPlanes> CompareRows(ProtocolContext& context, const PartyShares<Ring
   const BooleanShares operands = GatherOperands(context, keys, comparisons);
   const std::array<const BooleanShares*, 1> inputs = {&operands};
   BooleanShares is_less = co_await EvaluateSharedCircuit(
-      context, ChooseComparator(keys.first.bit_width, count * partition_count), inputs, count);
+      context, ChooseComparator(keys.first.bit_width, count, partition_count), inputs, count);
   const int party = context.GetParty();
   const int receiver = context.GetTurn().ChooseReceiver(party, 1);
   context.SendVector(receiver, receiver == GetNextParty(party) ? is_less.first : is_less.second);
@@ -117,8 +127,7 @@ ProtocolCost DeclareSortByKey(Turn turn, size_t key_width, const Operation& sort
   ProtocolCost cost = DeclareApplyPermutation(pairs, GetPackedSize(sort.shape.row_count, bit_width));
   cost.AddCost(DeclareReplicateFromPair(pairs.back(), GetPackedSize(sort.shape.row_count, bit_width)));
   for (const size_t count : EstimateSortPasses(ChooseSortParameters(bit_width, sort))) {
-    cost.AddCost(
-        DeclareCircuit(turn, ChooseComparator(bit_width, count * sort.shape.partition_count), count));
+    cost.AddCost(DeclareCircuit(turn, ChooseComparator(bit_width, count, sort.shape.partition_count), count));
     ++cost.round_count;
     for (int party = 0; party < kPartyCount; ++party) {
       cost.AddMessage(party, turn.ChooseReceiver(party, 1), GetPackedSize(count, 1));

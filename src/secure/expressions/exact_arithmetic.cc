@@ -4,8 +4,10 @@
 #include <format>
 #include <functional>
 
+#include "common/error.h"
 #include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/integer_circuits.h"
+#include "mpc/planning/quotient.h"
 #include "secure/expressions/row_circuit.h"
 
 namespace tercet {
@@ -34,12 +36,39 @@ SecretValue ChangeType(SecretValue value, const SqlType& type) {
 }
 
 // The result of a circuit that maps the zero of `source` to zero.
-SecretValue DeriveValue(const SecretValue& source, const SqlType& type, const Range& range, ValueId bits) {
+SecretValue DeriveValue(const SecretValue& source, const SqlType& type, const Range& range,
+                        std::optional<ValueId> bits) {
   return {.type = type,
           .bounds = {.range = range},
           .bits = bits,
           .not_null = source.not_null,
           .zero_unless = source.zero_unless};
+}
+
+// With few rows, or bits at hand, the circuit takes fewer rounds. A wide divisor leaves little to save.
+bool IsArithmeticDivisionCheaper(const RowOperations& rows, const SecretValue& value, const BigInt& divisor) {
+  return value.arithmetic && !value.bits && divisor.fits_ulong_p() &&
+         ChooseCircuitForm(rows.GetShape().GetTotalRowCount()) != CircuitForm::kShallow &&
+         value.bounds.range.GetBitWidth() >= 2 * GetBitLength(divisor);
+}
+
+// Every rounding is a floor after adding an offset below `divisor` that depends only on the sign.
+ValueId DivideArithmetic(const RowOperations& rows, const SecretValue& value, const BigInt& divisor,
+                         Rounding rounding) {
+  Check(rounding != Rounding::kHalfToEven, "an exact value is not rounded half to even");
+  BigInt offset = rounding == Rounding::kCeiling ? BigInt(divisor - 1) : BigInt(0);
+  if (rounding == Rounding::kHalfAwayFromZero) {
+    offset = divisor / 2;
+  }
+  ProgramBuilder& builder = rows.GetBuilder();
+  std::vector<std::pair<BigInt, ValueId>> terms = {{1, *value.arithmetic}};
+  if (rounding == Rounding::kTowardZero || rounding == Rounding::kHalfAwayFromZero) {
+    const ValueId is_negative = rows.GetBit(rows.TestLessValues(value, MakeInteger(0)));
+    terms.emplace_back(divisor - 1 - 2 * offset, builder.AddArithmetic(is_negative, false));
+  }
+  // The range includes the zero that `zero_unless` promises.
+  const Range range = UniteRanges(value.bounds.range, {0, 0}) + Range{0, divisor - 1};
+  return AddQuotient(builder, builder.AddLinear(terms, offset), range, divisor.get_ui());
 }
 
 // The range of a remainder of `dividend` by a divisor of at most `magnitude`.
@@ -202,14 +231,18 @@ SecretValue DivideValue(const RowOperations& rows, const SecretValue& value, con
   if (range.minimum == range.maximum) {
     return rows.Restrict(MakeConstantValue(range.minimum, type), value.not_null);
   }
-  const CircuitOperand operand = GetOperand(rows, value);
-  const std::string name =
-      std::format("divide {} {} {}", divisor.get_str(), static_cast<int>(rounding), range.GetBitWidth());
-  const ValueId bits = ApplyCircuit(rows, name, {operand}, [&](CircuitBuilder& builder, auto words) {
-    return ResizeWord(DivideByConstant(builder, words[0], operand.is_signed, divisor, rounding),
-                      range.GetBitWidth(), operand.is_signed);
-  });
-  SecretValue result = DeriveValue(value, type, range, bits);
+  SecretValue result = DeriveValue(value, type, range, std::nullopt);
+  if (IsArithmeticDivisionCheaper(rows, value, divisor)) {
+    result.arithmetic = DivideArithmetic(rows, value, divisor, rounding);
+  } else {
+    const CircuitOperand operand = GetOperand(rows, value);
+    const std::string name =
+        std::format("divide {} {} {}", divisor.get_str(), static_cast<int>(rounding), range.GetBitWidth());
+    result.bits = ApplyCircuit(rows, name, {operand}, [&](CircuitBuilder& builder, auto words) {
+      return ResizeWord(DivideByConstant(builder, words[0], operand.is_signed, divisor, rounding),
+                        range.GetBitWidth(), operand.is_signed);
+    });
+  }
   result.bounds.domain = CombineDomains(value.bounds.domain, GetConstantBounds(divisor).domain, divide);
   return SimplifyValue(result);
 }

@@ -67,6 +67,11 @@ TEST_F(AssignSharingsTest, CountingBitsSendsOneWord) {
       program_.AddRowSum(program_.AddArithmetic(program_.AddRandomInput(kBoolean, kShape, 1), false)), 1);
 }
 
+TEST_F(AssignSharingsTest, SingleMaskedSumSendsTwoWords) {
+  ExpectWordsPerRow(
+      program_.AddRowSum(program_.AddMask(program_.AddRandomInput(kBoolean, kShape, 1), AddValue())), 2);
+}
+
 TEST_F(AssignSharingsTest, MaskedSumsShareOneConversion) {
   const ValueId bit = program_.AddRandomInput(kBoolean, kShape, 1);
   const ValueId first = program_.AddRowSum(program_.AddMask(bit, AddValue()));

@@ -30,6 +30,12 @@ TEST(SortTest, SortsStably) {
   }
 }
 
+TEST(SortTest, SortsManyPartitionsWithTheDeeperComparator) {
+  CheckedProgram program(1);
+  AddSortedPayload(program, {64, 1500}, 250, std::nullopt);
+  program.ExpectCorrectRun();
+}
+
 TEST(SortTest, ChoosesRadixSortForShortKeysOnly) {
   for (const size_t key_width : {9, 90}) {
     CheckedProgram program(key_width);

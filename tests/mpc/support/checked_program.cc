@@ -6,6 +6,7 @@
 
 #include "mpc/circuits/clear_evaluator.h"
 #include "mpc/circuits/integer_circuits.h"
+#include "mpc/planning/quotient.h"
 
 namespace tercet {
 namespace {
@@ -142,6 +143,14 @@ ValueId CheckedProgram::AddArithmetic(ValueId value, bool is_signed) {
   return RecordRows(builder_.AddArithmetic(value, is_signed), [&](size_t partition, size_t row) {
     const BigInt& bits = GetRow(value, partition, row);
     return is_signed && 2 * bits >= modulus ? BigInt(bits - modulus) : bits;
+  });
+}
+
+ValueId CheckedProgram::AddQuotient(ValueId value, const Range& range, uint64_t divisor) {
+  return RecordRows(tercet::AddQuotient(builder_, value, range, divisor), [&](size_t partition, size_t row) {
+    BigInt quotient;
+    mpz_fdiv_q_ui(quotient.get_mpz_t(), GetRow(value, partition, row).get_mpz_t(), divisor);
+    return quotient;
   });
 }
 

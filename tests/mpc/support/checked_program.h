@@ -38,6 +38,7 @@ class CheckedProgram {
   // AddAddends and an adder: `value` modulo 2^bit_width.
   ValueId AddBoolean(ValueId value, size_t bit_width);
   ValueId AddArithmetic(ValueId value, bool is_signed);
+  ValueId AddQuotient(ValueId value, const Range& range, uint64_t divisor);
   ValueId AddRows(const std::vector<RowSegment>& segments);
   // Beyond `limit`, the expected order is not the actual one.
   ValueId AddSort(ValueId key, std::optional<size_t> limit = std::nullopt);

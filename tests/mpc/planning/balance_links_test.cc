@@ -1,0 +1,29 @@
+#include <gtest/gtest.h>
+
+#include "tests/mpc/support/checked_program.h"
+
+namespace tercet {
+namespace {
+
+using enum ShareKind;
+
+// Party 0's permutations load the links between parties 1 and 2; the conversions must move to the others.
+TEST(BalanceLinksTest, ConversionsOffsetThePermutationsOfAComputingParty) {
+  CheckedProgram program(1);
+  const Shape shape{6, 1024};
+  const ValueId permutation = program.AddRandomInput(kPermutation, shape, 0, 0);
+  ValueId value = program.AddRandomInput(kArithmetic, shape, 10);
+  std::vector<std::pair<ValueId, ValueId>> pairs;
+  for (size_t i = 0; i < 8; ++i) {
+    value = program.AddPrefixSum(program.AddPermute(permutation, value, i % 2 == 1));
+    const ValueId bit = program.AddArithmetic(program.AddRandomInput(kBoolean, shape, 1), false);
+    pairs.emplace_back(bit, bit);
+  }
+  program.AddOutput(program.AddRowSum(program.AddLinear({{1, value}, {1, program.AddProducts(pairs)}})), 256);
+  const ProgramCost cost = program.ExpectCorrectRun();
+  const double mean_bytes = static_cast<double>(cost.total_bytes - cost.input_bytes) / 6;
+  for (const auto& sent_bytes : cost.link_bytes) EXPECT_LT(std::ranges::max(sent_bytes), 1.15 * mean_bytes);
+}
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,52 @@
+#include <gtest/gtest.h>
+
+#include "tests/mpc/support/checked_program.h"
+
+namespace tercet {
+namespace {
+
+using enum ShareKind;
+
+// In rings this small, the random addends cover every combination of wrap, borrow and carry.
+TEST(QuotientTest, DividesEveryValueOfSmallRanges) {
+  for (const Range& range : {Range{0, 0}, Range{0, 15}, Range{-16, 16}, Range{-40, -9}, Range{21, 30}}) {
+    for (uint64_t divisor = 1; divisor <= 40; ++divisor) {
+      CheckedProgram program(divisor);
+      CheckedProgram::Rows rows(6 * 200);
+      for (size_t row = 0; row < rows.size(); ++row)
+        rows[row] = range.minimum + row % BigInt(range.maximum - range.minimum + 1);
+      program.AddOutput(program.AddQuotient(program.AddInput(kArithmetic, {6, 200}, rows), range, divisor),
+                        70);
+      program.ExpectCorrectRun();
+    }
+  }
+}
+
+TEST(QuotientTest, DividesWideValuesInEverySharing) {
+  for (const size_t bit_width : {62, 63, 64, 91, 127, 200}) {
+    for (const uint64_t divisor : {uint64_t{3}, uint64_t{1'000'000}, uint64_t{1} << 63, UINT64_MAX}) {
+      CheckedProgram program(bit_width);
+      const Shape shape{3, 65};
+      const ValueId replicated = program.AddRandomInput(kArithmetic, shape, bit_width);
+      const ValueId two_party = program.AddPermute(program.AddRandomInput(kPermutation, shape), replicated);
+      const ValueId three_party = program.AddMask(program.AddRandomInput(kBoolean, shape, 1), replicated);
+      const BigInt bound = GetPowerOfTwo(bit_width - 1);
+      for (const ValueId value : {replicated, two_party, three_party}) {
+        program.AddOutput(program.AddQuotient(value, {-bound, bound - 1}, divisor),
+                          1 + program.DrawBelow(250));
+      }
+      program.ExpectCorrectRun();
+    }
+  }
+}
+
+TEST(QuotientTest, DividendKeepsItsNarrowRing) {
+  CheckedProgram program(1);
+  program.AddOutput(program.AddQuotient(program.AddInput(kArithmetic, {1, 2}, {0, 1023}), {0, 1023}, 10),
+                    150);
+  const Program finished = program.Finish();
+  EXPECT_EQ(finished.operations[ListInputs(finished).at(0)].bit_width, 11);
+}
+
+}  // namespace
+}  // namespace tercet
