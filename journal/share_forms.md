@@ -39,8 +39,8 @@ Words per row. The last column is measured by `tests/mpc/planning/assign_sharing
 ## Bit times value
 
 A mask converts its bit to arithmetic shares (3 words, once for all values that it masks) and multiplies. A direct protocol needs
-2 words for the first value and 1 for each further one (arithmetic, not built). It wins only for a bit with a single use, by one
-word of three to six.
+2 words for the first value and 1 for each further one. It wins only for a bit with a single use, by one word, and is used for
+those (`full_scale_protocol_bytes.md`).
 
 ## Placement
 

@@ -29,5 +29,6 @@ the new comparator that sort fell by 43%.
 
 ## Rejected
 
-- Blocks of 8 bits send about 10% less and take 3 more rounds per comparison (arithmetic). A sort has about 20 dependent passes.
+- Blocks of 8 bits everywhere. They send about 10% less and take 3 more rounds per comparison, and a sort has about 20 dependent
+  passes. Only sorts of many partitions use them (`full_scale_protocol_bytes.md`).
 - The same block form in a full adder adds gates, because the adder also needs the prefixes from the low end of each block.
