@@ -71,10 +71,7 @@ def print_summary(report: dict[str, Any], wrong_names: Sequence[str]) -> None:
         print(f"{name:<27}{value}")
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rows", type=int, default=240_000, help="loan and trade rows of all banks")
     parser.add_argument("--seed", type=int, default=1, help="of the data")
     parser.add_argument("--largest-share", type=float, default=0.7, help="bank1's fraction of the rows")
@@ -84,11 +81,18 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=2, help="per organization")
     parser.add_argument("--delay-ms", type=float, default=0, help="each way")
     parser.add_argument("--bandwidth-mbit", type=float, default=0, help="per directed link; 0 is unlimited")
-    parser.add_argument("--query", default="", help="run only the queries with this name prefix")
     parser.add_argument("--executable", type=Path, default=DEFAULT_EXECUTABLE, help="the build to measure")
     parser.add_argument(
         "--cache-directory", type=Path, help="keep the data and DuckDB's answers for later runs"
     )
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add_workload_arguments(parser)
+    parser.add_argument("--query", default="", help="run only the queries with this name prefix")
     parser.add_argument("--output-directory", type=Path, help="keep the answers and report.json")
     arguments = parser.parse_args()
     if not list_queries(arguments.query):
