@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "mpc/circuit_schedule.h"
+#include "mpc/planning/assign_phases.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/protocols/dispatch.h"
 
@@ -42,12 +43,38 @@ void SinkInputs(std::span<const Operation> operations, std::vector<uint32_t>& le
   }
 }
 
+// Adds each operation's phase to its level. Returns whether any stage has several phases.
+bool AddPhases(const Program& program, std::vector<uint32_t>& levels) {
+  // An operation that needs no earlier message may recur in several stages, and SinkInputs or recomputation
+  // places it. Every other operation has one stage.
+
+  bool has_phases = false;
+  for (const Stage& stage : program.stages) {
+    std::vector<ValueId> values;
+    for (const ValueId value : stage.operations) {
+      const Operation& operation = program.operations[value];
+      if (operation.Is<operation::Input>() ||
+          std::ranges::binary_search(stage.inputs, value, {}, &StageInput::value))
+        continue;
+      const auto is_listed = [&](ValueId operand) { return std::ranges::binary_search(values, operand); };
+      if (!IsLocalAndReplicated(operation) || std::ranges::any_of(operation.operands, is_listed))
+        values.push_back(value);
+    }
+    const std::vector<uint32_t> phases = AssignPhases(program.operations, values);
+    for (size_t index = 0; index < values.size(); ++index) {
+      levels[values[index]] += phases[index];
+      has_phases |= phases[index] > 0;
+    }
+  }
+  return has_phases;
+}
+
 class StageCutter {
  public:
-  explicit StageCutter(OperationGraph graph)
+  StageCutter(OperationGraph graph, std::vector<uint32_t> levels)
       : outputs_(std::move(graph.outputs)),
         program_{std::move(graph.operations)},
-        levels_(ComputeLevels(program_.operations)),
+        levels_(std::move(levels)),
         is_pinned_(levels_.size()),
         parents_(levels_.size()),
         homes_(levels_.size(), kNone),
@@ -184,6 +211,14 @@ class StageCutter {
 
 }  // namespace
 
-Program CutStages(OperationGraph graph) { return StageCutter(std::move(graph)).Cut(); }
+// Cuts twice: the phases of the first cut's stages refine the levels of the second.
+Program CutStages(OperationGraph graph) {
+  std::vector<uint32_t> levels = ComputeLevels(graph.operations);
+  for (uint32_t& level : levels) level *= kMaxPhaseCount;
+  const std::vector<ValueId> outputs = graph.outputs;
+  Program program = StageCutter(std::move(graph), levels).Cut();
+  if (!AddPhases(program, levels)) return program;
+  return StageCutter({std::move(program.operations), outputs}, std::move(levels)).Cut();
+}
 
 }  // namespace tercet

@@ -31,7 +31,8 @@ void AssignFactorPairs(std::vector<Operation>& operations);
 // further permutations accept; a value is replicated where that is estimated to send the fewest bytes.
 OperationGraph AssignSharings(OperationGraph graph);
 
-// Groups operations into stages, by level and connected component, and links the stages. Sets no estimates.
+// Groups operations into stages, by level, phase (assign_phases.h) and connected component, and links the
+// stages. Sets no estimates.
 Program CutStages(OperationGraph graph);
 
 // Greedily moves the conversions of an estimated stage to the least loaded links. Rotation alone leaves an
