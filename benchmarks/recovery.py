@@ -83,7 +83,7 @@ class Federation:
         self.run_command("dev", start_command, self.arguments.party)
 
     def sum_checkpoint_seconds(self, batch_id: str) -> float:
-        """Return the busiest worker's time in checkpoint I/O: its cost if none of it overlapped other work."""
+        """Return the busiest worker's time in checkpoint I/O, as if none of it overlapped other work."""
         pattern = re.compile(
             rf'event=checkpoints?_(?:written|read) job="batch {batch_id}".* seconds=([\d.]+)'
         )
@@ -113,10 +113,8 @@ def measure_crashes(federation: Federation, arguments: argparse.Namespace) -> bo
             cost = seconds - baseline - arguments.downtime_seconds
             limit = ALLOWED_FRACTION * baseline + ALLOWED_SECONDS
             is_within_limits &= cost <= limit
-            print(
-                f"killed at {fraction:.0%}  {seconds:6.1f} s, {cost:.1f} s beyond the downtime (limit {limit:.1f} s)",
-                flush=True,
-            )
+            summary = f"{cost:.1f} s beyond the downtime (limit {limit:.1f} s)"
+            print(f"killed at {fraction:.0%}  {seconds:6.1f} s, {summary}", flush=True)
     if arguments.pause_seconds > 0:
         baseline = statistics.median(baselines)
         seconds = federation.run_batch(
@@ -124,9 +122,8 @@ def measure_crashes(federation: Federation, arguments: argparse.Namespace) -> bo
             baseline / 2,
             lambda: federation.interrupt_party("pause", "resume", arguments.pause_seconds),
         )
-        print(
-            f"paused at 50%  {seconds:6.1f} s, {seconds - baseline - arguments.pause_seconds:.1f} s beyond the pause"
-        )
+        cost = seconds - baseline - arguments.pause_seconds
+        print(f"paused at 50%  {seconds:6.1f} s, {cost:.1f} s beyond the pause")
     return is_within_limits
 
 

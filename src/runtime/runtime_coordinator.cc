@@ -38,7 +38,8 @@ class RuntimeCoordinator::Implementation {
     const auto lock = LockForChange();
     if (scheduling_time_) return;
     scheduling_time_ = RuntimeClock::now();
-    if (!batches_.IsEmpty()) *scheduling_time_ += options_.timeouts.recovery_delay;
+    if (!batches_.IsEmpty())
+      scheduling_time_ = std::max(*scheduling_time_, start_time_ + options_.timeouts.recovery_delay);
   }
 
   void StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan) {
@@ -161,6 +162,7 @@ class RuntimeCoordinator::Implementation {
   const Federation federation_;
   const RuntimeCoordinatorOptions options_;
   const std::string leader_name_;
+  const RuntimeClock::time_point start_time_ = RuntimeClock::now();
   ReconcileLoop loop_;
 
   std::mutex mutex_;

@@ -107,15 +107,19 @@ class RuntimeWorker::Implementation {
       const JobAssignment* job = FindValue(assignment.jobs, entry.first);
       return job == nullptr || job->fingerprint != entry.second.GetFingerprint();
     });
+    std::erase_if(saved_runs_,
+                  [&](const auto& entry) { return !assignment.jobs.contains(entry.second.job_id); });
     report_.jobs.clear();
     for (const auto& [job_id, job] : assignment.jobs) {
       if (job.fingerprint.empty()) continue;
       if (!jobs_.contains(job_id)) {
         jobs_.try_emplace(
             job_id, services_, environment_,
-            JobContent{job_id, job.fingerprint, checkpoint_directory_ / GetDirectoryName(job_id)});
+            JobContent{job_id, job.fingerprint, checkpoint_directory_ / GetDirectoryName(job_id)},
+            saved_runs_);
       }
       report_.jobs[job_id] = jobs_.at(job_id).ApplyAssignment(job);
+      for (const RunId id : std::views::keys(job.local_runs)) saved_runs_.erase(id);
     }
   }
 
@@ -132,12 +136,15 @@ class RuntimeWorker::Implementation {
       const std::lock_guard lock(mutex_);
       const WorkerAssignment* assignment = FindAssignment();
       if (assignment == nullptr) return;
+      const auto keep_runs = [&](const auto& runs) {
+        for (const RunId id : std::views::keys(runs))
+          unassigned_paths.erase(services_.files.GetRunDirectory(id));
+      };
+      keep_runs(saved_runs_);
       for (const auto& [job_id, job] : assignment->jobs) {
         unassigned_paths.erase(checkpoint_directory_ / GetDirectoryName(job_id));
-        for (const RunId id : std::views::keys(job.local_runs))
-          unassigned_paths.erase(services_.files.GetRunDirectory(id));
-        for (const RunId id : std::views::keys(job.secret_runs))
-          unassigned_paths.erase(services_.files.GetRunDirectory(id));
+        keep_runs(job.local_runs);
+        keep_runs(job.secret_runs);
       }
     }
     for (const std::filesystem::path& path : unassigned_paths) file_system.Remove(path);
@@ -154,6 +161,8 @@ class RuntimeWorker::Implementation {
 
   std::mutex mutex_;
   StateMirror<WorkerAssignment> assignment_;
+  // Of an earlier process. Their files stay until the coordinator assigns them or releases their job.
+  std::map<RunId, SavedRun> saved_runs_ = ListSavedRuns(run_directory_);
   std::map<std::string, WorkerJob> jobs_;
 };
 

@@ -11,7 +11,7 @@ struct RuntimeTimeouts {
   std::chrono::milliseconds heartbeat_interval{250};
   // A node without a heartbeat for this long is down, and a worker's tasks move to other workers.
   std::chrono::milliseconds heartbeat_timeout{5'000};
-  // How long a coordinator that resumes batches waits for its workers to report their checkpoints.
+  // A coordinator resumes batches no sooner than this after its start, so that all its workers have joined.
   std::chrono::milliseconds recovery_delay{2'000};
 };
 

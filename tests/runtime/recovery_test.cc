@@ -118,6 +118,21 @@ TEST_F(RecoveryTest, RemainingWorkersTakeOverFromStoppedOnes) {
   ExpectSalesAnswers(cluster_, "batch");
 }
 
+TEST_F(RecoveryTest, RestartedOwnerKeepsTheResultsOfItsLocalStage) {
+  // Without the registry, the tasks that read the index wait, so their partition files stay needed.
+  StopOrganization("registry");
+  cluster_.StartBatch(MakeSalesBatch("batch"));
+  ASSERT_TRUE(WaitUntil(
+      [&] { return cluster_.FindResult("batch", 0) && !cluster_.IsWaitingFor("office", "batch", "south"); }));
+  RestartOrganization("south", false);
+  for (const size_t worker : {0, 1}) {
+    SegmentStore store(cluster_.GetStateDirectory({"south", worker}) / "segments");
+    for (const std::string& segment : store.ListSegments()) store.RemoveSegment(segment);
+  }
+  RestartOrganization("registry", false);
+  ExpectSalesAnswers(cluster_, "batch");
+}
+
 TEST_F(RecoveryTest, StallsAndNamesAStoppedParty) {
   StopOrganization("helper");
   cluster_.StartBatch(MakeSalesBatch("batch"));

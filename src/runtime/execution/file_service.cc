@@ -33,7 +33,6 @@ FileService::FileService(Transport& transport, std::string address, std::filesys
       address_(std::move(address)),
       run_directory_(std::move(run_directory)),
       segments_(segments) {
-  GetSystemFileSystem().Remove(run_directory_);
   GetSystemFileSystem().CreateDirectories(run_directory_);
   transport_.RegisterHandler(kReadWorkerFile, [this](const Request& request) {
     return ReadChunk(ResolveName(request.header.at("name")), request.header.at("offset"));

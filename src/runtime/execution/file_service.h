@@ -13,8 +13,7 @@ namespace tercet {
 // Thread-safe.
 class FileService {
  public:
-  // Registers its handler, and empties `run_directory`: local outputs are unsynced, so they do not outlive
-  // their process.
+  // Registers its handler.
   FileService(Transport& transport, std::string address, std::filesystem::path run_directory,
               const SegmentStore& segments);
 

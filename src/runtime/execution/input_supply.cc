@@ -126,6 +126,7 @@ std::string GetChunkSlot(const InputChunk& chunk) { return "input " + std::to_st
 
 std::vector<const InputChunk*> ListChunks(const StageSupply& supply) {
   std::vector<const InputChunk*> chunks;
+  chunks.reserve(supply.owned_chunks.size());
   for (const InputChunk& chunk : supply.owned_chunks) chunks.push_back(&chunk);
   for (const InputChunk& chunk : supply.index_chunks | std::views::values | std::views::join)
     chunks.push_back(&chunk);

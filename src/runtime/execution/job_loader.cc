@@ -26,7 +26,14 @@ Routine LoadJob(WorkerServices& services, const JobEnvironment& environment,
   services.transport.GetEgressGate().AllowBatch(batch->spec.batch_id,
                                                 ListEgressRules(batch->graph, services.organization));
   content->batch = batch;
+  if (batch->query_job == nullptr) co_return;
   content->local_job = {batch, batch->query_job.get()};
+  for (const size_t layout : batch->query_job->GetLayouts()) {
+    for (size_t partition = 0; partition < batch->graph.GetPlan().layouts[layout].shape.partition_count;
+         ++partition) {
+      content->saved_tasks.insert(batch->query_job->GetPartitionOutput(layout, partition).task);
+    }
+  }
 }
 
 }  // namespace tercet

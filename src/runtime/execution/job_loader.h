@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "runtime/execution/loaded_batch.h"
@@ -24,6 +25,7 @@ struct JobContent {
   // Set by LoadJob. A batch has a local job if the organization has a local stage.
   std::shared_ptr<const LocalJob> local_job;
   std::shared_ptr<LoadedBatch> batch;
+  std::set<TaskIndex> saved_tasks;  // the local tasks whose outputs outlive the process
 };
 
 // For a batch, compiles the plan and registers its allow-list with the egress gate. Nothing else may access

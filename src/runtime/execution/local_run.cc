@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/files.h"
+#include "runtime/execution/saved_outputs.h"
 
 namespace tercet {
 namespace {
@@ -18,11 +19,11 @@ void RemoveCorruptSegments(SegmentStore& store, const std::vector<std::string>& 
 
 }  // namespace
 
-Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const LocalJob> job, RunId id,
+Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const JobContent> job, RunId id,
                      LocalAssignment assignment, std::shared_ptr<Run> run) {
   co_await services.local_pool.SwitchThread();
   run->CheckNotStopped();
-  const LocalTask& task = job->GetTasks().at(assignment.task);
+  const LocalTask& task = job->local_job->GetTasks().at(assignment.task);
   if (assignment.inputs.size() != task.inputs.size() || assignment.segments.size() != task.segments.size()) {
     throw EnvironmentError("the assignment refers to a run that this worker has dropped");
   }
@@ -38,13 +39,15 @@ Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const LocalJob> j
   run->MarkEvaluating();
 
   try {
-    job->RunTask(assignment.task, files, run->GetStopToken());
+    job->local_job->RunTask(assignment.task, files, run->GetStopToken());
   } catch (const EnvironmentError&) {
     run->CheckNotStopped();
     RemoveCorruptSegments(services.segments, task.segments);
     throw;
   }
   GetSystemFileSystem().Remove(copy_directory);
+  if (job->saved_tasks.contains(assignment.task))
+    SaveRun(files.output_directory, {job->id, job->fingerprint, assignment.task, task.output_count});
 }
 
 }  // namespace tercet

@@ -3,13 +3,12 @@
 
 #include <memory>
 
-#include "local/job.h"
-#include "runtime/execution/worker_services.h"
+#include "runtime/execution/job_loader.h"
 
 namespace tercet {
 
 // Copies the inputs that other workers hold, and leaves the outputs in the run's directory.
-Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const LocalJob> job, RunId id,
+Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const JobContent> job, RunId id,
                      LocalAssignment assignment, std::shared_ptr<Run> run);
 
 }  // namespace tercet

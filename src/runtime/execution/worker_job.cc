@@ -34,10 +34,16 @@ Routine StartSecretRoutines(WorkerServices& services, std::shared_ptr<LoadedBatc
 
 }  // namespace
 
-WorkerJob::WorkerJob(WorkerServices& services, const JobEnvironment& environment, JobContent content)
+WorkerJob::WorkerJob(WorkerServices& services, const JobEnvironment& environment, JobContent content,
+                     const std::map<RunId, SavedRun>& saved_runs)
     : services_(services),
       environment_(environment),
-      content_(std::make_shared<JobContent>(std::move(content))) {}
+      content_(std::make_shared<JobContent>(std::move(content))) {
+  for (const auto& [id, run] : saved_runs) {
+    if (run.job_id == content_->id && run.fingerprint == content_->fingerprint)
+      unadopted_runs_[id] = {run.task, RunState::kDone};
+  }
+}
 
 WorkerJob::~WorkerJob() {
   if (loading_ != nullptr) loading_->RequestStop();
@@ -51,6 +57,7 @@ JobReport WorkerJob::ApplyAssignment(const JobAssignment& assignment) {
   JobReport report{.fingerprint = content_->fingerprint, .loading = UpdateLoading()};
   if (!is_loaded_) return report;
   report.local_runs = UpdateRuns(assignment.local_runs, local_runs_);
+  report.local_runs.insert(unadopted_runs_.begin(), unadopted_runs_.end());
   if (content_->batch == nullptr) return report;
   report.secret_runs = UpdateRuns(assignment.secret_runs, secret_runs_);
   for (const auto& [task, disposal] : assignment.disposals) {
@@ -101,7 +108,11 @@ std::shared_ptr<Run> WorkerJob::StartRun(RunId id, const LocalAssignment& assign
   const std::string& name = content_->local_job->GetTasks().at(assignment.task).name;
   auto run =
       std::make_shared<Run>(services_.runs, assignment.task, DescribeRun(content_->id, "local", id, name));
-  run->StartRoutine(RunLocalTask(services_, content_->local_job, id, assignment, run));
+  if (unadopted_runs_.erase(id) > 0) {
+    run->BeginOperation()(nullptr);  // its outputs exist, so it is done
+  } else {
+    run->StartRoutine(RunLocalTask(services_, content_, id, assignment, run));
+  }
   return run;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "runtime/execution/job_loader.h"
+#include "runtime/execution/saved_outputs.h"
 #include "runtime/support/retry_delay.h"
 
 namespace tercet {
@@ -13,7 +14,10 @@ namespace tercet {
 // Not thread-safe. No method waits for a run or for another node. The destructor stops all runs.
 class WorkerJob {
  public:
-  WorkerJob(WorkerServices& services, const JobEnvironment& environment, JobContent content);
+  // Reports those of `saved_runs` that belong to this version of the job, so that the coordinator adopts
+  // them.
+  WorkerJob(WorkerServices& services, const JobEnvironment& environment, JobContent content,
+            const std::map<RunId, SavedRun>& saved_runs);
   ~WorkerJob();
 
   const std::string& GetFingerprint() const { return content_->fingerprint; }
@@ -38,6 +42,7 @@ class WorkerJob {
   RunStatus loading_status_;
   RetryDelay loading_delay_;
   bool is_loaded_ = false;
+  std::map<RunId, RunStatus> unadopted_runs_;
   Runs local_runs_;
   Runs secret_runs_;
 };

@@ -218,24 +218,25 @@ bool BatchLeader::CanRun(TaskIndex index, RuntimeClock::time_point now) {
 void BatchLeader::AdvanceRun(TaskIndex index, RuntimeClock::time_point now, uint64_t& next_ticket) {
   Task& task = tasks_[index];
   RunDirective& run = task.directive.run;
-  if (!task.directive.is_needed || task.holder_count == kPartyCount) {
-    run = {};
-  } else if (run.IsStarted()) {
+  const bool needs_run = task.directive.is_needed && task.holder_count < kPartyCount;
+  if (needs_run && run.IsStarted()) {
     for (const std::string& organization : std::views::keys(run.participants)) {
       if (!reports_.contains(organization)) late_suppliers_.insert(organization);
     }
-  } else if (CanRun(index, now)) {
-    int repaired_party = kNoParty;
-    for (int party = 0; party < kPartyCount && task.directive.attempt != 0; ++party) {
-      if (FindCheckpoint(party, index, task.directive.attempt) == nullptr) repaired_party = party;
-    }
-    if (run.id == 0 || run.repaired_party != repaired_party) {
-      run = {GenerateRandomId(), next_ticket++, task.upstream.lineage, repaired_party};
-    }
-    StartRun(index);
-  } else {
-    run = {};
+    return;
   }
+  if (!needs_run || !CanRun(index, now)) {
+    run = {};
+    return;
+  }
+  int repaired_party = kNoParty;
+  for (int party = 0; party < kPartyCount && task.directive.attempt != 0; ++party) {
+    if (FindCheckpoint(party, index, task.directive.attempt) == nullptr) repaired_party = party;
+  }
+  if (run.id == 0 || run.repaired_party != repaired_party) {
+    run = {GenerateRandomId(), next_ticket++, task.upstream.lineage, repaired_party};
+  }
+  StartRun(index);
 }
 
 // Fixes the participants, if every computing party has offered a worker.
