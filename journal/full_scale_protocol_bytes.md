@@ -24,7 +24,9 @@ other changes switched off.
 two holders of a two-party sharing divide their addends in cleartext, and a circuit sees only the 20-bit remainders and the top bits.
 The dividend also keeps its own ring, however wide the quotient's consumers are. Rounding half away from zero still needs the
 dividend's sign, a full-width comparison. It is used from 8,192 rows, if the dividend has no Boolean form yet and is at least twice as
-wide as the divisor.
+wide as the divisor. The first version let quotients and remainders each read a replicated dividend. Once long stages were cut into
+phases, the two could run in different tasks, which see different sharings after a recomputation. They now read one two-party value,
+which no cut crosses.
 
 **Direct product.** Converting a bit and replicating it costs 3 words, however many values it then masks. With a single use, sharing
 the outsider's terms directly costs 2.

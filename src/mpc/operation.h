@@ -100,7 +100,7 @@ struct Placement {};
 struct Permute {
   bool is_inverse = false;
 };
-// Converts the operand to the result's Sharing, with fresh randomness.
+// Converts the operand to the result's Sharing. A replicated result has fresh randomness.
 struct Reshare {};
 struct Exchange {};
 struct Broadcast {};

@@ -93,9 +93,8 @@ class ProgramBuilder {
 
   // 2 * bit_width planes: two addends whose sum is `value` modulo 2^bit_width, the first in the low planes.
   ValueId AddAddends(ValueId value, size_t bit_width);
-  // Divides each addend of a two-party sharing of `value`, which is local. Both results must flow into one
-  // value
-  // before any exchange, so that they see the same addends. See AddQuotient, which does.
+  // Divides each addend of a two-party sharing of `value`, which is local. One task computes both results,
+  // from the same addends. See AddQuotient.
   AddendDivision AddAddendDivision(ValueId value, size_t ring_width, uint64_t divisor);
   // The integer that the planes of `value` represent.
   ValueId AddArithmetic(ValueId value, bool is_signed);

@@ -161,26 +161,35 @@ class SharingPlanner {
     return static_cast<double>(graph_.operations[value].shape.row_count);
   }
 
-  // The operation of the result that holds `value` in `sharing`.
-  ValueId RequireForm(ValueId value, const Sharing& sharing) {
+  // The operation of the result that holds `value` in `sharing`. A new one reshares `source_form`, by default
+  // the operation itself.
+  ValueId RequireForm(ValueId value, const Sharing& sharing, std::optional<ValueId> source_form = {}) {
     std::vector<ValueId>& forms = values_[value].forms;
     for (const ValueId form : forms) {
       if (result_.operations[form].sharing == sharing) return form;
     }
     const Operation& source = result_.operations[forms[0]];
-    Operation reshare{operation::Reshare{}, {forms[0]}, source.kind, source.shape, source.bit_width, sharing};
+    Operation reshare{operation::Reshare{}, {source_form.value_or(forms[0])},
+                      source.kind,          source.shape,
+                      source.bit_width,     sharing};
     result_.operations.push_back(std::move(reshare));
     return forms.emplace_back(result_.operations.size() - 1);
   }
 
-  ValueId ResolveOperand(ValueId consumer, bool is_addends, ValueId operand) {
+  ValueId ResolveOperand(ValueId consumer, ValueId operand) {
+    const Operation& operation = graph_.operations[consumer];
     const ValueId original = values_[operand].forms[0];
     const Sharing sharing = result_.operations[original].sharing;
-    if (sharing.IsReplicated() || !values_[operand].stays_additive) return RequireForm(operand, {});
+    if (sharing.IsReplicated() || !values_[operand].stays_additive) {
+      const ValueId replicated = RequireForm(operand, {});
+      // Quotients and remainders must see the same addends. A two-party operand keeps them in one task.
+      return operation.Is<operation::DivideAddends>() ? RequireForm(operand, operation.sharing, replicated)
+                                                      : replicated;
+    }
     if (const std::optional<PairRotation>& pairs = values_[consumer].first_pairs) {
       return RequireForm(operand, {Form::kTwoParty, *pairs});
     }
-    if (is_addends && sharing.form == Form::kThreeParty) {
+    if (operation.Is<operation::Addends>() && sharing.form == Form::kThreeParty) {
       return RequireForm(operand, {Form::kTwoParty, ChooseConversionPairs(operand, 1)});
     }
     return original;
@@ -190,7 +199,7 @@ class SharingPlanner {
     Operation& operation = graph_.operations[value];
     if (!operation.IsLinear()) operation.sharing = values_[value].lazy_sharing;
     for (ValueId& operand : operation.operands) {
-      operand = ResolveOperand(value, operation.Is<operation::Addends>(), operand);
+      operand = ResolveOperand(value, operand);
       if (operation.IsLinear())
         operation.sharing = JoinSharings(operation.sharing, result_.operations[operand].sharing);
     }

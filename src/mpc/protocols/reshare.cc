@@ -95,6 +95,9 @@ ProtocolCost DeclareReplicateFromPair(int pair, uint64_t vector_size) {
 template <typename Vector>
 Protocol<PartyShares<Vector>> Reshare(ProtocolContext& context, const PartyShares<Vector>& shares,
                                       const Sharing& source, const Sharing& target, size_t bit_width) {
+  if (source.IsReplicated() && !target.IsReplicated()) {
+    co_return PartyShares<Vector>{ExtractAddend(context, shares, source, target, bit_width), {}};
+  }
   Vector addend = TruncateVector(shares.first, bit_width);
   const size_t partition = context.GetPartition();
   if (!target.IsReplicated()) {
@@ -111,6 +114,7 @@ Protocol<PartyShares<Vector>> Reshare(ProtocolContext& context, const PartyShare
 }
 
 ProtocolCost DeclareReshare(Turn turn, const Sharing& source, const Sharing& target, uint64_t vector_size) {
+  if (source.IsReplicated() && !target.IsReplicated()) return {};
   ProtocolCost cost{.round_count = 1};
   if (!target.IsReplicated()) {
     if (const std::optional<int> receiver = ChooseTransferReceiver(turn, source, target)) {

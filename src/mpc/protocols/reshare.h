@@ -21,7 +21,7 @@ template <typename Vector>
 Protocol<PartyShares<Vector>> ReplicateFromPair(ProtocolContext& context, int pair, Vector addend);
 ProtocolCost DeclareReplicateFromPair(int pair, uint64_t vector_size);
 
-// From any sharing to a replicated or two-party one, with fresh randomness.
+// From any sharing to a replicated or two-party one. A replicated result has fresh randomness.
 template <typename Vector>
 Protocol<PartyShares<Vector>> Reshare(ProtocolContext& context, const PartyShares<Vector>& shares,
                                       const Sharing& source, const Sharing& target, size_t bit_width);

@@ -40,6 +40,32 @@ TEST(QuotientTest, DividesWideValuesInEverySharing) {
   }
 }
 
+// Two tasks may see different sharings of the dividend, after a recomputation or if it is a small input.
+// The chains move the middle of the stage's rounds, where it is cut, across the division.
+TEST(QuotientTest, PhasesDoNotSeparateQuotientsFromRemainders) {
+  for (size_t length = 156; length < 172; ++length) {
+    CheckedProgram program(length);
+    const Shape shape{1, 20};
+    const auto add_chain = [&](ValueId value, size_t product_count) {
+      const ValueId one = program.AddInput(kArithmetic, shape, CheckedProgram::Rows(shape.row_count, 1));
+      for (size_t i = 0; i < product_count; ++i) value = program.AddProducts({{value, one}});
+      return value;
+    };
+    const ValueId dividend = add_chain(program.AddRandomInput(kArithmetic, shape, 20), length);
+    const ValueId quotient = program.AddQuotient(dividend, {-(1 << 20), 1 << 20}, 1000);
+    program.AddOutput(add_chain(program.AddProducts({{quotient, dividend}}), 160), 40);
+    const Program finished = program.Finish();
+    ASSERT_GT(finished.stages.size(), 1);
+    for (const Stage& stage : finished.stages) {
+      const auto is_division = [&](ValueId value) {
+        return finished.operations[value].Is<operation::DivideAddends>();
+      };
+      EXPECT_NE(std::ranges::count_if(stage.operations, is_division), 1) << length;
+    }
+    program.ExpectCorrectRun();
+  }
+}
+
 TEST(QuotientTest, DividendKeepsItsNarrowRing) {
   CheckedProgram program(1);
   program.AddOutput(program.AddQuotient(program.AddInput(kArithmetic, {1, 2}, {0, 1023}), {0, 1023}, 10),
