@@ -251,7 +251,8 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
     }
     auto group = std::ranges::find_if(
         groups, [&](const WindowGroup& other) { return HaveEqualWindows(window, other.window); });
-    if (group == groups.end()) group = groups.insert(group, {{window.partitions, window.order}});
+    if (group == groups.end())
+      group = groups.insert(group, WindowGroup{.window = {window.partitions, window.order}});
     group->window.calls.push_back(window.calls.front());
     group->types.push_back(ImportType(call.at("return_type")));
     group->output_indexes.push_back(result.columns.size());
@@ -286,6 +287,7 @@ Relation OperatorImporter::ImportLimit(const Json& json) {
 Relation OperatorImporter::ImportSetOperation(const Json& json) {
   CheckKeys(json, {"column_count", "setop_all", "allow_out_of_order"});
   std::vector<PlanPtr> inputs;
+  inputs.reserve(json.at("children").size());
   for (size_t index = 0; index < json.at("children").size(); ++index) {
     inputs.push_back(ProjectColumns(ImportUnorderedChild(json, index)));
   }

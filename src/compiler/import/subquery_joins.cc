@@ -64,6 +64,7 @@ ExpressionPtr AddExists(PlanBuilder& builder, const Subquery& subquery, Expressi
 // True if one side of the comparisons, 0 for outer or 1 for inner, has a NULL.
 ExpressionPtr MakeNullTest(const Subquery& subquery, size_t side) {
   std::vector<ExpressionPtr> terms;
+  terms.reserve(subquery.comparisons.size());
   for (const ExpressionPtr& comparison : subquery.comparisons) {
     terms.push_back(MakePredicate("is_null", {comparison->arguments[side]}));
   }
@@ -110,6 +111,7 @@ Relation BuildScalarJoin(PlanBuilder& builder, const Subquery& subquery) {
     return CombineColumns(subquery, BuildLeftJoin(builder, decorrelation));
 
   std::vector<ExpressionPtr> groups;
+  groups.reserve(subquery.keys.size());
   for (const ExpressionPtr& key : subquery.keys) groups.push_back(key->arguments[1]);
   const ExpressionPtr value = subquery.inner.columns.at(0);
   const PlanPtr counted =

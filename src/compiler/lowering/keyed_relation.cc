@@ -121,6 +121,8 @@ std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& 
   }
 
   const PlanPtr own_keys = PruneColumns(plan, key);
+  // If the keys come from a public table alone, their list has no owner to share it.
+  if (analyzer.GetPlacement(own_keys).placement == Placement::kPublic) return std::nullopt;
   relation.key_list = Canonicalize(relation.pivots.empty() ? own_keys : SelectDistinct(own_keys));
   if (std::vector<KeyOrigin> origins = analyzer.TraceOrigins(plan, key); !origins.empty()) {
     const PlanPtr unfiltered_keys = ListUnfilteredKeys(analyzer.GetCatalog().federation, origins);

@@ -7,8 +7,16 @@
 namespace tercet {
 namespace {
 
-// Lower is better.
-enum class JoinRank { kCleartext, kOnUniqueKey, kOnKey, kOnCondition, kDirected, kCrossProduct };
+// Lower is better. A cleartext join without a key multiplies the row bound, so a lookup goes first.
+enum class JoinRank {
+  kCleartext,
+  kCleartextOnCondition,
+  kOnUniqueKey,
+  kOnKey,
+  kOnCondition,
+  kDirected,
+  kCrossProduct
+};
 
 // A maximal tree of joins and filters, taken apart and put together again.
 class JoinGraph {
@@ -120,7 +128,7 @@ class JoinGraph {
     }
     const EquiJoinKeys keys = GetEquiJoinKeys(condition, left, right);
     if (!context_.IsSecret(step.join)) {
-      step.rank = JoinRank::kCleartext;
+      step.rank = keys.left.empty() ? JoinRank::kCleartextOnCondition : JoinRank::kCleartext;
     } else if (keys.left.empty()) {
       step.rank = JoinRank::kOnCondition;
     } else {

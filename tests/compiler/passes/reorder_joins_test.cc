@@ -39,6 +39,15 @@ TEST(ReorderJoinsTest, MovesSameOwnerAntiJoinBelowSecretJoin) {
             "Aggregate(InnerJoin([Aggregate(AntiJoin(visits, Filter(visits)))], [patients]))");
 }
 
+TEST(ReorderJoinsTest, PrefersPublicLookupToPublicJoinWithoutKey) {
+  const std::string sql =
+      "SELECT count(*) FROM patients p, diagnoses d, visits v WHERE p.weight > d.severity AND d.code = "
+      "v.diagnosis"
+      " AND v.patient_id = p.patient_id";
+  EXPECT_NE(OptimizeToOutline(sql).find("InnerJoin(visits, diagnoses)"), std::string::npos)
+      << OptimizeToOutline(sql);
+}
+
 TEST(ReorderJoinsTest, AvoidsCrossProduct) {
   const std::string sql =
       "SELECT count(*) FROM visits v, prescriptions r, patients p WHERE v.patient_id = p.patient_id"

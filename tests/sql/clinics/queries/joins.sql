@@ -102,6 +102,16 @@ SELECT count(*) FROM visits v JOIN patients p ON v.patient_id = p.patient_id OR 
 SELECT label, count(v.site) FROM (VALUES ('short', 0, 2), ('long', 3, 99), ('none', 100, 200)) b(label, low, high)
 LEFT JOIN visits v ON v.days BETWEEN low AND high GROUP BY 1;
 
+-- query: public_keys_with_private_column
+SELECT x.is_name, count(*), count(v.n) FROM (SELECT diagnosis, count(*) n FROM visits GROUP BY 1) v
+FULL JOIN (SELECT code, EXISTS (FROM patients WHERE length(name) = length(code)) AS is_name FROM diagnoses) x ON x.code = v.diagnosis
+GROUP BY 1;
+
+-- query: public_rows_with_private_column_in_union
+SELECT code, count(*), count(x) FROM (
+  SELECT code, EXISTS (FROM patients WHERE length(name) = length(code)) AS x FROM diagnoses
+  UNION ALL SELECT diagnosis, is_urgent FROM visits) GROUP BY 1;
+
 -- query: empty_inner
 SELECT count(*), sum(amount) FROM visits JOIN recalls USING (patient_id);
 
