@@ -57,6 +57,13 @@ class ConfigReader {
     return *value;
   }
 
+  bool ReadFlag(const std::string& key) {
+    if (!HasKey(key)) return false;
+    const auto value = FindValue(key).value_exact<bool>();
+    if (!value) FailKey(key, "expected true or false");
+    return *value;
+  }
+
   std::map<std::string, std::string> ReadAddressTable(const std::string& key) {
     std::map<std::string, std::string> addresses;
     if (!HasKey(key)) return addresses;
@@ -157,6 +164,7 @@ NodeConfig LoadNodeConfig(const fs::path& path) {
   config.thread_count = reader.ReadCount("thread_count", kMaxThreadCount, GetCoreCount());
   config.memory_budget_bytes = kMebibyte * reader.ReadCount("memory_budget_mib", kMaxMemoryBudgetMib,
                                                             GetPhysicalMemoryBytes() / kMebibyte * 3 / 4);
+  config.avoids_secret_tasks = reader.ReadFlag("avoids_secret_tasks");
   config.proxies = reader.ReadAddressTable("proxies");
   reader.RejectUnreadKeys();
   return config;
@@ -185,6 +193,7 @@ void SaveNodeConfig(const NodeConfig& config, const fs::path& path) {
   if (config.memory_budget_bytes > 0) {
     table.insert("memory_budget_mib", static_cast<int64_t>(config.memory_budget_bytes / kMebibyte));
   }
+  if (config.avoids_secret_tasks) table.insert("avoids_secret_tasks", true);
   if (!config.proxies.empty()) {
     toml::table proxies;
     proxies.insert(config.proxies.begin(), config.proxies.end());

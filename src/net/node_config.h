@@ -25,6 +25,7 @@ struct NodeConfig {
   std::filesystem::path import_directory;      // optional: where a worker may read files for a snapshot
   size_t thread_count = 1;                     // threads for tasks; default: the machine's cores
   uint64_t memory_budget_bytes = 0;            // key memory_budget_mib; default: 3/4 of the machine's memory
+  bool avoids_secret_tasks = false;            // runs them only while no other worker of the organization can
   std::map<std::string, std::string> proxies;  // by organization: dial it through this HTTP CONNECT proxy
 };
 

@@ -96,13 +96,15 @@ struct WorkerReport {
   WorkerId id;
   size_t thread_count = 0;
   uint64_t memory_budget_bytes = 0;
+  bool avoids_secret_tasks = false;
   bool is_disk_full = false;  // a write has recently failed for lack of space
   std::set<std::string> segments;
   std::map<std::string, JobReport> jobs;
 
   using Self = WorkerReport;
-  static constexpr auto kFields = std::tuple(&Self::id, &Self::thread_count, &Self::memory_budget_bytes,
-                                             &Self::is_disk_full, &Self::segments, &Self::jobs);
+  static constexpr auto kFields =
+      std::tuple(&Self::id, &Self::thread_count, &Self::memory_budget_bytes, &Self::avoids_secret_tasks,
+                 &Self::is_disk_full, &Self::segments, &Self::jobs);
   bool operator==(const WorkerReport&) const = default;
 };
 

@@ -41,7 +41,8 @@ class RuntimeWorker::Implementation {
                                                          : config.advertised_address,
                        GenerateRandomId()},
                 .thread_count = config.thread_count,
-                .memory_budget_bytes = config.memory_budget_bytes},
+                .memory_budget_bytes = config.memory_budget_bytes,
+                .avoids_secret_tasks = config.avoids_secret_tasks},
         publisher_(std::make_shared<StatePublisher<WorkerReport>>(
             transport, environment_.coordinator, kUpdateWorkerReport, environment_.options.timeouts)),
         services_(transport, report_.id, run_directory_, config.thread_count, segments,

@@ -176,6 +176,10 @@ bool BatchDispatcher::OfferWorker(TaskIndex task, LiveWorkers& workers) {
   };
   std::vector<LiveWorker*> candidates = ListLoadedWorkers(workers);
   PreferWorkersWithDiskSpace(candidates);
+  // An idle worker admits any run, so a large task must not reach a small worker.
+  PreferWorkers(candidates,
+                [&](const WorkerReport& report) { return report.memory_budget_bytes >= load.memory_bytes; });
+  PreferWorkers(candidates, [](const WorkerReport& report) { return !report.avoids_secret_tasks; });
   std::erase_if(candidates,
                 [&](const LiveWorker* worker) { return !worker->CanAdmitSecretRun(load.memory_bytes); });
   if (candidates.empty()) return false;

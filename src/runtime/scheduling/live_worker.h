@@ -63,10 +63,15 @@ struct LiveWorker {
 
 using LiveWorkers = std::map<std::string, LiveWorker>;  // by name
 
-// Removes the workers with a full disk, unless all have one.
+// Keeps the workers whose reports satisfy `is_preferred`, unless there is none.
+template <typename Predicate>
+void PreferWorkers(std::vector<LiveWorker*>& candidates, const Predicate& is_preferred) {
+  const auto is_other = [&](const LiveWorker* worker) { return !is_preferred(*worker->report); };
+  if (!std::ranges::all_of(candidates, is_other)) std::erase_if(candidates, is_other);
+}
+
 inline void PreferWorkersWithDiskSpace(std::vector<LiveWorker*>& candidates) {
-  const auto is_disk_full = [](const LiveWorker* worker) { return worker->report->is_disk_full; };
-  if (!std::ranges::all_of(candidates, is_disk_full)) std::erase_if(candidates, is_disk_full);
+  PreferWorkers(candidates, [](const WorkerReport& report) { return !report.is_disk_full; });
 }
 
 // Null if that incarnation of the worker is not live.
