@@ -22,6 +22,8 @@ bool ReadsOnly(const ExpressionPtr& expression, const ColumnSet& columns);
 
 // One of =, <>, <, <=, >, >=.
 bool IsComparison(const ExpressionPtr& expression);
+// One of <, <=, >, >=.
+bool IsOrderComparison(const ExpressionPtr& expression);
 // The comparison `expression` with its arguments exchanged: a < b becomes b > a.
 ExpressionPtr MirrorComparison(const ExpressionPtr& expression);
 

@@ -1,8 +1,11 @@
-// Rewrites a secret window aggregate over whole partitions, of which there are few, as a join with an
-// aggregate of the same input node. The totals then cost dot products and a broadcast instead of a sort of
-// all rows.
+// Rewrites secret window aggregates over whole partitions as a join with an aggregate of a copy of the input:
 //
-// The result shares the input node, so only passes that accept a DAG may follow.
+//   Window(PARTITION BY k; SUM(x))  ->  LeftJoin(k IS NOT DISTINCT FROM k')
+//     input                               input
+//                                         Aggregate(k'; SUM(x')) over input'
+//
+// Both sides can then be pre-aggregated, and no row is sorted. A window that needs a sort for other calls keeps the
+// aggregates that it can compute.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -6,6 +6,8 @@
 
 #include "compiler/passes/aggregate_by_join_key.h"
 #include "compiler/passes/decompose_calls.h"
+#include "compiler/passes/defer_lookups.h"
+#include "compiler/passes/limit_ranked_rows.h"
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/join_partition_totals.h"
 #include "compiler/passes/preaggregate.h"
@@ -43,23 +45,47 @@ constexpr Pass kPushFilters{"push_filters", PushFilters};
 constexpr Pass kPreaggregate{"preaggregate", Preaggregate};
 
 constexpr std::array kPasses = {
-    // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes
-    // more.
-    kPrune, kSimplify, kPushFilters, kInline, kSimplify, kPrune, kPushFilters, kInline,
+    // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes more.
+    kPrune,
+    kSimplify,
+    kPushFilters,
+    kInline,
+    Pass{"join_partition_totals", JoinPartitionTotals},
+    kInline,
+    kSimplify,
+    kPrune,
+    kPushFilters,
+    kInline,
     // Place. From here on it is settled which operators are secret.
-    Pass{"reorder_joins", ReorderJoins}, Pass{"decompose_calls", DecomposeCalls, false},
-    Pass{"push_failing_expressions", PushFailingExpressions}, kInline,
-    // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
-    // removal.
-    Pass{"reduce_existence_joins", ReduceExistenceJoins}, kPreaggregate, kInline,
-    Pass{"remove_distinct", RemoveDistinct, false}, kInline, kPrune,
-    // The last two passes leave aggregates that need fewer keys, so aggregate once more, now also on shares.
+    Pass{"reorder_joins", ReorderJoins},
+    Pass{"push_failing_expressions", PushFailingExpressions},
+    Pass{"decompose_calls", DecomposeCalls, false},
+    kInline,
+    // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their removal.
+    Pass{"reduce_existence_joins", ReduceExistenceJoins},
+    kPreaggregate,
+    kInline,
+    Pass{"remove_distinct", RemoveDistinct, false},
+    kInline,
+    kPrune,
+    // These rewrites leave aggregates that need fewer keys, so aggregate once more.
     Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs},
-    Pass{"aggregate_by_join_key", AggregateByJoinKey}, kPreaggregate, kInline,
-    Pass{"remove_unique_aggregates", RemoveUniqueAggregates}, kInline,
-    Pass{"expand_quantiles", ExpandQuantiles, false}, kInline, kSimplify, kPrune,
+    Pass{"aggregate_by_join_key", AggregateByJoinKey},
+    kPreaggregate,
+    kInline,
+    Pass{"remove_unique_aggregates", RemoveUniqueAggregates},
+    kInline,
+    Pass{"expand_quantiles", ExpandQuantiles, false},
+    kInline,
+    kSimplify,
+    // Shrink the sorts that remain.
+    Pass{"defer_lookups", DeferLookups},
+    Pass{"limit_ranked_rows", LimitRankedRows},
+    kPrune,
     // Leave to the owners what else they can compute, and share nothing more than is used.
-    Pass{"push_expressions", PushExpressions}, Pass{"join_partition_totals", JoinPartitionTotals}, kPrune};
+    Pass{"push_expressions", PushExpressions},
+    kPrune,
+};
 
 }  // namespace
 

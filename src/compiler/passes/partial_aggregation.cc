@@ -1,10 +1,8 @@
 #include "compiler/passes/partial_aggregation.h"
 
 #include <algorithm>
-#include <array>
 
-#include "compiler/passes/join_splitter.h"
-#include "compiler/passes/null_padding.h"
+#include "compiler/passes/join_aggregation.h"
 #include "compiler/passes/owner_column.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
@@ -107,82 +105,9 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const Demand& demand, 
   return result;
 }
 
-class JoinAggregator {
- public:
-  JoinAggregator(const PlanPtr& plan, PassContext& context)
-      : plan_(plan), join_(*plan->GetIf<Join>()), context_(context), splitter_(plan, context) {}
-
-  PartialAggregate Aggregate(const Demand& demand) {
-    const ExpressionPtr condition = splitter_.SplitCondition(join_.condition);
-    Substitution values;
-    for (const Demand::Item& item : demand.items) {
-      values[item.placeholder] =
-          item.IsKey() ? splitter_.SplitKey(item.measure.argument) : splitter_.SplitMeasure(item.measure);
-    }
-    PassGroupedColumns(demand.grouped_columns);
-    for (const size_t side : {0, 1})
-      sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
-    if (join_.type <= JoinType::kFull && context_.IsSecret(plan_)) AggregateOnShares(condition);
-    if (sides_[0].plan == plan_->inputs[0] && sides_[1].plan == plan_->inputs[1])
-      return KeepRows(plan_, demand);
-
-    const Join join{join_.type, sides_[0].Resolve(sides_[1].Resolve(condition))};
-    for (const size_t side : {0, 1}) {
-      if (IsNullSupplying(join_.type, side)) AdmitPaddedRows(side);
-    }
-    for (auto& [placeholder, value] : values) value = sides_[0].Resolve(sides_[1].Resolve(value));
-    return {RebuildNode(plan_, join, {sides_[0].plan, sides_[1].plan}), std::move(values)};
-  }
-
- private:
-  void PassGroupedColumns(ColumnSet grouped) {
-    const auto [left, right, equalities] =
-        GetEquiJoinKeys(join_.condition, plan_->inputs[0], plan_->inputs[1]);
-    for (size_t index = 0; index < left.size(); ++index) {
-      ColumnSet pair = GetPlainColumns({left[index], right[index]});
-      if (std::ranges::find_first_of(pair, grouped) != pair.end()) grouped.merge(pair);
-    }
-    for (const size_t side : {0, 1}) splitter_.GetDemand(side).grouped_columns = grouped;
-  }
-
-  // Combines a side's rows across owners before the join where that makes the aggregate above unnecessary, or
-  // where the join would otherwise pair several rows of a key with several.
-  void AggregateOnShares(const ExpressionPtr& condition) {
-    const auto is_many_to_many = [&] {
-      const EquiJoinKeys keys =
-          GetEquiJoinKeys(sides_[0].Resolve(sides_[1].Resolve(condition)), sides_[0].plan, sides_[1].plan);
-      return !context_.analyzer.IsUnique(sides_[0].plan, GetPlainColumns(keys.left)) &&
-             !context_.analyzer.IsUnique(sides_[1].plan, GetPlainColumns(keys.right));
-    };
-    for (const size_t side : {1, 0}) {
-      const Demand& demand = splitter_.GetDemand(side);
-      const bool is_grouped_above = !demand.ListKeys().empty() && demand.IsGroupedAbove();
-      const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
-      if (is_grouped_above || (!stays_with_owners && is_many_to_many()))
-        sides_[side] = AggregateFully(sides_[side], demand, context_);
-    }
-  }
-
-  // A padded row stands for one row in which all of the side's columns are NULL.
-  void AdmitPaddedRows(size_t side) {
-    const ColumnSet original_columns = GetColumns(plan_->inputs[side]);
-    for (const auto& [placeholder, measure] : splitter_.GetDemand(side).items) {
-      ExpressionPtr& value = sides_[side].values.at(placeholder);
-      value = SelectUnlessPadded(sides_[side].plan, value,
-                                 SubstituteNulls(measure.EvaluateOnRow(), original_columns), context_);
-    }
-  }
-
-  const PlanPtr& plan_;
-  const Join& join_;
-  PassContext& context_;
-  JoinSplitter splitter_;
-  std::array<PartialAggregate, 2> sides_;
-};
-
 // The result's plan is `plan` itself if nothing below it changes.
 PartialAggregate AggregateInputs(const PlanPtr& plan, const Demand& demand, PassContext& context) {
-  if (plan->GetIf<Join>() != nullptr) return JoinAggregator(plan, context).Aggregate(demand);
+  if (plan->GetIf<Join>() != nullptr) return AggregateBelowJoin(plan, demand, context);
   if (plan->GetIf<Union>() != nullptr) return AggregateBelowUnion(plan, demand, context);
   if (plan->GetIf<Filter>() != nullptr) return AggregateBelowFilter(plan, demand, context);
   if (plan->GetIf<Project>() == nullptr) return {plan};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/passes/join_splitter.h"
+#include "compiler/passes/sweep_join.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -41,11 +42,21 @@ ExpressionPtr CompareWithExtremes(const ExpressionPtr& inequality, Demand& deman
   return MakePredicate("or", std::move(alternatives));
 }
 
+// Returns null unless SweepJoin applies.
+PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
+  const std::optional<SweptJoin> swept = SweepJoin(plan->inputs[0], plan->inputs[1], join.condition, {}, context);
+  if (!swept) return nullptr;
+  if (join.type == JoinType::kMark) return MakeProjection(swept->plan, plan->columns, {{plan->columns.back().id, swept->is_matched}});
+  return MakeFilter(swept->plan, join.type == JoinType::kSemi ? swept->is_matched : MakePredicate("not", {swept->is_matched}));
+}
+
 PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const PlanPtr& right = plan->inputs[1];
   if (join.type <= JoinType::kFull || context.IsPublic(right)) return plan;
   std::vector<ExpressionPtr> conjuncts = SplitConjunction(join.condition);
   const ExpressionPtr inequality = ExtractInequality(conjuncts, plan, context);
+  const bool has_second_inequality = inequality && std::ranges::any_of(conjuncts, IsOrderComparison);
+  if (PlanPtr swept = has_second_inequality ? SweepExistenceJoin(plan, join, context) : nullptr) return swept;
   JoinSplitter splitter(plan, context);
   ExpressionPtr condition = splitter.SplitCondition(MakeConjunction(conjuncts));
   Demand& demand = splitter.GetDemand(1);

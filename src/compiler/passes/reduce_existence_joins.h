@@ -2,6 +2,8 @@
 // reads. The operand of a single inequality is reduced to its extremes instead:
 //
 //   EXISTS (r.key = l.key AND l.x < r.y)  ->  EXISTS (r.key = l.key AND l.x < MAX(r.y) per key)
+//
+// A range condition uses SweepJoin.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -8,6 +8,7 @@
 #include "compiler/passes/optimizer.h"
 #include "plan/plan_rewriting.h"
 #include "plan/public_database.h"
+#include "tests/compiler/support/large_catalog.h"
 #include "tests/compiler/support/sql_corpus.h"
 
 namespace tercet {
@@ -17,23 +18,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr uint64_t kBankCount = 6;
-constexpr uint64_t kRowsPerOwner = 200'000'000;
-constexpr uint64_t kKeysPerOwner = 2'000'000;
-
-Catalog MakeLargeCatalog() {
-  Catalog catalog = GetSqlDataSet("nightly").catalog;
-  for (auto& [table, manifests] : catalog.manifests) {
-    for (auto& [owner, manifest] : manifests) {
-      manifest.row_bound = table == "counterparties" ? kKeysPerOwner : kRowsPerOwner;
-      std::ranges::fill(manifest.key_bounds, kKeysPerOwner);
-      for (ColumnBounds& column : manifest.columns) column.has_few_values = false;
-    }
-  }
-  // counterparties.country and trades.product_type have no declared domain.
-  catalog.manifests["counterparties"]["office"].columns[3].has_few_values = true;
-  for (auto& [owner, manifest] : catalog.manifests["trades"]) manifest.columns[4].has_few_values = true;
-  return catalog;
-}
 
 class PropertiesTest : public testing::Test {
  protected:
@@ -82,7 +66,7 @@ TEST_F(PropertiesTest, PlacesOtherNodesInSecret) {
 }
 
 TEST_F(PropertiesTest, BoundsSumOfPartialSumsByRowsTimesMaximum) {
-  const BigInt maximum = (GetPowerOfTen(18) - 1) * (kBankCount * kRowsPerOwner);
+  const BigInt maximum = (GetPowerOfTen(18) - 1) * (kBankCount * kLargeRowBound);
   const std::string sql =
       "SELECT sum(outstanding_amount * eur_rate) FROM loans JOIN counterparties USING (counterparty_id) JOIN "
       "fx_rates USING (currency) GROUP BY sector";
@@ -115,14 +99,14 @@ TEST_F(PropertiesTest, DerivesNullability) {
 
 TEST_F(PropertiesTest, BoundsRowsByPublicMetadata) {
   EXPECT_EQ(GetRowBound("FROM bank_capital"), kBankCount);
-  EXPECT_EQ(GetRowBound("FROM loans WHERE counterparty_id = 'X'"), kBankCount * kRowsPerOwner);
-  EXPECT_EQ(GetRowBound("SELECT DISTINCT counterparty_id, currency FROM loans"), kBankCount * kKeysPerOwner);
+  EXPECT_EQ(GetRowBound("FROM loans WHERE counterparty_id = 'X'"), kBankCount * kLargeRowBound);
+  EXPECT_EQ(GetRowBound("SELECT DISTINCT counterparty_id, currency FROM loans"), kBankCount * kLargeKeyBound);
   EXPECT_EQ(
       GetRowBound("SELECT DISTINCT counterparty_id FROM loans JOIN counterparties USING (counterparty_id)"),
-      kKeysPerOwner);
+      kLargeKeyBound);
   EXPECT_EQ(GetRowBound("SELECT DISTINCT country FROM counterparties"), kFewValuesBound);
   EXPECT_EQ(GetRowBound("FROM counterparties a FULL JOIN counterparties b USING (counterparty_id)"),
-            2 * kKeysPerOwner);
+            2 * kLargeKeyBound);
 }
 
 TEST_F(PropertiesTest, BoundsRankFilterOnlyIfOrderHasNoTies) {
@@ -132,7 +116,7 @@ TEST_F(PropertiesTest, BoundsRankFilterOnlyIfOrderHasNoTies) {
   EXPECT_EQ(GetRowBound("FROM loans QUALIFY rank() OVER (PARTITION BY bank_id ORDER BY loan_id) <= 5"),
             5 * kBankCount);
   EXPECT_EQ(GetRowBound("FROM loans QUALIFY rank() OVER (PARTITION BY bank_id ORDER BY days_past_due) <= 5"),
-            kBankCount * kRowsPerOwner);
+            kBankCount * kLargeRowBound);
 }
 
 TEST_F(PropertiesTest, HidesColumnThatHiddenColumnAffects) {
@@ -163,7 +147,7 @@ TEST_F(PropertiesTest, NightlyReportsShareRowsByKeyAndNotByTableSize) {
   for (const SqlTestCase& test : ListSqlTests("nightly")) {
     std::vector<uint64_t> bounds;
     CollectSharedRowBounds(Optimize(test.sql), bounds);
-    EXPECT_THAT(bounds, testing::Each(testing::Le(2 * kBankCount * kKeysPerOwner))) << test.name;
+    EXPECT_THAT(bounds, testing::Each(testing::Le(2 * kBankCount * kLargeKeyBound))) << test.name;
   }
 }
 

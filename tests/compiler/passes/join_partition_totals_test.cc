@@ -16,9 +16,16 @@ TEST(JoinPartitionTotalsTest, SkipsRunningTotal) {
   EXPECT_EQ(OptimizeToOutline(sql), "Window([visits])");
 }
 
-TEST(JoinPartitionTotalsTest, SkipsManyPartitions) {
-  const std::string sql = "SELECT days, sum(days) OVER (PARTITION BY patient_id) FROM visits";
-  EXPECT_EQ(OptimizeToOutline(sql), "Window([visits])");
+TEST(JoinPartitionTotalsTest, PreaggregatesBothSidesUnderAggregate) {
+  const std::string sql = "SELECT count(*) FROM (SELECT sum(days) OVER (PARTITION BY patient_id) total FROM visits) "
+"WHERE total > 5";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
+TEST(JoinPartitionTotalsTest, MovesOnlyUnsupportedCallOutOfWindowThatSorts) {
+  const std::string sql = "SELECT rank() OVER w, max(days) OVER w, median(days) OVER w FROM visits WINDOW w AS "
+"(PARTITION BY diagnosis)";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
 }
 
 }  // namespace

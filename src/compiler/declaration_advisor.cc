@@ -1,0 +1,154 @@
+#include "compiler/declaration_advisor.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/error.h"
+#include "compiler/import/importer.h"
+#include "compiler/passes/optimizer.h"
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
+#include "plan/public_database.h"
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kAssumedRowsPerKey = 100;
+constexpr size_t kAssumedDomainSize = 16;
+constexpr size_t kMaxCandidateCount = 8;
+// A cheaper query is not worth a change of the federation file.
+constexpr uint64_t kMinAdvisedBytes = 1'000'000;
+
+enum class DeclarationKind { kKey, kDomain, kUnique };
+
+struct Candidate {
+  DeclarationKind kind = DeclarationKind::kKey;
+  std::string table;
+  std::vector<size_t> columns;  // sorted
+
+  auto operator<=>(const Candidate&) const = default;
+};
+
+bool IsDeclared(const std::vector<std::vector<size_t>>& keys, const std::vector<size_t>& columns) {
+  return std::ranges::any_of(keys, [&](const std::vector<size_t>& key) { return std::ranges::is_permutation(key, columns); });
+}
+
+// Collects candidates from the columns by which an optimized plan groups and joins.
+class CandidateFinder {
+ public:
+  explicit CandidateFinder(PlanAnalyzer& analyzer) : analyzer_(analyzer), catalog_(analyzer.GetCatalog()) {}
+
+  void Visit(const PlanPtr& node) {
+    for (const ExpressionPtr& expression : GetExpressions(node->op)) CollectStrings(expression);
+    if (const auto* aggregate = node->GetIf<Aggregate>()) AddCandidates(node->inputs.front(), aggregate->groups, false);
+    if (const auto* window = node->GetIf<Window>()) AddCandidates(node->inputs.front(), window->partitions, false);
+    if (const auto* join = node->GetIf<Join>()) {
+      const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, node->inputs[0], node->inputs[1]);
+      AddCandidates(node->inputs[0], keys.left, true);
+      AddCandidates(node->inputs[1], keys.right, true);
+    }
+  }
+
+  std::set<Candidate> candidates;
+  std::set<SqlValue> strings;  // the plan's constants
+
+ private:
+  void CollectStrings(const ExpressionPtr& expression) {
+    if (expression->type == kVarcharType && !IsNull(expression->value)) strings.insert(expression->value);
+    for (const ExpressionPtr& argument : expression->arguments) CollectStrings(argument);
+  }
+
+  bool HasFewValues(const std::string& table, size_t column) const {
+    return std::ranges::all_of(catalog_.manifests.at(table), [&](const auto& entry) { return entry.second.columns[column].has_few_values; });
+  }
+
+  void AddCandidates(const PlanPtr& input, const std::vector<ExpressionPtr>& keys, bool is_join_key) {
+    std::map<std::string, std::set<size_t>> wide_columns;  // by table
+    for (const ColumnId column : GetPlainColumns(keys)) {
+      if (analyzer_.GetColumnBounds(input).at(column).domain) continue;
+      for (const auto& [table, indexes] : analyzer_.TraceOrigins(input, {column})) {
+        if (!HasFewValues(table, indexes.front())) {
+          wide_columns[table].insert(indexes.front());
+        } else if (FindColumn(input, column).type == kVarcharType) {
+          candidates.insert({DeclarationKind::kDomain, table, indexes});
+        }
+      }
+    }
+    for (const auto& [name, column_set] : wide_columns) {
+      const TableDefinition& table = catalog_.federation.tables.at(name);
+      const std::vector<size_t> columns(column_set.begin(), column_set.end());
+      if (IsDeclared(table.unique_keys, columns) || IsDeclared(table.keys, columns)) continue;
+      // A table of one owner that others join with is usually a register.
+      candidates.insert({is_join_key && table.owners.size() == 1 ? DeclarationKind::kUnique : DeclarationKind::kKey, name, columns});
+    }
+  }
+
+  PlanAnalyzer& analyzer_;
+  const Catalog& catalog_;
+};
+
+std::string FormatKeys(const TableDefinition& table, const std::vector<std::vector<size_t>>& keys) {
+  std::vector<std::vector<std::string>> names;
+  for (const std::vector<size_t>& key : keys) {
+    std::ranges::transform(key, std::back_inserter(names.emplace_back()), [&](size_t column) { return table.columns[column].name; });
+  }
+  return fmt::format("{}", names);
+}
+
+// Adds the declaration to `catalog`, with the metadata that it assumes. The domain includes `strings`, so that the
+// query's filters keep their effect.
+DeclarationAdvice Declare(const Candidate& candidate, std::set<SqlValue> strings, Catalog& catalog) {
+  TableDefinition& table = catalog.federation.tables.at(candidate.table);
+  if (candidate.kind == DeclarationKind::kUnique) {
+    table.unique_keys.push_back(candidate.columns);
+    return {table.name, "unique = " + FormatKeys(table, table.unique_keys), "no two rows have the same key"};
+  }
+  if (candidate.kind == DeclarationKind::kKey) {
+    table.keys.push_back(candidate.columns);
+    for (auto& [owner, manifest] : catalog.manifests.at(table.name)) manifest.key_bounds.push_back(RoundCountBound(manifest.row_bound / kAssumedRowsPerKey));
+    return {table.name, "keys = " + FormatKeys(table, table.keys), fmt::format("there are {} rows per key", kAssumedRowsPerKey)};
+  }
+  ColumnDefinition& column = table.columns[candidate.columns.front()];
+  for (size_t index = 0; strings.size() < kAssumedDomainSize; ++index) strings.insert(std::to_string(index));
+  column.domain_values.emplace(strings.begin(), strings.end());
+  return {table.name, fmt::format("domains.{} = [...]", column.name), fmt::format("it lists {} values", strings.size())};
+}
+
+bool HasSnapshots(const Catalog& catalog, const PlanPtr& plan) {
+  return std::ranges::all_of(ListNodes(plan), [&](const PlanPtr& node) {
+    const auto* scan = node->GetIf<Scan>();
+    return scan == nullptr || catalog.manifests.contains(scan->table) || catalog.public_rows.contains(scan->table);
+  });
+}
+
+}  // namespace
+
+std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const QueryText& query, const QueryPlan& plan,
+                                                  const CompileOptions& options) {
+  if (!plan.refusal && plan.cost.bytes < kMinAdvisedBytes) return {};
+  PublicDatabase database(catalog);
+  PlanAnalyzer analyzer(catalog, database);
+  CandidateFinder finder(analyzer);
+  try {
+    const Query imported = ImportQuery(database, catalog, query.sql);
+    if (!HasSnapshots(catalog, imported.root)) return {};
+    for (const PlanPtr& node : ListNodes(OptimizeQuery(imported, analyzer).root)) finder.Visit(node);
+  } catch (const UserError&) {
+    return {};  // The refusal names the cause, and no declaration changes it.
+  }
+  std::vector<DeclarationAdvice> advice;
+  for (const Candidate& candidate : finder.candidates | std::views::take(kMaxCandidateCount)) {
+    Catalog declared = catalog;
+    DeclarationAdvice entry = Declare(candidate, finder.strings, declared);
+    const QueryPlan result = CompileBatch(declared, {query}, options).queries.front();
+    entry.bytes = result.cost.bytes;
+    if (!result.refusal && (plan.refusal || entry.bytes <= plan.cost.bytes / 10 * 9)) advice.push_back(std::move(entry));
+  }
+  std::ranges::stable_sort(advice, {}, &DeclarationAdvice::bytes);
+  return advice;
+}
+
+}  // namespace tercet

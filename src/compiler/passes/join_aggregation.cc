@@ -1,0 +1,169 @@
+#include "compiler/passes/join_aggregation.h"
+
+#include <algorithm>
+#include <array>
+#include <functional>
+
+#include "compiler/passes/join_splitter.h"
+#include "compiler/passes/null_padding.h"
+#include "compiler/passes/sweep_join.h"
+#include "plan/expression_simplifier.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+// The most copies of the probe rows that a sweep sorts, one per combination of the build side's keys.
+constexpr uint64_t kMaxProbeCopies = 16;
+
+class JoinAggregator {
+ public:
+  JoinAggregator(const PlanPtr& plan, PassContext& context)
+      : plan_(plan), join_(*plan->GetIf<Join>()), context_(context), splitter_(plan, context) {}
+
+  PartialAggregate Aggregate(const Demand& demand) {
+    const ExpressionPtr condition = splitter_.SplitCondition(join_.condition);
+    Substitution values;
+    for (const Demand::Item& item : demand.items) {
+      values[item.placeholder] =
+          item.IsKey() ? splitter_.SplitKey(item.measure.argument) : splitter_.SplitMeasure(item.measure);
+    }
+    PassGroupedColumns(demand.grouped_columns);
+    for (const size_t side : {0, 1})
+      sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
+    if (join_.type <= JoinType::kFull && context_.IsSecret(plan_)) {
+      for (const size_t build : {1, 0}) {
+        const bool may_build = join_.type == JoinType::kInner || (join_.type == JoinType::kLeft && build == 1);
+        if (auto swept = may_build ? Sweep(build, condition, values) : std::nullopt) return *swept;
+      }
+      AggregateOnShares(condition);
+    }
+    if (sides_[0].plan == plan_->inputs[0] && sides_[1].plan == plan_->inputs[1])
+      return {plan_};
+
+    const Join join{join_.type, Resolve(condition)};
+    for (const size_t side : {0, 1}) {
+      if (IsNullSupplying(join_.type, side)) AdmitPaddedRows(side);
+    }
+    for (auto& [placeholder, value] : values) value = Resolve(value);
+    return {RebuildNode(plan_, join, {sides_[0].plan, sides_[1].plan}), std::move(values)};
+  }
+
+ private:
+  ExpressionPtr Resolve(const ExpressionPtr& expression) const { return sides_[0].Resolve(sides_[1].Resolve(expression)); }
+
+  // The keys of the side `build` that `values` read, by placeholder.
+  Substitution ListUsedKeys(size_t build, const Substitution& values) {
+    ColumnSet used;
+    for (const auto& [placeholder, value] : values) used.merge(GetColumns(value));
+    Substitution keys;
+    for (const Demand::Item& item : splitter_.GetDemand(build).items) {
+      if (item.IsKey() && used.contains(item.placeholder)) keys[item.placeholder] = sides_[build].values.at(item.placeholder);
+    }
+    return keys;
+  }
+
+  // A sweep outputs no column of its build side. This gives `probe` a column for each of the build side's `keys`: the
+  // operand that `conjuncts` equate with it, or else each value of its domain in turn. False if there are too many.
+  bool ProvideKeys(size_t build, const Substitution& keys, PartialAggregate& probe, std::vector<ExpressionPtr>& conjuncts) {
+    const EquiJoinKeys equal = GetEquiJoinKeys(MakeConjunction(conjuncts), probe.plan, sides_[build].plan);
+    uint64_t copy_count = 1;
+    for (const auto& [placeholder, key] : keys) {
+      const auto operand = std::ranges::find_if(equal.right, [&](const ExpressionPtr& other) { return AreEqual(other, key); });
+      if (operand != equal.right.end()) {
+        probe.values[placeholder] = equal.left[operand - equal.right.begin()];
+        continue;
+      }
+      const ValueBounds bounds = context_.analyzer.GetBounds(sides_[build].plan, key);
+      if (!bounds.domain) return false;
+      copy_count *= bounds.domain->size();
+      if (copy_count > kMaxProbeCopies) return false;
+      Values domain;
+      for (const SqlValue& value : *bounds.domain) domain.rows.push_back({value});
+      if (bounds.is_nullable) domain.rows.push_back({SqlValue{}});
+      const PlanColumn column = context_.MakeFreshColumn(key->type);
+      probe.plan = MakeJoin(JoinType::kInner, probe.plan, MakeNode(std::move(domain), {}, {column}), MakeBoolean(true));
+      probe.values[placeholder] = MakeColumn(column);
+      conjuncts.push_back(MakePredicate("is_not_distinct_from", {MakeColumn(column), key}));
+    }
+    return true;
+  }
+
+  // Combines each row of the other side with all of its matches in the side `build`, if SweepJoin applies.
+  std::optional<PartialAggregate> Sweep(size_t build, const ExpressionPtr& condition, Substitution values) {
+    std::vector<ExpressionPtr> conjuncts = SplitConjunction(Resolve(condition));
+    if (std::ranges::none_of(conjuncts, IsOrderComparison)) return std::nullopt;
+    const Substitution keys = ListUsedKeys(build, values);
+    PartialAggregate probe = sides_[1 - build];
+    if (!keys.empty() && (join_.type != JoinType::kInner || !ProvideKeys(build, keys, probe, conjuncts))) return std::nullopt;
+    std::vector<Demand::Item> items = splitter_.GetDemand(build).items;
+    std::erase_if(items, std::mem_fn(&Demand::Item::IsKey));
+    std::vector<DecomposableCall> measures;
+    measures.reserve(items.size());
+    for (const Demand::Item& item : items) measures.push_back({item.measure.function, sides_[build].values.at(item.placeholder)});
+    const std::optional<SweptJoin> swept = SweepJoin(probe.plan, sides_[build].plan, MakeConjunction(std::move(conjuncts)), measures, context_);
+    if (!swept) return std::nullopt;
+    const bool is_inner = join_.type == JoinType::kInner;
+    for (size_t index = 0; index < items.size(); ++index) {
+      const ExpressionPtr& total = swept->totals[index];
+      probe.values[items[index].placeholder] = is_inner ? total : MakeCase({swept->is_matched, total, EvaluateOnPadding(build, items[index].measure)});
+    }
+    for (auto& [placeholder, value] : values) value = probe.Resolve(value);
+    return PartialAggregate{is_inner ? MakeFilter(swept->plan, swept->is_matched) : swept->plan, std::move(values)};
+  }
+
+  void PassGroupedColumns(ColumnSet grouped) {
+    const auto [left, right, equalities] =
+        GetEquiJoinKeys(join_.condition, plan_->inputs[0], plan_->inputs[1]);
+    for (size_t index = 0; index < left.size(); ++index) {
+      ColumnSet pair = GetPlainColumns({left[index], right[index]});
+      if (std::ranges::find_first_of(pair, grouped) != pair.end()) grouped.merge(pair);
+    }
+    for (const size_t side : {0, 1}) splitter_.GetDemand(side).grouped_columns = grouped;
+  }
+
+  // Combines a side's rows across owners before the join where that makes the aggregate above unnecessary, or
+  // where the join would otherwise pair a row with several: an inner join can look up its unique side instead.
+  void AggregateOnShares(const ExpressionPtr& condition) {
+    const auto is_many_to_many = [&] {
+      const EquiJoinKeys keys =
+          GetEquiJoinKeys(Resolve(condition), sides_[0].plan, sides_[1].plan);
+      return !context_.analyzer.IsUnique(sides_[0].plan, GetPlainColumns(keys.left)) &&
+             !context_.analyzer.IsUnique(sides_[1].plan, GetPlainColumns(keys.right));
+    };
+    for (const size_t side : {1, 0}) {
+      const Demand& demand = splitter_.GetDemand(side);
+      const bool is_grouped_above = !demand.ListKeys().empty() && demand.IsGroupedAbove();
+      const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
+      const bool is_looked_up = side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
+      if (is_grouped_above || is_looked_up || (!stays_with_owners && is_many_to_many()))
+        sides_[side] = AggregateFully(sides_[side], demand, context_);
+    }
+  }
+
+  // A padded row stands for one row in which all of the side's columns are NULL.
+  ExpressionPtr EvaluateOnPadding(size_t side, const DecomposableCall& measure) const {
+    return SubstituteNulls(measure.EvaluateOnRow(), GetColumns(plan_->inputs[side]));
+  }
+
+  void AdmitPaddedRows(size_t side) {
+    for (const auto& [placeholder, measure] : splitter_.GetDemand(side).items) {
+      ExpressionPtr& value = sides_[side].values.at(placeholder);
+      value = SelectUnlessPadded(sides_[side].plan, value, EvaluateOnPadding(side, measure), context_);
+    }
+  }
+
+  const PlanPtr& plan_;
+  const Join& join_;
+  PassContext& context_;
+  JoinSplitter splitter_;
+  std::array<PartialAggregate, 2> sides_;
+};
+
+}  // namespace
+
+PartialAggregate AggregateBelowJoin(const PlanPtr& plan, const Demand& demand, PassContext& context) {
+  return JoinAggregator(plan, context).Aggregate(demand);
+}
+
+}  // namespace tercet

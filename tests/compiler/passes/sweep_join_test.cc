@@ -1,0 +1,58 @@
+#include <gtest/gtest.h>
+
+#include "tests/compiler/support/plan_outline.h"
+
+namespace tercet {
+namespace {
+
+TEST(SweepJoinTest, SumsMatchesOfInequality) {
+  const std::string sql = "SELECT diagnosis, count(*), sum(cost * dose), max(dose) FROM visits JOIN prescriptions ON "
+"issued <= admitted GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+  EXPECT_EQ(OptimizeToOutline(sql, {"preaggregate"}), "");
+}
+
+TEST(SweepJoinTest, SweepsWithinEquiJoinKey) {
+  const std::string sql = "SELECT r.patient_id, count(*), min(days) FROM visits v JOIN prescriptions r ON v.patient_id "
+"= r.patient_id AND issued > admitted GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
+TEST(SweepJoinTest, SubtractsIntervalsThatEnded) {
+  const std::string sql = "SELECT drug, count(*), sum(cost) FROM visits JOIN prescriptions ON issued >= admitted AND "
+"issued < admitted + days GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
+TEST(SweepJoinTest, CopiesProbeRowsPerSmallDomainKey) {
+  const std::string sql = "SELECT diagnosis, drug, count(*) FROM visits JOIN prescriptions ON issued < admitted GROUP "
+"BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
+TEST(SweepJoinTest, KeepsUnmatchedRowsOfLeftJoin) {
+  const std::string sql = "SELECT admitted, count(*), count(drug), sum(dose) FROM visits LEFT JOIN prescriptions ON "
+"issued < admitted GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
+TEST(SweepJoinTest, TestsExistenceInInterval) {
+  const std::string sql = "SELECT drug, issued FROM prescriptions WHERE NOT EXISTS (FROM visits WHERE issued BETWEEN "
+"admitted AND admitted + days)";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
+TEST(SweepJoinTest, SkipsMaximumOverInterval) {
+  const std::string sql = "SELECT drug, max(cost) FROM visits JOIN prescriptions ON issued BETWEEN admitted AND "
+"admitted + days GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
+TEST(SweepJoinTest, SkipsUniqueSide) {
+  const std::string sql = "SELECT count(*) FROM visits v JOIN patients p ON v.patient_id = p.patient_id AND cost < "
+"birth_year";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
+}  // namespace
+}  // namespace tercet
