@@ -80,9 +80,10 @@ class CandidateFinder {
     for (const auto& [name, column_set] : wide_columns) {
       const TableDefinition& table = catalog_.federation.tables.at(name);
       const std::vector<size_t> columns(column_set.begin(), column_set.end());
-      if (IsDeclared(table.unique_keys, columns) || IsDeclared(table.keys, columns)) continue;
+      if (IsDeclared(table.unique_keys, columns)) continue;
       // A table of one owner that others join with is usually a register.
-      candidates.insert({is_join_key && table.owners.size() == 1 ? DeclarationKind::kUnique : DeclarationKind::kKey, name, columns});
+      if (is_join_key && table.owners.size() == 1) candidates.insert({DeclarationKind::kUnique, name, columns});
+      if (!IsDeclared(table.keys, columns)) candidates.insert({DeclarationKind::kKey, name, columns});
     }
   }
 

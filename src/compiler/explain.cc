@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <set>
+#include <span>
 
 namespace tercet {
 namespace {
@@ -82,15 +83,29 @@ std::string FormatQuery(const QueryPlan& query) {
   return text;
 }
 
+std::span<const DeclarationAdvice> GetAdvice(const AdviceByQuery& advice, const QueryPlan& query) {
+  const auto found = advice.find(query.name);
+  return found == advice.end() ? std::span<const DeclarationAdvice>() : found->second;
+}
+
+std::string FormatAdvice(const DeclarationAdvice& advice, const QueryPlan& query) {
+  const std::string effect = query.refusal ? "lets the query run in " + FormatBytes(advice.bytes) : fmt::format("saves {} of {}", FormatBytes(query.cost.bytes - advice.bytes), FormatBytes(query.cost.bytes));
+  return Indent(fmt::format("advice: this line in [tables.{}] {}, if {}:\n{}", advice.table, effect, advice.assumption, advice.line));
+}
+
 Json ConvertCost(const QueryCost& cost) {
   return {{"shared_rows", cost.shared_rows}, {"bytes", cost.bytes}, {"rounds", cost.rounds}};
 }
 
 }  // namespace
 
-std::string FormatPlanText(const Catalog& catalog, const BatchPlan& plan) {
+std::string FormatPlanText(const Catalog& catalog, const BatchPlan& plan, const AdviceByQuery& advice) {
   std::string text;
-  for (const QueryPlan& query : plan.queries) text += FormatQuery(query) + "\n";
+  for (const QueryPlan& query : plan.queries) {
+    text += FormatQuery(query);
+    for (const DeclarationAdvice& entry : GetAdvice(advice, query)) text += FormatAdvice(entry, query);
+    text += "\n";
+  }
   const std::vector<StageSummary> summaries = SummarizeStages(plan);
   if (summaries.empty()) return text;
   constexpr std::string_view kRowFormat = "{:>5}  {:>5}  {:>11}  {:>8}  {:>6}  {}\n";
@@ -108,7 +123,7 @@ std::string FormatPlanText(const Catalog& catalog, const BatchPlan& plan) {
   return text + fmt::format("\nBatch: {}\nPlan hash: {}\n", FormatCost(plan.cost), plan.hash);
 }
 
-std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan) {
+std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan, const AdviceByQuery& advice) {
   Json result = ConvertCost(plan.cost);
   result.update({{"plan_hash", plan.hash},
                  {"recipient", plan.recipient},
@@ -118,7 +133,10 @@ std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan) {
     Json& entry = result["queries"].emplace_back(Json{{"name", query.name}, {"refusal", nullptr}});
     if (query.refusal) entry["refusal"] = *query.refusal;
     entry.update(ConvertCost(query.cost));
-    entry.update({{"tables", query.tables}, {"steps", query.steps}, {"disclosures", query.disclosures}});
+    entry.update({{"tables", query.tables}, {"steps", query.steps}, {"disclosures", query.disclosures}, {"advice", Json::array()}});
+    for (const auto& [table, line, assumption, bytes] : GetAdvice(advice, query)) {
+      entry["advice"].push_back({{"table", table}, {"line", line}, {"assumption", assumption}, {"bytes", bytes}});
+    }
   }
   const std::vector<StageSummary> summaries = SummarizeStages(plan);
   for (size_t index = 0; index < summaries.size(); ++index) {

@@ -28,9 +28,13 @@ void RunExplain(const ReviewOptions& options) {
   ValidateQueries(queries);
   const std::unique_ptr<Client> client = options.client.MakeClient();
   const Catalog catalog = client->GetCatalog(ResolveVersions(*client, options.versions));
-  const BatchPlan plan =
-      CompileBatch(catalog, queries, {.recipient = ResolveRecipient(catalog.federation, options.recipient)});
-  std::cout << (options.format == "json" ? FormatPlanJson(catalog, plan) : FormatPlanText(catalog, plan));
+  const CompileOptions compile_options{.recipient = ResolveRecipient(catalog.federation, options.recipient)};
+  const BatchPlan plan = CompileBatch(catalog, queries, compile_options);
+  AdviceByQuery advice;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    advice[queries[index].name] = AdviseDeclarations(catalog, queries[index], plan.queries[index], compile_options);
+  }
+  std::cout << (options.format == "json" ? FormatPlanJson : FormatPlanText)(catalog, plan, advice);
   if (std::ranges::any_of(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); })) {
     throw CLI::RuntimeError(kExitFailure);
   }

@@ -8,6 +8,8 @@
 namespace tercet {
 namespace {
 
+constexpr uint64_t kMaxRowsPerGroup = 1024;
+
 bool ReadOnly(const std::vector<ExpressionPtr>& expressions, const PlanPtr& input) {
   const ColumnSet columns = GetColumns(input);
   return std::ranges::all_of(expressions,
@@ -63,6 +65,8 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     const PlanPtr& unique = input->inputs[1 - side];
     const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, repeated, unique);
     if (keys.left.empty() || !ReadOnly(aggregate.groups, unique)) continue;
+    // With far fewer groups than rows, each partition's own sort shrinks the input as much.
+    if (context.analyzer.GetRowBound(plan) < context.analyzer.GetRowBound(unique) / kMaxRowsPerGroup) continue;
     if (!context.analyzer.IsUnique(unique, GetPlainColumns(keys.right))) continue;
     if (!context.analyzer.IsUnique(repeated, GetPlainColumns(keys.left)))
       return SplitAggregate(plan, repeated, unique, context);

@@ -2,7 +2,7 @@
 // the other side by the join key. That runs on the key index, and leaves the sort one row per row of the
 // unique side:
 //
-//   Aggregate(r.country; SUM(x))               Aggregate(r.country; SUM(partial))
+//   Aggregate(r.parent; SUM(x))                Aggregate(r.parent; SUM(partial))
 //     Join(l.key = r.key)              ->        Join(l.key = r.key)
 //       loans l                                    Aggregate(l.key; SUM(x) AS partial) over loans l
 //       register r                                 register r

@@ -22,13 +22,14 @@ class JoinAggregator {
       : plan_(plan), join_(*plan->GetIf<Join>()), context_(context), splitter_(plan, context) {}
 
   PartialAggregate Aggregate(const Demand& demand) {
-    const ExpressionPtr condition = splitter_.SplitCondition(join_.condition);
+    
     Substitution values;
     for (const Demand::Item& item : demand.items) {
       values[item.placeholder] =
           item.IsKey() ? splitter_.SplitKey(item.measure.argument) : splitter_.SplitMeasure(item.measure);
     }
-    PassGroupedColumns(demand.grouped_columns);
+    const ExpressionPtr condition = splitter_.SplitCondition(join_.condition, {TestsExistence(0, demand), TestsExistence(1, demand)});
+ PassGroupedColumns(demand.grouped_columns);
     for (const size_t side : {0, 1})
       sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
     if (join_.type <= JoinType::kFull && context_.IsSecret(plan_)) {
@@ -51,6 +52,13 @@ class JoinAggregator {
 
  private:
   ExpressionPtr Resolve(const ExpressionPtr& expression) const { return sides_[0].Resolve(sides_[1].Resolve(expression)); }
+
+  // True if duplicates do not matter to `demand`, and none of its measures reads `side`.
+  bool TestsExistence(size_t side, const Demand& demand) {
+    const auto is_sum = [](const Demand::Item& item) { return item.measure.function == "sum"; };
+    return (join_.type == JoinType::kInner || (join_.type == JoinType::kSemi && side == 0)) && std::ranges::none_of(demand.items, is_sum) &&
+           std::ranges::all_of(splitter_.GetDemand(side).items, &Demand::Item::IsKey);
+  }
 
   // The keys of the side `build` that `values` read, by placeholder.
   Substitution ListUsedKeys(size_t build, const Substitution& values) {

@@ -78,10 +78,11 @@ constexpr std::array kPasses = {
     Pass{"expand_quantiles", ExpandQuantiles, false},
     kInline,
     kSimplify,
-    // Shrink the sorts that remain.
+ kPrune,
+ kInline,
+ // Shrink the sorts that remain.
     Pass{"defer_lookups", DeferLookups},
     Pass{"limit_ranked_rows", LimitRankedRows},
-    kPrune,
     // Leave to the owners what else they can compute, and share nothing more than is used.
     Pass{"push_expressions", PushExpressions},
     kPrune,

@@ -9,39 +9,6 @@
 namespace tercet {
 namespace {
 
-// Removes from `conjuncts` and returns, as `left operand <op> right operand`, an inequality that the extremes
-// of its right operand decide. Null if there is none.
-ExpressionPtr ExtractInequality(std::vector<ExpressionPtr>& conjuncts, const PlanPtr& join,
-                                PassContext& context) {
-  const ColumnSet left_columns = GetColumns(join->inputs[0]);
-  const ColumnSet right_columns = GetColumns(join->inputs[1]);
-  for (auto conjunct = conjuncts.begin(); conjunct != conjuncts.end(); ++conjunct) {
-    if (!IsComparison(*conjunct) || (*conjunct)->function == "=" || CanFail(*conjunct)) continue;
-    ExpressionPtr inequality =
-        ReadsOnly((*conjunct)->arguments[0], left_columns) ? *conjunct : MirrorComparison(*conjunct);
-    const ExpressionPtr& operand = inequality->arguments[1];
-    if (!ReadsOnly(inequality->arguments[0], left_columns) || !ReadsOnly(operand, right_columns)) continue;
-    // An owner column is constant in each owner's rows, so it costs nothing as a key.
-    const auto& owner_columns = context.analyzer.GetPlacement(join->inputs[1]).owner_columns;
-    if (std::ranges::all_of(GetColumns(operand),
-                            [&](ColumnId column) { return owner_columns.contains(column); }))
-      continue;
-    conjuncts.erase(conjunct);
-    return inequality;
-  }
-  return nullptr;
-}
-
-ExpressionPtr CompareWithExtremes(const ExpressionPtr& inequality, Demand& demand) {
-  std::vector<ExpressionPtr> alternatives;
-  for (const auto& [direction, function] : {std::pair('<', "max"), std::pair('>', "min")}) {
-    if (inequality->function.find(direction) == std::string::npos) continue;
-    alternatives.push_back(ReplaceArguments(
-        inequality, {inequality->arguments[0], demand.AddMeasure({function, inequality->arguments[1]})}));
-  }
-  return MakePredicate("or", std::move(alternatives));
-}
-
 // Returns null unless SweepJoin applies.
 PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const std::optional<SweptJoin> swept = SweepJoin(plan->inputs[0], plan->inputs[1], join.condition, {}, context);
@@ -53,14 +20,11 @@ PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& c
 PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const PlanPtr& right = plan->inputs[1];
   if (join.type <= JoinType::kFull || context.IsPublic(right)) return plan;
-  std::vector<ExpressionPtr> conjuncts = SplitConjunction(join.condition);
-  const ExpressionPtr inequality = ExtractInequality(conjuncts, plan, context);
-  const bool has_second_inequality = inequality && std::ranges::any_of(conjuncts, IsOrderComparison);
-  if (PlanPtr swept = has_second_inequality ? SweepExistenceJoin(plan, join, context) : nullptr) return swept;
+  const bool is_range = std::ranges::count_if(SplitConjunction(join.condition), IsOrderComparison) > 1;
+  if (PlanPtr swept = is_range ? SweepExistenceJoin(plan, join, context) : nullptr) return swept;
   JoinSplitter splitter(plan, context);
-  ExpressionPtr condition = splitter.SplitCondition(MakeConjunction(conjuncts));
-  Demand& demand = splitter.GetDemand(1);
-  if (inequality) condition = MakeConjunction({condition, CompareWithExtremes(inequality, demand)});
+  const ExpressionPtr condition = splitter.SplitCondition(join.condition, {false, true});
+  const Demand& demand = splitter.GetDemand(1);
   PartialAggregate reduced = AggregatePartially(right, demand, context);
   if (context.IsSecret(reduced.plan)) reduced = AggregateFully(reduced, demand, context);
   if (reduced.plan == right) return plan;

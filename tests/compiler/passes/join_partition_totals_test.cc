@@ -7,7 +7,7 @@ namespace {
 
 TEST(JoinPartitionTotalsTest, JoinsTotalsOfFewPartitions) {
   const std::string sql = "SELECT days, sum(days) OVER (PARTITION BY diagnosis) FROM visits";
-  EXPECT_EQ(OptimizeToOutline(sql), "InnerJoin([visits], Aggregate([visits]))");
+  EXPECT_EQ(OptimizeToOutline(sql), "LeftJoin([visits], Aggregate([Aggregate(visits)]))");
   EXPECT_EQ(OptimizeToOutline(sql, {"join_partition_totals"}), "Window([visits])");
 }
 
@@ -19,13 +19,13 @@ TEST(JoinPartitionTotalsTest, SkipsRunningTotal) {
 TEST(JoinPartitionTotalsTest, PreaggregatesBothSidesUnderAggregate) {
   const std::string sql = "SELECT count(*) FROM (SELECT sum(days) OVER (PARTITION BY patient_id) total FROM visits) "
 "WHERE total > 5";
-  EXPECT_EQ(OptimizeToOutline(sql), "");
+  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(visits)], Filter(Aggregate([Aggregate(visits)]))))");
 }
 
 TEST(JoinPartitionTotalsTest, MovesOnlyUnsupportedCallOutOfWindowThatSorts) {
   const std::string sql = "SELECT rank() OVER w, max(days) OVER w, median(days) OVER w FROM visits WINDOW w AS "
 "(PARTITION BY diagnosis)";
-  EXPECT_EQ(OptimizeToOutline(sql), "");
+  EXPECT_EQ(OptimizeToOutline(sql), "LeftJoin(Window([visits]), Aggregate(Window([visits])))");
 }
 
 }  // namespace

@@ -7,13 +7,13 @@ namespace {
 
 TEST(LimitRankedRowsTest, LimitsInputOfRowNumber) {
   const std::string sql = "SELECT days, row_number() OVER (ORDER BY days DESC) n FROM visits QUALIFY n <= 3";
-  EXPECT_EQ(OptimizeToOutline(sql), "");
-  EXPECT_EQ(OptimizeToOutline(sql, {"limit_ranked_rows"}), "");
+  EXPECT_EQ(OptimizeToOutline(sql), "Filter(Window(Limit([visits])))");
+  EXPECT_EQ(OptimizeToOutline(sql, {"limit_ranked_rows"}), "Filter(Window([visits]))");
 }
 
 TEST(LimitRankedRowsTest, SkipsRankWithTies) {
   const std::string sql = "SELECT days, rank() OVER (ORDER BY days) n FROM visits QUALIFY n <= 3";
-  EXPECT_EQ(OptimizeToOutline(sql), "");
+  EXPECT_EQ(OptimizeToOutline(sql), "Filter(Window([visits]))");
 }
 
 }  // namespace

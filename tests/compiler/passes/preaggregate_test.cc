@@ -36,7 +36,7 @@ TEST(PreaggregateTest, AggregatesBothSidesOfManyToManyJoin) {
 TEST(PreaggregateTest, AggregatesNullSupplyingSide) {
   const std::string sql = "SELECT region, count(*), count(cost), sum(coalesce(cost, 5)) FROM patients LEFT JOIN visits "
 "USING (patient_id) GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(LeftJoin([patients], [Aggregate(visits)]))");
+  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(LeftJoin([patients], Aggregate([Aggregate(visits)])))");
 }
 
 TEST(PreaggregateTest, AggregatesBelowLocalManyToManyJoin) {
@@ -50,6 +50,12 @@ TEST(PreaggregateTest, SumsAcrossOwnersBeforeJoinOnTheGroupingKey) {
 "BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "InnerJoin(Aggregate([Aggregate(visits)]), [patients])");
   EXPECT_EQ(OptimizeToOutline(sql, {"remove_unique_aggregates"}), "Aggregate(InnerJoin(Aggregate([Aggregate(visits)]), [patients]))");
+}
+
+TEST(PreaggregateTest, ComparesExtremesIfDuplicatesDoNotMatter) {
+  const std::string sql = "SELECT count(DISTINCT patient_id) FROM visits JOIN prescriptions USING (patient_id) WHERE "
+"admitted < issued";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
 }
 
 TEST(PreaggregateTest, SkipsUniqueInput) {

@@ -49,7 +49,8 @@ TEST(ReorderJoinsTest, AvoidsCrossProduct) {
 TEST(ReorderJoinsTest, KeepsPublicJoinOnPaddedColumnAboveLeftJoin) {
   const std::string sql = "SELECT count(*) FROM patients LEFT JOIN visits USING (patient_id) JOIN diagnoses ON code = "
 "coalesce(diagnosis, 'unseen')";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin(LeftJoin([patients], [Aggregate(Aggregate(visits))]), [diagnoses]))");
+  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin(LeftJoin([patients], Aggregate(Aggregate([Aggregate(visits)]))), "
+"[diagnoses]))");
 }
 
 }  // namespace

@@ -1,0 +1,48 @@
+#include "compiler/declaration_advisor.h"
+
+#include <gmock/gmock.h>
+
+#include "compiler/explain.h"
+#include "tests/compiler/support/large_catalog.h"
+
+namespace tercet {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string kLendingBySector = "SELECT sector, sum(outstanding_amount) FROM loans JOIN counterparties USING (counterparty_id) GROUP BY ALL";
+
+std::string Explain(const Catalog& catalog, const std::string& sql) {
+  const QueryText query{"report", sql};
+  const CompileOptions options{.recipient = "office"};
+  const BatchPlan plan = CompileBatch(catalog, {query}, options);
+  return FormatPlanText(catalog, plan, {{query.name, AdviseDeclarations(catalog, query, plan.queries.front(), options)}});
+}
+
+TEST(DeclarationAdvisorTest, AdvisesMissingKey) {
+  Catalog catalog = MakeLargeCatalog();
+  catalog.federation.tables.at("loans").keys.clear();
+  for (auto& [owner, manifest] : catalog.manifests.at("loans")) manifest.key_bounds.clear();
+  EXPECT_THAT(Explain(catalog, kLendingBySector), AllOf(HasSubstr("[tables.loans] saves"), HasSubstr(R"(keys = [["counterparty_id"]])")));
+}
+
+TEST(DeclarationAdvisorTest, AdvisesMissingDomain) {
+  EXPECT_THAT(Explain(MakeLargeCatalog(), "SELECT product_type, count(*) FROM trades JOIN counterparties USING (counterparty_id) WHERE is_on_watch_list GROUP BY ALL"),
+              AllOf(HasSubstr("[tables.trades]"), HasSubstr("domains.product_type = [...]")));
+}
+
+TEST(DeclarationAdvisorTest, AdvisesUniqueKeyThatLiftsRefusal) {
+  Catalog catalog = MakeLargeCatalog();
+  catalog.federation.tables.at("counterparties").unique_keys.clear();
+  EXPECT_THAT(Explain(catalog, "SELECT count(*) FROM loans JOIN counterparties USING (counterparty_id) WHERE length(parent_id) + loan_id = 5"),
+              AllOf(HasSubstr("refused"), HasSubstr("lets the query run"), HasSubstr(R"(unique = [["counterparty_id"]])")));
+}
+
+TEST(DeclarationAdvisorTest, GivesNoAdviceIfNoDeclarationHelps) {
+  EXPECT_THAT(Explain(MakeLargeCatalog(), kLendingBySector), Not(HasSubstr("advice")));
+  EXPECT_THAT(Explain(MakeLargeCatalog(), "SELECT missing FROM loans"), Not(HasSubstr("advice")));
+}
+
+}  // namespace
+}  // namespace tercet
