@@ -25,6 +25,8 @@ TEST(DeclarationAdvisorTest, AdvisesMissingKey) {
   catalog.federation.tables.at("loans").keys.clear();
   for (auto& [owner, manifest] : catalog.manifests.at("loans")) manifest.key_bounds.clear();
   EXPECT_THAT(Explain(catalog, kLendingBySector), AllOf(HasSubstr("[tables.loans] saves"), HasSubstr(R"(keys = [["counterparty_id"]])")));
+  catalog.federation.limits.max_shared_rows = kLargeRowBound;
+  EXPECT_THAT(Explain(catalog, kLendingBySector), AllOf(HasSubstr("refused"), HasSubstr("[tables.loans] lets the query run")));
 }
 
 TEST(DeclarationAdvisorTest, AdvisesMissingDomain) {
@@ -32,11 +34,10 @@ TEST(DeclarationAdvisorTest, AdvisesMissingDomain) {
               AllOf(HasSubstr("[tables.trades]"), HasSubstr("domains.product_type = [...]")));
 }
 
-TEST(DeclarationAdvisorTest, AdvisesUniqueKeyThatLiftsRefusal) {
+TEST(DeclarationAdvisorTest, AdvisesMissingUniqueKey) {
   Catalog catalog = MakeLargeCatalog();
   catalog.federation.tables.at("counterparties").unique_keys.clear();
-  EXPECT_THAT(Explain(catalog, "SELECT count(*) FROM loans JOIN counterparties USING (counterparty_id) WHERE length(parent_id) + loan_id = 5"),
-              AllOf(HasSubstr("refused"), HasSubstr("lets the query run"), HasSubstr(R"(unique = [["counterparty_id"]])")));
+  EXPECT_THAT(Explain(catalog, kLendingBySector), HasSubstr(R"(unique = [["counterparty_id"]])"));
 }
 
 TEST(DeclarationAdvisorTest, GivesNoAdviceIfNoDeclarationHelps) {

@@ -130,21 +130,27 @@ class JoinAggregator {
     for (const size_t side : {0, 1}) splitter_.GetDemand(side).grouped_columns = grouped;
   }
 
+  // True if `side` is unique on `join_keys`, or is so at each owner and would not become unique by combining owners.
+  bool IsLookupSide(size_t side, const ColumnSet& join_keys) {
+    const PartialAggregate& partial = sides_[side];
+    if (context_.analyzer.IsUnique(partial.plan, join_keys)) return true;
+    const auto is_other_key = [&](const Demand::Item& item) { return item.IsKey() && !ReadsOnly(partial.values.at(item.placeholder), join_keys); };
+    return context_.analyzer.IsUniquePerOwner(partial.plan, join_keys) && std::ranges::any_of(splitter_.GetDemand(side).items, is_other_key);
+  }
+
   // Combines a side's rows across owners before the join where that makes the aggregate above unnecessary, or
   // where the join would otherwise pair a row with several: an inner join can look up its unique side instead.
   void AggregateOnShares(const ExpressionPtr& condition) {
-    const auto is_many_to_many = [&] {
-      const EquiJoinKeys keys =
-          GetEquiJoinKeys(Resolve(condition), sides_[0].plan, sides_[1].plan);
-      return !context_.analyzer.IsUnique(sides_[0].plan, GetPlainColumns(keys.left)) &&
-             !context_.analyzer.IsUnique(sides_[1].plan, GetPlainColumns(keys.right));
+    const auto has_lookup_side = [&] {
+      const EquiJoinKeys keys = GetEquiJoinKeys(Resolve(condition), sides_[0].plan, sides_[1].plan);
+      return IsLookupSide(0, GetPlainColumns(keys.left)) || IsLookupSide(1, GetPlainColumns(keys.right));
     };
     for (const size_t side : {1, 0}) {
       const Demand& demand = splitter_.GetDemand(side);
       const bool is_grouped_above = !demand.ListKeys().empty() && demand.IsGroupedAbove();
       const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
       const bool is_looked_up = side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
-      if (is_grouped_above || is_looked_up || (!stays_with_owners && is_many_to_many()))
+      if (is_grouped_above || is_looked_up || (!stays_with_owners && !has_lookup_side()))
         sides_[side] = AggregateFully(sides_[side], demand, context_);
     }
   }

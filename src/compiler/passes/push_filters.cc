@@ -54,6 +54,20 @@ Conjuncts TransferConjuncts(const Conjuncts& sources, const Conjuncts& source_ke
   return transferred;
 }
 
+// The filters on `input` that the disjunctions in `conjuncts` imply: (a1 AND b1) OR (a2 AND b2) implies a1 OR a2.
+Conjuncts WeakenDisjunctions(const Conjuncts& conjuncts, const PlanPtr& input) {
+  Conjuncts implied;
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    if (!IsCallOf(conjunct, {"or"}) || !CanRelocate(conjunct)) continue;
+    const ExpressionPtr weakened = MapArguments(conjunct, [&](const ExpressionPtr& disjunct) {
+      Conjuncts terms = SplitConjunction(disjunct);
+      return MakeConjunction(ExtractReadingOnly(terms, input));
+    });
+    AppendConjuncts(implied, SplitConjunction(SimplifyOperation(weakened)));
+  }
+  return implied;
+}
+
 class FilterPusher {
  public:
   explicit FilterPusher(PassContext& context) : context_(context) {}
@@ -155,10 +169,14 @@ class FilterPusher {
     Conjuncts to_right;
     if (join.type == JoinType::kInner) AppendConjuncts(condition, std::exchange(above, {}));
     const bool drops_unmatched_left = join.type == JoinType::kInner || join.type == JoinType::kSemi;
-    if (drops_unmatched_left) to_left = ExtractReadingOnly(condition, left);
+    if (drops_unmatched_left) {
+      to_left = ExtractReadingOnly(condition, left);
+      AppendConjuncts(to_left, WeakenDisjunctions(condition, left));
+    }
     if (join.type != JoinType::kFull) {
       AppendConjuncts(to_left, ExtractReadingOnly(above, left));
       to_right = ExtractReadingOnly(condition, right);
+ AppendConjuncts(to_right, WeakenDisjunctions(condition, right));
       // A copied filter saves nothing on a public input, and would keep queries from sharing its scan.
       const EquiJoinKeys keys = GetEquiJoinKeys(MakeConjunction(condition), left, right);
       if (!context_.IsPublic(right))

@@ -7,9 +7,10 @@
 namespace tercet {
 namespace {
 
-// Lower is better. A cleartext join without a key multiplies the row bound, so a lookup goes first.
+// Lower is better. A cleartext join without a unique key multiplies the row bound, so a lookup goes first.
 enum class JoinRank {
   kCleartext,
+  kCleartextOnKey,
   kCleartextOnCondition,
   kOnUniqueKey,
   kOnKey,
@@ -128,7 +129,9 @@ class JoinGraph {
     }
     const EquiJoinKeys keys = GetEquiJoinKeys(condition, left, right);
     if (!context_.IsSecret(step.join)) {
-      step.rank = keys.left.empty() ? JoinRank::kCleartextOnCondition : JoinRank::kCleartext;
+      const bool is_lookup = context_.analyzer.IsUniquePerOwner(right, GetPlainColumns(keys.right)) ||
+                             (!context_.IsPublic(right) && context_.analyzer.IsUniquePerOwner(left, GetPlainColumns(keys.left)));
+      step.rank = is_lookup ? JoinRank::kCleartext : keys.left.empty() ? JoinRank::kCleartextOnCondition : JoinRank::kCleartextOnKey;
     } else if (keys.left.empty()) {
       step.rank = JoinRank::kOnCondition;
     } else {

@@ -55,7 +55,7 @@ TEST(PreaggregateTest, SumsAcrossOwnersBeforeJoinOnTheGroupingKey) {
 TEST(PreaggregateTest, ComparesExtremesIfDuplicatesDoNotMatter) {
   const std::string sql = "SELECT count(DISTINCT patient_id) FROM visits JOIN prescriptions USING (patient_id) WHERE "
 "admitted < issued";
-  EXPECT_EQ(OptimizeToOutline(sql), "");
+  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin(Aggregate([Aggregate(visits)]), Aggregate([Aggregate(prescriptions)])))");
 }
 
 TEST(PreaggregateTest, SkipsUniqueInput) {

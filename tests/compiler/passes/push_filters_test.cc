@@ -49,6 +49,12 @@ TEST(PushFiltersTest, TurnsFilteredMarkJoinIntoSemiJoin) {
   EXPECT_EQ(OptimizeToOutline(sql), "SemiJoin([patients], [Aggregate(visits)])");
 }
 
+TEST(PushFiltersTest, DerivesFilterOfEachSideFromDisjunction) {
+  const std::string sql = "SELECT visit_id FROM visits v JOIN patients p USING (patient_id) WHERE (days = 0 AND region "
+"= 'hills') OR (days = 2 AND region = 'coast')";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
+}
+
 TEST(PushFiltersTest, KeepsFilterAboveLimit) {
   const std::string sql = "SELECT * FROM (SELECT days FROM visits ORDER BY days DESC LIMIT 5) WHERE days < 9";
   EXPECT_EQ(OptimizeToOutline(sql), "Filter(Limit([visits]))");

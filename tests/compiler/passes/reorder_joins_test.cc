@@ -30,13 +30,10 @@ TEST(ReorderJoinsTest, MovesSameOwnerAntiJoinBelowSecretJoin) {
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(AntiJoin(visits, Filter(visits)))], [patients]))");
 }
 
-TEST(ReorderJoinsTest, PrefersPublicLookupToPublicJoinWithoutKey) {
-  const std::string sql =
-      "SELECT count(*) FROM patients p, diagnoses d, visits v WHERE p.weight > d.severity AND d.code = "
-      "v.diagnosis"
-      " AND v.patient_id = p.patient_id";
-  EXPECT_NE(OptimizeToOutline(sql).find("InnerJoin(visits, diagnoses)"), std::string::npos)
-      << OptimizeToOutline(sql);
+TEST(ReorderJoinsTest, PrefersPublicLookupToPublicJoinThatRepeatsRows) {
+  const std::string sql = "SELECT count(*) FROM patients p, visits v, diagnoses d WHERE p.patient_id = v.patient_id AND"
+" code = diagnosis AND severity < parent_id";
+  EXPECT_EQ(OptimizeToOutline(sql), "");
 }
 
 TEST(ReorderJoinsTest, AvoidsCrossProduct) {
