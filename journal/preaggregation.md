@@ -26,12 +26,30 @@ Bytes from the cost model, for one query alone under the hybrid policy, with the
 In q20 the union of all pairs and the local same-owner term hid the fact that the groups were constant per block, so 500 million
 rows went through a sort. In q15 the sort by country saw one row per (bank, counterparty, currency).
 
+The lowering then learned to merge aligned blocks before a sort, and the second rewrite became a loss for q15 (28.7 against 26.3 GB).
+It still wins where the groups are many (by parent: 27.9 against 36.2 GB), and now applies only there. Moving q26's join with the sector
+totals above its window gave 37.8 against 43.1 GB.
+
+## Equivalent phrasings
+
+Ten reports were written in 42 phrasings, and five of those cost more than twice the cheapest.
+
+| Phrasing | Before | Fix |
+| --- | --- | --- |
+| `SUM(x) OVER (PARTITION BY key)` on rows, under an aggregate | Refused at 4.2 TB | Join with an aggregate before pre-aggregation, not after it |
+| `SELECT DISTINCT country, SUM(x) OVER (...)` | More rows than a task can hold | The same |
+| `MAX(x) OVER ()` instead of a scalar subquery | 66 GB against 0.15 MB | The same |
+| `register LEFT JOIN loans` | 12.6 against 6.0 GB | Sum the right side across owners first |
+| `ROW_NUMBER() <= 5` instead of `LIMIT 5` | 39 against 17 GB | A limit below the window |
+
 ## Wrong guesses
 
 - Treating `COUNT(DISTINCT x)` only as two levels of aggregation drags every sum of the query through the key index once per
   group. With few groups the sums now have an aggregate of their own.
 - The rewrite of `<>` on the owner column first counted pairs with a measure of its own, beside the query's count. It now reuses
   any term that is positive for every pair.
+- "A join with a public table is always worth doing at the owner" is false when it repeats rows. In TPC-H Q7 it multiplied the suppliers
+  by 25 nations, although the same table could be looked up from the customers. Lookups now come first.
 - Random queries found two wrong answers that the 289 written ones missed. Factoring a product whose type drops the scale
   (variance) rescaled it twice. And DuckDB 1.5.1 interpolates a `DECIMAL` median as `low + trunc(delta * weight)`, while its
   newer source truncates the sum; the two differ for negative values.

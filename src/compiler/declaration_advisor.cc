@@ -33,7 +33,8 @@ struct Candidate {
 };
 
 bool IsDeclared(const std::vector<std::vector<size_t>>& keys, const std::vector<size_t>& columns) {
-  return std::ranges::any_of(keys, [&](const std::vector<size_t>& key) { return std::ranges::is_permutation(key, columns); });
+  return std::ranges::any_of(
+      keys, [&](const std::vector<size_t>& key) { return std::ranges::is_permutation(key, columns); });
 }
 
 // Collects candidates from the columns by which an optimized plan groups and joins.
@@ -43,8 +44,10 @@ class CandidateFinder {
 
   void Visit(const PlanPtr& node) {
     for (const ExpressionPtr& expression : GetExpressions(node->op)) CollectStrings(expression);
-    if (const auto* aggregate = node->GetIf<Aggregate>()) AddCandidates(node->inputs.front(), aggregate->groups, false);
-    if (const auto* window = node->GetIf<Window>()) AddCandidates(node->inputs.front(), window->partitions, false);
+    if (const auto* aggregate = node->GetIf<Aggregate>())
+      AddCandidates(node->inputs.front(), aggregate->groups, false);
+    if (const auto* window = node->GetIf<Window>())
+      AddCandidates(node->inputs.front(), window->partitions, false);
     if (const auto* join = node->GetIf<Join>()) {
       const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, node->inputs[0], node->inputs[1]);
       AddCandidates(node->inputs[0], keys.left, true);
@@ -62,7 +65,9 @@ class CandidateFinder {
   }
 
   bool HasFewValues(const std::string& table, size_t column) const {
-    return std::ranges::all_of(catalog_.manifests.at(table), [&](const auto& entry) { return entry.second.columns[column].has_few_values; });
+    return std::ranges::all_of(catalog_.manifests.at(table), [&](const auto& entry) {
+      return entry.second.columns[column].has_few_values;
+    });
   }
 
   void AddCandidates(const PlanPtr& input, const std::vector<ExpressionPtr>& keys, bool is_join_key) {
@@ -82,7 +87,8 @@ class CandidateFinder {
       const std::vector<size_t> columns(column_set.begin(), column_set.end());
       if (IsDeclared(table.unique_keys, columns)) continue;
       // A table of one owner that others join with is usually a register.
-      if (is_join_key && table.owners.size() == 1) candidates.insert({DeclarationKind::kUnique, name, columns});
+      if (is_join_key && table.owners.size() == 1)
+        candidates.insert({DeclarationKind::kUnique, name, columns});
       if (!IsDeclared(table.keys, columns)) candidates.insert({DeclarationKind::kKey, name, columns});
     }
   }
@@ -94,13 +100,14 @@ class CandidateFinder {
 std::string FormatKeys(const TableDefinition& table, const std::vector<std::vector<size_t>>& keys) {
   std::vector<std::vector<std::string>> names;
   for (const std::vector<size_t>& key : keys) {
-    std::ranges::transform(key, std::back_inserter(names.emplace_back()), [&](size_t column) { return table.columns[column].name; });
+    std::ranges::transform(key, std::back_inserter(names.emplace_back()),
+                           [&](size_t column) { return table.columns[column].name; });
   }
   return fmt::format("{}", names);
 }
 
-// Adds the declaration to `catalog`, with the metadata that it assumes. The domain includes `strings`, so that the
-// query's filters keep their effect.
+// Adds the declaration to `catalog`, with the metadata that it assumes. The domain includes `strings`, so
+// that the query's filters keep their effect.
 DeclarationAdvice Declare(const Candidate& candidate, std::set<SqlValue> strings, Catalog& catalog) {
   TableDefinition& table = catalog.federation.tables.at(candidate.table);
   if (candidate.kind == DeclarationKind::kUnique) {
@@ -109,26 +116,30 @@ DeclarationAdvice Declare(const Candidate& candidate, std::set<SqlValue> strings
   }
   if (candidate.kind == DeclarationKind::kKey) {
     table.keys.push_back(candidate.columns);
-    for (auto& [owner, manifest] : catalog.manifests.at(table.name)) manifest.key_bounds.push_back(RoundCountBound(manifest.row_bound / kAssumedRowsPerKey));
-    return {table.name, "keys = " + FormatKeys(table, table.keys), fmt::format("there are {} rows per key", kAssumedRowsPerKey)};
+    for (auto& [owner, manifest] : catalog.manifests.at(table.name))
+      manifest.key_bounds.push_back(RoundCountBound(manifest.row_bound / kAssumedRowsPerKey));
+    return {table.name, "keys = " + FormatKeys(table, table.keys),
+            fmt::format("there are {} rows per key", kAssumedRowsPerKey)};
   }
   ColumnDefinition& column = table.columns[candidate.columns.front()];
   for (size_t index = 0; strings.size() < kAssumedDomainSize; ++index) strings.insert(std::to_string(index));
   column.domain_values.emplace(strings.begin(), strings.end());
-  return {table.name, fmt::format("domains.{} = [...]", column.name), fmt::format("it lists {} values", strings.size())};
+  return {table.name, fmt::format("domains.{} = [...]", column.name),
+          fmt::format("it lists {} values", strings.size())};
 }
 
 bool HasSnapshots(const Catalog& catalog, const PlanPtr& plan) {
   return std::ranges::all_of(ListNodes(plan), [&](const PlanPtr& node) {
     const auto* scan = node->GetIf<Scan>();
-    return scan == nullptr || catalog.manifests.contains(scan->table) || catalog.public_rows.contains(scan->table);
+    return scan == nullptr || catalog.manifests.contains(scan->table) ||
+           catalog.public_rows.contains(scan->table);
   });
 }
 
 }  // namespace
 
-std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const QueryText& query, const QueryPlan& plan,
-                                                  const CompileOptions& options) {
+std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const QueryText& query,
+                                                  const QueryPlan& plan, const CompileOptions& options) {
   if (!plan.refusal && plan.cost.bytes < kMinAdvisedBytes) return {};
   PublicDatabase database(catalog);
   PlanAnalyzer analyzer(catalog, database);
@@ -146,7 +157,8 @@ std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const 
     DeclarationAdvice entry = Declare(candidate, finder.strings, declared);
     const QueryPlan result = CompileBatch(declared, {query}, options).queries.front();
     entry.bytes = result.cost.bytes;
-    if (!result.refusal && (plan.refusal || entry.bytes <= plan.cost.bytes / 10 * 9)) advice.push_back(std::move(entry));
+    if (!result.refusal && (plan.refusal || entry.bytes <= plan.cost.bytes / 10 * 9))
+      advice.push_back(std::move(entry));
   }
   std::ranges::stable_sort(advice, {}, &DeclarationAdvice::bytes);
   return advice;

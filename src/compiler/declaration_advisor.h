@@ -16,9 +16,10 @@ struct DeclarationAdvice {
   uint64_t bytes = 0;      // of the query with the declaration, under the assumption
 };
 
-// Compiles `query` once with each candidate `keys`, `domains` or `unique` entry, and returns those that save at least a
-// tenth of the bytes of `plan`, its present plan, or that lift its refusal; the cheapest first. Reads public metadata only.
-std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const QueryText& query, const QueryPlan& plan,
-                                                  const CompileOptions& options);
+// Compiles `query` once with each candidate `keys`, `domains` or `unique` entry, and returns those that save
+// at least a tenth of the bytes of `plan`, its present plan, or that lift its refusal; the cheapest first.
+// Reads public metadata only.
+std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const QueryText& query,
+                                                  const QueryPlan& plan, const CompileOptions& options);
 
 }  // namespace tercet

@@ -89,8 +89,12 @@ std::span<const DeclarationAdvice> GetAdvice(const AdviceByQuery& advice, const 
 }
 
 std::string FormatAdvice(const DeclarationAdvice& advice, const QueryPlan& query) {
-  const std::string effect = query.refusal ? "lets the query run in " + FormatBytes(advice.bytes) : fmt::format("saves {} of {}", FormatBytes(query.cost.bytes - advice.bytes), FormatBytes(query.cost.bytes));
-  return Indent(fmt::format("advice: this line in [tables.{}] {}, if {}:\n{}", advice.table, effect, advice.assumption, advice.line));
+  const std::string effect = query.refusal
+                                 ? "lets the query run in " + FormatBytes(advice.bytes)
+                                 : fmt::format("saves {} of {}", FormatBytes(query.cost.bytes - advice.bytes),
+                                               FormatBytes(query.cost.bytes));
+  return Indent(fmt::format("advice: this line in [tables.{}] {}, if {}:\n{}", advice.table, effect,
+                            advice.assumption, advice.line));
 }
 
 Json ConvertCost(const QueryCost& cost) {
@@ -133,9 +137,13 @@ std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan, const 
     Json& entry = result["queries"].emplace_back(Json{{"name", query.name}, {"refusal", nullptr}});
     if (query.refusal) entry["refusal"] = *query.refusal;
     entry.update(ConvertCost(query.cost));
-    entry.update({{"tables", query.tables}, {"steps", query.steps}, {"disclosures", query.disclosures}, {"advice", Json::array()}});
+    entry.update({{"tables", query.tables},
+                  {"steps", query.steps},
+                  {"disclosures", query.disclosures},
+                  {"advice", Json::array()}});
     for (const auto& [table, line, assumption, bytes] : GetAdvice(advice, query)) {
-      entry["advice"].push_back({{"table", table}, {"line", line}, {"assumption", assumption}, {"bytes", bytes}});
+      entry["advice"].push_back(
+          {{"table", table}, {"line", line}, {"assumption", assumption}, {"bytes", bytes}});
     }
   }
   const std::vector<StageSummary> summaries = SummarizeStages(plan);

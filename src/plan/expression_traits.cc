@@ -124,7 +124,9 @@ bool IsComparison(const ExpressionPtr& expression) {
   return IsCallOf(expression, {"=", "<>", "<", "<=", ">", ">="});
 }
 
-bool IsOrderComparison(const ExpressionPtr& expression) { return IsCallOf(expression, {"<", "<=", ">", ">="}); }
+bool IsOrderComparison(const ExpressionPtr& expression) {
+  return IsCallOf(expression, {"<", "<=", ">", ">="});
+}
 
 ExpressionPtr MirrorComparison(const ExpressionPtr& expression) {
   static const std::map<std::string, std::string> kMirrors = {

@@ -151,6 +151,12 @@ std::vector<PlanPtr> ListNodes(const PlanPtr& plan) {
   return nodes;
 }
 
+bool DependsOnTies(const PlanPtr& plan) {
+  return std::ranges::any_of(ListNodes(plan), [](const PlanPtr& node) {
+    return node->GetIf<Sort>() != nullptr || node->GetIf<Window>() != nullptr;
+  });
+}
+
 PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condition,
                  const PlanColumn& mark) {
   Operator op = Join{type, std::move(condition)};

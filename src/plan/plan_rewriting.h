@@ -32,6 +32,10 @@ PlanPtr TransformBottomUp(const PlanPtr& plan, const PlanMapper& mapper);
 // Each node once, inputs before their parents.
 std::vector<PlanPtr> ListNodes(const PlanPtr& plan);
 
+// True if `plan` has a limit or a window. Two copies of it, especially with different columns, may break ties
+// differently, so results that must agree have to come from one evaluation.
+bool DependsOnTies(const PlanPtr& plan);
+
 // `mark` is the last output of a mark join, and is ignored for other types.
 PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condition,
                  const PlanColumn& mark = {});

@@ -203,7 +203,8 @@ Block PermuteRows(ProgramBuilder& builder, const Block& block, ValueId permutati
 Block CollectRows(ProgramBuilder& builder, const Block& block) {
   if (block.shape.partition_count == 1) return block;
   if (block.shape.GetTotalRowCount() > UINT32_MAX) {
-    throw UserError("an operator would gather " + std::to_string(block.shape.GetTotalRowCount()) + " shared rows in one task; aggregate its input first");
+    throw UserError("an operator would gather " + std::to_string(block.shape.GetTotalRowCount()) +
+                    " shared rows in one task; aggregate its input first");
   }
   return MapRows(builder, {block}, {1, block.shape.GetTotalRowCount()},
                  [&](const std::vector<ValueId>& values) { return builder.AddExchange(values.front(), 1); });

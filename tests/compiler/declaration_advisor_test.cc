@@ -11,26 +11,33 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
-const std::string kLendingBySector = "SELECT sector, sum(outstanding_amount) FROM loans JOIN counterparties USING (counterparty_id) GROUP BY ALL";
+const std::string kLendingBySector =
+    "SELECT sector, sum(outstanding_amount) FROM loans JOIN counterparties USING (counterparty_id) GROUP BY "
+    "ALL";
 
 std::string Explain(const Catalog& catalog, const std::string& sql) {
   const QueryText query{"report", sql};
   const CompileOptions options{.recipient = "office"};
   const BatchPlan plan = CompileBatch(catalog, {query}, options);
-  return FormatPlanText(catalog, plan, {{query.name, AdviseDeclarations(catalog, query, plan.queries.front(), options)}});
+  return FormatPlanText(catalog, plan,
+                        {{query.name, AdviseDeclarations(catalog, query, plan.queries.front(), options)}});
 }
 
 TEST(DeclarationAdvisorTest, AdvisesMissingKey) {
   Catalog catalog = MakeLargeCatalog();
   catalog.federation.tables.at("loans").keys.clear();
   for (auto& [owner, manifest] : catalog.manifests.at("loans")) manifest.key_bounds.clear();
-  EXPECT_THAT(Explain(catalog, kLendingBySector), AllOf(HasSubstr("[tables.loans] saves"), HasSubstr(R"(keys = [["counterparty_id"]])")));
+  EXPECT_THAT(Explain(catalog, kLendingBySector),
+              AllOf(HasSubstr("[tables.loans] saves"), HasSubstr(R"(keys = [["counterparty_id"]])")));
   catalog.federation.limits.max_shared_rows = kLargeRowBound;
-  EXPECT_THAT(Explain(catalog, kLendingBySector), AllOf(HasSubstr("refused"), HasSubstr("[tables.loans] lets the query run")));
+  EXPECT_THAT(Explain(catalog, kLendingBySector),
+              AllOf(HasSubstr("refused"), HasSubstr("[tables.loans] lets the query run")));
 }
 
 TEST(DeclarationAdvisorTest, AdvisesMissingDomain) {
-  EXPECT_THAT(Explain(MakeLargeCatalog(), "SELECT product_type, count(*) FROM trades JOIN counterparties USING (counterparty_id) WHERE is_on_watch_list GROUP BY ALL"),
+  EXPECT_THAT(Explain(MakeLargeCatalog(),
+                      "SELECT product_type, count(*) FROM trades JOIN counterparties USING (counterparty_id) "
+                      "WHERE is_on_watch_list GROUP BY ALL"),
               AllOf(HasSubstr("[tables.trades]"), HasSubstr("domains.product_type = [...]")));
 }
 

@@ -32,7 +32,8 @@ void RunExplain(const ReviewOptions& options) {
   const BatchPlan plan = CompileBatch(catalog, queries, compile_options);
   AdviceByQuery advice;
   for (size_t index = 0; index < queries.size(); ++index) {
-    advice[queries[index].name] = AdviseDeclarations(catalog, queries[index], plan.queries[index], compile_options);
+    advice[queries[index].name] =
+        AdviseDeclarations(catalog, queries[index], plan.queries[index], compile_options);
   }
   std::cout << (options.format == "json" ? FormatPlanJson : FormatPlanText)(catalog, plan, advice);
   if (std::ranges::any_of(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); })) {

@@ -20,14 +20,6 @@ ColumnSet Unite(const std::vector<ColumnId>& first, const std::vector<ColumnId>&
   return columns;
 }
 
-// Ties in a limit or a window may be broken differently in two plans that keep different columns, so the
-// columns of such a plan must come from one evaluation.
-bool DependsOnTies(const PlanPtr& plan) {
-  return std::ranges::any_of(ListNodes(plan), [](const PlanPtr& node) {
-    return node->GetIf<Sort>() != nullptr || node->GetIf<Window>() != nullptr;
-  });
-}
-
 // Removes from `columns`, last first, all that `plan` does not need to be unique per owner with `fixed`.
 std::vector<ColumnId> MinimizeKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                   const std::vector<ColumnId>& fixed, std::vector<ColumnId> columns) {

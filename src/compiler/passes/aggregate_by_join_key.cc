@@ -64,9 +64,10 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     const PlanPtr& repeated = input->inputs[side];
     const PlanPtr& unique = input->inputs[1 - side];
     const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, repeated, unique);
-    if (keys.left.empty() || !ReadOnly(aggregate.groups, unique)) continue;
+    if (keys.left.empty() || DependsOnTies(unique) || !ReadOnly(aggregate.groups, unique)) continue;
     // With far fewer groups than rows, each partition's own sort shrinks the input as much.
-    if (context.analyzer.GetRowBound(plan) < context.analyzer.GetRowBound(unique) / kMaxRowsPerGroup) continue;
+    if (context.analyzer.GetRowBound(plan) < context.analyzer.GetRowBound(unique) / kMaxRowsPerGroup)
+      continue;
     if (!context.analyzer.IsUnique(unique, GetPlainColumns(keys.right))) continue;
     if (!context.analyzer.IsUnique(repeated, GetPlainColumns(keys.left)))
       return SplitAggregate(plan, repeated, unique, context);

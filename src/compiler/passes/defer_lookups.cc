@@ -14,7 +14,8 @@ bool IsSmallLookup(const PlanPtr& plan, PassContext& context) {
   if (join == nullptr || join->type != JoinType::kLeft || !context.IsSecret(plan)) return false;
   const PlanPtr& right = plan->inputs[1];
   return context.analyzer.GetRowBound(right) <= kMaxDotProductGroups &&
-         context.analyzer.IsUnique(right, GetPlainColumns(GetEquiJoinKeys(join->condition, plan->inputs[0], right).right));
+         context.analyzer.IsUnique(
+             right, GetPlainColumns(GetEquiJoinKeys(join->condition, plan->inputs[0], right).right));
 }
 
 PlanPtr DeferLookup(const PlanPtr& plan, PassContext& context) {

@@ -22,25 +22,25 @@ class JoinAggregator {
       : plan_(plan), join_(*plan->GetIf<Join>()), context_(context), splitter_(plan, context) {}
 
   PartialAggregate Aggregate(const Demand& demand) {
-    
     Substitution values;
     for (const Demand::Item& item : demand.items) {
       values[item.placeholder] =
           item.IsKey() ? splitter_.SplitKey(item.measure.argument) : splitter_.SplitMeasure(item.measure);
     }
-    const ExpressionPtr condition = splitter_.SplitCondition(join_.condition, {TestsExistence(0, demand), TestsExistence(1, demand)});
- PassGroupedColumns(demand.grouped_columns);
+    const ExpressionPtr condition =
+        splitter_.SplitCondition(join_.condition, {TestsExistence(0, demand), TestsExistence(1, demand)});
+    PassGroupedColumns(demand.grouped_columns);
     for (const size_t side : {0, 1})
       sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
     if (join_.type <= JoinType::kFull && context_.IsSecret(plan_)) {
       for (const size_t build : {1, 0}) {
-        const bool may_build = join_.type == JoinType::kInner || (join_.type == JoinType::kLeft && build == 1);
+        const bool may_build =
+            join_.type == JoinType::kInner || (join_.type == JoinType::kLeft && build == 1);
         if (auto swept = may_build ? Sweep(build, condition, values) : std::nullopt) return *swept;
       }
       AggregateOnShares(condition);
     }
-    if (sides_[0].plan == plan_->inputs[0] && sides_[1].plan == plan_->inputs[1])
-      return {plan_};
+    if (sides_[0].plan == plan_->inputs[0] && sides_[1].plan == plan_->inputs[1]) return {plan_};
 
     const Join join{join_.type, Resolve(condition)};
     for (const size_t side : {0, 1}) {
@@ -51,12 +51,15 @@ class JoinAggregator {
   }
 
  private:
-  ExpressionPtr Resolve(const ExpressionPtr& expression) const { return sides_[0].Resolve(sides_[1].Resolve(expression)); }
+  ExpressionPtr Resolve(const ExpressionPtr& expression) const {
+    return sides_[0].Resolve(sides_[1].Resolve(expression));
+  }
 
   // True if duplicates do not matter to `demand`, and none of its measures reads `side`.
   bool TestsExistence(size_t side, const Demand& demand) {
     const auto is_sum = [](const Demand::Item& item) { return item.measure.function == "sum"; };
-    return (join_.type == JoinType::kInner || (join_.type == JoinType::kSemi && side == 0)) && std::ranges::none_of(demand.items, is_sum) &&
+    return (join_.type == JoinType::kInner || (join_.type == JoinType::kSemi && side == 0)) &&
+           std::ranges::none_of(demand.items, is_sum) &&
            std::ranges::all_of(splitter_.GetDemand(side).items, &Demand::Item::IsKey);
   }
 
@@ -66,18 +69,22 @@ class JoinAggregator {
     for (const auto& [placeholder, value] : values) used.merge(GetColumns(value));
     Substitution keys;
     for (const Demand::Item& item : splitter_.GetDemand(build).items) {
-      if (item.IsKey() && used.contains(item.placeholder)) keys[item.placeholder] = sides_[build].values.at(item.placeholder);
+      if (item.IsKey() && used.contains(item.placeholder))
+        keys[item.placeholder] = sides_[build].values.at(item.placeholder);
     }
     return keys;
   }
 
-  // A sweep outputs no column of its build side. This gives `probe` a column for each of the build side's `keys`: the
-  // operand that `conjuncts` equate with it, or else each value of its domain in turn. False if there are too many.
-  bool ProvideKeys(size_t build, const Substitution& keys, PartialAggregate& probe, std::vector<ExpressionPtr>& conjuncts) {
+  // A sweep outputs no column of its build side. This gives `probe` a column for each of the build side's
+  // `keys`: the operand that `conjuncts` equate with it, or else each value of its domain in turn. False if
+  // there are too many.
+  bool ProvideKeys(size_t build, const Substitution& keys, PartialAggregate& probe,
+                   std::vector<ExpressionPtr>& conjuncts) {
     const EquiJoinKeys equal = GetEquiJoinKeys(MakeConjunction(conjuncts), probe.plan, sides_[build].plan);
     uint64_t copy_count = 1;
     for (const auto& [placeholder, key] : keys) {
-      const auto operand = std::ranges::find_if(equal.right, [&](const ExpressionPtr& other) { return AreEqual(other, key); });
+      const auto operand =
+          std::ranges::find_if(equal.right, [&](const ExpressionPtr& other) { return AreEqual(other, key); });
       if (operand != equal.right.end()) {
         probe.values[placeholder] = equal.left[operand - equal.right.begin()];
         continue;
@@ -90,7 +97,8 @@ class JoinAggregator {
       for (const SqlValue& value : *bounds.domain) domain.rows.push_back({value});
       if (bounds.is_nullable) domain.rows.push_back({SqlValue{}});
       const PlanColumn column = context_.MakeFreshColumn(key->type);
-      probe.plan = MakeJoin(JoinType::kInner, probe.plan, MakeNode(std::move(domain), {}, {column}), MakeBoolean(true));
+      probe.plan = MakeJoin(JoinType::kInner, probe.plan, MakeNode(std::move(domain), {}, {column}),
+                            MakeBoolean(true));
       probe.values[placeholder] = MakeColumn(column);
       conjuncts.push_back(MakePredicate("is_not_distinct_from", {MakeColumn(column), key}));
     }
@@ -103,21 +111,27 @@ class JoinAggregator {
     if (std::ranges::none_of(conjuncts, IsOrderComparison)) return std::nullopt;
     const Substitution keys = ListUsedKeys(build, values);
     PartialAggregate probe = sides_[1 - build];
-    if (!keys.empty() && (join_.type != JoinType::kInner || !ProvideKeys(build, keys, probe, conjuncts))) return std::nullopt;
+    if (!keys.empty() && (join_.type != JoinType::kInner || !ProvideKeys(build, keys, probe, conjuncts)))
+      return std::nullopt;
     std::vector<Demand::Item> items = splitter_.GetDemand(build).items;
     std::erase_if(items, std::mem_fn(&Demand::Item::IsKey));
     std::vector<DecomposableCall> measures;
     measures.reserve(items.size());
-    for (const Demand::Item& item : items) measures.push_back({item.measure.function, sides_[build].values.at(item.placeholder)});
-    const std::optional<SweptJoin> swept = SweepJoin(probe.plan, sides_[build].plan, MakeConjunction(std::move(conjuncts)), measures, context_);
+    for (const Demand::Item& item : items)
+      measures.push_back({item.measure.function, sides_[build].values.at(item.placeholder)});
+    const std::optional<SweptJoin> swept =
+        SweepJoin(probe.plan, sides_[build].plan, MakeConjunction(std::move(conjuncts)), measures, context_);
     if (!swept) return std::nullopt;
     const bool is_inner = join_.type == JoinType::kInner;
     for (size_t index = 0; index < items.size(); ++index) {
       const ExpressionPtr& total = swept->totals[index];
-      probe.values[items[index].placeholder] = is_inner ? total : MakeCase({swept->is_matched, total, EvaluateOnPadding(build, items[index].measure)});
+      probe.values[items[index].placeholder] =
+          is_inner ? total
+                   : MakeCase({swept->is_matched, total, EvaluateOnPadding(build, items[index].measure)});
     }
     for (auto& [placeholder, value] : values) value = probe.Resolve(value);
-    return PartialAggregate{is_inner ? MakeFilter(swept->plan, swept->is_matched) : swept->plan, std::move(values)};
+    return PartialAggregate{is_inner ? MakeFilter(swept->plan, swept->is_matched) : swept->plan,
+                            std::move(values)};
   }
 
   void PassGroupedColumns(ColumnSet grouped) {
@@ -130,16 +144,21 @@ class JoinAggregator {
     for (const size_t side : {0, 1}) splitter_.GetDemand(side).grouped_columns = grouped;
   }
 
-  // True if `side` is unique on `join_keys`, or is so at each owner and would not become unique by combining owners.
+  // True if `side` is unique on `join_keys`, or is so at each owner and would not become unique by combining
+  // owners.
   bool IsLookupSide(size_t side, const ColumnSet& join_keys) {
     const PartialAggregate& partial = sides_[side];
     if (context_.analyzer.IsUnique(partial.plan, join_keys)) return true;
-    const auto is_other_key = [&](const Demand::Item& item) { return item.IsKey() && !ReadsOnly(partial.values.at(item.placeholder), join_keys); };
-    return context_.analyzer.IsUniquePerOwner(partial.plan, join_keys) && std::ranges::any_of(splitter_.GetDemand(side).items, is_other_key);
+    const auto is_other_key = [&](const Demand::Item& item) {
+      return item.IsKey() && !ReadsOnly(partial.values.at(item.placeholder), join_keys);
+    };
+    return context_.analyzer.IsUniquePerOwner(partial.plan, join_keys) &&
+           std::ranges::any_of(splitter_.GetDemand(side).items, is_other_key);
   }
 
   // Combines a side's rows across owners before the join where that makes the aggregate above unnecessary, or
-  // where the join would otherwise pair a row with several: an inner join can look up its unique side instead.
+  // where the join would otherwise pair a row with several: an inner join can look up its unique side
+  // instead.
   void AggregateOnShares(const ExpressionPtr& condition) {
     const auto has_lookup_side = [&] {
       const EquiJoinKeys keys = GetEquiJoinKeys(Resolve(condition), sides_[0].plan, sides_[1].plan);
@@ -149,7 +168,8 @@ class JoinAggregator {
       const Demand& demand = splitter_.GetDemand(side);
       const bool is_grouped_above = !demand.ListKeys().empty() && demand.IsGroupedAbove();
       const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
-      const bool is_looked_up = side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
+      const bool is_looked_up =
+          side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
       if (is_grouped_above || is_looked_up || (!stays_with_owners && !has_lookup_side()))
         sides_[side] = AggregateFully(sides_[side], demand, context_);
     }

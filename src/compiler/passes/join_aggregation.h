@@ -5,7 +5,8 @@
 
 namespace tercet {
 
-// AggregatePartially for the Join `plan`. If neither input changes, the result has `plan` itself and no values.
+// AggregatePartially for the Join `plan`. If neither input changes, the result has `plan` itself and no
+// values.
 PartialAggregate AggregateBelowJoin(const PlanPtr& plan, const Demand& demand, PassContext& context);
 
 }  // namespace tercet

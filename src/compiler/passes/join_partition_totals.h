@@ -4,8 +4,8 @@
 //     input                               input
 //                                         Aggregate(k'; SUM(x')) over input'
 //
-// Both sides can then be pre-aggregated, and no row is sorted. A window that needs a sort for other calls keeps the
-// aggregates that it can compute.
+// Both sides can then be pre-aggregated, and no row is sorted. A window with a call that needs a sort is left
+// alone.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

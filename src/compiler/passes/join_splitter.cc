@@ -51,15 +51,19 @@ ExpressionPtr JoinSplitter::SplitKey(const ExpressionPtr& expression) {
   return MapArguments(expression, [&](const ExpressionPtr& argument) { return SplitKey(argument); });
 }
 
-ExpressionPtr JoinSplitter::CompareExtremes(const ExpressionPtr& conjunct, std::array<bool, 2> tests_existence) {
+ExpressionPtr JoinSplitter::CompareExtremes(const ExpressionPtr& conjunct,
+                                            std::array<bool, 2> tests_existence) {
   if (!IsComparison(conjunct) || conjunct->function == "=") return nullptr;
-  const ExpressionPtr inequality = FindSide(conjunct->arguments[0]) == 0 ? conjunct : MirrorComparison(conjunct);
+  const ExpressionPtr inequality =
+      FindSide(conjunct->arguments[0]) == 0 ? conjunct : MirrorComparison(conjunct);
   for (const size_t side : {0, 1}) {
     const ExpressionPtr& operand = inequality->arguments[side];
     if (FindSide(operand) != side) return nullptr;
     // An owner column is constant in each owner's rows, so it costs nothing as a key.
     const auto& owner_columns = context_.analyzer.GetPlacement(join_->inputs[side]).owner_columns;
-    if (std::ranges::all_of(GetColumns(operand), [&](ColumnId column) { return owner_columns.contains(column); })) tests_existence[side] = false;
+    if (std::ranges::all_of(GetColumns(operand),
+                            [&](ColumnId column) { return owner_columns.contains(column); }))
+      tests_existence[side] = false;
   }
   if (!tests_existence[0] && !tests_existence[1]) return nullptr;
   std::vector<ExpressionPtr> alternatives;
@@ -68,16 +72,19 @@ ExpressionPtr JoinSplitter::CompareExtremes(const ExpressionPtr& conjunct, std::
     std::vector<ExpressionPtr> operands = inequality->arguments;
     for (const size_t side : {0, 1}) {
       const char* extreme = (direction == '<') == (side == 0) ? "min" : "max";
-      operands[side] = tests_existence[side] ? demands_[side].AddMeasure({extreme, operands[side]}) : demands_[side].AddKey(operands[side]);
+      operands[side] = tests_existence[side] ? demands_[side].AddMeasure({extreme, operands[side]})
+                                             : demands_[side].AddKey(operands[side]);
     }
     alternatives.push_back(ReplaceArguments(inequality, std::move(operands)));
   }
   return MakePredicate("or", std::move(alternatives));
 }
 
-ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition, const std::array<bool, 2>& tests_existence) {
+ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition,
+                                           const std::array<bool, 2>& tests_existence) {
   std::vector<ExpressionPtr> conjuncts = SplitConjunction(condition);
-  // Only one conjunct may use them: the extremes of two operands can come from different rows. A range is left to SweepJoin.
+  // Only one conjunct may use them: the extremes of two operands can come from different rows. A range is
+  // left to SweepJoin.
   bool may_use_extremes = std::ranges::count_if(conjuncts, IsOrderComparison) <= 1;
   for (ExpressionPtr& conjunct : conjuncts) {
     if (ExpressionPtr comparison = may_use_extremes ? CompareExtremes(conjunct, tests_existence) : nullptr) {

@@ -17,7 +17,8 @@ class JoinSplitter {
   // Each maximal subexpression that reads one input, and cannot fail, becomes a key of that input.
   ExpressionPtr SplitKey(const ExpressionPtr& expression);
   // Like SplitKey. The operands of an equi-join may fail, since any join evaluates them on all rows.
-  // Of a side for which it only matters whether some row matches, one inequality needs just the extremes of its operand.
+  // Of a side for which it only matters whether some row matches, one inequality needs just the extremes of
+  // its operand.
   ExpressionPtr SplitCondition(const ExpressionPtr& condition, const std::array<bool, 2>& tests_existence);
   // Over the pairs, SUM(l.x) is SUM(x) * COUNT(r), and SUM(l.x * r.y) is SUM(x) * SUM(y).
   ExpressionPtr SplitMeasure(const DecomposableCall& measure);

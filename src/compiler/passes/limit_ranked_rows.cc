@@ -10,7 +10,8 @@ PlanPtr LimitWindowInput(const PlanPtr& plan, const Filter& /*filter*/, PassCont
   const auto* window = node->GetIf<Window>();
   if (window == nullptr || !window->partitions.empty() || window->order.empty()) return plan;
   const PlanPtr& input = node->inputs.front();
-  const bool has_ties = !context.analyzer.IsUnique(input, GetPlainColumns(GetExpressions(Sort{window->order})));
+  const bool has_ties =
+      !context.analyzer.IsUnique(input, GetPlainColumns(GetExpressions(Sort{window->order})));
   const uint64_t row_bound = context.analyzer.GetRowBound(input);
   BigInt limit = row_bound;
   size_t index = input->columns.size();
@@ -18,7 +19,8 @@ PlanPtr LimitWindowInput(const PlanPtr& plan, const Filter& /*filter*/, PassCont
     const std::string& function = call.call.function;
     const bool is_rank = function == "rank" || function == "dense_rank" || function == "rank_dense";
     if (function != "row_number" && (!is_rank || has_ties)) return plan;
-    limit = std::min(limit, context.analyzer.GetColumnBounds(plan).at(node->columns[index++].id).range.maximum);
+    limit =
+        std::min(limit, context.analyzer.GetColumnBounds(plan).at(node->columns[index++].id).range.maximum);
   }
   if (limit >= row_bound) return plan;
   const PlanPtr first_rows = MakeNode(Sort{window->order, limit.get_ui()}, {input}, input->columns);
@@ -27,6 +29,8 @@ PlanPtr LimitWindowInput(const PlanPtr& plan, const Filter& /*filter*/, PassCont
 
 }  // namespace
 
-PlanPtr LimitRankedRows(const PlanPtr& plan, PassContext& context) { return context.RewriteSecretNodes<Filter>(plan, LimitWindowInput); }
+PlanPtr LimitRankedRows(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Filter>(plan, LimitWindowInput);
+}
 
 }  // namespace tercet

@@ -7,9 +7,9 @@
 #include "compiler/passes/aggregate_by_join_key.h"
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_lookups.h"
-#include "compiler/passes/limit_ranked_rows.h"
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/join_partition_totals.h"
+#include "compiler/passes/limit_ranked_rows.h"
 #include "compiler/passes/preaggregate.h"
 #include "compiler/passes/push_expressions.h"
 #include "compiler/passes/push_filters.h"
@@ -45,7 +45,8 @@ constexpr Pass kPushFilters{"push_filters", PushFilters};
 constexpr Pass kPreaggregate{"preaggregate", Preaggregate};
 
 constexpr std::array kPasses = {
-    // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes more.
+    // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes
+    // more.
     kPrune,
     kSimplify,
     kPushFilters,
@@ -58,10 +59,11 @@ constexpr std::array kPasses = {
     kInline,
     // Place. From here on it is settled which operators are secret.
     Pass{"reorder_joins", ReorderJoins},
-    Pass{"push_failing_expressions", PushFailingExpressions},
     Pass{"decompose_calls", DecomposeCalls, false},
+    Pass{"push_failing_expressions", PushFailingExpressions},
     kInline,
-    // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their removal.
+    // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
+    // removal.
     Pass{"reduce_existence_joins", ReduceExistenceJoins},
     kPreaggregate,
     kInline,
@@ -78,9 +80,9 @@ constexpr std::array kPasses = {
     Pass{"expand_quantiles", ExpandQuantiles, false},
     kInline,
     kSimplify,
- kPrune,
- kInline,
- // Shrink the sorts that remain.
+    kPrune,
+    kInline,
+    // Shrink the sorts that remain.
     Pass{"defer_lookups", DeferLookups},
     Pass{"limit_ranked_rows", LimitRankedRows},
     // Leave to the owners what else they can compute, and share nothing more than is used.

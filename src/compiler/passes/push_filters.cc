@@ -54,7 +54,8 @@ Conjuncts TransferConjuncts(const Conjuncts& sources, const Conjuncts& source_ke
   return transferred;
 }
 
-// The filters on `input` that the disjunctions in `conjuncts` imply: (a1 AND b1) OR (a2 AND b2) implies a1 OR a2.
+// The filters on `input` that the disjunctions in `conjuncts` imply: (a1 AND b1) OR (a2 AND b2) implies a1 OR
+// a2.
 Conjuncts WeakenDisjunctions(const Conjuncts& conjuncts, const PlanPtr& input) {
   Conjuncts implied;
   for (const ExpressionPtr& conjunct : conjuncts) {
@@ -176,7 +177,7 @@ class FilterPusher {
     if (join.type != JoinType::kFull) {
       AppendConjuncts(to_left, ExtractReadingOnly(above, left));
       to_right = ExtractReadingOnly(condition, right);
- AppendConjuncts(to_right, WeakenDisjunctions(condition, right));
+      AppendConjuncts(to_right, WeakenDisjunctions(condition, right));
       // A copied filter saves nothing on a public input, and would keep queries from sharing its scan.
       const EquiJoinKeys keys = GetEquiJoinKeys(MakeConjunction(condition), left, right);
       if (!context_.IsPublic(right))

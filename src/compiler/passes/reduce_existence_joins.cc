@@ -11,10 +11,13 @@ namespace {
 
 // Returns null unless SweepJoin applies.
 PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
-  const std::optional<SweptJoin> swept = SweepJoin(plan->inputs[0], plan->inputs[1], join.condition, {}, context);
+  const std::optional<SweptJoin> swept =
+      SweepJoin(plan->inputs[0], plan->inputs[1], join.condition, {}, context);
   if (!swept) return nullptr;
-  if (join.type == JoinType::kMark) return MakeProjection(swept->plan, plan->columns, {{plan->columns.back().id, swept->is_matched}});
-  return MakeFilter(swept->plan, join.type == JoinType::kSemi ? swept->is_matched : MakePredicate("not", {swept->is_matched}));
+  if (join.type == JoinType::kMark)
+    return MakeProjection(swept->plan, plan->columns, {{plan->columns.back().id, swept->is_matched}});
+  return MakeFilter(swept->plan, join.type == JoinType::kSemi ? swept->is_matched
+                                                              : MakePredicate("not", {swept->is_matched}));
 }
 
 PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {

@@ -137,7 +137,7 @@ PlanPtr RemoveDistinctCalls(const PlanPtr& plan, const Aggregate& aggregate, Pas
   if (first == calls.end()) return plan;
   if (PlanPtr rewritten = RewriteInPlace(plan, aggregate, context)) return rewritten;
   const auto is_like_first = [&](const AggregateCall& call) { return IsDistinctOn(call, *first); };
-  if (!std::ranges::all_of(calls, is_like_first) &&
+  if (!std::ranges::all_of(calls, is_like_first) && !DependsOnTies(plan) &&
       CountDomainCombinations(plan->inputs.front(), aggregate.groups, context) <=
           kMaxGroupsOfSeparateAggregates) {
     return JoinSeparateAggregates(plan, aggregate, *first, context);

@@ -16,7 +16,8 @@ struct PairJoins {
 
 std::optional<PairJoins> SplitOwnerInequality(const PlanPtr& plan, PassContext& context) {
   const auto* join = plan->GetIf<Join>();
-  if (join == nullptr || join->type != JoinType::kInner || CanFail(join->condition)) return std::nullopt;
+  if (join == nullptr || join->type != JoinType::kInner || CanFail(join->condition) || DependsOnTies(plan))
+    return std::nullopt;
   const auto make_join = [&](const std::vector<ExpressionPtr>& conjuncts) {
     return MakeJoin(JoinType::kInner, plan->inputs[0], plan->inputs[1], MakeConjunction(conjuncts));
   };

@@ -27,14 +27,19 @@ struct SweepCondition {
 bool IsLess(const ExpressionPtr& inequality) { return IsCallOf(inequality, {"<", "<="}); }
 bool IsInclusive(const ExpressionPtr& inequality) { return IsCallOf(inequality, {"<=", ">="}); }
 
-std::optional<SweepCondition> ParseCondition(const ExpressionPtr& condition, const PlanPtr& probe, const PlanPtr& build) {
+std::optional<SweepCondition> ParseCondition(const ExpressionPtr& condition, const PlanPtr& probe,
+                                             const PlanPtr& build) {
   SweepCondition result{GetEquiJoinKeys(condition, probe, build)};
   for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
     if (std::ranges::count(result.keys.conjuncts, conjunct) > 0) continue;
     if (!IsOrderComparison(conjunct) || CanFail(conjunct)) return std::nullopt;
-    const ExpressionPtr inequality = ReadsOnly(conjunct->arguments[0], GetColumns(build)) ? conjunct : MirrorComparison(conjunct);
-    if (!ReadsOnly(inequality->arguments[0], GetColumns(build)) || !ReadsOnly(inequality->arguments[1], GetColumns(probe))) return std::nullopt;
-    result.inequalities.insert(IsLess(inequality) ? result.inequalities.begin() : result.inequalities.end(), inequality);
+    const ExpressionPtr inequality =
+        ReadsOnly(conjunct->arguments[0], GetColumns(build)) ? conjunct : MirrorComparison(conjunct);
+    if (!ReadsOnly(inequality->arguments[0], GetColumns(build)) ||
+        !ReadsOnly(inequality->arguments[1], GetColumns(probe)))
+      return std::nullopt;
+    result.inequalities.insert(IsLess(inequality) ? result.inequalities.begin() : result.inequalities.end(),
+                               inequality);
   }
   const std::vector<ExpressionPtr>& inequalities = result.inequalities;
   const bool is_interval = result.IsInterval() && IsLess(inequalities[0]) && !IsLess(inequalities[1]) &&
@@ -42,7 +47,8 @@ std::optional<SweepCondition> ParseCondition(const ExpressionPtr& condition, con
   return is_interval || inequalities.size() == 1 ? std::optional(result) : std::nullopt;
 }
 
-// The union has these columns: the keys, the compared value, the tie order, the probe's columns, and the terms.
+// The union has these columns: the keys, the compared value, the tie order, the probe's columns, and the
+// terms.
 class Sweeper {
  public:
   Sweeper(const PlanPtr& probe, const PlanPtr& build, SweepCondition condition, PassContext& context)
@@ -67,7 +73,9 @@ class Sweeper {
 
  private:
   static ExpressionPtr TestPositive(const ExpressionPtr& count) {
-    return MakeFunction("coalesce", {MakePredicate(">", {count, MakeInteger(0, count->type)}), MakeBoolean(false)}, kBooleanType);
+    return MakeFunction("coalesce",
+                        {MakePredicate(">", {count, MakeInteger(0, count->type)}), MakeBoolean(false)},
+                        kBooleanType);
   }
 
   // Returns the running aggregate of `term`.
@@ -76,10 +84,12 @@ class Sweeper {
     return MakeColumn(total_columns_.emplace_back(context_.MakeFreshColumn(term.GetType())));
   }
 
-  std::vector<ExpressionPtr> ListNotNullTests(const std::vector<ExpressionPtr>& keys, const ExpressionPtr& value) const {
+  std::vector<ExpressionPtr> ListNotNullTests(const std::vector<ExpressionPtr>& keys,
+                                              const ExpressionPtr& value) const {
     std::vector<ExpressionPtr> tests = {MakePredicate("is_not_null", {value})};
     for (size_t index = 0; index < keys.size(); ++index) {
-      if (condition_.keys.conjuncts[index]->function == "=") tests.push_back(MakePredicate("is_not_null", {keys[index]}));
+      if (condition_.keys.conjuncts[index]->function == "=")
+        tests.push_back(MakePredicate("is_not_null", {keys[index]}));
     }
     return tests;
   }
@@ -87,8 +97,10 @@ class Sweeper {
   PlanPtr MakeUnionInput(const PlanPtr& input, std::vector<ExpressionPtr> expressions) {
     std::vector<PlanColumn> columns;
     columns.reserve(expressions.size());
-    for (const ExpressionPtr& expression : expressions) columns.push_back(context_.MakeFreshColumn(expression->type));
-    return CopyWithFreshIds(MakeNode(Project{std::move(expressions)}, {input}, std::move(columns)), context_.next_column_id);
+    for (const ExpressionPtr& expression : expressions)
+      columns.push_back(context_.MakeFreshColumn(expression->type));
+    return CopyWithFreshIds(MakeNode(Project{std::move(expressions)}, {input}, std::move(columns)),
+                            context_.next_column_id);
   }
 
   PlanPtr MakeProbeRows() {
@@ -103,9 +115,11 @@ class Sweeper {
   PlanPtr MakeBuildRows(const PlanPtr& build, const ExpressionPtr& inequality, bool is_interval_end) {
     std::vector<ExpressionPtr> row = condition_.keys.right;
     row.push_back(inequality->arguments[0]);
-    row.push_back(MakeTieOrder(IsInclusive(inequality) != is_interval_end ? TieOrder::kBeforeProbe : TieOrder::kAfterProbe));
+    row.push_back(MakeTieOrder(IsInclusive(inequality) != is_interval_end ? TieOrder::kBeforeProbe
+                                                                          : TieOrder::kAfterProbe));
     for (const PlanColumn& column : probe_->columns) row.push_back(MakeConstant({}, column.type));
-    for (const DecomposableCall& term : terms_) row.push_back(is_interval_end ? MakeNegation(term.EvaluateOnRow()) : term.EvaluateOnRow());
+    for (const DecomposableCall& term : terms_)
+      row.push_back(is_interval_end ? MakeNegation(term.EvaluateOnRow()) : term.EvaluateOnRow());
     return MakeUnionInput(build, std::move(row));
   }
 
@@ -114,7 +128,8 @@ class Sweeper {
     const ExpressionPtr& last = condition_.inequalities.back();
     std::vector<ExpressionPtr> can_match = ListNotNullTests(condition_.keys.right, first->arguments[0]);
     if (condition_.IsInterval()) {
-      can_match.push_back(MakePredicate(IsInclusive(first) && IsInclusive(last) ? "<=" : "<", {first->arguments[0], last->arguments[0]}));
+      can_match.push_back(MakePredicate(IsInclusive(first) && IsInclusive(last) ? "<=" : "<",
+                                        {first->arguments[0], last->arguments[0]}));
     }
     const PlanPtr build = MakeFilter(build_, MakeConjunction(std::move(can_match)));
     std::vector<PlanPtr> inputs = {MakeProbeRows(), MakeBuildRows(build, first, false)};
@@ -130,14 +145,17 @@ class Sweeper {
     std::vector<PlanColumn> columns = rows->columns;
     const size_t key_count = condition_.keys.left.size();
     const ExpressionPtr tie_order = MakeColumn(columns[key_count + 1]);
-    Window window{.order = {{MakeColumn(columns[key_count]), !IsLess(condition_.inequalities.front())}, {tie_order}}};
-    for (size_t index = 0; index < key_count; ++index) window.partitions.push_back(MakeColumn(columns[index]));
+    Window window{
+        .order = {{MakeColumn(columns[key_count]), !IsLess(condition_.inequalities.front())}, {tie_order}}};
+    for (size_t index = 0; index < key_count; ++index)
+      window.partitions.push_back(MakeColumn(columns[index]));
     for (size_t index = 0; index < terms_.size(); ++index) {
       const ExpressionPtr term = MakeColumn(columns[columns.size() - terms_.size() + index]);
       window.calls.push_back({{terms_[index].function, {term}}, {.is_range = false}});
     }
     columns.insert(columns.end(), total_columns_.begin(), total_columns_.end());
-    return MakeFilter(MakeNode(std::move(window), {rows}, std::move(columns)), MakePredicate("=", {tie_order, MakeTieOrder(TieOrder::kProbe)}));
+    return MakeFilter(MakeNode(std::move(window), {rows}, std::move(columns)),
+                      MakePredicate("=", {tie_order, MakeTieOrder(TieOrder::kProbe)}));
   }
 
   const PlanPtr& probe_;
@@ -154,10 +172,14 @@ std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, c
                                    const std::vector<DecomposableCall>& measures, PassContext& context) {
   std::optional<SweepCondition> parsed = ParseCondition(condition, probe, build);
   if (!parsed) return std::nullopt;
-  const auto is_exact_sum = [](const DecomposableCall& measure) { return measure.function == "sum" && IsExactType(measure.GetType()); };
-  if (parsed->IsInterval() && !std::ranges::all_of(measures, is_exact_sum)) return std::nullopt;
+  const auto is_exact_sum = [](const DecomposableCall& measure) {
+    return measure.function == "sum" && IsExactType(measure.GetType());
+  };
+  if (parsed->IsInterval() && (!std::ranges::all_of(measures, is_exact_sum) || DependsOnTies(build)))
+    return std::nullopt;
   if (std::min(context.analyzer.GetGroupSizeBound(probe, GetPlainColumns(parsed->keys.left)),
-               context.analyzer.GetGroupSizeBound(build, GetPlainColumns(parsed->keys.right))) <= kMaxRowsPerKeyOfOrdinaryJoin) {
+               context.analyzer.GetGroupSizeBound(build, GetPlainColumns(parsed->keys.right))) <=
+      kMaxRowsPerKeyOfOrdinaryJoin) {
     return std::nullopt;
   }
   return Sweeper(probe, build, std::move(*parsed), context).Sweep(measures);

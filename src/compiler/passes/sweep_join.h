@@ -1,7 +1,7 @@
-// Aggregates the matches of an inequality join without forming the pairs. Both inputs are sorted together by the
-// compared value, within each equi-join key, and a running aggregate over the build rows gives each probe row the total
-// of its matches. An interval is a row that is added at its start and subtracted at its end. The cost is one secret sort
-// of both inputs, where a nested loop is quadratic.
+// Aggregates the matches of an inequality join without forming the pairs. Both inputs are sorted together by
+// the compared value, within each equi-join key, and a running aggregate over the build rows gives each probe
+// row the total of its matches. An interval is a row that is added at its start and subtracted at its end.
+// The cost is one secret sort of both inputs, where a nested loop is quadratic.
 #pragma once
 
 #include <optional>
@@ -17,9 +17,9 @@ struct SweptJoin {
   std::vector<ExpressionPtr> totals;  // of each measure over the matches, if there are any
 };
 
-// `measures` read `build`. Returns std::nullopt if either input has few rows per key, so that an ordinary join is
-// cheaper, or unless `condition` consists of equalities and either one inequality, or two that bound one probe value from
-// both sides. The latter needs measures that are exact sums.
+// `measures` read `build`. Returns std::nullopt if either input has few rows per key, so that an ordinary
+// join is cheaper, or unless `condition` consists of equalities and either one inequality, or two that bound
+// one probe value from both sides. The latter needs measures that are exact sums.
 std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, const ExpressionPtr& condition,
                                    const std::vector<DecomposableCall>& measures, PassContext& context);
 

@@ -6,14 +6,16 @@ namespace tercet {
 namespace {
 
 TEST(DecomposeCallsTest, PreaggregatesAverageAndVariance) {
-  const std::string sql = "SELECT diagnosis, avg(cost), var_samp(cost), stddev_pop(days), count_if(is_urgent) FROM "
-"visits GROUP BY ALL";
+  const std::string sql =
+      "SELECT diagnosis, avg(cost), var_samp(cost), stddev_pop(days), count_if(is_urgent) FROM "
+      "visits GROUP BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate([Aggregate(visits)])");
 }
 
 TEST(DecomposeCallsTest, DropsDistinctOfUniqueKeyBeforePreaggregation) {
-  const std::string sql = "SELECT site, count(DISTINCT visit_id) FROM visits v JOIN patients p USING (patient_id) GROUP"
-" BY ALL";
+  const std::string sql =
+      "SELECT site, count(DISTINCT visit_id) FROM visits v JOIN patients p USING (patient_id) GROUP"
+      " BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(visits)], [patients]))");
 }
 

@@ -6,14 +6,16 @@ namespace tercet {
 namespace {
 
 TEST(ExpandQuantilesTest, SharesOneWindowAmongQuantilesOfOneArgument) {
-  const std::string sql = "SELECT diagnosis, quantile_disc(cost, 0), quantile_disc(cost, 0.3), quantile_disc(cost, 1), "
-"median(cost), quantile_cont(cost, 0.9) FROM visits GROUP BY ALL";
+  const std::string sql =
+      "SELECT diagnosis, quantile_disc(cost, 0), quantile_disc(cost, 0.3), quantile_disc(cost, 1), "
+      "median(cost), quantile_cont(cost, 0.9) FROM visits GROUP BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Window([visits]))");
 }
 
 TEST(ExpandQuantilesTest, InterpolatesEachStorageType) {
-  const std::string sql = "SELECT diagnosis, quantile_cont(-days, 0.3), quantile_cont(-cost, 0.37), "
-"quantile_cont(-cost::DECIMAL(30, 2), 0.37) FROM visits GROUP BY ALL";
+  const std::string sql =
+      "SELECT diagnosis, quantile_cont(-days, 0.3), quantile_cont(-cost, 0.37), "
+      "quantile_cont(-cost::DECIMAL(30, 2), 0.37) FROM visits GROUP BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Window(Window(Window([visits]))))");
 }
 

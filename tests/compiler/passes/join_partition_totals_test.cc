@@ -17,15 +17,18 @@ TEST(JoinPartitionTotalsTest, SkipsRunningTotal) {
 }
 
 TEST(JoinPartitionTotalsTest, PreaggregatesBothSidesUnderAggregate) {
-  const std::string sql = "SELECT count(*) FROM (SELECT sum(days) OVER (PARTITION BY patient_id) total FROM visits) "
-"WHERE total > 5";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(visits)], Filter(Aggregate([Aggregate(visits)]))))");
+  const std::string sql =
+      "SELECT count(*) FROM (SELECT sum(days) OVER (PARTITION BY patient_id) total FROM visits) "
+      "WHERE total > 5";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(InnerJoin([Aggregate(visits)], Filter(Aggregate([Aggregate(visits)]))))");
 }
 
-TEST(JoinPartitionTotalsTest, MovesOnlyUnsupportedCallOutOfWindowThatSorts) {
-  const std::string sql = "SELECT rank() OVER w, max(days) OVER w, median(days) OVER w FROM visits WINDOW w AS "
-"(PARTITION BY diagnosis)";
-  EXPECT_EQ(OptimizeToOutline(sql), "LeftJoin(Window([visits]), Aggregate(Window([visits])))");
+TEST(JoinPartitionTotalsTest, SkipsWindowThatSortsForAnotherCall) {
+  const std::string sql =
+      "SELECT rank() OVER w, max(days) OVER w, median(days) OVER w FROM visits WINDOW w AS "
+      "(PARTITION BY diagnosis)";
+  EXPECT_EQ(OptimizeToOutline(sql), "Window(Window([visits]))");
 }
 
 }  // namespace

@@ -22,40 +22,50 @@ TEST(PreaggregateTest, CountsZeroRowsOfEmptyTable) {
 }
 
 TEST(PreaggregateTest, AggregatesBelowJoin) {
-  const std::string sql = "SELECT region, sum(cost * birth_year), count(*) FROM visits v JOIN patients p USING "
-"(patient_id) GROUP BY ALL";
+  const std::string sql =
+      "SELECT region, sum(cost * birth_year), count(*) FROM visits v JOIN patients p USING "
+      "(patient_id) GROUP BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(visits)], [patients]))");
 }
 
 TEST(PreaggregateTest, AggregatesBothSidesOfManyToManyJoin) {
-  const std::string sql = "SELECT sum(cost * dose), sum(days - dose), count(*) FROM visits JOIN prescriptions USING "
-"(patient_id)";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(visits)], Aggregate([Aggregate(prescriptions)])))");
+  const std::string sql =
+      "SELECT sum(cost * dose), sum(days - dose), count(*) FROM visits JOIN prescriptions USING "
+      "(patient_id)";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(InnerJoin([Aggregate(visits)], Aggregate([Aggregate(prescriptions)])))");
 }
 
 TEST(PreaggregateTest, AggregatesNullSupplyingSide) {
-  const std::string sql = "SELECT region, count(*), count(cost), sum(coalesce(cost, 5)) FROM patients LEFT JOIN visits "
-"USING (patient_id) GROUP BY ALL";
+  const std::string sql =
+      "SELECT region, count(*), count(cost), sum(coalesce(cost, 5)) FROM patients LEFT JOIN visits "
+      "USING (patient_id) GROUP BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(LeftJoin([patients], Aggregate([Aggregate(visits)])))");
 }
 
 TEST(PreaggregateTest, AggregatesBelowLocalManyToManyJoin) {
-  const std::string sql = "SELECT site, sum(a.days * b.days) FROM visits a JOIN visits b USING (site, patient_id) GROUP"
-" BY site";
-  EXPECT_EQ(OptimizeToOutline(sql), "[Aggregate(Aggregate(InnerJoin(Aggregate(visits), Aggregate(visits))))]");
+  const std::string sql =
+      "SELECT site, sum(a.days * b.days) FROM visits a JOIN visits b USING (site, patient_id) GROUP"
+      " BY site";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "[Aggregate(Aggregate(InnerJoin(Aggregate(visits), Aggregate(visits))))]");
 }
 
 TEST(PreaggregateTest, SumsAcrossOwnersBeforeJoinOnTheGroupingKey) {
-  const std::string sql = "SELECT patient_id, region, sum(cost) FROM visits v JOIN patients p USING (patient_id) GROUP "
-"BY ALL";
+  const std::string sql =
+      "SELECT patient_id, region, sum(cost) FROM visits v JOIN patients p USING (patient_id) GROUP "
+      "BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "InnerJoin(Aggregate([Aggregate(visits)]), [patients])");
-  EXPECT_EQ(OptimizeToOutline(sql, {"remove_unique_aggregates"}), "Aggregate(InnerJoin(Aggregate([Aggregate(visits)]), [patients]))");
+  EXPECT_EQ(OptimizeToOutline(sql, {"remove_unique_aggregates"}),
+            "Aggregate(InnerJoin(Aggregate([Aggregate(visits)]), [patients]))");
 }
 
 TEST(PreaggregateTest, ComparesExtremesIfDuplicatesDoNotMatter) {
-  const std::string sql = "SELECT count(DISTINCT patient_id) FROM visits JOIN prescriptions USING (patient_id) WHERE "
-"admitted < issued";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin(Aggregate([Aggregate(visits)]), Aggregate([Aggregate(prescriptions)])))");
+  const std::string sql =
+      "SELECT count(DISTINCT patient_id) FROM visits JOIN prescriptions USING (patient_id) WHERE "
+      "admitted < issued";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(InnerJoin(Aggregate([Aggregate(visits)]), Aggregate([Aggregate(prescriptions)])))");
 }
 
 TEST(PreaggregateTest, SkipsUniqueInput) {

@@ -12,8 +12,9 @@ TEST(ReduceExistenceJoinsTest, ReducesRightSideToDistinctKeys) {
 }
 
 TEST(ReduceExistenceJoinsTest, ReducesInequalityToExtremes) {
-  const std::string sql = "SELECT name FROM patients p WHERE NOT EXISTS (FROM visits v WHERE v.patient_id = "
-"p.patient_id AND v.days <> p.parent_id)";
+  const std::string sql =
+      "SELECT name FROM patients p WHERE NOT EXISTS (FROM visits v WHERE v.patient_id = "
+      "p.patient_id AND v.days <> p.parent_id)";
   EXPECT_EQ(OptimizeToOutline(sql), "AntiJoin([patients], [Aggregate(visits)])");
 }
 

@@ -22,13 +22,15 @@ TEST(RemoveDistinctTest, AggregatesTwiceForLargeDomain) {
 
 TEST(RemoveDistinctTest, SeparatesSumsIfGroupsAreFew) {
   const std::string sql = "SELECT diagnosis, count(DISTINCT patient_id), sum(cost) FROM visits GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql), "InnerJoin(Aggregate([Aggregate(Aggregate(visits))]), "
-"Aggregate(Aggregate([Aggregate(visits)])))");
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "InnerJoin(Aggregate([Aggregate(Aggregate(visits))]), "
+            "Aggregate(Aggregate([Aggregate(visits)])))");
 }
 
 TEST(RemoveDistinctTest, NumbersDuplicatesOfSecondArgument) {
-  const std::string sql = "SELECT admitted, count(DISTINCT patient_id), sum(DISTINCT cost) FILTER (days > 0) FROM "
-"visits GROUP BY ALL";
+  const std::string sql =
+      "SELECT admitted, count(DISTINCT patient_id), sum(DISTINCT cost) FILTER (days > 0) FROM "
+      "visits GROUP BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Aggregate(Window([Aggregate(visits)])))");
 }
 

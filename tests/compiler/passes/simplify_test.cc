@@ -16,14 +16,16 @@ TEST(SimplifyTest, KeepsNullTestOfNullableColumn) {
 }
 
 TEST(SimplifyTest, KeepsNullTestOfPaddedColumn) {
-  const std::string sql = "SELECT count(*) FROM visits v LEFT JOIN patients p USING (patient_id) WHERE p.name IS NULL "
-"OR days > 3";
+  const std::string sql =
+      "SELECT count(*) FROM visits v LEFT JOIN patients p USING (patient_id) WHERE p.name IS NULL "
+      "OR days > 3";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Filter(LeftJoin([Aggregate(visits)], [patients])))");
 }
 
 TEST(SimplifyTest, FactorsJoinKeyOutOfDisjunction) {
-  const std::string sql = "SELECT count(*) FROM visits v, patients p WHERE (v.patient_id = p.patient_id AND days = 0 "
-"AND region = 'coast') OR (v.patient_id = p.patient_id AND days = 0 AND cost > birth_year)";
+  const std::string sql =
+      "SELECT count(*) FROM visits v, patients p WHERE (v.patient_id = p.patient_id AND days = 0 "
+      "AND region = 'coast') OR (v.patient_id = p.patient_id AND days = 0 AND cost > birth_year)";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(Filter(visits))], [patients]))");
 }
 

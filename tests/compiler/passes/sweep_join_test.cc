@@ -6,54 +6,69 @@ namespace tercet {
 namespace {
 
 TEST(SweepJoinTest, SumsMatchesOfInequality) {
-  const std::string sql = "SELECT diagnosis, count(*), sum(cost * dose), max(dose) FROM visits JOIN prescriptions ON "
-"issued <= admitted GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Filter(Filter(Window([Union(Aggregate(visits), Aggregate(prescriptions))]))))");
+  const std::string sql =
+      "SELECT diagnosis, count(*), sum(cost * dose), max(dose) FROM visits JOIN prescriptions ON "
+      "issued <= admitted GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(Filter(Filter(Window([Union(Aggregate(visits), Aggregate(prescriptions))]))))");
   EXPECT_EQ(OptimizeToOutline(sql, {"preaggregate"}), "Aggregate(InnerJoin([visits], [prescriptions]))");
 }
 
 TEST(SweepJoinTest, SweepsWithinEquiJoinKey) {
-  const std::string sql = "SELECT r.patient_id, count(*), min(days) FROM visits v JOIN prescriptions r ON v.patient_id "
-"= r.patient_id AND issued > admitted GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Filter(Filter(Window([Union(Aggregate(visits), "
-"Filter(Aggregate(prescriptions)))]))))");
+  const std::string sql =
+      "SELECT r.patient_id, count(*), min(days) FROM visits v JOIN prescriptions r ON v.patient_id "
+      "= r.patient_id AND issued > admitted GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(Filter(Filter(Window([Union(Aggregate(visits), "
+            "Filter(Aggregate(prescriptions)))]))))");
 }
 
 TEST(SweepJoinTest, SubtractsIntervalsThatEnded) {
-  const std::string sql = "SELECT drug, count(*), sum(cost) FROM visits JOIN prescriptions ON issued >= admitted AND "
-"issued < admitted + days GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Filter(Filter(Window([Union(Aggregate(prescriptions), Filter(Aggregate(visits)), "
-"Filter(Aggregate(visits)))]))))");
+  const std::string sql =
+      "SELECT drug, count(*), sum(cost) FROM visits JOIN prescriptions ON issued >= admitted AND "
+      "issued < admitted + days GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(Filter(Filter(Window([Union(Aggregate(prescriptions), Filter(Aggregate(visits)), "
+            "Filter(Aggregate(visits)))]))))");
 }
 
 TEST(SweepJoinTest, CopiesProbeRowsPerSmallDomainKey) {
-  const std::string sql = "SELECT diagnosis, drug, count(*) FROM visits JOIN prescriptions ON issued < admitted GROUP "
-"BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Filter(Filter(Window([Union(InnerJoin(Aggregate(visits), Values), "
-"Aggregate(prescriptions))]))))");
+  const std::string sql =
+      "SELECT diagnosis, drug, count(*) FROM visits JOIN prescriptions ON issued < admitted GROUP "
+      "BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(Filter(Filter(Window([Union(InnerJoin(Aggregate(visits), Values), "
+            "Aggregate(prescriptions))]))))");
 }
 
 TEST(SweepJoinTest, KeepsUnmatchedRowsOfLeftJoin) {
-  const std::string sql = "SELECT admitted, count(*), count(drug), sum(dose) FROM visits LEFT JOIN prescriptions ON "
-"issued < admitted GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Filter(Window([Union(Aggregate(visits), Aggregate(prescriptions))])))");
+  const std::string sql =
+      "SELECT admitted, count(*), count(drug), sum(dose) FROM visits LEFT JOIN prescriptions ON "
+      "issued < admitted GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(Filter(Window([Union(Aggregate(visits), Aggregate(prescriptions))])))");
 }
 
 TEST(SweepJoinTest, TestsExistenceInInterval) {
-  const std::string sql = "SELECT drug, issued FROM prescriptions WHERE NOT EXISTS (FROM visits WHERE issued BETWEEN "
-"admitted AND admitted + days)";
-  EXPECT_EQ(OptimizeToOutline(sql), "Filter(Filter(Window([Union(prescriptions, Filter(visits), Filter(visits))])))");
+  const std::string sql =
+      "SELECT drug, issued FROM prescriptions WHERE NOT EXISTS (FROM visits WHERE issued BETWEEN "
+      "admitted AND admitted + days)";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Filter(Filter(Window([Union(prescriptions, Filter(visits), Filter(visits))])))");
 }
 
 TEST(SweepJoinTest, SkipsMaximumOverInterval) {
-  const std::string sql = "SELECT drug, max(cost) FROM visits JOIN prescriptions ON issued BETWEEN admitted AND "
-"admitted + days GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(visits)], Aggregate([Aggregate(prescriptions)])))");
+  const std::string sql =
+      "SELECT drug, max(cost) FROM visits JOIN prescriptions ON issued BETWEEN admitted AND "
+      "admitted + days GROUP BY ALL";
+  EXPECT_EQ(OptimizeToOutline(sql),
+            "Aggregate(InnerJoin([Aggregate(visits)], Aggregate([Aggregate(prescriptions)])))");
 }
 
 TEST(SweepJoinTest, SkipsUniqueSide) {
-  const std::string sql = "SELECT count(*) FROM visits v JOIN patients p ON v.patient_id = p.patient_id AND cost < "
-"birth_year";
+  const std::string sql =
+      "SELECT count(*) FROM visits v JOIN patients p ON v.patient_id = p.patient_id AND cost < "
+      "birth_year";
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(visits)], [patients]))");
 }
 

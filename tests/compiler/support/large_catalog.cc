@@ -7,7 +7,8 @@
 namespace tercet {
 
 Catalog MakeLargeCatalog() {
-  static const std::set<std::string> kFewValuedColumns = {"asset_class", "country", "currency", "days_past_due", "product_type", "sector"};
+  static const std::set<std::string> kFewValuedColumns = {"asset_class",   "country",      "currency",
+                                                          "days_past_due", "product_type", "sector"};
   Catalog catalog = GetSqlDataSet("nightly").catalog;
   for (auto& [table, manifests] : catalog.manifests) {
     const std::vector<ColumnDefinition>& columns = catalog.federation.tables.at(table).columns;

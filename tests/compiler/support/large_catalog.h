@@ -8,7 +8,7 @@
 namespace tercet {
 
 inline constexpr uint64_t kLargeRowBound = 200'000'000;  // per owner and table, except the register
-inline constexpr uint64_t kLargeKeyBound = 2'000'000;    // per owner and declared key, and the register's rows
+inline constexpr uint64_t kLargeKeyBound = 2'000'000;  // per owner and declared key, and the register's rows
 
 Catalog MakeLargeCatalog();
 

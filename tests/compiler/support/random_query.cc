@@ -32,7 +32,8 @@ const std::vector<std::string> kRelations = {
     "SELECT patient_id k, site s, rank() OVER (PARTITION BY diagnosis ORDER BY days) v, diagnosis t FROM "
     "visits",
     "SELECT patient_id k, site s, sum(days) OVER (PARTITION BY diagnosis) v, diagnosis t FROM visits",
-    "SELECT patient_id k, count(*) OVER () % 3 s, median(days) OVER (PARTITION BY patient_id)::INTEGER v, diagnosis t FROM visits",
+    "SELECT patient_id k, count(*) OVER () % 3 s, median(days) OVER (PARTITION BY patient_id)::INTEGER v, "
+    "diagnosis t FROM visits",
     "SELECT patient_id k, site s, cost v, diagnosis t FROM visits ORDER BY days, site, visit_id LIMIT 9",
 };
 
@@ -60,7 +61,11 @@ const std::vector<std::string> kKeyConditions = {"{0}.k = {1}.k",
                                                  "{0}.k = {1}.k AND {0}.s <> {1}.s",
                                                  "{0}.t = {1}.t",
                                                  "{0}.k IS NOT DISTINCT FROM {1}.k",
-                                                 "{0}.k + 1 = {1}.k", "{0}.v < {1}.v", "{0}.k = {1}.k AND {0}.v >= {1}.v", "{0}.v BETWEEN {1}.k AND {1}.v", "{1}.k > {0}.k - 2 AND {1}.k < {0}.s"};
+                                                 "{0}.k + 1 = {1}.k",
+                                                 "{0}.v < {1}.v",
+                                                 "{0}.k = {1}.k AND {0}.v >= {1}.v",
+                                                 "{0}.v BETWEEN {1}.k AND {1}.v",
+                                                 "{1}.k > {0}.k - 2 AND {1}.k < {0}.s"};
 const std::vector<std::string> kValues = {"{0}.v",
                                           "{0}.v",
                                           "{0}.k",
