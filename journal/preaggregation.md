@@ -27,7 +27,7 @@ In q20 the union of all pairs and the local same-owner term hid the fact that th
 rows went through a sort. In q15 the sort by country saw one row per (bank, counterparty, currency).
 
 The lowering then learned to merge aligned blocks before a sort, and the second rewrite became a loss for q15 (28.7 against 26.3 GB).
-It still wins where the groups are many (by parent: 27.9 against 36.2 GB), and now applies only there. Moving q26's join with the sector
+It still wins where the groups are many (by parent: 27.9 against 36.2 GB), and where a key has many rows (by country with six rows per key: 2.8 against 5.6 GB), and now applies only there. Moving q26's join with the sector
 totals above its window gave 37.8 against 43.1 GB.
 
 ## Equivalent phrasings

@@ -9,6 +9,7 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kMaxRowsPerGroup = 1024;
+constexpr uint64_t kMinRowsPerKey = 4;
 
 bool ReadOnly(const std::vector<ExpressionPtr>& expressions, const PlanPtr& input) {
   const ColumnSet columns = GetColumns(input);
@@ -65,8 +66,11 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     const PlanPtr& unique = input->inputs[1 - side];
     const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, repeated, unique);
     if (keys.left.empty() || DependsOnTies(unique) || !ReadOnly(aggregate.groups, unique)) continue;
-    // With far fewer groups than rows, each partition's own sort shrinks the input as much.
-    if (context.analyzer.GetRowBound(plan) < context.analyzer.GetRowBound(unique) / kMaxRowsPerGroup)
+    // With few groups, each partition's own sort shrinks the input, and the rewrite pays only if rows repeat
+    // often.
+    const uint64_t key_count = context.analyzer.GetRowBound(unique);
+    if (context.analyzer.GetRowBound(plan) < key_count / kMaxRowsPerGroup &&
+        context.analyzer.GetRowBound(repeated) / kMinRowsPerKey < key_count)
       continue;
     if (!context.analyzer.IsUnique(unique, GetPlainColumns(keys.right))) continue;
     if (!context.analyzer.IsUnique(repeated, GetPlainColumns(keys.left)))

@@ -129,9 +129,12 @@ class JoinGraph {
     }
     const EquiJoinKeys keys = GetEquiJoinKeys(condition, left, right);
     if (!context_.IsSecret(step.join)) {
-      const bool is_lookup = context_.analyzer.IsUniquePerOwner(right, GetPlainColumns(keys.right)) ||
-                             (!context_.IsPublic(right) && context_.analyzer.IsUniquePerOwner(left, GetPlainColumns(keys.left)));
-      step.rank = is_lookup ? JoinRank::kCleartext : keys.left.empty() ? JoinRank::kCleartextOnCondition : JoinRank::kCleartextOnKey;
+      const bool is_lookup =
+          context_.analyzer.IsUniquePerOwner(right, GetPlainColumns(keys.right)) ||
+          (!context_.IsPublic(right) && context_.analyzer.IsUniquePerOwner(left, GetPlainColumns(keys.left)));
+      step.rank = is_lookup           ? JoinRank::kCleartext
+                  : keys.left.empty() ? JoinRank::kCleartextOnCondition
+                                      : JoinRank::kCleartextOnKey;
     } else if (keys.left.empty()) {
       step.rank = JoinRank::kOnCondition;
     } else {
