@@ -93,6 +93,7 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context,
 
   std::vector<std::pair<std::string, Endpoint>> nodes;
   const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
+  nodes.reserve(workers.size() + context.federation.organizations.size());
   if (workers.empty()) diagnoses.push_back({"workers", false, "no worker has contacted the coordinator"});
   for (const WorkerStatus& worker : workers)
     nodes.push_back({"worker " + worker.name, {context.organization, worker.address}});

@@ -1,6 +1,7 @@
 #include "server/coordinator/egress_attribution.h"
 
 #include <spdlog/fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
@@ -75,7 +76,12 @@ EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& p
 }
 
 void EgressAttribution::RecordPlan(const LoggedBatch& batch, const BatchPlan& plan) {
-  store_.WriteValue(std::to_string(batch.log_index), nlohmann::json(DescribeLabels(plan)).dump());
+  try {
+    store_.WriteValue(std::to_string(batch.log_index), nlohmann::json(DescribeLabels(plan)).dump());
+  } catch (const EnvironmentError& error) {
+    spdlog::warn("event=egress_labels_not_stored batch={} cause=\"{}\"", batch.record->batch_id,
+                 error.what());
+  }
 }
 
 EgressAttribution::Purposes EgressAttribution::LoadPurposes(const std::string& batch_id) {

@@ -15,7 +15,7 @@ class EgressAttribution {
  public:
   explicit EgressAttribution(const CoordinatorContext& context);
 
-  // Keeps what the plan's labels stand for, so that an audit needs no compilation.
+  // Keeps what the plan's labels stand for, so that an audit needs no compilation. Survives a failed write.
   void RecordPlan(const LoggedBatch& batch, const BatchPlan& plan);
   // Sets EgressRow::queries and EgressRow::rule. Compiles a batch again if its record was lost.
   void AttributeRows(std::vector<EgressRow>& rows);

@@ -31,6 +31,7 @@ std::vector<SourceLocation> FindWorkerFiles(const CoordinatorContext& context,
       throw UserError(std::format("no file below a worker's import_directory matches {}", pattern));
   }
   std::vector<SourceLocation> sources;
+  sources.reserve(locations_by_identity.size());
   for (const auto& [identity, locations] : locations_by_identity) {
     sources.push_back(locations[sources.size() % locations.size()]);
   }
