@@ -94,10 +94,14 @@ TEST(QueryLogTest, ADelayedAppendOfAWipedSequencerDoesNotForkTheLog) {
   cluster.SetFilter({});
   cluster.WipeDisk(0);
   cluster.StartNode(0);
-  cluster.AddSnapshot(0, "second");
   ASSERT_FALSE(delayed_messages.empty());
-  for (const LogMessage& message : delayed_messages)
-    EXPECT_THROW(cluster.DeliverMessage(message), EnvironmentError);
+  // Both before and after the new epoch uses the same index.
+  for (const bool is_index_used : {false, true}) {
+    if (is_index_used) cluster.AddSnapshot(0, "second");
+    cluster.ListSnapshotIds(0);
+    for (const LogMessage& message : delayed_messages)
+      EXPECT_THROW(cluster.DeliverMessage(message), EnvironmentError);
+  }
   for (size_t node = 0; node < 4; ++node)
     EXPECT_THAT(cluster.ListSnapshotIds(node), ElementsAre("first", "second"));
 }
