@@ -53,6 +53,7 @@ void CheckpointStore::WriteCheckpoint(TaskIndex task, const CheckpointRecord& re
 std::filesystem::path CheckpointStore::WriteTemporaryFile(
     const CheckpointLabel& label, bool needs_sync,
     const std::function<void(CheckpointWriter&)>& write_sections) {
+  file_system_.CreateDirectories(directory_);  // it may have been removed since the start
   std::filesystem::path path = directory_ / std::format("{:x}.tmp", GenerateRandomId());
   try {
     CheckpointWriter writer(path, label, file_system_);

@@ -63,7 +63,8 @@ void Run::FinishOperation(const std::exception_ptr& error) {
   --operation_count_;
   if (IsActive(old_state) && error != nullptr) {
     std::tie(status_.state, status_.error) = ClassifyError(error);
-    if (IsDiskFullError(status_.error)) group_.disk_full_time_ = RuntimeClock::now();
+    if (IsRetryable(status_.state) && IsDiskFullError(status_.error))
+      group_.disk_full_time_ = RuntimeClock::now();
     LogError();
   } else if (IsActive(old_state) && operation_count_ == 0) {
     status_.state = RunState::kDone;

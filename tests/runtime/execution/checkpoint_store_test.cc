@@ -65,6 +65,14 @@ TEST_F(CheckpointStoreTest, ReleasedCheckpointKeepsItsRecordWithoutShares) {
   EXPECT_THAT(ReopenStore().ListRecords(), ElementsAre(Pair(kTask, expected)));
 }
 
+TEST_F(CheckpointStoreTest, RecoversFromTheRemovalOfItsDirectory) {
+  std::filesystem::remove_all(directory_.GetPath());
+  EXPECT_THROW(ReadAllSections(store_), EnvironmentError);
+  EXPECT_THAT(store_.ListRecords(), IsEmpty());
+  store_.WriteCheckpoint(kTask, kRecord, true, WriteSections);
+  EXPECT_EQ(ReadAllSections(store_), "secondfirst");
+}
+
 TEST_F(CheckpointStoreTest, DropsAFileWithAnyByteChangedOrCutOff) {
   const std::filesystem::path path = directory_.GetPath() / std::to_string(kTask);
   const std::string intact = ReadFile(path);
