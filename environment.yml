@@ -13,7 +13,6 @@ dependencies:
   - asio=1.36
   - openssl=3.6
   - libsqlite=3.54
-  - libhwy=1.4
   - gmp=6.3
   - xxhash=0.8
   - nlohmann_json=3.12

@@ -73,6 +73,7 @@ Block KeyIndex::SpreadToPart(const Block& groups, size_t space) const {
 SecretValue KeyIndex::SortParts(const std::vector<std::optional<SecretValue>>& part_values,
                                 const SqlType& type) const {
   std::vector<Block> parts;
+  parts.reserve(part_values.size());
   for (size_t part = 0; part < part_values.size(); ++part) {
     parts.push_back(
         {.shape = GetShape(part), .columns = {{0, part_values[part].value_or(MakeConstantValue({}, type))}}});
@@ -114,6 +115,7 @@ std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context
   ProgramBuilder& builder = context.GetBuilder();
   const Block all_keys = ConcatenateBlocks(builder, keys);
   std::vector<ColumnId> columns;
+  columns.reserve(all_keys.columns.size());
   for (const auto& [column, value] : all_keys.columns) columns.push_back(column);
   const Grouping grouping =
       Grouping::SortByKey(builder, BuildEqualityKey(context, all_keys, columns), max_group_size);
