@@ -2,7 +2,8 @@
 
 ## Problem
 
-CI compiles about 400 files twice (release and sanitizers) and parses them a third time (clang-tidy). A cold run is dominated by that.
+CI compiles about 400 files twice (release and sanitizers) and parses them a third time (clang-tidy, 39 CPU-minutes on a loaded
+machine). A cold run is dominated by that.
 
 ## Options
 
