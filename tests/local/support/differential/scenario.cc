@@ -80,7 +80,8 @@ bool OverflowsAfterPasses(const SqlDataSet& data_set, const std::string& sql, co
   const Query query =
       OptimizeQuery(ImportQuery(database, data_set.catalog, sql), analyzer, options.disabled_passes);
   try {
-    DuckDbConnection(data_set.reference).Execute(PrintPlan(query.root));
+    // DuckDB's optimizer would skip rows that the owners evaluate.
+    DuckDbConnection(data_set.reference).Execute("PRAGMA disable_optimizer; " + PrintPlan(query.root));
   } catch (const DuckDbError& error) {
     return std::string_view(error.what()).starts_with("Out of Range Error: Overflow");
   }

@@ -1,0 +1,30 @@
+# Differential testing on shares
+
+## Problem
+
+About 350 written queries matched DuckDB on shares, but they cover only the combinations that their author thought of. Manifests
+round every count up to at least 256, so on small data an underestimated bound has room to hide, and any join that compares all
+pairs takes seconds.
+
+## Design
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| Exact counts in the manifests of 90% of the seeds | Rounded counts | No slack for a wrong bound, and about 3 CPU-seconds per 20 queries (measured) |
+| 20 queries per batch | One | Loading snapshots dominates a single query, and a batch also tests shared work. A batch that throws is rerun query by query |
+| A child process per seed | Threads | A signal or a timeout ends one seed |
+| Value kinds that separate exact, reproducible and order-dependent `DOUBLE`s | A looser tolerance | An inexact value never reaches a comparison or a grouping, so a mismatch is never noise |
+| A second reference without DuckDB's optimizer | One reference | DuckDB contradicted itself in 2 of 10,000 queries (measured) |
+
+## What failed
+
+The first generator found nothing in 10,000 queries, which said more about it than about the compiler. With two bugs injected (NULL
+join keys match; `DISTINCT` in a running frame ignores the order), 4 of 600 queries were wrong, and 34% of all answers had no rows.
+Drawing 90% of the empty answers again left 6% empty; extreme `BIGINT` and `TINYINT` values and a fourth nesting level came with it.
+
+The next 10,000 queries found:
+
+- One wrong answer. A single owner's relation had keys from a public table and one private column. Pruned to its keys it was public,
+  so no owner shared its rows. The corpus has it as `public_keys_with_private_column`.
+- Two errors that DuckDB does not raise, both from a `TINYINT` product evaluated before the join that removes its row. That is the
+  trade-off of `preaggregation.md`. The tester counts these on their own line, if the optimized plan overflows in DuckDB too.
