@@ -43,6 +43,7 @@ add_module(log tercet_net ${SQLITE_LIBRARY})
 add_module(runtime tercet_local tercet_net)
 add_module(server tercet_runtime tercet_log)
 add_module(cli tercet_server CLI11::CLI11)
+add_module(leakage tercet_server)  # tests only
 
 add_executable(tercet src/cli/main.cc)
 target_link_libraries(tercet PRIVATE tercet_cli)

@@ -10,9 +10,6 @@
 namespace tercet {
 namespace {
 
-template <typename Element>
-using PerParty = std::array<Element, kPartyCount>;
-
 // Checkpoints pass through their serialized form, as they do in the runtime.
 struct TaskCheckpoint {
   PerParty<std::vector<ShareMessage>> exports;
@@ -26,7 +23,7 @@ class ProgramRunner {
   HarnessResult Run() && {
     for (size_t stage = 0; stage < program_.stages.size(); ++stage) RunStage(stage);
     for (const ProgramOutput& output : program_.outputs) {
-      PerParty<Shares> shares;
+      PerParty<Shares>& shares = result_.output_shares.emplace_back();
       for (int party = 0; party < kPartyCount; ++party)
         shares[party] = LoadExport(output.stage, 0, party, output.export_index);
       result_.outputs.push_back(OpenShares(shares));
@@ -56,11 +53,12 @@ class ProgramRunner {
 
   // Returns the number of rounds.
   uint64_t RunTask(size_t stage, size_t partition) {
-    std::vector<PerParty<ShareMessage>> supplied;
+    std::vector<PerParty<Shares>> supplied;
     for (const StageInput& input : program_.stages[stage].inputs)
       supplied.push_back(SupplyInput(input, partition));
     PerParty<PairKey> keys;
     for (PairKey& key : keys) std::ranges::generate(key, [&] { return static_cast<uint8_t>(random_()); });
+    if (options_.edit_keys) options_.edit_keys(keys);
     PerParty<std::unique_ptr<TaskEvaluator>> evaluators;
     for (int party = 0; party < kPartyCount; ++party) {
       const auto load_input = [&, party](size_t i) {
@@ -105,30 +103,32 @@ class ProgramRunner {
       options_.tap({position.stage, position.partition, position.round, sender, receiver, &message});
   }
 
-  PerParty<ShareMessage> SupplyInput(const StageInput& input, size_t partition) {
+  PerParty<Shares> SupplyInput(const StageInput& input, size_t partition) {
     if (input.source != StageInput::Source::kSupplier) return {};
     const Operation& definition = program_.operations[input.value];
     const std::optional<int> supplier = std::get<operation::Input>(definition.parameters).supplier_party;
     PerParty<ShareMessage> messages =
         ShareInput(definition, partition, provide_input_(input.input_id, partition, definition));
+    PerParty<Shares> shares;
     for (int party = 0; party < kPartyCount; ++party) {
+      shares[party] = ReceiveInput(definition, partition, party, messages[party]);
       if (party == supplier) continue;
       const size_t size = messages[party].bytes.size();
       result_.cost.input_bytes += size;
       result_.cost.total_bytes += size;
       if (supplier) result_.cost.link_bytes[*supplier][party] += size;
     }
-    return messages;
+    if (options_.edit_input_shares) options_.edit_input_shares(definition, partition, shares);
+    return shares;
   }
 
   Shares LoadExport(size_t stage, size_t partition, int party, size_t export_index) const {
     return DeserializeShares(checkpoints_.at(stage).at(partition).exports[party].at(export_index).bytes);
   }
 
-  Shares LoadInput(const StageInput& input, size_t partition, int party, const ShareMessage& supplied) const {
+  Shares LoadInput(const StageInput& input, size_t partition, int party, const Shares& supplied) const {
     const Operation& definition = program_.operations[input.value];
-    if (input.source == StageInput::Source::kSupplier)
-      return ReceiveInput(definition, partition, party, supplied);
+    if (input.source == StageInput::Source::kSupplier) return supplied;
     if (input.source != StageInput::Source::kExchange) {
       const size_t source_partition = input.source == StageInput::Source::kBroadcast ? 0 : partition;
       return LoadExport(input.source_stage, source_partition, party, input.export_index);

@@ -1,6 +1,7 @@
 // Runs a whole Program with all three parties in this process.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <vector>
@@ -10,6 +11,9 @@
 #include "mpc/task_evaluator.h"
 
 namespace tercet {
+
+template <typename Element>
+using PerParty = std::array<Element, kPartyCount>;
 
 // Returns one partition of an input, as ShareInput expects it. `input` has the row count and bit width.
 using InputProvider = std::function<ClearColumn(size_t input_id, size_t partition, const Operation& input)>;
@@ -27,11 +31,16 @@ struct HarnessOptions {
   uint64_t seed = 1;                              // of the pairwise keys
   std::function<void(const TappedMessage&)> tap;  // sees every protocol message
   ParallelFor parallel_for;
+  // Optional. May change the keys of a task, indexed by pair.
+  std::function<void(PerParty<PairKey>& keys)> edit_keys;
+  // Optional. May change the shares of a supplied input, as the parties have decoded them.
+  std::function<void(const Operation& input, size_t partition, PerParty<Shares>& shares)> edit_input_shares;
 };
 
 struct HarnessResult {
-  std::vector<ClearColumn> outputs;  // one per Program::outputs
-  ProgramCost cost;                  // measured
+  std::vector<ClearColumn> outputs;             // one per Program::outputs
+  std::vector<PerParty<Shares>> output_shares;  // likewise
+  ProgramCost cost;                             // measured
 };
 
 HarnessResult RunProgram(const Program& program, const InputProvider& provide_input,

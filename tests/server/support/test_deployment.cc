@@ -33,12 +33,14 @@ tables.refunds.owners = ["south", "west"]
 
 }  // namespace
 
-TestDeployment::TestDeployment() {
-  std::string federation_text(kPolicy);
+TestDeployment::TestDeployment() : TestDeployment({std::string(kSchema), std::string(kPolicy)}) {}
+
+TestDeployment::TestDeployment(DeploymentOptions options) : options_(std::move(options)) {
+  std::string federation_text = options_.policy;
   fs::create_directories(directory_.GetPath() / "import");
   for (const auto& [organization, worker_count] : kWorkerCounts)
     federation_text += CreateOrganization(organization, worker_count);
-  WriteFileAtomically(directory_.GetPath() / "schema.sql", kSchema);
+  WriteFileAtomically(directory_.GetPath() / "schema.sql", options_.schema);
   WriteFileAtomically(directory_.GetPath() / "federation.toml", federation_text);
   for (const auto& [node, config] : node_configs_) StartNode(node);
   for (const auto& [organization, worker_count] : kWorkerCounts) {
@@ -99,10 +101,13 @@ void TestDeployment::StartNode(const std::string& node) {
   const NodeConfig& config = node_configs_.at(node);
   NodeOptions options{
       .log_timeouts = {.retry_interval = 20ms, .poll_interval = 100ms},
-      .runtime_timeouts = {.heartbeat_interval = 50ms, .heartbeat_timeout = 2s, .recovery_delay = 200ms},
-      .repair_interval = 50ms,
-      .scrub_interval = 50ms,
-      .tap = [this, &config](const EgressKey& key, std::string_view, const Message& message) {
+      .runtime_timeouts = {.heartbeat_interval = options_.periodic_interval,
+                           .heartbeat_timeout = 2s,
+                           .recovery_delay = 200ms},
+      .repair_interval = options_.periodic_interval,
+      .scrub_interval = options_.periodic_interval,
+      .tap = [this, &config](const EgressKey& key, std::string_view type_name, const Message& message) {
+        if (options_.tap) options_.tap(config.organization, key, type_name, message);
         std::string bytes(message.payload.GetBytes());
         nlohmann::json::to_msgpack(message.header, bytes);
         const std::scoped_lock lock(mutex_);

@@ -18,6 +18,18 @@
 
 namespace tercet {
 
+// Replaces parts of a TestDeployment.
+struct DeploymentOptions {
+  std::string schema;
+  std::string policy;  // the federation file without its organizations
+  // Sees each message that leaves an organization, on the sender's I/O threads.
+  std::function<void(const std::string& sender, const EgressKey& key, std::string_view type_name,
+                     const Message& message)>
+      tap;
+  // Of heartbeats, repairs and scrubbing. A longer one costs less CPU time, and slows recovery.
+  std::chrono::milliseconds periodic_interval{50};
+};
+
 // The computing parties are office, which owns nothing, north and south. The table `sales` belongs to north,
 // south and west. Answers go to office or to auditor, which neither computes nor owns data. North has three
 // workers, and every other organization one. Nodes are named "north/coordinator", "north/worker1" and so on.
@@ -31,6 +43,7 @@ class TestDeployment {
 
   // Returns once every organization is ready.
   TestDeployment();
+  explicit TestDeployment(DeploymentOptions options);
   ~TestDeployment();
 
   void StartNode(const std::string& node);
@@ -66,6 +79,7 @@ class TestDeployment {
   // Returns the organization's section of the federation file.
   std::string CreateOrganization(const std::string& organization, size_t worker_count);
 
+  DeploymentOptions options_;
   TemporaryDirectory directory_;
   asio::io_context io_context_;
   std::vector<asio::ip::tcp::socket> reserved_ports_;

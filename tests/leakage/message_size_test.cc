@@ -1,0 +1,78 @@
+// The sizes of the computing parties' messages follow from the manifests (I2).
+#include <gmock/gmock.h>
+
+#include <format>
+
+#include "tests/leakage/support/local_workload.h"
+#include "tests/leakage/support/two_sample_tests.h"
+
+namespace tercet {
+namespace {
+
+using testing::Optional;
+
+// The size of each message of one run, in order.
+std::vector<size_t> MeasureMessages(const BatchPlan& plan, const DataSet& data_set, uint64_t seed) {
+  std::vector<size_t> sizes;
+  const auto record_size = [&](const TappedMessage& tapped) {
+    sizes.push_back(tapped.message->bytes.size());
+  };
+  RunProgram(plan.program, ComputeInputs(plan, data_set), {.seed = seed, .tap = record_size});
+  return sizes;
+}
+
+// Each link's bytes and the rounds, with the published manifests. Run i has the seed `get_seed(i)`.
+ValueSample SampleTraffic(Policy policy, const DataSet& data_set,
+                          const std::function<uint64_t(size_t)>& get_seed) {
+  constexpr size_t kRunCount = 40;
+  const BatchPlan plan =
+      CompileQueries(policy, {kTopQuery}, std::nullopt, {.recipient = "office", .partition_rows = 500});
+  const InputProvider inputs = ComputeInputs(plan, data_set);
+  ValueSample sample;
+  for (size_t run = 0; run < kRunCount; ++run) {
+    const ProgramCost cost = RunProgram(plan.program, inputs, {.seed = get_seed(run)}).cost;
+    sample["rounds"].push_back(cost.round_count);
+    for (int sender = 0; sender < kPartyCount; ++sender) {
+      for (const int receiver : {GetPreviousParty(sender), GetNextParty(sender)})
+        sample[std::format("bytes from {} to {}", sender, receiver)].push_back(
+            cost.link_bytes[sender][receiver]);
+    }
+  }
+  return sample;
+}
+
+class MessageSizeTest : public testing::TestWithParam<Policy> {};
+
+// Sorts of few rows compare all pairs, so the shuffle has no effect on sizes.
+TEST_P(MessageSizeTest, EveryMessageOfASmallBatchHasAFixedSize) {
+  const BatchPlan plan = CompileQueries(GetParam(), ListWorkloadQueries(), kMaxOwnerRowCount);
+  const std::vector<size_t> expected = MeasureMessages(plan, kVariedData, 1);
+  EXPECT_EQ(MeasureMessages(plan, kTiedData, 2), expected);
+  EXPECT_EQ(MeasureMessages(plan, kSparseData, 3), expected);
+}
+
+TEST(PlantedSizeLeakTest, DetectsBoundsThatFollowTheData) {
+  EXPECT_NE(MeasureMessages(CompileQueries(Policy::kHybrid, {kSelectiveQuery}, 6), kVariedData, 1),
+            MeasureMessages(CompileQueries(Policy::kHybrid, {kSelectiveQuery}, 1), kSparseData, 1));
+}
+
+TEST_P(MessageSizeTest, LargeSortsHaveOneDistributionOfSizes) {
+  const ValueSample varied = SampleTraffic(GetParam(), kVariedData, [](size_t run) { return run; });
+  const ValueSample tied = SampleTraffic(GetParam(), kTiedData, [](size_t run) { return 1000 + run; });
+  const std::vector<uint64_t>& byte_counts = varied.at("bytes from 0 to 1");
+  ASSERT_LT(std::ranges::min(byte_counts), std::ranges::max(byte_counts)) << "no size is randomized";
+  EXPECT_EQ(FindDistributionDifference(varied, tied), std::nullopt);
+}
+
+TEST(PlantedSizeLeakTest, DetectsAConstantShuffle) {
+  const auto get_seed = [](size_t) { return 1; };
+  EXPECT_THAT(FindDistributionDifference(SampleTraffic(Policy::kHybrid, kVariedData, get_seed),
+                                         SampleTraffic(Policy::kHybrid, kTiedData, get_seed)),
+              Optional(testing::HasSubstr("differ")));
+}
+
+INSTANTIATE_TEST_SUITE_P(BothPolicies, MessageSizeTest, testing::Values(Policy::kHybrid, Policy::kStrict),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace tercet

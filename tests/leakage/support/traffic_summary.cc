@@ -1,0 +1,150 @@
+#include "tests/leakage/support/traffic_summary.h"
+
+#include <format>
+#include <ranges>
+#include <regex>
+
+#include "log/protocol.h"
+#include "runtime/execution/loaded_batch.h"
+#include "runtime/protocol.h"
+#include "runtime/records.h"
+#include "runtime/support/state_delta.h"
+#include "server/coordinator/release_protocol.h"
+
+namespace tercet {
+namespace {
+
+std::string DescribeLink(const LinkMessage& tapped) {
+  return std::format("{} to {}, {} of {}", tapped.sender, tapped.key.recipient,
+                     GetEgressClassName(tapped.key.egress_class), tapped.key.label);
+}
+
+std::set<std::string> ListRandomizedStages(const Program& program) {
+  std::set<std::string> labels;
+  for (size_t stage = 0; stage < program.stages.size(); ++stage) {
+    for (const ValueId value : program.stages[stage].operations) {
+      if (program.operations[value].Is<operation::Sort>()) labels.insert(GetStageLabel(stage));
+    }
+  }
+  return labels;
+}
+
+// Timing decides how outputs are grouped into records, so each output gets its own line.
+void AddRecordLines(const Statement& statement, std::set<std::string>& lines) {
+  const nlohmann::json record = nlohmann::json::parse(statement.text);
+  const nlohmann::json& body = record.at("body");
+  for (nlohmann::json part :
+       record.at("type") == "output" ? body.at("outputs") : nlohmann::json::array({body})) {
+    for (const char* field :
+         {"snapshot_id", "batch_id", "request_hash", "versions", "base_index", "attempt_id", "rounds"})
+      part.erase(field);
+    lines.insert(std::format("{} {} {}", statement.author, record.at("type").dump(), part.dump()));
+  }
+}
+
+// The other fields of the scheduling states are random IDs, flags of progress and the identities of workers.
+class SchedulingChecker {
+ public:
+  SchedulingChecker(const Program& program, std::set<std::string>& problems) : problems_(problems) {
+    for (const Stage& stage : program.stages) task_count_ += stage.partition_count;
+  }
+
+  void CheckState(const BatchReport& report) {
+    if (report.is_broken) problems_.insert("a broken batch");
+    for (const auto& [task, participation] : std::array{report.supplies, report.runs} | std::views::join) {
+      CheckTask(task);
+      if (IsFatal(participation.state)) problems_.insert(std::format("a fatal error in task {}", task));
+    }
+    for (const TaskIndex task : std::views::keys(report.checkpoints)) CheckTask(task);
+    CheckPhrases(report.waiting_for);
+  }
+
+  void CheckState(const BatchSchedule& schedule) {
+    if (!schedule.failure.empty()) problems_.insert(schedule.failure);
+    for (const auto& [task, directive] : schedule.tasks) {
+      CheckTask(task);
+      if (directive.is_broken) problems_.insert(std::format("a fatal error in task {}", task));
+    }
+    CheckPhrases(schedule.waiting_for);
+  }
+
+ private:
+  void CheckTask(TaskIndex task) {
+    if (task >= task_count_) problems_.insert(std::format("the unplanned task {}", task));
+  }
+
+  // A phrase may number a stage or a worker, and holds no count.
+  void CheckPhrases(const std::set<std::string>& phrases) {
+    static const std::regex kPublicPhrase(R"((stage \d+|worker\d+|\D)*)");
+    for (const std::string& phrase : phrases) {
+      if (!std::regex_match(phrase, kPublicPhrase)) problems_.insert(phrase);
+    }
+  }
+
+  std::set<std::string>& problems_;
+  size_t task_count_ = 0;
+};
+
+// A request is [base version, version, delta], and a response says whether the delta was applied.
+template <typename State>
+void CheckUpdate(const nlohmann::json& header, SchedulingChecker& checker) {
+  if (header.is_boolean()) return;
+  for (const auto& [batch_id, batch] : DecodeValue<State>(header.at(2))) checker.CheckState(batch);
+}
+
+}  // namespace
+
+std::set<std::string> ListDataMessageSizes(const std::vector<LinkMessage>& messages, const Program& program) {
+  const std::set<std::string> randomized_stages = ListRandomizedStages(program);
+  std::set<std::string> lines;
+  for (const LinkMessage& tapped : messages) {
+    if (tapped.key.egress_class == EgressClass::kControl) continue;
+    const std::string slot = tapped.message.header.is_array() ? tapped.GetSlot() : tapped.type_name;
+    if (slot.starts_with("round") && randomized_stages.contains(tapped.key.label)) continue;
+    lines.insert(std::format("{}, {}: {} bytes", DescribeLink(tapped), slot, tapped.message.payload.size()));
+  }
+  return lines;
+}
+
+std::map<std::string, std::string> ListAnnotatedColumns(const std::vector<LinkMessage>& messages) {
+  std::map<std::string, std::string> columns;
+  for (const LinkMessage& tapped : messages) {
+    if (tapped.key.egress_class == EgressClass::kAnnotatedColumn)
+      columns[DescribeLink(tapped) + ", " + tapped.GetSlot()] = tapped.message.payload.GetBytes();
+  }
+  return columns;
+}
+
+std::set<std::string> ListLoggedRecords(const std::vector<LinkMessage>& messages) {
+  std::set<std::string> lines;
+  for (const LinkMessage& tapped : messages) {
+    if (tapped.type_name != kAppendEntries.name) continue;
+    const nlohmann::json body = DecodeBody(tapped.message.payload);
+    if (!body.contains("entries")) continue;  // a response
+    for (const LogEntry& entry : body.get<AppendRequest>().entries) AddRecordLines(entry.statement, lines);
+  }
+  return lines;
+}
+
+std::set<std::string> ListUnexplainedControlValues(const std::vector<LinkMessage>& messages,
+                                                   const Program& program) {
+  std::set<std::string> problems;
+  SchedulingChecker checker(program, problems);
+  for (const LinkMessage& tapped : messages) {
+    const std::string& type_name = tapped.type_name;
+    const bool is_acknowledgement = tapped.message.header.is_null() && tapped.message.payload.size() == 0;
+    const bool is_error = tapped.message.header.contains("class");
+    if (tapped.key.egress_class != EgressClass::kControl || is_acknowledgement || is_error) continue;
+    if (type_name == kUpdateOrganizationReport.name) {
+      CheckUpdate<OrganizationReport>(tapped.message.header, checker);
+    } else if (type_name == kUpdateSchedule.name) {
+      CheckUpdate<Schedule>(tapped.message.header, checker);
+    } else if (std::ranges::count(kLogMessageTypes, type_name, &MessageType::name) == 0 &&
+               type_name != "batch.announce" && type_name != kReleaseOutput.type.name) {
+      problems.insert("a control message of type " + type_name);
+    }
+  }
+  return problems;
+}
+
+}  // namespace tercet
