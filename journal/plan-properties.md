@@ -14,7 +14,7 @@ rows, how many distinct values, and how many rows per key.
    and declared keys, each with a bound on its distinct values. All four questions become "the cheapest set of variables that
    determines these". Outer joins add one variable, "is padded", to every dependency of their NULL-supplying side.
 
-The cheapest set is NP-hard to find, so the search is greedy, restarted once with each variable as a fixed member. Without the
+The cheapest set is NP-hard to find, so the search is greedy, restarted with each of the 16 largest variables as a fixed member. Without the
 restarts it would drop the declared key (counterparty, currency) in favor of counterparty x 20 currencies. Any set that it returns
 gives a sound bound.
 
@@ -22,6 +22,8 @@ gives a sound bound.
 
 - A full join's row is determined only by both sides' rows, so its bound was their product: 9,449,476 for two unique inputs of
   1,536 rows in q22 (measured). It now has a rule of its own: one side's left join, plus the other side.
+- The first search tested every candidate in every restart. A chain of 20 left joins, or 800 `OR` terms over both sides of a join, then
+  took more than 40 s to optimize. It now bisects for the next needed candidate, and stops once it cannot win.
 - `rank() <= 10` needed no rule. The filter narrows the rank's range, and (partition, rank) determines the order keys, so the
   bound is 10 per partition exactly when the order has no ties.
 

@@ -70,6 +70,13 @@ class CandidateFinder {
     });
   }
 
+  // True if the manifest of the one owner of `table` shows fewer values of `columns` than rows.
+  bool HasDuplicates(const TableDefinition& table, const std::vector<size_t>& columns) const {
+    const Manifest& manifest = catalog_.manifests.at(table.name).begin()->second;
+    const size_t key = std::ranges::find(table.keys, columns) - table.keys.begin();
+    return key < table.keys.size() && manifest.key_bounds[key] < manifest.row_bound;
+  }
+
   void AddCandidates(const PlanPtr& input, const std::vector<ExpressionPtr>& keys, bool is_join_key) {
     std::map<std::string, std::set<size_t>> wide_columns;  // by table
     for (const ColumnId column : GetPlainColumns(keys)) {
@@ -87,7 +94,7 @@ class CandidateFinder {
       const std::vector<size_t> columns(column_set.begin(), column_set.end());
       if (IsDeclared(table.unique_keys, columns)) continue;
       // A table of one owner that others join with is usually a register.
-      if (is_join_key && table.owners.size() == 1)
+      if (is_join_key && table.owners.size() == 1 && !HasDuplicates(table, columns))
         candidates.insert({DeclarationKind::kUnique, name, columns});
       if (!IsDeclared(table.keys, columns)) candidates.insert({DeclarationKind::kKey, name, columns});
     }

@@ -1,10 +1,14 @@
 #include "plan/analysis/dependency_graph.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 #include <utility>
 
 namespace tercet {
 namespace {
+
+constexpr size_t kMaxRestartCount = 16;
 
 struct Candidate {
   uint64_t count = 0;
@@ -13,20 +17,28 @@ struct Candidate {
   auto operator<=>(const Candidate&) const = default;
 };
 
-// The product of the counts of a subset of `candidates` that, with `known`, determines `targets`. It drops
-// candidates greedily, the largest count first. All of them together determine `targets`.
-uint64_t MinimizeCover(const DependencyGraph& graph, Variables known,
-                       const std::vector<Candidate>& candidates, const Variables& targets) {
-  const size_t known_count = known.size();
-  for (const Candidate& candidate : candidates) known.push_back(candidate.variable);
+// The product of the counts of a subset of `candidates` that, with `known`, determines `targets`, or else
+// `limit` if that is less. It drops candidates greedily, the largest count first. All of them together
+// determine `targets`.
+uint64_t MinimizeCover(const DependencyGraph& graph, Variables known, std::span<const Candidate> candidates,
+                       const Variables& targets, uint64_t limit) {
+  const auto is_insufficient = [&](size_t prefix_length) {
+    Variables variables = known;
+    for (const Candidate& candidate : candidates.first(prefix_length))
+      variables.push_back(candidate.variable);
+    return !graph.Determines(variables, targets);
+  };
   uint64_t product = 1;
-  for (size_t index = candidates.size(); index-- > 0;) {
-    known.erase(known.begin() + known_count + index);
-    if (graph.Determines(known, targets)) continue;
+  while (product < limit && is_insufficient(0)) {
+    // The last candidate of the shortest sufficient prefix is needed, and all after it are not.
+    const size_t index =
+        *std::ranges::partition_point(std::views::iota(size_t{0}, candidates.size() + 1), is_insufficient) -
+        1;
     known.push_back(candidates[index].variable);
     product = MultiplyBounds(product, candidates[index].count);
+    candidates = candidates.first(index);
   }
-  return product;
+  return std::min(product, limit);
 }
 
 }  // namespace
@@ -99,13 +111,17 @@ uint64_t DependencyGraph::CountCombinations(const Variables& known, const Variab
   if (!Determines(everything, targets)) return kUnbounded;
   std::ranges::sort(candidates);
   // The cheapest cover is NP-hard to find. One large variable often beats the many small ones that the greedy
-  // search keeps, so try each as a fixed member.
-  uint64_t best = MinimizeCover(*this, known, candidates, targets);
-  for (const Candidate& fixed : candidates) {
-    if (fixed.count >= best) break;
+  // search keeps, so try the largest as a fixed member.
+  uint64_t best = MinimizeCover(*this, known, candidates, targets, kUnbounded);
+  size_t restart_count = 0;
+  for (const Candidate& fixed : std::views::reverse(candidates)) {
+    if (fixed.count >= best) continue;
+    if (++restart_count > kMaxRestartCount) break;
     Variables extended = known;
     extended.push_back(fixed.variable);
-    best = std::min(best, MultiplyBounds(fixed.count, MinimizeCover(*this, extended, candidates, targets)));
+    const uint64_t limit = AddBounds(best / std::max<uint64_t>(fixed.count, 1), 1);
+    best = std::min(best,
+                    MultiplyBounds(fixed.count, MinimizeCover(*this, extended, candidates, targets, limit)));
   }
   return best;
 }

@@ -14,8 +14,8 @@ namespace {
 const std::vector<std::string> kRelations = {
     "SELECT patient_id k, site s, cost v, diagnosis t FROM visits",
     "SELECT patient_id k, site s, days v, diagnosis t FROM visits",
-    "SELECT patient_id k, site s, cost * severity v, category t FROM visits JOIN diagnoses ON code = "
-    "diagnosis",
+    ("SELECT patient_id k, site s, cost * severity v, category t FROM visits JOIN diagnoses ON code = "
+     "diagnosis"),
     "SELECT patient_id k, site s, sum(cost) v, min(diagnosis) t FROM visits GROUP BY ALL",
     "SELECT patient_id k, count(*) s, max(days) v, 'flu' t FROM visits GROUP BY patient_id",
     "SELECT patient_id k, dose % 3 s, dose v, drug t FROM prescriptions",
@@ -23,17 +23,18 @@ const std::vector<std::string> kRelations = {
     "SELECT parent_id k, 1 s, birth_year v, name t FROM patients",
     "SELECT length(code) k, 2 s, severity v, code t FROM diagnoses",
     "SELECT patient_id k, 1 s, amount v, 'none' t FROM recalls",
-    "SELECT patient_id k, site s, cost v, diagnosis t FROM visits UNION ALL SELECT visit_id, site, days, "
-    "NULL FROM visits",
-    "SELECT patient_id k, site s, days v, diagnosis t FROM visits UNION ALL SELECT patient_id, 1, dose, drug "
-    "FROM prescriptions",
-    "SELECT patient_id k, site s, days v, diagnosis t FROM visits UNION ALL SELECT max(patient_id), 1, "
-    "count(*), NULL FROM patients",
-    "SELECT patient_id k, site s, rank() OVER (PARTITION BY diagnosis ORDER BY days) v, diagnosis t FROM "
-    "visits",
+    ("SELECT patient_id k, site s, cost v, diagnosis t FROM visits UNION ALL SELECT visit_id, site, days, "
+     "NULL FROM visits"),
+    ("SELECT patient_id k, site s, days v, diagnosis t FROM visits UNION ALL SELECT patient_id, 1, dose, "
+     "drug "
+     "FROM prescriptions"),
+    ("SELECT patient_id k, site s, days v, diagnosis t FROM visits UNION ALL SELECT max(patient_id), 1, "
+     "count(*), NULL FROM patients"),
+    ("SELECT patient_id k, site s, rank() OVER (PARTITION BY diagnosis ORDER BY days) v, diagnosis t FROM "
+     "visits"),
     "SELECT patient_id k, site s, sum(days) OVER (PARTITION BY diagnosis) v, diagnosis t FROM visits",
-    "SELECT patient_id k, count(*) OVER () % 3 s, median(days) OVER (PARTITION BY patient_id)::INTEGER v, "
-    "diagnosis t FROM visits",
+    ("SELECT patient_id k, count(*) OVER () % 3 s, median(days) OVER (PARTITION BY patient_id)::INTEGER v, "
+     "diagnosis t FROM visits"),
     "SELECT patient_id k, site s, cost v, diagnosis t FROM visits ORDER BY days, site, visit_id LIMIT 9",
 };
 
