@@ -18,5 +18,15 @@ XOR; hashing each bit's 128 values finds such pairs in linear time.
 the third key, so neither one bit nor a pair of bits showed the value. The view now includes the sum of the components that the observer holds, and the opened output.
 The opened comparisons of a sort are a relation of three bits too, so a separate test reconstructs them from the tap.
 
+**Mutations.** Five faults were compiled into the product, one at a time, and the test named beside each failed:
+
+| Fault | Test |
+| --- | --- |
+| No row indexes as a sort's tie-breakers | Opened comparisons |
+| No masks when a permutation is applied | Party view |
+| No masks on AND gates | Party view |
+| No zeroing of the output's invalid rows and NULLs | Recipient: HAVING, NULL and both error cases |
+| No tie-breakers after the last key of `ORDER BY` | Recipient: the order of ties |
+
 **Control messages.** Their number and size depend on timing, since heartbeats and state deltas are batched. The tests compare the content of log
 records exactly, and check the fields of scheduling states, instead of comparing sizes.

@@ -51,6 +51,7 @@ const std::vector<QueryText> kFailingQueries = {
     {"failed_narrowing", "SELECT max(CAST(amount AS INTEGER)) AS largest FROM sales"},
     {"failed_date", "SELECT min(strptime(note, '%d')) AS first FROM sales"},
     {"failed_pattern", "SELECT count(*) AS n FROM sales WHERE regexp_matches(region, note)"},
+    {"failed_escape", "SELECT count(*) AS n FROM sales WHERE region LIKE 'E%' ESCAPE note"},
     {"failed_key", "SELECT count(DISTINCT CAST(note AS BIGINT)) AS n FROM sales"},
     {"failed_subquery", "SELECT count(*) AS n FROM customers WHERE 1 = (SELECT quantity FROM sales)"}};
 

@@ -24,6 +24,7 @@ enum class KeyOrder { kAscending, kDescending, kTied };
 
 std::vector<BigInt> ListKeys(KeyOrder order) {
   std::vector<BigInt> keys;
+  keys.reserve(kRowCount);
   for (size_t row = 0; row < kRowCount; ++row)
     keys.emplace_back(order == KeyOrder::kTied        ? 0
                       : order == KeyOrder::kAscending ? row
