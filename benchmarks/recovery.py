@@ -1,6 +1,7 @@
 """Measure what a crash or a long pause of a computing party, and checkpointing, cost the nightly batch."""
 
 import argparse
+import json
 import os
 import re
 import statistics
@@ -38,7 +39,7 @@ class Federation:
             arguments.cache_directory or directory, arguments.rows, arguments.seed, arguments.largest_share
         )
 
-    def run_command(self, *arguments: object) -> None:
+    def run_command(self, *arguments: object) -> str:
         environment = os.environ | {
             "SPDLOG_LEVEL": "debug",
             "TERCET_STATE_DIRECTORY": str(self.state_directory),
@@ -48,6 +49,7 @@ class Federation:
         result = subprocess.run(command, env=environment, capture_output=True, text=True)
         if result.returncode != 0:
             raise RuntimeError(f"`tercet {arguments[0]} {arguments[1]}` failed: {result.stderr[-2000:]}")
+        return result.stdout
 
     def start_nodes(self) -> None:
         options = [
@@ -67,6 +69,9 @@ class Federation:
         self.run_command("submit", f"--batch-id={batch_id}", *list_queries())
         if fault:
             time.sleep(max(0, start_time + fault_seconds - time.monotonic()))
+            status = json.loads(self.run_command("status", batch_id, "--format=json"))
+            if all(query["state"] != "running" for query in status["queries"]):
+                raise RuntimeError(f"batch {batch_id} ended before its fault; the machine's speed varies")
             fault()
         output_directory = self.directory / batch_id
         self.run_command(
