@@ -1,0 +1,70 @@
+# The cost of a crash
+
+## Problem
+
+Killing a whole computing party may cost its downtime, 10% of the batch's time, and 15 s. At 24 million rows that
+is 20 s beyond the downtime. `benchmarks/recovery.py` first measured 18.1 s for a kill at 50% of the batch and
+35.9 s at 90%. The workers' logs of the second run show:
+
+| Part | Seconds |
+| --- | --- |
+| The coordinator starts and compiles the batch | 2.9 |
+| It then waits for its workers | 2.0 |
+| The workers compile | 1.6 |
+| The party, which is also an owner, repeats its local stage | 4.9 |
+| The interrupted run of the longest stage (566 rounds) is repeated | 15.5 |
+
+The machine's other load accounts for the rest.
+
+## Changes
+
+| Change | Gain by itself |
+| --- | --- |
+| The wait for workers counts from the coordinator's start, so it overlaps compilation | From restart to the first run: 6.5 s, then 3.4 to 4.3 s |
+| Partition files outlive their worker, with a checksummed manifest | The 4.9 s; at full scale, the owner's whole scan |
+| Stages above 300 rounds are divided | The longest stage has 286 rounds instead of 569 |
+
+Considered for the last: journaling each party's keys and received messages, and replaying them after a restart.
+That loses no round, but it writes all traffic to disk and puts keys in stored state, against I11. It was not built.
+
+## Dividing stages
+
+A cut passes only replicated values, so it sends nothing. We expected it to add rounds, because an operation that
+straddles the cut must wait. It removed rounds instead: a consumer no longer waits for the end of a long stage
+whose first part it needs. Declared costs of the 30 reports, without and with the division:
+
+| Keys per bank | Policy | Rounds | Longest stage | Tasks | Checkpoints, MB | Bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 25,000 | hybrid | 1,035, 908 | 569, 286 | 197, 213 | 68, 108 | equal |
+| 25,000 | strict | 1,280, 1,153 | 569, 286 | 153, 191 | 73, 165 | equal |
+| 2.5 million | hybrid | 2,932, 1,543 | 2,448, 388 | 12,886, 17,181 | 5,445, 10,376 | equal |
+| 2.5 million | strict | 3,158, 1,769 | 2,448, 482 | 8,612, 10,770 | 5,915, 14,733 | equal |
+
+The longest chain has two or three more stages, each of which costs five hops of scheduling. Compilation time did
+not change.
+
+## Measurements
+
+All on 30 ms, 1 Gbit/s links with two workers per organization, 5 s of downtime, and exact answers. The machine's
+32 cores had a load of 50 to 145 from other work, so the same batch without a fault took between 54 s and 116 s.
+**The differences below are within that noise, and do not establish the limit.** They need an idle machine.
+
+| Version | Rows | No fault, s | Extra at 50%, s | Extra at 90%, s | Checkpoint I/O |
+| --- | --- | --- | --- | --- | --- |
+| Before | 24 million | 53.8 | 18.1 | 35.9 | 1.0% |
+| After | 24 million | 54.2 | 13.6 | 37.4 | 3.0% |
+| After | 24 million | 116.2 | not run | not run | 4.6% |
+| After | 24 million | 95.1 | -28.7 | ended before the kill | 6.7% |
+| After | 2.4 million | 78.6 | -9.1 | -4.3 | 2.5% |
+| After | 2.4 million | 50.6 | 1.3 | 0.2 | 4.8% |
+| After | 2.4 million | 52.0 | 1.5 | 4.2 | 2.0% |
+
+The runs at 2.4 million rows predate the benchmark's check that the batch is still running at the kill.
+
+The logs give a figure that depends less on the load: the time from the restart to the first run, plus the longest
+interrupted run. After the changes it was 10.1 s, 18.7 s (the run that measured 37.4 s) and 9.3 s.
+
+Checkpoint I/O is the busiest worker's total time in reading and writing checkpoints, as a share of the batch. It
+is an upper bound, since that time overlaps other tasks.
+
+A pause of one party for 5 minutes, before the changes, failed no query and cost 18.6 s beyond the pause.
