@@ -7,6 +7,7 @@
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "compiler/disclosures.h"
 #include "compiler/import/importer.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/query_lowering.h"
@@ -17,14 +18,6 @@
 
 namespace tercet {
 namespace {
-
-std::vector<std::string> ListTables(const PlanPtr& plan) {
-  std::set<std::string> tables;
-  for (const PlanPtr& node : ListNodes(plan)) {
-    if (const auto* scan = node->GetIf<Scan>()) tables.insert(scan->table);
-  }
-  return {tables.begin(), tables.end()};
-}
 
 // A missing owner is never omitted (I10).
 void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
@@ -76,7 +69,7 @@ class BatchCompiler {
       if (!query.refusal) RefuseOnError(query, [&] { LowerAlone(compiled[index], query); });
     }
     // Only accepted queries contribute keys to a shared sort.
-    ShareObliviousSorts(catalog_.federation, ListIndexes(compiled));
+    ShareObliviousSorts(analyzer_, ListIndexes(compiled));
     std::vector<ValueId> outputs;
     std::set<size_t> layouts;
     for (size_t index = 0; index < queries.size(); ++index) {
@@ -100,7 +93,6 @@ class BatchCompiler {
     SecretOutput output;
     std::set<size_t> layouts;
     std::vector<std::string> steps;
-    std::set<std::string> disclosures;
   };
   struct CompiledQuery {
     ResultPlan result;
@@ -133,7 +125,8 @@ class BatchCompiler {
 
   CompiledQuery Optimize(const std::string& sql, QueryPlan& query) {
     const Query imported = ImportQuery(database_, catalog_, sql);
-    query.tables = ListTables(imported.root);
+    query.tables = ListInputTables(catalog_.federation, imported);
+    query.disclosures = ListDisclosures(catalog_.federation, imported, options_.recipient);
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
     CheckReleasePolicy(imported, options_.recipient, analyzer_);
     const Query optimized = OptimizeQuery(imported, analyzer_, options_.disabled_passes);
@@ -146,7 +139,7 @@ class BatchCompiler {
     SecureContext context(builder_, analyzer_, options_.hash_seed);
     LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
     SecretOutput output = QueryLowering(context, local_tables).LowerResult(query.result, query.column_names);
-    return {std::move(output), local_tables.GetLayouts(), context.GetSteps(), local_tables.GetDisclosures()};
+    return {std::move(output), local_tables.GetLayouts(), context.GetSteps()};
   }
 
   // Describes the query, and checks its limits, as if it ran alone.
@@ -155,12 +148,6 @@ class BatchCompiler {
     query.cost = ComputeCost(builder_.Finish({lowered.output.value}), lowered.layouts);
     CheckLimits(catalog_.federation.limits, query.cost, lowered.steps);
     query.steps = lowered.steps;
-    query.disclosures.assign(lowered.disclosures.begin(), lowered.disclosures.end());
-    query.disclosures.push_back(fmt::format("{} learns the answer ({}), or the class of an error instead.",
-                                            options_.recipient, fmt::join(compiled.column_names, ", ")));
-    query.disclosures.push_back(fmt::format(
-        "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests.",
-        fmt::join(catalog_.federation.computing_parties, ", ")));
   }
 
   QueryCost ComputeCost(const Program& program, const std::set<size_t>& layouts) const {

@@ -150,6 +150,34 @@ TEST(CompilerTest, AnnotationSelectsTheHybridIndex) {
   EXPECT_GT(strict.cost.bytes, hybrid.cost.bytes);
 }
 
+TEST(CompilerTest, DisclosesAnAnnotatedColumnEvenIfThisPlanDoesNotSendIt) {
+  const BatchPlan plan =
+      Compile(MakeNightlyCatalog(), {{"query", "SELECT COUNT(counterparty_id) FROM loans"}});
+  EXPECT_TRUE(plan.hybrid_indexes.empty());
+  EXPECT_THAT(plan.queries.front().disclosures, Contains(HasSubstr("values of loans.counterparty_id")));
+}
+
+TEST(CompilerTest, InputsIncludeTheSourcesOfDomains) {
+  const auto list_tables = [](const std::string& sql) {
+    return Compile(MakeNightlyCatalog(), {{"query", sql}}).queries.front().tables;
+  };
+  EXPECT_THAT(list_tables("SELECT currency, COUNT(*) FROM loans GROUP BY 1"),
+              testing::ElementsAre("fx_rates", "loans"));
+  EXPECT_THAT(list_tables("SELECT COUNT(*) FROM loans"), testing::ElementsAre("loans"));
+}
+
+TEST(CompilerTest, RefusesRowsThatDependOnHiddenColumns) {
+  for (const char* sql :
+       {"SELECT l.counterparty_id, fx.eur_rate FROM loans l JOIN fx_rates fx USING (currency)",
+        "SELECT counterparty_id FROM loans WHERE days_past_due > 90",
+        "SELECT counterparty_id FROM loans ORDER BY outstanding_amount LIMIT 5",
+        "SELECT counterparty_id, rank() OVER (ORDER BY outstanding_amount) FROM loans",
+        "SELECT MAX(outstanding_amount) FROM (SELECT *, row_number() OVER () AS number FROM loans) GROUP BY "
+        "number"}) {
+    EXPECT_THAT(GetRefusal(MakeNightlyCatalog(), sql), HasSubstr("row by row")) << sql;
+  }
+}
+
 TEST(CompilerTest, HybridKeysAreUnfilteredAndLackHiddenColumns) {
   const BatchPlan plan = Compile(MakeNightlyCatalog(), ListReports());
   ASSERT_FALSE(plan.hybrid_indexes.empty());

@@ -60,9 +60,9 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
   }
 }
 
-void ShareObliviousSorts(const Federation& federation, std::vector<PlannedIndex*> indexes) {
+void ShareObliviousSorts(PlanAnalyzer& analyzer, std::vector<PlannedIndex*> indexes) {
   std::erase_if(indexes, [&](const PlannedIndex* index) {
-    return FindIndexBuilder(federation, index->relations).has_value();
+    return FindIndexBuilder(analyzer, index->relations).has_value();
   });
   for (const RelatedIndexes& group : GroupRelatedIndexes(indexes)) {
     for (PlannedIndex* index : group.indexes) {

@@ -17,6 +17,6 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
                            uint64_t partition_rows);
 
 // Sets PlannedIndex::other_key_lists so that related oblivious indexes derive from one sort.
-void ShareObliviousSorts(const Federation& federation, std::vector<PlannedIndex*> indexes);
+void ShareObliviousSorts(PlanAnalyzer& analyzer, std::vector<PlannedIndex*> indexes);
 
 }  // namespace tercet

@@ -157,8 +157,7 @@ class KeyPlanner {
   }
 
   double EstimateCost(const std::vector<KeyedRelation>& relations) const {
-    const double build_cost =
-        FindIndexBuilder(analyzer_.GetCatalog().federation, relations) ? 0 : kObliviousIndexCost;
+    const double build_cost = FindIndexBuilder(analyzer_, relations) ? 0 : kObliviousIndexCost;
     double cost = 0;
     for (const KeyedRelation& relation : relations) {
       cost += static_cast<double>(CountListedKeys(analyzer_, relation.key_list)) *

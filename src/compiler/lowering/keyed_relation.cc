@@ -73,13 +73,6 @@ PlanPtr NumberDuplicates(const PlanPtr& plan) {
   return MakeNode(std::move(window), {plan}, std::move(columns));
 }
 
-bool CanSeeKeys(const TableDefinition& table, const KeyOrigin& origin, const std::string& organization) {
-  return table.owners == std::vector{organization} ||
-         std::ranges::all_of(origin.column_indexes, [&](size_t index) {
-           return table.columns[index].visible_to.contains(organization);
-         });
-}
-
 }  // namespace
 
 bool HasFewValues(const ValueBounds& bounds) {
@@ -151,16 +144,18 @@ uint64_t CountListedKeys(PlanAnalyzer& analyzer, const PlanPtr& key_list) {
   return key_count;
 }
 
-std::optional<std::string> FindIndexBuilder(const Federation& federation,
+std::optional<std::string> FindIndexBuilder(PlanAnalyzer& analyzer,
                                             const std::vector<KeyedRelation>& relations) {
+  const Federation& federation = analyzer.GetCatalog().federation;
   std::vector<std::string> candidates(federation.computing_parties.begin(),
                                       federation.computing_parties.end());
   std::ranges::copy(std::views::keys(federation.organizations), std::back_inserter(candidates));
   for (const std::string& organization : candidates) {
     const auto can_see = [&](const KeyedRelation& relation) {
-      return !relation.origins.empty() && std::ranges::all_of(relation.origins, [&](const KeyOrigin& origin) {
-        return CanSeeKeys(federation.tables.at(origin.table), origin, organization);
-      });
+      return !relation.origins.empty() &&
+             std::ranges::all_of(analyzer.GetProperties(relation.key_list).columns, [&](const auto& column) {
+               return column.second.visible_to.contains(organization);
+             });
     };
     if (std::ranges::all_of(relations, can_see)) return organization;
   }

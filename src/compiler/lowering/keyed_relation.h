@@ -37,7 +37,7 @@ KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan);
 uint64_t CountListedKeys(PlanAnalyzer& analyzer, const PlanPtr& key_list);
 
 // An organization that may see the key lists of all `relations` (I3), preferably a computing party.
-std::optional<std::string> FindIndexBuilder(const Federation& federation,
+std::optional<std::string> FindIndexBuilder(PlanAnalyzer& analyzer,
                                             const std::vector<KeyedRelation>& relations);
 
 }  // namespace tercet

@@ -110,12 +110,11 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
   const SharedKeys keys = ShareKeys(key_lists, planned.partition_count);
 
   const Federation& federation = analyzer_.GetCatalog().federation;
-  const std::optional<std::string> organization = FindIndexBuilder(federation, planned.relations);
+  const std::optional<std::string> organization = FindIndexBuilder(analyzer_, planned.relations);
   const KeyedRelation& first = planned.relations.front();
   const std::string name = fmt::format("{} key index of {}", organization ? "hybrid" : "oblivious",
                                        FormatColumns(first.plan, first.key, federation));
   if (organization) {
-    DescribeHybridIndex(*organization, planned);
     context_.AddStep(fmt::format("hybrid: {} sorts {} padded keys in cleartext and shares the {}",
                                  *organization, CountRows(keys.parts), name));
   } else {
@@ -169,24 +168,6 @@ Grouping LocalTables::RequestHybridGrouping(const std::string& organization,
   const ValueId is_group_end = registry_.AddIndexValue({index_id, IndexInput::Kind::kIsGroupEnd}, shape);
   const ValueId compaction = registry_.AddIndexValue({index_id, IndexInput::Kind::kCompaction}, shape);
   return {context_.GetBuilder(), sort, is_group_end, compaction, layouts.size()};
-}
-
-void LocalTables::DescribeHybridIndex(const std::string& organization, const PlannedIndex& planned) {
-  for (const KeyedRelation& relation : planned.relations) {
-    for (const KeyOrigin& origin : relation.origins) {
-      const TableDefinition& table = analyzer_.GetCatalog().federation.tables.at(origin.table);
-      std::vector<std::string> owners = table.owners;
-      std::erase(owners, organization);
-      if (owners.empty()) continue;
-      std::vector<std::string> columns;
-      columns.reserve(origin.column_indexes.size());
-      for (const size_t index : origin.column_indexes)
-        columns.push_back(table.name + "." + table.columns[index].name);
-      disclosures_.insert(
-          fmt::format("{} learns all distinct values of {} at each of {}, and which owner has which.",
-                      organization, fmt::join(columns, ", "), fmt::join(owners, ", ")));
-    }
-  }
 }
 
 SecretTable LocalTables::ShareByIndex(const KeyedRelation& relation, const PlannedIndex& planned) {

@@ -25,9 +25,8 @@ class LocalTables {
   // Throws UserError if the rows of `plan` exceed limits.max_shared_rows.
   SecretTable ShareRelation(const PlanPtr& plan);
 
-  // What has been shared and disclosed so far.
+  // The layouts that have been shared so far.
   const std::set<size_t>& GetLayouts() const { return layouts_; }
-  const std::set<std::string>& GetDisclosures() const { return disclosures_; }
 
  private:
   struct SharedKeys {
@@ -50,7 +49,7 @@ class LocalTables {
   const BuiltIndex& GetIndex(const PlannedIndex& planned);
   Grouping RequestHybridGrouping(const std::string& organization, const std::vector<size_t>& layouts,
                                  const std::vector<ValueBounds>& key_bounds);
-  void DescribeHybridIndex(const std::string& organization, const PlannedIndex& planned);
+
   SecretTable ShareByIndex(const KeyedRelation& relation, const PlannedIndex& planned);
   SecretTable ShareRows(const PlanPtr& plan);
   void DescribeRelation(const PlanPtr& plan, const SecretTable& table);
@@ -62,7 +61,6 @@ class LocalTables {
   uint64_t partition_rows_;
   std::map<const PlannedIndex*, BuiltIndex> built_indexes_;
   std::set<size_t> layouts_;
-  std::set<std::string> disclosures_;
 };
 
 }  // namespace tercet

@@ -12,13 +12,19 @@ namespace {
 
 // A table's column whose values in single rows a plan column carries.
 struct Source {
+  // The source decides which rows exist or how they are ordered (I3), but is not part of the value.
+  bool is_indirect = false;
   ColumnId scan_id = 0;  // tells two scans of one table apart
   ColumnReference column;
+  
 
   auto operator<=>(const Source&) const = default;
 };
 
 using Sources = std::set<Source>;
+
+// Marks a value that numbers all rows, and so acts as a unique key of every table. It has no table.
+const Source kRowNumber{};
 
 // Traces row-level values through a tree in which each column is defined once.
 class RowLevelTracer {
@@ -30,7 +36,7 @@ class RowLevelTracer {
     const std::vector<PlanColumn>& columns = plan->columns;
     if (const auto* scan = plan->GetIf<Scan>()) {
       for (size_t index = 0; index < columns.size(); ++index) {
-        sources_[columns[index].id] = {{columns.front().id, {scan->table, scan->column_indexes[index]}}};
+        sources_[columns[index].id] = {{false, columns.front().id, {scan->table, scan->column_indexes[index]}}};
       }
     } else if (plan->GetIf<Project>() != nullptr) {
       for (const auto& [column, expression] : GetDefinitions(plan))
@@ -38,18 +44,14 @@ class RowLevelTracer {
     } else if (const auto* aggregate = plan->GetIf<Aggregate>()) {
       TraceAggregate(plan, *aggregate);
     } else if (const auto* window = plan->GetIf<Window>()) {
-      size_t index = plan->inputs.front()->columns.size();
-      for (const WindowCall& call : window->calls) {
-        // A frame that is not the whole partition moves row by row, and so gives away each row's value.
-        Sources& sources = sources_[columns[index++].id] = CollectSources(call.call.arguments);
-        const bool is_positional = call.call.function == "lag" || call.call.function == "lead";
-        if (window->order.empty() && call.frame.is_range && !is_positional)
-          KeepIdentifiedRows(sources, window->partitions);
-      }
+      TraceWindow(plan, *window);
+    } else if (plan->GetIf<Filter>() != nullptr || plan->GetIf<Sort>() != nullptr) {
+      AddIndirectSources(columns, GetExpressions(plan->op));
     } else if (const auto* join = plan->GetIf<Join>(); join != nullptr && join->type <= JoinType::kFull) {
       const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
       for (size_t index = 0; index < keys.left.size(); ++index)
-        equal_sources_.push_back(CollectSources({keys.left[index], keys.right[index]}));
+        equal_sources_.push_back(CollectDirectSources({keys.left[index], keys.right[index]}));
+      AddIndirectSources(columns, {join->condition});
     } else if (plan->GetIf<Union>() != nullptr) {
       for (size_t index = 0; index < columns.size(); ++index) {
         for (const PlanPtr& input : plan->inputs)
@@ -68,6 +70,35 @@ class RowLevelTracer {
   }
 
  private:
+  Sources CollectDirectSources(const std::vector<ExpressionPtr>& expressions) {
+    Sources sources = CollectSources(expressions);
+    std::erase_if(sources, [](const Source& source) { return source.is_indirect; });
+    return sources;
+  }
+
+  void AddIndirectSources(const std::vector<PlanColumn>& columns,
+                          const std::vector<ExpressionPtr>& expressions) {
+    for (Source source : CollectSources(expressions)) {
+      source.is_indirect = true;
+      for (const PlanColumn& column : columns) sources_[column.id].insert(source);
+    }
+  }
+
+  void TraceWindow(const PlanPtr& plan, const Window& window) {
+    size_t index = plan->inputs.front()->columns.size();
+    for (const WindowCall& call : window.calls) {
+      const PlanColumn& column = plan->columns[index++];
+      Sources& sources = sources_[column.id] = CollectSources(call.call.arguments);
+      AddIndirectSources({column}, GetExpressions(Window{window.partitions, window.order}));
+      if (call.call.function == "row_number" && window.partitions.empty()) sources.insert(kRowNumber);
+      // A frame that is not the whole partition moves row by row, and so gives away each row's value.
+      const bool is_positional =
+          call.call.function == "lag" || call.call.function == "lead" || call.call.function == "row_number";
+      if (window.order.empty() && call.frame.is_range && !is_positional)
+        KeepIdentifiedRows(sources, window.partitions);
+    }
+  }
+
   void TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
     for (size_t index = 0; index < plan->columns.size(); ++index) {
       const size_t group_count = aggregate.groups.size();
@@ -81,7 +112,8 @@ class RowLevelTracer {
   // Keeps the sources of the scans of which `groups` read a whole unique key. A key is unique within one
   // owner's part, but a key that two owners happen to share protects neither.
   void KeepIdentifiedRows(Sources& sources, const std::vector<ExpressionPtr>& groups) {
-    Sources grouped = CollectSources(groups);
+    Sources grouped = CollectDirectSources(groups);
+    if (grouped.contains(kRowNumber)) return;
     for (size_t previous_size = 0; previous_size < grouped.size();) {
       previous_size = grouped.size();
       for (const Sources& equal : equal_sources_) {
@@ -90,8 +122,9 @@ class RowLevelTracer {
       }
     }
     std::erase_if(sources, [&](const Source& source) {
+      if (source.column.table.empty()) return true;
       const auto is_grouped = [&](size_t column) {
-        return grouped.contains({source.scan_id, {source.column.table, column}});
+        return grouped.contains({false, source.scan_id, {source.column.table, column}});
       };
       return std::ranges::none_of(
           federation_.tables.at(source.column.table).unique_keys,
@@ -119,12 +152,13 @@ void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAn
   tracer.Trace(tree);
   for (size_t index = 0; index < tree->columns.size(); ++index) {
     for (const Source& source : tracer.CollectSources({MakeColumn(tree->columns[index])})) {
+      if (source.column.table.empty()) continue;
       const TableDefinition& table = federation.tables.at(source.column.table);
       if (MayRelease(table, source.column.column, recipient)) continue;
       throw UserError(std::format(
           "the output column {0} would release {1}.{2} to {3} row by row; aggregate it over groups that do "
-          "not contain a unique "
-          "key of {1}, or set tables.{1}.allow_row_level_release = true in the federation file",
+          "not contain a unique key of {1}, "
+          "or set tables.{1}.allow_row_level_release = true in the federation file",
           query.column_names[index], table.name, table.columns[source.column.column].name, recipient));
     }
   }

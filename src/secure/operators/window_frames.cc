@@ -139,7 +139,7 @@ SecretValue WindowFrames::CombineFrames(const SecretValue& value, const WindowFr
   const int64_t start = std::clamp(*frame.start, -row_count, row_count);
   const int64_t end = std::clamp(frame.end.value_or(row_count), -row_count, row_count);
   if (!frame.end) return GetFirstValue(CombineFollowing(value, row_count, combine), frame);
-  const SecretValue whole_frames = ShiftValue(CombineFollowing(value, end - start + 1, combine), start);
+  SecretValue whole_frames = ShiftValue(CombineFollowing(value, end - start + 1, combine), start);
   if (start >= 0) return whole_frames;
   // A frame that the start of the partition cuts off is a running combination.
   return context_.GetRows(GetShape()).Select(HasRowAt(start), whole_frames, GetLastValue(running, frame));
