@@ -150,8 +150,10 @@ ExpressionPtr ExpressionImporter::ImportFunction(const Json& json) const {
   // The function_data of the allowed functions follows from their arguments, unless the binder removed some.
   CheckKeys(json, {"name", "arguments", "catalog_name", "schema_name", "has_serialize", "function_data",
                    "is_operator"});
-  return FoldConstants(MakeFunction(std::move(name), ImportExpressions(json.at("children")),
-                                    ImportType(json.at("return_type"))));
+  std::vector<ExpressionPtr> arguments = ImportExpressions(json.at("children"));
+  CheckResultSize(name, arguments);
+  return FoldConstants(
+      MakeFunction(std::move(name), std::move(arguments), ImportType(json.at("return_type"))));
 }
 
 ExpressionPtr ExpressionImporter::FoldConstants(ExpressionPtr expression) const {

@@ -88,6 +88,16 @@ std::string ResolveScalarFunction(const std::string& name) {
   RefuseConstruct("function " + name, "use the scalar functions that docs/sql.md lists");
 }
 
+void CheckResultSize(const std::string& name, const std::vector<ExpressionPtr>& arguments) {
+  constexpr int kMaxCount = 1000;
+  if (name != "repeat" && name != "lpad" && name != "rpad") return;
+  const Expression& count = *arguments.at(1);
+  if (count.kind != ExpressionKind::kConstant || count.value > SqlValue(BigInt(kMaxCount))) {
+    RefuseConstruct("function " + name + " with a variable or large count",
+                    "pass a constant of at most " + std::to_string(kMaxCount));
+  }
+}
+
 std::string ResolveAggregateFunction(const std::string& name) {
   static const std::map<std::string, std::string> kNames = ParseNames(kAggregateFunctions);
   static const std::set<std::string_view> kOrderDependentNames = {

@@ -3,6 +3,9 @@
 #pragma once
 
 #include <string>
+#include <vector>
+
+#include "plan/expression.h"
 
 namespace tercet::importer {
 
@@ -10,5 +13,9 @@ namespace tercet::importer {
 // UserError for a function that is not allowed.
 std::string ResolveScalarFunction(const std::string& name);
 std::string ResolveAggregateFunction(const std::string& name);
+
+// Throws UserError if a private value could choose the size of the result of the scalar function `name`.
+// DuckDB allocates such a result whatever its memory limit, and the stall would be visible to others.
+void CheckResultSize(const std::string& name, const std::vector<ExpressionPtr>& arguments);
 
 }  // namespace tercet::importer

@@ -41,6 +41,10 @@ SELECT * FROM 'visits.csv';
 -- expect import refusal: table function
 SELECT table_name FROM duckdb_tables;
 
+-- query: variable_repeat
+-- expect import refusal: variable or large count
+SELECT max(length(repeat('x', CAST(patient_id AS INTEGER)))) FROM visits;
+
 -- query: random
 -- expect import refusal: volatile
 SELECT count(*) FROM visits WHERE random() < 0.5;
