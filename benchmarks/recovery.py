@@ -73,11 +73,10 @@ class Federation:
             if all(query["state"] != "running" for query in status["queries"]):
                 raise RuntimeError(f"batch {batch_id} ended before its fault; the machine's speed varies")
             fault()
-        output_directory = self.directory / batch_id
-        self.run_command(
-            "fetch", batch_id, "--wait", "--timeout=60", f"--output-directory={output_directory}"
-        )
+        self.run_command("status", batch_id, "--wait", "--timeout=60")
         seconds = time.monotonic() - start_time
+        output_directory = self.directory / batch_id
+        self.run_command("fetch", batch_id, f"--output-directory={output_directory}")
         if wrong_names := find_wrong_answers(list_queries(), output_directory, self.expected_directory):
             raise RuntimeError(f"batch {batch_id} has wrong answers: {', '.join(wrong_names)}")
         return seconds
@@ -99,6 +98,8 @@ class Federation:
 def measure_crashes(federation: Federation, arguments: argparse.Namespace) -> bool:
     """Alternate batches without a fault and with a crash. Return whether every cost is within its limit."""
     is_within_limits = True
+    # The first batch is slower than later ones, so as a baseline it would understate the cost of a crash.
+    print(f"warm-up        {federation.run_batch('warm-up'):6.1f} s", flush=True)
     baselines = []
     for repetition in range(arguments.repetitions):
         batch_id = f"baseline-{repetition}"

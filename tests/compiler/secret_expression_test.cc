@@ -83,8 +83,11 @@ std::vector<TestColumn> MakeColumns() {
       {"y", kDoubleType, {}, doubles},
       {"s", kVarcharType, {.max_length = 7}, strings},
       {"u", kVarcharType, {.max_length = 10}, strings},
-      MakeExactColumn("single", "BIGINT", {5, 5}, {}), MakeExactColumn("negative", "BIGINT", {-9, -2}, {}), MakeExactColumn("one_bit", "BIGINT", {0, 1}, {}),
-MakeExactColumn("sign_bit", "BIGINT", {-1, 0}, {}), MakeDomainColumn("currency", "VARCHAR", {"CHF", "EUR", "GBP", "JPY", "USD"}),
+      MakeExactColumn("single", "BIGINT", {5, 5}, {}),
+      MakeExactColumn("negative", "BIGINT", {-9, -2}, {}),
+      MakeExactColumn("one_bit", "BIGINT", {0, 1}, {}),
+      MakeExactColumn("sign_bit", "BIGINT", {-1, 0}, {}),
+      MakeDomainColumn("currency", "VARCHAR", {"CHF", "EUR", "GBP", "JPY", "USD"}),
       MakeDomainColumn("label", "VARCHAR", {"12", "7", "EUR", "ab"}),
       MakeDomainColumn("grade", "INTEGER", {BigInt(-40), BigInt(0), BigInt(3), BigInt(2000)})};
   columns[2].bounds.is_nullable = false;
@@ -192,7 +195,8 @@ void ExpectAgreement(const std::vector<std::string>& expressions, double toleran
   for (const std::string& sql : expressions) {
     // The second output keeps a Project and a Scan in the plan, even if `sql` is a column or a constant.
     // The second output keeps a Project and a Scan in the plan, even if `sql` is a column or a constant.
-const PlanPtr plan = ImportQuery(*table.database, table.catalog, std::format("SELECT {}, i + 1 FROM t", sql)).root;
+    const PlanPtr plan =
+        ImportQuery(*table.database, table.catalog, std::format("SELECT {}, i + 1 FROM t", sql)).root;
     const SqlType& type = plan->columns[0].type;
     const auto expected = table.QueryReference(sql, 0, kRowCount);
     for (const size_t variant : {0, 1, 2}) {
@@ -216,19 +220,46 @@ const PlanPtr plan = ImportQuery(*table.database, table.catalog, std::format("SE
 
 // A seeded SQL expression. In a template, # stands for an integer operand, and ? for a BOOLEAN one.
 std::string GenerateExpression(std::mt19937_64& random, char placeholder, int depth) {
-  static const std::vector<std::string> kIntegerLeaves = {"i", "j", "grade", "single", "negative", "one_bit", "sign_bit", "0", "1", "-3", "7", "NULL"};
-  static const std::vector<std::string> kIntegerTemplates = {"(# + #)", "(# - #)", "(# * #)", "(# // #)", "(# % #)", "abs(#)", "sign(#)", "round(#, -1)",
-      "GREATEST(#, #)", "LEAST(#, #)", "COALESCE(#, #)", "NULLIF(#, #)", "TRY_CAST(# AS UTINYINT)", "?", "CASE WHEN ? THEN # ELSE # END", "CASE WHEN ? THEN # END"};
-  static const std::vector<std::string> kBooleanLeaves = {"p", "q", "TRUE", "FALSE", "NULL", "(currency = 'EUR')"};
-  static const std::vector<std::string> kBooleanTemplates = {"(? AND ?)", "(? OR ?)", "(NOT ?)", "(# = #)", "(# < #)", "(# >= #)", "(# IS NULL)",
-      "(# IS DISTINCT FROM #)", "(# IN (#, 1))", "COALESCE(?, ?)", "CASE WHEN ? THEN ? ELSE ? END", "#"};
+  static const std::vector<std::string> kIntegerLeaves = {
+      "i", "j", "grade", "single", "negative", "one_bit", "sign_bit", "0", "1", "-3", "7", "NULL"};
+  static const std::vector<std::string> kIntegerTemplates = {"(# + #)",
+                                                             "(# - #)",
+                                                             "(# * #)",
+                                                             "(# // #)",
+                                                             "(# % #)",
+                                                             "abs(#)",
+                                                             "sign(#)",
+                                                             "round(#, -1)",
+                                                             "GREATEST(#, #)",
+                                                             "LEAST(#, #)",
+                                                             "COALESCE(#, #)",
+                                                             "NULLIF(#, #)",
+                                                             "TRY_CAST(# AS UTINYINT)",
+                                                             "?",
+                                                             "CASE WHEN ? THEN # ELSE # END",
+                                                             "CASE WHEN ? THEN # END"};
+  static const std::vector<std::string> kBooleanLeaves = {"p",     "q",    "TRUE",
+                                                          "FALSE", "NULL", "(currency = 'EUR')"};
+  static const std::vector<std::string> kBooleanTemplates = {"(? AND ?)",
+                                                             "(? OR ?)",
+                                                             "(NOT ?)",
+                                                             "(# = #)",
+                                                             "(# < #)",
+                                                             "(# >= #)",
+                                                             "(# IS NULL)",
+                                                             "(# IS DISTINCT FROM #)",
+                                                             "(# IN (#, 1))",
+                                                             "COALESCE(?, ?)",
+                                                             "CASE WHEN ? THEN ? ELSE ? END",
+                                                             "#"};
   const bool is_integer = placeholder == '#';
   const auto& leaves = is_integer ? kIntegerLeaves : kBooleanLeaves;
   const auto& templates = is_integer ? kIntegerTemplates : kBooleanTemplates;
   const auto& choices = depth == 0 || random() % 6 == 0 ? leaves : templates;
   std::string sql;
   for (const char character : choices[random() % choices.size()]) {
-    sql += character == '#' || character == '?' ? GenerateExpression(random, character, depth - 1) : std::string(1, character);
+    sql += character == '#' || character == '?' ? GenerateExpression(random, character, depth - 1)
+                                                : std::string(1, character);
   }
   return std::format("CAST({} AS {})", sql, is_integer ? "HUGEINT" : "BOOLEAN");
 }
@@ -342,7 +373,8 @@ TEST(SecretExpressionTest, RoundsAndCastsExactNumbers) {
                    "round(i, 1)",
                    "trunc(price)",
                    "trunc(total, 3)",
-                   "trunc(price, -1)", "trunc(price, -10)",
+                   "trunc(price, -1)",
+                   "trunc(price, -10)",
                    "floor(price)",
                    "ceil(total)",
                    "price::BIGINT",
@@ -361,7 +393,10 @@ TEST(SecretExpressionTest, ComputesDoublesBitForBit) {
                    "CAST(price / NULLIF(i, 0) AS DECIMAL(18,2))",
                    "i / j",
                    "x * y - x + 1",
-                   "x // y", "i / 7 % 0.25", "degrees(x)", "radians(i)",
+                   "x // y",
+                   "i / 7 % 0.25",
+                   "degrees(x)",
+                   "radians(i)",
                    "-abs(x)",
                    "x + price",
                    "round(x)",
@@ -388,7 +423,9 @@ TEST(SecretExpressionTest, ComputesDoublesBitForBit) {
 }
 
 TEST(SecretExpressionTest, ApproximatesTranscendentalFunctions) {
-  ExpectAgreement({"ln(x)", "log10(n)", "log2(x)", "log(j, x)", "cbrt(x)", "sin(x)", "tan(i)", "exp(x)", "power(x, y)", "power(i, 2)"}, 1e-13);
+  ExpectAgreement({"ln(x)", "log10(n)", "log2(x)", "log(j, x)", "cbrt(x)", "sin(x)", "tan(i)", "exp(x)",
+                   "power(x, y)", "power(i, 2)"},
+                  1e-13);
 }
 
 TEST(SecretExpressionTest, RaisesErrorsOnlyInTakenBranches) {
@@ -433,18 +470,37 @@ TEST(SecretExpressionTest, ComputesDates) {
 }
 
 TEST(SecretExpressionTest, ComputesStrings) {
-  ExpectAgreement({"length(s)", "strlen(u)", "s LIKE 'a%'", "s NOT LIKE '%c'", "s LIKE 'a_c'",
-                   "s LIKE '%X_X%'", "s LIKE '__'", "s LIKE ''", "starts_with(s, 'ab')", "ends_with(u, 'c')",
-                   "contains(s, '%')", "left(s, 2)", "left(s, 0)", "substring(s, 2)", "substring(u, 2, 2)",
-                   "substring(s, 9, 2)", "s || u", "concat(s, ':', i)", "concat(i, s)", "n::VARCHAR", "price::VARCHAR", "total::VARCHAR", "TRY_CAST(price AS DECIMAL(2,2))::VARCHAR", "currency || '-' || s"});
+  ExpectAgreement({"length(s)",
+                   "strlen(u)",
+                   "s LIKE 'a%'",
+                   "s NOT LIKE '%c'",
+                   "s LIKE 'a_c'",
+                   "s LIKE '%X_X%'",
+                   "s LIKE '__'",
+                   "s LIKE ''",
+                   "starts_with(s, 'ab')",
+                   "ends_with(u, 'c')",
+                   "contains(s, '%')",
+                   "left(s, 2)",
+                   "left(s, 0)",
+                   "substring(s, 2)",
+                   "substring(u, 2, 2)",
+                   "substring(s, 9, 2)",
+                   "s || u",
+                   "concat(s, ':', i)",
+                   "concat(i, s)",
+                   "n::VARCHAR",
+                   "price::VARCHAR",
+                   "total::VARCHAR",
+                   "TRY_CAST(price AS DECIMAL(2,2))::VARCHAR",
+                   "currency || '-' || s"});
 }
 
 TEST(SecretExpressionTest, LooksUpAnyFunctionOfSmallDomains) {
   ExpectAgreement({"lower(currency)", "md5(label)", "concat(currency, label)", "reverse(currency) || grade",
                    "label::INTEGER", "TRY_CAST(label AS INTEGER)", "cos(grade)", "currency IN ('EUR', 'USD')",
                    "CASE currency WHEN 'EUR' THEN 1.0 WHEN 'USD' THEN 0.85 END * price", "month(d)::VARCHAR",
-                   "upper(CASE WHEN i > 0 THEN 'a' END)", "gcd(j, 6)", "grade / 3 > 0.5",
-                   "p::VARCHAR"});
+                   "upper(CASE WHEN i > 0 THEN 'a' END)", "gcd(j, 6)", "grade / 3 > 0.5", "p::VARCHAR"});
 }
 
 }  // namespace

@@ -16,7 +16,6 @@ struct Source {
   bool is_indirect = false;
   ColumnId scan_id = 0;  // tells two scans of one table apart
   ColumnReference column;
-  
 
   auto operator<=>(const Source&) const = default;
 };
@@ -36,7 +35,8 @@ class RowLevelTracer {
     const std::vector<PlanColumn>& columns = plan->columns;
     if (const auto* scan = plan->GetIf<Scan>()) {
       for (size_t index = 0; index < columns.size(); ++index) {
-        sources_[columns[index].id] = {{false, columns.front().id, {scan->table, scan->column_indexes[index]}}};
+        sources_[columns[index].id] = {
+            {false, columns.front().id, {scan->table, scan->column_indexes[index]}}};
       }
     } else if (plan->GetIf<Project>() != nullptr) {
       for (const auto& [column, expression] : GetDefinitions(plan))
