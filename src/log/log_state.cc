@@ -16,6 +16,18 @@ std::optional<uint64_t> FindVersion(const SnapshotVersions& versions, const std:
   return parts->second.at(owner);
 }
 
+// The sequencer could parse it, so skipping it would give this organization another state than the others.
+Record ParseCommittedRecord(const LogEntry& entry) {
+  try {
+    return ParseRecord(entry.statement.text);
+  } catch (const UserError& error) {
+    throw EnvironmentError(
+        std::format("this program cannot read the committed log entry {} ({}); run the version that wrote "
+                    "it, or a later one",
+                    entry.position.index, error.what()));
+  }
+}
+
 void CheckQueryIndex(const LoggedBatch& batch, size_t query) {
   if (query >= batch.outcomes.size()) {
     throw UserError(std::format("batch {} has no query with index {}", batch.record->batch_id, query));
@@ -44,10 +56,11 @@ void LogState::ApplyEntry(const LogEntry& entry) {
   // A repeated statement has no effect: a delayed retry of an approval must not undo its revocation.
   const std::string statement_id = entry.statement.ComputeId();
   if (!rejections_.contains(statement_id)) {
+    Record record = ParseCommittedRecord(entry);
     std::optional<std::string> rejection;
     try {
       std::visit([&]<typename Body>(Body&& body) { ApplyRecord(entry, std::forward<Body>(body)); },
-                 ParseRecord(entry.statement.text));
+                 std::move(record));
     } catch (const UserError& error) {
       rejection = error.what();
     }

@@ -58,8 +58,7 @@ class LogState {
  public:
   explicit LogState(ComputingParties parties) : parties_(std::move(parties)) {}
 
-  // Applies the entry after GetIndex(). Throws EnvironmentError, and changes nothing, if its format is
-  // unknown.
+  // Applies the entry after GetIndex(). Throws EnvironmentError, and changes nothing, if it cannot be parsed.
   void ApplyEntry(const LogEntry& entry);
   uint64_t GetIndex() const { return index_; }
   // Why an applied statement had no effect; std::nullopt if it took effect.

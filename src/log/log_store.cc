@@ -20,10 +20,10 @@ constexpr std::string_view kSchema = R"(
     author TEXT NOT NULL, text TEXT NOT NULL, signature TEXT NOT NULL);
   CREATE TABLE metadata (id INTEGER PRIMARY KEY CHECK (id = 0), json TEXT NOT NULL, checksum TEXT NOT NULL);)";
 
-int64_t ReadFormatVersion(const SqliteDatabase& database) {
-  SqliteStatement statement = database.PrepareStatement("PRAGMA user_version");
+std::string ReadPragma(const SqliteDatabase& database, const std::string& name) {
+  SqliteStatement statement = database.PrepareStatement("PRAGMA " + name);
   statement.FetchRow();
-  return statement.GetInteger(0);
+  return statement.GetText(0);
 }
 
 }  // namespace
@@ -46,17 +46,26 @@ void LogStore::OpenDatabase(const std::filesystem::path& directory) {
   // The exclusive lock keeps a second process out of the state directory.
   database_->ExecuteScript(
       "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL");
-  const int64_t version = ReadFormatVersion(*database_);
-  if (version == 0) {
+  // The version is stored twice, which tells a later format from a damaged header.
+  const std::string version = ReadPragma(*database_, "user_version");
+  if (version == "0") {
     database_->ExecuteScript(
-        std::format("BEGIN; {} PRAGMA user_version = {}; COMMIT", kSchema, kFormatVersion));
+        std::format("BEGIN; {0} PRAGMA user_version = {1}; PRAGMA application_id = {1}; COMMIT", kSchema,
+                    kFormatVersion));
     GetSystemFileSystem().Sync(directory);
-  } else if (version != kFormatVersion) {
+  } else if (version != std::to_string(kFormatVersion)) {
+    if (version != ReadPragma(*database_, "application_id"))
+      throw CorruptDatabaseError("the log's header is damaged");
     throw EnvironmentError(std::format("{} has log format {}; this program reads format {}",
                                        directory.string(), version, kFormatVersion));
   }
+  if (database_->IsReadOnly() || ReadPragma(*database_, "quick_check") != "ok") {
+    throw CorruptDatabaseError("the log's database fails SQLite's check");
+  }
   LoadContent();
 }
+
+void LogStore::DropCache() const { database_->ExecuteScript("PRAGMA shrink_memory"); }
 
 void LogStore::LoadContent() {
   metadata_ = {};

@@ -35,6 +35,8 @@ class LogStore {
   std::vector<LogEntry> ReadEntries(uint64_t first_index, uint64_t last_index) const;
   // Passes the entries up to `last_index` to `visit`, in order and in chunks.
   void ScanEntries(uint64_t last_index, const std::function<void(std::span<const LogEntry>)>& visit) const;
+  // Makes later reads come from the file.
+  void DropCache() const;
 
   // Atomically and durably deletes the entries after `kept_index`, appends `entries` and sets `metadata`.
   // A failure changes nothing.

@@ -96,8 +96,11 @@ void QueryLog::FetchEntries() {
     if (!entries.empty()) replica_.CommitEntries(committed, entries, response.certificate);
     ApplyCommittedEntries();
   } catch (const std::runtime_error& error) {
-    throw EnvironmentError(
-        std::format("{} to store the log ({})", context_.identity.GetPeer().organization, error.what()));
+    const std::scoped_lock lock(mutex_);
+    // Nothing acts on a state that has fallen behind the stored log.
+    if (state_.GetIndex() < replica_.GetCertificate().position.index) is_ready_ = false;
+    throw EnvironmentError(std::format("{} to store and apply the log ({})",
+                                       context_.identity.GetPeer().organization, error.what()));
   }
   {
     const std::scoped_lock lock(mutex_);

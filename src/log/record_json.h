@@ -29,7 +29,7 @@ struct nlohmann::adl_serializer<std::optional<Value>> {
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRecord, snapshot_id, policy_hash, table, manifest, public_rows,
-                                   base_index)
+                                   base_index, column_names, key_names)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DropRecord, snapshot_id, is_abandonment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovedQuery, name, sql_hash, required_versions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRecord, policy_hash, recipient, queries, base_index)

@@ -41,8 +41,8 @@ Record ParseRecord(std::string_view text) {
   try {
     const nlohmann::json document = nlohmann::json::parse(text);
     if (const int format = document.at("format"); format != kFormatVersion) {
-      throw EnvironmentError(std::format(
-          "a log record has format {}; this program reads format {}: upgrade it", format, kFormatVersion));
+      throw UserError(
+          std::format("the record has format {}; this program reads format {}", format, kFormatVersion));
     }
     return ParseBody(document.at("type"), document.at("body"));
   } catch (const nlohmann::json::exception& error) {

@@ -29,6 +29,9 @@ struct SnapshotRecord {
   Manifest manifest;
   std::optional<std::vector<SqlRow>> public_rows;  // for a public table
   uint64_t base_index = 0;
+  // Parallel to the manifest's columns and keys, so that its bounds carry over to a changed policy.
+  std::vector<std::string> column_names;
+  std::vector<std::vector<std::string>> key_names;
 };
 
 // Drops one of the author's snapshots. If it has not been added yet, it never can be.
@@ -107,7 +110,7 @@ using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, Revocati
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);
-// Throws UserError if `text` is malformed, and EnvironmentError if a later program version wrote it.
+// Throws UserError if `text` is malformed or has another format version.
 Record ParseRecord(std::string_view text);
 
 }  // namespace tercet

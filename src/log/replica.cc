@@ -103,6 +103,10 @@ CommitCertificate LogReplica::GetCertificate() const {
 }
 
 LogPosition LogReplica::AuditLog() const {
+  {
+    const std::scoped_lock lock(mutex_);
+    store_.DropCache();
+  }
   const CommitCertificate certificate = GetCertificate();
   LogPosition position;
   while (position.index < certificate.position.index) {

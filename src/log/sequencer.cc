@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "common/threads.h"
+#include "log/records.h"
 
 namespace tercet {
 namespace {
@@ -41,6 +42,7 @@ void Sequencer::Stop() {
 
 uint64_t Sequencer::CommitStatement(Statement statement) {
   VerifyStatement(statement, context_.GetCurrentTrust());
+  ParseRecord(statement.text);  // an unreadable entry would stop every organization
   std::future<uint64_t> committed_index;
   {
     const std::scoped_lock lock(mutex_);

@@ -10,7 +10,10 @@ namespace {
 int CheckResult(sqlite3* database, int result) {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
   const std::string message = std::format("the log's database failed: {}", sqlite3_errmsg(database));
-  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB) throw CorruptDatabaseError(message);
+  // The statements are fixed, so SQLITE_ERROR means a damaged header or schema, as does SQLITE_READONLY.
+  if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_ERROR ||
+      result == SQLITE_READONLY)
+    throw CorruptDatabaseError(message);
   throw EnvironmentError(message);
 }
 
@@ -61,6 +64,8 @@ SqliteDatabase::SqliteDatabase(const std::filesystem::path& path) : database_(nu
 void SqliteDatabase::ExecuteScript(const std::string& sql) {
   CheckResult(database_.get(), sqlite3_exec(database_.get(), sql.c_str(), nullptr, nullptr, nullptr));
 }
+
+bool SqliteDatabase::IsReadOnly() const { return sqlite3_db_readonly(database_.get(), "main") == 1; }
 
 void SqliteDatabase::RollBackTransaction() noexcept {
   // SQLite rolls back by itself after some errors, and this statement then fails harmlessly.

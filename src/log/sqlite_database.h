@@ -47,6 +47,7 @@ class SqliteDatabase {
 
   void ExecuteScript(const std::string& sql);
   SqliteStatement PrepareStatement(std::string_view sql) const { return {database_.get(), sql}; }
+  bool IsReadOnly() const;
   // Does nothing outside a transaction.
   void RollBackTransaction() noexcept;
 

@@ -18,7 +18,13 @@ struct AddSnapshotRequest {
   std::vector<std::string> files;  // on the client's machine; uploaded to the workers
   // Glob patterns that each worker expands on its own machine, below its import directory.
   std::vector<std::string> worker_patterns;
-  uint64_t min_row_bound = 0;  // pins a larger bound in the manifest (I2)
+  // These make the manifest say less than the data would (I2).
+  uint64_t min_row_bound = 0;
+  uint64_t min_key_bound = 0;
+  uint64_t min_string_length = 0;
+  bool hides_few_values = false;
+  bool is_dry_run =
+      false;  // validates, and returns the manifest with version 0; stores and publishes nothing
 };
 
 struct SnapshotInfo {
@@ -28,6 +34,7 @@ struct SnapshotInfo {
   Manifest manifest;
   int64_t unix_time = 0;
   bool is_pinned = false;  // by an unfinished batch
+  bool is_dropped = false;
 };
 
 struct AddedSnapshot {

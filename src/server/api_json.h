@@ -11,7 +11,8 @@ namespace tercet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SqlType, kind, name, precision, scale)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RowSet, column_names, column_types, rows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryText, name, sql)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest, unix_time, is_pinned)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest, unix_time, is_pinned,
+                                   is_dropped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRequest, queries, recipient, pins_inputs, is_dry_run)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalReport, name, recipient, refusal, is_required, disclosures, inputs)

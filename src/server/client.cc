@@ -18,6 +18,15 @@ constexpr std::chrono::milliseconds kStatusTimeout{2000};
 // Long enough for the coordinator to give up first, and to name what it was waiting for.
 constexpr std::chrono::milliseconds kMinCallTimeout{8000};
 
+Manifest MakePinnedManifest(const TableDefinition& table, const AddSnapshotRequest& request) {
+  Manifest manifest{request.min_row_bound, std::vector(table.keys.size(), request.min_key_bound)};
+  for (const ColumnDefinition& column : table.columns) {
+    manifest.columns.push_back(
+        {column.type.kind == TypeKind::kVarchar ? request.min_string_length : 0, !request.hides_few_values});
+  }
+  return manifest;
+}
+
 }  // namespace
 
 struct Client::State {
@@ -88,14 +97,23 @@ AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) {
       throw EnvironmentError("waiting for a worker of " + state_->coordinator.organization);
     if (table.is_public) workers.resize(1);  // one process reads all files
     FileUpload upload(state_->transport, std::move(workers), state_->timeout);
-    const SnapshotImport import{request_id, table.name, upload.UploadFiles(request.files),
-                                request.worker_patterns, request.min_row_bound};
+    const SnapshotImport import{request_id,
+                                table.name,
+                                upload.UploadFiles(request.files),
+                                request.worker_patterns,
+                                MakePinnedManifest(table, request),
+                                request.is_dry_run};
     // Validation takes as long as the data needs.
     return CallMethod(state_->transport, state_->coordinator, kAddSnapshot, import, {});
   });
 }
 
-std::vector<SnapshotInfo> Client::ListSnapshots() { return state_->CallCoordinator(kListSnapshots, nullptr); }
+std::vector<SnapshotInfo> Client::ListSnapshots(bool includes_dropped) {
+  std::vector<SnapshotInfo> snapshots = state_->CallCoordinator(kListSnapshots, nullptr);
+  std::erase_if(snapshots,
+                [&](const SnapshotInfo& snapshot) { return snapshot.is_dropped && !includes_dropped; });
+  return snapshots;
+}
 
 void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnapshot, version); }
 

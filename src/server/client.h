@@ -28,7 +28,7 @@ class Client {
   // Returns once the snapshot is stored on its replicas and its manifest is committed. A failure stores
   // nothing.
   AddedSnapshot AddSnapshot(const AddSnapshotRequest& request);
-  std::vector<SnapshotInfo> ListSnapshots();
+  std::vector<SnapshotInfo> ListSnapshots(bool includes_dropped = false);
   void DropSnapshot(uint64_t version);
 
   // The public metadata that a batch with these version overrides would be compiled against.

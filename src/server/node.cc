@@ -11,6 +11,7 @@ namespace tercet {
 std::unique_ptr<Node> StartNode(const NodeConfig& config, const NodeOptions& options) {
   const Federation federation = LoadFederation(config.federation_file);
   GetSystemFileSystem().CreateDirectories(config.state_directory);
+  std::filesystem::permissions(config.state_directory, std::filesystem::perms::owner_all);
   TransportOptions transport_options = MakeTransportOptions(config, federation);
   transport_options.tap = options.tap;
   const auto start = config.role == Role::kCoordinator ? StartCoordinator : StartWorker;

@@ -15,7 +15,7 @@ struct NodeOptions {
   LogTimeouts log_timeouts;
   RuntimeTimeouts runtime_timeouts;
   std::chrono::milliseconds repair_interval{2000};   // between checks of the snapshots' replicas
-  std::chrono::milliseconds scrub_interval{10'000};  // a worker verifies one segment's checksum in each
+  std::chrono::milliseconds scrub_interval{10'000};  // between checks of one segment, or one batch's outputs
   EgressTap tap;
   FileSystem* file_system = &GetSystemFileSystem();  // for a coordinator's ChecksummedStores
 };

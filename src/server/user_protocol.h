@@ -44,9 +44,11 @@ struct SnapshotImport {
   std::string table;
   std::vector<SourceLocation> uploads;
   std::vector<std::string> worker_patterns;
-  uint64_t min_row_bound = 0;
+  Manifest pinned_manifest;
+  bool is_dry_run = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns, min_row_bound)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns,
+                                   pinned_manifest, is_dry_run)
 
 struct CatalogRequest {
   std::string policy_hash;  // of the client's federation file

@@ -88,6 +88,8 @@ inline constexpr Method<NoBody, StorageInventory> kGetInventory{
     MakeWorkerMessageType("worker.get_inventory")};
 inline constexpr Method<StorageInventory, NoBody> kRemoveStoredItems{
     MakeWorkerMessageType("worker.remove_items")};
+// Verifies every segment, and removes the corrupt ones.
+inline constexpr Method<NoBody, NoBody> kScrubSegments{MakeWorkerMessageType("worker.scrub_segments")};
 
 // Fills the worker's PlanCache.
 inline constexpr Method<CompileInput, NoBody> kPrecompilePlan{MakeWorkerMessageType("worker.precompile")};

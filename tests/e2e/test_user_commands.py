@@ -27,13 +27,19 @@ def test_snapshot_add_list_and_drop(tercet, running_federation):
     assert "--empty" in tercet.run("snapshot", "add", "--as=north", "sales", expected_exit_code=1).stderr
 
     running_federation.write_sales("north", "* REPLACE (-amount AS amount)")
+    dry_run = ["snapshot", "add", "--as=north", "--dry-run", "--min-key-bound=4096", "sales", directory]
+    lines = [" ".join(line.split()) for line in tercet.run(*dry_run).stdout.splitlines()]
+    assert {"rows 512", "distinct values of customer 4096"} <= set(lines)
+    assert len(run_json(tercet, "snapshot", "list")) == 2
     assert "500 rows from 1 files" in tercet.run("snapshot", "add", "--as=north", "sales", directory).stdout
     assert tercet.run("run", query, "--format=csv").stdout == running_federation.compute_expected_csv(query)
-    assert tercet.run("run", query, "--format=csv", f"--snapshot={old_version}").stdout == old_answer
+    pinned_batch = [query, "--batch-id=pinned", "--format=csv", f"--snapshot={old_version}"]
+    assert tercet.run("run", *pinned_batch).stdout == old_answer
 
     tercet.run("snapshot", "drop", "--as=south", old_version, expected_exit_code=1)
     tercet.run("snapshot", "drop", "--as=north", old_version)
-    assert "no snapshot" in tercet.run("run", query, f"--snapshot={old_version}", expected_exit_code=1).stderr
+    assert "was dropped" in tercet.run("run", query, f"--snapshot={old_version}", expected_exit_code=1).stderr
+    assert tercet.run("run", *pinned_batch).stdout == old_answer
 
 
 def test_approve_shows_disclosures_and_revoke_affects_later_batches(tercet, running_federation):
@@ -136,3 +142,18 @@ def test_audit_attributes_egress_and_agrees_with_the_link_shaper(tercet, running
         record_count = 2 * message_count + byte_count // TLS_RECORD_BYTES
         overhead = record_count * TLS_RECORD_OVERHEAD_BYTES + MAX_HANDSHAKE_BYTES
         assert totals_before[link["to"]][1] <= link["bytes"] <= byte_count + overhead
+
+
+def test_doctor_repairs_corrupt_files_before_the_next_disk_is_lost(tercet, running_federation, tmp_path):
+    query = running_federation.totals_query
+    answer = tercet.run("run", "--batch-id=night", "--format=csv", query).stdout
+    state = tmp_path / ".tercet" / "north" / "state"
+    outputs, segments = list(state.glob("coordinator/outputs/*")), list(state.glob("worker1/segments/*"))
+    assert outputs and segments
+    for path in outputs + segments:
+        path.write_bytes(path.read_bytes()[:-1] + b"?")
+    tercet.run("doctor", "--as=north")
+
+    tercet.run("dev", "wipe", "north/worker2", "office/coordinator")
+    assert tercet.run("fetch", "night", "--format=csv").stdout == answer
+    assert tercet.run("run", "--format=csv", query).stdout == answer

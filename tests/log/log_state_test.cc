@@ -203,12 +203,12 @@ TEST_F(LogStateTest, KeepsTheHashSeedUntilTheRecipientReportsAnOverflow) {
   EXPECT_EQ(state_.GetHashSeed(), 9);
 }
 
-TEST_F(LogStateTest, SkipsAMalformedRecordButStopsAtALaterFormat) {
-  EXPECT_THAT(ApplyStatement({"bank1", "{"}), HasSubstr("malformed"));
-  EXPECT_THAT(ApplyStatement({"bank1", R"({"format": 1, "type": "drop", "body": 5})"}),
-              HasSubstr("malformed"));
+TEST_F(LogStateTest, StopsAtAnEntryThatItCannotRead) {
   const uint64_t index = state_.GetIndex();
-  EXPECT_THROW(ApplyStatement({"bank1", R"({"format": 2})"}), EnvironmentError);
+  for (const char* text : {"{", R"({"format": 2})", R"({"format": 1, "type": "later", "body": {}})",
+                           R"({"format": 1, "type": "drop", "body": {}})"}) {
+    EXPECT_THROW(ApplyStatement({"bank1", text}), EnvironmentError);
+  }
   EXPECT_EQ(state_.GetIndex(), index);
 }
 

@@ -95,6 +95,22 @@ TEST_F(SnapshotTest, ReadsEachFileOfASharedImportDirectoryOnce) {
               ThrowsMessage<UserError>(HasSubstr("outside")));
 }
 
+TEST_F(SnapshotTest, PublishedBoundsOutlastAChangeOfThePolicy) {
+  const Manifest manifest =
+      deployment_.GetClient("south")
+          .AddSnapshot({.table = "refunds", .min_row_bound = 4096, .hides_few_values = true})
+          .info.manifest;
+  EXPECT_FALSE(manifest.columns.at(0).has_few_values);
+  const std::filesystem::path path = deployment_.GetNodeConfig("south/coordinator").federation_file;
+  WriteFileAtomically(path, "limits.max_rounds = 5000\n" + ReadFile(path));
+  deployment_.StopNode("south/coordinator");
+  deployment_.StartNode("south/coordinator");
+  EXPECT_EQ(nlohmann::json(deployment_.GetClient("south").AddSnapshot({"refunds"}).info.manifest),
+            nlohmann::json(manifest));
+  EXPECT_EQ(std::filesystem::status(deployment_.GetStateDirectory("south/worker1")).permissions(),
+            std::filesystem::perms::owner_all);
+}
+
 TEST_F(SnapshotTest, SurvivesTheSuccessiveLossOfEveryDisk) {
   const size_t segment_count = ListHolders().size();
   ASSERT_TRUE(IsReplicated(segment_count));

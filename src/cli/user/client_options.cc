@@ -66,7 +66,8 @@ void AddSnapshotOption(CLI::App& command, std::vector<uint64_t>& versions) {
 SnapshotVersions ResolveVersions(Client& client, const std::vector<uint64_t>& versions) {
   SnapshotVersions resolved;
   if (versions.empty()) return resolved;
-  const std::vector<SnapshotInfo> snapshots = client.ListSnapshots();
+  // A repeated submission may name a snapshot that has been dropped since. The coordinator refuses a new one.
+  const std::vector<SnapshotInfo> snapshots = client.ListSnapshots(/*includes_dropped=*/true);
   for (const uint64_t version : versions) {
     const auto snapshot = std::ranges::find(snapshots, version, &SnapshotInfo::version);
     if (snapshot == snapshots.end())

@@ -13,11 +13,10 @@ namespace {
 
 struct AddOptions {
   ClientOptions client;
-  std::string table;
+  AddSnapshotRequest request;
   std::vector<std::string> paths;
   bool is_on_workers = false;
   bool is_empty = false;
-  uint64_t min_row_bound = 0;
 };
 
 struct ListOptions {
@@ -48,17 +47,46 @@ std::vector<std::string> ExpandDirectories(const std::vector<std::string>& paths
   return files;
 }
 
+std::string FormatManifest(const TableDefinition& table, const Manifest& manifest) {
+  if (table.is_public) return "every row of this public table would be published\n";
+  TextTable bounds{{{"would be published"}, {"at most", true}},
+                   {{"rows", std::to_string(manifest.row_bound)}}};
+  for (size_t key = 0; key < table.keys.size(); ++key) {
+    std::string names;
+    for (const size_t column : table.keys[key])
+      names += (names.empty() ? "" : ", ") + table.columns[column].name;
+    bounds.rows.push_back({"distinct values of " + names, std::to_string(manifest.key_bounds.at(key))});
+  }
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    const ColumnDefinition& column = table.columns[index];
+    if (column.type.kind == TypeKind::kVarchar) {
+      bounds.rows.push_back(
+          {"bytes in " + column.name, std::to_string(manifest.columns.at(index).max_length)});
+    }
+    if (manifest.columns.at(index).has_few_values)
+      bounds.rows.push_back({"distinct values of " + column.name, std::to_string(kFewValuesBound)});
+  }
+  return FormatTextTable(bounds);
+}
+
 void RunAdd(const AddOptions& options) {
   if (options.paths.empty() && !options.is_empty) {
     throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
   }
-  AddSnapshotRequest request{.table = options.table, .min_row_bound = options.min_row_bound};
+  AddSnapshotRequest request = options.request;
   if (options.is_on_workers) {
     request.worker_patterns = options.paths;
   } else {
     request.files = ExpandDirectories(options.paths);
   }
-  const AddedSnapshot added = options.client.MakeClient()->AddSnapshot(request);
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  const AddedSnapshot added = client->AddSnapshot(request);
+  if (request.is_dry_run) {
+    std::cout << std::format(
+        "{} rows from {} files are valid; nothing was stored\n{}", added.row_count, added.file_count,
+        FormatManifest(client->GetFederation().tables.at(request.table), added.info.manifest));
+    return;
+  }
   std::cout << std::format("added snapshot {} of {}", added.info.version, added.info.table);
   if (added.file_count > 0)
     std::cout << std::format(": {} rows from {} files", added.row_count, added.file_count);
@@ -98,7 +126,8 @@ void AddAddCommand(CLI::App& parent) {
   auto [command, options] =
       AddClientCommand(parent, "add", "Validate files and store them as a new version of a table", RunAdd);
   command.footer("Add the public tables first: domains may refer to them. Invalid data stores nothing.");
-  command.add_option("table", options.table, "A table that this organization owns or publishes")->required();
+  command.add_option("table", options.request.table, "A table that this organization owns or publishes")
+      ->required();
   CLI::Option* paths =
       command.add_option("files", options.paths, "Parquet or CSV files, or directories of them")
           ->type_name("PATH");
@@ -106,9 +135,21 @@ void AddAddCommand(CLI::App& parent) {
                    "The paths are glob patterns, which each worker expands below its import_directory");
   command.add_flag("--empty", options.is_empty, "Add a snapshot without rows")->excludes(paths);
   command
-      .add_option("--min-row-bound", options.min_row_bound,
+      .add_option("--min-row-bound", options.request.min_row_bound,
                   "Publish at least this row bound, to hide the table's size")
       ->type_name("ROWS");
+  command
+      .add_option("--min-key-bound", options.request.min_key_bound,
+                  "Publish at least this distinct count for every key")
+      ->type_name("COUNT");
+  command
+      .add_option("--min-string-length", options.request.min_string_length,
+                  "Publish at least this length for every VARCHAR column")
+      ->type_name("BYTES");
+  command.add_flag("--hide-few-values", options.request.hides_few_values,
+                   "Do not publish which columns have few distinct values");
+  command.add_flag("--dry-run", options.request.is_dry_run,
+                   "Validate the files and print the manifest, without storing or publishing it");
 }
 
 void AddListCommand(CLI::App& parent) {

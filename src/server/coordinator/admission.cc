@@ -75,6 +75,18 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
   return ListPlannedQueries(batch) == planned_queries;
 }
 
+// Which owners must approve a query is known only after its compilation, so any one approval counts here.
+bool HasOnlyReviewedTexts(const CoordinatorContext& context, const BatchRecord& batch) {
+  return std::ranges::all_of(ListPlannedQueries(batch), [&](size_t query) {
+    const std::string sql_hash = ComputeSha256Hex(batch.queries[query].sql);
+    return context.log.ReadState([&](const LogState& state) {
+      return std::ranges::any_of(context.federation.organizations, [&](const auto& organization) {
+        return state.HasApproval(organization.first, sql_hash, batch.recipient);
+      });
+    });
+  });
+}
+
 uint64_t SelectHashSeed(const CoordinatorContext& context) {
   uint64_t random_seed = 0;
   FillRandomBytes(std::as_writable_bytes(std::span(&random_seed, 1)));
@@ -102,7 +114,8 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
 
 void ServeBatchAnnouncements(const CoordinatorContext& context) {
   ServeMethod(context.transport, kAnnounceBatch, [&context](const BatchRecord& batch) {
-    if (batch.policy_hash == context.federation.policy_hash) CompileWithWorkers(context, batch);
+    if (batch.policy_hash == context.federation.policy_hash && HasOnlyReviewedTexts(context, batch))
+      CompileWithWorkers(context, batch);
   });
 }
 

@@ -12,8 +12,6 @@
 
 namespace tercet {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Answer, error, rows)
-
 namespace {
 
 constexpr size_t kMaxConcurrentOpenings = 32;

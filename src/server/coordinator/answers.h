@@ -14,6 +14,8 @@
 
 namespace tercet {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Answer, error, rows)
+
 // Thread-safe.
 class Answers {
  public:

@@ -71,7 +71,7 @@ class Coordinator : public Node {
                  plan_cache_,
                  stop_source_.get_token()},
         replicas_(context_),
-        output_shares_(context_),
+        output_shares_(context_, options.scrub_interval),
         answers_(context_),
         egress_attribution_(context_),
         executor_(context_, replicas_, output_shares_, egress_attribution_),
@@ -134,7 +134,7 @@ class Coordinator : public Node {
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
     ServeWhenReady(kAudit, [this](NoBody) { return AuditOrganization(context_, egress_attribution_); });
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
-      return DiagnoseOrganization(context_, replicas_, policy_hash);
+      return DiagnoseOrganization(context_, replicas_, output_shares_, policy_hash);
     });
   }
 

@@ -56,6 +56,25 @@ Diagnosis DiagnoseLog(const CoordinatorContext& context) {
   return {"log", true, std::format("{} committed entries", context.log.GetIndex())};
 }
 
+// `check` returns the detail, or throws.
+Diagnosis RunCheck(const std::string& subject, const std::function<std::string()>& check) {
+  try {
+    return {subject, true, check()};
+  } catch (const std::runtime_error& error) {
+    return {subject, false, error.what()};
+  }
+}
+
+std::string VerifySnapshots(SnapshotReplicas& replicas, size_t worker_count) {
+  const ReplicaHealth health = replicas.VerifyReplicas();
+  if (!health.min_replica_count) return "none stored";
+  const size_t expected_count = std::min(std::max(worker_count, health.max_worker_count), kReplicaCount);
+  std::string detail = std::format("every segment has at least {} of {} verified replicas",
+                                   *health.min_replica_count, expected_count);
+  if (*health.min_replica_count < expected_count) throw EnvironmentError(detail);
+  return detail;
+}
+
 }  // namespace
 
 AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution) {
@@ -79,8 +98,8 @@ AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttributi
   return report;
 }
 
-std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context,
-                                            const SnapshotReplicas& replicas,
+std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                            OutputShares& output_shares,
                                             const std::string& client_policy_hash) {
   const std::string& policy_hash = context.federation.policy_hash;
   std::vector<Diagnosis> diagnoses = {
@@ -107,11 +126,13 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context,
     diagnoses[first_index + node] = DiagnoseNode(context, nodes[node].first, nodes[node].second);
   });
 
-  if (const std::optional<size_t> replica_count = replicas.GetHealth().min_replica_count) {
-    const size_t expected_count = std::clamp<size_t>(workers.size(), 1, kReplicaCount);
-    diagnoses.push_back(
-        {"snapshots", *replica_count >= expected_count,
-         std::format("every segment has at least {} of {} replicas", *replica_count, expected_count)});
+  if (!context.log.IsReady()) return diagnoses;
+  diagnoses.push_back(RunCheck(
+      "stored log", [&] { return std::format("verified {} entries", context.log.AuditLog().index); }));
+  diagnoses.push_back(RunCheck("snapshots", [&] { return VerifySnapshots(replicas, workers.size()); }));
+  if (context.FindParty(context.organization)) {
+    diagnoses.push_back(RunCheck(
+        "output shares", [&] { return std::format("verified {} outputs", output_shares.VerifyOutputs()); }));
   }
   return diagnoses;
 }

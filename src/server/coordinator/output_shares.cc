@@ -22,30 +22,41 @@ std::string MakeCommittedKey(const LoggedBatch& batch, size_t query) {
   return MakeKey(batch, query, batch.outcomes[query].GetAttemptId());
 }
 
-// Permits the batch's committed outputs to go to `recipient`.
-Message MakeSharesMessage(const CoordinatorContext& context, const LoggedBatch& batch, size_t query,
-                          EgressClass egress_class, const std::string& recipient,
-                          const SharedOutput& output) {
-  const BatchRecord& record = *batch.record;
-  const auto get_label = [&](size_t index) {
-    const std::string& name = record.queries[index].name;
-    return egress_class == EgressClass::kOutputShares ? name : GetRepairLabel(name);
-  };
+// From the log and the federation file alone: committed outputs may go to the batch's recipient, and their
+// repair components to the computing parties. The gate thus checks the requester independently of the
+// handlers.
+std::vector<EgressRule> ListOutputRules(const CoordinatorContext& context, const LoggedBatch& batch,
+                                        EgressClass egress_class) {
   std::vector<EgressRule> rules;
-  for (const size_t committed : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
-    rules.push_back({egress_class, get_label(committed), recipient});
+  for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+    const std::string& name = batch.record->queries[query].name;
+    if (egress_class == EgressClass::kOutputShares) {
+      rules.push_back({egress_class, name, batch.record->recipient});
+      continue;
+    }
+    for (const std::string& party : context.federation.computing_parties)
+      rules.push_back({egress_class, GetRepairLabel(name), party});
   }
+  std::erase_if(rules, [&](const EgressRule& rule) { return rule.recipient == context.organization; });
+  return rules;
+}
+
+Message MakeSharesMessage(const CoordinatorContext& context, const LoggedBatch& batch, size_t query,
+                          EgressClass egress_class, const SharedOutput& output) {
+  const std::string& name = batch.record->queries[query].name;
   Message message = EncodeBody(output);
-  message.batch_id = record.batch_id;
-  message.label = get_label(query);
-  if (recipient != context.organization) context.transport.GetEgressGate().AllowBatch(record.batch_id, rules);
+  message.batch_id = batch.record->batch_id;
+  message.label = egress_class == EgressClass::kOutputShares ? name : GetRepairLabel(name);
+  context.transport.GetEgressGate().AllowBatch(message.batch_id,
+                                               ListOutputRules(context, batch, egress_class));
   return message;
 }
 
 }  // namespace
 
-OutputShares::OutputShares(const CoordinatorContext& context)
+OutputShares::OutputShares(const CoordinatorContext& context, std::chrono::milliseconds scrub_interval)
     : context_(context),
+      scrub_interval_(scrub_interval),
       party_(context.FindParty(context.organization)),
       store_(context.state_directory / "outputs", context.file_system) {
   if (!party_) return;
@@ -101,7 +112,29 @@ std::vector<StoredOutput> OutputShares::ListUnconfirmedOutputs(const LoggedBatch
   return outputs;
 }
 
+size_t OutputShares::VerifyOutputs() {
+  size_t output_count = 0;
+  for (const LoggedBatch& batch : context_.ListBatches([](const LoggedBatch&) { return true; })) {
+    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+      LoadCommittedOutput(batch, query);
+      ++output_count;
+    }
+  }
+  return output_count;
+}
+
+void OutputShares::ScrubNextBatch() {
+  if (repaired_batch_ids_.empty()) return;
+  auto batch_id = repaired_batch_ids_.upper_bound(last_scrubbed_batch_id_);
+  if (batch_id == repaired_batch_ids_.end()) batch_id = repaired_batch_ids_.begin();
+  last_scrubbed_batch_id_ = repaired_batch_ids_.extract(batch_id).value();
+}
+
 void OutputShares::RepairOutputs() {
+  if (const auto now = std::chrono::steady_clock::now(); now >= next_scrub_time_) {
+    next_scrub_time_ = now + scrub_interval_;
+    ScrubNextBatch();
+  }
   const auto is_unchecked = [&](const LoggedBatch& batch) {
     return !repaired_batch_ids_.contains(batch.record->batch_id);
   };
@@ -168,7 +201,7 @@ LoggedBatch OutputShares::WaitForCommit(const OutputRequest& request) const {
 Message OutputShares::ReleaseOutput(const std::string& requester, const OutputRequest& request) {
   const LoggedBatch batch = WaitForCommit(request);
   if (requester != batch.record->recipient) throw UserError(requester + " is not the batch's recipient");
-  return MakeSharesMessage(context_, batch, request.query, EgressClass::kOutputShares, requester,
+  return MakeSharesMessage(context_, batch, request.query, EgressClass::kOutputShares,
                            LoadCommittedOutput(batch, request.query));
 }
 
@@ -182,7 +215,7 @@ Message OutputShares::ExtractRepairComponent(const std::string& requester,
     throw UserError(
         std::format("both {} and {} have lost their shares of the output", requester, context_.organization));
   output->shares = ExtractRepairMessage(DeserializeShares(output->shares.bytes), *party_, *lost_party);
-  return MakeSharesMessage(context_, batch, request.query, EgressClass::kShares, requester, *output);
+  return MakeSharesMessage(context_, batch, request.query, EgressClass::kShares, *output);
 }
 
 }  // namespace tercet

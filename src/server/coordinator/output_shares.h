@@ -20,8 +20,8 @@ namespace tercet {
 // Thread-safe.
 class OutputShares {
  public:
-  // Registers its handlers.
-  explicit OutputShares(const CoordinatorContext& context);
+  // Registers its handlers. RepairOutputs verifies one finished batch again in each `scrub_interval`.
+  OutputShares(const CoordinatorContext& context, std::chrono::milliseconds scrub_interval);
 
   // Durable on return. ConfirmOutputs logs it.
   void StoreOutput(const std::string& batch_id, const StoredOutput& output, const SharedOutput& shares);
@@ -32,7 +32,12 @@ class OutputShares {
   // Returns once the shares of every committed output are intact here, or lost at two parties.
   void RepairOutputs();
 
+  // Verifies and repairs the shares of every committed output now, and returns their number. Throws
+  // otherwise.
+  size_t VerifyOutputs();
+
  private:
+  void ScrubNextBatch();
   std::vector<StoredOutput> ListUnconfirmedOutputs(const LoggedBatch& batch);
   // Repairs the shares if necessary. Throws UserError if another party has lost its own too.
   SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query);
@@ -45,13 +50,17 @@ class OutputShares {
   Message ExtractRepairComponent(const std::string& requester, const OutputRequest& request) const;
 
   const CoordinatorContext& context_;
+  const std::chrono::milliseconds scrub_interval_;
   const std::optional<int> party_;
   ChecksummedStore store_;
   std::mutex mutex_;
   std::condition_variable_any output_stored_;
   bool has_new_output_ = true;  // the first call of ConfirmOutputs does not wait
   std::map<std::string, std::map<size_t, StoredOutput>> latest_outputs_;  // by batch ID, then query
-  std::set<std::string> repaired_batch_ids_;                              // finished; for RepairOutputs only
+  // For RepairOutputs only.
+  std::set<std::string> repaired_batch_ids_;  // finished
+  std::string last_scrubbed_batch_id_;
+  std::chrono::steady_clock::time_point next_scrub_time_;
 };
 
 }  // namespace tercet

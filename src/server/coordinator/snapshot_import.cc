@@ -24,7 +24,8 @@ SnapshotInfo DescribeSnapshot(const LogState& state, uint64_t version) {
           snapshot.owner,
           snapshot.record->manifest,
           snapshot.unix_time,
-          state.FindPinningBatch(version).has_value()};
+          state.FindPinningBatch(version).has_value(),
+          snapshot.is_dropped};
 }
 
 // Each attempt of a request has its own snapshot ID, which starts with the request's ID.
@@ -41,18 +42,49 @@ std::optional<SnapshotInfo> FindAddedSnapshot(const CoordinatorContext& context,
   });
 }
 
-// Dropped snapshots count too: a bound that shrank would disclose that the data did (I2).
-std::optional<Manifest> FindPreviousManifest(const CoordinatorContext& context, const std::string& table) {
-  return context.log.ReadState([&](const LogState& state) {
-    std::optional<Manifest> manifest;
-    for (const auto& [version, snapshot] : state.GetSnapshots()) {
-      if (snapshot.owner == context.organization && snapshot.record->table == table &&
-          snapshot.record->policy_hash == context.federation.policy_hash) {
-        manifest = snapshot.record->manifest;
-      }
+SnapshotRecord MakeSnapshotRecord(const Federation& federation, const SnapshotImport& request) {
+  const TableDefinition& table = federation.tables.at(request.table);
+  SnapshotRecord record{request.request_id + "." + EncodeHex(GenerateRandomBytes(8)), federation.policy_hash,
+                        table.name};
+  for (const ColumnDefinition& column : table.columns) record.column_names.push_back(column.name);
+  for (const std::vector<size_t>& key : table.keys) {
+    std::vector<std::string>& names = record.key_names.emplace_back();
+    for (const size_t column : key) names.push_back(table.columns[column].name);
+    std::ranges::sort(names);
+  }
+  return record;
+}
+
+// The largest bounds that this organization has published for the columns and keys of `record`. Dropped
+// snapshots and earlier policies count too: a bound that shrank would disclose that the data did (I2).
+Manifest CollectPublishedBounds(const CoordinatorContext& context, const SnapshotRecord& record) {
+  Manifest bounds{.key_bounds = std::vector<uint64_t>(record.key_names.size())};
+  bounds.columns.resize(record.column_names.size(), {.has_few_values = true});
+  const auto raise_bounds = [&](const SnapshotRecord& earlier) {
+    bounds.row_bound = std::max(bounds.row_bound, earlier.manifest.row_bound);
+    for (size_t key = 0; key < bounds.key_bounds.size(); ++key) {
+      const size_t index =
+          std::ranges::find(earlier.key_names, record.key_names[key]) - earlier.key_names.begin();
+      if (index == earlier.key_names.size()) continue;
+      bounds.key_bounds[key] = std::max(bounds.key_bounds[key], earlier.manifest.key_bounds.at(index));
     }
-    return manifest;
+    for (size_t column = 0; column < bounds.columns.size(); ++column) {
+      const size_t index =
+          std::ranges::find(earlier.column_names, record.column_names[column]) - earlier.column_names.begin();
+      if (index == earlier.column_names.size()) continue;
+      const ColumnBounds& published = earlier.manifest.columns.at(index);
+      bounds.columns[column].max_length = std::max(bounds.columns[column].max_length, published.max_length);
+      bounds.columns[column].has_few_values &= published.has_few_values;
+    }
+  };
+  context.log.ReadState([&](const LogState& state) {
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      const SnapshotRecord& earlier = *snapshot.record;
+      if (snapshot.owner == context.organization && earlier.table == record.table && !earlier.public_rows)
+        raise_bounds(earlier);
+    }
   });
+  return bounds;
 }
 
 // One attempt of `snapshot add`.
@@ -64,12 +96,12 @@ class SnapshotImporter {
         request_(request),
         sources_(sources),
         catalog_{.public_rows = LoadCatalogContent(context, SelectVersions(context)).public_rows},
-        record_{.snapshot_id = request.request_id + "." + EncodeHex(GenerateRandomBytes(8)),
-                .policy_hash = context.federation.policy_hash,
-                .table = request.table} {}
+        record_(MakeSnapshotRecord(context.federation, request)) {}
   ~SnapshotImporter() { context_.runtime.ReleaseLocalJob(record_.snapshot_id); }
   SnapshotImporter(const SnapshotImporter&) = delete;
   SnapshotImporter& operator=(const SnapshotImporter&) = delete;
+
+  const Manifest& GetManifest() const { return record_.manifest; }
 
   // Both return the number of rows.
   uint64_t AddPublicTable() {
@@ -81,7 +113,7 @@ class SnapshotImporter {
     record_.public_rows = context_.CallWorker(worker, kReadPublicTable, request, kBulkCallTimeout);
     record_.manifest.row_bound = record_.public_rows->size();
     record_.base_index = context_.log.GetIndex();
-    context_.log.CommitRecord(record_, kCallTimeout);
+    if (!request_.is_dry_run) context_.log.CommitRecord(record_, kCallTimeout);
     return record_.manifest.row_bound;
   }
 
@@ -101,10 +133,10 @@ class SnapshotImporter {
         },
         kMaxConcurrentCalls);
     files.resize(segment_count);
-    const Snapshot snapshot = job->BuildSnapshot(summaries, {FindPreviousManifest(context_, request_.table),
-                                                             Manifest{.row_bound = request_.min_row_bound}});
+    const Snapshot snapshot =
+        job->BuildSnapshot(summaries, {CollectPublishedBounds(context_, record_), request_.pinned_manifest});
     record_.manifest = snapshot.manifest;
-    replicas.StoreSnapshot(record_, snapshot, files);
+    if (!request_.is_dry_run) replicas.StoreSnapshot(record_, snapshot, files);
     uint64_t row_count = 0;
     for (const Segment& segment : snapshot.segments) row_count += segment.row_count;
     return row_count;
@@ -167,6 +199,8 @@ AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& r
     SnapshotImporter importer(context, request, sources);
     const uint64_t row_count =
         table.is_public ? importer.AddPublicTable() : importer.AddPrivateTable(replicas);
+    if (request.is_dry_run)
+      return {{0, table.name, context.organization, importer.GetManifest()}, sources.size(), row_count};
     const SnapshotInfo info = FindAddedSnapshot(context, request.request_id).value();
     spdlog::info("event=snapshot_added table={} version={}", info.table, info.version);
     return {info, sources.size(), row_count};
@@ -181,8 +215,9 @@ std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context) {
   context.log.CatchUp(kLogTimeout);
   return context.log.ReadState([](const LogState& state) {
     std::vector<SnapshotInfo> snapshots;
+    snapshots.reserve(state.GetSnapshots().size());
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
-      if (!snapshot.is_dropped) snapshots.push_back(DescribeSnapshot(state, version));
+      snapshots.push_back(DescribeSnapshot(state, version));
     }
     return snapshots;
   });

@@ -11,7 +11,7 @@ namespace tercet {
 // UserError, naming the file as the user did, if the data is invalid; nothing is stored then.
 AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& replicas,
                           const SnapshotImport& request);
-// Every organization's snapshots that are not dropped, oldest first.
+// Every organization's snapshots, dropped ones included, oldest first.
 std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context);
 void DropSnapshot(const CoordinatorContext& context, uint64_t version);
 

@@ -87,7 +87,18 @@ SnapshotReplicas::StoredList SnapshotReplicas::LoadList(const std::string& snaps
   return {*text, ParseSnapshot(document.at("snapshot").get<std::string>()), document.at("workers")};
 }
 
+ReplicaHealth SnapshotReplicas::VerifyReplicas() {
+  const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
+  RunInParallel(workers.size(), [&](size_t worker) {
+    context_.CallWorker(workers[worker], kScrubSegments, nullptr, kBulkCallTimeout);
+  });
+  RepairReplicas();
+  RepairReplicas();  // each pass assesses the state before its own repairs
+  return GetHealth();
+}
+
 void SnapshotReplicas::RepairReplicas() {
+  const std::scoped_lock repair_lock(repair_mutex_);
   // In this order, so that the inventories include everything that these snapshots stored.
   StorageInventory live{.snapshot_ids = ListLiveSnapshotIds()};
   const std::vector<WorkerInventory> inventories = CollectInventories();
@@ -123,6 +134,7 @@ ReplicaHealth SnapshotReplicas::GetHealth() const {
 void SnapshotReplicas::AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
                                       const std::vector<WorkerInventory>& inventories,
                                       ReplicaHealth& health) const {
+  health.max_worker_count = std::max(health.max_worker_count, list.worker_names.size());
   std::set<std::string> absent_names = list.worker_names;
   for (const WorkerStatus& worker : context_.runtime.ListWorkers()) absent_names.insert(worker.name);
   for (const WorkerInventory& inventory : inventories) absent_names.erase(inventory.worker.name);

@@ -23,6 +23,7 @@ std::vector<size_t> PlaceSegment(size_t segment, size_t worker_count);
 
 struct ReplicaHealth {
   std::optional<size_t> min_replica_count;  // over all segments, on running workers; std::nullopt if none
+  size_t max_worker_count = 0;              // over all snapshots, when they were added
   // Snapshots with a segment that no worker has, although every worker that could have it is running.
   std::set<std::string> lost_snapshot_ids;
 };
@@ -38,8 +39,10 @@ class SnapshotReplicas {
   // Throws EnvironmentError if no reachable node has the segment list.
   Snapshot LoadSnapshot(const std::string& snapshot_id);
 
-  // Restores missing replicas, and removes the files of dropped and abandoned snapshots. One thread calls it.
+  // Restores missing replicas, and removes the files of dropped and abandoned snapshots.
   void RepairReplicas();
+  // Has every running worker verify all of its segments, repairs, and returns the resulting health.
+  ReplicaHealth VerifyReplicas();
   // As of the last repair.
   ReplicaHealth GetHealth() const;
 
@@ -68,6 +71,7 @@ class SnapshotReplicas {
   const CoordinatorContext& context_;
   ChecksummedStore segment_lists_;
   std::shared_mutex storage_mutex_;  // shared while storing, exclusive while collecting garbage
+  std::mutex repair_mutex_;
   mutable std::mutex health_mutex_;
   ReplicaHealth health_;
 };

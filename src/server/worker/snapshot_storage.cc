@@ -20,6 +20,9 @@ SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::pa
   ServeMethod(transport, kReadSegmentList, [this](const std::string& id) { return ReadSegmentList(id); });
   ServeMethod(transport, kGetInventory, [this](NoBody) { return GetInventory(); });
   ServeMethod(transport, kRemoveStoredItems, [this](const StorageInventory& items) { RemoveItems(items); });
+  ServeMethod(transport, kScrubSegments, [this](NoBody) {
+    for (const std::string& segment_id : segments_.ListSegments()) ScrubSegment(segment_id);
+  });
   scrub_thread_ = std::jthread([this, scrub_interval](const std::stop_token& stop_token) {
     ScrubSegments(scrub_interval, stop_token);
   });
@@ -53,15 +56,17 @@ void SnapshotStorage::RemoveItems(const StorageInventory& items) {
   for (const std::string& snapshot_id : items.snapshot_ids) segment_lists_.RemoveValue(snapshot_id);
 }
 
+void SnapshotStorage::ScrubSegment(const std::string& segment_id) {
+  if (segments_.VerifySegment(segment_id) || !segments_.HasSegment(segment_id)) return;
+  spdlog::error("event=segment_corrupt segment={}", segment_id);
+  segments_.RemoveSegment(segment_id);
+}
+
 void SnapshotStorage::ScrubSegments(std::chrono::milliseconds interval, const std::stop_token& stop_token) {
   for (size_t turn = 0; SleepFor(interval, stop_token); ++turn) {
     try {
       const std::vector<std::string> segment_ids = segments_.ListSegments();
-      if (segment_ids.empty()) continue;
-      const std::string& segment_id = segment_ids[turn % segment_ids.size()];
-      if (segments_.VerifySegment(segment_id) || !segments_.HasSegment(segment_id)) continue;
-      spdlog::error("event=segment_corrupt segment={}", segment_id);
-      segments_.RemoveSegment(segment_id);
+      if (!segment_ids.empty()) ScrubSegment(segment_ids[turn % segment_ids.size()]);
     } catch (const EnvironmentError& error) {
       spdlog::warn("event=scrub_failed cause=\"{}\"", error.what());
     }

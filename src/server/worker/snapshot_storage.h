@@ -25,7 +25,8 @@ class SnapshotStorage {
   std::string ReadSegmentList(const std::string& snapshot_id) const;
   StorageInventory GetInventory() const;
   void RemoveItems(const StorageInventory& items);
-  // Removes corrupt segments, so that the coordinator restores them while the other replica is intact.
+  // Removes the segment if it is corrupt, so that the coordinator restores it from the other replica.
+  void ScrubSegment(const std::string& segment_id);
   void ScrubSegments(std::chrono::milliseconds interval, const std::stop_token& stop_token);
 
   Transport& transport_;
