@@ -59,15 +59,15 @@ class EnforcementTest : public testing::Test {
 };
 
 TEST_F(EnforcementTest, NothingLeavesForABatchThatContradictsTheOwnersView) {
-  ProposeBatch(MakeBatch("unapproved", {"sales"}));
+  ProposeBatch(MakeBatch("unapproved", {"regions", "sales"}));
   EXPECT_THAT([&] { office_.GetStatus("unapproved"); }, ThrowsMessage<UserError>(HasSubstr("no batch")));
   EXPECT_THAT(RunProposedBatch(MakeBatch("hidden-table", {})), Optional(HasSubstr("reads other tables")));
 
   deployment_.ApproveAtAllOwners({kTotalQuery}, "auditor");
-  BatchRecord batch = MakeBatch("other-plan", {"sales"});
+  BatchRecord batch = MakeBatch("other-plan", {"regions", "sales"});
   batch.plan_hash = ComputeSha256Hex("another plan");
   EXPECT_THAT(RunProposedBatch(batch), Optional(HasSubstr("plan differs")));
-  batch = MakeBatch("omitted-owner", {"sales"});
+  batch = MakeBatch("omitted-owner", {"regions", "sales"});
   batch.versions["sales"].erase("west");
   EXPECT_THAT(RunProposedBatch(batch), Optional(HasSubstr("west")));
   batch = MakeBatch("other-recipient", {});
@@ -75,7 +75,7 @@ TEST_F(EnforcementTest, NothingLeavesForABatchThatContradictsTheOwnersView) {
   EXPECT_THAT(RunProposedBatch(batch), Optional(HasSubstr("south may not receive")));
   EXPECT_THAT(deployment_.ListDataMessages(), testing::IsEmpty());
 
-  EXPECT_EQ(RunProposedBatch(MakeBatch("valid", {"sales"})), std::nullopt);
+  EXPECT_EQ(RunProposedBatch(MakeBatch("valid", {"regions", "sales"})), std::nullopt);
 }
 
 TEST_F(EnforcementTest, AnOwnerWithAnotherPolicySendsNothingUntilItAgrees) {
