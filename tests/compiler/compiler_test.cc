@@ -228,6 +228,13 @@ TEST(CompilerTest, RefusesAManyToManyJoinThatCannotBeAggregatedEarly) {
               HasSubstr("many-to-many"));
 }
 
+TEST(CompilerTest, NamesTheSidesOfARefusedSelfJoin) {
+  EXPECT_THAT(GetRefusal(MakeNightlyCatalog(),
+                         "SELECT COUNT(*) FROM trades a JOIN trades b USING (counterparty_id) "
+                         "WHERE a.notional_amount * b.notional_amount > b.mark_to_market"),
+              HasSubstr("left.trades.counterparty_id = right.trades.counterparty_id"));
+}
+
 TEST(CompilerTest, RefusesAPlanOverEachLimit) {
   for (const auto& [limit, name] :
        {std::pair(&Limits::max_shared_rows, "max_shared_rows"), std::pair(&Limits::max_bytes, "max_bytes"),

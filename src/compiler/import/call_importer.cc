@@ -3,6 +3,8 @@
 #include <map>
 
 #include "compiler/import/function_allow_list.h"
+#include "compiler/import/row_values.h"
+#include "plan/expression_traits.h"
 
 namespace tercet::importer {
 namespace {
@@ -47,14 +49,42 @@ int64_t ImportRowOffset(const Json& json, const ExpressionImporter& importer) {
   return value->get_si();
 }
 
+bool HasRangeOffset(const Json& json, const std::string& side) {
+  const std::string& bound = GetString(json, side);
+  return bound == "EXPR_PRECEDING_RANGE" || bound == "EXPR_FOLLOWING_RANGE";
+}
+
+bool IsNonNegativeConstant(const ExpressionPtr& offset) {
+  if (!IsConstant(offset)) return false;
+  if (const auto* interval = std::get_if<std::string>(&offset->value))
+    return interval->find('-') == std::string::npos;
+  const auto* number = std::get_if<BigInt>(&offset->value);
+  return number != nullptr && *number >= 0;
+}
+
+// DuckDB binds a bound with an offset as `key` plus or minus the offset.
+ExpressionPtr ImportRangeBound(const Json& json, const std::string& side, const ExpressionPtr& key,
+                               const ExpressionImporter& importer) {
+  if (GetString(json, side).starts_with("UNBOUNDED_")) return nullptr;
+  if (!HasRangeOffset(json, side)) return key;
+  ExpressionPtr bound = importer.ImportExpression(json.at(side + "_expr"));
+  const ExpressionPtr arithmetic = bound->kind == ExpressionKind::kCast ? bound->arguments[0] : bound;
+  if (bound->type != key->type || !IsCallOf(arithmetic, {"+", "-"}) ||
+      !IsNonNegativeConstant(arithmetic->arguments.back())) {
+    RefuseConstruct("a RANGE offset that is negative, NULL or not constant",
+                    "write a non-negative number or INTERVAL");
+  }
+  return bound;
+}
+
 std::optional<int64_t> ImportFrameBound(const Json& json, const std::string& side,
                                         const ExpressionImporter& importer) {
   const std::string& bound = GetString(json, side);
   if (bound == (side == "start" ? "UNBOUNDED_PRECEDING" : "UNBOUNDED_FOLLOWING")) return std::nullopt;
-  if (bound.starts_with("CURRENT_ROW_")) return 0;
+  if (bound.starts_with("CURRENT_ROW_") || HasRangeOffset(json, side)) return 0;
   if (bound == "EXPR_PRECEDING_ROWS") return -ImportRowOffset(json.at(side + "_expr"), importer);
   if (bound == "EXPR_FOLLOWING_ROWS") return ImportRowOffset(json.at(side + "_expr"), importer);
-  RefuseConstruct("a RANGE or GROUPS frame with an offset", "use a ROWS frame, or a join");
+  RefuseConstruct("a GROUPS frame with an offset", "use a RANGE frame over dense_rank()");
 }
 
 WindowFrame ImportFrame(const Json& json, const ExpressionImporter& importer) {
@@ -100,8 +130,15 @@ AggregateCall ImportWindowFunction(const Json& json, const ExpressionImporter& i
 
 }  // namespace
 
+bool IsDistinctRowCount(const Json& json) {
+  return json.at("name") == "count" && json.at("aggregate_type") == "DISTINCT" &&
+         json.at("children").size() == 1 && IsRowValue(json.at("children").at(0));
+}
+
 TypedCall ImportAggregateCall(const Json& json, const ExpressionImporter& importer) {
-  AggregateCall call = ImportAggregateFunction(json, importer);
+  AggregateCall call = IsDistinctRowCount(json)
+                           ? AggregateCall{"count", importer.ImportRowFields(json.at("children").at(0))}
+                           : ImportAggregateFunction(json, importer);
   if (HasValue(json, "order_bys")) RefuseOrderedArguments();
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "aggregate_type", "filter"});
@@ -123,6 +160,18 @@ Window ImportWindowCall(const Json& json, const ExpressionImporter& importer) {
   return {importer.ImportExpressions(json.at("partitions")),
           importer.ImportOrder(json.at("orders")),
           {{std::move(call), ImportFrame(json, importer)}}};
+}
+
+std::optional<RangeBounds> ImportRangeBounds(const Json& json, const ExpressionImporter& importer) {
+  if (!HasRangeOffset(json, "start") && !HasRangeOffset(json, "end")) return std::nullopt;
+  const std::vector<SortKey> order = importer.ImportOrder(json.at("orders"));
+  if (order.size() != 1 || !IsExactType(order.front().expression->type)) {
+    RefuseConstruct("a RANGE offset on this ORDER BY key",
+                    "order by an integer, DECIMAL, DATE or TIMESTAMP column");
+  }
+  const ExpressionPtr& key = order.front().expression;
+  return RangeBounds{ImportRangeBound(json, "start", key, importer),
+                     ImportRangeBound(json, "end", key, importer)};
 }
 
 }  // namespace tercet::importer

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "compiler/import/function_allow_list.h"
+#include "compiler/import/row_values.h"
 #include "plan/expression_traits.h"
 
 namespace tercet::importer {
@@ -56,9 +57,42 @@ ExpressionPtr ExpressionImporter::ImportExpression(const Json& json) const {
   }
   if (kind != "BOUND_COMPARISON") RefuseUnknown(kind);
   CheckKeys(json, {"left", "right"});
-  return FoldConstants(
-      MakePredicate(ImportComparison(GetString(json, "type")),
-                    {ImportExpression(json.at("left")), ImportExpression(json.at("right"))}));
+  return FoldConstants(ImportOperands(ImportComparison(GetString(json, "type")), json, *this));
+}
+
+ExpressionPtr ExpressionImporter::ImportOperands(const std::string& comparison, const Json& json,
+                                                 const ExpressionImporter& right_importer) const {
+  const Json& left = json.at("left");
+  const Json& right = json.at("right");
+  if (!IsRowValue(left) || !IsRowValue(right))
+    return MakePredicate(comparison, {ImportExpression(left), right_importer.ImportExpression(right)});
+  const std::vector<ExpressionPtr> left_fields = ImportRowFields(left);
+  return CompareRows(comparison, left_fields, right_importer.ImportRowFields(right));
+}
+
+std::vector<ExpressionPtr> ExpressionImporter::ImportRowFields(const Json& json) const {
+  if (json.at("expression_class") != "BOUND_CAST") return ImportExpressions(json.at("children"));
+  std::vector<ExpressionPtr> fields = ImportRowFields(json.at("child"));
+  const Json& field_types = json.at("return_type").at("type_info").at("child_types");
+  if (field_types.size() != fields.size()) RefuseUnknown("a cast between rows of different sizes");
+  for (size_t index = 0; index < fields.size(); ++index) {
+    // DuckDB matches named fields by name.
+    if (HasValue(field_types.at(index), "first"))
+      RefuseConstruct("a struct with named fields", "compare its fields");
+    const SqlType type = ImportType(field_types.at(index).at("second"));
+    ExpressionPtr& field = fields[index];
+    const ExpressionPtr folded = IsConstant(field) ? FoldLosslessCast(field, type) : nullptr;
+    field = folded != nullptr ? folded : FoldConstants(MakeCast(field, type));
+  }
+  return fields;
+}
+
+ExpressionPtr ExpressionImporter::ImportRowMembership(const Json& operands) const {
+  const std::vector<ExpressionPtr> fields = ImportRowFields(operands.at(0));
+  std::vector<ExpressionPtr> matches;
+  for (size_t index = 1; index < operands.size(); ++index)
+    matches.push_back(CompareRows("=", fields, ImportRowFields(operands.at(index))));
+  return matches.size() == 1 ? matches.front() : MakePredicate("or", std::move(matches));
 }
 
 std::vector<ExpressionPtr> ExpressionImporter::ImportExpressions(const Json& array) const {
@@ -140,8 +174,11 @@ ExpressionPtr ExpressionImporter::ImportOperator(const Json& json) const {
   if (!kOperators.contains(name)) RefuseUnknown(name);
   CheckKeys(json, {});
   const SqlType type = json.contains("return_type") ? ImportType(json.at("return_type")) : kBooleanType;
+  const Json& operands = json.at("children");
   ExpressionPtr result =
-      FoldConstants(MakeFunction(kOperators.at(name), ImportExpressions(json.at("children")), type));
+      kOperators.at(name) == "in" && std::ranges::all_of(operands, IsRowValue)
+          ? ImportRowMembership(operands)
+          : FoldConstants(MakeFunction(kOperators.at(name), ImportExpressions(operands), type));
   return name == "COMPARE_NOT_IN" ? FoldConstants(MakePredicate("not", {result})) : result;
 }
 

@@ -25,8 +25,14 @@ class ExpressionImporter {
   std::vector<ExpressionPtr> ImportExpressions(const Json& array) const;
   // Omits constant keys.
   std::vector<SortKey> ImportOrder(const Json& array) const;
+  // The fields of an expression for which IsRowValue holds.
+  std::vector<ExpressionPtr> ImportRowFields(const Json& json) const;
+  // An object with the members "left" and "right", of which `right_importer` imports the second.
+  ExpressionPtr ImportOperands(const std::string& comparison, const Json& json,
+                               const ExpressionImporter& right_importer) const;
 
  private:
+  ExpressionPtr ImportRowMembership(const Json& operands) const;
   ExpressionPtr ImportReference(const Json& json) const;
   ExpressionPtr ImportCast(const Json& json) const;
   ExpressionPtr ImportCase(const Json& json) const;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "compiler/import/asof_join.h"
 #include "compiler/import/operator_importer.h"
 #include "compiler/import/subquery_joins.h"
 
@@ -33,6 +34,21 @@ Relation OperatorImporter::ImportJoin(const Json& json, const RequiredMarks& req
   result.plan =
       builder_.AddJoin(kTypes.at(name), left.plan, right.plan, MakeConjunction(std::move(conjuncts)));
   return result;
+}
+
+Relation OperatorImporter::ImportAsofJoin(const Json& json) {
+  const std::string& name = GetString(json, "join_type");
+  if (name != "INNER" && name != "LEFT")
+    RefuseConstruct("ASOF " + name + " JOIN", "use ASOF JOIN or ASOF LEFT JOIN");
+  if (HasValue(json, "predicate")) {
+    RefuseConstruct("an ASOF JOIN condition that does not compare the two sides",
+                    "filter the inputs in subqueries");
+  }
+  CheckKeys(json, {"join_type", "mark_index", "conditions"});
+  const Relation left = ImportUnorderedChild(json, 0);
+  const Relation right = ImportUnorderedChild(json, 1);
+  return BuildAsofJoin(builder_, name == "LEFT" ? JoinType::kLeft : JoinType::kInner, left, right,
+                       ImportComparisons(json, left, right));
 }
 
 Relation OperatorImporter::ImportSubqueryJoin(const Json& json, Relation outer,
@@ -76,9 +92,8 @@ std::vector<ExpressionPtr> OperatorImporter::ImportComparisons(const Json& json,
   if (!HasValue(json, "conditions")) return comparisons;
   for (const Json& condition : json.at("conditions")) {
     CheckKeys(condition, {"left", "right", "comparison"});
-    comparisons.push_back(MakePredicate(ImportComparison(GetString(condition, "comparison")),
-                                        {MakeImporter(left).ImportExpression(condition.at("left")),
-                                         MakeImporter(right).ImportExpression(condition.at("right"))}));
+    comparisons.push_back(MakeImporter(left).ImportOperands(
+        ImportComparison(GetString(condition, "comparison")), condition, MakeImporter(right)));
   }
   return comparisons;
 }

@@ -6,6 +6,7 @@
 #include "compiler/import/call_importer.h"
 #include "compiler/import/grouping_sets.h"
 #include "compiler/import/ordering.h"
+#include "compiler/import/row_values.h"
 #include "compiler/import/set_operations.h"
 #include "compiler/import/subquery_joins.h"
 
@@ -13,7 +14,6 @@ namespace tercet::importer {
 namespace {
 
 [[noreturn]] void RefuseOperator(const std::string& name) {
-  if (name == "LOGICAL_ASOF_JOIN") RefuseConstruct("ASOF JOIN", "use a join with row_number()");
   if (name == "LOGICAL_POSITIONAL_JOIN") RefuseConstruct("POSITIONAL JOIN", "join on a key column");
   if (name == "LOGICAL_UNNEST") RefuseConstruct("UNNEST or UNPIVOT", "use UNION ALL or a VALUES list");
   RefuseUnknown(name);
@@ -54,6 +54,14 @@ bool HaveEqualWindows(const Window& left, const Window& right) {
          std::ranges::equal(left.order, right.order, are_keys_equal);
 }
 
+bool HaveEqualBounds(const std::optional<RangeBounds>& left, const std::optional<RangeBounds>& right) {
+  if (!left || !right) return !left && !right;
+  const auto are_equal = [](const ExpressionPtr& first, const ExpressionPtr& second) {
+    return first == nullptr || second == nullptr ? first == second : AreEqual(first, second);
+  };
+  return are_equal(left->start, right->start) && are_equal(left->end, right->end);
+}
+
 bool DependsOnInputOrder(const Window& window) {
   static const std::set<std::string> kFunctions = {"row_number",  "ntile",      "lag",      "lead",
                                                    "first_value", "last_value", "nth_value"};
@@ -83,6 +91,7 @@ Relation OperatorImporter::ImportOperator(const Json& json, const RequiredMarks&
       {"LOGICAL_EXCEPT", &OperatorImporter::ImportSetOperation},
       {"LOGICAL_MATERIALIZED_CTE", &OperatorImporter::ImportCte},
       {"LOGICAL_CTE_REF", &OperatorImporter::ImportCteReference},
+      {"LOGICAL_ASOF_JOIN", &OperatorImporter::ImportAsofJoin},
       {"LOGICAL_DELIM_GET", &OperatorImporter::ImportDomainReference}};
   static const std::set<std::string> kJoins = {"LOGICAL_CROSS_PRODUCT", "LOGICAL_COMPARISON_JOIN",
                                                "LOGICAL_ANY_JOIN", "LOGICAL_DELIM_JOIN"};
@@ -202,15 +211,23 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   const Relation input = ImportUnorderedChild(json, 0);
   const ExpressionImporter importer = MakeImporter(input);
   GroupingSets grouping{.groups = importer.ImportExpressions(json.at("groups"))};
-  for (const Json& call : json.at("expressions"))
+  PlanPtr rows = input.plan;
+  for (const Json& call : json.at("expressions")) {
     grouping.calls.push_back(ImportAggregateCall(call, importer));
+    if (!IsDistinctRowCount(call)) continue;
+    if (json.at("grouping_sets").size() > 1) {
+      RefuseConstruct("count(DISTINCT (a, b)) with several grouping sets",
+                      "write one SELECT for each set, with UNION ALL");
+    }
+    rows = RewriteDistinctRowCount(builder_, rows, grouping.groups, grouping.calls.back().call);
+  }
   json.at("grouping_sets").get_to(grouping.sets);
   json.at("grouping_functions").get_to(grouping.grouping_functions);
   if (grouping.sets.empty()) {
     std::vector<size_t>& set = grouping.sets.emplace_back(grouping.groups.size());
     std::iota(set.begin(), set.end(), 0);
   }
-  return MakeRelation(ExpandGroupingSets(builder_, input.plan, grouping));
+  return MakeRelation(ExpandGroupingSets(builder_, rows, grouping));
 }
 
 Relation OperatorImporter::ImportDistinct(const Json& json) {
@@ -239,20 +256,24 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   const ExpressionImporter importer = MakeImporter(result);
   struct WindowGroup {
     Window window;
+    std::optional<RangeBounds> bounds;
     std::vector<SqlType> types;
     std::vector<size_t> output_indexes;
   };
   std::vector<WindowGroup> groups;
   for (const Json& call : json.at("expressions")) {
     const Window window = ImportWindowCall(call, importer);
+    const std::optional<RangeBounds> bounds = ImportRangeBounds(call, importer);
     if (IsOrdered(result.plan) && DependsOnInputOrder(window)) {
       RefuseConstruct("a window function that relies on the ORDER BY of a subquery",
                       "repeat the ORDER BY inside OVER (...)");
     }
-    auto group = std::ranges::find_if(
-        groups, [&](const WindowGroup& other) { return HaveEqualWindows(window, other.window); });
+    auto group = std::ranges::find_if(groups, [&](const WindowGroup& other) {
+      return HaveEqualWindows(window, other.window) && HaveEqualBounds(bounds, other.bounds);
+    });
     if (group == groups.end())
-      group = groups.insert(group, WindowGroup{.window = {window.partitions, window.order}});
+      group =
+          groups.insert(group, WindowGroup{.window = {window.partitions, window.order}, .bounds = bounds});
     group->window.calls.push_back(window.calls.front());
     group->types.push_back(ImportType(call.at("return_type")));
     group->output_indexes.push_back(result.columns.size());
@@ -260,10 +281,12 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   }
   result.plan = RemoveOrder(result.plan);
   for (const WindowGroup& group : groups) {
-    size_t column = result.plan->columns.size();
-    result.plan = builder_.AddWindow(result.plan, group.window, group.types);
-    for (const size_t index : group.output_indexes)
-      result.columns[index] = MakeColumn(result.plan->columns[column++]);
+    const Relation outputs =
+        group.bounds ? BuildRangeWindow(builder_, result.plan, group.window, *group.bounds, group.types)
+                     : MakeRelation(builder_.AddWindow(result.plan, group.window, group.types));
+    result.plan = outputs.plan;
+    size_t column = outputs.columns.size() - group.types.size();
+    for (const size_t index : group.output_indexes) result.columns[index] = outputs.columns[column++];
   }
   return result;
 }

@@ -44,6 +44,7 @@ class OperatorImporter {
   Relation ImportCteReference(const Json& json);
 
   Relation ImportJoin(const Json& json, const RequiredMarks& required);
+  Relation ImportAsofJoin(const Json& json);
   Relation ImportSubqueryJoin(const Json& json, Relation outer, const RequiredMarks& required);
   Relation ImportDomainReference(const Json& json);
   std::vector<ExpressionPtr> ImportComparisons(const Json& json, const Relation& left,

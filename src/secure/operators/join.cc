@@ -51,18 +51,32 @@ Matches MatchCandidates(SecureContext& context, const ProbeBlock& block, const J
   return matches;
 }
 
+// The condition of the join `node`. A column name that both inputs have is prefixed with its side.
+std::string FormatJoinCondition(const PlanPtr& node, const Federation& federation) {
+  const ColumnNames names = InferColumnNames(node, federation);
+  ColumnNames qualified_names = names;
+  for (const PlanColumn& left : node->inputs[0]->columns) {
+    for (const PlanColumn& right : node->inputs[1]->columns) {
+      if (!names.contains(left.id) || !names.contains(right.id) || names.at(left.id) != names.at(right.id))
+        continue;
+      qualified_names[left.id] = "left." + names.at(left.id);
+      qualified_names[right.id] = "right." + names.at(right.id);
+    }
+  }
+  return FormatExpression(node->GetIf<Join>()->condition, qualified_names);
+}
+
 Matches MatchAllPairs(SecureContext& context, const PlanPtr& node, const Block& probe,
                       const JoinCandidates& join) {
   const size_t probe_row_count = probe.shape.row_count;
   const size_t build_row_count = join.nested_build->shape.row_count;
   if (probe_row_count > kMaxNestedLoopPairs / build_row_count) {
-    const ColumnNames names = InferColumnNames(node, context.GetAnalyzer().GetCatalog().federation);
     throw UserError(
         std::format("the join on {} is many-to-many and would pair {} shared rows with {}; aggregate one "
                     "side by the join "
                     "columns first, or declare them `unique` in the federation file",
-                    FormatExpression(node->GetIf<Join>()->condition, names), probe.shape.GetTotalRowCount(),
-                    build_row_count));
+                    FormatJoinCondition(node, context.GetAnalyzer().GetCatalog().federation),
+                    probe.shape.GetTotalRowCount(), build_row_count));
   }
   ProgramBuilder& builder = context.GetBuilder();
   const size_t pair_count = probe_row_count * build_row_count;

@@ -109,9 +109,9 @@ SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY days DESC) FROM visits;
 -- expect import refusal: percentage
 SELECT days FROM visits LIMIT 10%;
 
--- query: range_offset
--- expect import refusal: RANGE or GROUPS
-SELECT sum(cost) OVER (ORDER BY days RANGE 2 PRECEDING) FROM visits;
+-- query: groups_offset
+-- expect import refusal: GROUPS frame
+SELECT sum(cost) OVER (ORDER BY days GROUPS 2 PRECEDING) FROM visits;
 
 -- query: frame_exclusion
 -- expect import refusal: EXCLUDE
@@ -124,10 +124,6 @@ SELECT lag(cost IGNORE NULLS) OVER (ORDER BY days) FROM visits;
 -- query: window_on_subquery_order
 -- expect import refusal: repeat the ORDER BY
 SELECT row_number() OVER (), days FROM (SELECT days FROM visits ORDER BY days);
-
--- query: asof_join
--- expect import refusal: ASOF
-SELECT count(*) FROM visits v ASOF JOIN prescriptions r ON v.admitted >= r.issued;
 
 -- query: unnest
 -- expect import refusal: UNNEST

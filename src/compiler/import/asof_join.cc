@@ -1,0 +1,94 @@
+#include "compiler/import/asof_join.h"
+
+#include <algorithm>
+#include <array>
+
+#include "compiler/import/bound_json.h"
+#include "plan/expression_traits.h"
+
+namespace tercet::importer {
+namespace {
+
+constexpr size_t kLeftSide = 0;
+constexpr size_t kRightSide = 1;
+
+// Returns `comparisons` with the inequality last. Refuses IS NOT DISTINCT FROM, for which DuckDB's ASOF JOIN
+// can fail to match NULL keys.
+std::vector<ExpressionPtr> SortComparisons(std::vector<ExpressionPtr> comparisons) {
+  const auto others = std::ranges::stable_partition(
+      comparisons, [](const ExpressionPtr& comparison) { return IsCallOf(comparison, {"="}); });
+  if (others.size() != 1 || !IsOrderComparison(others.front())) {
+    RefuseConstruct("an ASOF JOIN condition other than `=` and one inequality",
+                    "filter the inputs in subqueries, or use a join with row_number()");
+  }
+  return comparisons;
+}
+
+// One input of the union: the operands of `comparisons`, whether `side` is the left one, then the columns of
+// both sides, of which those of the other side are NULL.
+PlanPtr BuildUnionInput(PlanBuilder& builder, const std::array<Relation, 2>& sides, size_t side,
+                        const std::vector<ExpressionPtr>& comparisons) {
+  std::vector<ExpressionPtr> expressions;
+  std::vector<ExpressionPtr> null_tests;
+  for (const ExpressionPtr& comparison : comparisons) {
+    expressions.push_back(comparison->arguments[side]);
+    if (side == kRightSide) null_tests.push_back(MakePredicate("is_not_null", {expressions.back()}));
+  }
+  expressions.push_back(MakeBoolean(side == kLeftSide));
+  for (const size_t source : {kLeftSide, kRightSide}) {
+    for (const ExpressionPtr& column : sides.at(source).columns) {
+      if (column != nullptr) expressions.push_back(source == side ? column : MakeConstant({}, column->type));
+    }
+  }
+  return builder.AddProject(MakeFilter(sides.at(side).plan, MakeConjunction(std::move(null_tests))),
+                            std::move(expressions));
+}
+
+}  // namespace
+
+Relation BuildAsofJoin(PlanBuilder& builder, JoinType type, const Relation& left, const Relation& right,
+                       const std::vector<ExpressionPtr>& comparisons) {
+  const std::vector<ExpressionPtr> sorted = SortComparisons(comparisons);
+  const PlanPtr rows = builder.AddUnion({BuildUnionInput(builder, {left, right}, kLeftSide, sorted),
+                                         BuildUnionInput(builder, {left, right}, kRightSide, sorted)});
+  const std::vector<ExpressionPtr> columns = MakeColumns(rows->columns);
+  auto next_column = columns.begin() + std::ssize(sorted) - 1;
+  std::vector<ExpressionPtr> partitions(columns.begin(), next_column);
+  const ExpressionPtr& order_key = *next_column++;
+  const ExpressionPtr& is_left = *next_column++;
+
+  // Each left row sorts after exactly the right rows that match it. With a NULL order key, it sorts first.
+  const std::vector<SortKey> order = {
+      {.expression = order_key,
+       .is_descending = IsCallOf(sorted.back(), {"<", "<="}),
+       .are_nulls_first = true},
+      {.expression = is_left, .is_descending = IsCallOf(sorted.back(), {"<", ">"})}};
+  const AggregateCall count_right_rows{.function = "count_star", .filter = MakePredicate("not", {is_left})};
+  const PlanPtr counted = builder.AddWindow(rows, {partitions, order, {{count_right_rows}}}, {kBigintType});
+  const ExpressionPtr match_count = MakeColumn(counted->columns.back());
+
+  // The rows with one match_count are the nearest right rows and their left rows. For 0 there is no right
+  // row, so first_value returns the NULL padding of a left row.
+  partitions.push_back(match_count);
+  Window copy_window{std::move(partitions), {{is_left}}};
+  std::vector<SqlType> types;
+  Relation result;
+  for (const ExpressionPtr& column : left.columns)
+    result.columns.push_back(column != nullptr ? *next_column++ : nullptr);
+  for (; next_column != columns.end(); ++next_column) {
+    copy_window.calls.push_back({{"first_value", {*next_column}}, {.is_range = false}});
+    types.push_back((*next_column)->type);
+  }
+  const PlanPtr copied = types.empty() ? counted : builder.AddWindow(counted, std::move(copy_window), types);
+  size_t index = counted->columns.size();
+  for (const ExpressionPtr& column : right.columns)
+    result.columns.push_back(column != nullptr ? MakeColumn(copied->columns[index++]) : nullptr);
+
+  std::vector<ExpressionPtr> conjuncts = {is_left};
+  if (type == JoinType::kInner)
+    conjuncts.push_back(MakePredicate(">", {match_count, MakeConstant(BigInt(0), kBigintType)}));
+  result.plan = MakeFilter(copied, MakeConjunction(std::move(conjuncts)));
+  return result;
+}
+
+}  // namespace tercet::importer
