@@ -283,8 +283,8 @@ std::vector<LiveWorker*> BatchDispatcher::ListLoadedWorkers(LiveWorkers& workers
 SecretLoad BatchDispatcher::EstimateLoad(TaskIndex task, const RunDirective& run) const {
   const StageNode& stage = graph_->GetStage(task);
   if (run.IsRepair()) return {1, kRunOverheadBytes + 2 * stage.checkpoint_bytes, stage.checkpoint_bytes};
-  // A large task is bound by its own worker, and leaves the links to others for most of each round.
-  return {1, kRunOverheadBytes + stage.memory_bytes, std::min(stage.bytes_per_round, kMaxBytesPerRound / 16)};
+  // A task that is alone in its stage is bound by one worker, and leaves the links idle for most of a round.
+  return {1, kRunOverheadBytes + stage.memory_bytes, stage.task_count > 1 ? stage.bytes_per_round : 0};
 }
 
 }  // namespace tercet
