@@ -30,3 +30,7 @@ which they were made.
 acknowledged entry. Planted bugs: `synchronous = OFF` fails the crash-point test, and choosing the longest log fails the rollback test. Removing the epoch
 check first went unnoticed, because the test replayed its delayed append after the index was committed, where another guard rejects it. The test now
 also replays it before.
+
+**Two more wrong choices.** An entry that could not be parsed counted as rejected. After a build added a field, all earlier snapshots silently vanished from the
+state. Such an entry now stops the coordinator, and checked-in files pin the formats. And only `SQLITE_CORRUPT` and `SQLITE_NOTADB` counted as corruption,
+until a fault schedule damaged a header byte that gives `SQLITE_ERROR`. A test now damages each of the header's 100 bytes.

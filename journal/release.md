@@ -22,3 +22,8 @@ declaring a segment lost was rejected, since a long pause must fail nothing: the
 
 **Found by tests.** DuckDB writes HUGEINT, the type of an integer SUM, to Parquet as DOUBLE; `fetch` now casts it to DECIMAL(38,0). A full disk kept a
 batch from starting, only because its audit labels could not be cached; that write is now optional.
+
+**Found by an independent check of the promises.** The recovery procedure let an operator replace the next disk once `doctor` passed, but `doctor` reported a
+cached count of unverified files. Wiping two workers in quick succession, or one after a bit flip on the other, lost a confirmed snapshot; a bit flip in
+a running party's shares lost answers likewise. `doctor` now verifies and repairs everything at the time of the call. The same check measured 64 s for
+repairing 573 outputs one at a time at a 50 ms round trip, so 32 now run concurrently.

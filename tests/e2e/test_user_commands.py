@@ -4,6 +4,8 @@ import json
 
 import duckdb
 
+from harness import wait_until
+
 TLS_RECORD_BYTES = 16384
 TLS_RECORD_OVERHEAD_BYTES = 22
 MAX_HANDSHAKE_BYTES = 30 * 1500  # for all connections of one link
@@ -157,3 +159,11 @@ def test_doctor_repairs_corrupt_files_before_the_next_disk_is_lost(tercet, runni
     tercet.run("dev", "wipe", "north/worker2", "office/coordinator")
     assert tercet.run("fetch", "night", "--format=csv").stdout == answer
     assert tercet.run("run", "--format=csv", query).stdout == answer
+
+
+def test_doctor_passes_only_once_a_wiped_worker_has_its_replicas(tercet, running_federation):
+    query = running_federation.totals_query
+    for worker in ["north/worker1", "north/worker2"] * 2:
+        tercet.run("dev", "wipe", worker)
+        wait_until(lambda: tercet.run("doctor", "--as=north", expected_exit_code=None).returncode == 0)
+    assert tercet.run("run", "--format=csv", query).stdout == running_federation.compute_expected_csv(query)

@@ -14,8 +14,6 @@ namespace tercet {
 
 namespace {
 
-constexpr size_t kMaxConcurrentOpenings = 32;
-
 bool HasPartitionOverflow(const ClearColumn& output) {
   constexpr uint64_t kOverflowMask = uint64_t{1} << static_cast<int>(ErrorClass::kPartitionOverflow);
   for (size_t row = 0; row < output.row_count; ++row) {
@@ -36,13 +34,11 @@ bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const {
 void Answers::OpenCommittedOutputs() {
   const std::vector<LoggedBatch> batches = context_.ListBatches(
       [&](const LoggedBatch& batch) { return batch.record->recipient == context_.organization; });
-  std::vector<std::pair<const LoggedBatch*, size_t>> outputs;
-  for (const LoggedBatch& batch : batches) {
+  std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
+  std::erase_if(outputs, [&](const CommittedOutput& output) {
     const std::scoped_lock lock(mutex_);
-    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
-      if (!IsOpened(batch, query)) outputs.emplace_back(&batch, query);
-    }
-  }
+    return IsOpened(*output.batch, output.query);
+  });
   const auto open_output = [&](size_t index) {
     const auto [batch, query] = outputs[index];
     std::optional<std::string> error;
@@ -60,7 +56,7 @@ void Answers::OpenCommittedOutputs() {
     errors_[{batch->log_index, query}] = error;
     answer_stored_.notify_all();
   };
-  RunInParallel(outputs.size(), open_output, kMaxConcurrentOpenings);
+  RunInParallel(outputs.size(), open_output, kMaxConcurrentOutputs);
   const std::scoped_lock lock(mutex_);
   stall_reason_.clear();
 }

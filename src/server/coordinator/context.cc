@@ -50,6 +50,15 @@ std::vector<LoggedBatch> CoordinatorContext::ListBatches(
   return batches;
 }
 
+std::vector<CommittedOutput> ListCommittedOutputs(const std::vector<LoggedBatch>& batches) {
+  std::vector<CommittedOutput> outputs;
+  for (const LoggedBatch& batch : batches) {
+    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted))
+      outputs.push_back({&batch, query});
+  }
+  return outputs;
+}
+
 size_t GetQueryIndex(const BatchRecord& batch, const std::string& query_name) {
   const auto query = std::ranges::find(batch.queries, query_name, &BatchQuery::name);
   if (query == batch.queries.end()) {

@@ -59,6 +59,13 @@ struct CoordinatorContext {
   std::vector<LoggedBatch> ListBatches(const std::function<bool(const LoggedBatch&)>& filter) const;
 };
 
+struct CommittedOutput {
+  const LoggedBatch* batch = nullptr;
+  size_t query = 0;
+};
+// The results point into `batches`.
+std::vector<CommittedOutput> ListCommittedOutputs(const std::vector<LoggedBatch>& batches);
+
 // Throws UserError if the batch has no query of that name.
 size_t GetQueryIndex(const BatchRecord& batch, const std::string& query_name);
 

@@ -5,6 +5,7 @@
 #include <format>
 
 #include "common/crypto.h"
+#include "common/threads.h"
 #include "mpc/shares.h"
 
 namespace tercet {
@@ -113,14 +114,12 @@ std::vector<StoredOutput> OutputShares::ListUnconfirmedOutputs(const LoggedBatch
 }
 
 size_t OutputShares::VerifyOutputs() {
-  size_t output_count = 0;
-  for (const LoggedBatch& batch : context_.ListBatches([](const LoggedBatch&) { return true; })) {
-    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
-      LoadCommittedOutput(batch, query);
-      ++output_count;
-    }
-  }
-  return output_count;
+  const std::vector<LoggedBatch> batches = context_.ListBatches([](const LoggedBatch&) { return true; });
+  const std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
+  RunInParallel(
+      outputs.size(), [&](size_t index) { LoadCommittedOutput(*outputs[index].batch, outputs[index].query); },
+      kMaxConcurrentOutputs);
+  return outputs.size();
 }
 
 void OutputShares::ScrubNextBatch() {
@@ -138,15 +137,19 @@ void OutputShares::RepairOutputs() {
   const auto is_unchecked = [&](const LoggedBatch& batch) {
     return !repaired_batch_ids_.contains(batch.record->batch_id);
   };
-  for (const LoggedBatch& batch : context_.ListBatches(is_unchecked)) {
-    for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
-      try {
-        LoadCommittedOutput(batch, query);
-      } catch (const UserError& error) {
-        spdlog::error("event=output_lost batch={} query={} cause=\"{}\"", batch.record->batch_id, query,
-                      error.what());
-      }
+  const std::vector<LoggedBatch> batches = context_.ListBatches(is_unchecked);
+  const std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
+  const auto repair_output = [&](size_t index) {
+    const auto [batch, query] = outputs[index];
+    try {
+      LoadCommittedOutput(*batch, query);
+    } catch (const UserError& error) {
+      spdlog::error("event=output_lost batch={} query={} cause=\"{}\"", batch->record->batch_id, query,
+                    error.what());
     }
+  };
+  RunInParallel(outputs.size(), repair_output, kMaxConcurrentOutputs);
+  for (const LoggedBatch& batch : batches) {
     if (!batch.IsFinished()) continue;
     RemoveUncommittedOutputs(batch);
     repaired_batch_ids_.insert(batch.record->batch_id);
