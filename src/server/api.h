@@ -18,6 +18,8 @@ struct AddSnapshotRequest {
   std::vector<std::string> files;  // on the client's machine; uploaded to the workers
   // Glob patterns that each worker expands on its own machine, below its import directory.
   std::vector<std::string> worker_patterns;
+  // How many workers must expand them. A coordinator cannot know of a worker that has never reached it.
+  size_t worker_count = 0;
   // These make the manifest say less than the data would (I2).
   uint64_t min_row_bound = 0;
   uint64_t min_key_bound = 0;

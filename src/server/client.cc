@@ -101,6 +101,7 @@ AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) {
                                 table.name,
                                 upload.UploadFiles(request.files),
                                 request.worker_patterns,
+                                request.worker_count,
                                 MakePinnedManifest(table, request),
                                 request.is_dry_run};
     // Validation takes as long as the data needs.

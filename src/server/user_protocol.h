@@ -44,10 +44,11 @@ struct SnapshotImport {
   std::string table;
   std::vector<SourceLocation> uploads;
   std::vector<std::string> worker_patterns;
+  size_t worker_count = 0;
   Manifest pinned_manifest;
   bool is_dry_run = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns, worker_count,
                                    pinned_manifest, is_dry_run)
 
 struct CatalogRequest {

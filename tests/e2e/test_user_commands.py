@@ -44,6 +44,12 @@ def test_snapshot_add_list_and_drop(tercet, running_federation):
     assert tercet.run("run", *pinned_batch).stdout == old_answer
 
 
+def test_snapshot_on_workers_does_not_omit_an_absent_worker(tercet, running_federation):
+    arguments = ["snapshot", "add", "--as=north", "--timeout=1", "--on-workers=9", "sales", "*.parquet"]
+    assert "of the 9 workers" in tercet.run(*arguments, expected_exit_code=3).stderr
+    assert len(run_json(tercet, "snapshot", "list")) == 2
+
+
 def test_approve_shows_disclosures_and_revoke_affects_later_batches(tercet, running_federation):
     query = running_federation.customers_query
     report = tercet.run("approve", "--as=south", "--dry-run", query).stdout

@@ -83,8 +83,10 @@ TEST_F(SnapshotTest, ReadsEachFileOfASharedImportDirectoryOnce) {
     deployment_.WriteInputFile(std::format("parts/{}.csv", part),
                                std::format("id,region,amount\n{},EU,1\n", part));
   }
-  const AddedSnapshot added = north_.AddSnapshot(
-      {.table = "sales", .worker_patterns = {"parts/*.csv", "parts/0.csv"}, .min_row_bound = 4096});
+  const AddedSnapshot added = north_.AddSnapshot({.table = "sales",
+                                                  .worker_patterns = {"parts/*.csv", "parts/0.csv"},
+                                                  .worker_count = 2,
+                                                  .min_row_bound = 4096});
   EXPECT_EQ(added.file_count, 4);
   EXPECT_EQ(added.row_count, 4);
   EXPECT_EQ(added.info.manifest.row_bound, 4096);

@@ -15,7 +15,7 @@ struct AddOptions {
   ClientOptions client;
   AddSnapshotRequest request;
   std::vector<std::string> paths;
-  bool is_on_workers = false;
+
   bool is_empty = false;
 };
 
@@ -74,7 +74,7 @@ void RunAdd(const AddOptions& options) {
     throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
   }
   AddSnapshotRequest request = options.request;
-  if (options.is_on_workers) {
+  if (request.worker_count > 0) {
     request.worker_patterns = options.paths;
   } else {
     request.files = ExpandDirectories(options.paths);
@@ -131,8 +131,11 @@ void AddAddCommand(CLI::App& parent) {
   CLI::Option* paths =
       command.add_option("files", options.paths, "Parquet or CSV files, or directories of them")
           ->type_name("PATH");
-  command.add_flag("--on-workers", options.is_on_workers,
-                   "The paths are glob patterns, which each worker expands below its import_directory");
+  command
+      .add_option("--on-workers", options.request.worker_count,
+                  "The paths are glob patterns, which all COUNT workers expand below their import_directory")
+      ->type_name("COUNT")
+      ->check(CLI::PositiveNumber);
   command.add_flag("--empty", options.is_empty, "Add a snapshot without rows")->excludes(paths);
   command
       .add_option("--min-row-bound", options.request.min_row_bound,

@@ -193,6 +193,10 @@ AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& r
   context.log.CatchUp(kLogTimeout);
   if (const auto info = FindAddedSnapshot(context, request.request_id)) return {*info};
 
+  if (const size_t known_count = context.runtime.ListWorkers().size(); known_count < request.worker_count) {
+    throw EnvironmentError(std::format("only {} of the {} workers with files have reached the coordinator",
+                                       known_count, request.worker_count));
+  }
   std::vector<SourceLocation> sources = FindWorkerFiles(context, request.worker_patterns);
   sources.insert(sources.end(), request.uploads.begin(), request.uploads.end());
   try {
