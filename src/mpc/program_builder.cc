@@ -1,6 +1,7 @@
 #include "mpc/program_builder.h"
 
 #include <algorithm>
+#include <format>
 #include <map>
 #include <unordered_map>
 
@@ -27,6 +28,15 @@ void CheckSegmentBounds(const RowSegment& segment, size_t source_row_count) {
         "a row segment reads outside its source");
 }
 
+void CheckShape(Shape shape) {
+  Check(shape.partition_count > 0 && shape.row_count > 0, "a value's partition_count or row_count is 0");
+  if (shape.row_count <= UINT32_MAX) return;
+  throw UserError(std::format(
+      "the plan needs {} padded rows in one partition, more than the limit of {}; aggregate before a "
+      "many-to-many join, or declare `keys` or `unique` for its columns in the federation file",
+      shape.row_count, UINT32_MAX));
+}
+
 bool IsIdentitySegment(const RowSegment& segment, size_t source_row_count) {
   return segment.count == source_row_count &&
          (segment.count == 1 || (segment.start == 0 && segment.stride == 1 && segment.repeat == 1 &&
@@ -38,9 +48,7 @@ bool IsIdentitySegment(const RowSegment& segment, size_t source_row_count) {
 struct ProgramBuilder::State {
   // Invalidates references to operations.
   ValueId InternOperation(Operation operation) {
-    Check(operation.shape.partition_count > 0 && operation.shape.row_count > 0 &&
-              operation.shape.row_count <= UINT32_MAX,
-          "a value's partition_count or row_count is out of range");
+    CheckShape(operation.shape);
     if (operation.kind == ShareKind::kArithmetic) operation.bit_width = 0;
     if (operation.kind == ShareKind::kPermutation)
       operation.bit_width = GetIndexBitWidth(operation.shape.row_count);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <format>
 #include <nlohmann/json.hpp>
 
 #include "compiler/explain.h"
@@ -232,6 +233,26 @@ TEST(CompilerTest, NamesTheSidesOfARefusedSelfJoin) {
                          "SELECT COUNT(*) FROM trades a JOIN trades b USING (counterparty_id) "
                          "WHERE a.notional_amount * b.notional_amount > b.mark_to_market"),
               HasSubstr("left.trades.counterparty_id = right.trades.counterparty_id"));
+}
+
+// Each broadcast of `largest` multiplies the blocks of a join's output by 30.
+constexpr std::string_view kChainedJoins =
+    "WITH largest AS (SELECT SUM(outstanding_amount) AS total FROM loans "
+    "GROUP BY counterparty_id ORDER BY 1 DESC LIMIT 30) "
+    "FROM {} a JOIN largest b ON a.total < b.total "
+    "JOIN largest c ON a.total < b.total + c.total JOIN largest d ON a.total < b.total + c.total + d.total";
+
+TEST(CompilerTest, UsesNestedLoopInsteadOfBroadcastAboveTheBlockLimit) {
+  const BatchPlan plan = Compile(MakeNightlyCatalog(), {{"query", std::format(kChainedJoins, "largest")}});
+  EXPECT_EQ(plan.queries.front().refusal, std::nullopt);
+  EXPECT_THAT(plan.queries.front().steps, Contains(HasSubstr("nested loop")));
+}
+
+TEST(CompilerTest, RefusesJoinsThatMultiplyBlocksBeyondTheLimit) {
+  const std::string sql = std::format(
+      kChainedJoins, "(SELECT SUM(notional_amount) AS total FROM trades GROUP BY counterparty_id)");
+  EXPECT_THAT(GetRefusal(MakeNightlyCatalog(), sql),
+              testing::ContainsRegex("more than the limit of [0-9]+ blocks"));
 }
 
 TEST(CompilerTest, RefusesAPlanOverEachLimit) {

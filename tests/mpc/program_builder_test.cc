@@ -68,6 +68,12 @@ TEST_F(ProgramBuilderTest, ComputesDotProducts) {
   EXPECT_EQ(sums, (std::vector<BigInt>{46, 174}));
 }
 
+TEST_F(ProgramBuilderTest, RefusesRowCountAbove32BitsAsUserError) {
+  const size_t max_row_count = UINT32_MAX;
+  EXPECT_NO_THROW(builder_.AddRows({{.source = first_, .count = max_row_count, .period = 1}}));
+  EXPECT_THROW(builder_.AddRows({{.source = first_, .count = max_row_count + 1, .period = 1}}), UserError);
+}
+
 TEST_F(ProgramBuilderTest, RejectsInvalidOperands) {
   EXPECT_THROW(builder_.AddLinear({{1, bits_}}), InternalError);
   EXPECT_THROW(builder_.AddProducts({{first_, builder_.AddRowSum(second_)}}), InternalError);

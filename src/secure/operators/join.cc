@@ -10,9 +10,6 @@
 namespace tercet {
 namespace {
 
-// The pairs of one partition must fit in the memory of one task.
-constexpr size_t kMaxNestedLoopPairs = size_t{1} << 23;
-
 // The matches of the rows of one probe block.
 struct Matches {
   // Probe and build columns, valid where both rows are valid and match.
@@ -140,6 +137,7 @@ SecretTable ProbeSide(SecureContext& context, JoinType type, const PlanPtr& node
     std::ranges::move(
         BuildOutput(context, type, node, node->inputs[1 - probe_side], block.probe, std::move(matches)),
         std::back_inserter(result.blocks));
+    CheckJoinBlockCount(context, node, result.blocks.size(), kMaxJoinOutputBlocks);
   }
   if (!join.keeps_probe_index) return result;
   result.index = inputs[probe_side].index;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <format>
 
+#include "common/error.h"
 #include "plan/expression_traits.h"
+#include "plan/plan_formatter.h"
 #include "secure/operators/reducers.h"
 #include "secure/operators/row_operators.h"
 #include "secure/vectors.h"
@@ -15,9 +17,17 @@ namespace {
 constexpr size_t kMaxBroadcastRows = 32;
 // The most slots into which the secret values of the build side are split.
 constexpr size_t kMaxSplitSlots = 64;
+// The most pairs of a probe block and a candidate, including those that constants rule out.
+constexpr size_t kMaxCandidateBlocks = size_t{1} << 17;
 
 bool IsColumnIn(const ExpressionPtr& expression, const ColumnSet& columns) {
   return IsColumn(expression) && columns.contains(expression->column);
+}
+
+// A broadcast outputs up to one block per probe block and build row, and a nested loop one block in all.
+bool PrefersNestedLoop(const std::vector<Block>& probe_blocks, size_t build_row_count) {
+  return probe_blocks.size() * build_row_count > kMaxJoinOutputBlocks &&
+         CountRows(probe_blocks) * build_row_count <= kMaxNestedLoopPairs;
 }
 
 // Moves the one valid row per key of `slot` to the space `space`.
@@ -44,6 +54,18 @@ Block MoveToSpace(ProgramBuilder& builder, const KeyIndex& index, const std::vec
 
 }  // namespace
 
+void CheckJoinBlockCount(const SecureContext& context, const PlanPtr& node, size_t block_count,
+                         size_t limit) {
+  if (block_count <= limit) return;
+  const ColumnNames names = InferColumnNames(node, context.GetAnalyzer().GetCatalog().federation);
+  throw UserError(std::format(
+      "the join on {} is many-to-many and needs more than the limit of {} blocks, one for each combination "
+      "of "
+      "its inputs' owners, small-domain values and broadcast rows; aggregate one side by the join columns "
+      "first, or declare them `unique` in the federation file",
+      FormatExpression(node->GetIf<Join>()->condition, names), limit));
+}
+
 JoinMethod::JoinMethod(SecureContext& context, PlanPtr node, const std::array<SecretTable, 2>& inputs,
                        size_t probe_side)
     : context_(context),
@@ -62,7 +84,7 @@ JoinMethod::JoinMethod(SecureContext& context, PlanPtr node, const std::array<Se
     key_ = *key;
     slots_ = FormSlots(build_.blocks, key_, true).value();
   } else if (CountRows(build_.blocks) <= kMaxBroadcastRows) {
-    kind_ = Kind::kBroadcast;
+    kind_ = PrefersNestedLoop(probe_.blocks, CountRows(build_.blocks)) ? Kind::kNestedLoop : Kind::kBroadcast;
   } else if (!equalities_.empty()) {
     if (std::optional<std::vector<Slot>> slots =
             FormSlots(build_.blocks, equalities_, IsBuildUniquePerOwner())) {
@@ -182,6 +204,7 @@ std::optional<std::vector<JoinMethod::Slot>> JoinMethod::FormSlots(const std::ve
 
 std::vector<ProbeBlock> JoinMethod::LookUp(const KeyIndex& index, const std::vector<Block>& probe_blocks,
                                            std::vector<Slot> slots) const {
+  CheckJoinBlockCount(context_, node_, probe_blocks.size() * slots.size(), kMaxCandidateBlocks);
   for (Slot& slot : slots) {
     for (Block& block : slot) {
       for (const KeyPair& pair : key_) {
@@ -238,6 +261,7 @@ std::vector<ProbeBlock> JoinMethod::LookUpBySort() const {
 }
 
 std::vector<ProbeBlock> JoinMethod::Broadcast() const {
+  CheckJoinBlockCount(context_, node_, probe_.blocks.size() * CountRows(build_.blocks), kMaxCandidateBlocks);
   ProgramBuilder& builder = context_.GetBuilder();
   std::vector<Block> build_rows;
   for (const Block& block : build_.blocks) {

@@ -10,6 +10,11 @@
 
 namespace tercet {
 
+// The pairs of one partition must fit in the memory of one task.
+inline constexpr size_t kMaxNestedLoopPairs = size_t{1} << 23;
+// Every later operator emits its operations once per block.
+inline constexpr size_t kMaxJoinOutputBlocks = size_t{1} << 13;
+
 struct ProbeBlock {
   Block probe;
   // Build-side columns in the rows of `probe`: each row has at most one candidate per block.
@@ -29,6 +34,10 @@ struct JoinCandidates {
   std::vector<ColumnSet> build_key_columns;
   std::string method;
 };
+
+// Throws UserError if the Join `node` needs a `block_count` above `limit`. Each join multiplies the block
+// counts of its inputs, and compilation takes time and memory in proportion to them.
+void CheckJoinBlockCount(const SecureContext& context, const PlanPtr& node, size_t block_count, size_t limit);
 
 // Chooses the cheapest method for the Join `node` with input `probe_side` (0 or 1) as the probe side:
 // the inputs' common key index, a broadcast of a few rows, an oblivious sort, or a nested loop.
