@@ -6,6 +6,7 @@
 #include "compiler/passes/simplify.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "secure/expression_support.h"
 
 namespace tercet {
 namespace {
@@ -14,6 +15,13 @@ bool IsGrouped(const PlanPtr& plan) {
   const bool keeps_rows = plan->GetIf<Project>() != nullptr || plan->GetIf<Filter>() != nullptr;
   return keeps_rows ? IsGrouped(plan->inputs.front()) : plan->GetIf<Aggregate>() != nullptr;
 }
+
+// The secret operators that an expression may move through.
+enum class PushScope {
+  kRowOperators,  // joins, filters, windows and sorts
+  kAllOperators,  // also projections, unions and aggregates, which usually costs more than a circuit above
+                  // them
+};
 
 class ExpressionPusher {
  public:
@@ -29,9 +37,11 @@ class ExpressionPusher {
     if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, "average")) {
       for (PlanPtr& input : inputs_) {
         const bool adds_errors = can_fail && (!is_unconditional || context_.IsSecret(input));
-        if (ExpressionPtr pushed =
-                adds_errors ? PushWithDeferredError(input, expression) : PushInto(input, expression))
-          return pushed;
+        ExpressionPtr pushed = adds_errors
+                                   ? PushWithDeferredError(input, expression, PushScope::kRowOperators)
+                                   : PushInto(input, expression, PushScope::kRowOperators);
+        if (!pushed && !moves_only_failing_) pushed = PushIfUnsupported(input, expression);
+        if (pushed) return pushed;
       }
     }
     const bool is_strict = is_unconditional && PropagatesNull(expression);
@@ -50,22 +60,83 @@ class ExpressionPusher {
     });
   }
 
+  // The error is always deferred, even an overflow: owners also evaluate groups that a later filter removes.
+  ExpressionPtr PushIfUnsupported(PlanPtr& plan, const ExpressionPtr& expression) {
+    if (!context_.IsSecret(plan)) return nullptr;
+    PlanPtr extended_plan = plan;
+    ExpressionPtr pushed = PushWithDeferredError(extended_plan, expression, PushScope::kAllOperators);
+    PlanAnalyzer& analyzer = context_.analyzer;
+    if (!pushed || CanEvaluateOnShares(analyzer.GetDatabase(), expression, analyzer.GetColumnBounds(plan)))
+      return nullptr;
+    plan = std::move(extended_plan);
+    return pushed;
+  }
+
   // Returns what replaces `expression` above `plan`, which it updates, or null if nothing does.
-  ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression) {
+  ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     if (!ReadsOnly(expression, GetColumns(plan))) return nullptr;
-    if (!context_.IsSecret(plan))
-      return IsConstantPerBlock(plan, expression) ? nullptr : context_.AppendColumn(plan, expression);
+    if (!context_.IsSecret(plan)) {
+      const bool is_free = scope == PushScope::kRowOperators && IsConstantPerBlock(plan, expression);
+      return is_free ? nullptr : context_.AppendColumn(plan, expression);
+    }
     if (ExpressionPtr folded =
             SimplifyWithBounds(expression, context_.analyzer.GetColumnBounds(plan), context_);
         IsConstant(folded))
       return folded;
+    const bool is_union = plan->GetIf<Union>() != nullptr;
+    if (!is_union && plan->GetIf<Project>() == nullptr && plan->GetIf<Aggregate>() == nullptr)
+      return PushThroughRowOperator(plan, expression, scope);
+    if (scope == PushScope::kRowOperators) return nullptr;
+    return is_union ? PushThroughUnion(plan, expression) : PushThroughDefinitions(plan, expression);
+  }
+
+  // `plan` is a Project or an Aggregate.
+  ExpressionPtr PushThroughDefinitions(PlanPtr& plan, const ExpressionPtr& expression) {
+    const Substitution definitions = GetDefinitions(plan);
+    const auto has_definition = [&](ColumnId column) { return definitions.contains(column); };
+    if (!std::ranges::all_of(GetColumns(expression), has_definition)) return nullptr;
+    PlanPtr input = plan->inputs.front();
+    const ExpressionPtr pushed =
+        PushInto(input, Substitute(expression, definitions), PushScope::kAllOperators);
+    if (!pushed) return nullptr;
+    Operator op = plan->op;
+    if (auto* aggregate = std::get_if<Aggregate>(&op)) {
+      aggregate->calls.push_back({.function = "any_value", .arguments = {pushed}});
+    } else {
+      std::get<Project>(op).expressions.push_back(pushed);
+    }
+    return AppendOutput(plan, std::move(op), {input}, expression->type);
+  }
+
+  ExpressionPtr PushThroughUnion(PlanPtr& plan, const ExpressionPtr& expression) {
+    std::vector<PlanPtr> inputs = plan->inputs;
+    for (PlanPtr& input : inputs) {
+      std::vector<PlanColumn> columns = input->columns;
+      Substitution renaming;
+      for (size_t index = 0; index < columns.size(); ++index)
+        renaming[plan->columns[index].id] = MakeColumn(columns[index]);
+      const ExpressionPtr pushed =
+          PushInto(input, Substitute(expression, renaming), PushScope::kAllOperators);
+      if (!pushed) return nullptr;
+      columns.push_back(context_.MakeFreshColumn(expression->type));
+      input = MakeProjection(input, columns, {{columns.back().id, pushed}});
+    }
+    return AppendOutput(plan, Union{}, std::move(inputs), expression->type);
+  }
+
+  // Replaces `plan` by `op`, which has one more output of `type`, and returns that output.
+  ExpressionPtr AppendOutput(PlanPtr& plan, Operator op, std::vector<PlanPtr> inputs, const SqlType& type) {
+    std::vector<PlanColumn> columns = plan->columns;
+    columns.push_back(context_.MakeFreshColumn(type));
+    plan = MakeNode(std::move(op), std::move(inputs), std::move(columns));
+    return MakeColumn(plan->columns.back());
+  }
+
+  ExpressionPtr PushThroughRowOperator(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     const auto* join = plan->GetIf<Join>();
-    if (join == nullptr && plan->GetIf<Filter>() == nullptr && plan->GetIf<Window>() == nullptr &&
-        plan->GetIf<Sort>() == nullptr)
-      return nullptr;
     std::vector<PlanPtr> inputs = plan->inputs;
     for (size_t side = 0; side < inputs.size(); ++side) {
-      ExpressionPtr pushed = PushInto(inputs[side], expression);
+      ExpressionPtr pushed = PushInto(inputs[side], expression, scope);
       if (!pushed) continue;
       if (join != nullptr && IsNullSupplying(join->type, side)) {
         pushed = SelectUnlessPadded(inputs[side], pushed, SubstituteNulls(expression, GetColumns(expression)),
@@ -78,17 +149,18 @@ class ExpressionPusher {
   }
 
   // Owners evaluate `expression` under TRY. The error is raised on shares, and only in a row that reaches it.
-  ExpressionPtr PushWithDeferredError(PlanPtr& plan, const ExpressionPtr& expression) {
+  ExpressionPtr PushWithDeferredError(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     // DuckDB refuses TRY around error().
     if (ContainsCallOf(expression, "error")) return nullptr;
     const auto make_try = [](const ExpressionPtr& value) {
       return MakeFunction("try", {value}, value->type);
     };
-    const ExpressionPtr value = PushInto(plan, make_try(expression));
+    const ExpressionPtr value = PushInto(plan, make_try(expression), scope);
     if (!value) return nullptr;
     // A hash is never NULL, not even that of NULL.
     const ExpressionPtr hash = MakeFunction("hash", {expression}, ParseType("UBIGINT"));
-    const ExpressionPtr has_failed = PushInto(plan, MakePredicate("is_null", {make_try(hash)}));
+    const ExpressionPtr has_failed = PushInto(plan, MakePredicate("is_null", {make_try(hash)}), scope);
+    if (!has_failed) return nullptr;
     const ExpressionPtr message = MakeConstant(std::string("an expression failed"), kVarcharType);
     return MakeCase({has_failed, MakeFunction("error", {message}, expression->type), value});
   }

@@ -1,6 +1,9 @@
 // Moves each maximal subexpression of a secret operator that reads one local subplan into that subplan, where
 // its owners evaluate it in cleartext and share only the result. If the subexpression can fail, they also
 // share whether it did, so that a row which a secret join or filter removes raises no error.
+//
+// A subexpression that has no form on shares also moves through secret projections, unions and aggregates, if
+// it reads only their groups. The groups determine its value, so an aggregate carries it as `any_value`.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -14,7 +14,7 @@ MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
   if (!call.is_distinct) {
     if (function == "count" || function == "count_star") return MeasureKind::kCount;
     if (function == "sum") return IsExactType(type) ? MeasureKind::kSum : MeasureKind::kCombining;
-    if (function == "bool_or" || function == "max")
+    if (function == "bool_or" || function == "max" || function == "any_value")
       return is_boolean ? MeasureKind::kAny : MeasureKind::kCombining;
     if (function == "bool_and" || function == "min")
       return is_boolean ? MeasureKind::kAll : MeasureKind::kCombining;

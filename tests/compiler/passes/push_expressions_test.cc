@@ -44,6 +44,14 @@ TEST(PushExpressionsTest, LeavesFunctionOfOwnerColumnToTheLowering) {
               HasSubstr("%"));
 }
 
+TEST(PushExpressionsTest, MovesOnlyUnsupportedFunctionOfGroupsThroughAggregate) {
+  const std::string sql =
+      "SELECT strftime(admitted, '%Y'), year(admitted), count(*) FROM visits GROUP BY admitted";
+  EXPECT_THAT(FormatSecretOperators(sql),
+              AllOf(Not(HasSubstr("strftime")), HasSubstr("any_value"), HasSubstr("year(")));
+  EXPECT_THAT(FormatSecretOperators(sql, {"push_expressions"}), HasSubstr("strftime"));
+}
+
 // The only negative cost belongs to patient 5, who has no region.
 constexpr std::string_view kSumOfRoots =
     "SELECT sum(sqrt(cost)) FROM visits JOIN patients USING (patient_id) WHERE ";
