@@ -3,7 +3,6 @@
 #include <format>
 
 #include "common/error.h"
-#include "plan/plan_formatter.h"
 #include "secure/operators/join_methods.h"
 #include "secure/vectors.h"
 
@@ -46,21 +45,6 @@ Matches MatchCandidates(SecureContext& context, const ProbeBlock& block, const J
   if (matching.size() == 1) matches.only_match = matching.front();
   for (const Block& candidate : matching) matches.pairs.push_back(PairBlocks(block.probe, candidate));
   return matches;
-}
-
-// The condition of the join `node`. A column name that both inputs have is prefixed with its side.
-std::string FormatJoinCondition(const PlanPtr& node, const Federation& federation) {
-  const ColumnNames names = InferColumnNames(node, federation);
-  ColumnNames qualified_names = names;
-  for (const PlanColumn& left : node->inputs[0]->columns) {
-    for (const PlanColumn& right : node->inputs[1]->columns) {
-      if (!names.contains(left.id) || !names.contains(right.id) || names.at(left.id) != names.at(right.id))
-        continue;
-      qualified_names[left.id] = "left." + names.at(left.id);
-      qualified_names[right.id] = "right." + names.at(right.id);
-    }
-  }
-  return FormatExpression(node->GetIf<Join>()->condition, qualified_names);
 }
 
 Matches MatchAllPairs(SecureContext& context, const PlanPtr& node, const Block& probe,

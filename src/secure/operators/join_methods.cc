@@ -54,16 +54,29 @@ Block MoveToSpace(ProgramBuilder& builder, const KeyIndex& index, const std::vec
 
 }  // namespace
 
+std::string FormatJoinCondition(const PlanPtr& node, const Federation& federation) {
+  const ColumnNames names = InferColumnNames(node, federation);
+  ColumnNames qualified_names = names;
+  for (const PlanColumn& left : node->inputs[0]->columns) {
+    for (const PlanColumn& right : node->inputs[1]->columns) {
+      if (!names.contains(left.id) || !names.contains(right.id) || names.at(left.id) != names.at(right.id))
+        continue;
+      qualified_names[left.id] = "left." + names.at(left.id);
+      qualified_names[right.id] = "right." + names.at(right.id);
+    }
+  }
+  return FormatExpression(node->GetIf<Join>()->condition, qualified_names);
+}
+
 void CheckJoinBlockCount(const SecureContext& context, const PlanPtr& node, size_t block_count,
                          size_t limit) {
   if (block_count <= limit) return;
-  const ColumnNames names = InferColumnNames(node, context.GetAnalyzer().GetCatalog().federation);
   throw UserError(std::format(
       "the join on {} is many-to-many and needs more than the limit of {} blocks, one for each combination "
       "of "
       "its inputs' owners, small-domain values and broadcast rows; aggregate one side by the join columns "
       "first, or declare them `unique` in the federation file",
-      FormatExpression(node->GetIf<Join>()->condition, names), limit));
+      FormatJoinCondition(node, context.GetAnalyzer().GetCatalog().federation), limit));
 }
 
 JoinMethod::JoinMethod(SecureContext& context, PlanPtr node, const std::array<SecretTable, 2>& inputs,

@@ -35,6 +35,9 @@ struct JoinCandidates {
   std::string method;
 };
 
+// The condition of the join `node`. A column name that both inputs have is prefixed with its side.
+std::string FormatJoinCondition(const PlanPtr& node, const Federation& federation);
+
 // Throws UserError if the Join `node` needs a `block_count` above `limit`. Each join multiplies the block
 // counts of its inputs, and compilation takes time and memory in proportion to them.
 void CheckJoinBlockCount(const SecureContext& context, const PlanPtr& node, size_t block_count, size_t limit);
