@@ -114,6 +114,8 @@ class PredicatePuller {
       return PullProject(*project, *node, *std::move(input));
     const std::optional<KeyPredicates> keys = SplitKeyPredicates(*input);
     if (!keys || input->plan == nullptr) return std::nullopt;
+    // Below the pulled predicates, `op` would also evaluate rows that match no outer row.
+    if (!input->predicates.empty() && std::ranges::any_of(GetExpressions(op), CanFail)) return std::nullopt;
     if (const auto* window = std::get_if<Window>(&op))
       return PullWindow(*window, *node, *std::move(input), *keys);
     return PullAggregate(std::get<Aggregate>(op), *node, input->plan, *keys);
@@ -133,7 +135,9 @@ class PredicatePuller {
     Project inner{MakeColumns(columns)};
     for (size_t index = 0; index < project.expressions.size(); ++index) {
       const ExpressionPtr& expression = project.expressions[index];
-      if (input.plan == nullptr || IsColumn(expression) || GetColumnUse(expression, input.plan).reads_outer) {
+      const bool adds_errors = !input.predicates.empty() && CanFail(expression);
+      if (input.plan == nullptr || IsColumn(expression) || adds_errors ||
+          GetColumnUse(expression, input.plan).reads_outer) {
         input.computed[node.columns[index].id] = expression;
       } else {
         inner.expressions.push_back(expression);

@@ -181,7 +181,7 @@ TEST_F(QueryJobTest, PivotsBySelector) {
 }
 
 TEST_F(QueryJobTest, ReportsExceededBoundsAndCapacities) {
-  batch_.AddQuery("SELECT id, repeat('x', if(id = 77, 25, 24)) FROM trades");
+  batch_.AddQuery("SELECT id, rpad('', 24, 'x') || if(id = 77, 'x', '') FROM trades");
   batch_.AddQuery("SELECT id FROM trades", 1, "", {1, 4499});
   batch_.AddQuery("SELECT id FROM trades", 1, "", {1, 4500});
   batch_.Run({});

@@ -176,3 +176,11 @@ SELECT x.kind, sum(x.amount) FROM visits v, LATERAL (VALUES ('cost', v.cost), ('
 -- query: cte_twice
 WITH totals AS (SELECT patient_id, sum(cost) AS total FROM visits GROUP BY 1)
 SELECT patient_id, total FROM totals WHERE total = (SELECT max(total) FROM totals);
+
+-- query: no_error_in_aggregate_of_unmatched_rows
+SELECT name, (SELECT max(sqrt(cost)) FROM visits v WHERE v.patient_id = p.patient_id)
+FROM (FROM patients WHERE region IS NOT NULL) p;
+
+-- query: no_error_in_projection_of_unmatched_rows
+SELECT name, (SELECT max(root) FROM (SELECT sqrt(cost) AS root FROM visits v WHERE v.patient_id = p.patient_id))
+FROM (FROM patients WHERE region IS NOT NULL) p;
