@@ -17,8 +17,8 @@ Setting: 152 virtual machines with 276 cores, 60 ms round trip, 1 Gbit/s per pai
 | Seconds | What ran | Bound by |
 | --- | --- | --- |
 | 0 to 70 | The local stage; q01 to q07 | `bank1`'s scan |
-| 70 to 550 | The partitioned stages; 14 more reports | The links |
-| 550 to 1,064 | The single-task sorts of q09, q23, q25 and q27; the rest of q30 and q26 | One worker per sort, and the limit on bytes in flight |
+| 70 to 560 | The partitioned stages; 14 more reports | The links |
+| 560 to 1,064 | The single-task sorts of q09, q23, q25 and q27; the rest of q30 and q26 | One worker per sort, and the limit on bytes in flight |
 
 The busiest link carried 82 GB, which takes 660 s at line rate, so the run took 1.6 times its own roofline. The 5-minute target needs
 under 37 GB per link.
