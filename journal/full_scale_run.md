@@ -23,7 +23,7 @@ Setting: 152 virtual machines with 276 cores, 60 ms round trip, 1 Gbit/s per pai
 The busiest link carried 82 GB, which takes 660 s at line rate, so the run took 1.6 times its own roofline. The 5-minute target needs
 under 37 GB per link.
 
-The second half shows two mistakes. The single-task sorts counted toward the limit on bytes in flight with 16 to 58 MB per round each,
+The second half shows two mistakes. The single-task sorts counted toward the limit on bytes in flight with 16 to 80 MB per round each,
 although a round took them 0.3 to 1.6 s. While they ran, only 32 partitioned tasks were admitted, and q26 advanced at 3 tasks per second on
 nearly idle links. Such tasks no longer count; that change has not been measured at full scale. Also, q18 and the sector totals of q26 share
 a stage with q27's sort, because they read a common value at the same level, and so wait for it.
