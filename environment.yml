@@ -26,5 +26,9 @@ dependencies:
   - python=3.12
   - python-duckdb=1.5.1
   - pytest=9.1
+  - postgresql=18
+  - psycopg=3.3
+  - sqlalchemy=2.1
+  - pandas=3.0
   - ruff=0.16
   - mypy=1.20

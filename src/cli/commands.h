@@ -20,6 +20,7 @@ void AddSnapshotCommands(CLI::App& app);
 void AddReviewCommands(CLI::App& app);      // explain, approve, revoke
 void AddBatchCommands(CLI::App& app);       // submit, status, cancel, fetch, run
 void AddInspectionCommands(CLI::App& app);  // audit, doctor
+void AddTokenCommand(CLI::App& app);
 void AddDevCommands(CLI::App& app);
 
 }  // namespace tercet

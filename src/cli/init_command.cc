@@ -13,6 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// From the coordinator's port, so that organizations on one machine get distinct ports.
+constexpr uint16_t kPostgresPortOffset = 1000;
+
 struct InitOptions {
   std::string organization;
   fs::path directory;
@@ -20,6 +23,7 @@ struct InitOptions {
   std::string coordinator_address;
   std::vector<std::string> worker_addresses;
   std::vector<std::string> analysts;
+  std::optional<uint16_t> postgres_port;
 };
 
 void ValidateOptions(const InitOptions& options) {
@@ -53,16 +57,25 @@ std::string ChooseListenAddress(const std::string& advertised_address) {
   return FormatAddress({host.find(':') == std::string::npos ? "0.0.0.0" : "::", port});
 }
 
+std::string ChoosePostgresListenAddress(const InitOptions& options) {
+  const auto [host, port] = ParseAddress(ChooseListenAddress(options.coordinator_address));
+  const uint16_t postgres_port = options.postgres_port.value_or(
+      port <= UINT16_MAX - kPostgresPortOffset ? port + kPostgresPortOffset : port - kPostgresPortOffset);
+  return postgres_port == 0 ? "" : FormatAddress({host, postgres_port});
+}
+
 // Keeps an existing configuration, which the operator may have edited.
 void AddNode(const InitOptions& options, const OrganizationDirectory& directory, Role role,
              const std::string& name, const std::string& address) {
   const fs::path path = GetConfigPath(options.directory, name);
   if (!fs::exists(path)) {
-    directory.WriteNode({.role = role,
-                         .name = name,
-                         .listen_address = ChooseListenAddress(address),
-                         .advertised_address = address,
-                         .thread_count = 0});
+    directory.WriteNode(
+        {.role = role,
+         .name = name,
+         .listen_address = ChooseListenAddress(address),
+         .advertised_address = address,
+         .thread_count = 0,
+         .postgres_listen_address = role == Role::kCoordinator ? ChoosePostgresListenAddress(options) : ""});
   } else if (const std::string existing = LoadNodeConfig(path).advertised_address; existing != address) {
     throw UserError(
         std::format("{} has the address {}, not {}; list the existing nodes first, or edit that file",
@@ -76,6 +89,8 @@ void AddUser(const InitOptions& options, const OrganizationDirectory& directory,
   const fs::path path = GetConfigPath(options.directory, name);
   if (!fs::exists(path)) directory.WriteUser(role, name);
   std::cerr << std::format("as {}: export TERCET_CONFIG={}\n", GetRoleName(role), path.string());
+  if (const auto url = FormatPostgresUrl(options.directory, name))
+    std::cerr << std::format("  or: psql '{}'\n", *url);
 }
 
 void InitializeOrganization(InitOptions options) {
@@ -113,6 +128,8 @@ void AddInitCommand(CLI::App& app) {
       ->delimiter(',');
   command->add_option("--analyst", options->analysts, "Names of users who may only submit and fetch")
       ->delimiter(',');
+  command->add_option("--postgres-port", options->postgres_port,
+                      "The coordinator's port for PostgreSQL clients; 0: none; default: its port + 1000");
   command->add_option("--directory", options->directory, "Where to write; default: ./ORGANIZATION");
   command->add_option("--federation", options->federation_file,
                       "The federation file's path on every machine; default: federation.toml in --directory");

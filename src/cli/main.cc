@@ -22,6 +22,7 @@ void AddCommands(CLI::App& app) {
   AddReviewCommands(app);
   AddBatchCommands(app);
   AddInspectionCommands(app);
+  AddTokenCommand(app);
   AddDevCommands(app);
 }
 

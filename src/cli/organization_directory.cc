@@ -3,16 +3,43 @@
 #include <format>
 
 #include "common/error.h"
+#include "net/address.h"
 #include "net/certificate_authority.h"
 
 namespace tercet {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// RFC 3986, section 2.1.
+std::string EncodeUrlPath(const fs::path& path) {
+  std::string encoded;
+  for (const unsigned char byte : fs::absolute(path).lexically_normal().string()) {
+    const bool is_literal = std::isalnum(byte) != 0 ||
+                            std::string_view("/-._~").find(static_cast<char>(byte)) != std::string_view::npos;
+    encoded += is_literal ? std::string(1, static_cast<char>(byte)) : std::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
+}  // namespace
+
 std::string GetWorkerName(size_t worker_index) { return std::format("worker{}", worker_index + 1); }
 
 fs::path GetConfigPath(const fs::path& directory, std::string_view name) {
   return directory / std::format("{}.toml", name);
+}
+
+std::optional<std::string> FormatPostgresUrl(const fs::path& directory, std::string_view user_name) {
+  const NodeConfig coordinator = LoadNodeConfig(GetConfigPath(directory, kCoordinatorName));
+  if (coordinator.postgres_listen_address.empty()) return std::nullopt;
+  const Address address{ParseAddress(coordinator.advertised_address).host,
+                        ParseAddress(coordinator.postgres_listen_address).port};
+  return std::format(
+      "postgresql://{0}@{1}/tercet?sslmode=verify-full&sslrootcert={2}&sslcert={3}.crt&sslkey={3}.key",
+      user_name, FormatAddress(address), EncodeUrlPath(directory / "ca.crt"),
+      EncodeUrlPath(directory / user_name));
 }
 
 OrganizationDirectory::OrganizationDirectory(fs::path directory, std::string organization,
@@ -50,7 +77,8 @@ void OrganizationDirectory::WriteUser(Role role, const std::string& name) const 
 CredentialFiles OrganizationDirectory::IssueMissingCredentials(Role role, const std::string& name) const {
   const CredentialFiles files = GetCredentialFiles(name);
   if (!fs::exists(files.certificate)) {
-    SaveCredentials(IssueCredentials(authority_, role, name), files);
+    const std::string host = role == Role::kCoordinator ? ParseAddress(coordinator_address_).host : "";
+    SaveCredentials(IssueCredentials(authority_, role, name, host), files);
   } else if (const Identity identity(LoadCredentials(files));
              identity.GetPeer() != Peer{organization_, role, name}) {
     throw UserError(std::format("{} already identifies {}", files.certificate.string(),

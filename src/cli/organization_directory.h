@@ -8,6 +8,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "net/node_config.h"
@@ -20,6 +21,9 @@ inline constexpr std::string_view kOwnerUserName = "user";
 // "worker1" for index 0.
 std::string GetWorkerName(size_t worker_index);
 std::filesystem::path GetConfigPath(const std::filesystem::path& directory, std::string_view name);
+// The libpq connection URL of a user in `directory`, unless its coordinator has no PostgreSQL listener.
+std::optional<std::string> FormatPostgresUrl(const std::filesystem::path& directory,
+                                             std::string_view user_name);
 
 // Existing keys are never replaced. Methods throw UserError if one belongs to another organization or role.
 class OrganizationDirectory {

@@ -46,6 +46,11 @@ void AddExtension(X509& certificate, int nid, const char* value) {
   CheckOpenSsl(extension && X509_add_ext(&certificate, extension.get(), -1), "X509_add_ext");
 }
 
+void AddHostName(X509& certificate, const std::string& host) {
+  const OpenSslPtr<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> ip_address(a2i_IPADDRESS(host.c_str()));
+  AddExtension(certificate, NID_subject_alt_name, ((ip_address ? "IP:" : "DNS:") + host).c_str());
+}
+
 void SignCertificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_key) {
   CheckOpenSsl(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)), "X509_set_issuer_name");
   CheckOpenSsl(X509_sign(&certificate, &issuer_key, nullptr), "X509_sign");
@@ -64,7 +69,8 @@ Credentials CreateCertificateAuthority(const std::string& organization) {
   return {.certificate = EncodePemCertificate(*certificate), .private_key = EncodePemPrivateKey(*key)};
 }
 
-Credentials IssueCredentials(const Credentials& authority, Role role, const std::string& name) {
+Credentials IssueCredentials(const Credentials& authority, Role role, const std::string& name,
+                             const std::string& host) {
   const CertificatePtr issuer = ParsePemCertificate(authority.certificate);
   const KeyPtr key = GenerateKey();
   const CertificatePtr certificate = CreateUnsignedCertificate(*key);
@@ -73,6 +79,7 @@ Credentials IssueCredentials(const Credentials& authority, Role role, const std:
   AddSubjectAttribute(*certificate, NID_commonName, name);
   AddExtension(*certificate, NID_basic_constraints, "critical,CA:FALSE");
   AddExtension(*certificate, NID_key_usage, "critical,digitalSignature");
+  if (!host.empty()) AddHostName(*certificate, host);
   SignCertificate(*certificate, *issuer, *ParsePemPrivateKey(authority.private_key));
   return {.certificate = EncodePemCertificate(*certificate), .private_key = EncodePemPrivateKey(*key)};
 }

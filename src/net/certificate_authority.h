@@ -11,7 +11,9 @@ namespace tercet {
 Credentials CreateCertificateAuthority(const std::string& organization);
 
 // A new key and its certificate, for a member of the organization of `authority`.
+// `host`, unless empty, becomes the subject's alternative name, which PostgreSQL clients verify.
 // Throws UserError if `authority` is malformed or `name` is empty or longer than 64 bytes.
-Credentials IssueCredentials(const Credentials& authority, Role role, const std::string& name);
+Credentials IssueCredentials(const Credentials& authority, Role role, const std::string& name,
+                             const std::string& host = "");
 
 }  // namespace tercet

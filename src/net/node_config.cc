@@ -49,6 +49,8 @@ class ConfigReader {
 
   std::string ReadAddress(const std::string& key) { return ValidateAddress(key, ReadString(key)); }
 
+  std::string ReadOptionalAddress(const std::string& key) { return HasKey(key) ? ReadAddress(key) : ""; }
+
   uint64_t ReadCount(const std::string& key, int64_t maximum, uint64_t default_value) {
     if (!HasKey(key)) return default_value;
     const auto value = FindValue(key).value_exact<int64_t>();
@@ -128,6 +130,25 @@ toml::table FormatCommonKeys(const Config& config) {
                      {"private_key_file", config.credentials.private_key.string()}};
 }
 
+void ReadUserListenerKeys(ConfigReader& reader, NodeConfig& config) {
+  config.postgres_listen_address = reader.ReadOptionalAddress("postgres_listen_address");
+  config.web_listen_address = reader.ReadOptionalAddress("web_listen_address");
+  if (reader.HasKey("web_certificate_file") || reader.HasKey("web_private_key_file")) {
+    config.web_credentials = {.certificate = reader.ReadPath("web_certificate_file"),
+                              .private_key = reader.ReadPath("web_private_key_file")};
+  }
+}
+
+void FormatUserListenerKeys(const NodeConfig& config, toml::table& table) {
+  if (!config.postgres_listen_address.empty())
+    table.insert("postgres_listen_address", config.postgres_listen_address);
+  if (!config.web_listen_address.empty()) table.insert("web_listen_address", config.web_listen_address);
+  if (!config.web_credentials.certificate.empty()) {
+    table.insert("web_certificate_file", config.web_credentials.certificate.string());
+    table.insert("web_private_key_file", config.web_credentials.private_key.string());
+  }
+}
+
 void SaveTable(const toml::table& table, const fs::path& path) {
   std::ostringstream text;
   text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
@@ -166,6 +187,8 @@ NodeConfig LoadNodeConfig(const fs::path& path) {
                                                             GetPhysicalMemoryBytes() / kMebibyte * 3 / 4);
   config.avoids_secret_tasks = reader.ReadFlag("avoids_secret_tasks");
   config.proxies = reader.ReadAddressTable("proxies");
+  config.metrics_listen_address = reader.ReadOptionalAddress("metrics_listen_address");
+  if (config.role == Role::kCoordinator) ReadUserListenerKeys(reader, config);
   reader.RejectUnreadKeys();
   return config;
 }
@@ -199,6 +222,9 @@ void SaveNodeConfig(const NodeConfig& config, const fs::path& path) {
     proxies.insert(config.proxies.begin(), config.proxies.end());
     table.insert("proxies", std::move(proxies));
   }
+  if (!config.metrics_listen_address.empty())
+    table.insert("metrics_listen_address", config.metrics_listen_address);
+  FormatUserListenerKeys(config, table);
   SaveTable(table, path);
 }
 

@@ -27,6 +27,11 @@ struct NodeConfig {
   uint64_t memory_budget_bytes = 0;            // key memory_budget_mib; default: 3/4 of the machine's memory
   bool avoids_secret_tasks = false;            // runs them only while no other worker of the organization can
   std::map<std::string, std::string> proxies;  // by organization: dial it through this HTTP CONNECT proxy
+  // A coordinator's listeners for the organization's users (net/access_token.h). Empty: disabled.
+  std::string postgres_listen_address;
+  std::string web_listen_address;
+  CredentialFiles web_credentials;     // optional; keys web_certificate_file and web_private_key_file
+  std::string metrics_listen_address;  // of any node; empty: disabled
 };
 
 // The configuration of a user's commands. A user talks only to nodes of the user's own organization.

@@ -144,6 +144,7 @@ std::vector<NodeSpecification> DevFederation::WriteOrganization(
   organization.ca_certificate = directory.GetCaCertificate();
   directory.WriteUser(Role::kOwner, std::string(kOwnerUserName));
 
+  const std::string postgres_address = reservations_->ReserveAddress();
   std::vector<NodeSpecification> nodes(addresses.size());
   RunInParallel(addresses.size(), [&](size_t index) {
     const std::string name = index == 0 ? std::string(kCoordinatorName) : GetWorkerName(index - 1);
@@ -152,7 +153,8 @@ std::vector<NodeSpecification> DevFederation::WriteOrganization(
                          .listen_address = addresses[index],
                          .thread_count = options_.thread_count,
                          .memory_budget_bytes = options_.memory_budget_mib * kMebibyte,
-                         .proxies = link_shaper_->GetProxies(organization.name)});
+                         .proxies = link_shaper_->GetProxies(organization.name),
+                         .postgres_listen_address = index == 0 ? postgres_address : ""});
     nodes[index] = {
         .name = std::format("{}/{}", organization.name, name),
         .address = addresses[index],

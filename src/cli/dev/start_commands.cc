@@ -10,6 +10,7 @@
 #include "cli/dev/dev_control.h"
 #include "cli/dev/dev_users.h"
 #include "cli/dev/process_lifetime.h"
+#include "cli/organization_directory.h"
 #include "common/files.h"
 
 namespace tercet {
@@ -87,6 +88,9 @@ void StartInBackground(const StartOptions& options) {
   std::cerr << "The federation is running; `tercet dev down` stops it. To use it, set:\n";
   std::cout << std::format("export TERCET_STATE_DIRECTORY={}\nexport TERCET_CONFIG={}\n",
                            QuoteForShell(state_directory), QuoteForShell(federation.GetUserConfigPath(user)));
+  std::cout << std::format(
+      "export TERCET_POSTGRES_URL={}\n",
+      QuoteForShell(FormatPostgresUrl(state_directory / user, kOwnerUserName).value_or("")));
   process.Detach(state_directory / "dev.log");
   is_detached = true;
   while (true) pause();  // until exit_handler ends the process

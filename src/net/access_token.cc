@@ -1,0 +1,50 @@
+#include "net/access_token.h"
+
+#include <charconv>
+#include <format>
+
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+using std::chrono::system_clock;
+
+constexpr std::chrono::hours kMaxClockSkew{1};
+
+std::string FormatSignedContent(int64_t expiry_unix_time) {
+  return std::format("access token until {}", expiry_unix_time);
+}
+
+}  // namespace
+
+std::string CreateAccessToken(const Identity& user, system_clock::time_point expiry_time) {
+  const int64_t expiry_unix_time = system_clock::to_time_t(expiry_time);
+  return std::format("{}.{}", expiry_unix_time, user.Sign(FormatSignedContent(expiry_unix_time)));
+}
+
+Peer VerifyAccessToken(const TrustStore& trust_store, const std::string& organization,
+                       std::string_view token) {
+  int64_t expiry_unix_time = 0;
+  const auto [end, error] = std::from_chars(token.data(), token.data() + token.size(), expiry_unix_time);
+  const std::string_view suffix = token.substr(end - token.data());
+  if (error != std::errc() || !suffix.starts_with('.') || token.size() > kMaxAccessTokenBytes)
+    throw UserError("the password is not an access token; `tercet token` prints one");
+  Peer user = trust_store.VerifySignature(FormatSignedContent(expiry_unix_time), suffix.substr(1));
+  CheckOrganizationUser(user, organization);
+  const system_clock::time_point now = system_clock::now();
+  if (expiry_unix_time <= system_clock::to_time_t(now))
+    throw UserError("the access token has expired; `tercet token` prints a new one");
+  if (expiry_unix_time > system_clock::to_time_t(now + kMaxAccessTokenLifetime + kMaxClockSkew)) {
+    throw UserError(
+        std::format("the access token is valid for more than {} days", kMaxAccessTokenLifetime.count()));
+  }
+  return user;
+}
+
+void CheckOrganizationUser(const Peer& peer, const std::string& organization) {
+  if (peer.organization != organization || IsNodeRole(peer.role))
+    throw UserError(std::format("{} is not a user of {}", DescribePeer(peer), organization));
+}
+
+}  // namespace tercet
