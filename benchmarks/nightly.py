@@ -49,6 +49,11 @@ def find_wrong_answers(
     return [query.stem for query in queries if not is_correct(f"{query.stem}.csv")]
 
 
+def print_figures(figures: dict[str, object]) -> None:
+    for name, value in figures.items():
+        print(f"{name:<27}{value}")
+
+
 def print_summary(report: dict[str, Any], wrong_names: Sequence[str]) -> None:
     for query in report["queries"]:
         if query["name"] in wrong_names:
@@ -67,8 +72,7 @@ def print_summary(report: dict[str, Any], wrong_names: Sequence[str]) -> None:
         "peak memory": f"{process['peak_resident_bytes'] / 2**20:,.0f} MiB ({process['name']})",
         "node restarts": sum(process["restarts"] for process in report["processes"]),
     }
-    for name, value in summary.items():
-        print(f"{name:<27}{value}")
+    print_figures(summary)
 
 
 def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
