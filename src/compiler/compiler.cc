@@ -13,6 +13,7 @@
 #include "compiler/lowering/query_lowering.h"
 #include "compiler/passes/optimizer.h"
 #include "compiler/passes/release_policy.h"
+#include "plan/hash_seed.h"
 #include "plan/plan_rewriting.h"
 #include "plan/public_database.h"
 
@@ -160,6 +161,7 @@ class BatchCompiler {
   std::string ComputeHash() const {
     std::string text = fmt::format("{}\n{}\n{}\n{}\n{}", catalog_.federation.policy_hash, plan_.recipient,
                                    plan_.hash_seed, HashProgram(plan_.program), registry_.GetDescription());
+    text += fmt::format("partitioning {}\n", kPartitioningVersion);
     for (const QueryPlan& query : plan_.queries) {
       text += fmt::format("query {:?} {} {}\n", query.name, query.refusal.has_value(), query.output);
       for (const OutputColumn& column : query.columns) {

@@ -23,14 +23,18 @@ size_t ChooseBucketCount(uint64_t row_count, size_t worker_count) {
                                  std::min<uint64_t>(row_count / kMinRowsPerWorker, worker_count)}));
 }
 
-std::string FormatHashBucket(const std::vector<std::string>& expressions, size_t bucket_count) {
+std::string FormatClusteringHash(const std::vector<std::string>& expressions) {
   // DuckDB's hash tables use the bits of hash(key), which must not be constant within a bucket.
-  return std::format("hash(hash({})) % {}", JoinSql(expressions), bucket_count);
+  return std::format("hash(hash({}))", JoinSql(expressions));
+}
+
+std::string FormatHashBucket(const std::vector<std::string>& expressions, size_t bucket_count) {
+  return std::format("{} % {}", FormatClusteringHash(expressions), bucket_count);
 }
 
 void ExchangeWriter::SendRows(const std::string& channel, const std::string& source,
                               const std::vector<NamedColumn>& columns, const std::string& bucket,
-                              OutputRange outputs) {
+                              IndexRange outputs) {
   const std::filesystem::path path = database_.MakeTemporaryPath();
   const bool is_broadcast = bucket.empty() || outputs.count == 1;
   database_.GetConnection().Execute(

@@ -16,13 +16,17 @@ namespace tercet {
 // The power of two of segments or tasks into which `row_count` rows are divided.
 size_t ChooseBucketCount(uint64_t row_count, size_t worker_count);
 
-// SQL for a row's bucket. Clustered segments depend on this function: a change needs a new snapshot version.
+// SQL for a 64-bit hash of `expressions`. Clustered segments and partitions depend on this function: a change
+// needs a new snapshot version and a new kPartitioningVersion.
+std::string FormatClusteringHash(const std::vector<std::string>& expressions);
+// SQL for a row's bucket: that hash modulo `bucket_count`.
 std::string FormatHashBucket(const std::vector<std::string>& expressions, size_t bucket_count);
 
-struct OutputRange {
+struct IndexRange {
   size_t first = 0;
   size_t count = 0;
 };
+using OutputRange = IndexRange;
 
 // Collects what a task sends, in temporary files.
 class ExchangeWriter {
@@ -32,7 +36,7 @@ class ExchangeWriter {
   // Sends each row of the FROM item `source` to output `outputs.first + bucket`, or to all of `outputs` if
   // the SQL `bucket` is empty. Sends nothing if it throws.
   void SendRows(const std::string& channel, const std::string& source,
-                const std::vector<NamedColumn>& columns, const std::string& bucket, OutputRange outputs);
+                const std::vector<NamedColumn>& columns, const std::string& bucket, IndexRange outputs);
   // The sections for one output.
   Bundle BuildBundle(size_t output) const;
 

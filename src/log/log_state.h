@@ -81,6 +81,7 @@ class LogState {
   bool HasApproval(const std::string& owner, const std::string& sql_hash, const std::string& recipient) const;
   // The seed that the next batch should use; std::nullopt if its submitter should draw one.
   std::optional<uint64_t> GetHashSeed() const { return hash_seed_; }
+  bool HasRetiredHashSeed() const { return !retired_seeds_.empty(); }
   bool IsHashSeedRetired(uint64_t hash_seed) const { return retired_seeds_.contains(hash_seed); }
 
   const std::map<std::string, LoggedBatch>& GetBatches() const { return batches_; }  // by ID

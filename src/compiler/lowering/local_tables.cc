@@ -84,6 +84,8 @@ LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_l
   for (const PlanPtr& key_list : key_lists) {
     std::ranges::copy(AddIndexLayouts(key_list, partition_count), std::inserter(layouts, layouts.end()));
     for (size_t position = 0; position < key_list->columns.size(); ++position) {
+      Check(key_list->columns[position].type == key_lists.front()->columns.at(position).type,
+            "the key lists of an index differ in type, so equal keys may get different partitions");
       const ValueBounds& bounds =
           analyzer_.GetProperties(key_list).columns.at(key_list->columns[position].id).bounds;
       if (position == keys.bounds.size()) keys.bounds.push_back(bounds);

@@ -1,7 +1,5 @@
 #include "local/query/key_encoding.h"
 
-#include <xxhash.h>
-
 #include <bit>
 #include <cmath>
 #include <limits>
@@ -48,11 +46,6 @@ void AppendKeyValue(std::string& key, const ResultColumn& column, size_t row) {
     AppendBigEndian(key, static_cast<uint64_t>(value >> 64) ^ (type.name == "UHUGEINT" ? 0 : kSignBit));
     AppendBigEndian(key, static_cast<uint64_t>(value));
   }
-}
-
-size_t GetKeyPartition(std::string_view key, uint64_t hash_seed, size_t partition_count) {
-  const unsigned __int128 hash = XXH3_64bits_withSeed(key.data(), key.size(), hash_seed);
-  return static_cast<size_t>((hash * partition_count) >> 64);
 }
 
 }  // namespace tercet

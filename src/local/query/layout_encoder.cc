@@ -5,6 +5,7 @@
 
 #include "local/binary_format.h"
 #include "local/query/key_encoding.h"
+#include "local/query/key_partitioning.h"
 #include "local/query/sparse_column.h"
 #include "plan/sql_printer.h"
 
@@ -15,8 +16,9 @@ namespace {
 class SelectList {
  public:
   // Returns its position.
-  size_t AddExpression(const ExpressionPtr& expression) {
-    const auto [entry, is_new] = positions_.emplace(PrintExpression(expression), items_.size());
+  size_t AddExpression(const ExpressionPtr& expression) { return AddSql(PrintExpression(expression)); }
+  size_t AddSql(const std::string& sql) {
+    const auto [entry, is_new] = positions_.emplace(sql, items_.size());
     if (is_new) items_.push_back(std::format("{} AS output_{}", entry->first, entry->second));
     return entry->second;
   }
@@ -53,6 +55,9 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
         select_list.AddExpression(key->type.kind == TypeKind::kOther ? MakeCast(key, kVarcharType) : key);
     Check(position == i, "a relation has a key column twice");
   }
+  // AddKeys finds the clustering hash after the key.
+  if (definition.key_count == 1)
+    select_list.AddSql(FormatClusteringHash({GetSqlColumnName(definition.plan->columns[0].id)}));
   std::map<size_t, std::vector<ColumnTarget>> targets;  // by layout
   for (const auto& [layout, columns] : plan_.layout_columns) {
     if (plan_.batch.layouts[layout].keys == relation) targets.try_emplace(layout);
@@ -78,9 +83,21 @@ LayoutEncoder::LayoutRows& LayoutEncoder::GetLayoutRows(size_t layout) {
   LayoutRows& rows = layouts_[layout];
   if (rows.cells.empty()) {
     const Cell empty_cell{.columns = std::vector<std::string>(plan_.layout_columns.at(layout).size())};
-    rows.cells.resize(plan_.stages[plan_.assembly_stages.at(layout)].task_count, empty_cell);
+    rows.tasks = std::ranges::find(routes_, plan_.assembly_stages.at(layout), &Route::stage)->tasks;
+    rows.cells.resize(rows.tasks.count, empty_cell);
   }
   return rows;
+}
+
+// Assigns the last of `rows.keys` to the cell of `partition`.
+void LayoutEncoder::AddNewKey(size_t layout, LayoutRows& rows, size_t partition) const {
+  const size_t cell =
+      GetAssemblyTask(plan_.stages[plan_.assembly_stages.at(layout)], partition) - rows.tasks.first;
+  Check(cell < rows.cells.size(), "a key's clustering hash does not match the bucket of its task");
+  std::vector<uint32_t>& cell_keys = rows.cells[cell].keys;
+  cell_keys.push_back(rows.positions.size());
+  rows.positions.push_back({static_cast<uint32_t>(cell), static_cast<uint32_t>(cell_keys.size() - 1),
+                            static_cast<uint32_t>(partition)});
 }
 
 std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, size_t relation,
@@ -88,22 +105,26 @@ std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, si
   const RowLayout& definition = plan_.batch.layouts[layout];
   const size_t partition_count = definition.shape.partition_count;
   const size_t key_count = plan_.batch.relations[relation].key_count;
+  const bool uses_clustering_hash = UsesClusteringHash(plan_.batch, layout);
+  Check(!uses_clustering_hash || plan_.batch.relations[relation].plan->columns[0].type ==
+                                     plan_.batch.relations[definition.keys].plan->columns[0].type,
+        "the key of a relation differs in type from that of its layout");
   LayoutRows& rows = GetLayoutRows(layout);
   std::vector<KeyPosition> positions(batch.GetRowCount());
   std::string key;
   for (size_t row = 0; row < positions.size(); ++row) {
     key.clear();
     for (size_t i = 0; i < key_count; ++i) AppendKeyValue(key, batch.GetColumn(i), row);
-    const auto [entry, is_new] = rows.positions.try_emplace(key);
-    KeyPosition& position = entry->second;
-    if (is_new) {
-      const size_t partition = GetKeyPartition(key, plan_.batch.hash_seed, partition_count);
-      position.cell = GetAssemblyTask(partition, rows.cells.size(), partition_count);
-      position.index = rows.cells[position.cell].keys.size();
-      rows.cells[position.cell].keys.push_back('\0' + key);
+    const uint32_t index = rows.keys.InsertKey(key);
+    if (index == rows.positions.size()) {
+      AddNewKey(layout, rows,
+                uses_clustering_hash
+                    ? GetClusteredPartition(static_cast<uint64_t>(batch.GetColumn(1).GetInteger(row)),
+                                            partition_count)
+                    : GetSeededPartition(key, plan_.batch.hash_seed, partition_count));
     }
-    if (relation == definition.keys) rows.cells[position.cell].keys[position.index][0] = 1;
-    positions[row] = position;
+    rows.positions[index].is_listed |= relation == definition.keys;
+    positions[row] = rows.positions[index];
   }
   return positions;
 }
@@ -130,11 +151,15 @@ bool LayoutEncoder::AddValues(size_t layout, const std::vector<ColumnTarget>& ta
 void LayoutEncoder::MoveCells(size_t stage, size_t task, Bundle& bundle) {
   for (const size_t layout : plan_.stages[stage].layouts) {
     if (!layouts_.contains(layout)) continue;
-    const Cell cell = std::move(layouts_.at(layout).cells[task]);
+    LayoutRows& rows = layouts_.at(layout);
+    const Cell cell = std::move(rows.cells.at(task - rows.tasks.first));
     if (cell.keys.empty()) continue;
     std::string content;
     AppendInteger(content, cell.keys.size());
-    for (const std::string& key : cell.keys) AppendString(content, key);
+    for (const uint32_t key : cell.keys) {
+      AppendString(content, rows.keys.GetKey(key));
+      AppendInteger(content, rows.positions[key].is_listed ? rows.positions[key].partition : kUnlistedKey);
+    }
     for (const std::string& column : cell.columns) AppendString(content, column);
     bundle.emplace(GetCellSection(layout), std::move(content));
   }

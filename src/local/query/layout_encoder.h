@@ -3,24 +3,27 @@
 
 #include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "common/duckdb.h"
 #include "local/bundle.h"
-#include "local/query/stage_plan.h"
+#include "local/query/key_table.h"
+#include "local/query/stage_routes.h"
 #include "local/query/value_encoder.h"
 
 namespace tercet {
 
 // The section that one SQL task sends to one assembly task for `layout`. It holds the number of keys; each
-// key, after a byte that is 1 if it is a row of the layout's keys; and a sparse column for each of the
-// layout's columns, whose row indexes refer to those keys.
+// key and its partition, or kUnlistedKey if it is no row of the layout's keys; and a sparse column for each
+// of the layout's columns, whose row indexes refer to those keys.
 std::string GetCellSection(size_t layout);
+
+inline constexpr uint64_t kUnlistedKey = UINT64_MAX;
 
 class LayoutEncoder {
  public:
-  explicit LayoutEncoder(const StagePlan& plan) : plan_(plan) {}
+  // Both arguments must outlive the encoder. `routes` are those of the SQL task.
+  LayoutEncoder(const StagePlan& plan, const std::vector<Route>& routes) : plan_(plan), routes_(routes) {}
 
   // Runs the query `rows_sql`, which outputs rows of `relation`, and encodes every column that reads it.
   // Returns false if a value lies outside its bounds. After that, or an exception, the relation's columns
@@ -32,16 +35,20 @@ class LayoutEncoder {
 
  private:
   struct Cell {
-    std::vector<std::string> keys;  // each after its flag byte
+    std::vector<uint32_t> keys;  // indexes in LayoutRows::keys
     std::vector<std::string> columns;
   };
   struct KeyPosition {
     uint32_t cell = 0;
     uint32_t index = 0;
+    uint32_t partition = 0;
+    bool is_listed = false;
   };
   struct LayoutRows {
-    std::unordered_map<std::string, KeyPosition> positions;
-    std::vector<Cell> cells;  // by assembly task
+    IndexRange tasks;  // the assembly tasks that the route leads to
+    KeyTable keys;
+    std::vector<KeyPosition> positions;  // parallel to keys
+    std::vector<Cell> cells;             // parallel to tasks
   };
   // A column of a layout, and the result columns of its selector and value.
   struct ColumnTarget {
@@ -52,11 +59,13 @@ class LayoutEncoder {
   };
 
   LayoutRows& GetLayoutRows(size_t layout);
+  void AddNewKey(size_t layout, LayoutRows& rows, size_t partition) const;
   std::vector<KeyPosition> AddKeys(size_t layout, size_t relation, const ResultBatch& batch);
   bool AddValues(size_t layout, const std::vector<ColumnTarget>& targets, const ResultBatch& batch,
                  const std::vector<KeyPosition>& positions);
 
   const StagePlan& plan_;
+  const std::vector<Route>& routes_;
   std::map<size_t, LayoutRows> layouts_;
 };
 

@@ -21,8 +21,9 @@ struct QueryJobOptions {
   bool share_scans = true;     // false: scan once per aggregation
 };
 
-// A data-dependent error never fails a task: it zeroes the inputs of the relations that cause it, and sets
-// its class in their ErrorInputs (I6). Its text goes to this process's log.
+// A data-dependent error never fails a task: in the partitions that depend on the task, it zeroes the inputs
+// of the relations that cause it and sets its class in their ErrorInputs (I6). Its text goes to this
+// process's log.
 class QueryJob : public LocalJob {
  public:
   // Computes those of the inputs `input_ids` that are a ColumnInput or ErrorInput of `owner`, and the key

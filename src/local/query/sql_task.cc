@@ -26,14 +26,16 @@ std::string GetPublicTableName(const std::string& table) { return "public " + ta
 
 class SqlTask {
  public:
-  SqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage, const LocalTaskFiles& files)
+  SqlTask(TaskDatabase& database, const StagePlan& plan, const TaskPosition& position,
+          const LocalTaskFiles& files)
       : database_(database),
         plan_(plan),
-        stage_(stage),
+        stage_(plan.stages[position.stage]),
+        routes_(ListRoutes(plan, position.stage, position.task)),
         files_(files),
         reader_(database),
         writer_(database),
-        encoder_(plan) {}
+        encoder_(plan, routes_) {}
 
   void Run() {
     for (const auto& input : files_.inputs) {
@@ -156,7 +158,7 @@ class SqlTask {
   }
 
   void SendRows(const Send& send) {
-    const OutputRange outputs = stage_.outputs.at(send.receiving_stage);
+    const IndexRange outputs = std::ranges::find(routes_, send.receiving_stage, &Route::stage)->GetOutputs();
     std::vector<std::string> keys(send.keys.size());
     std::ranges::transform(send.keys, keys.begin(), PrintExpression);
     TrySql(send.relations, [&] {
@@ -177,13 +179,13 @@ class SqlTask {
   }
 
   void WriteOutputs() {
-    for (const auto& [receiving_stage, outputs] : stage_.outputs) {
-      for (size_t task = 0; task < outputs.count; ++task) {
+    for (const Route& route : routes_) {
+      for (size_t i = 0; i < route.tasks.count; ++i) {
         ThrowIfStopped(database_.GetStopToken());
-        Bundle bundle = writer_.BuildBundle(outputs.first + task);
-        encoder_.MoveCells(receiving_stage, task, bundle);
+        Bundle bundle = writer_.BuildBundle(route.first_output + i);
+        encoder_.MoveCells(route.stage, route.tasks.first + i, bundle);
         errors_.WriteSection(bundle);
-        WriteBundle(GetOutputPath(files_.output_directory, outputs.first + task), bundle);
+        WriteBundle(GetOutputPath(files_.output_directory, route.first_output + i), bundle);
       }
     }
   }
@@ -191,6 +193,7 @@ class SqlTask {
   TaskDatabase& database_;
   const StagePlan& plan_;
   const LocalStage& stage_;
+  const std::vector<Route> routes_;
   const LocalTaskFiles& files_;
   ExchangeReader reader_;
   ExchangeWriter writer_;
@@ -201,9 +204,9 @@ class SqlTask {
 
 }  // namespace
 
-void RunSqlTask(TaskDatabase& database, const StagePlan& plan, const LocalStage& stage,
+void RunSqlTask(TaskDatabase& database, const StagePlan& plan, const TaskPosition& position,
                 const LocalTaskFiles& files) {
-  SqlTask(database, plan, stage, files).Run();
+  SqlTask(database, plan, position, files).Run();
 }
 
 }  // namespace tercet

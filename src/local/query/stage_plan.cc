@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "local/query/distributor.h"
+#include "local/query/key_partitioning.h"
 #include "local/query/scan_merging.h"
 #include "local/snapshot/row_validation.h"
 #include "plan/plan_rewriting.h"
@@ -32,7 +33,9 @@ class SqlStageBuilder {
   void AddRelation(size_t relation, const Fragments& fragments) {
     for (const Fragment& fragment : fragments) {
       MarkUses(fragment, relation);
-      emissions_.emplace_back(GetStageKey(fragment), Emission{fragment.plan, relation});
+      const bool is_clustered =
+          fragment.hash_columns.size() == 1 && fragment.hash_columns[0] == fragment.plan->columns[0].id;
+      emissions_.emplace_back(GetStageKey(fragment), Emission{fragment.plan, relation, is_clustered});
     }
   }
 
@@ -136,37 +139,44 @@ void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations, const Qu
   builder.BuildStages();
 }
 
-void AddAssemblyStages(StagePlan& plan, size_t worker_count) {
-  std::map<size_t, std::vector<size_t>> layouts;  // by partition count
-  for (const auto& [layout, columns] : plan.layout_columns) {
-    layouts[plan.batch.layouts[layout].shape.partition_count].push_back(layout);
-  }
-  for (const auto& [partition_count, stage_layouts] : layouts) {
-    size_t row_count = 0;
-    std::set<size_t> relations;
-    for (const size_t layout : stage_layouts) {
-      plan.assembly_stages[layout] = plan.stages.size();
-      row_count += plan.batch.layouts[layout].shape.GetTotalRowCount();
-      relations.merge(GetLayoutRelations(plan.batch.layouts[layout], plan.layout_columns.at(layout)));
+// By the stages that emit rows for `layout`: whether each task has the keys of one range of partitions only.
+using Senders = std::map<size_t, bool>;
+
+Senders FindSenders(const StagePlan& plan, size_t layout) {
+  const RowLayout& definition = plan.batch.layouts[layout];
+  const std::set<size_t> relations = GetLayoutRelations(definition, plan.layout_columns.at(layout));
+  const bool has_ranges = definition.shape.partition_count > 1 && UsesClusteringHash(plan.batch, layout);
+  Senders senders;
+  for (size_t stage = 0; stage < plan.stages.size(); ++stage) {
+    for (const Emission& emission : plan.stages[stage].emissions) {
+      if (!relations.contains(emission.relation)) continue;
+      senders.try_emplace(stage, has_ranges).first->second &= emission.is_clustered;
     }
-    LocalStage stage{
-        .task_count = std::min(partition_count, std::max(row_count / kAssemblyRows + 1, worker_count)),
-        .layouts = stage_layouts};
-    const auto is_needed = [&](const Emission& emission) { return relations.contains(emission.relation); };
-    for (size_t sender = 0; sender < plan.stages.size(); ++sender) {
-      if (std::ranges::any_of(plan.stages[sender].emissions, is_needed)) stage.sending_stages.insert(sender);
-    }
-    plan.stages.push_back(std::move(stage));
   }
+  return senders;
 }
 
-void AssignOutputs(std::vector<LocalStage>& stages) {
-  std::vector<size_t> output_counts(stages.size());
-  for (size_t receiver = 0; receiver < stages.size(); ++receiver) {
-    for (const size_t sender : stages[receiver].sending_stages) {
-      stages[sender].outputs[receiver] = {output_counts[sender], stages[receiver].task_count};
-      output_counts[sender] += stages[receiver].task_count;
+// Layouts share a stage only if they have the same senders, so that none waits for a scan that it does not
+// read.
+void AddAssemblyStages(StagePlan& plan, size_t worker_count) {
+  std::map<std::pair<size_t, Senders>, std::vector<size_t>> layout_groups;  // by partition count and senders
+  for (const auto& [layout, columns] : plan.layout_columns) {
+    layout_groups[{plan.batch.layouts[layout].shape.partition_count, FindSenders(plan, layout)}].push_back(
+        layout);
+  }
+  for (const auto& [key, layouts] : layout_groups) {
+    LocalStage stage{.layouts = layouts, .partition_count = key.first};
+    size_t row_count = 0;
+    for (const size_t layout : layouts) {
+      plan.assembly_stages[layout] = plan.stages.size();
+      row_count += plan.batch.layouts[layout].shape.GetTotalRowCount();
     }
+    stage.task_count = std::min(stage.partition_count, std::max(row_count / kAssemblyRows + 1, worker_count));
+    for (const auto& [sender, is_clustered] : key.second) {
+      stage.sending_stages.insert(sender);
+      if (is_clustered) stage.clustered_senders.insert(sender);
+    }
+    plan.stages.push_back(std::move(stage));
   }
 }
 
@@ -205,7 +215,6 @@ StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layou
   plan.changed_domains = FindChangedDomains(plan.data, relations);
   AddSqlStages(plan, std::move(relations), options);
   AddAssemblyStages(plan, options.worker_count);
-  AssignOutputs(plan.stages);
   return plan;
 }
 

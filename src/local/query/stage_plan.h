@@ -34,13 +34,12 @@ struct Send {
 struct Emission {
   PlanPtr plan;
   size_t relation = 0;
+  bool is_clustered = false;  // each row is at the task that FormatHashBucket gives for its first column
 };
 
 struct LocalStage {
   size_t task_count = 1;
   std::set<size_t> sending_stages;
-  // By receiving stage: the outputs of each task of this stage, one per receiving task.
-  std::map<size_t, OutputRange> outputs;
 
   // A SQL stage:
   std::vector<std::string> segment_tables;  // parallel to LocalTask::segments
@@ -51,6 +50,9 @@ struct LocalStage {
 
   // An assembly stage has these layouts, which have one partition count.
   std::vector<size_t> layouts;
+  size_t partition_count = 0;
+  // The sending stages of which each task has only the keys of GetBucketPartitions.
+  std::set<size_t> clustered_senders;
 };
 
 // A domain that has changed since the snapshot was validated, so that tasks must check the column again.
@@ -73,14 +75,5 @@ struct StagePlan {
 
 StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layout_columns,
                      const QueryJobOptions& options);
-
-// Task i of an assembly stage produces the partitions from GetFirstPartition(i) to before
-// GetFirstPartition(i + 1). GetAssemblyTask is the inverse.
-inline size_t GetFirstPartition(size_t task, size_t task_count, size_t partition_count) {
-  return (task * partition_count + task_count - 1) / task_count;
-}
-inline size_t GetAssemblyTask(size_t partition, size_t task_count, size_t partition_count) {
-  return partition * task_count / partition_count;
-}
 
 }  // namespace tercet

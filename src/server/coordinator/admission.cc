@@ -6,6 +6,7 @@
 #include <format>
 
 #include "common/crypto.h"
+#include "plan/hash_seed.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/request_validation.h"
 #include "server/worker_protocol.h"
@@ -90,8 +91,10 @@ bool HasOnlyReviewedTexts(const CoordinatorContext& context, const BatchRecord& 
 uint64_t SelectHashSeed(const CoordinatorContext& context) {
   uint64_t random_seed = 0;
   FillRandomBytes(std::as_writable_bytes(std::span(&random_seed, 1)));
-  return context.log.ReadState([](const LogState& state) { return state.GetHashSeed(); })
-      .value_or(random_seed);
+  return context.log.ReadState([&](const LogState& state) {
+    return state.GetHashSeed().value_or(state.HasRetiredHashSeed() ? MakeReplacementSeed(random_seed)
+                                                                   : random_seed);
+  });
 }
 
 BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchRequest& request,

@@ -5,6 +5,7 @@
 
 #include "common/duckdb.h"
 #include "local/query/key_encoding.h"
+#include "local/query/key_partitioning.h"
 #include "local/query/value_encoder.h"
 
 namespace tercet {
@@ -65,11 +66,35 @@ TEST(KeyEncodingTest, SpreadsKeysEvenlyAndDifferentlyForEachSeed) {
   std::vector<size_t> counts(7);
   size_t moved_count = 0;
   for (const std::string& key : EncodeKeys("FROM range(2000)", 1)) {
-    ++counts.at(GetKeyPartition(key, 1, counts.size()));
-    moved_count += GetKeyPartition(key, 1, counts.size()) != GetKeyPartition(key, 2, counts.size());
+    ++counts.at(GetSeededPartition(key, 1, counts.size()));
+    moved_count += GetSeededPartition(key, 1, counts.size()) != GetSeededPartition(key, 2, counts.size());
   }
   EXPECT_LT(std::ranges::max(counts), 350);
   EXPECT_GT(moved_count, 1600);
+}
+
+TEST(KeyEncodingTest, SpreadsClusteredKeysEvenlyWithinThePartitionsOfTheirBuckets) {
+  constexpr size_t kKeyCount = 50'000;
+  constexpr size_t kPartitionCount = 37;
+  DuckDbConnection connection{DuckDbDatabase()};
+  for (const std::string key : {"i", "i << 32", "printf('%020d', i)"}) {
+    std::vector<size_t> counts(kPartitionCount);
+    ResultStream stream = connection.StreamQuery(
+        std::format("SELECT {} FROM range({}) AS t(i)", FormatClusteringHash({key}), kKeyCount));
+    while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
+      for (size_t row = 0; row < batch->GetRowCount(); ++row) {
+        const auto hash = static_cast<uint64_t>(batch->GetColumn(0).GetInteger(row));
+        const size_t partition = GetClusteredPartition(hash, kPartitionCount);
+        ++counts.at(partition);
+        for (const size_t bucket_count : {1, 8, 256}) {
+          const IndexRange range = GetBucketPartitions(hash % bucket_count, bucket_count, kPartitionCount);
+          ASSERT_LT(partition - range.first, range.count);
+          ASSERT_LE(range.count, kPartitionCount / bucket_count + 2);
+        }
+      }
+    }
+    EXPECT_LT(std::ranges::max(counts), 1'500) << key;  // 4 standard deviations above the mean
+  }
 }
 
 TEST(ValueEncoderTest, MatchesEncodeValue) {

@@ -8,12 +8,14 @@
 #include "common/error.h"
 #include "local/job_runner.h"
 #include "local/query/scan_merging.h"
+#include "plan/hash_seed.h"
 #include "tests/local/support/relation_fixture.h"
 
 namespace tercet {
 namespace {
 
 using ::testing::Each;
+using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
@@ -136,7 +138,7 @@ TEST_P(QueryJobOptionsTest, FailsOnlyTheRelationsThatCauseAnError) {
   for (size_t i = 0; i < valid.size(); ++i) ExpectReferenceRows(batch_, i, valid[i]);
   for (size_t i = 0; i < failing.size(); ++i) {
     EXPECT_EQ(batch_.GetErrorWord(valid.size() + i), GetErrorBit(ErrorClass::kOutOfRange)) << failing[i];
-    EXPECT_THAT(batch_.GetRows(valid.size() + i), IsEmpty()) << failing[i];
+    EXPECT_EQ(batch_.CountFailedPartitionsWithRows(valid.size() + i), 0) << failing[i];
   }
 }
 
@@ -216,6 +218,34 @@ TEST_F(QueryJobTest, NeedsNoExchangeForAggregationsByTheClusteringKey) {
   EXPECT_THAT(batch_.MakeJob({.worker_count = 4, .use_clustering = false}).GetTasks(), SizeIs(11));
 }
 
+TEST_F(QueryJobTest, FinishesTheFirstPartitionBeforeTheOtherSegmentsAreScanned) {
+  batch_.AddQuery(kQueries[0], 1, "", {4, 512});
+  const QueryJob job = batch_.MakeJob({.worker_count = 4});
+  for (size_t partition = 0; partition < 4; ++partition) {
+    const size_t task = job.GetPartitionOutput(0, partition).task;
+    EXPECT_EQ(task, 2 * partition + 1);
+    EXPECT_THAT(job.GetTasks()[task].inputs, ElementsAre(LocalOutput{task - 1, 0}));
+  }
+}
+
+// Each partition lists its keys in ascending order, so equal lists mean equal partitions.
+TEST_F(QueryJobTest, PartitionsKeysIndependentlyOfTheirSegments) {
+  const std::string keys = "SELECT customer FROM loans INTERSECT SELECT customer FROM trades";
+  batch_.AddQuery("SELECT customer FROM loans GROUP BY 1", 1, keys, {7, 256});
+  batch_.AddQuery("SELECT customer FROM trades GROUP BY 1", 1, keys, {7, 256});
+  batch_.AddQuery("SELECT min(customer) FROM loans GROUP BY reverse(customer)", 1, keys, {7, 256});
+  std::set<std::vector<SqlRow>> key_orders;
+  for (const uint64_t seed : {uint64_t{1}, uint64_t{2}, MakeReplacementSeed(1), MakeReplacementSeed(2)}) {
+    batch_.GetPlan().hash_seed = seed;
+    batch_.Run({.worker_count = 4});
+    ExpectReferenceRows(batch_, 0, keys);
+    EXPECT_EQ(batch_.GetRows(1), batch_.GetRows(0));
+    EXPECT_EQ(batch_.GetRows(2), batch_.GetRows(0));
+    key_orders.insert(batch_.GetRows(0));
+  }
+  EXPECT_THAT(key_orders, SizeIs(3));  // only a replacement seed moves the keys
+}
+
 TEST_F(QueryJobTest, MergesAggregationsOfOneTableAndKey) {
   const std::vector<std::vector<std::string>> groups = {
       {"SELECT customer, count(*) FROM trades GROUP BY 1",
@@ -253,7 +283,7 @@ TEST_F(QueryJobTest, WritesEqualFilesInEveryAttempt) {
 }
 
 TEST_F(QueryJobTest, FailsATaskOnCancellationOrAWrongSegment) {
-  batch_.AddQuery(kQueries[0]);
+  batch_.AddQuery(kQueries[0], 1, "", {1, 1024});
   const QueryJob job = batch_.MakeJob({});
   const auto get_files = [&](size_t task) {
     return LocalTaskFiles{.segments = {store_.GetSegmentPath(job.GetTasks()[task].segments.at(0))},

@@ -146,6 +146,17 @@ std::vector<SqlRow> RelationBatch::GetRows(size_t query) const {
   return rows;
 }
 
+size_t RelationBatch::CountFailedPartitionsWithRows(size_t query) const {
+  const QueryInputs& ids = queries_.at(query);
+  size_t partition_count = 0;
+  for (size_t partition = 0; partition < ids.shape.partition_count; ++partition) {
+    const bool has_error = inputs_->GetInput(ids.error, partition, kErrorClassCount).limbs[0] != 0;
+    const bool has_rows = std::ranges::count(inputs_->GetInput(ids.presence, partition, 1).limbs, 1) > 0;
+    partition_count += has_error && has_rows ? 1 : 0;
+  }
+  return partition_count;
+}
+
 uint64_t RelationBatch::GetErrorWord(size_t query) const {
   uint64_t word = 0;
   for (size_t partition = 0; partition < queries_.at(query).shape.partition_count; ++partition) {

@@ -42,6 +42,8 @@ class RelationBatch {
 
   // The decoded rows that Run found for the query, in the order of the layout's rows.
   std::vector<SqlRow> GetRows(size_t query) const;
+  // The partitions that have both an error and a row.
+  size_t CountFailedPartitionsWithRows(size_t query) const;
   // ORed over the partitions.
   uint64_t GetErrorWord(size_t query) const;
 
