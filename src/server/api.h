@@ -9,6 +9,7 @@
 
 #include "catalog/catalog.h"
 #include "compiler/compiler.h"
+#include "local/snapshot/source_csv_format.h"
 #include "log/records.h"
 
 namespace tercet {
@@ -20,6 +21,7 @@ struct AddSnapshotRequest {
   std::vector<std::string> worker_patterns;
   // How many workers must expand them. A coordinator cannot know of a worker that has never reached it.
   size_t worker_count = 0;
+  CsvFormat csv_format;
   // These make the manifest say less than the data would (I2).
   uint64_t min_row_bound = 0;
   uint64_t min_key_bound = 0;

@@ -103,7 +103,8 @@ AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) {
                                 request.worker_patterns,
                                 request.worker_count,
                                 MakePinnedManifest(table, request),
-                                request.is_dry_run};
+                                request.is_dry_run,
+                                request.csv_format};
     // Validation takes as long as the data needs.
     return CallMethod(state_->transport, state_->coordinator, kAddSnapshot, import, {});
   });

@@ -47,9 +47,10 @@ struct SnapshotImport {
   size_t worker_count = 0;
   Manifest pinned_manifest;
   bool is_dry_run = false;
+  CsvFormat csv_format;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns, worker_count,
-                                   pinned_manifest, is_dry_run)
+                                   pinned_manifest, is_dry_run, csv_format)
 
 struct CatalogRequest {
   std::string policy_hash;  // of the client's federation file

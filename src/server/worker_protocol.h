@@ -17,7 +17,7 @@ constexpr MessageType MakeWorkerMessageType(std::string_view name) {
   return {.name = name, .sender_roles = {Role::kCoordinator}};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerFile, address, name)
 
@@ -38,15 +38,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MatchedFile, path, file_identity)
 struct InspectRequest {
   std::string table;
   std::string path;
+  CsvFormat csv_format;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path, csv_format)
 
 struct PublicTableRequest {
   CatalogContent catalog;
   std::string table;
   std::vector<std::string> paths;
+  CsvFormat csv_format;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublicTableRequest, catalog, table, paths)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublicTableRequest, catalog, table, paths, csv_format)
 
 struct SegmentCopy {
   std::string segment_id;

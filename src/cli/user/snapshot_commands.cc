@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
+#include "cli/user/csv_format_options.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "common/text_table.h"
@@ -153,6 +154,7 @@ void AddAddCommand(CLI::App& parent) {
                    "Do not publish which columns have few distinct values");
   command.add_flag("--dry-run", options.request.is_dry_run,
                    "Validate the files and print the manifest, without storing or publishing it");
+  AddCsvFormatOptions(command, options.request.csv_format);
 }
 
 void AddListCommand(CLI::App& parent) {

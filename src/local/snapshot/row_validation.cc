@@ -17,76 +17,6 @@ struct RowCheck {
   std::string description;  // continues "the value ..."
 };
 
-struct Spelling {
-  std::string pattern;
-  std::string description;
-};
-
-// Zeros may follow the last digit of the scale, unless the point could then separate thousands, as in 1.500.
-std::string FormatNumberPattern(int scale) {
-  if (scale >= 3) return std::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", scale);
-  return std::format(R"([+-]?\d*(\.\d{{0,{0}}}0{{0,{1}}}|\.\d{{{0}}}0{{{2},}})?)", scale, 2 - scale,
-                     4 - scale);
-}
-
-// DuckDB's casts round surplus digits, drop a time zone, and accept dates that could be misread.
-Spelling GetCsvSpelling(const SqlType& type) {
-  switch (type.kind) {
-    case TypeKind::kInteger:
-    case TypeKind::kDecimal:
-      return {FormatNumberPattern(type.scale),
-              std::format("at most {} digits after a decimal point, and no thousands separator", type.scale)};
-    case TypeKind::kDate:
-      return {R"(\d{4}[-/]\d\d?[-/]\d\d?)", "YYYY-MM-DD"};
-    case TypeKind::kTimestamp:
-      return {R"(\d{4}[-/]\d\d?[-/]\d\d?([ T]\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?)?)?)",
-              "YYYY-MM-DD HH:MM:SS without a time zone"};
-    default:
-      return {"(?s).*", "DuckDB's spelling of the type"};
-  }
-}
-
-std::vector<RowCheck> GetCsvChecks(const TableDefinition& table) {
-  std::vector<RowCheck> checks;
-  for (size_t i = 0; i < table.columns.size(); ++i) {
-    const SqlType& type = table.columns[i].type;
-    if (type.kind == TypeKind::kVarchar) continue;
-    const Spelling spelling = GetCsvSpelling(type);
-    checks.push_back(
-        {i,
-         std::format("{0} IS NOT NULL AND (TRY_CAST({0} AS {1}) IS NULL OR NOT regexp_full_match({0}, {2}))",
-                     GetPositionalName(i), type.name, QuoteString(spelling.pattern)),
-         std::format("is not a valid {} (expected {})", type.name, spelling.description)});
-  }
-  return checks;
-}
-
-// A file with a space after each separator would store keys that match no other owner's.
-void CheckLeadingSpaces(TaskDatabase& database, const TableDefinition& table, const std::string& source,
-                        const std::filesystem::path& path) {
-  std::vector<std::string> items;
-  for (const std::string& name : GetPositionalNames(GetAllColumnIndexes(table))) {
-    items.push_back(std::format("bool_and(starts_with({}, ' '))", name));
-  }
-  const SqlRow flags =
-      database.GetConnection().QueryRows(std::format("SELECT {} FROM {}", JoinSql(items), source)).rows[0];
-  for (size_t i = 0; i < flags.size(); ++i) {
-    if (flags[i] != SqlValue(BigInt(1))) continue;
-    throw UserError(
-        std::format("{}: column {}: every value starts with a space; remove the spaces after the separators, "
-                    "or use Parquet if they belong to the values",
-                    path.string(), table.columns[i].name));
-  }
-}
-
-std::string FormatCsvConversion(const TableDefinition& table, const std::string& source) {
-  std::vector<std::string> items;
-  for (const NamedColumn& column : GetPositionalColumns(table, GetAllColumnIndexes(table))) {
-    items.push_back(std::format("CAST({0} AS {1}) AS {0}", column.name, column.type.name));
-  }
-  return std::format("(SELECT {} FROM {})", JoinSql(items), source);
-}
-
 std::vector<RowCheck> GetDeclarationChecks(TaskDatabase& database, const TableRules& rules) {
   std::vector<RowCheck> checks;
   for (size_t i = 0; i < rules.table.columns.size(); ++i) {
@@ -115,7 +45,7 @@ std::vector<RowCheck> GetDeclarationChecks(TaskDatabase& database, const TableRu
 }
 
 void RunChecks(TaskDatabase& database, const TableDefinition& table, const std::vector<RowCheck>& checks,
-               const std::string& source, const std::filesystem::path& path, uint64_t first_row) {
+               const std::string& source, const SourceFile& file, uint64_t first_row) {
   if (checks.empty()) return;
   std::string cases;
   for (const RowCheck& check : checks) {
@@ -128,9 +58,10 @@ void RunChecks(TaskDatabase& database, const TableDefinition& table, const std::
       "row_number() OVER () AS position FROM {})) WHERE message IS NOT NULL ORDER BY position LIMIT 1",
       first_row, cases, source));
   if (violations.rows.empty()) return;
-  throw UserError(std::format("{}: row {}, {}", path.string(),
-                              std::get<BigInt>(violations.rows[0][0]).get_str(),
-                              std::get<std::string>(violations.rows[0][1])));
+  throw UserError(
+      std::format("{}: {}, {}", file.path,
+                  DescribeRow(database, table, file, std::get<BigInt>(violations.rows[0][0]).get_ui()),
+                  std::get<std::string>(violations.rows[0][1])));
 }
 
 }  // namespace
@@ -167,15 +98,10 @@ std::string FormatDomainViolation(TaskDatabase& database, const std::string& val
   return std::format("({0} IS NOT NULL AND {0} NOT IN (FROM {1}))", value, QuoteIdentifier(table));
 }
 
-std::string ValidateSourceRows(TaskDatabase& database, const TableRules& rules,
-                               const std::filesystem::path& path, RowRange rows) {
-  std::string source = FormatSourceRows(database, rules.table, path, rows);
-  if (IsCsvFile(path)) {
-    CheckLeadingSpaces(database, rules.table, source, path);
-    RunChecks(database, rules.table, GetCsvChecks(rules.table), source, path, rows.first);
-    source = FormatCsvConversion(rules.table, source);
-  }
-  RunChecks(database, rules.table, GetDeclarationChecks(database, rules), source, path, rows.first);
+std::string ValidateSourceRows(TaskDatabase& database, const TableRules& rules, const SourceFile& file,
+                               RowRange rows) {
+  std::string source = FormatSourceRows(database, rules.table, file, rows);
+  RunChecks(database, rules.table, GetDeclarationChecks(database, rules), source, file, rows.first);
   return source;
 }
 

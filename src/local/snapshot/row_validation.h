@@ -31,7 +31,7 @@ std::string FormatDomainViolation(TaskDatabase& database, const std::string& val
 
 // Returns a FROM item with the valid `rows` of the file, in the schema's types and under positional names.
 // Throws UserError naming the file, the row, the column and the value of the first violation.
-std::string ValidateSourceRows(TaskDatabase& database, const TableRules& rules,
-                               const std::filesystem::path& path, RowRange rows);
+std::string ValidateSourceRows(TaskDatabase& database, const TableRules& rules, const SourceFile& file,
+                               RowRange rows);
 
 }  // namespace tercet

@@ -117,7 +117,7 @@ void RunSplitTask(TaskDatabase& database, const SnapshotSpecification& specifica
   const auto modification_time = std::filesystem::last_write_time(path);
   std::string source;
   ReportReadErrors(path, [&] {
-    source = ValidateSourceRows(database, specification.rules, path, rows);
+    source = ValidateSourceRows(database, specification.rules, specification.files[file_index], rows);
     // Decodes the columns that no check reads, so that a later failure is one of writing.
     database.GetConnection().Execute("SELECT bit_xor(hash(*COLUMNS(*))) FROM " + source);
   });

@@ -6,6 +6,8 @@
 #include "common/error.h"
 #include "local/job_runner.h"
 #include "local/snapshot/snapshot_job.h"
+#include "local/snapshot/source_csv_reader.h"
+#include "local/snapshot/source_csv_spelling.h"
 #include "local/snapshot/source_reader.h"
 #include "local/snapshot/table_columns.h"
 
@@ -43,14 +45,17 @@ std::vector<SqlRow> ReadValidatedRows(const Catalog& catalog, const SnapshotRequ
 
 }  // namespace
 
-SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem::path& path) {
+SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem::path& path,
+                             const CsvFormat& csv_format) {
+  ValidateCsvFormat(csv_format);
   if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
     throw UserError(std::format("{}: {}", path.string(), error ? error.message() : "not a regular file"));
   }
-  SourceFile file{.path = std::filesystem::absolute(path)};
+  SourceFile file{.path = std::filesystem::absolute(path), .csv_format = csv_format};
   RunWithDatabase(std::filesystem::temp_directory_path(), {}, [&](TaskDatabase& database) {
     ReportReadErrors(path, [&] {
-      const std::string source = FormatSourceRows(database, table, path);
+      const std::string source = IsCsvFile(path) ? CsvReader(database, table, file).FormatTextRows()
+                                                 : FormatSourceRows(database, table, file);
       const RowSet count = database.GetConnection().QueryRows("SELECT count(*) FROM " + source);
       file.row_count = std::get<BigInt>(count.rows[0][0]).get_ui();
       file.is_clusterable = !table.keys.empty() && IsClusterable(database, table.keys[0], source);
@@ -61,13 +66,15 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
 
 std::vector<SqlRow> ReadPublicTable(const Catalog& catalog, const std::string& table,
                                     const std::vector<std::filesystem::path>& paths,
-                                    const std::filesystem::path& scratch_directory) {
+                                    const std::filesystem::path& scratch_directory,
+                                    const CsvFormat& csv_format) {
   const auto definition = catalog.federation.tables.find(table);
   if (definition == catalog.federation.tables.end() || !definition->second.is_public) {
     throw UserError(std::format("the federation has no public table {}", table));
   }
   SnapshotRequest request{.table = table, .owner = definition->second.publisher};
-  for (const auto& path : paths) request.files.push_back(InspectSourceFile(definition->second, path));
+  for (const auto& path : paths)
+    request.files.push_back(InspectSourceFile(definition->second, path, csv_format));
   GetSystemFileSystem().CreateDirectories(scratch_directory);
 
   // A domain that is a column of this same table is known only once the table has been read.

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "catalog/federation.h"
+#include "local/snapshot/source_file.h"
 #include "local/task_database.h"
 
 namespace tercet {
@@ -20,11 +20,14 @@ struct RowRange {
   uint64_t count = 0;
 };
 
-// A FROM item with the columns of `table` under their positional names. Those of a Parquet file have the
-// schema's types, and those of a CSV file are still text. `rows` applies to Parquet files only. Throws
-// UserError if a column is missing or has a type that does not convert without loss.
-std::string FormatSourceRows(TaskDatabase& database, const TableDefinition& table,
-                             const std::filesystem::path& path, std::optional<RowRange> rows = std::nullopt);
+// A FROM item with the columns of `table` in the schema's types, under their positional names. `rows` applies
+// to Parquet files only. Throws UserError if a column is missing or does not convert without loss.
+std::string FormatSourceRows(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
+                             std::optional<RowRange> rows = std::nullopt);
+
+// For an error message: "row 7" of a Parquet file, or the "line 9" of a CSV file on which that row starts.
+std::string DescribeRow(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
+                        uint64_t row_number);
 
 // Calls `read_file`, and turns a failure of DuckDB's reader into a UserError that names `path`.
 void ReportReadErrors(const std::filesystem::path& path, const std::function<void()>& read_file);

@@ -1,9 +1,15 @@
 #include "local/snapshot/table_columns.h"
 
 #include <algorithm>
+#include <cctype>
 #include <numeric>
 
 namespace tercet {
+
+std::string ToLowerCase(std::string text) {
+  std::ranges::transform(text, text.begin(), [](unsigned char character) { return std::tolower(character); });
+  return text;
+}
 
 std::vector<NamedColumn> GetSegmentColumns(const TableDefinition& table) {
   std::vector<NamedColumn> columns;

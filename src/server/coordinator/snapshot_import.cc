@@ -107,7 +107,8 @@ class SnapshotImporter {
   uint64_t AddPublicTable() {
     const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
     if (workers.empty()) throw EnvironmentError("waiting for a worker of " + context_.organization);
-    PublicTableRequest request{catalog_, request_.table};
+    PublicTableRequest request{
+        .catalog = catalog_, .table = request_.table, .csv_format = request_.csv_format};
     for (const SourceLocation& source : sources_) request.paths.push_back(source.path);
     const WorkerAddress& worker = sources_.empty() ? workers.front() : sources_.front().worker;
     record_.public_rows = context_.CallWorker(worker, kReadPublicTable, request, kBulkCallTimeout);
@@ -149,7 +150,8 @@ class SnapshotImporter {
         files.size(),
         [&](size_t index) {
           files[index] = context_.CallWorker(sources_[index].worker, kInspectFile,
-                                             {request_.table, sources_[index].path}, kBulkCallTimeout);
+                                             {request_.table, sources_[index].path, request_.csv_format},
+                                             kBulkCallTimeout);
         },
         kMaxConcurrentCalls);
     return files;

@@ -50,7 +50,7 @@ SourceFileService::SourceFileService(Transport& transport, const NodeConfig& con
   });
   ServeMethod(transport, kInspectFile, [this](const InspectRequest& request) {
     CheckSourcePath(request.path);
-    return InspectSourceFile(federation_.tables.at(request.table), request.path);
+    return InspectSourceFile(federation_.tables.at(request.table), request.path, request.csv_format);
   });
   ServeMethod(transport, kReadPublicTable,
               [this](const PublicTableRequest& request) { return ReadPublicRows(request); });
@@ -110,7 +110,7 @@ std::vector<SqlRow> SourceFileService::ReadPublicRows(const PublicTableRequest& 
   for (const fs::path& path : paths) CheckSourcePath(path);
   const TemporaryDirectory scratch_directory(upload_directory_);
   return ReadPublicTable(MakeCatalog(federation_, request.catalog), request.table, paths,
-                         scratch_directory.GetPath());
+                         scratch_directory.GetPath(), request.csv_format);
 }
 
 }  // namespace tercet

@@ -222,25 +222,9 @@ TEST_F(SnapshotJobTest, ReadsCsvAsExported) {
   for (const std::string& content : files) ExpectRows(AddLoans({WriteText("0.csv", content)}), expected);
 }
 
-TEST_F(SnapshotJobTest, RefusesCsvValuesThatCouldBeMisread) {
-  const std::vector<std::pair<std::string, std::string>> cases = {
-      {"1,2,x,EUR,1.005,2026-02-01", "row 2, column amount: the value 1.005"},
-      {"1,2,x,EUR,\"1,5\",2026-02-01", "row 2, column amount: the value 1,5"},
-      {"1,2,x,EUR,1.500,2026-02-01", "row 2, column amount: the value 1.500"},
-      {"1,2.000,x,EUR,1,2026-02-01", "row 2, column id: the value 2.000"},
-      {"1,2.5,x,EUR,1,2026-02-01", "row 2, column id: the value 2.5"},
-      {"1,2,x,EUR,1,01/02/03", "row 2, column opened: the value 01/02/03"},
-      {"1,2,x,EUR,1,2026-02-30", "row 2, column opened: the value 2026-02-30"},
-      {"1,2,x", "0.csv"}};
-  for (const auto& [line, cause] : cases) {
-    ExpectRefusal({WriteText("0.csv", std::format("{}1,1,x,EUR,1,2026-02-01\n{}\n", kCsvHeader, line))},
-                  cause);
-  }
-}
-
-TEST_F(SnapshotJobTest, RefusesCsvWithASpaceAfterEachSeparator) {
-  ExpectRefusal({WriteText("0.csv", std::string(kCsvHeader) + "1, 1, x, EUR, 1, 2026-02-01\n")},
-                "column customer: every value starts with a space");
+TEST_F(SnapshotJobTest, NamesTheLineOfACsvRowThatViolatesADeclaration) {
+  ExpectRefusal({WriteText("0.csv", std::format("Title\n{}\n1,1,x,EUR,1,\n1,2,x,XXX,1,\n", kCsvHeader))},
+                "line 5, column currency: the value XXX");
 }
 
 TEST_F(SnapshotJobTest, ValidatesAndSortsPublicTables) {

@@ -1,0 +1,35 @@
+#include "cli/user/csv_format_options.h"
+
+namespace tercet {
+
+void AddCsvFormatOptions(CLI::App& command, CsvFormat& format) {
+  const std::string group = "CSV FORMAT (needed only where a file is ambiguous)";
+  command
+      .add_option("--date-format", format.date_format, "Of dates that are not YYYY-MM-DD, such as '%d/%m/%Y'")
+      ->type_name("FORMAT")
+      ->group(group);
+  command
+      .add_option("--decimal-separator", format.decimal_separator,
+                  "'.' or ','; the other may separate thousands")
+      ->type_name("CHARACTER")
+      ->check(CLI::IsMember({".", ","}).description(""))
+      ->group(group);
+  command.add_option("--separator", format.separator, "Of fields; default: comma, semicolon, tab or '|'")
+      ->type_name("CHARACTER")
+      ->group(group);
+  command
+      .add_option("--null-text", format.null_text, "An unquoted field that means NULL, as an empty one does")
+      ->group(group);
+  command.add_option("--encoding", format.encoding, "Default: utf-8")
+      ->transform(CLI::IsMember({"utf-8", "utf-16", "latin-1"}, CLI::ignore_case))
+      ->group(group);
+  command
+      .add_option("--empty-rows", format.empty_rows,
+                  "Whether to keep a row of only separators as a row of NULLs")
+      ->check(CLI::IsMember({"skip", "keep"}))
+      ->group(group);
+  command.add_flag("--trim-spaces", format.trims_spaces, "Remove the spaces around VARCHAR values")
+      ->group(group);
+}
+
+}  // namespace tercet

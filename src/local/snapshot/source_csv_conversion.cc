@@ -1,0 +1,165 @@
+#include "local/snapshot/source_csv_conversion.h"
+
+#include <algorithm>
+#include <format>
+
+#include "common/error.h"
+#include "local/snapshot/source_csv_reader.h"
+#include "local/snapshot/source_csv_spelling.h"
+#include "local/snapshot/table_columns.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxQuotedValueLength = 100;
+
+class CsvConverter {
+ public:
+  CsvConverter(TaskDatabase& database, const TableDefinition& table, const SourceFile& file)
+      : database_(database),
+        table_(table),
+        file_(file),
+        reader_(database, table, file),
+        source_(reader_.FormatTextRows()) {}
+
+  std::string ConvertRows() {
+    const std::vector<std::string> names = GetPositionalNames(GetAllColumnIndexes(table_));
+    const SqlRow flags = FlagColumns(names);
+    if (IsSet(flags.back())) RefuseEmptyRow(names);
+    std::vector<std::string> items;
+    for (size_t column = 0; column < names.size(); ++column) {
+      const SqlType& type = table_.columns[column].type;
+      std::string text = names[column];
+      if (IsSet(flags[column])) {
+        if (type.kind == TypeKind::kVarchar) RefuseLeadingSpaces(column);
+        text = ChooseSpelling(column).canonical_text;
+      }
+      items.push_back(std::format("CAST({} AS {}) AS {}", text, type.name, names[column]));
+    }
+    return std::format("(SELECT {} FROM {})", JoinSql(items), source_);
+  }
+
+ private:
+  static bool IsSet(const SqlValue& flag) { return flag == SqlValue(BigInt(1)); }
+
+  // One scan, which is all that a clean file costs. Flags each column that needs more than a plain cast, and
+  // last whether a row is ambiguous.
+  SqlRow FlagColumns(const std::vector<std::string>& names) {
+    const CsvFormat& format = file_.csv_format;
+    std::vector<std::string> items;
+    for (size_t column = 0; column < names.size(); ++column) {
+      const SqlType& type = table_.columns[column].type;
+      const std::string& name = names[column];
+      items.push_back(type.kind == TypeKind::kVarchar
+                          ? std::format("bool_and(starts_with({}, ' '))", name)
+                          : std::format("bool_or({} IS NOT NULL AND NOT ({}))", name,
+                                        FormatPlainCheck(name, type, format, reader_.GetSeparator())));
+    }
+    const bool is_empty_row_ambiguous = format.empty_rows.empty() && !SkipsEmptyRows(table_, format);
+    items.push_back(is_empty_row_ambiguous ? std::format("bool_or(coalesce({}) IS NULL)", JoinSql(names))
+                                           : "FALSE");
+    return database_.GetConnection()
+        .QueryRows(std::format("SELECT {} FROM {}", JoinSql(items), source_))
+        .rows[0];
+  }
+
+  // For each SQL condition, the number of the first row that satisfies it, or zero.
+  std::vector<uint64_t> FindFirstRows(const std::vector<std::string>& conditions) {
+    std::vector<std::string> items;
+    items.reserve(conditions.size());
+    for (const std::string& condition : conditions) {
+      items.push_back(std::format("coalesce(min(if({}, position, NULL)), 0)", condition));
+    }
+    const RowSet result = database_.GetConnection().QueryRows(std::format(
+        "SELECT {} FROM (SELECT *, row_number() OVER () AS position FROM {})", JoinSql(items), source_));
+    std::vector<uint64_t> row_numbers;
+    for (const SqlValue& value : result.rows[0]) row_numbers.push_back(std::get<BigInt>(value).get_ui());
+    return row_numbers;
+  }
+
+  // As FindFirstRows, among the rows in which `column` is not NULL.
+  std::vector<uint64_t> FindFirstValues(size_t column, const std::vector<std::string>& conditions) {
+    const std::string name = GetPositionalName(column);
+    std::vector<std::string> restricted_conditions;
+    restricted_conditions.reserve(conditions.size());
+    for (const std::string& condition : conditions) {
+      restricted_conditions.push_back(std::format("{} IS NOT NULL AND ({})", name, condition));
+    }
+    return FindFirstRows(restricted_conditions);
+  }
+
+  Spelling ChooseSpelling(size_t column) {
+    const SqlType& type = table_.columns[column].type;
+    const std::vector<Spelling> spellings = ListSpellings(GetPositionalName(column), type, file_.csv_format);
+    std::vector<std::string> conditions;
+    conditions.reserve(spellings.size());
+    for (const Spelling& spelling : spellings) conditions.push_back(spelling.canonical_text + " IS NULL");
+    const std::vector<uint64_t> mismatch_rows = FindFirstValues(column, conditions);
+    std::vector<Spelling> matches;
+    for (size_t index = 0; index < spellings.size(); ++index) {
+      if (mismatch_rows[index] == 0) matches.push_back(spellings[index]);
+    }
+    if (matches.empty()) RefuseInvalidValue(column, std::ranges::max(mismatch_rows));
+
+    const std::string& text = matches[0].canonical_text;
+    conditions = {std::format("NOT ({})", FormatExactnessCheck(text, type))};
+    for (size_t index = 1; index < matches.size(); ++index) {
+      conditions.push_back(std::format("{} <> {}", text, matches[index].canonical_text));
+    }
+    const std::vector<uint64_t> violation_rows = FindFirstValues(column, conditions);
+    for (size_t index = 1; index < matches.size(); ++index) {
+      if (violation_rows[index] == 0) continue;
+      RefuseValue(column, violation_rows[index],
+                  std::format("is ambiguous; state {} or {}", matches[0].option, matches[index].option));
+    }
+    if (violation_rows[0] != 0) RefuseInvalidValue(column, violation_rows[0]);
+    return matches[0];
+  }
+
+  [[noreturn]] void RefuseValue(size_t column, uint64_t row_number, const std::string& cause) {
+    const RowSet value = database_.GetConnection().QueryRows(
+        std::format("SELECT left({}, {}) FROM {} LIMIT 1 OFFSET {}", GetPositionalName(column),
+                    kMaxQuotedValueLength, source_, row_number - 1));
+    throw UserError(std::format("{}: line {}, column {}: the value {} {}", file_.path,
+                                reader_.FindLineNumber(row_number), table_.columns[column].name,
+                                std::get<std::string>(value.rows.at(0)[0]), cause));
+  }
+
+  [[noreturn]] void RefuseInvalidValue(size_t column, uint64_t row_number) {
+    const SqlType& type = table_.columns[column].type;
+    RefuseValue(
+        column, row_number,
+        std::format("is not a valid {} ({})", type.name, DescribeExpectedSpelling(type, file_.csv_format)));
+  }
+
+  // A file with a space after each separator would store keys that match no other owner's.
+  [[noreturn]] void RefuseLeadingSpaces(size_t column) {
+    RefuseValue(
+        column, FindFirstValues(column, {"TRUE"})[0],
+        "starts with a space, as every value of the column does; state --trim-spaces, or use Parquet if "
+        "the spaces belong to the values");
+  }
+
+  [[noreturn]] void RefuseEmptyRow(const std::vector<std::string>& names) {
+    const uint64_t row_number = FindFirstRows({std::format("coalesce({}) IS NULL", JoinSql(names))})[0];
+    throw UserError(
+        std::format("{}: line {}: the empty row is ambiguous, because every column of {} may be NULL; state "
+                    "--empty-rows skip "
+                    "or --empty-rows keep",
+                    file_.path, reader_.FindLineNumber(row_number), table_.name));
+  }
+
+  TaskDatabase& database_;
+  const TableDefinition& table_;
+  const SourceFile& file_;
+  const CsvReader reader_;
+  const std::string source_;
+};
+
+}  // namespace
+
+std::string ConvertCsvRows(TaskDatabase& database, const TableDefinition& table, const SourceFile& file) {
+  return CsvConverter(database, table, file).ConvertRows();
+}
+
+}  // namespace tercet

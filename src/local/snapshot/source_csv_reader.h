@@ -1,0 +1,47 @@
+// Finds the header of a CSV file by a table's column names, and reads its rows as text through DuckDB.
+// DuckDB's sniffer is not used: one malformed row changes its guess, and its error then names no line.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "local/snapshot/source_file.h"
+#include "local/task_database.h"
+
+namespace tercet {
+
+// The arguments of the constructor must outlive the reader. Methods throw DuckDbError for a malformed file.
+class CsvReader {
+ public:
+  // Throws UserError if no line near the start of the file names every column of `table` exactly once.
+  CsvReader(TaskDatabase& database, const TableDefinition& table, const SourceFile& file);
+
+  const std::string& GetSeparator() const { return separator_; }
+  // A FROM item with the columns of the table as text, under their positional names.
+  std::string FormatTextRows() const;
+  // The line on which a row of FormatTextRows starts, as an editor counts it. Both count from 1.
+  uint64_t FindLineNumber(uint64_t row_number) const;
+
+ private:
+  std::string FormatLines() const;
+  std::string FormatRecords(size_t skipped_record_count, std::string_view extra_options = "") const;
+  std::string FormatRowFilter() const;
+  void FindHeader();
+  void MatchColumns();
+  void CountTitleRecords();
+
+  TaskDatabase& database_;
+  const TableDefinition& table_;
+  const SourceFile& file_;
+  std::string separator_;
+  std::vector<std::string> field_names_;  // trimmed, in lower case
+  std::vector<size_t> column_fields_;     // by column of the table: its index in field_names_
+  size_t header_line_index_ = 0;
+  size_t header_record_index_ = 0;  // less than header_line_index_ if a quoted title has a line break
+};
+
+// Whether a row of only separators is skipped. Otherwise it is a row of NULLs.
+bool SkipsEmptyRows(const TableDefinition& table, const CsvFormat& format);
+
+}  // namespace tercet

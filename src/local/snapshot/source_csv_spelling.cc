@@ -1,0 +1,170 @@
+#include "local/snapshot/source_csv_spelling.h"
+
+#include <array>
+#include <format>
+
+#include "common/duckdb.h"
+#include "common/error.h"
+#include "local/parquet_sql.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxSeparatorBytes = 4;  // the limit of DuckDB's reader
+constexpr std::string_view kIsoDatePattern = R"(\d{4}[-/]\d\d?[-/]\d\d?)";
+constexpr std::string_view kIsoTimePattern = R"(([ T]\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?)?)?)";
+// Only formats with a year of four digits: nothing in a file tells the century or the position of "03".
+constexpr std::array kDateFormats = {"%d.%m.%Y", "%d/%m/%Y",  "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y",
+                                     "%m.%d.%Y", "%Y.%m.%d",  "%Y%m%d",   "%d-%b-%Y", "%d %b %Y",
+                                     "%d %B %Y", "%b %d, %Y", "%B %d, %Y"};
+constexpr std::array kTimeFormats = {"", " %H:%M", " %H:%M:%S", " %H:%M:%S.%f", " %I:%M %p", " %I:%M:%S %p"};
+
+bool IsNumber(const SqlType& type) {
+  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal || type.kind == TypeKind::kDouble;
+}
+
+bool IsDateOrTimestamp(const SqlType& type) {
+  return type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp;
+}
+
+std::string FormatMatch(const std::string& text, std::string_view pattern) {
+  return std::format("regexp_full_match({}, {})", text, QuoteString(pattern));
+}
+
+// Thousands may be separated by the other of '.' and ',', an apostrophe, or a space of any width.
+Spelling MakeNumberSpelling(const std::string& text, const SqlType& type, char decimal_separator) {
+  const std::string thousands = std::format(R"([{}'\x{{2019}}\pZ])", decimal_separator == '.' ? ',' : '.');
+  std::string pattern =
+      std::format(R"([+-]?(\d*|[1-9]\d{{0,2}}({}\d{{3}})+)([{}]\d*)?)", thousands, decimal_separator);
+  if (type.kind == TypeKind::kDouble) pattern += R"(([eE][+-]?\d+)?|[+-]?(?i:inf|infinity|nan))";
+  return {std::format("--decimal-separator {}", decimal_separator),
+          std::format("if({}, replace(regexp_replace({}, {}, '', 'g'), ',', '.'), NULL)",
+                      FormatMatch(text, pattern), text, QuoteString(thousands))};
+}
+
+std::string FormatIsoDate(const std::string& text) {
+  return std::format("if({}, TRY_CAST({} AS TIMESTAMP), NULL)",
+                     FormatMatch(text, std::format("{}{}", kIsoDatePattern, kIsoTimePattern)), text);
+}
+
+// strptime reads words such as "infinity" as 1900, "03" as the year 3, and a compact date with a digit
+// missing.
+std::string FormatParsedDate(const std::string& text, const std::string& date_format) {
+  std::vector<std::string> formats;
+  const bool has_time =
+      date_format.find("%H") != std::string::npos || date_format.find("%I") != std::string::npos;
+  for (const char* time_format : std::span(kTimeFormats).first(has_time ? 1 : kTimeFormats.size())) {
+    formats.push_back(QuoteString(date_format + time_format));
+  }
+  const std::string_view pattern = date_format == "%Y%m%d" ? R"(\d{8}( .*)?)" : R"(.*\d.*)";
+  return std::format("if({0} AND year({1}) >= 1000, {1}, NULL)", FormatMatch(text, pattern),
+                     std::format("try_strptime({}, [{}])", text, JoinSql(formats)));
+}
+
+Spelling MakeDateSpelling(const std::string& date_format, const std::string& timestamp) {
+  return {std::format("--date-format '{}'", date_format), std::format("CAST({} AS VARCHAR)", timestamp)};
+}
+
+// A format that starts with the year may order the month and the day differently from ISO 8601.
+bool PermitsIsoDates(const CsvFormat& format) { return !format.date_format.starts_with("%Y"); }
+
+std::vector<Spelling> ListDateSpellings(const std::string& text, const CsvFormat& format) {
+  if (!format.date_format.empty()) {
+    const std::string date = FormatParsedDate(text, format.date_format);
+    return {MakeDateSpelling(
+        format.date_format,
+        PermitsIsoDates(format) ? std::format("coalesce({}, {})", FormatIsoDate(text), date) : date)};
+  }
+  std::vector<Spelling> spellings = {MakeDateSpelling("%Y-%m-%d", FormatIsoDate(text))};
+  for (const char* date_format : kDateFormats) {
+    spellings.push_back(MakeDateSpelling(date_format, FormatParsedDate(text, date_format)));
+  }
+  return spellings;
+}
+
+std::string FormatCastCheck(const std::string& text, const SqlType& type) {
+  return std::format("TRY_CAST({} AS {}) IS NOT NULL", text, type.name);
+}
+
+// Zeros may follow the last digit of the scale.
+std::string GetCanonicalPattern(const SqlType& type) {
+  if (type.kind == TypeKind::kDate) return R"(\S*( 00:00:00)?)";
+  if (type.kind == TypeKind::kDouble) return R"([+-]?(\d*(\.\d*)?([eE][+-]?\d+)?|(?i:inf|infinity|nan)))";
+  return IsNumber(type) ? std::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale) : "(?s).*";
+}
+
+void ValidateDateFormat(const std::string& date_format) {
+  const auto has_specifier = [&](std::string_view specifier) {
+    return date_format.find(specifier) != std::string::npos;
+  };
+  if ((!has_specifier("%Y") && !has_specifier("%y")) || has_specifier("%z") || has_specifier("%Z")) {
+    throw UserError(std::format("--date-format '{}' needs a year and no time zone; an example is '%d.%m.%Y'",
+                                date_format));
+  }
+  try {
+    DuckDbConnection(DuckDbDatabase()).Execute("SELECT " + FormatParsedDate("'1'", date_format));
+  } catch (const DuckDbError& error) {
+    throw UserError(std::format("--date-format '{}' is invalid: {}", date_format, error.what()));
+  }
+}
+
+}  // namespace
+
+void ValidateCsvFormat(const CsvFormat& format) {
+  if (format.separator.size() > kMaxSeparatorBytes ||
+      format.separator.find_first_of("\"\r\n") != std::string::npos) {
+    throw UserError(std::format("--separator must have at most {} bytes, and no quote or line break",
+                                kMaxSeparatorBytes));
+  }
+  if (!format.date_format.empty()) ValidateDateFormat(format.date_format);
+}
+
+std::vector<Spelling> ListSpellings(const std::string& text, const SqlType& type, const CsvFormat& format) {
+  if (IsDateOrTimestamp(type)) return ListDateSpellings(text, format);
+  if (!IsNumber(type)) return {{"", text}};
+  if (!format.decimal_separator.empty())
+    return {MakeNumberSpelling(text, type, format.decimal_separator == "," ? ',' : '.')};
+  return {MakeNumberSpelling(text, type, '.'), MakeNumberSpelling(text, type, ',')};
+}
+
+std::string FormatPlainCheck(const std::string& text, const SqlType& type, const CsvFormat& format,
+                             const std::string& separator) {
+  if (IsDateOrTimestamp(type)) {
+    if (!PermitsIsoDates(format)) return "FALSE";
+    const std::string_view time_pattern = type.kind == TypeKind::kDate ? "" : kIsoTimePattern;
+    return FormatMatch(text, std::format("{}{}", kIsoDatePattern, time_pattern)) + " AND " +
+           FormatCastCheck(text, type);
+  }
+  if (!IsNumber(type)) return FormatCastCheck(text, type);
+  if (format.decimal_separator == ",") return "FALSE";
+  const bool expects_three_digits = (type.kind == TypeKind::kDouble || type.scale >= 3) && separator != ";";
+  if (expects_three_digits || !format.decimal_separator.empty()) return FormatExactnessCheck(text, type);
+  return FormatExactnessCheck(text, type) + " AND NOT " + FormatMatch(text, R"([+-]?[1-9]\d{0,2}\.\d{3})");
+}
+
+std::string FormatExactnessCheck(const std::string& canonical_text, const SqlType& type) {
+  return FormatMatch(canonical_text, GetCanonicalPattern(type)) + " AND " +
+         FormatCastCheck(canonical_text, type);
+}
+
+std::string DescribeExpectedSpelling(const SqlType& type, const CsvFormat& format) {
+  if (IsDateOrTimestamp(type)) {
+    const std::string_view time = type.kind == TypeKind::kDate ? "a time of day" : "a time zone";
+    if (!format.date_format.empty())
+      return std::format("expected '{}', without {}", format.date_format, time);
+    return std::format(
+        "expected one spelling in the whole column, with a four-digit year and without {}; see --date-format "
+        "and "
+        "--null-text",
+        time);
+  }
+  if (!IsNumber(type)) return "see --null-text";
+  const std::string digits =
+      type.kind == TypeKind::kDouble
+          ? ""
+          : std::format(", with at most {} decimal digits and no exponent", type.scale);
+  return std::format("expected one spelling in the whole column{}; see --decimal-separator and --null-text",
+                     digits);
+}
+
+}  // namespace tercet

@@ -1,0 +1,153 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <format>
+
+#include "catalog/schema.h"
+#include "common/error.h"
+#include "local/snapshot/source_reader.h"
+
+namespace tercet {
+namespace {
+
+using ::testing::HasSubstr;
+
+// The rows as "a|b" lines, or the message of the UserError.
+std::string ReadCsv(const std::string& columns, const std::string& content, const CsvFormat& format = {}) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "t.csv";
+  WriteFileAtomically(path, content);
+  const TableDefinition table = ParseSchema(std::format("CREATE TABLE t ({})", columns)).at("t");
+  TaskDatabase database(directory.GetPath(), {});
+  std::string text;
+  try {
+    const SourceFile file = InspectSourceFile(table, path, format);
+    const RowSet rows = database.GetConnection().QueryRows(
+        "SELECT concat_ws('|', *COLUMNS(*)) FROM (SELECT coalesce(COLUMNS(*)::VARCHAR, 'NULL') FROM " +
+        FormatSourceRows(database, table, file) + ")");
+    EXPECT_EQ(rows.rows.size(), file.row_count);
+    for (const SqlRow& row : rows.rows) text += std::get<std::string>(row[0]) + "\n";
+  } catch (const UserError& error) {
+    return error.what();
+  }
+  return text;
+}
+
+// One column of a file with semicolons, whose values `values` separates by line breaks.
+std::string ReadColumn(const std::string& type, const std::string& values, const CsvFormat& format = {}) {
+  std::string content = "v;ignored\n";
+  for (const char character : values + "\n") content += character == '\n' ? ";x\n" : std::string{character};
+  return ReadCsv("v " + type + " NOT NULL", content, format);
+}
+
+const std::string kColumns = "id INTEGER NOT NULL, name VARCHAR";
+
+TEST(CsvConversionTest, FindsTheHeaderAndTheSeparator) {
+  for (const char* content :
+       {"id,name\n1,007\n2,\"a,b\"\n",
+        "\xEF\xBB\xBF\"NAME\";\" Id \"\r\n007;1\r\n\r\n;\r\n\"\";\"\"\r\na,b;2",
+        "sep=|\nid|extra|name\n1||007\n2|x|a,b\n", "Report of id\n\nid\tname\t\n1\t007\t\n2\ta,b\t\n",
+        "\"A title of\ntwo lines\",\n,\nid,name\n1,007\n2,\"a,b\"\n", "id,name\r1,007\r2,\"a,b\"\r"}) {
+    EXPECT_EQ(ReadCsv(kColumns, content), "1|007\n2|a,b\n") << content;
+  }
+  EXPECT_EQ(ReadCsv(kColumns, "id~name\n1~a\n", {.separator = "~"}), "1|a\n");
+}
+
+TEST(CsvConversionTest, RefusesAMalformedFile) {
+  EXPECT_THAT(ReadCsv(kColumns, "Title\nid,nom\n1,a\n"), HasSubstr("line 2: column name is missing"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name,ID\n1,a,2\n"), HasSubstr("column id is repeated"));
+  EXPECT_THAT(ReadCsv(kColumns, "1,a\n"), HasSubstr("add a header"));
+  EXPECT_THAT(ReadCsv(kColumns, ""), HasSubstr("add a header"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2\n"), HasSubstr("Line: 3"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2,b,c\n"), HasSubstr("Line: 3"));
+}
+
+TEST(CsvConversionTest, CountsLinesAsAnEditorDoes) {
+  EXPECT_THAT(ReadCsv(kColumns, "Title\n\nid,name\n1,\"a\n\nb\"\n\n,\n2,\nx,c\n"),
+              HasSubstr("t.csv: line 10, column id: the value x is not a valid INTEGER"));
+}
+
+TEST(CsvConversionTest, ReadsNumbersWhoseSpellingTheColumnSettles) {
+  EXPECT_EQ(ReadColumn("DECIMAL(9,2)", "1.500\n10,5\n-1.234.567,89"), "1500.00\n10.50\n-1234567.89\n");
+  EXPECT_EQ(ReadColumn("DECIMAL(9,2)", "1,500\n1'000.25\n1 000"), "1500.00\n1000.25\n1000.00\n");
+  EXPECT_EQ(ReadColumn("DECIMAL(9,2)", "1.500\n10.25"), "1.50\n10.25\n");
+  EXPECT_EQ(ReadColumn("DOUBLE", "1,5E3\n0,125"), "1500.0\n0.125\n");
+  EXPECT_EQ(ReadColumn("DECIMAL(38,10)", "1234567890123456789012345678,0123456789"),
+            "1234567890123456789012345678.0123456789\n");
+  EXPECT_EQ(ReadCsv("a DECIMAL(6,3) NOT NULL, b DOUBLE", "a,b\n1.085,1.125\n"), "1.085|1.125\n");
+}
+
+TEST(CsvConversionTest, RefusesAmbiguousNumbersUntilTheSeparatorIsStated) {
+  for (const char* type : {"BIGINT", "DECIMAL(9,2)", "DECIMAL(9,4)", "DOUBLE"}) {
+    EXPECT_THAT(ReadColumn(type, "7\n2.000"),
+                HasSubstr("line 3, column v: the value 2.000 is ambiguous; state --decimal-separator"));
+    EXPECT_THAT(ReadColumn(type, "2,000"), HasSubstr("is ambiguous"));
+  }
+  EXPECT_EQ(ReadColumn("BIGINT", "2.000", {.decimal_separator = ","}), "2000\n");
+  EXPECT_EQ(ReadColumn("BIGINT", "2.000", {.decimal_separator = "."}), "2\n");
+  EXPECT_THAT(ReadColumn("DOUBLE", "2.5", {.decimal_separator = ","}), HasSubstr("not a valid DOUBLE"));
+}
+
+TEST(CsvConversionTest, NeverDropsDigits) {
+  for (const char* value : {"0.005", "0,005", "1.23E+2", "12345678", "1,23,4", "(5)", ".", "1_0"}) {
+    EXPECT_THAT(ReadColumn("DECIMAL(9,2)", std::format("1\n{}", value)), HasSubstr("line 3, column v"))
+        << value;
+  }
+  EXPECT_THAT(ReadColumn("DECIMAL(9,2)", "1.005", {.decimal_separator = "."}),
+              HasSubstr("at most 2 decimal digits"));
+  EXPECT_THAT(ReadColumn("DECIMAL(9,2)", "1.5\n2.5\n1,5"), HasSubstr("line 4, column v: the value 1,5"));
+}
+
+TEST(CsvConversionTest, ReadsDatesWhoseSpellingTheColumnSettles) {
+  for (const char* values :
+       {"01/02/2026\n31/12/2026", "2/1/2026\n12/31/2026", "01.02.2026\n31.12.2026", "20260201\n20261231",
+        "01-FEB-2026\n31-Dec-2026", "2026-02-01 00:00:00\n2026/12/31"}) {
+    EXPECT_EQ(ReadColumn("DATE", values), "2026-02-01\n2026-12-31\n") << values;
+  }
+  EXPECT_EQ(ReadColumn("TIMESTAMP", "12/31/2026 1:05 PM\n1/2/2026 03:04:05.5"),
+            "2026-12-31 13:05:00\n2026-01-02 03:04:05.5\n");
+}
+
+TEST(CsvConversionTest, RefusesAmbiguousDatesUntilTheFormatIsStated) {
+  EXPECT_THAT(
+      ReadColumn("DATE", "01/01/2026\n01/02/2026"),
+      HasSubstr("line 3, column v: the value 01/02/2026 is ambiguous; state --date-format '%d/%m/%Y' or "
+                "--date-format '%m/%d/%Y'"));
+  EXPECT_EQ(ReadColumn("DATE", "01/02/2026\n2026-03-04", {.date_format = "%m/%d/%Y"}),
+            "2026-01-02\n2026-03-04\n");
+  EXPECT_EQ(ReadColumn("DATE", "01/02/03", {.date_format = "%d/%m/%y"}), "2003-02-01\n");
+  EXPECT_EQ(ReadColumn("DATE", "2026-01-02", {.date_format = "%Y-%d-%m"}), "2026-02-01\n");
+  for (const char* value : {"31/12/03", "2026-02-30", "2026111", "infinity", "2026-02-01 10:00", "46000"}) {
+    EXPECT_THAT(ReadColumn("DATE", value), HasSubstr("not a valid DATE")) << value;
+  }
+  EXPECT_THAT(ReadColumn("DATE", "31/12/2026\n12/31/2026"), HasSubstr("line 3"));
+  EXPECT_THAT(ReadColumn("TIMESTAMP", "2026-02-01 10:00:00+02"), HasSubstr("without a time zone"));
+  for (const char* date_format : {"%d/%m", "%Y %z", "%Y%Q"}) {
+    EXPECT_THAT(ReadColumn("DATE", "1", {.date_format = date_format}),
+                ::testing::StartsWith("--date-format"));
+  }
+}
+
+TEST(CsvConversionTest, RefusesAnEmptyRowThatMayBeData) {
+  const std::string columns = "a INTEGER, b VARCHAR";
+  const std::string content = "a,b\n1,x\n\n,\n";
+  EXPECT_THAT(ReadCsv(columns, content), HasSubstr("line 4: the empty row is ambiguous"));
+  EXPECT_EQ(ReadCsv(columns, content, {.empty_rows = "skip"}), "1|x\n");
+  EXPECT_EQ(ReadCsv(columns, content, {.empty_rows = "keep"}), "1|x\nNULL|NULL\n");
+}
+
+TEST(CsvConversionTest, AppliesTheStatedTextFormat) {
+  EXPECT_THAT(ReadCsv(kColumns, "id, name\n1, a\n"), HasSubstr("state --trim-spaces"));
+  EXPECT_EQ(ReadCsv(kColumns, "id, name\n1, a \n2, \n3,\"\"\n", {.trims_spaces = true}), "1|a\n2|NULL\n3|\n");
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,NA\n2,\"NA\"\n3,\n", {.null_text = "NA"}),
+            "1|NULL\n2|NA\n3|NULL\n");
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,\xE9\n"), HasSubstr("--encoding"));
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,\xE9\n", {.encoding = "latin-1"}), "1|\xC3\xA9\n");
+  std::string utf16 = "\xFF\xFE";
+  for (const char character : std::string("id\tname\r\n1\ta\r\n")) utf16 += {character, '\0'};
+  EXPECT_THAT(ReadCsv(kColumns, utf16), HasSubstr("--encoding"));
+  EXPECT_EQ(ReadCsv(kColumns, utf16, {.encoding = "utf-16"}), "1|a\n");
+}
+
+}  // namespace
+}  // namespace tercet
