@@ -104,6 +104,7 @@ struct Permute {
 struct Reshare {};
 struct Exchange {};
 struct Broadcast {};
+struct RandomBits {};
 
 }  // namespace operation
 
@@ -112,7 +113,8 @@ using OperationParameters =
                  operation::ScaleRows, operation::Products, operation::RowSum, operation::PrefixSum,
                  operation::Addends, operation::ToArithmetic, operation::Rows, operation::Sort,
                  operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
-                 operation::Broadcast, operation::DivideAddends, operation::BitProduct>;
+                 operation::Broadcast, operation::DivideAddends, operation::BitProduct,
+                 operation::RandomBits>;
 
 struct Operation {
   OperationParameters parameters;

@@ -124,6 +124,13 @@ ValueId ProgramBuilder::AddConstant(ShareKind kind, Shape shape, std::vector<Big
   return state_->InternOperation({constant, {}, kind, shape, bit_width});
 }
 
+ValueId ProgramBuilder::AddRandomBits(ValueId model, size_t bit_width) {
+  state_->CheckKind(model, ShareKind::kBoolean);
+  Check(bit_width > 0, "the bit_width of random bits is 0");
+  return state_->InternOperation(
+      {operation::RandomBits{}, {model}, ShareKind::kBoolean, GetShape(model), bit_width});
+}
+
 ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<ValueId>& inputs,
                                    const std::function<Circuit()>& build) {
   Check(!inputs.empty(), "a circuit has no inputs");

@@ -71,6 +71,9 @@ class ProgramBuilder {
                    size_t bit_width = 0);
   // A public value, equal in all partitions. `values` holds one value for all rows, or one per row.
   ValueId AddConstant(ShareKind kind, Shape shape, std::vector<BigInt> values, size_t bit_width = 0);
+  // `bit_width` uniform planes that no party knows, in the shape of the Boolean `model`. Sends nothing. They
+  // are drawn in the task that computes `model`, and are independent of its value.
+  ValueId AddRandomBits(ValueId model, size_t bit_width);
 
   // Evaluates a circuit on the concatenated planes of `inputs`. `name`, together with the inputs' bit
   // widths, identifies the circuit; `build` runs only the first time that the combination occurs.

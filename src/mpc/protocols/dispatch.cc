@@ -37,6 +37,13 @@ Protocol<Shares> MoveVector(ProtocolContext& context, const Operation& operation
   co_return result;
 }
 
+// Each component is the keystream of the pair that holds it.
+BooleanShares DrawRandomBits(ProtocolContext& context, const Operation& operation) {
+  const PartyShares<RandomStream> streams = context.DrawStreams();
+  return {GenerateVector<BitPlanes>(streams.first, operation.shape.row_count, operation.bit_width),
+          GenerateVector<BitPlanes>(streams.second, operation.shape.row_count, operation.bit_width)};
+}
+
 }  // namespace
 
 Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& operation,
@@ -81,6 +88,7 @@ Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& op
         ExtractPairAddend<RingVector>(context, operands[0], operation.GetFirstPairs(false),
                                       operation.bit_width));
   }
+  if (operation.Is<operation::RandomBits>()) co_return DrawRandomBits(context, operation);
   if (operation.Is<operation::Products>())
     co_return ArithmeticShares{EvaluateProducts(operation, operands), {}};
   co_return EvaluateLinearOperation(context, operation, operands);
