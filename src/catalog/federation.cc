@@ -93,7 +93,7 @@ void ReadSchema(const TomlEntry& entry, const std::filesystem::path& directory, 
 }
 
 Limits ReadLimits(const TomlEntry& entry) {
-  entry.CheckKeys({"max_shared_rows", "max_bytes", "max_rounds", "max_result_rows"});
+  entry.CheckKeys({"max_shared_rows", "max_bytes", "max_rounds", "max_result_rows", "max_task_rows"});
   Limits limits;
   const auto read_limit = [&entry](std::string_view key, uint64_t& limit) {
     if (const auto member = entry.FindMember(key)) limit = member->GetPositiveInteger();
@@ -102,6 +102,7 @@ Limits ReadLimits(const TomlEntry& entry) {
   read_limit("max_bytes", limits.max_bytes);
   read_limit("max_rounds", limits.max_rounds);
   read_limit("max_result_rows", limits.max_result_rows);
+  read_limit("max_task_rows", limits.max_task_rows);
   return limits;
 }
 

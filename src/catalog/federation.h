@@ -63,6 +63,8 @@ struct Limits {
   uint64_t max_bytes = 2'000'000'000'000;
   uint64_t max_rounds = 20'000;
   uint64_t max_result_rows = 100'000;
+  // A sort of more rows spans several tasks, and sends more bytes (journal/sort_across_partitions.md).
+  uint64_t max_task_rows = 4'500'000;
 };
 
 struct Federation {

@@ -7,12 +7,45 @@
 namespace tercet {
 namespace {
 
-ValueId FindRunEnds(ProgramBuilder& builder, ValueId key) {
+ValueId FindRunEnds(ProgramBuilder& builder, ValueId key, RowScope scope) {
   const Shape shape = builder.GetShape(key);
   const RowOperations rows(builder, shape);
-  const ValueId has_next_row = ShiftRows(builder, rows.GetBit({}), 1);
-  const Condition equals_next = rows.TestEqualBits(key, ShiftRows(builder, key, 1));
+  const ValueId has_next_row = ShiftRows(builder, rows.GetBit({}), 1, scope);
+  const Condition equals_next = rows.TestEqualBits(key, ShiftRows(builder, key, 1, scope));
   return rows.GetBit(rows.Negate(Conjoin(equals_next, {.terms = {has_next_row}})));
+}
+
+// Combines each row with the earlier rows of its run, of at most `max_run_size` rows. The one-plane
+// `reaches_back` holds in the rows whose run includes the row before them.
+SecretValue ScanRuns(ProgramBuilder& builder, SecretValue value, ValueId reaches_back, size_t max_run_size,
+                     const Combiner& combine) {
+  const Shape shape = builder.GetShape(reaches_back);
+  const RowOperations rows(builder, shape);
+  for (int64_t distance = 1; static_cast<size_t>(distance) < max_run_size; distance *= 2) {
+    const auto shift = [&](ValueId vector) { return ShiftRows(builder, vector, -distance); };
+    const SecretValue earlier = MapValue(builder, shape, value, shift);
+    value = combine(shape, rows.Restrict(earlier, {.terms = {reaches_back}}), value);
+    reaches_back = rows.GetBit({.terms = {reaches_back, shift(reaches_back)}});
+  }
+  return value;
+}
+
+ValueId TakeLastRow(ProgramBuilder& builder, ValueId value) {
+  return SliceRows(builder, value, builder.GetShape(value).row_count - 1, 1);
+}
+
+ValueId RepeatRow(ProgramBuilder& builder, ValueId value, size_t row_count) {
+  return builder.AddRows({{.source = value, .count = row_count, .stride = 0}});
+}
+
+// The first row of `value`, then zeros.
+ValueId KeepFirstRow(ProgramBuilder& builder, ValueId value, size_t row_count) {
+  return builder.AddRows({{.source = value, .count = 1}, {.count = row_count - 1}});
+}
+
+ValueId NegateBit(ProgramBuilder& builder, ValueId bit) {
+  const RowOperations rows(builder, builder.GetShape(bit));
+  return rows.GetBit(rows.Negate({.terms = {bit}}));
 }
 
 }  // namespace
@@ -20,21 +53,30 @@ ValueId FindRunEnds(ProgramBuilder& builder, ValueId key) {
 Grouping::Grouping(ProgramBuilder& builder, std::optional<ValueId> sort, ValueId is_group_end,
                    ValueId compaction, size_t max_group_size)
     : builder_(&builder),
-      sort_(sort),
       is_group_end_(is_group_end),
       compaction_(compaction),
-      max_group_size_(std::min(max_group_size, builder.GetShape(is_group_end).row_count)) {}
-
-Grouping Grouping::SortByKey(ProgramBuilder& builder, ValueId key, std::optional<size_t> max_group_size) {
-  const ValueId sort = builder.AddSort(key);
-  const ValueId is_group_end = FindRunEnds(builder, builder.AddPermute(sort, key));
-  return {builder, sort, is_group_end, BuildCompaction(builder, is_group_end),
-          max_group_size.value_or(SIZE_MAX)};
+      max_group_size_(std::min(max_group_size, builder.GetShape(is_group_end).row_count)) {
+  if (sort) sort_.emplace(builder, *sort);
 }
 
-Grouping Grouping::FindRuns(ProgramBuilder& builder, ValueId key) {
-  const ValueId is_group_end = FindRunEnds(builder, key);
-  return {builder, std::nullopt, is_group_end, BuildCompaction(builder, is_group_end), SIZE_MAX};
+Grouping Grouping::SortByKey(ProgramBuilder& builder, ValueId key, std::optional<size_t> max_group_size,
+                             RowScope scope) {
+  const RowSort sort(builder, key, scope);
+  Grouping grouping = FindRuns(builder, sort.Sort(key), scope);
+  grouping.sort_ = sort;
+  grouping.max_group_size_ = std::min(grouping.max_group_size_, max_group_size.value_or(SIZE_MAX));
+  return grouping;
+}
+
+Grouping Grouping::FindRuns(ProgramBuilder& builder, ValueId key, RowScope scope) {
+  const ValueId is_group_end = FindRunEnds(builder, key, scope);
+  Grouping grouping(builder, std::nullopt, is_group_end, BuildCompaction(builder, is_group_end), SIZE_MAX);
+  if (builder.GetShape(key).partition_count > 1) grouping.scope_ = scope;
+  return grouping;
+}
+
+size_t Grouping::CountRowsInScope() const {
+  return scope_ == RowScope::kTable ? GetShape().GetTotalRowCount() : GetShape().row_count;
 }
 
 Grouping Grouping::SelectRows(std::vector<RowSegment> segments, size_t max_group_size) const {
@@ -66,39 +108,80 @@ Grouping Grouping::SelectRows(std::vector<RowSegment> segments, size_t max_group
   return {*builder_, sort, is_group_end, BuildCompaction(*builder_, is_group_end), max_group_size};
 }
 
-ValueId Grouping::Sort(ValueId value) const { return sort_ ? builder_->AddPermute(*sort_, value) : value; }
+ValueId Grouping::Sort(ValueId value) const { return sort_ ? sort_->Sort(value) : value; }
 
-ValueId Grouping::Unsort(ValueId sorted) const {
-  return sort_ ? builder_->AddPermute(*sort_, sorted, true) : sorted;
-}
+ValueId Grouping::Unsort(ValueId sorted) const { return sort_ ? sort_->Unsort(sorted) : sorted; }
 
 ValueId Grouping::TakeLast(ValueId sorted) const { return builder_->AddPermute(compaction_, sorted); }
 
-ValueId Grouping::SumGroups(ValueId sorted) const {
-  const ValueId totals = TakeLast(builder_->AddPrefixSum(sorted));
-  return SubtractVectors(*builder_, totals, ShiftRows(*builder_, totals, -1));
+ValueId Grouping::TestNoGroupEnd() const {
+  return NegateBit(*builder_, SliceRows(*builder_, TakeLast(is_group_end_), 0, 1));
 }
 
-ValueId Grouping::SpreadGroups(ValueId group_value) const {
+ValueId Grouping::SumGroups(ValueId sorted) const {
+  ProgramBuilder& builder = *builder_;
+  const ValueId prefixes = builder.AddPrefixSum(sorted);
+  const ValueId totals = TakeLast(prefixes);
+  const ValueId sums = SubtractVectors(builder, totals, ShiftRows(builder, totals, -1));
+  if (scope_ == RowScope::kPartition) return sums;
+  // The rows after a partition's last group end belong to the first group of a later partition.
+  const ValueId group_sums = builder.AddMask(TakeLast(is_group_end_), sums);
+  const ValueId ended_sum = builder.GetKind(sums) == ShareKind::kArithmetic
+                                ? builder.AddRowSum(group_sums)
+                                : TakeLastRow(builder, builder.AddPrefixSum(group_sums));
+  const ValueId carry = SumNeighborPartitions(
+      builder, SubtractVectors(builder, TakeLastRow(builder, prefixes), ended_sum), TestNoGroupEnd(), -1);
+  return AddVectors(builder, {sums, KeepFirstRow(builder, carry, GetShape().row_count)});
+}
+
+ValueId Grouping::SpreadWithinPartitions(ValueId group_value) const {
   // The differences, placed at the group ends, telescope to the group's value in a suffix sum.
   const ValueId differences = SubtractVectors(*builder_, group_value, ShiftRows(*builder_, group_value, 1));
   const ValueId placed = builder_->AddPermute(compaction_, differences, true);
   return ReverseRows(*builder_, builder_->AddPrefixSum(ReverseRows(*builder_, placed)));
 }
 
+ValueId Grouping::SpreadGroups(ValueId group_value) const {
+  ProgramBuilder& builder = *builder_;
+  const ValueId spread = SpreadWithinPartitions(group_value);
+  if (scope_ == RowScope::kPartition) return spread;
+  const ValueId follows_last_end = NegateBit(builder, SpreadWithinPartitions(TakeLast(is_group_end_)));
+  const ValueId carry =
+      SumNeighborPartitions(builder, SliceRows(builder, group_value, 0, 1), TestNoGroupEnd(), 1);
+  return AddVectors(
+      builder, {spread, builder.AddMask(follows_last_end, RepeatRow(builder, carry, GetShape().row_count))});
+}
+
 SecretValue Grouping::ScanGroups(const SecretValue& sorted, const Combiner& combine) const {
+  const ValueId reaches_back = ShiftRows(*builder_, NegateBit(*builder_, is_group_end_), -1);
+  const SecretValue scanned = ScanRuns(*builder_, sorted, reaches_back, max_group_size_, combine);
+  return scope_ == RowScope::kPartition ? scanned : ContinueScan(scanned, combine);
+}
+
+SecretValue Grouping::ContinueScan(const SecretValue& scanned, const Combiner& combine) const {
+  ProgramBuilder& builder = *builder_;
   const Shape shape = GetShape();
-  const RowOperations rows(*builder_, shape);
-  // Holds in the rows whose group includes the row `distance` before them.
-  ValueId reaches_back = ShiftRows(*builder_, rows.GetBit(rows.Negate({.terms = {is_group_end_}})), -1);
-  SecretValue result = sorted;
-  for (int64_t distance = 1; static_cast<size_t>(distance) < max_group_size_; distance *= 2) {
-    const auto shift = [&](ValueId value) { return ShiftRows(*builder_, value, -distance); };
-    const SecretValue earlier = MapValue(*builder_, shape, result, shift);
-    result = combine(shape, rows.Restrict(earlier, {.terms = {reaches_back}}), result);
-    reaches_back = rows.GetBit({.terms = {reaches_back, shift(reaches_back)}});
-  }
-  return result;
+  const auto collect_last_rows = [&](ValueId value) {
+    return builder.AddExchange(TakeLastRow(builder, value), 1);
+  };
+  const auto send_to_next_partition = [&](ValueId value) {
+    return RepeatRow(builder, builder.AddExchange(ShiftRows(builder, value, -1), shape.partition_count),
+                     shape.row_count);
+  };
+  // Of one row per partition: its last group continues in the next partition, or began in the one before.
+  const RowOperations boundaries(builder, {1, shape.partition_count});
+  const ValueId continues = NegateBit(builder, collect_last_rows(is_group_end_));
+  const ValueId reaches_back =
+      boundaries.GetBit({.terms = {collect_last_rows(TestNoGroupEnd()), ShiftRows(builder, continues, -1)}});
+  const SecretValue last_rows = MapValue(builder, shape, scanned, collect_last_rows);
+  const SecretValue carry = MapValue(
+      builder, boundaries.GetShape(),
+      ScanRuns(builder, last_rows, reaches_back, shape.partition_count, combine), send_to_next_partition);
+  const ValueId is_in_first_group = AddVectors(
+      builder, {SpreadWithinPartitions(KeepFirstRow(builder, TakeLast(is_group_end_), shape.row_count)),
+                RepeatRow(builder, TestNoGroupEnd(), shape.row_count)});
+  const Condition takes_carry{.terms = {is_in_first_group, send_to_next_partition(continues)}};
+  return combine(shape, RowOperations(builder, shape).Restrict(carry, takes_carry), scanned);
 }
 
 ValueId BuildCompaction(ProgramBuilder& builder, ValueId bit) {

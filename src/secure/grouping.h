@@ -3,14 +3,15 @@
 // It consists of a permutation that brings the rows of each group together, a bit that marks each group's
 // last row, and a permutation that moves those rows to the front. A sum per group is then a prefix sum
 // between two permutations (Asharov et al. 2023), and copying a group's value to its rows is the transpose.
-// Either costs two uses of a permutation and opens nothing.
+// Either costs two uses of a permutation and opens nothing. In RowScope::kTable a group may span
+// partitions; its row in the group order is then in the last of them, and one task carries sums across.
 #pragma once
 
 #include <functional>
 #include <optional>
 #include <vector>
 
-#include "secure/secure_context.h"
+#include "secure/row_sort.h"
 
 namespace tercet {
 
@@ -18,7 +19,7 @@ namespace tercet {
 using Combiner = std::function<SecretValue(Shape, const SecretValue& earlier, const SecretValue& later)>;
 
 // Three row orders have the shape GetShape(): the original order, the sorted order, and the group order,
-// in which the rows where IsGroup() holds come first and stand for the groups.
+// in which the rows where IsGroup() holds come first in each partition and stand for the groups.
 class Grouping {
  public:
   // Without `sort`, the original order is the sorted order. No group has more than `max_group_size` rows
@@ -26,15 +27,22 @@ class Grouping {
   Grouping(ProgramBuilder& builder, std::optional<ValueId> sort, ValueId is_group_end, ValueId compaction,
            size_t max_group_size);
   // Groups equal values of the Boolean `key` by an oblivious sort. Groups are in ascending order of `key`.
-  static Grouping SortByKey(ProgramBuilder& builder, ValueId key, std::optional<size_t> max_group_size = {});
+  // RowScope::kTable needs the shape that DistributeForSort gives.
+  static Grouping SortByKey(ProgramBuilder& builder, ValueId key, std::optional<size_t> max_group_size = {},
+                            RowScope scope = RowScope::kPartition);
   // Groups runs of equal values of the Boolean `key`.
-  static Grouping FindRuns(ProgramBuilder& builder, ValueId key);
+  static Grouping FindRuns(ProgramBuilder& builder, ValueId key, RowScope scope = RowScope::kPartition);
 
   // The grouping of the ascending, disjoint row ranges `segments` of the original order, concatenated; their
-  // `source` is ignored. Costs a few permutations of row numbers instead of a sort.
+  // `source` is ignored. Costs a few permutations of row numbers instead of a sort. Needs
+  // RowScope::kPartition.
   Grouping SelectRows(std::vector<RowSegment> segments, size_t max_group_size) const;
 
   Shape GetShape() const { return builder_->GetShape(is_group_end_); }
+  // RowScope::kPartition if there is one partition.
+  RowScope GetScope() const { return scope_; }
+  // The number of rows among which groups are formed.
+  size_t CountRowsInScope() const;
   Condition IsGroup() const { return {.terms = {TakeLast(is_group_end_)}}; }
   // In sorted order, one plane.
   ValueId GetGroupEnds() const { return is_group_end_; }
@@ -52,8 +60,15 @@ class Grouping {
   SecretValue ScanGroups(const SecretValue& sorted, const Combiner& combine) const;
 
  private:
+  // One row per partition, one plane: no group ends in the partition.
+  ValueId TestNoGroupEnd() const;
+  ValueId SpreadWithinPartitions(ValueId group_value) const;
+  // Combines the `scanned` rows of each partition's first group with that group's rows in earlier partitions.
+  SecretValue ContinueScan(const SecretValue& scanned, const Combiner& combine) const;
+
   ProgramBuilder* builder_;
-  std::optional<ValueId> sort_;
+  RowScope scope_ = RowScope::kPartition;
+  std::optional<RowSort> sort_;
   ValueId is_group_end_;
   ValueId compaction_;
   size_t max_group_size_;

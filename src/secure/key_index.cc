@@ -91,7 +91,7 @@ bool SecretTable::IsKeyedWithin(const ColumnSet& columns) const {
 }
 
 ValueId BuildEqualityKey(const SecureContext& context, const Block& block,
-                         const std::vector<ColumnId>& columns) {
+                         const std::vector<ColumnId>& columns, RowScope scope) {
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations rows = context.GetRows(block.shape);
   std::vector<ValueId> sort_keys;
@@ -101,8 +101,10 @@ ValueId BuildEqualityKey(const SecureContext& context, const Block& block,
   if (sort_keys.empty()) return rows.GetBit({});
   const ValueId key = rows.ConcatenateBits(sort_keys);
   const size_t key_width = builder.GetBitWidth(key);
+  const size_t scope_rows =
+      scope == RowScope::kTable ? block.shape.GetTotalRowCount() : block.shape.row_count;
   const size_t fingerprint_width = kFingerprintSecurityBits + std::bit_width(block.shape.GetTotalRowCount()) +
-                                   std::bit_width(block.shape.row_count) - 1;
+                                   std::bit_width(scope_rows) - 1;
   if (key_width <= fingerprint_width) return key;
   return builder.AddCircuit(
       std::format("fingerprint {} {}", context.GetHashSeed(), fingerprint_width), {key},
@@ -111,14 +113,15 @@ ValueId BuildEqualityKey(const SecureContext& context, const Block& block,
 
 std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context,
                                                     const std::vector<Block>& keys,
-                                                    std::optional<size_t> max_group_size, std::string name) {
+                                                    std::optional<size_t> max_group_size, std::string name,
+                                                    RowScope scope) {
   ProgramBuilder& builder = context.GetBuilder();
   const Block all_keys = ConcatenateBlocks(builder, keys);
   std::vector<ColumnId> columns;
   columns.reserve(all_keys.columns.size());
   for (const auto& [column, value] : all_keys.columns) columns.push_back(column);
-  const Grouping grouping =
-      Grouping::SortByKey(builder, BuildEqualityKey(context, all_keys, columns), max_group_size);
+  const Grouping grouping = Grouping::SortByKey(builder, BuildEqualityKey(context, all_keys, columns, scope),
+                                                max_group_size, scope);
   return std::make_shared<const KeyIndex>(builder, keys, grouping, std::move(name));
 }
 

@@ -53,15 +53,17 @@ struct SecretTable {
   bool IsKeyedWithin(const ColumnSet& columns) const;
 };
 
-// Planes that are equal exactly in the rows of one partition that agree on `columns`, NULLs counting as
+// Planes that are equal exactly in the rows of one `scope` that agree on `columns`, NULLs counting as
 // equal. Wide keys become a seeded linear hash, which is free on Boolean shares and has a collision in the
 // block with probability below 2^-50.
 ValueId BuildEqualityKey(const SecureContext& context, const Block& block,
-                         const std::vector<ColumnId>& columns);
+                         const std::vector<ColumnId>& columns, RowScope scope = RowScope::kPartition);
 
-// Builds the index by an oblivious sort of all columns of `keys`, which has one block per part.
+// Builds the index by an oblivious sort of all columns of `keys`, which has one block per part. With
+// RowScope::kTable, equal keys may be in different partitions, and `keys` come from DistributeForSort.
 std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context,
                                                     const std::vector<Block>& keys,
-                                                    std::optional<size_t> max_group_size, std::string name);
+                                                    std::optional<size_t> max_group_size, std::string name,
+                                                    RowScope scope = RowScope::kPartition);
 
 }  // namespace tercet

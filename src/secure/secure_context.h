@@ -21,6 +21,7 @@ class SecureContext {
   ProgramBuilder& GetBuilder() const { return builder_; }
   PlanAnalyzer& GetAnalyzer() const { return analyzer_; }
   uint64_t GetHashSeed() const { return hash_seed_; }
+  uint64_t GetMaxTaskRows() const { return analyzer_.GetCatalog().federation.limits.max_task_rows; }
   RowOperations GetRows(Shape shape) const { return {builder_, shape}; }
 
   // Records the expression's errors in the valid rows of `block`.

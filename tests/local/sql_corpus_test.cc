@@ -15,6 +15,7 @@ struct Configuration {
   bool has_annotations = true;
   bool has_declarations = true;  // domains, ranges and keys
   uint64_t partition_rows = CompileOptions().partition_rows;
+  uint64_t max_task_rows = Limits().max_task_rows;
   std::set<std::string> skipped_tests;
 };
 
@@ -23,7 +24,7 @@ void PrintTo(const Configuration& configuration, std::ostream* stream) { *stream
 const std::vector<Configuration> kConfigurations = {
     {.name = "hybrid"},
     {.name = "hybrid_partitioned", .partition_rows = 256},
-    {.name = "strict_partitioned", .has_annotations = false, .partition_rows = 256},
+    {.name = "strict_partitioned", .has_annotations = false, .partition_rows = 256, .max_task_rows = 256},
     {.name = "undeclared",
      .has_annotations = false,
      .has_declarations = false,
@@ -31,6 +32,7 @@ const std::vector<Configuration> kConfigurations = {
      .skipped_tests = {"joins_many_to_many_sums", "joins_many_to_many_residual", "q20_cross_default_pairs"}}};
 
 Federation ConfigureFederation(Federation federation, const Configuration& configuration) {
+  federation.limits.max_task_rows = configuration.max_task_rows;
   for (auto& [name, table] : federation.tables) {
     if (!configuration.has_declarations) table.keys.clear();
     for (ColumnDefinition& column : table.columns) {

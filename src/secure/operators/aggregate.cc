@@ -154,16 +154,18 @@ class Aggregator {
     ProgramBuilder& builder = context_.GetBuilder();
     const uint64_t group_bound =
         context_.GetAnalyzer().GetDistinctBound(node_, {secret_columns_.begin(), secret_columns_.end()});
-    const auto reduce = [&](const Block& block) {
-      return Reduce({block}, *MakeSortReducer(context_, block, secret_columns_, group_bound), false);
+    const auto reduce = [&](const std::vector<Block>& blocks, RowScope scope) {
+      const Block block = ConcatenateBlocks(builder, blocks);
+      return Reduce({block}, *MakeSortReducer(context_, block, secret_columns_, group_bound, scope), false);
     };
     context_.AddStep(std::format("secret: aggregate {} rows by an oblivious sort", CountRows(input)));
     return {.blocks = ReduceEachClass(input, [&](const std::vector<Block>& blocks) {
-              Block block = ConcatenateBlocks(builder, MergeAlignedBlocks(blocks));
-              if (is_partitioned_by_groups) return reduce(block);
+              std::vector<Block> merged = MergeAlignedBlocks(blocks);
+              if (is_partitioned_by_groups) return reduce(merged, RowScope::kPartition);
+              const Block block = ConcatenateBlocks(builder, merged);
               if (block.shape.partition_count > 1 && group_bound < block.shape.row_count / 2)
-                block = reduce(block);
-              return reduce(CollectRows(builder, block));
+                merged = {reduce(merged, RowScope::kPartition)};
+              return reduce(DistributeForSort(context_, merged), RowScope::kTable);
             })};
   }
 

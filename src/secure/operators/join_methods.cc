@@ -252,25 +252,26 @@ std::vector<ProbeBlock> JoinMethod::LookUpBySort() const {
       std::ranges::all_of(
           probe_.blocks,
           [&](const Block& block) { return block.shape.partition_count == first_shape.partition_count; }) &&
-      CountRows(build_.blocks) * first_shape.partition_count <= CountRows(probe_.blocks);
+      CountRows(build_.blocks) * first_shape.partition_count <= CountRows(probe_.blocks) &&
+      CountRows(probe_.blocks) / first_shape.partition_count <= context_.GetMaxTaskRows();
+  std::vector<Block> blocks = probe_.blocks;
+  for (const Block& block : build_.blocks)
+    blocks.push_back(keeps_partitions ? BroadcastRows(builder, block, first_shape.partition_count) : block);
+  if (!keeps_partitions) blocks = DistributeForSort(context_, std::move(blocks));
   std::vector<Block> keys;
-  const auto add_parts = [&](std::vector<Block> blocks, ExpressionPtr KeyPair::* side) {
-    for (Block& block : blocks) {
-      if (!keeps_partitions || side == &KeyPair::build) {
-        block = BroadcastRows(builder, block, keeps_partitions ? first_shape.partition_count : 1);
-      }
-      block.space = keys.size();
-      Block& part = keys.emplace_back(Block{.shape = block.shape});
-      for (size_t position = 0; position < key_.size(); ++position) {
-        part.columns[position] = context_.Evaluate(block, key_[position].*side);
-      }
+  for (Block& block : blocks) {
+    block.space = keys.size();
+    Block& part = keys.emplace_back(Block{.shape = block.shape});
+    for (size_t position = 0; position < key_.size(); ++position) {
+      part.columns[position] = context_.Evaluate(
+          block, block.space < probe_.blocks.size() ? key_[position].probe : key_[position].build);
     }
-    return blocks;
-  };
-  const std::vector<Block> probe_blocks = add_parts(probe_.blocks, &KeyPair::probe);
-  const std::vector<Block> build_blocks = add_parts(build_.blocks, &KeyPair::build);
-  return LookUp(*BuildObliviousIndex(context_, keys, std::nullopt, ""), probe_blocks,
-                FormSlots(build_blocks, key_, IsBuildUniquePerOwner()).value());
+  }
+  const auto first_build_block = blocks.begin() + std::ssize(probe_.blocks);
+  const RowScope scope = keeps_partitions ? RowScope::kPartition : RowScope::kTable;
+  return LookUp(*BuildObliviousIndex(context_, keys, std::nullopt, "", scope),
+                {blocks.begin(), first_build_block},
+                FormSlots({first_build_block, blocks.end()}, key_, IsBuildUniquePerOwner()).value());
 }
 
 std::vector<ProbeBlock> JoinMethod::Broadcast() const {

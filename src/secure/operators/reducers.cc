@@ -208,9 +208,9 @@ class IndexReducer final : public Reducer {
 class SortReducer final : public Reducer {
  public:
   SortReducer(const SecureContext& context, const Block& block, const std::vector<ColumnId>& columns,
-              uint64_t group_bound)
+              uint64_t group_bound, RowScope scope)
       : builder_(context.GetBuilder()),
-        grouping_(Grouping::SortByKey(builder_, BuildKey(context, block, columns))),
+        grouping_(Grouping::SortByKey(builder_, BuildKey(context, block, columns, scope), {}, scope)),
         shape_{block.shape.partition_count, std::clamp<uint64_t>(group_bound, 1, block.shape.row_count)},
         is_valid_(block.is_valid) {
     Block keys{.shape = block.shape, .is_valid = block.is_valid};
@@ -222,7 +222,7 @@ class SortReducer final : public Reducer {
   }
 
   Block GetGroups() const override { return groups_; }
-  size_t GetMaxGroupSize() const override { return grouping_.GetShape().row_count; }
+  size_t GetMaxGroupSize() const override { return grouping_.CountRowsInScope(); }
 
   // Invalid rows form groups of their own, so they need no mask.
   Condition GetAppliedCondition(size_t /*block_index*/) const override { return is_valid_; }
@@ -242,10 +242,10 @@ class SortReducer final : public Reducer {
  private:
   // Invalid rows sort last, so the valid groups are the first rows of the group order.
   static ValueId BuildKey(const SecureContext& context, const Block& block,
-                          const std::vector<ColumnId>& columns) {
+                          const std::vector<ColumnId>& columns, RowScope scope) {
     const RowOperations rows = context.GetRows(block.shape);
     return rows.ConcatenateBits(
-        {BuildEqualityKey(context, block, columns), rows.GetBit(rows.Negate(block.is_valid))});
+        {BuildEqualityKey(context, block, columns, scope), rows.GetBit(rows.Negate(block.is_valid))});
   }
 
   ValueId Truncate(ValueId value) const { return SliceRows(builder_, value, 0, shape_.row_count); }
@@ -289,8 +289,9 @@ std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const Se
 }
 
 std::unique_ptr<Reducer> MakeSortReducer(const SecureContext& context, const Block& block,
-                                         const std::vector<ColumnId>& columns, uint64_t group_bound) {
-  return std::make_unique<SortReducer>(context, block, columns, group_bound);
+                                         const std::vector<ColumnId>& columns, uint64_t group_bound,
+                                         RowScope scope) {
+  return std::make_unique<SortReducer>(context, block, columns, group_bound, scope);
 }
 
 }  // namespace tercet

@@ -40,8 +40,9 @@ std::unique_ptr<Reducer> MakeRowReducer(const SecureContext& context, Block grou
 // Groups `table` by the key of its index. Free if all blocks lie in one space.
 std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const SecretTable& table);
 
-// Groups each partition of `block` by an oblivious sort. No partition has more than `group_bound` groups.
+// Groups `block` within `scope` by an oblivious sort. No partition has more than `group_bound` groups.
 std::unique_ptr<Reducer> MakeSortReducer(const SecureContext& context, const Block& block,
-                                         const std::vector<ColumnId>& columns, uint64_t group_bound);
+                                         const std::vector<ColumnId>& columns, uint64_t group_bound,
+                                         RowScope scope);
 
 }  // namespace tercet

@@ -15,28 +15,44 @@ bool IsEmpty(const WindowFrame& frame) { return frame.start && frame.end && *fra
 WindowFrames::WindowFrames(const SecureContext& context, const Grouping& partitions, const Grouping& peers)
     : context_(context), builder_(context.GetBuilder()), partitions_(partitions), peers_(peers) {}
 
+ValueId WindowFrames::Shift(ValueId value, int64_t offset) const {
+  return ShiftRows(builder_, value, offset, partitions_.GetScope());
+}
+
+ValueId WindowFrames::GetPrefixes(ValueId value) const {
+  return SumPrefixes(builder_, value, partitions_.GetScope());
+}
+
 ValueId WindowFrames::CopyFromLastRow(const Grouping& runs, ValueId value) const {
   return runs.SpreadGroups(
       builder_.AddMask(context_.GetRows(GetShape()).GetBit(runs.IsGroup()), runs.TakeLast(value)));
 }
 
 ValueId WindowFrames::CopyFromFirstRow(const Grouping& runs, ValueId value) const {
-  // A run's first row follows the last row of the run before it.
-  const ValueId first_rows = builder_.AddRows(
-      {{.source = value, .count = 1},
-       {.source = runs.TakeLast(ShiftRows(builder_, value, 1)), .count = GetShape().row_count - 1}});
-  return runs.SpreadGroups(builder_.AddMask(context_.GetRows(GetShape()).GetBit(runs.IsGroup()), first_rows));
+  const RowOperations rows = context_.GetRows(GetShape());
+  ValueId first_rows = 0;
+  if (runs.GetScope() == RowScope::kTable) {
+    const ValueId continues_run = Shift(rows.GetBit(rows.Negate({.terms = {runs.GetGroupEnds()}})), -1);
+    first_rows =
+        runs.SumGroups(builder_.AddMask(rows.GetBit(rows.Negate({.terms = {continues_run}})), value));
+  } else {
+    // A run's first row follows the last row of the run before it.
+    first_rows =
+        builder_.AddRows({{.source = value, .count = 1},
+                          {.source = runs.TakeLast(Shift(value, 1)), .count = GetShape().row_count - 1}});
+  }
+  return runs.SpreadGroups(builder_.AddMask(rows.GetBit(runs.IsGroup()), first_rows));
 }
 
 ValueId WindowFrames::GetPrefixBefore(const Grouping& runs, ValueId prefix) const {
-  return CopyFromFirstRow(runs, ShiftRows(builder_, prefix, -1));
+  return CopyFromFirstRow(runs, Shift(prefix, -1));
 }
 
 ValueId WindowFrames::GetPrefixAt(ValueId prefix, int64_t offset) const {
-  if (offset == 0 || offset == -1) return ShiftRows(builder_, prefix, offset);
+  if (offset == 0 || offset == -1) return Shift(prefix, offset);
   const ValueId clamped =
       offset < 0 ? GetPrefixBefore(partitions_, prefix) : CopyFromLastRow(partitions_, prefix);
-  const ValueId correction = SubtractVectors(builder_, ShiftRows(builder_, prefix, offset), clamped);
+  const ValueId correction = SubtractVectors(builder_, Shift(prefix, offset), clamped);
   return AddVectors(
       builder_,
       {clamped, builder_.AddMask(context_.GetRows(GetShape()).GetBit(HasRowAt(offset)), correction)});
@@ -44,7 +60,7 @@ ValueId WindowFrames::GetPrefixAt(ValueId prefix, int64_t offset) const {
 
 ValueId WindowFrames::SumFrames(ValueId value, const WindowFrame& frame) const {
   if (IsEmpty(frame)) return SubtractVectors(builder_, value, value);
-  const ValueId prefix = builder_.AddPrefixSum(value);
+  const ValueId prefix = GetPrefixes(value);
   const auto get_through_end = [&] {
     if (!frame.end) return CopyFromLastRow(partitions_, prefix);
     return frame.is_range ? CopyFromLastRow(peers_, prefix) : GetPrefixAt(prefix, *frame.end);
@@ -62,7 +78,7 @@ ValueId WindowFrames::CountRows(const WindowFrame& frame) const {
 }
 
 ValueId WindowFrames::GetRank() const {
-  const ValueId prefix = builder_.AddPrefixSum(context_.GetIndicator(GetShape(), {}));
+  const ValueId prefix = GetPrefixes(context_.GetIndicator(GetShape(), {}));
   return builder_.AddLinear(
       {{1, GetPrefixBefore(peers_, prefix)}, {-1, GetPrefixBefore(partitions_, prefix)}}, 1);
 }
@@ -73,14 +89,14 @@ ValueId WindowFrames::GetDenseRank() const {
 }
 
 Condition WindowFrames::HasRowAt(int64_t offset) const {
-  const size_t row_count = GetShape().row_count;
+  const size_t row_count = GetMaxRowCount();
   const size_t distance = std::abs(offset);
   if (distance >= row_count) return kFalseCondition;
   if (distance == 0) return {};
   const RowOperations rows = context_.GetRows(GetShape());
   if (distance == 1) {
     const ValueId has_next = rows.GetBit(rows.Negate({.terms = {partitions_.GetGroupEnds()}}));
-    return {.terms = {offset > 0 ? has_next : ShiftRows(builder_, has_next, -1)}};
+    return {.terms = {offset > 0 ? has_next : Shift(has_next, -1)}};
   }
   const SecretValue available = MakeArithmeticValue(CountRows(offset < 0 ? kUpToCurrentRow : kFromCurrentRow),
                                                     kBigintType, {1, row_count});
@@ -89,7 +105,7 @@ Condition WindowFrames::HasRowAt(int64_t offset) const {
 
 SecretValue WindowFrames::ShiftValue(const SecretValue& value, int64_t offset) const {
   const SecretValue shifted =
-      MapValue(builder_, GetShape(), value, [&](ValueId rows) { return ShiftRows(builder_, rows, offset); });
+      MapValue(builder_, GetShape(), value, [&](ValueId rows) { return Shift(rows, offset); });
   return context_.GetRows(GetShape()).Restrict(shifted, HasRowAt(offset));
 }
 
@@ -135,7 +151,7 @@ SecretValue WindowFrames::CombineFrames(const SecretValue& value, const WindowFr
   const SecretValue running = partitions_.ScanGroups(value, combine);
   if (!frame.start) return GetLastValue(running, frame);
   if (frame.is_range && frame.end) return GetLastValue(peers_.ScanGroups(value, combine), frame);
-  const auto row_count = static_cast<int64_t>(GetShape().row_count);
+  const auto row_count = static_cast<int64_t>(GetMaxRowCount());
   const int64_t start = std::clamp(*frame.start, -row_count, row_count);
   const int64_t end = std::clamp(frame.end.value_or(row_count), -row_count, row_count);
   if (!frame.end) return GetFirstValue(CombineFollowing(value, row_count, combine), frame);

@@ -18,6 +18,8 @@ class WindowFrames {
   WindowFrames(const SecureContext& context, const Grouping& partitions, const Grouping& peers);
 
   Shape GetShape() const { return partitions_.GetShape(); }
+  // Bounds the rows of one SQL partition.
+  size_t GetMaxRowCount() const { return partitions_.CountRowsInScope(); }
   // The sum of `value` over each row's frame.
   ValueId SumFrames(ValueId value, const WindowFrame& frame) const;
   ValueId CountRows(const WindowFrame& frame) const;
@@ -36,6 +38,8 @@ class WindowFrames {
                             const Combiner& combine) const;
 
  private:
+  ValueId Shift(ValueId value, int64_t offset) const;
+  ValueId GetPrefixes(ValueId value) const;
   ValueId CopyFromLastRow(const Grouping& runs, ValueId value) const;
   ValueId CopyFromFirstRow(const Grouping& runs, ValueId value) const;
   // The prefix sum at the row `offset` rows away, clamped to the partition.

@@ -118,6 +118,7 @@ class ScenarioRunner {
     AddSnapshots(data_set_, federation_);
     catalog_ = federation_.GetCatalog();
     catalog_.federation.limits.max_bytes = kMaxQueryBytes;
+    catalog_.federation.limits.max_task_rows = scenario.max_task_rows;
     if (!scenario.has_exact_bounds) return;
     for (const auto& [table, parts] : data_set_.parts) {
       for (const auto& [owner, part] : parts) {
@@ -171,13 +172,15 @@ Scenario GenerateScenario(uint64_t seed) {
   for (const std::string& pass : ListOptionalPasses()) {
     if (random.DrawPercent(disabled_percent)) scenario.options.disabled_passes.insert(pass);
   }
+  if (random.DrawPercent(30)) scenario.max_task_rows = random.DrawBetween(1, 16);
   return scenario;
 }
 
 void WriteScenario(const Scenario& scenario, const std::filesystem::path& directory) {
-  std::string queries = fmt::format("-- partition_rows: {}; exact bounds: {}; disabled passes: {}\n",
-                                    scenario.options.partition_rows, scenario.has_exact_bounds,
-                                    fmt::join(scenario.options.disabled_passes, " "));
+  std::string queries =
+      fmt::format("-- partition_rows: {}; max_task_rows: {}; exact bounds: {}; disabled passes: {}\n",
+                  scenario.options.partition_rows, scenario.max_task_rows, scenario.has_exact_bounds,
+                  fmt::join(scenario.options.disabled_passes, " "));
   for (size_t index = 0; index < scenario.queries.size(); ++index)
     queries += fmt::format("\n-- query: q{}\n{};\n", index, scenario.queries[index]);
   WriteFileAtomically(directory / "schema.sql", scenario.schema_sql);

@@ -21,6 +21,7 @@ struct Scenario {
   // Replaces the manifests' rounded counts by exact ones. That exposes a bound that the compiler
   // underestimates, and keeps joins that compare all pairs small.
   bool has_exact_bounds = false;
+  uint64_t max_task_rows = Limits().max_task_rows;
 };
 
 Scenario GenerateScenario(uint64_t seed);

@@ -1,0 +1,83 @@
+#include "secure/partition_sequence.h"
+
+#include "secure/value_operations.h"
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+size_t RoundUp(size_t value, size_t divisor) { return (value + divisor - 1) / divisor * divisor; }
+
+// Partition p of the result is partition p + offset of `value`, or zero. After an exchange every task has a
+// cell of each partition, so the shift is local there.
+ValueId ShiftPartitions(ProgramBuilder& builder, ValueId value, int64_t offset) {
+  if (offset == 0) return value;
+  const auto [partition_count, row_count] = builder.GetShape(value);
+  const size_t cell_count = row_count < partition_count ? 1 : partition_count;
+  const size_t padded_count = RoundUp(row_count, cell_count);
+  const ValueId cells = builder.AddExchange(
+      builder.AddRows({{.source = value, .count = row_count}, {.count = padded_count - row_count}}),
+      cell_count);
+  const ValueId shifted = ShiftRows(builder, cells, offset * static_cast<int64_t>(padded_count / cell_count));
+  return SliceRows(builder, builder.AddExchange(shifted, partition_count), 0, row_count);
+}
+
+}  // namespace
+
+ValueId ShiftRows(ProgramBuilder& builder, ValueId value, int64_t offset, RowScope scope) {
+  const Shape shape = builder.GetShape(value);
+  if (scope == RowScope::kPartition || shape.partition_count == 1) return ShiftRows(builder, value, offset);
+  const auto row_count = static_cast<int64_t>(shape.row_count);
+  const int64_t first_row = (offset % row_count + row_count) % row_count;
+  const int64_t partition_offset = (offset - first_row) / row_count;
+  const ValueId head =
+      ShiftPartitions(builder, SliceRows(builder, value, first_row, row_count - first_row), partition_offset);
+  if (first_row == 0) return head;
+  return ConcatenateRows(builder, {head, ShiftPartitions(builder, SliceRows(builder, value, 0, first_row),
+                                                         partition_offset + 1)});
+}
+
+ValueId SumPrefixes(ProgramBuilder& builder, ValueId value, RowScope scope) {
+  const Shape shape = builder.GetShape(value);
+  const ValueId prefixes = builder.AddPrefixSum(value);
+  if (scope == RowScope::kPartition || shape.partition_count == 1) return prefixes;
+  const ValueId totals = builder.AddExchange(SliceRows(builder, prefixes, shape.row_count - 1, 1), 1);
+  const ValueId offsets =
+      builder.AddExchange(ShiftRows(builder, builder.AddPrefixSum(totals), -1), shape.partition_count);
+  return AddVectors(
+      builder, {prefixes, builder.AddRows({{.source = offsets, .count = shape.row_count, .stride = 0}})});
+}
+
+ValueId SumNeighborPartitions(ProgramBuilder& builder, ValueId value, ValueId is_transparent, int direction) {
+  const size_t partition_count = builder.GetShape(value).partition_count;
+  const RowOperations rows(builder, {1, partition_count});
+  ValueId sums = builder.AddExchange(value, 1);
+  // Holds in the partitions whose sum includes the partition `distance` away.
+  ValueId reaches = builder.AddExchange(is_transparent, 1);
+  for (int64_t distance = 1; static_cast<size_t>(distance) < partition_count; distance *= 2) {
+    sums =
+        AddVectors(builder, {sums, builder.AddMask(reaches, ShiftRows(builder, sums, direction * distance))});
+    reaches = rows.GetBit({.terms = {reaches, ShiftRows(builder, reaches, direction * distance)}});
+  }
+  return builder.AddExchange(ShiftRows(builder, sums, direction), partition_count);
+}
+
+Block PadRows(ProgramBuilder& builder, const Block& block, size_t row_count) {
+  if (row_count == block.shape.row_count) return block;
+  // Copies of the first row keep every column within its bounds.
+  Block padding = SelectRows(builder, block, {.count = row_count - block.shape.row_count, .stride = 0});
+  padding.is_valid = kFalseCondition;
+  return ConcatenateBlocks(builder, {block, padding});
+}
+
+Block RepartitionRows(ProgramBuilder& builder, const Block& block, size_t partition_count) {
+  if (partition_count == 1) return CollectRows(builder, block);
+  if (partition_count == block.shape.partition_count) return block;
+  const Block padded = PadRows(builder, block, RoundUp(block.shape.row_count, partition_count));
+  return MapRows(builder, {padded}, {partition_count, padded.shape.GetTotalRowCount() / partition_count},
+                 [&](const std::vector<ValueId>& values) {
+                   return builder.AddExchange(values.front(), partition_count);
+                 });
+}
+
+}  // namespace tercet

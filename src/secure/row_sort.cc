@@ -1,0 +1,141 @@
+#include "secure/row_sort.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// A partition has at least this many times P^2 rows, so the two margins add at most a quarter.
+constexpr size_t kMinRowsPerMarginRow = 8;
+// Several tasks of a sort share a worker, so each gets this fraction of the rows that one task may hold.
+constexpr size_t kTasksPerWorker = 8;
+
+size_t ChooseSortPartitionCount(size_t row_count, size_t max_task_rows) {
+  if (row_count <= max_task_rows) return 1;
+  const size_t target_count = row_count / std::max<size_t>(max_task_rows / kTasksPerWorker, 1);
+  const auto fits_margins = [&](size_t count) {
+    return kMinRowsPerMarginRow * count * count * count <= row_count;
+  };
+  size_t count = 2;
+  while (count < target_count && fits_margins(count + 1)) ++count;
+  return count;
+}
+
+// Reads the rows of each partition as a matrix of `column_count` columns, and lists them column by column.
+ValueId TransposeRows(ProgramBuilder& builder, ValueId value, size_t column_count) {
+  const size_t count = builder.GetShape(value).row_count / column_count;
+  std::vector<RowSegment> segments;
+  segments.reserve(column_count);
+  for (size_t column = 0; column < column_count; ++column) {
+    segments.push_back(
+        {.source = value, .count = count, .start = column, .stride = static_cast<int64_t>(column_count)});
+  }
+  return builder.AddRows(segments);
+}
+
+}  // namespace
+
+RowSort::RowSort(ProgramBuilder& builder, ValueId key, RowScope scope)
+    : builder_(&builder), shape_(builder.GetShape(key)), permutations_{builder.AddSort(key)} {
+  if (scope == RowScope::kPartition || shape_.partition_count == 1) return;
+  margin_ = shape_.partition_count;
+  Check(
+      shape_.row_count % shape_.partition_count == 0 && margin_ <= shape_.row_count / shape_.partition_count,
+      "the shape of a table's sort key does not come from DistributeForSort");
+  const ValueId dealt = Deal(builder.AddPermute(permutations_[0], key));
+  permutations_.push_back(builder.AddSort(dealt));
+  // The margin after the last partition holds the largest key, so that it stays last.
+  permutations_.push_back(builder.AddSort(SendRanges(builder.AddPermute(permutations_[1], dealt), -1)));
+}
+
+ValueId RowSort::Sort(ValueId value) const {
+  value = builder_->AddPermute(permutations_[0], value);
+  if (permutations_.size() == 1) return value;
+  value = SendRanges(builder_->AddPermute(permutations_[1], Deal(value)), 0);
+  return SliceRows(*builder_, builder_->AddPermute(permutations_[2], value), margin_ * shape_.partition_count,
+                   shape_.row_count);
+}
+
+ValueId RowSort::Unsort(ValueId sorted) const {
+  if (permutations_.size() > 1) {
+    const RowSegment margin{.count = margin_ * shape_.partition_count};
+    sorted = builder_->AddRows({margin, {.source = sorted, .count = shape_.row_count}, margin});
+    sorted = ReturnRanges(builder_->AddPermute(permutations_[2], sorted, true));
+    sorted = Undeal(builder_->AddPermute(permutations_[1], sorted, true));
+  }
+  return builder_->AddPermute(permutations_[0], sorted, true);
+}
+
+Block RowSort::Sort(const Block& block) const {
+  return MapRows(*builder_, {block}, block.shape,
+                 [&](const std::vector<ValueId>& values) { return Sort(values.front()); });
+}
+
+ValueId RowSort::Deal(ValueId value) const {
+  return builder_->AddExchange(TransposeRows(*builder_, value, shape_.partition_count),
+                               shape_.partition_count);
+}
+
+ValueId RowSort::Undeal(ValueId dealt) const {
+  return TransposeRows(*builder_, builder_->AddExchange(dealt, shape_.partition_count),
+                       shape_.row_count / shape_.partition_count);
+}
+
+// Neighbors list the rows that they have in common in the same order, so their stable sorts agree on ties.
+ValueId RowSort::SendRanges(ValueId value, const BigInt& last_margin_value) const {
+  const auto [partition_count, row_count] = shape_;
+  const size_t range_size = row_count / partition_count;
+  RowSegment last_margin{.count = margin_};
+  if (last_margin_value != 0) {
+    last_margin.source = builder_->AddConstant(ShareKind::kBoolean, {partition_count, margin_},
+                                               {last_margin_value}, builder_->GetBitWidth(value));
+  }
+  const ValueId extended =
+      builder_->AddRows({{.count = margin_}, {.source = value, .count = row_count}, last_margin});
+  std::vector<RowSegment> cells;
+  cells.reserve(partition_count);
+  for (size_t cell = 0; cell < partition_count; ++cell)
+    cells.push_back({.source = extended, .count = range_size + 2 * margin_, .start = cell * range_size});
+  return TransposeRows(*builder_, builder_->AddExchange(builder_->AddRows(cells), partition_count),
+                       range_size + 2 * margin_);
+}
+
+// The transpose of SendRanges: the copies of a row are added up. All but one of them are zero.
+ValueId RowSort::ReturnRanges(ValueId ranges) const {
+  const auto [partition_count, row_count] = shape_;
+  const size_t range_size = row_count / partition_count;
+  const ValueId cells =
+      builder_->AddExchange(TransposeRows(*builder_, ranges, partition_count), partition_count);
+  std::vector<RowSegment> middles;
+  std::vector<RowSegment> leading_margins;
+  std::vector<RowSegment> trailing_margins;
+  const RowSegment gap{.count = range_size - margin_};
+  for (size_t cell = 0; cell < partition_count; ++cell) {
+    const size_t start = cell * (range_size + 2 * margin_);
+    middles.push_back({.source = cells, .count = range_size, .start = start + margin_});
+    leading_margins.insert(leading_margins.end(), {gap, {.source = cells, .count = margin_, .start = start}});
+    trailing_margins.insert(
+        trailing_margins.end(),
+        {{.source = cells, .count = margin_, .start = start + margin_ + range_size}, gap});
+  }
+  const auto offset = static_cast<int64_t>(range_size);
+  return AddVectors(*builder_, {builder_->AddRows(middles),
+                                ShiftRows(*builder_, builder_->AddRows(leading_margins), offset),
+                                ShiftRows(*builder_, builder_->AddRows(trailing_margins), -offset)});
+}
+
+std::vector<Block> DistributeForSort(const SecureContext& context, std::vector<Block> blocks) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const size_t partition_count = ChooseSortPartitionCount(CountRows(blocks), context.GetMaxTaskRows());
+  for (Block& block : blocks) block = RepartitionRows(builder, block, partition_count);
+  const size_t row_count = CountRows(blocks) / partition_count;
+  const size_t range_size = std::max((row_count - 1) / partition_count + 1, partition_count);
+  blocks.back() = PadRows(builder, blocks.back(),
+                          blocks.back().shape.row_count + range_size * partition_count - row_count);
+  return blocks;
+}
+
+}  // namespace tercet
