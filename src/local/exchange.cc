@@ -32,6 +32,12 @@ std::string FormatHashBucket(const std::vector<std::string>& expressions, size_t
   return std::format("{} % {}", FormatClusteringHash(expressions), bucket_count);
 }
 
+size_t GetBucketRank(size_t bucket, size_t bucket_count) {
+  size_t rank = 0;
+  for (size_t bit = 1; bit < bucket_count; bit *= 2) rank = 2 * rank + ((bucket & bit) != 0 ? 1 : 0);
+  return rank;
+}
+
 void ExchangeWriter::SendRows(const std::string& channel, const std::string& source,
                               const std::vector<NamedColumn>& columns, const std::string& bucket,
                               IndexRange outputs) {

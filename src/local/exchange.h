@@ -22,11 +22,8 @@ std::string FormatClusteringHash(const std::vector<std::string>& expressions);
 // SQL for a row's bucket: that hash modulo `bucket_count`.
 std::string FormatHashBucket(const std::vector<std::string>& expressions, size_t bucket_count);
 
-struct IndexRange {
-  size_t first = 0;
-  size_t count = 0;
-};
-using OutputRange = IndexRange;
+// The position of `bucket`, of a power of two, in the order of the partitions that its keys belong to.
+size_t GetBucketRank(size_t bucket, size_t bucket_count);
 
 // Collects what a task sends, in temporary files.
 class ExchangeWriter {

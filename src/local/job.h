@@ -30,6 +30,10 @@ struct LocalTask {
   // SnapshotJob only: the index of the source file that the task reads, on the worker that has that file.
   std::optional<size_t> source_file;
   size_t output_count = 0;
+  // Tasks of one kind take a time that is proportional to their weight. The scheduler finds slow runs by
+  // that.
+  size_t kind = 0;
+  uint64_t weight = 1;
 };
 
 // The files of one attempt of a task, on the worker that runs it.

@@ -43,7 +43,7 @@ std::string FormatStoredColumns(const std::vector<NamedColumn>& columns) {
 }
 
 std::string FormatParquetSource(const std::vector<std::filesystem::path>& files,
-                                const std::vector<NamedColumn>& columns) {
+                                const std::vector<NamedColumn>& columns, std::optional<IndexRange> rows) {
   std::vector<std::string> items;
   for (const NamedColumn& column : columns) {
     const std::string name = QuoteIdentifier(column.name);
@@ -54,8 +54,11 @@ std::string FormatParquetSource(const std::vector<std::filesystem::path>& files,
   std::vector<std::string> paths;
   paths.reserve(files.size());
   for (const auto& file : files) paths.push_back(QuoteInputPath(file));
-  return std::format("(SELECT {} FROM read_parquet([{}], hive_partitioning = false))",
-                     FormatSelectList(items), JoinSql(paths));
+  const std::string filter = rows ? std::format(" WHERE {0} >= {1} AND {0} < {2}", kRowNumberColumn,
+                                                rows->first, rows->first + rows->count)
+                                  : "";
+  return std::format("(SELECT {} FROM read_parquet([{}], hive_partitioning = false){})",
+                     FormatSelectList(items), JoinSql(paths), filter);
 }
 
 }  // namespace tercet

@@ -2,12 +2,21 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/sql_type.h"
 
 namespace tercet {
+
+struct IndexRange {
+  size_t first = 0;
+  size_t count = 0;
+};
+
+// DuckDB's virtual column with a row's index in its Parquet file.
+inline constexpr std::string_view kRowNumberColumn = "file_row_number";
 
 struct NamedColumn {
   std::string name;  // unquoted
@@ -24,7 +33,9 @@ std::string QuoteInputPath(const std::filesystem::path& path);
 std::string FormatStoredColumns(const std::vector<NamedColumn>& columns);
 
 // A parenthesized query that restores `columns` from `files`, in order. There may be no files.
+// `rows` selects those rows of each file, and requires that no column is named kRowNumberColumn.
 std::string FormatParquetSource(const std::vector<std::filesystem::path>& files,
-                                const std::vector<NamedColumn>& columns);
+                                const std::vector<NamedColumn>& columns,
+                                std::optional<IndexRange> rows = std::nullopt);
 
 }  // namespace tercet

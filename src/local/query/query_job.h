@@ -19,6 +19,7 @@ struct QueryJobOptions {
   size_t worker_count = 1;
   bool use_clustering = true;  // false: exchange rows between tasks even if the segments are clustered
   bool share_scans = true;     // false: scan once per aggregation
+  uint64_t min_slice_rows = 512 << 10;  // of a task that scans a part of a segment
 };
 
 // A data-dependent error never fails a task: in the partitions that depend on the task, it zeroes the inputs

@@ -5,11 +5,39 @@
 #include <tuple>
 
 #include "local/query/stage_routes.h"
+#include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kUnlisted = SIZE_MAX;
+constexpr size_t kWholeKind = 0;
+constexpr size_t kCombineKind = 1;
+constexpr size_t kFirstSliceKind = 2;
+// A bucket with more than this multiple of the mean row count starts first.
+constexpr uint64_t kHotBucketFactor = 3;
+
+uint64_t CountBucketRows(const StagePlan& plan, const LocalStage& stage, size_t bucket) {
+  uint64_t row_count = 0;
+  for (const std::string& table : stage.segment_tables)
+    row_count += plan.data.snapshots.at(table).segments[bucket].row_count;
+  return row_count;
+}
+
+std::vector<TaskPosition> ListHotBuckets(const StagePlan& plan) {
+  std::vector<TaskPosition> positions;
+  for (size_t index = 0; index < plan.stages.size(); ++index) {
+    const LocalStage& stage = plan.stages[index];
+    uint64_t row_count = 0;
+    for (const std::string& table : stage.segment_tables)
+      row_count += CountSnapshotRows(plan.data.snapshots.at(table));
+    for (size_t bucket = 0; bucket < stage.task_count; ++bucket) {
+      if (CountBucketRows(plan, stage, bucket) * stage.task_count > kHotBucketFactor * row_count)
+        positions.push_back({index, bucket});
+    }
+  }
+  return positions;
+}
 
 class TaskLister {
  public:
@@ -24,16 +52,20 @@ class TaskLister {
   }
 
   // Lists the task after those that it depends on, unless it is listed already. Returns its index.
-  size_t AddTask(TaskPosition position) {
+  size_t AddTask(const TaskPosition& position) {
     size_t& index = result_.indexes[position.stage][position.task];
     if (index != kUnlisted) return index;
     LocalTask task = DescribeTask(position);
     for (const auto& [sender, output] : senders_[position.stage][position.task]) {
       task.inputs.push_back({AddTask(sender), output});
     }
-    index = result_.tasks.size();
-    result_.tasks.push_back(std::move(task));
-    result_.positions.push_back(position);
+    for (ScanSlice& slice : ListSlices(plan_, plan_.stages[position.stage], position.task)) {
+      const TaskPosition slice_position{position.stage, position.task, std::move(slice)};
+      task.inputs.push_back({AppendTask(slice_position, DescribeTask(slice_position)), 0});
+      task.kind = GetKind(position.stage, kCombineKind);
+      task.weight = 1;
+    }
+    index = AppendTask(position, std::move(task));
     return index;
   }
 
@@ -45,7 +77,18 @@ class TaskLister {
     size_t output = 0;
   };
 
-  void AddSender(TaskPosition position) {
+  size_t AppendTask(const TaskPosition& position, LocalTask task) {
+    result_.tasks.push_back(std::move(task));
+    result_.positions.push_back(position);
+    return result_.tasks.size() - 1;
+  }
+
+  // A stage's tasks are whole, or combine slices, or are slices of one table.
+  size_t GetKind(size_t stage, size_t kind_in_stage) const {
+    return kind_in_stage * plan_.stages.size() + stage;
+  }
+
+  void AddSender(const TaskPosition& position) {
     for (const Route& route : ListRoutes(plan_, position.stage, position.task)) {
       for (size_t i = 0; i < route.tasks.count; ++i) {
         senders_[route.stage][route.tasks.first + i].push_back({position, route.first_output + i});
@@ -53,13 +96,24 @@ class TaskLister {
     }
   }
 
-  LocalTask DescribeTask(TaskPosition position) const {
+  LocalTask DescribeTask(const TaskPosition& position) const {
     const LocalStage& stage = plan_.stages[position.stage];
     LocalTask task{.name = std::format("{} {}.{}", stage.layouts.empty() ? "sql" : "assemble", position.stage,
                                        position.task)};
-    for (const std::string& table : stage.segment_tables) {
+    for (const std::string& table : ListSegmentTables(plan_, position)) {
       task.segments.push_back(plan_.data.snapshots.at(table).segments[position.task].id);
     }
+    if (position.slice) {
+      const size_t table_index =
+          std::ranges::find(stage.segment_tables, position.slice->table) - stage.segment_tables.begin();
+      task.name += " slice";
+      task.output_count = 1;
+      task.kind = GetKind(position.stage, kFirstSliceKind + table_index);
+      task.weight += position.slice->rows.count;
+      return task;
+    }
+    task.kind = GetKind(position.stage, kWholeKind);
+    task.weight += CountBucketRows(plan_, stage, position.task);
     for (const Route& route : ListRoutes(plan_, position.stage, position.task))
       task.output_count += route.tasks.count;
     if (!stage.layouts.empty())
@@ -78,7 +132,7 @@ std::vector<TaskPosition> OrderAssemblyTasks(const StagePlan& plan) {
     if (plan.stages[stage].layouts.empty()) continue;
     for (size_t task = 0; task < plan.stages[stage].task_count; ++task) positions.push_back({stage, task});
   }
-  std::ranges::stable_sort(positions, {}, [&](TaskPosition position) {
+  std::ranges::stable_sort(positions, {}, [&](const TaskPosition& position) {
     const LocalStage& stage = plan.stages[position.stage];
     // Of the stages that wait for a whole scan, one of a single task is the start of a chain of rounds.
     return std::tuple(stage.clustered_senders.empty(), stage.task_count > 1,
@@ -89,9 +143,23 @@ std::vector<TaskPosition> OrderAssemblyTasks(const StagePlan& plan) {
 
 }  // namespace
 
+std::vector<std::string> ListSegmentTables(const StagePlan& plan, const TaskPosition& position) {
+  const LocalStage& stage = plan.stages[position.stage];
+  if (!position.slice) return stage.segment_tables;
+  std::set<std::string> tables;
+  for (const size_t index : ListSlicedMaterializations(stage, position.slice->table)) {
+    for (const PlanPtr& node : ListNodes(stage.materializations[index].plan)) {
+      const auto* scan = node->GetIf<Scan>();
+      if (scan && plan.data.snapshots.contains(scan->table)) tables.insert(scan->table);
+    }
+  }
+  return {tables.begin(), tables.end()};
+}
+
 QueryTasks ListQueryTasks(const StagePlan& plan) {
   TaskLister lister(plan);
-  for (const TaskPosition position : OrderAssemblyTasks(plan)) lister.AddTask(position);
+  for (const TaskPosition& position : ListHotBuckets(plan)) lister.AddTask(position);
+  for (const TaskPosition& position : OrderAssemblyTasks(plan)) lister.AddTask(position);
   return lister.TakeResult();
 }
 

@@ -45,7 +45,7 @@ SizeEstimator::Estimate SizeEstimator::EstimateScan(const PlanPtr& plan, const S
       estimate.value_counts[column.id] = std::max(estimate.row_count, 1.0);
     return estimate;
   }
-  for (const Segment& segment : snapshot->second.segments) estimate.row_count += segment.row_count;
+  estimate.row_count = CountSnapshotRows(snapshot->second);
   for (size_t i = 0; i < plan->columns.size(); ++i) {
     const size_t column = scan.column_indexes[i];
     double value_count = kManyValues;

@@ -24,6 +24,8 @@ std::vector<NamedColumn> GetNamedColumns(const PlanPtr& plan) {
 
 std::string GetPublicTableName(const std::string& table) { return "public " + table; }
 
+std::string GetSliceChannel(size_t materialization) { return std::format("slice_{}", materialization); }
+
 class SqlTask {
  public:
   SqlTask(TaskDatabase& database, const StagePlan& plan, const TaskPosition& position,
@@ -32,6 +34,8 @@ class SqlTask {
         plan_(plan),
         stage_(plan.stages[position.stage]),
         routes_(ListRoutes(plan, position.stage, position.task)),
+        position_(position),
+        segment_tables_(ListSegmentTables(plan, position)),
         files_(files),
         reader_(database),
         writer_(database),
@@ -44,8 +48,19 @@ class SqlTask {
       reader_.AddBundle(bundle);
     }
     for (const std::string& table : stage_.public_tables) LoadPublicTable(table);
+    if (position_.slice) {
+      ScanSliceRows(*position_.slice);
+      return;
+    }
     for (const ChangedDomain& domain : plan_.changed_domains) CheckDomain(domain);
-    for (const Materialization& materialization : stage_.materializations) Materialize(materialization);
+    const bool has_slices = !ListSlices(plan_, stage_, position_.task).empty();
+    for (size_t index = 0; index < stage_.materializations.size(); ++index) {
+      if (has_slices && stage_.materializations[index].sliceable_scan) {
+        CollectSlices(index);
+      } else {
+        Materialize(stage_.materializations[index]);
+      }
+    }
     for (const Send& send : stage_.sends) SendRows(send);
     for (const Emission& emission : stage_.emissions) EmitRows(emission);
     WriteOutputs();
@@ -56,17 +71,18 @@ class SqlTask {
     return plan_.data.catalog.federation.tables.at(table);
   }
 
-  std::string GetTableSource(const std::string& table) const {
+  std::string GetTableSource(const std::string& table, std::optional<IndexRange> rows = std::nullopt) const {
     if (GetTable(table).is_public) return QuoteIdentifier(GetPublicTableName(table));
     std::vector<std::filesystem::path> segments;
-    for (size_t i = 0; i < stage_.segment_tables.size(); ++i) {
-      if (stage_.segment_tables[i] == table) segments.push_back(files_.segments[i]);
+    for (size_t i = 0; i < segment_tables_.size(); ++i) {
+      if (segment_tables_[i] == table) segments.push_back(files_.segments[i]);
     }
-    return FormatParquetSource(segments, GetSegmentColumns(GetTable(table)));
+    return FormatParquetSource(segments, GetSegmentColumns(GetTable(table)), rows);
   }
 
   std::optional<std::string> GetReplacement(const PlanPtr& node) const {
     if (const auto table = materialized_.find(node); table != materialized_.end()) return table->second;
+    if (node == sliced_scan_) return GetTableSource(position_.slice->table, position_.slice->rows);
     const auto exchange = plan_.receivers.find(node);
     if (exchange == plan_.receivers.end()) return std::nullopt;
     return reader_.GetSource(std::to_string(exchange->second), GetNamedColumns(node));
@@ -128,6 +144,8 @@ class SqlTask {
                   std::format("{}.{} has a value that its domain no longer contains", table, column.name));
   }
 
+  std::string GetNextTableName() const { return std::format("materialized_{}", materialized_.size()); }
+
   void StoreQuery(const std::string& table, const std::string& query) {
     database_.GetConnection().Execute(std::format("CREATE OR REPLACE TABLE {} AS {}", table, query));
   }
@@ -147,13 +165,33 @@ class SqlTask {
   }
 
   void Materialize(const Materialization& materialization) {
-    const std::string table = std::format("materialized_{}", materialized_.size());
+    const std::string table = GetNextTableName();
     const PlanPtr& plan = materialization.plan;
     const bool is_stored =
         materialization.shared_scan
             ? StoreSharedScan(table, materialization)
             : TrySql(materialization.relations, [&] { StoreQuery(table, FormatQuery(plan)); });
     if (!is_stored) StoreQuery(table, "FROM " + FormatParquetSource({}, GetNamedColumns(plan)));
+    materialized_[plan] = table;
+  }
+
+  void ScanSliceRows(const ScanSlice& slice) {
+    for (const size_t index : ListSlicedMaterializations(stage_, slice.table)) {
+      const Materialization& narrow = stage_.materializations[index];
+      sliced_scan_ = narrow.sliceable_scan;
+      Materialize(narrow);
+      writer_.SendRows(GetSliceChannel(index), materialized_.at(narrow.plan), GetNamedColumns(narrow.plan),
+                       "", {0, 1});
+    }
+    Bundle bundle = writer_.BuildBundle(0);
+    errors_.WriteSection(bundle);
+    WriteBundle(GetOutputPath(files_.output_directory, 0), bundle);
+  }
+
+  void CollectSlices(size_t index) {
+    const PlanPtr& plan = stage_.materializations[index].plan;
+    const std::string table = GetNextTableName();
+    StoreQuery(table, "FROM " + reader_.GetSource(GetSliceChannel(index), GetNamedColumns(plan)));
     materialized_[plan] = table;
   }
 
@@ -194,12 +232,15 @@ class SqlTask {
   const StagePlan& plan_;
   const LocalStage& stage_;
   const std::vector<Route> routes_;
+  const TaskPosition& position_;
+  const std::vector<std::string> segment_tables_;
   const LocalTaskFiles& files_;
   ExchangeReader reader_;
   ExchangeWriter writer_;
   LayoutEncoder encoder_;
   RelationErrors errors_;
   std::map<PlanPtr, std::string> materialized_;  // table names
+  PlanPtr sliced_scan_;                          // the node that reads only the rows of the task's slice
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "local/query/distributor.h"
 #include "local/query/key_partitioning.h"
 #include "local/query/scan_merging.h"
+#include "local/query/scan_slices.h"
 #include "local/snapshot/row_validation.h"
 #include "plan/plan_rewriting.h"
 
@@ -81,7 +82,8 @@ class SqlStageBuilder {
       if (exchanges_.contains(node)) AddSends(node, index);
       const auto shared_scan = FindSharedScan(node);
       if (shared_scan || (reader_counts[node] > 1 && std::ranges::any_of(ListNodes(node), IsBlocking))) {
-        stage.materializations.push_back({node, shared_scan, relations_.at(node)});
+        stage.materializations.push_back(
+            {node, shared_scan, relations_.at(node), shared_scan ? FindSliceableScan(plan_, node) : nullptr});
       }
     }
   }
@@ -120,7 +122,8 @@ class SqlStageBuilder {
   std::map<PlanPtr, std::set<size_t>> relations_;  // by node: those that depend on it
 };
 
-void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations, const QueryJobOptions& options) {
+void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations) {
+  const QueryJobOptions& options = plan.options;
   ColumnId first_unused = 0;
   for (const auto& [relation, root] : relations)
     first_unused = std::max(first_unused, GetUnusedColumnId(root));
@@ -158,7 +161,7 @@ Senders FindSenders(const StagePlan& plan, size_t layout) {
 
 // Layouts share a stage only if they have the same senders, so that none waits for a scan that it does not
 // read.
-void AddAssemblyStages(StagePlan& plan, size_t worker_count) {
+void AddAssemblyStages(StagePlan& plan) {
   std::map<std::pair<size_t, Senders>, std::vector<size_t>> layout_groups;  // by partition count and senders
   for (const auto& [layout, columns] : plan.layout_columns) {
     layout_groups[{plan.batch.layouts[layout].shape.partition_count, FindSenders(plan, layout)}].push_back(
@@ -171,7 +174,8 @@ void AddAssemblyStages(StagePlan& plan, size_t worker_count) {
       plan.assembly_stages[layout] = plan.stages.size();
       row_count += plan.batch.layouts[layout].shape.GetTotalRowCount();
     }
-    stage.task_count = std::min(stage.partition_count, std::max(row_count / kAssemblyRows + 1, worker_count));
+    stage.task_count =
+        std::min(stage.partition_count, std::max(row_count / kAssemblyRows + 1, plan.options.worker_count));
     for (const auto& [sender, is_clustered] : key.second) {
       stage.sending_stages.insert(sender);
       if (is_clustered) stage.clustered_senders.insert(sender);
@@ -205,7 +209,10 @@ std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data,
 
 StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layout_columns,
                      const QueryJobOptions& options) {
-  StagePlan plan{.batch = batch, .data = std::move(data), .layout_columns = std::move(layout_columns)};
+  StagePlan plan{.batch = batch,
+                 .data = std::move(data),
+                 .options = options,
+                 .layout_columns = std::move(layout_columns)};
   std::map<size_t, PlanPtr> relations;
   for (const auto& [layout, columns] : plan.layout_columns) {
     for (const size_t relation : GetLayoutRelations(batch.layouts[layout], columns)) {
@@ -213,8 +220,8 @@ StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layou
     }
   }
   plan.changed_domains = FindChangedDomains(plan.data, relations);
-  AddSqlStages(plan, std::move(relations), options);
-  AddAssemblyStages(plan, options.worker_count);
+  AddSqlStages(plan, std::move(relations));
+  AddAssemblyStages(plan);
   return plan;
 }
 

@@ -20,6 +20,7 @@ struct Materialization {
   PlanPtr plan;
   std::optional<size_t> shared_scan;  // index in StagePlan::shared_scans, if `plan` is its narrow plan
   std::set<size_t> relations;         // that depend on it
+  PlanPtr sliceable_scan;             // of a narrow plan; see FindSliceableScan
 };
 
 struct Send {
@@ -65,6 +66,7 @@ struct ChangedDomain {
 struct StagePlan {
   const BatchPlan& batch;
   OwnerData data;
+  QueryJobOptions options;
   LayoutColumns layout_columns;
   std::map<size_t, size_t> assembly_stages;  // by layout
   std::vector<SharedScan> shared_scans;

@@ -17,6 +17,12 @@ constexpr int kSnapshotVersion = 1;
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Segment, id, row_count, byte_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Snapshot, table, manifest, segments, cluster_columns, domain_hashes)
 
+uint64_t CountSnapshotRows(const Snapshot& snapshot) {
+  uint64_t row_count = 0;
+  for (const Segment& segment : snapshot.segments) row_count += segment.row_count;
+  return row_count;
+}
+
 std::string SerializeSnapshot(const Snapshot& snapshot) {
   nlohmann::json json = snapshot;
   json["version"] = kSnapshotVersion;

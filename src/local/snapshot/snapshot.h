@@ -33,6 +33,8 @@ struct Snapshot {
   std::map<size_t, std::string> domain_hashes;
 };
 
+uint64_t CountSnapshotRows(const Snapshot& snapshot);
+
 // Versioned JSON text. ParseSnapshot throws EnvironmentError on malformed text or an unknown version.
 std::string SerializeSnapshot(const Snapshot& snapshot);
 Snapshot ParseSnapshot(std::string_view text);

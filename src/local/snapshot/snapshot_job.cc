@@ -1,6 +1,7 @@
 #include "local/snapshot/snapshot_job.h"
 
 #include <algorithm>
+#include <bit>
 #include <format>
 
 #include "common/error.h"
@@ -13,6 +14,9 @@ namespace {
 
 // A split task buffers its rows in memory. A multiple of DuckDB's default row group size.
 constexpr uint64_t kMaxSplitRows = 17 * 122'880;
+// If the clustering key is unique, no aggregation by it reduces the rows, and a batch encodes each of them.
+// That takes ten times as long as scanning a row.
+constexpr uint64_t kUniqueKeysPerSegment = 256 << 10;
 
 void CheckOwnership(const Federation& federation, const SnapshotRequest& request) {
   const auto table = federation.tables.find(request.table);
@@ -38,6 +42,14 @@ std::vector<size_t> ChooseClusterColumns(const TableDefinition& table, const std
   return table.keys[0];
 }
 
+size_t ChooseSegmentCount(const SnapshotSpecification& specification, size_t worker_count) {
+  const uint64_t row_count = CountSourceRows(specification.files);
+  const bool has_unique_keys =
+      std::ranges::count(specification.rules.table.unique_keys, specification.cluster_columns) > 0;
+  return std::max(ChooseBucketCount(row_count, worker_count),
+                  has_unique_keys ? std::bit_ceil(row_count / kUniqueKeysPerSegment) : 1);
+}
+
 }  // namespace
 
 struct SnapshotJob::State {
@@ -52,13 +64,15 @@ struct SnapshotJob::State {
       split_ranges.push_back({first, std::min(step, file.row_count - first)});
       tasks.push_back({.name = std::format("split {} {}", specification.rules.table.name, tasks.size()),
                        .source_file = file_index,
-                       .output_count = specification.bucket_count});
+                       .output_count = specification.bucket_count,
+                       .weight = split_ranges.back().count});
     }
   }
 
   void AddMergeTask(size_t bucket) {
     LocalTask task{.name = std::format("merge {} {}", specification.rules.table.name, bucket),
-                   .output_count = kMergeOutputCount};
+                   .output_count = kMergeOutputCount,
+                   .kind = 1};
     for (size_t split = 0; split < split_ranges.size(); ++split) task.inputs.push_back({split, bucket});
     tasks.push_back(std::move(task));
   }
@@ -77,7 +91,7 @@ SnapshotJob::SnapshotJob(const Catalog& catalog, SnapshotRequest request) {
   specification.rules = GetTableRules(catalog, request.table, request.owner);
   specification.files = std::move(request.files);
   specification.cluster_columns = ChooseClusterColumns(specification.rules.table, specification.files);
-  specification.bucket_count = ChooseBucketCount(CountSourceRows(specification.files), request.worker_count);
+  specification.bucket_count = ChooseSegmentCount(specification, request.worker_count);
   for (size_t i = 0; i < specification.files.size(); ++i) state->AddSplitTasks(i);
   for (size_t i = 0; i < specification.bucket_count; ++i) state->AddMergeTask(i);
   state_ = std::move(state);

@@ -35,7 +35,7 @@ bool IsWithinSegment(const SnapshotSpecification& specification, const std::vect
 void SendBuckets(ExchangeWriter& writer, const SnapshotSpecification& specification,
                  const std::string& source, size_t file_index) {
   const TableDefinition& table = specification.rules.table;
-  const OutputRange outputs{0, specification.bucket_count};
+  const IndexRange outputs{0, specification.bucket_count};
   const auto format_bucket = [&](const std::vector<size_t>& columns) {
     return FormatHashBucket(GetPositionalNames(columns), outputs.count);
   };

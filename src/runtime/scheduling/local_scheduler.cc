@@ -10,9 +10,13 @@
 namespace tercet {
 namespace {
 
-// A run is slow after this multiple of the mean duration of the job's runs, and no sooner than the minimum.
-constexpr int kSlowRunFactor = 3;
-constexpr RuntimeClock::duration kMinSlowRunDuration = std::chrono::seconds(10);
+// A run is slow after this multiple of the time that finished runs of its kind suggest, and no sooner than
+// the minimum. Without such runs, it is slow after the default.
+constexpr double kSlowRunFactor = 2;
+constexpr RuntimeClock::duration kMinSlowRunDuration = std::chrono::seconds(3);
+constexpr RuntimeClock::duration kDefaultSlowRunDuration = std::chrono::seconds(20);
+// A worker whose run lost to a duplicate counts as slow for this multiple of the time that the run had spent.
+constexpr int kSlowWorkerFactor = 4;
 // After each this many failures of a task, its inputs are suspected to be corrupt.
 constexpr size_t kFailuresPerInputDiscard = 3;
 
@@ -36,14 +40,27 @@ void LocalScheduler::ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_poi
     for (Run& run : task.runs) {
       if (ObserveRun(index, run, workers, now)) runs.push_back(std::move(run));
     }
-    const auto done_run = std::ranges::find(runs, RunState::kDone, &Run::state);
-    task.runs = done_run == runs.end() ? std::move(runs) : std::vector{std::move(*done_run)};
+    task.runs = std::move(runs);
+    KeepFinishedRun(index, now);
     if (task.IsDone()) continue;
     for (const Run& run : task.runs) ++workers.at(run.worker.name).local_run_count;
     for (const TaskIndex input : task.input_tasks) {
       if (task.fatal_error == nullptr) task.fatal_error = tasks_[input].fatal_error;
     }
   }
+}
+
+// Drops the task's other runs once one is done.
+void LocalScheduler::KeepFinishedRun(TaskIndex index, RuntimeClock::time_point now) {
+  std::vector<Run>& runs = tasks_[index].runs;
+  const auto done_run = std::ranges::find(runs, RunState::kDone, &Run::state);
+  if (done_run == runs.end() || runs.size() == 1) return;
+  for (const Run& run : runs) {
+    if (run.state == RunState::kDone || run.start_time >= done_run->start_time) continue;
+    spdlog::info(R"(event=worker_slow job="{}" worker={})", key_.id, run.worker.name);
+    slow_until_times_[run.worker.name] = now + kSlowWorkerFactor * (now - run.start_time);
+  }
+  runs = std::vector{std::move(*done_run)};
 }
 
 // Takes over the runs of an earlier coordinator process, and those of a worker that was silent for a while.
@@ -76,8 +93,9 @@ bool LocalScheduler::ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers,
       return false;
     }
     if (status->state == RunState::kDone && run.state != RunState::kDone) {
-      total_run_duration_ += now - run.start_time;
-      ++finished_run_count_;
+      const LocalTask& definition = job_->GetTasks()[index];
+      statistics_[definition.kind].duration += now - run.start_time;
+      statistics_[definition.kind].weight += definition.weight;
     }
     run.state = status->state;
     run.assignment = {.task = index};
@@ -127,11 +145,8 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
                                [&](TaskIndex input) { return tasks_[input].IsDone(); });
   };
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
-    if (tasks_[index].runs.empty() && is_ready(index)) StartRun(index, workers, now);
-  }
-  for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
-    if (IsSlow(task, now) && is_ready(index)) StartRun(index, workers, now);
+    if ((task.runs.empty() || IsSlow(index, now)) && is_ready(index)) StartRun(index, workers, now);
     if (is_needed[index] && task.retry_delay.GetFailureCount() > 1) obstacle_ = "a retry of a local task";
     for (const Run& run : task.runs) {
       workers.at(run.worker.name).assignment.jobs[key_.id].local_runs[run.id] = run.assignment;
@@ -139,15 +154,21 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
   }
 }
 
-bool LocalScheduler::IsSlow(const Task& task, RuntimeClock::time_point now) const {
-  if (task.runs.size() != 1 || task.IsDone() || finished_run_count_ == 0) return false;
-  const RuntimeClock::duration mean_duration =
-      total_run_duration_ / static_cast<int64_t>(finished_run_count_);
-  return now - task.runs[0].start_time > std::max(kMinSlowRunDuration, kSlowRunFactor * mean_duration);
+bool LocalScheduler::IsSlow(TaskIndex index, RuntimeClock::time_point now) const {
+  const Task& task = tasks_[index];
+  if (task.runs.size() != 1 || task.IsDone() || statistics_.empty()) return false;
+  const LocalTask& definition = job_->GetTasks()[index];
+  const RuntimeClock::duration duration = now - task.runs[0].start_time;
+  const KindStatistics* statistics = FindValue(statistics_, definition.kind);
+  if (statistics == nullptr) return duration > kDefaultSlowRunDuration;
+  const double relative_weight =
+      static_cast<double>(definition.weight) / static_cast<double>(statistics->weight);
+  return duration > kMinSlowRunDuration && duration > kSlowRunFactor * relative_weight * statistics->duration;
 }
 
 // Of the workers with the most of the task's segments, a free one with the least load and the most inputs.
-LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers) {
+LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers,
+                                         RuntimeClock::time_point now) {
   const LocalTask& definition = job_->GetTasks()[index];
   const Task& task = tasks_[index];
   std::map<ptrdiff_t, std::vector<LiveWorker*>> workers_by_segment_count;
@@ -164,6 +185,10 @@ LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers) 
   }
   std::vector<LiveWorker*>& candidates = workers_by_segment_count.rbegin()->second;
   PreferWorkersWithDiskSpace(candidates);
+  PreferWorkers(candidates, [&](const WorkerReport& report) {
+    const RuntimeClock::time_point* slow_until_time = FindValue(slow_until_times_, report.id.name);
+    return slow_until_time == nullptr || now >= *slow_until_time;
+  });
   std::erase_if(candidates, [&](const LiveWorker* worker) {
     return !worker->CanAdmitLocalRun() || worker->FindLoadedJob(key_) == nullptr ||
            (!task.runs.empty() && task.runs[0].worker == worker->GetId());
@@ -180,7 +205,7 @@ LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers) 
 }
 
 void LocalScheduler::StartRun(TaskIndex index, LiveWorkers& workers, RuntimeClock::time_point now) {
-  LiveWorker* worker = ChooseWorker(index, workers);
+  LiveWorker* worker = ChooseWorker(index, workers, now);
   if (worker == nullptr) return;
   const LocalTask& definition = job_->GetTasks()[index];
   Run run{

@@ -1,10 +1,12 @@
 // Schedules one LocalJob on the organization's workers.
 //
 // A task runs when a required output depends on it and no live worker holds its outputs, so the loss of a
-// worker needs no separate handling. It runs on a worker that has its segments and a free thread. When no
-// other task is ready, a slow task is duplicated on another worker, and the first run to finish counts.
+// worker needs no separate handling. It runs on a worker that has its segments and a free thread, in the
+// job's order. A slow run is duplicated on another worker before later tasks start, and the first run to
+// finish counts. The worker that lost then gets, for a while, only tasks that no other worker can run.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -61,11 +63,18 @@ class LocalScheduler {
     bool IsDone() const { return !runs.empty() && runs[0].state == RunState::kDone; }
   };
 
+  // Of the finished runs of one LocalTask::kind.
+  struct KindStatistics {
+    RuntimeClock::duration duration{};
+    uint64_t weight = 0;
+  };
+
   void AdoptRuns(const LiveWorker& worker, RuntimeClock::time_point now);
   bool ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers, RuntimeClock::time_point now);
   void HandleFailure(TaskIndex index, const RunStatus& status, RuntimeClock::time_point now);
-  bool IsSlow(const Task& task, RuntimeClock::time_point now) const;
-  LiveWorker* ChooseWorker(TaskIndex index, LiveWorkers& workers);
+  void KeepFinishedRun(TaskIndex index, RuntimeClock::time_point now);
+  bool IsSlow(TaskIndex index, RuntimeClock::time_point now) const;
+  LiveWorker* ChooseWorker(TaskIndex index, LiveWorkers& workers, RuntimeClock::time_point now);
   void StartRun(TaskIndex index, LiveWorkers& workers, RuntimeClock::time_point now);
 
   const JobKey key_;
@@ -73,8 +82,8 @@ class LocalScheduler {
   const std::vector<std::string> source_file_workers_;
   std::vector<Task> tasks_;
   std::set<RunId> known_runs_;  // a worker's report of a run that was dropped must not revive it
-  RuntimeClock::duration total_run_duration_{};
-  size_t finished_run_count_ = 0;
+  std::map<size_t, KindStatistics> statistics_;                       // by kind
+  std::map<std::string, RuntimeClock::time_point> slow_until_times_;  // by worker name
   std::string obstacle_;
 };
 

@@ -6,6 +6,7 @@
 #include <format>
 
 #include "common/threads.h"
+#include "local/exchange.h"
 
 namespace tercet {
 namespace {
@@ -35,10 +36,11 @@ std::string FetchList(const CoordinatorContext& context, const std::string& snap
 
 }  // namespace
 
-std::vector<size_t> PlaceSegment(size_t segment, size_t worker_count) {
-  const size_t first = segment % worker_count;
+std::vector<size_t> PlaceSegment(size_t rank, size_t worker_count) {
+  const size_t first = rank % worker_count;
   if (worker_count == 1) return {first};
-  return {first, (first + 1 + segment / worker_count % (worker_count - 1)) % worker_count};
+  const size_t distance = 1 + (worker_count / 2 - 1 + rank / worker_count) % (worker_count - 1);
+  return {first, (first + distance) % worker_count};
 }
 
 SnapshotReplicas::SnapshotReplicas(const CoordinatorContext& context)
@@ -63,7 +65,7 @@ void SnapshotReplicas::StoreSnapshot(SnapshotRecord record, const Snapshot& snap
   RunInParallel(
       sources.size(),
       [&](size_t segment) {
-        for (const size_t worker : PlaceSegment(segment, workers.size())) {
+        for (const size_t worker : PlaceSegment(GetBucketRank(segment, sources.size()), workers.size())) {
           context_.CallWorker(workers[worker], kStoreSegment,
                               {snapshot.segments.at(segment).id, sources[segment]}, kBulkCallTimeout);
         }

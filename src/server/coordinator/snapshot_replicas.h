@@ -17,9 +17,11 @@ namespace tercet {
 
 inline constexpr size_t kReplicaCount = 2;
 
-// The indexes of the workers that first store a segment. They depend only on the arguments, so segment i of
-// every table is on the same workers, and the second replicas of one worker are spread over all others.
-std::vector<size_t> PlaceSegment(size_t segment, size_t worker_count);
+// The indexes of the workers that first store the segment that batches scan as number `rank` (GetBucketRank).
+// They depend only on the arguments, so equal buckets of two tables are on the same workers. The first
+// worker_count / 2 segments have no worker in common, and the second replicas of one worker are spread over
+// all others.
+std::vector<size_t> PlaceSegment(size_t rank, size_t worker_count);
 
 struct ReplicaHealth {
   std::optional<size_t> min_replica_count;  // over all segments, on running workers; std::nullopt if none

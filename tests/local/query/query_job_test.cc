@@ -18,6 +18,7 @@ using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
+using ::testing::UnorderedElementsAreArray;
 
 // The first column of each is unique.
 // NOLINTBEGIN(bugprone-suspicious-missing-comma): long queries span lines.
@@ -146,7 +147,8 @@ INSTANTIATE_TEST_SUITE_P(AllOptions, QueryJobOptionsTest,
                          ::testing::Values(QueryJobOptions{.worker_count = 1},
                                            QueryJobOptions{.worker_count = 4},
                                            QueryJobOptions{.worker_count = 4, .use_clustering = false},
-                                           QueryJobOptions{.worker_count = 2, .share_scans = false}));
+                                           QueryJobOptions{.worker_count = 2, .share_scans = false},
+                                           QueryJobOptions{.worker_count = 3, .min_slice_rows = 100}));
 
 class QueryJobTest : public ::testing::Test {
  protected:
@@ -244,6 +246,31 @@ TEST_F(QueryJobTest, PartitionsKeysIndependentlyOfTheirSegments) {
     key_orders.insert(batch_.GetRows(0));
   }
   EXPECT_THAT(key_orders, SizeIs(3));  // only a replacement seed moves the keys
+}
+
+TEST_F(QueryJobTest, DividesTheRowsOfAHotKeyOverTasks) {
+  RelationFixture fixture;
+  const std::string rows =
+      "SELECT i, if(i % 5 = 0, 'hot', 'customer ' || i % 997), 'EUR', i FROM range(40000) AS t(i)";
+  fixture.SetRows("trades", rows);
+  RelationBatch batch(fixture);
+  const std::vector<std::string> queries = {
+      "SELECT customer, count(*), min(id) FROM trades GROUP BY 1",
+      "SELECT customer, sum(amount * rate) FROM trades JOIN rates USING (currency) GROUP BY 1",
+      "SELECT customer, count(DISTINCT id % 7) FROM trades GROUP BY 1",
+      "SELECT customer, count(*) FROM trades t WHERE EXISTS (FROM trades o WHERE o.customer = t.customer AND "
+      "o.id < 9) GROUP BY 1",
+      "SELECT customer, max(id) FROM trades t WHERE EXISTS (FROM trades o WHERE o.customer = t.customer AND "
+      "o.id < 9) GROUP BY 1"};
+  for (const std::string& sql : queries) batch.AddQuery(sql);
+  const QueryJobOptions options{.worker_count = 4, .min_slice_rows = 100};
+  const auto is_slice = [](const LocalTask& task) { return task.name.ends_with("slice"); };
+  EXPECT_EQ(std::ranges::count_if(batch.MakeJob(options).GetTasks(), is_slice), 2);
+  batch.Run(options);
+  for (size_t i = 0; i < queries.size(); ++i) {
+    EXPECT_THAT(batch.GetRows(i),
+                UnorderedElementsAreArray(fixture.GetReference().QueryRows(queries[i]).rows));
+  }
 }
 
 TEST_F(QueryJobTest, MergesAggregationsOfOneTableAndKey) {

@@ -67,11 +67,13 @@ RelationFixture::RelationFixture()
     : federation_(MakeFederation(kSchema, kDeclarations), kWorkerCount, kThreadCount),
       reference_(DuckDbDatabase()) {
   reference_.Execute(kSchema);
-  for (const auto& [table, query] : kData) {
-    federation_.AddQuery(table, "a", query);
-    reference_.Execute(std::format("INSERT INTO {} {}", table, query));
-  }
+  for (const auto& [table, query] : kData) SetRows(table, query);
   database_ = std::make_unique<PublicDatabase>(federation_.GetCatalog());
+}
+
+void RelationFixture::SetRows(const std::string& table, const std::string& query) {
+  federation_.AddQuery(table, "a", query);
+  reference_.Execute(std::format("DELETE FROM {0}; INSERT INTO {0} {1}", table, query));
 }
 
 PlanPtr RelationFixture::ImportPlan(const std::string& sql) {

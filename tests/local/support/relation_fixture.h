@@ -18,6 +18,8 @@ class RelationFixture {
 
   TestFederation& GetFederation() { return federation_; }
   DuckDbConnection& GetReference() { return reference_; }
+  // Replaces the rows of `table` with those of `query`.
+  void SetRows(const std::string& table, const std::string& query);
   PlanPtr ImportPlan(const std::string& sql);
 
  private:

@@ -108,5 +108,24 @@ TEST_F(LocalSchedulerTest, DuplicatesASlowTaskAndKeepsTheFirstResult) {
   EXPECT_EQ(scheduler_->FindOutput({1, 0})->worker.name, "first");
 }
 
+TEST_F(LocalSchedulerTest, DuplicatesBeforeLaterTasksAndThenAvoidsTheSlowWorker) {
+  AddWorker("first", {"x", "y", "z"});
+  EXPECT_THAT(RunPass(), ElementsAre("first 0", "second 1"));
+  now_ += std::chrono::seconds(5);
+  FinishRuns("first");
+  required_tasks_ = {0, 1};
+  EXPECT_THAT(RunPass(), ElementsAre("second 1"));
+
+  now_ += std::chrono::seconds(6);
+  required_tasks_ = {3};
+  EXPECT_THAT(RunPass(), ElementsAre("first 1", "second 1"));
+  FinishRuns("first");
+  EXPECT_THAT(RunPass(), ElementsAre("first 2"));
+
+  // The worker is used again later.
+  now_ += std::chrono::minutes(1);
+  EXPECT_THAT(RunPass(), ElementsAre("first 2", "second 2"));
+}
+
 }  // namespace
 }  // namespace tercet
