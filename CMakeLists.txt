@@ -22,11 +22,14 @@ find_library(GMP_LIBRARY gmp REQUIRED)
 find_library(GMPXX_LIBRARY gmpxx REQUIRED)
 find_library(SQLITE_LIBRARY sqlite3 REQUIRED)
 find_library(XXHASH_LIBRARY xxhash REQUIRED)
+find_library(PROMETHEUS_LIBRARY prometheus-cpp-core REQUIRED)
+find_path(HTTPLIB_INCLUDE_DIRECTORY httplib.h REQUIRED)
 find_path(ASIO_INCLUDE_DIRECTORY asio.hpp REQUIRED)
-include_directories(SYSTEM ${ASIO_INCLUDE_DIRECTORY})
+include_directories(SYSTEM ${ASIO_INCLUDE_DIRECTORY} ${HTTPLIB_INCLUDE_DIRECTORY})
 
 enable_testing()
 include(cmake/modules.cmake)
+include(cmake/embed_files.cmake)
 
 # Each module may depend only on the modules above it.
 add_module(common ${DUCKDB_LIBRARY} ${GMPXX_LIBRARY} ${GMP_LIBRARY} OpenSSL::Crypto
@@ -41,7 +44,8 @@ add_module(compiler tercet_secure)
 add_module(local tercet_compiler ${XXHASH_LIBRARY})
 add_module(log tercet_net ${SQLITE_LIBRARY})
 add_module(runtime tercet_local tercet_net)
-add_module(server tercet_runtime tercet_log)
+add_module(server tercet_runtime tercet_log ${PROMETHEUS_LIBRARY})
+embed_web_assets(tercet_server src/server/monitoring/assets)
 add_module(cli tercet_server CLI11::CLI11)
 add_module(leakage tercet_server)  # tests only
 

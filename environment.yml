@@ -19,6 +19,8 @@ dependencies:
   - cli11=2.7
   - spdlog=1.17
   - tomlplusplus=3.3
+  - cpp-httplib=0.43
+  - prometheus-cpp=1.3
   - gtest=1.17
   - benchmark=1.9
   - clang-tools=22.1.0
@@ -30,5 +32,6 @@ dependencies:
   - psycopg=3.3
   - sqlalchemy=2.1
   - pandas=3.0
+  - selenium=4.51
   - ruff=0.16
   - mypy=1.20

@@ -51,15 +51,6 @@ std::vector<StageSummary> SummarizeStages(const BatchPlan& plan) {
   return summaries;
 }
 
-std::string FormatBytes(uint64_t byte_count) {
-  auto amount = static_cast<double>(byte_count);
-  for (const char* unit : {"B", "kB", "MB", "GB"}) {
-    if (amount < 999.5) return fmt::format("{:.3g} {}", amount, unit);
-    amount /= 1000;
-  }
-  return fmt::format("{:.1f} TB", amount);
-}
-
 std::string FormatCost(const QueryCost& cost) {
   return fmt::format("{} shared rows, {}, {} rounds", cost.shared_rows, FormatBytes(cost.bytes), cost.rounds);
 }
@@ -166,6 +157,26 @@ std::vector<std::vector<std::string>> ListStageQueries(const BatchPlan& plan) {
   std::vector<std::vector<std::string>> queries;
   for (StageSummary& summary : SummarizeStages(plan)) queries.push_back(std::move(summary.queries));
   return queries;
+}
+
+std::vector<bool> MarkNeededOperations(const BatchPlan& plan, const QueryPlan& query) {
+  const std::vector<Operation>& operations = plan.program.operations;
+  std::vector<bool> is_needed(operations.size());
+  is_needed[plan.program.outputs[query.output].value] = true;
+  for (size_t value = operations.size(); value-- > 0;) {
+    if (!is_needed[value]) continue;
+    for (const ValueId operand : operations[value].operands) is_needed[operand] = true;
+  }
+  return is_needed;
+}
+
+std::string FormatBytes(uint64_t byte_count) {
+  auto amount = static_cast<double>(byte_count);
+  for (const char* unit : {"B", "kB", "MB", "GB"}) {
+    if (amount < 999.5) return fmt::format("{:.3g} {}", amount, unit);
+    amount /= 1000;
+  }
+  return fmt::format("{:.1f} TB", amount);
 }
 
 }  // namespace tercet

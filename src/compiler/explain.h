@@ -19,4 +19,11 @@ std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan, const 
 // For each stage, the names of the queries that need it.
 std::vector<std::vector<std::string>> ListStageQueries(const BatchPlan& plan);
 
+// For each operation of the plan's program, whether the output of `query`, which is not refused, depends on
+// it.
+std::vector<bool> MarkNeededOperations(const BatchPlan& plan, const QueryPlan& query);
+
+// "1.25 MB"
+std::string FormatBytes(uint64_t byte_count);
+
 }  // namespace tercet

@@ -84,4 +84,20 @@ Credentials IssueCredentials(const Credentials& authority, Role role, const std:
   return {.certificate = EncodePemCertificate(*certificate), .private_key = EncodePemPrivateKey(*key)};
 }
 
+Credentials CreateBrowserCredentials(const std::string& host) {
+  const KeyPtr key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  CheckOpenSsl(key != nullptr, "EVP_PKEY_Q_keygen");
+  const CertificatePtr certificate = CreateUnsignedCertificate(*key);
+  AddSubjectAttribute(*certificate, NID_commonName, "Tercet web page");
+  AddExtension(*certificate, NID_basic_constraints, "critical,CA:FALSE");
+  AddExtension(*certificate, NID_ext_key_usage, "serverAuth");
+  AddHostName(*certificate, host);
+  SignCertificate(*certificate, *certificate, *key);
+  return {.certificate = EncodePemCertificate(*certificate), .private_key = EncodePemPrivateKey(*key)};
+}
+
+std::string ComputeCertificateFingerprint(const std::string& certificate) {
+  return ComputeSha256Hex(EncodeDerCertificate(*ParsePemCertificate(certificate)));
+}
+
 }  // namespace tercet

@@ -16,4 +16,11 @@ Credentials CreateCertificateAuthority(const std::string& organization);
 Credentials IssueCredentials(const Credentials& authority, Role role, const std::string& name,
                              const std::string& host = "");
 
+// A new ECDSA P-256 key and its self-signed certificate for `host`. Browsers reject Ed25519, so no
+// organization's CA can issue it.
+Credentials CreateBrowserCredentials(const std::string& host);
+
+// The SHA-256 of a PEM certificate in hexadecimal, as browsers show it. Throws UserError if it is malformed.
+std::string ComputeCertificateFingerprint(const std::string& certificate);
+
 }  // namespace tercet

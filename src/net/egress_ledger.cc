@@ -95,6 +95,7 @@ void EgressLedger::Flush() {
     const auto file = file_system_.OpenForWriting(path_, WriteMode::kAppend);
     file->Append(EncodeLine(totals));
     file->Sync();
+    if (file_totals_) AddTotals(*file_totals_, totals);
   } catch (...) {
     // After a failed sync the line may exist nevertheless: counting twice is safer than not at all.
     const std::lock_guard lock(pending_mutex_);
@@ -105,7 +106,8 @@ void EgressLedger::Flush() {
 
 EgressTotals EgressLedger::GetTotals() {
   const std::lock_guard file_lock(file_mutex_);
-  EgressTotals totals = path_.empty() ? EgressTotals() : ReadEgressLedger(path_, file_system_);
+  if (!file_totals_) file_totals_ = path_.empty() ? EgressTotals() : ReadEgressLedger(path_, file_system_);
+  EgressTotals totals = *file_totals_;
   const std::lock_guard lock(pending_mutex_);
   AddTotals(totals, pending_);
   return totals;
@@ -121,7 +123,7 @@ void EgressLedger::FlushPeriodically(const std::stop_token& stop_token) {
     try {
       Flush();
     } catch (const std::exception& error) {
-      spdlog::warn("cannot write the egress ledger: {}", error.what());
+      spdlog::warn("event=egress_ledger_not_written cause={:?}", std::string_view(error.what()));
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -49,7 +50,7 @@ class EgressLedger {
   void RecordMessage(const EgressKey& key, uint64_t byte_count);
   // Makes every recorded message durable. After an EnvironmentError the counts stay pending.
   void Flush();
-  // Everything recorded in this file, by earlier processes too.
+  // Everything recorded in this file, by earlier processes too. Only the first call reads the file.
   EgressTotals GetTotals();
 
  private:
@@ -58,6 +59,7 @@ class EgressLedger {
   const std::filesystem::path path_;
   FileSystem& file_system_;
   std::mutex file_mutex_;  // locked before pending_mutex_
+  std::optional<EgressTotals> file_totals_;
   std::mutex pending_mutex_;
   EgressTotals pending_;
   std::jthread flush_thread_;

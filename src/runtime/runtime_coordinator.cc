@@ -67,6 +67,8 @@ class RuntimeCoordinator::Implementation {
     if (progress && !schedule_.IsUpdatedSince(GetHeartbeatCutoff())) {
       progress->waiting_for = {"the coordinator of " + leader_name_ + ", which does not respond"};
     }
+    if (progress)
+      progress->local_run_count = workers_.CountLocalRuns(GetBatchJobId(batch_id), GetHeartbeatCutoff());
     return progress;
   }
 

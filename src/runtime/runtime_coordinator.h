@@ -28,6 +28,8 @@ struct WorkerStatus {
   size_t thread_count = 0;
   uint64_t memory_budget_bytes = 0;
   std::set<std::string> segments;  // IDs, as of the last heartbeat
+  size_t local_run_count = 0;      // active runs; zero unless it is live
+  size_t secret_run_count = 0;
 };
 
 // One computing party's shares of one query's output. All three parties hold this attempt.
@@ -46,11 +48,19 @@ struct QueryFailure {
   std::string error;  // public; equal at all parties
 };
 
-// Public metadata only.
+struct StageProgress {
+  uint64_t task_count = 0;
+  uint64_t finished_task_count = 0;
+  uint64_t running_task_count = 0;
+};
+
+// Public metadata only, but for `local_run_count`.
 struct BatchProgress {
   uint64_t finished_task_count = 0;
   uint64_t task_count = 0;
   std::vector<std::string> waiting_for;  // one phrase for each node or organization that delays the batch
+  std::vector<StageProgress> stages;
+  size_t local_run_count = 0;  // active in this organization
 };
 
 struct RuntimeCoordinatorOptions {

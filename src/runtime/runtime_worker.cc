@@ -68,6 +68,12 @@ class RuntimeWorker::Implementation {
     services_.runs.WaitUntilIdle();
   }
 
+  bool IsConnected() {
+    const std::lock_guard lock(mutex_);
+    return FindAssignment() != nullptr &&
+           assignment_.IsUpdatedSince(RuntimeClock::now() - environment_.options.timeouts.heartbeat_timeout);
+  }
+
  private:
   Message ReadCheckpoints(const Request& request) {
     const auto section_request = DecodeValue<SectionRequest>(request.header);
@@ -173,5 +179,7 @@ RuntimeWorker::RuntimeWorker(Transport& transport, const NodeConfig& config, Fed
                                                        std::move(options))) {}
 
 RuntimeWorker::~RuntimeWorker() = default;
+
+bool RuntimeWorker::IsConnected() const { return implementation_->IsConnected(); }
 
 }  // namespace tercet

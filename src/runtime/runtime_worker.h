@@ -39,6 +39,9 @@ class RuntimeWorker {
                 RuntimeWorkerOptions options = {});
   ~RuntimeWorker();
 
+  // Whether the coordinator has addressed this process within the heartbeat timeout. Thread-safe.
+  bool IsConnected() const;
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

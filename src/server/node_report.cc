@@ -11,9 +11,10 @@ void ServeNodeDescription(Transport& transport, const Federation& federation) {
               });
 }
 
-std::vector<EgressRow> ReadEgressRows(Transport& transport) {
+std::vector<EgressRow> ReadEgressRows(Transport& transport, const std::optional<std::string>& batch_id) {
   std::vector<EgressRow> rows;
   for (const auto& [key, counts] : transport.GetEgressLedger().GetTotals()) {
+    if (batch_id && key.batch_id != *batch_id) continue;
     rows.push_back({transport.GetIdentity().GetPeer().name, key.batch_id,
                     std::string(GetEgressClassName(key.egress_class)), key.label, key.recipient,
                     counts.message_count, counts.byte_count});

@@ -11,6 +11,7 @@ namespace tercet {
 
 // Registers the handler of kDescribeNode.
 void ServeNodeDescription(Transport& transport, const Federation& federation);
-std::vector<EgressRow> ReadEgressRows(Transport& transport);
+// The rows of the node's ledger: all, or those of one batch.
+std::vector<EgressRow> ReadEgressRows(Transport& transport, const std::optional<std::string>& batch_id);
 
 }  // namespace tercet

@@ -95,7 +95,13 @@ inline constexpr Method<NoBody, NoBody> kScrubSegments{MakeWorkerMessageType("wo
 
 // Fills the worker's PlanCache.
 inline constexpr Method<CompileInput, NoBody> kPrecompilePlan{MakeWorkerMessageType("worker.precompile")};
-inline constexpr Method<NoBody, std::vector<EgressRow>> kReadLedger{
+
+struct LedgerRequest {
+  std::optional<std::string> batch_id;  // std::nullopt: all rows
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerRequest, batch_id)
+
+inline constexpr Method<LedgerRequest, std::vector<EgressRow>> kReadLedger{
     MakeWorkerMessageType("worker.read_ledger")};
 
 struct NodeDescription {

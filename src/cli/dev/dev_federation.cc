@@ -145,6 +145,8 @@ std::vector<NodeSpecification> DevFederation::WriteOrganization(
   directory.WriteUser(Role::kOwner, std::string(kOwnerUserName));
 
   const std::string postgres_address = reservations_->ReserveAddress();
+  const std::string web_address = reservations_->ReserveAddress();
+  const std::string metrics_address = reservations_->ReserveAddress();
   std::vector<NodeSpecification> nodes(addresses.size());
   RunInParallel(addresses.size(), [&](size_t index) {
     const std::string name = index == 0 ? std::string(kCoordinatorName) : GetWorkerName(index - 1);
@@ -154,7 +156,9 @@ std::vector<NodeSpecification> DevFederation::WriteOrganization(
                          .thread_count = options_.thread_count,
                          .memory_budget_bytes = options_.memory_budget_mib * kMebibyte,
                          .proxies = link_shaper_->GetProxies(organization.name),
-                         .postgres_listen_address = index == 0 ? postgres_address : ""});
+                         .postgres_listen_address = index == 0 ? postgres_address : "",
+                         .web_listen_address = index == 0 ? web_address : "",
+                         .metrics_listen_address = index == 0 ? metrics_address : ""});
     nodes[index] = {
         .name = std::format("{}/{}", organization.name, name),
         .address = addresses[index],

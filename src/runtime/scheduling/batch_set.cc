@@ -47,9 +47,17 @@ std::optional<BatchProgress> BatchSet::GetProgress(const std::string& batch_id,
   const Batch* batch = FindValue(batches_, batch_id);
   if (batch == nullptr) return std::nullopt;
   BatchProgress progress{.task_count = batch->graph->GetTaskCount()};
+  for (const StageNode& stage : batch->graph->GetStages()) progress.stages.push_back({stage.task_count});
   if (const BatchSchedule* batch_schedule = FindValue(schedule, batch_id)) {
-    for (const TaskDirective& directive : std::views::values(batch_schedule->tasks)) {
-      progress.finished_task_count += directive.IsOutstanding() ? 0 : 1;
+    for (const auto& [task, directive] : batch_schedule->tasks) {
+      if (task >= progress.task_count) break;  // the leader compiled another plan
+      StageProgress& stage = progress.stages[batch->graph->GetStageIndex(task)];
+      if (directive.IsOutstanding()) {
+        stage.running_task_count += directive.run.IsStarted() ? 1 : 0;
+      } else {
+        ++stage.finished_task_count;
+        ++progress.finished_task_count;
+      }
     }
     progress.waiting_for.assign(batch_schedule->waiting_for.begin(), batch_schedule->waiting_for.end());
   }

@@ -10,6 +10,10 @@ namespace {
 // One failed update may be a broken connection to a live worker. The next one opens a new connection.
 constexpr size_t kUnreachableFailureCount = 2;
 
+size_t CountActiveRuns(const std::map<RunId, RunStatus>& runs) {
+  return std::ranges::count_if(runs, [](const auto& run) { return IsActive(run.second.state); });
+}
+
 }  // namespace
 
 Message WorkerRegistry::ApplyReport(const Request& request, const std::function<void()>& on_change) {
@@ -27,8 +31,23 @@ std::vector<WorkerStatus> WorkerRegistry::ListWorkers(RuntimeClock::time_point c
                         .thread_count = report.thread_count,
                         .memory_budget_bytes = report.memory_budget_bytes,
                         .segments = report.segments});
+    if (!statuses.back().is_live) continue;
+    for (const auto& [job_id, job] : report.jobs) {
+      statuses.back().local_run_count += CountActiveRuns(job.local_runs);
+      statuses.back().secret_run_count += CountActiveRuns(job.secret_runs);
+    }
   }
   return statuses;
+}
+
+size_t WorkerRegistry::CountLocalRuns(const std::string& job_id, RuntimeClock::time_point cutoff) const {
+  size_t run_count = 0;
+  for (const auto& [name, worker] : workers_) {
+    if (!worker.report.IsUpdatedSince(cutoff)) continue;
+    if (const JobReport* job = FindValue(worker.report.GetState().jobs, job_id))
+      run_count += CountActiveRuns(job->local_runs);
+  }
+  return run_count;
 }
 
 LiveWorkers WorkerRegistry::GetLiveWorkers(RuntimeClock::time_point cutoff) {

@@ -22,6 +22,8 @@ class WorkerRegistry {
 
   Message ApplyReport(const Request& request, const std::function<void()>& on_change);
   std::vector<WorkerStatus> ListWorkers(RuntimeClock::time_point cutoff) const;
+  // The job's active local runs on live workers.
+  size_t CountLocalRuns(const std::string& job_id, RuntimeClock::time_point cutoff) const;
   size_t GetWorkerCount() const { return workers_.size(); }
 
   // With empty assignments. The result refers to the reports until the next ApplyReport. It omits the

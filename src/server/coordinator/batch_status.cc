@@ -8,22 +8,6 @@ namespace {
 constexpr std::chrono::milliseconds kLongPollTime{250};
 constexpr std::chrono::seconds kLateConfirmationTime{3};
 
-QueryState GetQueryState(QueryOutcome::Kind kind) {
-  switch (kind) {
-    case QueryOutcome::Kind::kPending:
-      return QueryState::kRunning;
-    case QueryOutcome::Kind::kRefused:
-      return QueryState::kRefused;
-    case QueryOutcome::Kind::kCommitted:
-      return QueryState::kReleased;
-    case QueryOutcome::Kind::kFailed:
-      return QueryState::kFailed;
-    case QueryOutcome::Kind::kCancelled:
-      return QueryState::kCancelled;
-  }
-  FailCheck("unknown QueryOutcome::Kind");
-}
-
 // The parties that have not confirmed an output long after another one has, as after a failed write.
 std::set<std::string> ListLateParties(const LoggedBatch& batch, const ComputingParties& parties) {
   const int64_t threshold =
@@ -40,6 +24,22 @@ std::set<std::string> ListLateParties(const LoggedBatch& batch, const ComputingP
 }
 
 }  // namespace
+
+QueryState GetQueryState(QueryOutcome::Kind kind) {
+  switch (kind) {
+    case QueryOutcome::Kind::kPending:
+      return QueryState::kRunning;
+    case QueryOutcome::Kind::kRefused:
+      return QueryState::kRefused;
+    case QueryOutcome::Kind::kCommitted:
+      return QueryState::kReleased;
+    case QueryOutcome::Kind::kFailed:
+      return QueryState::kFailed;
+    case QueryOutcome::Kind::kCancelled:
+      return QueryState::kCancelled;
+  }
+  FailCheck("unknown QueryOutcome::Kind");
+}
 
 QueryStatus BatchStatusService::DescribeQuery(const LoggedBatch& batch, size_t query) const {
   const QueryOutcome& outcome = batch.outcomes[query];

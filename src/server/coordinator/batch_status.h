@@ -8,6 +8,9 @@
 
 namespace tercet {
 
+// As organizations other than the recipient see it.
+QueryState GetQueryState(QueryOutcome::Kind kind);
+
 // Thread-safe.
 class BatchStatusService {
  public:

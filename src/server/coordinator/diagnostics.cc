@@ -1,5 +1,7 @@
 #include "server/coordinator/diagnostics.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <format>
 
@@ -77,24 +79,41 @@ std::string VerifySnapshots(SnapshotReplicas& replicas, size_t worker_count) {
 
 }  // namespace
 
-AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution) {
-  AuditReport report{.egress = ReadEgressRows(context.transport)};
-  try {
-    const LogPosition position = context.log.AuditLog();
-    report.entry_count = position.index;
-    report.last_hash = position.hash;
-  } catch (const std::runtime_error& error) {
-    throw UserError(std::format("the stored log fails verification: {}", error.what()));
-  }
-  for (const WorkerStatus& worker : context.runtime.ListWorkers()) {
+AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& attribution,
+                          const std::optional<std::string>& batch_id, std::chrono::milliseconds timeout) {
+  AuditReport report{.egress = ReadEgressRows(context.transport, batch_id)};
+  const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
+  std::vector<std::optional<std::vector<EgressRow>>> ledgers(workers.size());
+  RunInParallel(workers.size(), [&](size_t index) {
+    const WorkerStatus& worker = workers[index];
     try {
-      std::ranges::move(context.CallWorker({worker.name, worker.address}, kReadLedger, nullptr),
-                        std::back_inserter(report.egress));
-    } catch (const EnvironmentError&) {
-      report.unreachable_nodes.push_back(worker.name);
+      if (worker.is_live)
+        ledgers[index] = context.CallWorker({worker.name, worker.address}, kReadLedger, {batch_id}, timeout);
+    } catch (const EnvironmentError& error) {
+      spdlog::debug("event=ledger_not_read cause={:?}", std::string_view(error.what()));
+    }
+  });
+  for (size_t index = 0; index < workers.size(); ++index) {
+    if (auto& ledger = ledgers[index]) {
+      std::ranges::move(*ledger, std::back_inserter(report.egress));
+    } else {
+      report.unreachable_nodes.push_back(workers[index].name);
     }
   }
   attribution.AttributeRows(report.egress);
+  return report;
+}
+
+AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution) {
+  LogPosition position;
+  try {
+    position = context.log.AuditLog();
+  } catch (const std::runtime_error& error) {
+    throw UserError(std::format("the stored log fails verification: {}", error.what()));
+  }
+  AuditReport report = CollectEgress(context, attribution, std::nullopt, kCallTimeout);
+  report.entry_count = position.index;
+  report.last_hash = position.hash;
   return report;
 }
 

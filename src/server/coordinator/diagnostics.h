@@ -10,6 +10,10 @@
 
 namespace tercet {
 
+// The ledgers of the organization's nodes: all rows, or those of one batch. Sets no field about the log. A
+// worker that is silent, or does not respond within `timeout`, is listed as unreachable.
+AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& attribution,
+                          const std::optional<std::string>& batch_id, std::chrono::milliseconds timeout);
 // Throws UserError if the stored log fails verification.
 AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution);
 // Works while the coordinator is not ready. Otherwise it also verifies and repairs everything that the

@@ -17,12 +17,10 @@ namespace {
 // The hybrid indexes on which the query's output depends.
 std::set<size_t> ListQueryIndexes(const BatchPlan& plan, const QueryPlan& query) {
   const std::vector<Operation>& operations = plan.program.operations;
-  std::vector<bool> is_needed(operations.size());
-  is_needed[plan.program.outputs[query.output].value] = true;
+  const std::vector<bool> is_needed = MarkNeededOperations(plan, query);
   std::set<size_t> indexes;
   for (size_t value = operations.size(); value-- > 0;) {
     if (!is_needed[value]) continue;
-    for (const ValueId operand : operations[value].operands) is_needed[operand] = true;
     const auto* input = std::get_if<operation::Input>(&operations[value].parameters);
     if (input == nullptr) continue;
     if (const auto* source = std::get_if<IndexInput>(&plan.inputs[input->input_id]))
@@ -89,9 +87,8 @@ EgressAttribution::Purposes EgressAttribution::LoadPurposes(const std::string& b
   if (!batch) return {};
   if (const auto text = store_.ReadValue(std::to_string(batch->log_index)))
     return nlohmann::json::parse(*text);
-  if (batch->record->policy_hash != context_.federation.policy_hash) return {};
-  const auto plan = context_.plan_cache.CompilePlan(MakeCompileInput(context_, *batch->record));
-  if (plan->hash != batch->record->plan_hash) return {};
+  const auto plan = RecompileBatch(context_, *batch->record);
+  if (plan == nullptr) return {};
   RecordPlan(*batch, *plan);
   return DescribeLabels(*plan);
 }

@@ -90,4 +90,10 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
   return input;
 }
 
+std::shared_ptr<const BatchPlan> RecompileBatch(const CoordinatorContext& context, const BatchRecord& batch) {
+  if (batch.policy_hash != context.federation.policy_hash) return nullptr;
+  std::shared_ptr<const BatchPlan> plan = context.plan_cache.CompilePlan(MakeCompileInput(context, batch));
+  return plan->hash == batch.plan_hash ? plan : nullptr;
+}
+
 }  // namespace tercet

@@ -19,5 +19,7 @@ CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogR
 std::vector<size_t> ListPlannedQueries(const BatchRecord& batch);
 // Throws UserError if the batch contradicts this organization's policy.
 CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchRecord& batch);
+// The plan that the batch was accepted with. Null if the policy or the program has changed since.
+std::shared_ptr<const BatchPlan> RecompileBatch(const CoordinatorContext& context, const BatchRecord& batch);
 
 }  // namespace tercet

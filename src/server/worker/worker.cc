@@ -1,6 +1,7 @@
 #include "server/worker/worker.h"
 
 #include "runtime/runtime_worker.h"
+#include "server/monitoring/metrics_service.h"
 #include "server/node_report.h"
 #include "server/plan_cache.h"
 #include "server/worker/snapshot_storage.h"
@@ -21,10 +22,16 @@ class Worker : public Node {
         source_files_(transport_, config, federation_),
         runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
     ServeNodeDescription(transport_, federation_);
-    ServeMethod(transport_, kReadLedger, [this](NoBody) { return ReadEgressRows(transport_); });
+    ServeMethod(transport_, kReadLedger, [this](const LedgerRequest& request) {
+      return ReadEgressRows(transport_, request.batch_id);
+    });
     ServeMethod(transport_, kPrecompilePlan,
                 [this](const CompileInput& input) { plan_cache_.CompilePlan(input); });
     transport_.StartServing();
+    const auto check_readiness = [this, address = config.coordinator_address] {
+      if (!runtime_.IsConnected()) throw EnvironmentError("waiting for the coordinator at " + address);
+    };
+    metrics_server_ = StartMetricsServer(config, federation_, transport_, {check_readiness});
   }
 
   ~Worker() override { transport_.Stop(); }
@@ -50,6 +57,7 @@ class Worker : public Node {
   SnapshotStorage storage_;
   SourceFileService source_files_;
   RuntimeWorker runtime_;
+  std::unique_ptr<HttpServer> metrics_server_;
 };
 
 }  // namespace

@@ -1,0 +1,126 @@
+// Signs the user in, and polls the coordinator. The URL's fragment holds the selected batch and query.
+import { renderIfChanged } from "./dom.js";
+import { createPlan } from "./plan.js";
+import { createTimeline } from "./timeline.js";
+import { createBatchList, createEgressTable, createQueryList, createSummary, createWorkerList } from "./views.js";
+
+const REFRESH_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 10000;
+const TOKEN_KEY = "token";
+
+const getElement = (id) => document.getElementById(id);
+const immutableResponses = new Map();
+let refreshTimer;
+let refreshCount = 0;
+
+class ApiError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+async function fetchJson(path, parameters = {}) {
+  const response = await fetch(`api/${path}?${new URLSearchParams(parameters)}`, {
+    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (!response.ok) throw new ApiError(response.status, await response.text());
+  return response.json();
+}
+
+async function fetchImmutableJson(path, parameters) {
+  const key = JSON.stringify([path, parameters]);
+  if (!immutableResponses.has(key)) immutableResponses.set(key, await fetchJson(path, parameters));
+  return immutableResponses.get(key);
+}
+
+// Resolves to {refusal} if the coordinator refuses this part of the page, so that the other parts still show.
+function catchRefusal(promise) {
+  return promise.catch((error) => {
+    if (error.status === 400 || error.status === 403) return { refusal: error.message };
+    throw error;
+  });
+}
+
+function showProblem(text) {
+  getElement("problem").hidden = !text;
+  getElement("problem").textContent = text ?? "";
+}
+
+function showSignIn(isShown) {
+  getElement("sign-in").hidden = !isShown;
+  getElement("dashboard").hidden = getElement("sign-out").hidden = getElement("user").hidden = isShown;
+}
+
+function renderOrganization(organization, selectedId) {
+  document.title = `${organization.organization} · Tercet`;
+  getElement("organization").textContent = organization.organization;
+  getElement("user").textContent = `${organization.user} (${organization.role})`;
+  getElement("parties").textContent = organization.computing_parties.join(", ");
+  renderIfChanged("batches", { batches: organization.batches, selectedId }, createBatchList);
+  renderIfChanged("workers", organization.workers, createWorkerList);
+}
+
+async function refreshPlan(batchId, query, isCurrent) {
+  const [sql, plans] = await Promise.all([
+    fetchImmutableJson("sql", { batch: batchId, query: query.name }),
+    query.state === "refused" ? {} : catchRefusal(fetchImmutableJson("plan", { batch: batchId })),
+  ]);
+  const plan = plans.queries?.[query.name] ?? null;
+  if (isCurrent()) renderIfChanged("plan", { name: query.name, error: query.error ?? plans.refusal, sql, plan }, createPlan);
+}
+
+async function refreshEgress(batchId, isCurrent) {
+  const egress = await catchRefusal(fetchJson("egress", { batch: batchId }));
+  if (isCurrent()) renderIfChanged("egress", egress, createEgressTable);
+}
+
+// A response is dropped unless `isCurrent()`: the user may have selected something else in the meantime.
+async function refreshDashboard(isCurrent) {
+  const selection = new URLSearchParams(location.hash.slice(1));
+  const organization = await fetchJson("organization");
+  const batchId = selection.get("batch") ?? organization.batches[0]?.batch_id;
+  if (!isCurrent()) return;
+  showSignIn(false);
+  renderOrganization(organization, batchId);
+  if (batchId !== undefined) {
+    const batch = await fetchJson("batch", { batch: batchId });
+    if (!isCurrent()) return;
+    const query = batch.queries.find(({ name }) => name === selection.get("query")) ?? batch.queries[0];
+    renderIfChanged("summary", batch, createSummary);
+    renderIfChanged("timeline", batch.timeline, createTimeline);
+    renderIfChanged("queries", { batchId, queries: batch.queries, selectedName: query.name }, createQueryList);
+    getElement("batch").hidden = false;
+    await Promise.all([refreshPlan(batchId, query, isCurrent), refreshEgress(batchId, isCurrent)]);
+  }
+  if (isCurrent()) showProblem(organization.problem);
+}
+
+async function refreshPage() {
+  clearTimeout(refreshTimer);
+  const refreshIndex = ++refreshCount;
+  const isCurrent = () => refreshIndex === refreshCount;
+  if (!sessionStorage.getItem(TOKEN_KEY)) return showSignIn(true);
+  try {
+    await refreshDashboard(isCurrent);
+  } catch (error) {
+    if (!isCurrent()) return;
+    if (error.status === 401) sessionStorage.removeItem(TOKEN_KEY);
+    showProblem(error instanceof ApiError ? error.message : `The coordinator does not respond (${error.message})`);
+  }
+  if (isCurrent()) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
+  getElement("token").value = "";
+  refreshPage();
+});
+getElement("sign-out").addEventListener("click", () => {
+  sessionStorage.removeItem(TOKEN_KEY);
+  location.reload();
+});
+addEventListener("hashchange", refreshPage);
+refreshPage();

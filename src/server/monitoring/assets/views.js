@@ -1,0 +1,95 @@
+// The lists and tables of the page, from the JSON of WebApi.
+import { createElement, createNote, formatBytes, formatDuration } from "./dom.js";
+
+// The first state that any query has stands for its batch.
+const STATE_PRIORITY = ["running", "failed", "refused", "cancelled", "released"];
+const EGRESS_CLASSES = {
+  annotated_column: { name: "Annotated column", kind: "hybrid" },
+  shares: { name: "Secret shares", kind: "secret" },
+  output_shares: { name: "Shares of answers", kind: "secret" },
+  control: { name: "Control messages", kind: "answer" },
+};
+
+function createBadge(state, text = state) {
+  return createElement("span", { class: `badge ${state}` }, text);
+}
+
+function createLink(selection, isSelected, ...children) {
+  return createElement("a", { href: `#${new URLSearchParams(selection)}`, "aria-current": isSelected }, ...children);
+}
+
+function createProgressBar({ finished_task_count: value, task_count: max }) {
+  return createElement("progress", { value, max: Math.max(max, 1) });
+}
+
+export function createBatchList({ batches, selectedId }) {
+  if (batches.length === 0) return createNote("No batch has been submitted.");
+  return batches.map((batch) => {
+    const state = STATE_PRIORITY.find((name) => batch.query_counts[name]);
+    return createLink(
+      { batch: batch.batch_id },
+      batch.batch_id === selectedId,
+      createElement("span", { title: batch.batch_id }, batch.batch_id),
+      createBadge(state, `${batch.query_counts[state]} ${state}`),
+    );
+  });
+}
+
+export function createWorkerList(workers) {
+  if (workers.length === 0) return createNote("No worker has contacted the coordinator.");
+  return workers.map((worker) =>
+    createElement(
+      "div",
+      { class: "row" },
+      createElement("span", {}, worker.name),
+      worker.is_live
+        ? createElement("span", { class: "note" }, `${worker.local_task_count} local, ${worker.secret_task_count} secret`)
+        : createBadge("failed", "missing"),
+    ),
+  );
+}
+
+function createFigure(label, value) {
+  return createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, String(value)));
+}
+
+export function createSummary(batch) {
+  const countQueries = (state) => batch.queries.filter((query) => query.state === state).length;
+  const isRunning = countQueries("running") > 0;
+  return [
+    createElement("h1", {}, batch.batch_id, STATE_PRIORITY.filter(countQueries).map((state) => createBadge(state, `${countQueries(state)} ${state}`))),
+    createElement(
+      "dl",
+      {},
+      createFigure("Submitted by", batch.submitter),
+      createFigure("Recipient", batch.recipient),
+      createFigure("Log entry", batch.log_index),
+      batch.timeline && createFigure("Started", new Date(1000 * batch.timeline.start_time).toLocaleString()),
+      batch.timeline && createFigure(isRunning ? "Elapsed" : "Duration", formatDuration(batch.timeline.seconds)),
+      isRunning ? createFigure("Tasks", `${batch.finished_task_count} of ${batch.task_count}`) : createFigure("Rounds", batch.rounds),
+      batch.remaining_seconds ? createFigure("Remaining, about", formatDuration(batch.remaining_seconds)) : null,
+    ),
+    isRunning ? createProgressBar(batch) : null,
+    batch.waiting_for.length ? createElement("p", { id: "waiting", class: "alert" }, `Waiting for ${batch.waiting_for.join("; ")}`) : null,
+  ];
+}
+
+export function createQueryList({ batchId, queries, selectedName }) {
+  return queries.map(({ name, state }) =>
+    createLink({ batch: batchId, query: name }, name === selectedName, createElement("span", { title: name }, name), createBadge(state)),
+  );
+}
+
+export function createEgressTable({ rows, unreachable_nodes: unreachableNodes, refusal }) {
+  if (refusal) return createNote(refusal);
+  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+  const dataRows = Object.entries(EGRESS_CLASSES).flatMap(([egressClass, { name, kind }]) =>
+    rows
+      .filter((row) => row.class === egressClass && row.bytes > 0)
+      .map((row) => createRow("td", [createElement("span", { class: `marker ${kind}` }, name), row.recipient, row.rule, formatBytes(row.bytes)])),
+  );
+  return [
+    dataRows.length ? createElement("table", {}, createRow("th", ["Content", "To", "Permitted by", "Size"]), dataRows) : createNote("Nothing has left for this batch."),
+    unreachableNodes.length ? createElement("p", { class: "alert" }, `The ledger of ${unreachableNodes.join(", ")} is missing from these sums.`) : null,
+  ];
+}

@@ -1,0 +1,112 @@
+#include "server/monitoring/batch_history.h"
+
+#include <spdlog/spdlog.h>
+
+#include <format>
+#include <ranges>
+
+#include "common/threads.h"
+#include "server/coordinator/logged_catalog.h"
+#include "server/monitoring/plan_diagram.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::chrono::milliseconds kSampleInterval{100};
+// Part of each key, so that a release with another format ignores the stored values.
+constexpr int kFormatVersion = 1;
+
+std::string GetKey(const LoggedBatch& batch, std::string_view kind) {
+  return std::format("{}.{}.v{}", batch.log_index, kind, kFormatVersion);
+}
+
+std::string DumpJson(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace
+
+BatchHistory::BatchHistory(const CoordinatorContext& context, const BatchExecutor& executor,
+                           const BatchStatusService& status_service)
+    : context_(context),
+      executor_(executor),
+      status_service_(status_service),
+      store_(context.state_directory / "history"),
+      thread_([this](const std::stop_token& stop_token) {
+        while (SleepFor(kSampleInterval, stop_token)) {
+          try {
+            if (context_.log.IsReady() || !timelines_.empty()) SampleBatches();
+          } catch (const std::exception& error) {
+            spdlog::debug("event=batch_not_sampled cause={:?}", std::string_view(error.what()));
+          }
+        }
+      }) {}
+
+void BatchHistory::SampleBatches() {
+  const double time =
+      std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+  std::set<std::string> batch_ids =
+      context_.log.ReadState([](const LogState& state) { return state.GetUnfinishedBatchIds(); });
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const std::string& batch_id : batch_ids) timelines_.try_emplace(batch_id, time);
+    for (const std::string& batch_id : std::views::keys(timelines_)) batch_ids.insert(batch_id);
+  }
+  for (const std::string& batch_id : batch_ids) SampleBatch(batch_id, time);
+}
+
+void BatchHistory::SampleBatch(const std::string& batch_id, double time) {
+  const LoggedBatch batch = context_.GetBatch(batch_id);
+  if (!batch.IsFinished()) {
+    BatchProgress progress = executor_.GetProgress(batch_id);
+    progress.waiting_for = status_service_.DescribeBatch(batch).waiting_for;
+    std::unique_lock lock(mutex_);
+    BatchTimeline& timeline = timelines_.at(batch_id);
+    const bool has_started = !timeline.HasStages() && !progress.stages.empty();
+    timeline.AddSample(time, progress);
+    lock.unlock();
+    if (has_started) LoadPlanDiagrams(batch);  // while the plan is in the cache
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  BatchTimeline& timeline = timelines_.at(batch_id);
+  timeline.FinishBatch(time, batch.ListQueries(QueryOutcome::Kind::kCommitted).size() ==
+                                 ListPlannedQueries(*batch.record).size());
+  const std::string text = DumpJson(timeline.ConvertToJson());
+  lock.unlock();
+  StoreValue(GetKey(batch, "timeline"), text);
+  lock.lock();
+  timelines_.erase(batch_id);
+}
+
+void BatchHistory::StoreValue(const std::string& key, const std::string& value) {
+  try {
+    store_.WriteValue(key, value);
+  } catch (const EnvironmentError& error) {
+    spdlog::warn("event=history_not_stored key={} cause={:?}", key, std::string_view(error.what()));
+  }
+}
+
+nlohmann::json BatchHistory::LoadTimeline(const LoggedBatch& batch) const {
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto timeline = timelines_.find(batch.record->batch_id);
+    if (timeline != timelines_.end()) return timeline->second.ConvertToJson();
+  }
+  return nlohmann::json::parse(store_.ReadValue(GetKey(batch, "timeline")).value_or("null"));
+}
+
+std::string BatchHistory::LoadPlanDiagrams(const LoggedBatch& batch) {
+  if (auto text = store_.ReadValue(GetKey(batch, "plan"))) return std::move(*text);
+  const std::shared_ptr<const BatchPlan> plan = RecompileBatch(context_, *batch.record);
+  if (plan == nullptr) {
+    throw UserError(
+        std::format("the plan of {} is unavailable: the policy or the program has changed since it ran",
+                    batch.record->batch_id));
+  }
+  std::string text = DumpJson(BuildPlanDiagrams(context_.federation, *plan));
+  StoreValue(GetKey(batch, "plan"), text);
+  return text;
+}
+
+}  // namespace tercet

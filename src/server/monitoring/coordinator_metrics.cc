@@ -1,0 +1,75 @@
+#include "server/monitoring/coordinator_metrics.h"
+
+#include "server/coordinator/batch_status.h"
+
+namespace tercet {
+namespace {
+
+Metric::Sample MakeSample(uint64_t count, std::map<std::string, std::string> labels = {}) {
+  return {static_cast<double>(count), std::move(labels)};
+}
+
+void AddLogMetrics(const LogState& state, std::vector<Metric>& metrics) {
+  std::map<QueryState, uint64_t> query_counts;
+  for (const auto& [batch_id, batch] : state.GetBatches()) {
+    for (const QueryOutcome& outcome : batch.outcomes) ++query_counts[GetQueryState(outcome.kind)];
+  }
+  Metric outcomes{"tercet_queries_total", "Queries with an outcome in the log"};
+  for (const QueryState outcome :
+       {QueryState::kReleased, QueryState::kRefused, QueryState::kFailed, QueryState::kCancelled}) {
+    outcomes.samples.push_back(MakeSample(query_counts[outcome], {{"outcome", FormatQueryState(outcome)}}));
+  }
+  metrics.insert(
+      metrics.end(),
+      {{"tercet_log_entries_total", "Committed entries of the log", {MakeSample(state.GetIndex())}},
+       {"tercet_unfinished_batches",
+        "Accepted batches with a query that has no outcome",
+        {MakeSample(state.GetUnfinishedBatchIds().size())}},
+       outcomes});
+}
+
+void AddWorkerMetrics(const std::vector<WorkerStatus>& workers, std::vector<Metric>& metrics) {
+  Metric liveness{"tercet_worker_up", "Whether the worker sends heartbeats"};
+  Metric tasks{"tercet_worker_running_tasks", "Tasks that the worker is running"};
+  for (const WorkerStatus& worker : workers) {
+    liveness.samples.push_back(MakeSample(worker.is_live ? 1 : 0, {{"worker", worker.name}}));
+    tasks.samples.push_back(MakeSample(worker.local_run_count, {{"worker", worker.name}, {"kind", "local"}}));
+    tasks.samples.push_back(
+        MakeSample(worker.secret_run_count, {{"worker", worker.name}, {"kind", "secret"}}));
+  }
+  metrics.insert(metrics.end(), {liveness, tasks});
+}
+
+void AddBatchMetrics(const std::set<std::string>& batch_ids, const BatchExecutor& executor,
+                     std::vector<Metric>& metrics) {
+  Metric tasks{"tercet_batch_tasks", "Secret tasks of an unfinished batch"};
+  Metric finished_tasks{"tercet_batch_finished_tasks", "Those of them that have finished"};
+  for (const std::string& batch_id : batch_ids) {
+    const BatchProgress progress = executor.GetProgress(batch_id);
+    tasks.samples.push_back(MakeSample(progress.task_count, {{"batch", batch_id}}));
+    finished_tasks.samples.push_back(MakeSample(progress.finished_task_count, {{"batch", batch_id}}));
+  }
+  metrics.insert(metrics.end(), {tasks, finished_tasks});
+}
+
+}  // namespace
+
+std::vector<Metric> CollectCoordinatorMetrics(const CoordinatorContext& context,
+                                              const BatchExecutor& executor,
+                                              const SnapshotReplicas& replicas) {
+  std::vector<Metric> metrics;
+  const std::set<std::string> batch_ids = context.log.ReadState([&](const LogState& state) {
+    AddLogMetrics(state, metrics);
+    return state.GetUnfinishedBatchIds();
+  });
+  AddWorkerMetrics(context.runtime.ListWorkers(), metrics);
+  AddBatchMetrics(batch_ids, executor, metrics);
+  if (const auto count = replicas.GetHealth().min_replica_count) {
+    metrics.push_back({"tercet_snapshot_min_replicas",
+                       "The fewest replicas of any segment on running workers",
+                       {MakeSample(*count)}});
+  }
+  return metrics;
+}
+
+}  // namespace tercet

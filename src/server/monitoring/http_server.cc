@@ -1,0 +1,111 @@
+#include "server/monitoring/http_server.h"
+
+#define CPPHTTPLIB_OPENSSL_SUPPORT
+#define CPPHTTPLIB_LISTEN_BACKLOG 128
+#include <httplib.h>
+#include <spdlog/spdlog.h>
+
+#include <format>
+#include <thread>
+
+#include "common/error.h"
+#include "net/address.h"
+
+namespace tercet {
+namespace {
+
+// A connection occupies a thread. Connections beyond the threads and the queue are closed.
+constexpr size_t kIdleThreadCount = 2;
+constexpr size_t kMaxThreadCount = 64;
+constexpr size_t kMaxQueuedConnectionCount = 256;
+constexpr std::chrono::seconds kIoTimeout{2};
+
+// The page can run no script and load nothing except from this server, even if text reached it unescaped.
+const httplib::Headers kResponseHeaders = {
+    {"Content-Security-Policy",
+     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"},
+    {"X-Content-Type-Options", "nosniff"},
+    {"Referrer-Policy", "no-referrer"},
+    {"Cache-Control", "no-store"}};
+
+std::unique_ptr<httplib::Server> CreateServer(const std::optional<Credentials>& credentials) {
+  if (!credentials) return std::make_unique<httplib::Server>();
+  auto server = std::make_unique<httplib::SSLServer>(
+      httplib::SSLServer::PemMemory{.cert_pem = credentials->certificate.c_str(),
+                                    .cert_pem_len = credentials->certificate.size(),
+                                    .key_pem = credentials->private_key.c_str(),
+                                    .key_pem_len = credentials->private_key.size()});
+  if (!server->is_valid())
+    throw UserError("the certificate or its private key is malformed, or they do not match");
+  SSL_CTX_set_min_proto_version(static_cast<SSL_CTX*>(server->tls_context()), TLS1_3_VERSION);
+  return server;
+}
+
+HttpResponse CallHandler(const HttpHandler& handler, const httplib::Request& request) {
+  if (request.method != "GET" && request.method != "HEAD") return {.status = 405, .body = "use GET\n"};
+  if (request.get_header_value_u64("Content-Length") > 0 || request.has_header("Transfer-Encoding")) {
+    return {.status = 413, .body = "a request must have no body\n"};
+  }
+  // Overlapping ranges would multiply the size of the response.
+  if (request.ranges.size() > 1) return {.status = 416};
+  try {
+    return handler({request.path,
+                    {request.params.begin(), request.params.end()},
+                    request.get_header_value("Authorization")});
+  } catch (const UserError& error) {
+    return {.status = 400, .body = error.what()};
+  } catch (const EnvironmentError& error) {
+    return {.status = 503, .body = error.what()};
+  } catch (const std::exception& error) {
+    spdlog::error("event=http_request_failed cause={:?}", std::string_view(error.what()));
+    return {.status = 500, .body = "an internal error occurred; the node's log has the cause\n"};
+  }
+}
+
+}  // namespace
+
+struct HttpServer::State {
+  std::unique_ptr<httplib::Server> server;
+  std::jthread thread;
+};
+
+HttpServer::HttpServer(const std::string& address, const std::optional<Credentials>& credentials,
+                       HttpHandler handler)
+    : state_(std::make_unique<State>(CreateServer(credentials))) {
+  httplib::Server& server = *state_->server;
+  server.new_task_queue = [] {
+    return new httplib::ThreadPool(kIdleThreadCount, kMaxThreadCount, kMaxQueuedConnectionCount);
+  };
+  // The default, SO_REUSEPORT, would let two nodes share a port without an error.
+  server.set_socket_options(
+      [](socket_t socket) { httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1); });
+  // One request per connection, so that an unread body is never taken for the next request.
+  server.set_keep_alive_max_count(1)
+      .set_keep_alive_timeout(kIoTimeout)
+      .set_read_timeout(kIoTimeout)
+      .set_write_timeout(kIoTimeout)
+      .set_payload_max_length(0)
+      .set_tcp_nodelay(true)
+      .set_default_headers(kResponseHeaders);
+  server.set_pre_routing_handler(
+      [handler = std::move(handler)](const httplib::Request& request, httplib::Response& response) {
+        HttpResponse result = CallHandler(handler, request);
+        response.status = result.status;
+        if (result.status == 401) response.set_header("WWW-Authenticate", "Bearer");
+        if (result.status == 405) response.set_header("Allow", "GET, HEAD");
+        response.set_content(std::move(result.body), result.content_type);
+        return httplib::Server::HandlerResponse::Handled;
+      });
+  const auto [host, port] = ParseAddress(address);
+  if (!server.bind_to_port(host, port)) {
+    throw EnvironmentError(
+        std::format("cannot listen on {}: the port is in use, or the host is not this machine", address));
+  }
+  state_->thread = std::jthread([&server] { server.listen_after_bind(); });
+  server.wait_until_ready();
+}
+
+HttpServer::~HttpServer() { state_->server->stop(); }
+
+}  // namespace tercet

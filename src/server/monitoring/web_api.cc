@@ -1,0 +1,129 @@
+#include "server/monitoring/web_api.h"
+
+#include <format>
+#include <ranges>
+
+#include "net/access_token.h"
+#include "server/coordinator/diagnostics.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxListedBatchCount = 50;
+constexpr std::chrono::seconds kLedgerTimeout{1};
+constexpr std::string_view kBearerPrefix = "Bearer ";
+constexpr std::string_view kJsonType = "application/json";
+
+HttpResponse MakeJsonResponse(const nlohmann::json& value) {
+  return {.content_type = std::string(kJsonType),
+          .body = value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+Peer AuthenticateUser(const CoordinatorContext& context, std::string_view authorization) {
+  if (!authorization.starts_with(kBearerPrefix)) {
+    throw UserError("send the output of `tercet token` in the header `Authorization: Bearer TOKEN`");
+  }
+  return VerifyAccessToken(context.transport.GetTrustStore(), context.organization,
+                           authorization.substr(kBearerPrefix.size()));
+}
+
+std::string GetParameter(const HttpRequest& request, const std::string& name) {
+  const auto parameter = request.parameters.find(name);
+  if (parameter == request.parameters.end())
+    throw UserError(std::format("the parameter {} is missing", name));
+  return parameter->second;
+}
+
+nlohmann::json SummarizeBatch(const BatchStatus& status) {
+  std::map<std::string, size_t> query_counts;
+  for (const QueryStatus& query : status.queries) ++query_counts[FormatQueryState(query.state)];
+  return {{"batch_id", status.batch_id},
+          {"query_counts", query_counts},
+          {"task_count", status.task_count},
+          {"finished_task_count", status.finished_task_count}};
+}
+
+}  // namespace
+
+WebApi::WebApi(WebSources sources)
+    : sources_(std::move(sources)), history_(sources_.context, sources_.executor, sources_.status_service) {}
+
+HttpResponse WebApi::HandleRequest(const HttpRequest& request) {
+  Peer user;
+  try {
+    user = AuthenticateUser(sources_.context, request.authorization);
+  } catch (const UserError& error) {
+    return {.status = 401, .body = error.what()};
+  }
+  if (request.path == "/api/organization") return MakeJsonResponse(DescribeOrganization(user));
+
+  const auto get_batch = [&] {
+    const std::string batch_id = GetParameter(request, "batch");
+    std::optional<LoggedBatch> batch = sources_.context.FindBatch(batch_id);
+    if (!batch) throw UserError("there is no batch " + batch_id);
+    return std::move(*batch);
+  };
+  if (request.path == "/api/batch") return MakeJsonResponse(DescribeBatch(get_batch()));
+  if (request.path == "/api/plan")
+    return {.content_type = std::string(kJsonType), .body = history_.LoadPlanDiagrams(get_batch())};
+  if (request.path == "/api/sql") {
+    const LoggedBatch batch = get_batch();
+    return MakeJsonResponse(
+        batch.record->queries[GetQueryIndex(*batch.record, GetParameter(request, "query"))].sql);
+  }
+  if (request.path != "/api/egress") return {.status = 404, .body = "there is no such path\n"};
+  if (user.role != Role::kOwner) return {.status = 403, .body = "Only owners may read the egress ledger."};
+  return MakeJsonResponse(DescribeEgress(get_batch()));
+}
+
+nlohmann::json WebApi::DescribeOrganization(const Peer& user) const {
+  const CoordinatorContext& context = sources_.context;
+  nlohmann::json result = {{"organization", context.organization},
+                           {"user", user.name},
+                           {"role", GetRoleName(user.role)},
+                           {"computing_parties", context.federation.computing_parties},
+                           {"problem", nullptr},
+                           {"workers", nlohmann::json::array()},
+                           {"batches", nlohmann::json::array()}};
+  try {
+    sources_.check_readiness();
+  } catch (const EnvironmentError& error) {
+    result["problem"] = error.what();
+  }
+  for (const WorkerStatus& worker : context.runtime.ListWorkers()) {
+    result["workers"].push_back({{"name", worker.name},
+                                 {"is_live", worker.is_live},
+                                 {"local_task_count", worker.local_run_count},
+                                 {"secret_task_count", worker.secret_run_count}});
+  }
+  const std::vector<LoggedBatch> batches = context.ListBatches([](const LoggedBatch&) { return true; });
+  for (const LoggedBatch& batch : batches | std::views::reverse | std::views::take(kMaxListedBatchCount)) {
+    result["batches"].push_back(SummarizeBatch(sources_.status_service.DescribeBatch(batch)));
+  }
+  return result;
+}
+
+nlohmann::json WebApi::DescribeBatch(const LoggedBatch& batch) const {
+  nlohmann::json result = sources_.status_service.DescribeBatch(batch);
+  result["submitter"] = batch.submitter;
+  result["timeline"] = history_.LoadTimeline(batch);
+  return result;
+}
+
+// Sums over nodes and stages, so that the size depends on neither.
+nlohmann::json WebApi::DescribeEgress(const LoggedBatch& batch) const {
+  const AuditReport report =
+      CollectEgress(sources_.context, sources_.egress_attribution, batch.record->batch_id, kLedgerTimeout);
+  std::map<std::tuple<std::string, std::string, std::string>, uint64_t> byte_counts;
+  for (const EgressRow& row : report.egress)
+    byte_counts[{row.egress_class, row.recipient, row.rule}] += row.byte_count;
+  nlohmann::json rows = nlohmann::json::array();
+  for (const auto& [key, byte_count] : byte_counts) {
+    const auto& [egress_class, recipient, rule] = key;
+    rows.push_back(
+        {{"class", egress_class}, {"recipient", recipient}, {"rule", rule}, {"bytes", byte_count}});
+  }
+  return {{"rows", std::move(rows)}, {"unreachable_nodes", report.unreachable_nodes}};
+}
+
+}  // namespace tercet

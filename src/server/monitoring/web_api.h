@@ -1,0 +1,38 @@
+// The data behind a coordinator's web page, as JSON. It is what `tercet status`, `explain` and `audit` show
+// the same user: public metadata, and this organization's own state. It holds no answer and no table's rows
+// (I6).
+#pragma once
+
+#include <functional>
+
+#include "server/monitoring/batch_history.h"
+#include "server/monitoring/http_server.h"
+
+namespace tercet {
+
+struct WebSources {
+  const CoordinatorContext& context;
+  const BatchExecutor& executor;
+  const BatchStatusService& status_service;
+  EgressAttribution& egress_attribution;
+  std::function<void()> check_readiness;  // throws EnvironmentError with the reason
+};
+
+// Thread-safe.
+class WebApi {
+ public:
+  explicit WebApi(WebSources sources);
+
+  // Serves the paths below /api/ to the holder of an access token of this organization.
+  HttpResponse HandleRequest(const HttpRequest& request);
+
+ private:
+  nlohmann::json DescribeOrganization(const Peer& user) const;
+  nlohmann::json DescribeBatch(const LoggedBatch& batch) const;
+  nlohmann::json DescribeEgress(const LoggedBatch& batch) const;
+
+  const WebSources sources_;
+  BatchHistory history_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,56 @@
+#include "server/monitoring/web_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <format>
+
+#include "net/address.h"
+#include "net/certificate_authority.h"
+#include "server/monitoring/web_assets.h"
+
+namespace tercet {
+namespace {
+
+const std::map<std::string, std::string> kContentTypes = {{".html", "text/html; charset=utf-8"},
+                                                          {".css", "text/css; charset=utf-8"},
+                                                          {".js", "text/javascript; charset=utf-8"},
+                                                          {".svg", "image/svg+xml"}};
+
+HttpResponse ServeAsset(std::string_view path) {
+  const auto asset =
+      GetWebAssets().find(path == "/" ? "index.html" : path.substr(path.starts_with('/') ? 1 : 0));
+  if (asset == GetWebAssets().end()) return {.status = 404, .body = "there is no such path\n"};
+  return {.content_type = kContentTypes.at(std::filesystem::path(asset->first).extension()),
+          .body = std::string(asset->second)};
+}
+
+Credentials LoadWebCredentials(const NodeConfig& config, const std::string& host) {
+  if (!config.web_credentials.certificate.empty()) return LoadCredentials(config.web_credentials);
+  const CredentialFiles files{config.state_directory / "web.crt", config.state_directory / "web.key"};
+  if (!std::filesystem::exists(files.certificate)) SaveCredentials(CreateBrowserCredentials(host), files);
+  return LoadCredentials(files);
+}
+
+}  // namespace
+
+WebServer::WebServer(const NodeConfig& config, WebSources sources) : api_(std::move(sources)) {
+  const Address address{ParseAddress(config.coordinator_address).host,
+                        ParseAddress(config.web_listen_address).port};
+  try {
+    const Credentials credentials = LoadWebCredentials(config, address.host);
+    server_ = std::make_unique<HttpServer>(
+        config.web_listen_address, credentials, [this](const HttpRequest& request) {
+          return request.path.starts_with("/api/") ? api_.HandleRequest(request) : ServeAsset(request.path);
+        });
+    diagnosis_.is_healthy = true;
+    diagnosis_.detail = std::format("https://{}/ with certificate SHA-256 {}", FormatAddress(address),
+                                    ComputeCertificateFingerprint(credentials.certificate));
+  } catch (const UserError& error) {
+    throw UserError(std::format("web_certificate_file and web_private_key_file: {}", error.what()));
+  } catch (const EnvironmentError& error) {
+    diagnosis_.detail = std::format("web_listen_address: {}", error.what());
+    spdlog::error("event=web_page_not_served cause={:?}", std::string_view(error.what()));
+  }
+}
+
+}  // namespace tercet

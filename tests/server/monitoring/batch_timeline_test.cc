@@ -1,0 +1,43 @@
+#include "server/monitoring/batch_timeline.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tercet {
+namespace {
+
+using Json = nlohmann::json;
+
+TEST(BatchTimelineTest, RecordsWhenEachLaneWasActive) {
+  BatchTimeline timeline(100);
+  timeline.AddSample(101, {.waiting_for = {"north"}, .stages = {{2}, {1}}, .local_run_count = 1});
+  timeline.AddSample(102, {.waiting_for = {"north"}, .stages = {{2, 0, 2}, {1}}});
+  timeline.AddSample(103, {.stages = {{2, 2}, {1}}});
+  timeline.AddSample(104, {.waiting_for = {"north"}, .stages = {{2, 2}, {1}}});
+  timeline.FinishBatch(105, /*is_complete=*/true);
+  EXPECT_EQ(timeline.ConvertToJson(), Json::parse(R"({"start_time": 100, "seconds": 5, "lanes": [
+      {"kind": "cleartext", "name": "Local stage here", "intervals": [[0, 1]]},
+      {"kind": "secret", "name": "Stage 0", "intervals": [[1, 3]], "task_count": 2, "finished_task_count": 2},
+      {"kind": "secret", "name": "Stage 1", "intervals": [[4, 5]], "task_count": 1, "finished_task_count": 1},
+      {"kind": "wait", "name": "north", "intervals": [[0, 2], [3, 4]]}]})"));
+}
+
+TEST(BatchTimelineTest, LeavesTheStagesOfACancelledBatchUnfinished) {
+  BatchTimeline timeline(0);
+  timeline.AddSample(1, {.stages = {{5, 2}}});
+  timeline.FinishBatch(2, /*is_complete=*/false);
+  EXPECT_EQ(timeline.ConvertToJson()["lanes"][0]["finished_task_count"], 2);
+}
+
+TEST(BatchTimelineTest, HasABoundedSize) {
+  BatchTimeline timeline(0);
+  for (int time = 1; time <= 10'000; ++time)
+    timeline.AddSample(time, {.waiting_for = {std::to_string(time % 100)}});
+  const Json lanes = timeline.ConvertToJson()["lanes"];
+  EXPECT_EQ(lanes.size(), BatchTimeline::kMaxWaitLaneCount);
+  EXPECT_EQ(lanes[0]["intervals"].size(), BatchTimeline::kMaxIntervalCount);
+}
+
+}  // namespace
+}  // namespace tercet
