@@ -4,6 +4,7 @@
 
 #include <asio/post.hpp>
 #include <asio/use_awaitable.hpp>
+#include <csignal>
 #include <format>
 
 #include "common/error.h"
@@ -18,6 +19,13 @@ constexpr size_t kBufferBytes = size_t{128} << 10;
 constexpr size_t kYieldBytes = size_t{1} << 20;
 
 }  // namespace
+
+void BlockBrokenPipeSignal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
 
 TlsContextPtr CreateTlsContext(const Identity& identity, const TrustStore& trust_store) {
   TlsContextPtr owner(SSL_CTX_new(TLS_method()));
@@ -93,7 +101,8 @@ asio::awaitable<void> TlsStream::TransferAll(std::span<Byte> bytes, Transfer tra
 
 asio::awaitable<std::string> TlsStream::PerformHandshake() {
   co_await RunOperation([this] { return SSL_do_handshake(ssl_.get()); });
-  co_return EncodeDerCertificate(*SSL_get0_peer_certificate(ssl_.get()));
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  co_return certificate == nullptr ? std::string() : EncodeDerCertificate(*certificate);
 }
 
 asio::awaitable<void> TlsStream::ReadExactly(std::span<char> bytes) {
@@ -110,6 +119,11 @@ asio::awaitable<void> TlsStream::Flush() {
     if (!BIO_should_retry(output)) FailOperation(SSL_ERROR_SYSCALL);
     co_await socket_.async_wait(tcp::socket::wait_write, asio::use_awaitable);
   }
+}
+
+asio::awaitable<void> TlsStream::SendClosingAlert() {
+  co_await RunOperation([this] { return SSL_shutdown(ssl_.get()) < 0 ? -1 : 1; });
+  co_await Flush();
 }
 
 // OpenSSL keeps the descriptor's number, which another socket may reuse once this one is closed.

@@ -19,6 +19,9 @@ namespace tercet {
 
 using TlsContextPtr = OpenSslPtr<SSL_CTX, SSL_CTX_free>;
 
+// For the calling thread. OpenSSL writes without MSG_NOSIGNAL.
+void BlockBrokenPipeSignal();
+
 // Presents `identity`, and requires a currently valid certificate from a CA of `trust_store`.
 TlsContextPtr CreateTlsContext(const Identity& identity, const TrustStore& trust_store);
 
@@ -31,12 +34,14 @@ class TlsStream {
   // `socket` must be connected, and outlive this object.
   TlsStream(SSL_CTX& context, asio::ip::tcp::socket& socket, Side side);
 
-  // Returns the peer's DER certificate.
+  // Returns the peer's DER certificate; empty if the context lets a client omit it.
   asio::awaitable<std::string> PerformHandshake();
   asio::awaitable<void> ReadExactly(std::span<char> bytes);
   // Some bytes may stay in a buffer until Flush.
   asio::awaitable<void> Write(std::string_view bytes);
   asio::awaitable<void> Flush();
+  // For protocols in which the peer reads up to the end of the stream.
+  asio::awaitable<void> SendClosingAlert();
 
   bool IsServer() const { return SSL_is_server(ssl_.get()) == 1; }
 

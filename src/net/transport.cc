@@ -8,7 +8,6 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/strand.hpp>
-#include <csignal>
 #include <format>
 #include <future>
 
@@ -45,10 +44,7 @@ std::weak_ptr<Connection>& ChooseBulkSlot(ConnectionSet& connections) {
 }
 
 void RunIoThread(asio::io_context& io_context) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGPIPE);  // OpenSSL writes without MSG_NOSIGNAL
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  BlockBrokenPipeSignal();
   while (!io_context.stopped()) {
     try {
       io_context.run();

@@ -46,6 +46,20 @@ std::string ResolveRecipient(const Federation& federation, const std::string& re
   return recipient;
 }
 
+SnapshotVersions ResolveSnapshotVersions(const std::vector<SnapshotInfo>& snapshots,
+                                         const std::vector<uint64_t>& versions) {
+  SnapshotVersions resolved;
+  for (const uint64_t version : versions) {
+    const auto snapshot = std::ranges::find(snapshots, version, &SnapshotInfo::version);
+    if (snapshot == snapshots.end())
+      throw UserError(std::format("there is no snapshot {}; see `tercet snapshot list`", version));
+    if (!resolved[snapshot->table].emplace(snapshot->owner, version).second)
+      throw UserError(
+          std::format("two versions of table {} at {} are pinned", snapshot->table, snapshot->owner));
+  }
+  return resolved;
+}
+
 void ValidateBatchId(const std::string& batch_id) {
   if (IsIdentifier(batch_id)) return;
   throw UserError(

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "catalog/federation.h"
-#include "compiler/compiler.h"
+#include "server/api.h"
 
 namespace tercet {
 
@@ -18,6 +18,10 @@ const TableDefinition& GetTableToPublish(const Federation& federation, const std
                                          const std::string& organization);
 // The default recipient if `recipient` is empty.
 std::string ResolveRecipient(const Federation& federation, const std::string& recipient);
+// Looks up the table and the owner of each version. `snapshots` includes the dropped ones, which a repeated
+// submission may name; the coordinator refuses them in a new one.
+SnapshotVersions ResolveSnapshotVersions(const std::vector<SnapshotInfo>& snapshots,
+                                         const std::vector<uint64_t>& versions);
 void ValidateBatchId(const std::string& batch_id);
 // A query's name becomes the stem of its answer's file name.
 void ValidateQueryName(const std::string& name);

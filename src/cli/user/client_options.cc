@@ -1,10 +1,8 @@
 #include "cli/user/client_options.h"
 
-#include <algorithm>
-#include <format>
 #include <nlohmann/json.hpp>
 
-#include "common/error.h"
+#include "server/request_validation.h"
 
 namespace tercet {
 
@@ -64,20 +62,8 @@ void AddSnapshotOption(CLI::App& command, std::vector<uint64_t>& versions) {
 }
 
 SnapshotVersions ResolveVersions(Client& client, const std::vector<uint64_t>& versions) {
-  SnapshotVersions resolved;
-  if (versions.empty()) return resolved;
-  // A repeated submission may name a snapshot that has been dropped since. The coordinator refuses a new one.
-  const std::vector<SnapshotInfo> snapshots = client.ListSnapshots(/*includes_dropped=*/true);
-  for (const uint64_t version : versions) {
-    const auto snapshot = std::ranges::find(snapshots, version, &SnapshotInfo::version);
-    if (snapshot == snapshots.end())
-      throw UserError(std::format("there is no snapshot {}; see `tercet snapshot list`", version));
-    if (!resolved[snapshot->table].emplace(snapshot->owner, version).second) {
-      throw UserError(
-          std::format("--snapshot names two versions of table {} at {}", snapshot->table, snapshot->owner));
-    }
-  }
-  return resolved;
+  if (versions.empty()) return {};
+  return ResolveSnapshotVersions(client.ListSnapshots(/*includes_dropped=*/true), versions);
 }
 
 std::string FormatJson(const nlohmann::json& document) {

@@ -6,9 +6,8 @@
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
 #include "common/text_table.h"
-#include "compiler/explain.h"
 #include "server/api_json.h"
-#include "server/request_validation.h"
+#include "server/explanation.h"
 
 namespace tercet {
 namespace {
@@ -25,20 +24,12 @@ struct ReviewOptions {
 
 void RunExplain(const ReviewOptions& options) {
   const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
-  ValidateQueries(queries);
   const std::unique_ptr<Client> client = options.client.MakeClient();
   const Catalog catalog = client->GetCatalog(ResolveVersions(*client, options.versions));
-  const CompileOptions compile_options{.recipient = ResolveRecipient(catalog.federation, options.recipient)};
-  const BatchPlan plan = CompileBatch(catalog, queries, compile_options);
-  AdviceByQuery advice;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    advice[queries[index].name] =
-        AdviseDeclarations(catalog, queries[index], plan.queries[index], compile_options);
-  }
-  std::cout << (options.format == "json" ? FormatPlanJson : FormatPlanText)(catalog, plan, advice);
-  if (std::ranges::any_of(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); })) {
-    throw CLI::RuntimeError(kExitFailure);
-  }
+  const Explanation explanation =
+      ExplainQueries(catalog, queries, options.recipient, options.format == "json");
+  std::cout << explanation.text;
+  if (explanation.has_refusal) throw CLI::RuntimeError(kExitFailure);
 }
 
 std::string FormatApprovalReport(const ApprovalReport& report, bool is_dry_run) {

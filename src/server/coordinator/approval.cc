@@ -3,8 +3,10 @@
 #include <format>
 
 #include "common/crypto.h"
+#include "plan/public_database.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/request_validation.h"
+#include "server/sql_tokens.h"
 
 namespace tercet {
 namespace {
@@ -44,6 +46,31 @@ std::optional<std::string> DescribeUnpinnableInput(const SnapshotVersions& input
   return std::nullopt;
 }
 
+nlohmann::json ParseWithoutLocations(PublicDatabase& database, const std::string& sql) {
+  return nlohmann::json::parse(database.SerializeSyntaxTree(sql), [](int, nlohmann::json::parse_event_t event,
+                                                                     const nlohmann::json& value) {
+    return event != nlohmann::json::parse_event_t::key || value != "query_location";
+  });
+}
+
+// The texts that an approval of `sql` covers. DuckDB's parser, not NormalizeSql, decides what is equivalent.
+std::vector<std::string> ListCoveredTexts(PublicDatabase& database, const std::string& sql) {
+  const std::string normalized = NormalizeSql(sql);
+  if (normalized == sql ||
+      ParseWithoutLocations(database, normalized) != ParseWithoutLocations(database, sql))
+    return {sql};
+  return {sql, normalized};
+}
+
+size_t CountApprovals(const CoordinatorContext& context, const std::string& sql) {
+  const std::string sql_hash = ComputeSha256Hex(sql);
+  return context.log.ReadState([&](const LogState& state) {
+    return std::ranges::count_if(context.federation.organizations, [&](const auto& organization) {
+      return state.HasApproval(organization.first, sql_hash, context.organization);
+    });
+  });
+}
+
 }  // namespace
 
 std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
@@ -58,6 +85,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
   AddPlaceholderManifests(catalog);
   const BatchPlan plan = CompileBatch(catalog, request.queries, {.recipient = record.recipient});
 
+  PublicDatabase database(Catalog{});
   std::vector<ApprovalReport> reports;
   for (size_t index = 0; index < request.queries.size(); ++index) {
     const QueryText& query = request.queries[index];
@@ -66,8 +94,10 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
     report.recipient = record.recipient;
     if (request.pins_inputs && !report.refusal) report.refusal = DescribeUnpinnableInput(report.inputs);
     if (report.refusal || !report.is_required) continue;
-    record.queries.push_back(
-        {query.name, ComputeSha256Hex(query.sql), request.pins_inputs ? report.inputs : SnapshotVersions{}});
+    for (const std::string& sql : ListCoveredTexts(database, query.sql)) {
+      record.queries.push_back(
+          {query.name, ComputeSha256Hex(sql), request.pins_inputs ? report.inputs : SnapshotVersions{}});
+    }
   }
   if (!request.is_dry_run && !record.queries.empty()) context.log.CommitRecord(record, kLogTimeout);
   return reports;
@@ -84,9 +114,22 @@ std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const 
       return state.HasApproval(context.organization, sql_hash, record.recipient);
     });
     if (!is_approved) unapproved_names.push_back(query.name);
+    record.sql_hashes.push_back(ComputeSha256Hex(NormalizeSql(query.sql)));
   }
   context.log.CommitRecord(record, kLogTimeout);
   return unapproved_names;
+}
+
+QueryText SelectApprovedText(const CoordinatorContext& context, const QueryText& query,
+                             const std::string& batch_id) {
+  context.log.CatchUp(kLogTimeout);
+  const std::string normalized = NormalizeSql(query.sql);
+  if (const std::optional<LoggedBatch> batch = context.FindBatch(batch_id)) {
+    const BatchQuery& logged_query = batch->record->queries.at(0);
+    if (NormalizeSql(logged_query.sql) == normalized) return {logged_query.name, logged_query.sql};
+  }
+  if (CountApprovals(context, query.sql) > CountApprovals(context, normalized)) return query;
+  return {query.name, normalized};
 }
 
 }  // namespace tercet

@@ -15,6 +15,7 @@
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/snapshot_import.h"
 #include "server/node_report.h"
+#include "server/postgres/server.h"
 
 namespace tercet {
 namespace {
@@ -81,12 +82,14 @@ class Coordinator : public Node {
     StartLoops(options);
     transport_.StartServing();
     log_.Start();
+    StartPostgresServer(config.postgres_listen_address);
   }
 
   ~Coordinator() override {
     stop_source_.request_stop();
     log_.Stop();
     transport_.Stop();
+    postgres_server_.reset();
     loops_.clear();
     runtime_.reset();  // its callbacks use the services
   }
@@ -123,9 +126,7 @@ class Coordinator : public Node {
                    [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
     ServeWhenReady(kRevoke,
                    [this](const RevocationRequest& request) { return RevokeQueries(context_, request); });
-    ServeWhenReady(kSubmit, [this](const BatchRequest& request) {
-      return status_service_.DescribeBatch(AdmitBatch(context_, request));
-    });
+    ServeWhenReady(kSubmit, [this](const BatchRequest& request) { return SubmitBatch(request); });
     ServeWhenReady(kGetStatus,
                    [this](const StatusRequest& request) { return status_service_.GetStatus(request); });
     ServeWhenReady(kListBatches, [this](NoBody) { return status_service_.ListStatuses(); });
@@ -136,6 +137,52 @@ class Coordinator : public Node {
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
       return DiagnoseOrganization(context_, replicas_, output_shares_, policy_hash);
     });
+  }
+
+  UserServices MakeUserServices() {
+    const auto require_readiness = [this](auto handler) {
+      return [this, handler](const auto&... arguments) {
+        CheckReadiness();
+        return handler(arguments...);
+      };
+    };
+    return {
+        .organization = context_.organization,
+        .federation = federation_,
+        .submit_batch =
+            require_readiness([this](const BatchRequest& request) { return SubmitBatch(request); }),
+        .get_status = require_readiness([this](const std::string& batch_id, bool is_long_poll) {
+          return status_service_.GetStatus({batch_id, is_long_poll});
+        }),
+        .list_batches = require_readiness([this] { return status_service_.ListStatuses(); }),
+        .cancel_batch = require_readiness(
+            [this](const std::string& batch_id) { return status_service_.CancelQueries({batch_id}); }),
+        .fetch_answer = require_readiness([this](const std::string& batch_id, const std::string& query_name) {
+          return answers_.FetchAnswer({batch_id, query_name});
+        }),
+        .list_snapshots = require_readiness([this] { return ListSnapshots(context_); }),
+        .load_catalog = require_readiness([this](const SnapshotVersions& versions) {
+          return MakeCatalog(federation_, LoadUserCatalog(context_, {federation_.policy_hash, versions}));
+        }),
+        .select_approved_text =
+            require_readiness([this](const QueryText& query, const std::string& batch_id) {
+              return SelectApprovedText(context_, query, batch_id);
+            })};
+  }
+
+  BatchStatus SubmitBatch(const BatchRequest& request) {
+    return status_service_.DescribeBatch(AdmitBatch(context_, request));
+  }
+
+  // The other organizations depend on this coordinator, so it runs on without the listener.
+  void StartPostgresServer(const std::string& address) {
+    if (address.empty()) return;
+    try {
+      postgres_server_.emplace(address, transport_.GetIdentity(), transport_.GetTrustStore(),
+                               MakeUserServices());
+    } catch (const EnvironmentError& error) {
+      spdlog::error("event=postgres_listener_failed cause=\"{}\"", error.what());
+    }
   }
 
   template <typename RequestBody, typename ResponseBody, typename Function>
@@ -208,6 +255,7 @@ class Coordinator : public Node {
   BatchExecutor executor_;
   BatchStatusService status_service_;
   std::list<Loop> loops_;
+  std::optional<postgres::Server> postgres_server_;
 };
 
 }  // namespace

@@ -1,0 +1,23 @@
+#include "server/explanation.h"
+
+#include <algorithm>
+
+#include "compiler/explain.h"
+#include "server/request_validation.h"
+
+namespace tercet {
+
+Explanation ExplainQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
+                           const std::string& recipient, bool is_json) {
+  ValidateQueries(queries);
+  const CompileOptions options{.recipient = ResolveRecipient(catalog.federation, recipient)};
+  const BatchPlan plan = CompileBatch(catalog, queries, options);
+  AdviceByQuery advice;
+  for (size_t index = 0; index < queries.size(); ++index)
+    advice[queries[index].name] = AdviseDeclarations(catalog, queries[index], plan.queries[index], options);
+  return {
+      (is_json ? FormatPlanJson : FormatPlanText)(catalog, plan, advice),
+      std::ranges::any_of(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); })};
+}
+
+}  // namespace tercet

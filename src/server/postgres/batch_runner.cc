@@ -1,0 +1,154 @@
+#include "server/postgres/batch_runner.h"
+
+#include <algorithm>
+#include <format>
+#include <thread>
+
+#include "common/crypto.h"
+#include "server/api_json.h"
+#include "server/explanation.h"
+#include "server/postgres/error.h"
+#include "server/request_validation.h"
+
+namespace tercet::postgres {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kRetryTimeout{60};
+constexpr std::chrono::milliseconds kRetryInterval{50};
+constexpr size_t kRandomIdBytes = 8;
+const std::string kQueryName = "query";
+
+size_t FindQuery(const BatchStatus& status, const std::string& query_name) {
+  if (query_name.empty() && status.queries.size() == 1) return 0;
+  const auto query = std::ranges::find(status.queries, query_name, &QueryStatus::name);
+  if (query != status.queries.end()) return query - status.queries.begin();
+  throw PostgresError(
+      sqlstate::kUndefinedObject,
+      std::format("name one of the {1} queries of batch {0}; see SELECT * FROM tercet.status('{0}')",
+                  status.batch_id, status.queries.size()));
+}
+
+std::string_view GetErrorCode(QueryState state) {
+  if (state == QueryState::kRefused) return sqlstate::kInsufficientPrivilege;
+  return state == QueryState::kCancelled ? sqlstate::kQueryCanceled : sqlstate::kDataException;
+}
+
+}  // namespace
+
+template <typename Function>
+auto BatchRunner::RetryCall(const Function& function) {
+  const Clock::time_point deadline = Clock::now() + kRetryTimeout;
+  for (std::string reported_cause;; std::this_thread::sleep_for(kRetryInterval)) {
+    try {
+      return function();
+    } catch (const EnvironmentError& error) {
+      if (Clock::now() >= deadline || client_.TakeCancelRequest()) {
+        throw EnvironmentError(std::format(
+            "{}; the request may still take effect, so repeat it with the same batch ID", error.what()));
+      }
+      if (std::exchange(reported_cause, error.what()) != error.what()) client_.SendNotice(reported_cause);
+    }
+  }
+}
+
+RowSet BatchRunner::RunQuery(const std::string& sql) {
+  if (!IsRecipient()) {
+    throw PostgresError(
+        sqlstate::kInsufficientPrivilege,
+        std::format("{} may not receive answers; use `tercet submit`", services_.organization));
+  }
+  BatchRequest request{.batch_id = settings_.GetValue(kBatchIdSetting),
+                       .recipient = services_.organization,
+                       .versions = ResolvePinnedVersions()};
+  if (request.batch_id.empty()) request.batch_id = "sql-" + EncodeHex(GenerateRandomBytes(kRandomIdBytes));
+  // Before the submission, so that a client that loses its connection knows what to fetch.
+  settings_.SetLastBatchId(request.batch_id);
+  client_.SendNotice("batch ID: " + request.batch_id);
+  const BatchStatus status = RetryCall([&] {
+    request.queries = {services_.select_approved_text({kQueryName, sql}, request.batch_id)};
+    return services_.submit_batch(request);
+  });
+  if (status.queries.at(0).state == QueryState::kRefused)
+    client_.SendNotice("submitted text: " + request.queries[0].sql);
+  return FetchOutcome(WaitForOutcome(status, 0, /*cancels_batch=*/true), 0);
+}
+
+RowSet BatchRunner::FetchAnswer(const std::string& batch_id, const std::string& query_name) {
+  const BatchStatus status =
+      RetryCall([&] { return services_.get_status(batch_id, /*is_long_poll=*/false); });
+  const size_t query_index = FindQuery(status, query_name);
+  return FetchOutcome(WaitForOutcome(status, query_index, /*cancels_batch=*/false), query_index);
+}
+
+std::string BatchRunner::ExplainQuery(const std::string& sql, bool is_json) {
+  const SnapshotVersions versions = ResolvePinnedVersions();
+  return ExplainQueries(RetryCall([&] { return services_.load_catalog(versions); }), {{kQueryName, sql}},
+                        IsRecipient() ? services_.organization : "", is_json)
+      .text;
+}
+
+RowSet BatchRunner::ListQueries(const std::optional<std::string>& batch_id) {
+  const std::vector<BatchStatus> statuses = RetryCall([&] {
+    return batch_id ? std::vector{services_.get_status(*batch_id, /*is_long_poll=*/false)}
+                    : services_.list_batches();
+  });
+  RowSet list = MakeEmptyQueryList();
+  for (const BatchStatus& status : statuses) {
+    for (const QueryStatus& query : status.queries) {
+      list.rows.push_back({status.batch_id, query.name, FormatQueryState(query.state),
+                           query.error ? SqlValue(*query.error) : SqlValue(), status.recipient,
+                           BigInt(status.log_index), nlohmann::json(status.versions).dump()});
+    }
+  }
+  return list;
+}
+
+BatchStatus BatchRunner::WaitForOutcome(BatchStatus status, size_t query_index, bool cancels_batch) {
+  const std::string batch_id = status.batch_id;
+  std::vector<std::string> reported_delays;
+  while (status.queries.at(query_index).state == QueryState::kRunning) {
+    for (const std::string& delay : status.waiting_for) {
+      if (std::ranges::count(reported_delays, delay) == 0) client_.SendNotice("waiting for " + delay);
+    }
+    reported_delays = status.waiting_for;
+    if (!client_.TakeCancelRequest()) {
+      status = RetryCall([&] { return services_.get_status(batch_id, /*is_long_poll=*/true); });
+    } else if (std::exchange(cancels_batch, false)) {
+      // If the output reached the log first, the client gets its answer.
+      status = RetryCall([&] { return services_.cancel_batch(batch_id); });
+    } else {
+      throw PostgresError(sqlstate::kQueryCanceled,
+                          std::format("stopped waiting; batch {} is still running", batch_id));
+    }
+  }
+  return status;
+}
+
+RowSet BatchRunner::FetchOutcome(const BatchStatus& status, size_t query_index) {
+  const QueryStatus& query = status.queries.at(query_index);
+  if (query.state != QueryState::kReleased) {
+    throw PostgresError(
+        GetErrorCode(query.state),
+        std::format("{} {}: {}", query.name, FormatQueryState(query.state), query.error.value_or("")));
+  }
+  return RetryCall([&] { return services_.fetch_answer(status.batch_id, query.name); });
+}
+
+SnapshotVersions BatchRunner::ResolvePinnedVersions() {
+  const std::vector<uint64_t> versions = settings_.GetSnapshotVersions();
+  if (versions.empty()) return {};
+  return ResolveSnapshotVersions(RetryCall(services_.list_snapshots), versions);
+}
+
+bool BatchRunner::IsRecipient() const {
+  return std::ranges::count(services_.federation.recipients, services_.organization) > 0;
+}
+
+RowSet MakeEmptyQueryList() {
+  return {{"batch_id", "query", "status", "error", "recipient", "log_index", "snapshots"},
+          {kVarcharType, kVarcharType, kVarcharType, kVarcharType, kVarcharType, kBigintType, kVarcharType}};
+}
+
+}  // namespace tercet::postgres

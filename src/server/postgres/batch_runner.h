@@ -1,0 +1,46 @@
+// Runs a session's queries on the federation, each as a batch of its own.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "server/postgres/client_channel.h"
+#include "server/postgres/settings.h"
+#include "server/user_services.h"
+
+namespace tercet::postgres {
+
+// Methods throw UserError, or EnvironmentError if the coordinator stays unable to serve for a minute.
+class BatchRunner {
+ public:
+  BatchRunner(const UserServices& services, Settings& settings, ClientChannel& client)
+      : services_(services), settings_(settings), client_(client) {}
+
+  // Submits `sql` under kBatchIdSetting or a random ID, and waits for its answer. A CancelRequest cancels the
+  // batch; a closed connection leaves it running.
+  RowSet RunQuery(const std::string& sql);
+  // Waits for the answer of an earlier batch. An empty `query_name` means its only query. A CancelRequest
+  // ends only the wait.
+  RowSet FetchAnswer(const std::string& batch_id, const std::string& query_name);
+  std::string ExplainQuery(const std::string& sql, bool is_json);
+  // One row for each query of the batch, or of all batches.
+  RowSet ListQueries(const std::optional<std::string>& batch_id);
+
+ private:
+  template <typename Function>
+  auto RetryCall(const Function& function);
+  // Returns once query `query_index` has an outcome.
+  BatchStatus WaitForOutcome(BatchStatus status, size_t query_index, bool cancels_batch);
+  RowSet FetchOutcome(const BatchStatus& status, size_t query_index);
+  SnapshotVersions ResolvePinnedVersions();
+  bool IsRecipient() const;
+
+  const UserServices& services_;
+  Settings& settings_;
+  ClientChannel& client_;
+};
+
+// The columns of BatchRunner::ListQueries.
+RowSet MakeEmptyQueryList();
+
+}  // namespace tercet::postgres

@@ -1,0 +1,26 @@
+// What the wire protocol needs from the code that runs statements.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/sql_type.h"
+
+namespace tercet::postgres {
+
+struct StatementResult {
+  std::optional<RowSet> rows;
+  std::string command_tag = "SELECT";  // a SELECT's gets its row count appended
+};
+
+// `sql` is one statement without parameters. Methods throw UserError or EnvironmentError.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // The result's columns, if it has any; rows are ignored. Admits no query, and changes no setting.
+  virtual std::optional<RowSet> DescribeStatement(const std::string& sql) = 0;
+  virtual StatementResult ExecuteStatement(const std::string& sql) = 0;
+};
+
+}  // namespace tercet::postgres

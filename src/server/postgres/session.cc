@@ -1,0 +1,312 @@
+#include "server/postgres/session.h"
+
+#include <algorithm>
+#include <array>
+#include <format>
+
+#include "server/postgres/error.h"
+#include "server/postgres/parameters.h"
+
+namespace tercet::postgres {
+namespace {
+
+// The tokens of each non-empty statement.
+std::vector<std::span<const SqlToken>> SplitStatements(std::span<const SqlToken> tokens) {
+  std::vector<std::span<const SqlToken>> statements;
+  while (!tokens.empty()) {
+    const auto end = std::ranges::find(tokens, ";", &SqlToken::text);
+    if (end != tokens.begin()) statements.emplace_back(tokens.begin(), end);
+    tokens = {end == tokens.end() ? end : end + 1, tokens.end()};
+  }
+  return statements;
+}
+
+bool IsSessionStatement(std::span<const SqlToken> tokens) {
+  constexpr auto kKeywords =
+      std::to_array<std::string_view>({"abort", "begin", "commit", "deallocate", "discard", "end", "release",
+                                       "rollback", "savepoint", "start"});
+  return std::ranges::any_of(kKeywords, [&](std::string_view keyword) { return tokens[0].Matches(keyword); });
+}
+
+std::vector<bool> ReadBinaryFlags(FieldReader& reader) {
+  std::vector<bool> flags;
+  for (auto count = reader.ReadInteger<uint16_t>(); count > 0; --count) {
+    const auto code = reader.ReadInteger<uint16_t>();
+    if (code > 1)
+      throw PostgresError(sqlstate::kProtocolViolation, std::format("format code {} is not 0 or 1", code));
+    flags.push_back(code == 1);
+  }
+  return flags;
+}
+
+std::vector<bool> ExpandBinaryFlags(std::vector<bool> flags, size_t value_count) {
+  if (flags.size() <= 1) flags.resize(value_count, !flags.empty() && flags[0]);
+  if (flags.size() == value_count) return flags;
+  throw PostgresError(sqlstate::kProtocolViolation,
+                      std::format("Bind has {} format codes for {} values", flags.size(), value_count));
+}
+
+std::vector<std::string> ReadParameterLiterals(FieldReader& reader, const std::vector<TypeOid>& types) {
+  const std::vector<bool> binary_flags = ExpandBinaryFlags(ReadBinaryFlags(reader), types.size());
+  if (const auto count = reader.ReadInteger<uint16_t>(); count != types.size()) {
+    throw PostgresError(sqlstate::kProtocolViolation,
+                        std::format("Bind has {} parameters; the statement has {}", count, types.size()));
+  }
+  std::vector<std::string> literals;
+  for (size_t index = 0; index < types.size(); ++index) {
+    const auto length = reader.ReadInteger<int32_t>();
+    const auto value = length == -1 ? std::nullopt : std::optional(reader.ReadBytes(length));
+    literals.push_back(FormatParameter(types[index], binary_flags[index], value));
+  }
+  return literals;
+}
+
+// The body of Describe and Close: whether it names a statement rather than a portal, and the name.
+std::pair<bool, std::string> ReadTarget(FieldReader& reader) {
+  const char kind = reader.ReadBytes(1)[0];
+  if (kind != 'S' && kind != 'P')
+    throw PostgresError(sqlstate::kProtocolViolation, "the target of Describe or Close is not 'S' or 'P'");
+  std::string name = reader.ReadString();
+  reader.CheckEnd();
+  return {kind == 'S', std::move(name)};
+}
+
+std::vector<ResultColumn> MakeColumns(const RowSet& rows, const std::vector<bool>& binary_flags) {
+  const std::vector<bool> flags = ExpandBinaryFlags(binary_flags, rows.column_types.size());
+  std::vector<ResultColumn> columns;
+  for (size_t index = 0; index < flags.size(); ++index) {
+    const SqlType& type = rows.column_types[index];
+    columns.push_back({rows.column_names[index], type, GetResultType(type), flags[index]});
+  }
+  return columns;
+}
+
+std::vector<TypeOid> ListTypes(const RowSet& rows) {
+  std::vector<TypeOid> types;
+  types.reserve(rows.column_types.size());
+  for (const SqlType& type : rows.column_types) types.push_back(GetResultType(type).oid);
+  return types;
+}
+
+// Only the unnamed entry may be replaced.
+template <typename Entry>
+void AddEntry(std::map<std::string, Entry>& entries, const std::string& name, Entry entry, size_t max_count,
+              std::string_view noun, std::string_view duplicate_code) {
+  if (!name.empty() && entries.contains(name))
+    throw PostgresError(duplicate_code, std::format("{} \"{}\" already exists", noun, name));
+  if (!name.empty() && entries.size() - entries.count("") >= max_count) {
+    throw PostgresError(sqlstate::kLimitExceeded,
+                        std::format("a session has at most {} named {}s; close one", max_count, noun));
+  }
+  entries[name] = std::move(entry);
+}
+
+}  // namespace
+
+void Session::ServeMessages() {
+  SendReadyForQuery();
+  bool skips_until_sync = false;
+  while (true) {
+    const auto [type, body] = stream_.ReadMessage(kMaxMessageBytes);
+    if (type == 'X') return;
+    if (std::string_view("BCDEHPQS").find(type) == std::string_view::npos) {
+      throw PostgresError(sqlstate::kProtocolViolation,
+                          std::format("unsupported message type {:#04x}", static_cast<unsigned char>(type)));
+    }
+    if (skips_until_sync && type != 'S') continue;
+    skips_until_sync = false;
+    try {
+      HandleMessage(type, FieldReader(body));
+    } catch (const ConnectionClosed&) {
+      throw;
+    } catch (const std::exception& error) {
+      stream_.SendError(error, /*is_fatal=*/false);
+      skips_until_sync = type != 'Q';
+    }
+    if (type == 'Q' || type == 'S') SendReadyForQuery();
+  }
+}
+
+void Session::HandleMessage(char type, FieldReader reader) {
+  switch (type) {
+    case 'Q':
+      return HandleQuery(reader);
+    case 'P':
+      return HandleParse(reader);
+    case 'B':
+      return HandleBind(reader);
+    case 'D':
+      return HandleDescribe(reader);
+    case 'E':
+      return HandleExecute(reader);
+    case 'C':
+      return HandleClose(reader);
+    case 'H':
+      return stream_.Flush();
+    default:  // Sync
+      return;
+  }
+}
+
+void Session::SendReadyForQuery() {
+  if (!is_in_transaction_) portals_.clear();
+  stream_.SendMessage('Z', is_in_transaction_ ? "T" : "I");
+  stream_.Flush();
+}
+
+void Session::HandleQuery(FieldReader reader) {
+  const std::string sql = reader.ReadString();
+  reader.CheckEnd();
+  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+  const auto statements = SplitStatements(tokens);
+  if (statements.empty()) stream_.SendMessage('I');
+  for (const std::span<const SqlToken> statement : statements) {
+    // A single statement keeps its exact text, which an approval may cover.
+    Portal portal{.result =
+                      RunStatement(statements.size() == 1 ? sql : std::string(GetSourceText(statement)))};
+    if (portal.result->rows)
+      stream_.SendMessage('T', EncodeRowDescription(MakeColumns(*portal.result->rows, {})));
+    SendResult(portal, 0);
+  }
+}
+
+void Session::HandleParse(FieldReader reader) {
+  const std::string name = reader.ReadString();
+  if (name.empty()) statements_.erase(name);
+  PreparedStatement statement{.sql = reader.ReadString()};
+  std::vector<TypeOid>& types = statement.parameter_types;
+  for (auto count = reader.ReadInteger<uint16_t>(); count > 0; --count)
+    types.push_back(static_cast<TypeOid>(reader.ReadInteger<uint32_t>()));
+  reader.CheckEnd();
+  if (SplitStatements(TokenizeSql(statement.sql)).size() > 1)
+    throw UserError("a prepared statement cannot contain several statements");
+  types.resize(std::max(types.size(), CountParameters(statement.sql)));
+  AddEntry(statements_, name, std::move(statement), kMaxPreparedStatementCount, "prepared statement",
+           sqlstate::kDuplicateStatement);
+  stream_.SendMessage('1');
+}
+
+void Session::HandleBind(FieldReader reader) {
+  const std::string name = reader.ReadString();
+  const PreparedStatement& statement = GetStatement(reader.ReadString());
+  Portal portal{
+      .sql = BindParameters(statement.sql, ReadParameterLiterals(reader, statement.parameter_types)),
+      .binary_flags = ReadBinaryFlags(reader),
+      .described_types = statement.described_types};
+  reader.CheckEnd();
+  AddEntry(portals_, name, std::move(portal), kMaxPortalCount, "portal", sqlstate::kDuplicatePortal);
+  stream_.SendMessage('2');
+}
+
+void Session::HandleDescribe(FieldReader reader) {
+  const auto [is_statement, name] = ReadTarget(reader);
+  if (!is_statement) {
+    Portal& portal = GetPortal(name);
+    portal.described_types = SendDescription(portal.sql, portal.binary_flags);
+    return;
+  }
+  PreparedStatement& statement = GetStatement(name);
+  std::string description;
+  std::vector<std::string> placeholders;
+  AppendInteger(description, static_cast<uint16_t>(statement.parameter_types.size()));
+  for (const TypeOid type : statement.parameter_types) {
+    AppendInteger(description, static_cast<uint32_t>(type == TypeOid::kUnspecified ? TypeOid::kText : type));
+    placeholders.push_back(FormatPlaceholder(type));
+  }
+  stream_.SendMessage('t', description);
+  statement.described_types = SendDescription(BindParameters(statement.sql, placeholders), {});
+}
+
+void Session::HandleExecute(FieldReader reader) {
+  Portal& portal = GetPortal(reader.ReadString());
+  const auto max_row_count = reader.ReadInteger<int32_t>();
+  reader.CheckEnd();
+  if (SplitStatements(TokenizeSql(portal.sql)).empty()) return stream_.SendMessage('I');
+  if (!portal.result) portal.result = RunStatement(portal.sql);
+  if (portal.result->rows && portal.described_types &&
+      ListTypes(*portal.result->rows) != portal.described_types) {
+    throw PostgresError(sqlstate::kFeatureNotSupported,
+                        "the parameters' values changed the described result types; cast each parameter");
+  }
+  SendResult(portal, std::max(0, max_row_count));
+}
+
+void Session::HandleClose(FieldReader reader) {
+  if (const auto [is_statement, name] = ReadTarget(reader); is_statement) {
+    statements_.erase(name);
+  } else {
+    portals_.erase(name);
+  }
+  stream_.SendMessage('3');
+}
+
+std::vector<TypeOid> Session::SendDescription(const std::string& sql, const std::vector<bool>& binary_flags) {
+  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+  const auto statements = SplitStatements(tokens);
+  const std::optional<RowSet> rows = statements.empty() || IsSessionStatement(statements[0])
+                                         ? std::nullopt
+                                         : executor_.DescribeStatement(sql);
+  if (!rows) {
+    stream_.SendMessage('n');
+    return {};
+  }
+  stream_.SendMessage('T', EncodeRowDescription(MakeColumns(*rows, binary_flags)));
+  return ListTypes(*rows);
+}
+
+void Session::SendResult(Portal& portal, size_t max_row_count) {
+  const StatementResult& result = *portal.result;
+  size_t row_count = 0;
+  if (result.rows) {
+    const std::vector<ResultColumn> columns = MakeColumns(*result.rows, portal.binary_flags);
+    for (; portal.sent_row_count < result.rows->rows.size(); ++portal.sent_row_count, ++row_count) {
+      if (max_row_count > 0 && row_count == max_row_count) return stream_.SendMessage('s');
+      stream_.SendMessage('D', EncodeDataRow(columns, result.rows->rows[portal.sent_row_count]));
+    }
+  }
+  std::string body;
+  AppendString(body,
+               result.command_tag == "SELECT" ? std::format("SELECT {}", row_count) : result.command_tag);
+  stream_.SendMessage('C', body);
+}
+
+StatementResult Session::RunStatement(const std::string& sql) {
+  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+  const std::span<const SqlToken> statement = SplitStatements(tokens).at(0);
+  if (IsSessionStatement(statement)) return {.command_tag = RunSessionStatement(statement)};
+  return executor_.ExecuteStatement(sql);
+}
+
+std::string Session::RunSessionStatement(std::span<const SqlToken> tokens) {
+  const std::string keyword = tokens[0].GetValue();
+  if (keyword == "savepoint") return "SAVEPOINT";
+  if (keyword == "release") return "RELEASE";
+  if (keyword == "discard" || keyword == "deallocate") {
+    if (!tokens.back().Matches("all")) {
+      statements_.erase(tokens.back().GetValue());
+      return keyword == "discard" ? "DISCARD" : "DEALLOCATE";
+    }
+    statements_.clear();
+    if (keyword == "discard") executor_.ExecuteStatement("RESET ALL");
+    return keyword == "discard" ? "DISCARD ALL" : "DEALLOCATE ALL";
+  }
+  if (std::ranges::any_of(tokens, [](const SqlToken& token) { return token.Matches("to"); }))
+    return "ROLLBACK";
+  is_in_transaction_ = keyword == "begin" || keyword == "start";
+  if (is_in_transaction_) return "BEGIN";
+  return keyword == "commit" || keyword == "end" ? "COMMIT" : "ROLLBACK";
+}
+
+Session::PreparedStatement& Session::GetStatement(const std::string& name) {
+  if (!statements_.contains(name))
+    throw PostgresError(sqlstate::kUndefinedStatement, std::format("no prepared statement \"{}\"", name));
+  return statements_.at(name);
+}
+
+Session::Portal& Session::GetPortal(const std::string& name) {
+  if (!portals_.contains(name))
+    throw PostgresError(sqlstate::kUndefinedPortal, std::format("no portal \"{}\"", name));
+  return portals_.at(name);
+}
+
+}  // namespace tercet::postgres

@@ -1,0 +1,69 @@
+// The simple and the extended query protocol on an authenticated connection.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "server/postgres/executor.h"
+#include "server/postgres/messages.h"
+#include "server/postgres/result_encoding.h"
+#include "server/sql_tokens.h"
+
+namespace tercet::postgres {
+
+inline constexpr size_t kMaxPreparedStatementCount = 512;
+inline constexpr size_t kMaxPortalCount = 16;
+
+// Only Query and Execute messages run a statement, and a portal runs its statement once. Transactions are
+// acknowledged and have no effect, except that portals last until their end.
+class Session {
+ public:
+  Session(MessageStream& stream, Executor& executor) : stream_(stream), executor_(executor) {}
+
+  // Returns at a Terminate message. Throws ConnectionClosed, or PostgresError if the framing is invalid.
+  void ServeMessages();
+
+ private:
+  struct PreparedStatement {
+    std::string sql;
+    std::vector<TypeOid> parameter_types;
+    std::optional<std::vector<TypeOid>> described_types;  // of the columns, as the client knows them
+  };
+  struct Portal {
+    std::string sql;
+    std::vector<bool> binary_flags;  // of the columns: none for text, one for all, or one for each
+    std::optional<std::vector<TypeOid>> described_types;
+    std::optional<StatementResult> result;
+    size_t sent_row_count = 0;
+  };
+
+  void HandleMessage(char type, FieldReader reader);
+  void HandleQuery(FieldReader reader);
+  void HandleParse(FieldReader reader);
+  void HandleBind(FieldReader reader);
+  void HandleDescribe(FieldReader reader);
+  void HandleExecute(FieldReader reader);
+  void HandleClose(FieldReader reader);
+  void SendReadyForQuery();
+
+  // Sends RowDescription or NoData, and returns the types.
+  std::vector<TypeOid> SendDescription(const std::string& sql, const std::vector<bool>& binary_flags);
+  // `max_row_count` 0 sends all remaining rows.
+  void SendResult(Portal& portal, size_t max_row_count);
+  StatementResult RunStatement(const std::string& sql);
+  // Runs a statement about transactions or prepared statements, and returns its command tag.
+  std::string RunSessionStatement(std::span<const SqlToken> tokens);
+  PreparedStatement& GetStatement(const std::string& name);
+  Portal& GetPortal(const std::string& name);
+
+  MessageStream& stream_;
+  Executor& executor_;
+  std::map<std::string, PreparedStatement> statements_;
+  std::map<std::string, Portal> portals_;
+  bool is_in_transaction_ = false;
+};
+
+}  // namespace tercet::postgres

@@ -1,0 +1,74 @@
+#include "server/postgres/statement_executor.h"
+
+#include <sstream>
+
+namespace tercet::postgres {
+namespace {
+
+RowSet MakeEmptyPlan() { return {{"QUERY PLAN"}, {kVarcharType}}; }
+
+}  // namespace
+
+std::optional<RowSet> StatementExecutor::DescribeStatement(const std::string& sql) {
+  client_.TakeCancelRequest();  // one that arrived between statements has no effect
+  const Statement statement = ParseStatement(sql);
+  if (std::holds_alternative<SetStatement>(statement)) return std::nullopt;
+  if (const auto* show = std::get_if<ShowStatement>(&statement)) return Execute(*show).rows;
+  if (std::holds_alternative<ExplainStatement>(statement)) return MakeEmptyPlan();
+  if (std::holds_alternative<StatusStatement>(statement)) return MakeEmptyQueryList();
+  // Both results are immutable, and reading them has no effect.
+  const auto* answer = std::get_if<AnswerStatement>(&statement);
+  described_rows_ = answer != nullptr ? Execute(*answer).rows : catalog_.RunLocalQuery(sql, user_name_);
+  described_sql_ = sql;
+  if (!described_rows_) return catalog_.DescribeFederationQuery(sql);
+  return RowSet{described_rows_->column_names, described_rows_->column_types};
+}
+
+StatementResult StatementExecutor::ExecuteStatement(const std::string& sql) {
+  if (std::exchange(described_sql_, "") != sql) {
+    described_rows_.reset();
+    client_.TakeCancelRequest();
+  }
+  if (described_rows_) return {std::exchange(described_rows_, std::nullopt)};
+  return std::visit([this](const auto& statement) { return Execute(statement); }, ParseStatement(sql));
+}
+
+StatementResult StatementExecutor::Execute(const SetStatement& statement) {
+  if (statement.value) {
+    settings_.SetValue(statement.name, *statement.value);
+  } else {
+    settings_.ResetValue(statement.name);
+  }
+  return {.command_tag = statement.value ? "SET" : "RESET"};
+}
+
+StatementResult StatementExecutor::Execute(const ShowStatement& statement) {
+  return {RowSet{{statement.name}, {kVarcharType}, {{settings_.GetValue(statement.name)}}}, "SHOW"};
+}
+
+StatementResult StatementExecutor::Execute(const ExplainStatement& statement) {
+  const std::string text = batch_runner_.ExplainQuery(statement.sql, statement.is_json);
+  RowSet plan = MakeEmptyPlan();
+  if (statement.is_json) {
+    plan.rows.push_back({text});
+  } else {
+    std::istringstream lines(text);
+    for (std::string line; std::getline(lines, line);) plan.rows.push_back({line});
+  }
+  return {std::move(plan), "EXPLAIN"};
+}
+
+StatementResult StatementExecutor::Execute(const AnswerStatement& statement) {
+  return {batch_runner_.FetchAnswer(statement.batch_id, statement.query_name)};
+}
+
+StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
+  return {batch_runner_.ListQueries(statement.batch_id)};
+}
+
+StatementResult StatementExecutor::Execute(const QueryStatement& statement) {
+  std::optional<RowSet> rows = catalog_.RunLocalQuery(statement.sql, user_name_);
+  return {rows ? std::move(*rows) : batch_runner_.RunQuery(statement.sql)};
+}
+
+}  // namespace tercet::postgres

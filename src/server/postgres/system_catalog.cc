@@ -1,0 +1,229 @@
+#include "server/postgres/system_catalog.h"
+
+#include <algorithm>
+#include <format>
+#include <set>
+#include <thread>
+
+#include "common/threads.h"
+#include "compiler/import/importer.h"
+#include "compiler/import/statement_check.h"
+#include "server/postgres/catalog_tables.h"
+#include "server/postgres/error.h"
+#include "server/postgres/settings.h"
+#include "server/sql_tokens.h"
+
+namespace tercet::postgres {
+namespace {
+
+using importer::Json;
+
+constexpr uint64_t kMemoryLimitBytes = uint64_t{256} << 20;
+constexpr std::string_view kTableListQuery =
+    "SELECT table_name, true FROM duckdb_tables() UNION ALL SELECT view_name, NOT internal FROM "
+    "duckdb_views()";
+
+bool IsAllowedFunction(const std::string& name) {
+  // None reads the environment, or returns much more than it is given.
+  static const std::set<std::string> kNames = {"abs",
+                                               "array_agg",
+                                               "array_length",
+                                               "array_to_string",
+                                               "avg",
+                                               "bool_and",
+                                               "bool_or",
+                                               "col_description",
+                                               "concat",
+                                               "contains",
+                                               "count",
+                                               "count_star",
+                                               "current_database",
+                                               "current_schema",
+                                               "current_setting",
+                                               "format_type",
+                                               "generate_subscripts",
+                                               "json_build_object",
+                                               "length",
+                                               "like_escape",
+                                               "list_value",
+                                               "not_like_escape",
+                                               "pg_partition_ancestors",
+                                               "pg_relation_is_publishable",
+                                               "pg_size_pretty",
+                                               "pg_table_size",
+                                               "lower",
+                                               "max",
+                                               "min",
+                                               "now",
+                                               "nullif",
+                                               "obj_description",
+                                               "quote_ident",
+                                               "regexp_full_match",
+                                               "round",
+                                               "row_number",
+                                               "string_agg",
+                                               "substr",
+                                               "substring",
+                                               "sum",
+                                               "to_regtype",
+                                               "unnest",
+                                               "upper",
+                                               "version"};
+  return kNames.contains(name) || name.starts_with("pg_get_") || name.ends_with("_is_visible");
+}
+
+// Rewrites the syntax of PostgreSQL's catalog queries that DuckDB lacks.
+std::string TranslateCatalogSyntax(const std::string& sql, const std::string& user_name) {
+  const std::vector<SqlToken> tokens = TokenizeSql(sql);
+  std::string translated;
+  for (size_t index = 0; index < tokens.size(); ++index) {
+    const auto is_at = [&](size_t offset, std::string_view text) {
+      return index + offset < tokens.size() && tokens[index + offset].Matches(text);
+    };
+    translated += tokens[index].separator;
+    if (is_at(0, "pg_catalog") && is_at(1, ".")) {
+      index += 1;
+    } else if (is_at(0, "collate") && is_at(1, "pg_catalog")) {
+      index += 3;
+    } else if (is_at(0, "operator") && is_at(1, "(") && is_at(2, "pg_catalog") && is_at(5, ")")) {
+      translated += tokens[index + 4].text;
+      index += 5;
+    } else if (is_at(0, "information_schema") && is_at(1, ".")) {
+      translated += kInformationSchema;
+    } else if (is_at(0, "'pg_catalog.pg_class'")) {  // as a regclass
+      translated += "1259";
+    } else if (is_at(0, "'pg_catalog.pg_constraint'")) {
+      translated += "2606";
+    } else if (is_at(0, "current_user") || is_at(0, "session_user")) {
+      translated += QuoteString(user_name);
+    } else {
+      translated += tokens[index].text;
+    }
+  }
+  return translated;
+}
+
+struct References {
+  std::set<std::string> tables;  // in lower case
+  std::set<std::string> common_tables;
+  std::optional<std::string> forbidden_construct;
+};
+
+std::string GetLowerCaseName(const Json& node, const char* key) {
+  const std::string name = node.value(key, "");
+  return SqlToken{.kind = SqlToken::Kind::kWord, .text = name}.GetValue();
+}
+
+bool IsAllowedCall(const Json& call) {
+  // Another qualifier would reach a built-in function in place of the macro of the same name.
+  const std::string qualifier = call.value("catalog", "") + call.value("schema", "");
+  return (qualifier.empty() || qualifier == "main") &&
+         (call.value("is_operator", false) || IsAllowedFunction(GetLowerCaseName(call, "function_name")));
+}
+
+References CollectReferences(const Json& syntax_tree) {
+  References references;
+  for (std::vector<const Json*> pending = {&syntax_tree}; !pending.empty();) {
+    const Json& node = *pending.back();
+    pending.pop_back();
+    for (const Json& child : node) {
+      if (child.is_structured()) pending.push_back(&child);
+    }
+    if (!node.is_object()) continue;
+    if (node.contains("key") && node.at("key").is_string())
+      references.common_tables.insert(GetLowerCaseName(node, "key"));
+    const Json type = node.value("type", Json());
+    if (type == "BASE_TABLE" && node.value("schema_name", "") != kInformationSchema)
+      references.tables.insert(GetLowerCaseName(node, "table_name"));
+    if (type == "SHOW_REF" || type == "RECURSIVE_CTE_NODE" || type == "LAMBDA" || type == "PIVOT")
+      references.forbidden_construct = type.get<std::string>();
+    if (node.contains("function_name") && !IsAllowedCall(node))
+      references.forbidden_construct = "function " + GetLowerCaseName(node, "function_name");
+  }
+  return references;
+}
+
+bool ReadsFederationTable(const References& references, const Federation& federation) {
+  return std::ranges::any_of(references.tables, [&](const std::string& name) {
+    return std::ranges::any_of(
+        federation.tables, [&](const auto& table) { return SqlToken{.text = table.first}.Matches(name); });
+  });
+}
+
+void CheckLocalQuery(const References& references, const std::map<std::string, bool>& is_readable_by_table) {
+  if (references.forbidden_construct) {
+    throw PostgresError(sqlstate::kFeatureNotSupported,
+                        std::format("{} is not supported in a query that reads no table of the federation",
+                                    *references.forbidden_construct));
+  }
+  for (const std::string& table : references.tables) {
+    const auto is_readable = is_readable_by_table.find(table);
+    if (is_readable == is_readable_by_table.end() ? !references.common_tables.contains(table)
+                                                  : !is_readable->second)
+      throw PostgresError(sqlstate::kUndefinedTable, std::format("the federation has no table {}", table));
+  }
+}
+
+RowSet QueryWithinLimits(DuckDbConnection& connection, const std::string& sql) {
+  const std::jthread watchdog([&](const std::stop_token& stop_token) {
+    for (auto delay = std::chrono::milliseconds(kLocalQueryTimeout); SleepFor(delay, stop_token); delay /= 2)
+      connection.Cancel();
+  });
+  RowSet rows =
+      connection.QueryRows(std::format("FROM query({}) LIMIT {}", QuoteString(sql), kMaxLocalRowCount + 1));
+  if (rows.rows.size() <= kMaxLocalRowCount) return rows;
+  throw PostgresError(sqlstate::kLimitExceeded,
+                      std::format("a catalog query returns at most {} rows", kMaxLocalRowCount));
+}
+
+}  // namespace
+
+DuckDbConnection SystemCatalog::OpenConnection() {
+  const std::scoped_lock lock(mutex_);
+  if (!database_) {
+    const DuckDbDatabase database({.memory_limit_bytes = kMemoryLimitBytes, .enable_external_access = false});
+    DuckDbConnection connection(database);
+    CreateCatalogTables(connection, federation_);
+    connection.Execute("SET lock_configuration = true");
+    for (const SqlRow& row : connection.QueryRows(std::string(kTableListQuery)).rows)
+      is_readable_by_table_[std::get<std::string>(row[0])] |= std::get<BigInt>(row[1]) != 0;
+    database_ = database;
+  }
+  return DuckDbConnection(*database_);
+}
+
+std::optional<RowSet> SystemCatalog::RunLocalQuery(const std::string& sql, const std::string& user_name) {
+  if (sql.size() > importer::kMaxSqlBytes) {
+    throw PostgresError(sqlstate::kLimitExceeded, std::format("the query has {} bytes, above the limit of {}",
+                                                              sql.size(), importer::kMaxSqlBytes));
+  }
+  const std::string translated = TranslateCatalogSyntax(sql, user_name);
+  DuckDbConnection connection = OpenConnection();
+  try {
+    const RowSet serialized =
+        connection.QueryRows(std::format("SELECT json_serialize_sql({})::VARCHAR", QuoteString(translated)));
+    const References references = CollectReferences(
+        importer::ParseSerializerOutput(std::get<std::string>(serialized.rows.at(0).at(0)), translated));
+    if (ReadsFederationTable(references, federation_)) return std::nullopt;
+    CheckLocalQuery(references, is_readable_by_table_);
+    return QueryWithinLimits(connection, translated);
+  } catch (const DuckDbError& error) {
+    if (error.GetKind() == DuckDbErrorKind::kInterrupted) {
+      throw PostgresError(sqlstate::kQueryCanceled,
+                          std::format("a catalog query runs for at most {} s", kLocalQueryTimeout.count()));
+    }
+    const std::string message = error.what();  // the lines after the first quote the translated SQL
+    throw UserError(message.substr(0, message.find('\n')));
+  }
+}
+
+RowSet SystemCatalog::DescribeFederationQuery(const std::string& sql) const {
+  const Catalog catalog{federation_};
+  PublicDatabase database(catalog);
+  const Query query = ImportQuery(database, catalog, sql);
+  RowSet columns{query.column_names};
+  for (const PlanColumn& column : query.root->columns) columns.column_types.push_back(column.type);
+  return columns;
+}
+
+}  // namespace tercet::postgres
