@@ -41,13 +41,23 @@ struct Sharing {
     kReplicated,  // the only form that crosses a task boundary
     kThreeParty,  // each party holds one addend
     kTwoParty,    // each party of `rotation` holds one addend; the third party holds zero
+    kOneParty,    // one party holds the cleartext; the others hold nothing
   };
 
   Form form = Form::kReplicated;
-  PairRotation rotation;  // all zero unless kTwoParty
+  PairRotation rotation;  // for kOneParty, the party in every entry; otherwise all zero unless kTwoParty
+
+  static Sharing MakeOneParty(int party) {
+    Sharing sharing{Form::kOneParty};
+    sharing.rotation.pairs.fill(party);
+    return sharing;
+  }
 
   bool operator==(const Sharing&) const = default;
   bool IsReplicated() const { return form == Form::kReplicated; }
+  bool IsOneParty() const { return form == Form::kOneParty; }
+  // The party that holds a value of Form::kOneParty.
+  int GetHolder() const { return rotation.pairs[0]; }
 };
 
 // The parameters of each operation. ProgramBuilder's function of the same name defines its result.
@@ -100,7 +110,8 @@ struct Placement {};
 struct Permute {
   bool is_inverse = false;
 };
-// Converts the operand to the result's Sharing. A replicated result has fresh randomness.
+// Converts the operand to the result's Sharing. A replicated result has fresh randomness. The operand of a
+// one-party result is an input of that party.
 struct Reshare {};
 struct Exchange {};
 struct Broadcast {};

@@ -57,7 +57,8 @@ class ProgramGenerator {
       case 0:
         return program_.AddSort(ChooseOperand(kBoolean, shape));
       case 1: {
-        const ValueId destinations = program_.AddInput(kArithmetic, shape, program_.DrawPermutation(shape));
+        const ValueId destinations =
+            program_.AddInput(kArithmetic, shape, program_.DrawPermutation(shape), 0, DrawSupplier());
         return program_.AddPlacement(program_.AddPermute(AddSource(kPermutation, shape), destinations));
       }
       case 2:

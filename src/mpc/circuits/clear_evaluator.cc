@@ -1,33 +1,25 @@
 #include "mpc/circuits/clear_evaluator.h"
 
 #include <algorithm>
-#include <span>
 #include <vector>
 
 namespace tercet {
 
-namespace {
-
-constexpr size_t kLaneCount = 64;
-
-// The value of every wire. Bit i belongs to rows[i], of which there are at most kLaneCount.
-std::vector<uint64_t> EvaluateWires(const Circuit& circuit, std::span<const BigInt> rows) {
-  std::vector<uint64_t> wires(2 + circuit.input_count);
+BitPlanes EvaluateCircuitOnPlanes(const Circuit& circuit, const BitPlanes& inputs) {
+  BitPlanes outputs = BitPlanes::MakeZeros(inputs.row_count, circuit.outputs.size());
+  std::vector<uint64_t> wires(2 + circuit.input_count + circuit.gates.size());
   wires[1] = UINT64_MAX;
-  for (size_t lane = 0; lane < rows.size(); ++lane) {
-    for (size_t index = 0; index < circuit.input_count; ++index) {
-      wires[2 + index] |= static_cast<uint64_t>(mpz_tstbit(rows[lane].get_mpz_t(), index)) << lane;
-    }
+  for (size_t word = 0; word < inputs.GetPlaneWordCount(); ++word) {
+    size_t wire = 2;
+    for (size_t plane = 0; plane < circuit.input_count; ++plane) wires[wire++] = inputs.GetPlane(plane)[word];
+    for (const Circuit::Gate& gate : circuit.gates)
+      wires[wire++] =
+          gate.is_and ? wires[gate.left] & wires[gate.right] : wires[gate.left] ^ wires[gate.right];
+    for (size_t plane = 0; plane < outputs.bit_width; ++plane)
+      outputs.GetPlane(plane)[word] = wires[circuit.outputs[plane]];
   }
-  wires.reserve(wires.size() + circuit.gates.size());
-  for (const Circuit::Gate& gate : circuit.gates) {
-    wires.push_back(gate.is_and ? wires[gate.left] & wires[gate.right]
-                                : wires[gate.left] ^ wires[gate.right]);
-  }
-  return wires;
+  return outputs;
 }
-
-}  // namespace
 
 BigInt EvaluateCircuit(const Circuit& circuit, const BigInt& inputs) {
   return EvaluateCircuitOnRows(circuit, {inputs}).front();
@@ -35,15 +27,12 @@ BigInt EvaluateCircuit(const Circuit& circuit, const BigInt& inputs) {
 
 std::vector<BigInt> EvaluateCircuitOnRows(const Circuit& circuit, const std::vector<BigInt>& rows) {
   std::vector<BigInt> outputs(rows.size());
-  std::vector<uint64_t> wires;
-  for (size_t row = 0; row < rows.size(); ++row) {
-    if (row % kLaneCount == 0) {
-      wires = EvaluateWires(circuit, std::span(rows).subspan(row, std::min(kLaneCount, rows.size() - row)));
-    }
-    for (size_t index = 0; index < circuit.outputs.size(); ++index) {
-      if ((wires[circuit.outputs[index]] >> (row % kLaneCount) & 1) != 0) {
-        mpz_setbit(outputs[row].get_mpz_t(), index);
-      }
+  if (rows.empty()) return outputs;
+  const BitPlanes planes =
+      EvaluateCircuitOnPlanes(circuit, BitPlanes::MakeFromValues(rows.size(), circuit.input_count, rows));
+  for (size_t plane = 0; plane < planes.bit_width; ++plane) {
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (GetBit(planes.GetPlane(plane), row) != 0) mpz_setbit(outputs[row].get_mpz_t(), plane);
     }
   }
   return outputs;

@@ -8,7 +8,11 @@ namespace tercet {
 namespace {
 
 // A computing party that supplies a permutation may know both factors, so two suffice.
-std::optional<int> GetSupplierParty(const Operation& permutation) {
+std::optional<int> GetSupplierParty(const std::vector<Operation>& operations, const Operation& permutation) {
+  if (permutation.Is<operation::Placement>()) {
+    const Sharing& sharing = operations[permutation.operands[0]].sharing;
+    return sharing.IsOneParty() ? std::optional(sharing.GetHolder()) : std::nullopt;
+  }
   const auto* input = std::get_if<operation::Input>(&permutation.parameters);
   return input != nullptr ? input->supplier_party : std::nullopt;
 }
@@ -31,7 +35,7 @@ std::vector<PairRotation> CompleteFactorPairs(const PairRotation& first, std::op
 void RequireFactorPairs(std::vector<Operation>& operations, ValueId permutation) {
   Operation& operation = operations[permutation];
   if (!operation.factor_pairs.empty()) return;
-  const std::optional<int> supplier = GetSupplierParty(operation);
+  const std::optional<int> supplier = GetSupplierParty(operations, operation);
   PairRotation first;
   for (size_t partition = 0; partition < PairRotation::kPeriod; ++partition) {
     first.pairs[partition] = supplier ? (*supplier + (permutation + partition) % 2) % kPartyCount
@@ -57,8 +61,9 @@ void ChainPermutation(std::vector<Operation>& operations, const Operation& earli
                       bool is_inverse) {
   RequireFactorPairs(operations, earlier.operands[0]);
   if (!permutation.factor_pairs.empty()) return;
-  permutation.factor_pairs = CompleteFactorPairs(
-      operations[earlier.operands[0]].GetFirstPairs(!IsInverse(earlier)), GetSupplierParty(permutation));
+  permutation.factor_pairs =
+      CompleteFactorPairs(operations[earlier.operands[0]].GetFirstPairs(!IsInverse(earlier)),
+                          GetSupplierParty(operations, permutation));
   if (is_inverse) std::ranges::reverse(permutation.factor_pairs);
 }
 
@@ -69,6 +74,7 @@ void AssignFactorPairs(std::vector<Operation>& operations) {
   std::vector<const Operation*> origins(operations.size());
   for (ValueId value = 0; value < operations.size(); ++value) {
     Operation& operation = operations[value];
+    if (operation.sharing.IsOneParty()) continue;
     if (operation.Is<operation::Permute>()) {
       if (const Operation* origin = origins[operation.operands[1]]) {
         ChainPermutation(operations, *origin, operations[operation.operands[0]], IsInverse(operation));

@@ -79,6 +79,7 @@ class SharingPlanner {
   };
 
   std::optional<PairRotation> GetFirstPairs(const Operation& operation) const {
+    if (operation.sharing.IsOneParty()) return std::nullopt;
     if (const auto* permute = std::get_if<operation::Permute>(&operation.parameters)) {
       return graph_.operations[operation.operands[0]].GetFirstPairs(permute->is_inverse);
     }
@@ -101,6 +102,8 @@ class SharingPlanner {
 
   Sharing GetLazySharing(ValueId value) const {
     const Operation& operation = graph_.operations[value];
+    // IsolateKnownValues has given a one-party value all its Reshare operations.
+    if (operation.sharing.IsOneParty()) return {};
     if (operation.Is<operation::Products>() || operation.Is<operation::BitProduct>())
       return {Form::kThreeParty};
     if (operation.Is<operation::DivideAddends>()) {
@@ -180,6 +183,7 @@ class SharingPlanner {
     const Operation& operation = graph_.operations[consumer];
     const ValueId original = values_[operand].forms[0];
     const Sharing sharing = result_.operations[original].sharing;
+    if (sharing.IsOneParty()) return original;
     if (sharing.IsReplicated() || !values_[operand].stays_additive) {
       const ValueId replicated = RequireForm(operand, {});
       // Quotients and remainders must see the same addends. A two-party operand keeps them in one task.
@@ -197,10 +201,11 @@ class SharingPlanner {
 
   void EmitOperation(ValueId value) {
     Operation& operation = graph_.operations[value];
-    if (!operation.IsLinear()) operation.sharing = values_[value].lazy_sharing;
+    const bool is_fixed = operation.sharing.IsOneParty();
+    if (!is_fixed && !operation.IsLinear()) operation.sharing = values_[value].lazy_sharing;
     for (ValueId& operand : operation.operands) {
       operand = ResolveOperand(value, operand);
-      if (operation.IsLinear())
+      if (!is_fixed && operation.IsLinear())
         operation.sharing = JoinSharings(operation.sharing, result_.operations[operand].sharing);
     }
     values_[value].forms.push_back(result_.operations.size());

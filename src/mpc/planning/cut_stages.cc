@@ -5,7 +5,6 @@
 #include <map>
 #include <numeric>
 
-#include "mpc/circuit_schedule.h"
 #include "mpc/planning/assign_phases.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/protocols/dispatch.h"
@@ -19,10 +18,7 @@ constexpr uint64_t kSmallInputBytes = 4096;
 constexpr uint64_t kSmallTaskBytes = uint64_t{256} << 10;
 
 bool IsLocalAndReplicated(const Operation& operation) {
-  if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) {
-    return circuit->schedule->GetSumCounts().empty();
-  }
-  return operation.Is<operation::Constant>() || (operation.IsLinear() && operation.sharing.IsReplicated());
+  return IsLocalOperation(operation) && operation.sharing.IsReplicated();
 }
 
 // Moves each input, and local operations on inputs alone, to the level of its first consumer.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "mpc/circuit_schedule.h"
 #include "mpc/protocols/conversion.h"
 #include "mpc/task_scheduler.h"
 
@@ -48,7 +49,9 @@ bool FuseBitProducts(std::vector<Operation>& operations) {
   };
   bool has_fused = false;
   for (Operation& operation : operations) {
-    if (!operation.Is<operation::Products>() || operation.operands.size() != 2) continue;
+    if (!operation.Is<operation::Products>() || operation.operands.size() != 2 ||
+        operation.sharing.IsOneParty())
+      continue;
     if (is_single_use_bit(operation.operands[1])) std::swap(operation.operands[0], operation.operands[1]);
     if (!is_single_use_bit(operation.operands[0])) continue;
     operation.parameters = operation::BitProduct{};
@@ -84,7 +87,8 @@ void AssignRingWidths(std::vector<Operation>& operations) {
 
 void AssignConversionAdders(std::vector<Operation>& operations) {
   for (Operation& operation : operations) {
-    if (auto* conversion = std::get_if<operation::ToArithmetic>(&operation.parameters)) {
+    auto* conversion = std::get_if<operation::ToArithmetic>(&operation.parameters);
+    if (conversion != nullptr && !operation.sharing.IsOneParty()) {
       conversion->adder = ChooseConversionAdder(operations[operation.operands[0]].bit_width, operation);
     }
   }
@@ -96,6 +100,12 @@ size_t GetOperandRingWidth(const Operation& operation) {
   if (const auto* division = std::get_if<operation::DivideAddends>(&operation.parameters))
     return division->ring_width;
   return operation.Is<operation::Addends>() ? operation.bit_width / 2 : operation.bit_width;
+}
+
+bool IsLocalOperation(const Operation& operation) {
+  if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters))
+    return circuit->schedule->GetSumCounts().empty();
+  return operation.Is<operation::Constant>() || operation.IsLinear();
 }
 
 std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
@@ -111,6 +121,8 @@ std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
 
 Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs) {
   OperationGraph graph = ExtractGraph(operations, outputs);
+  if (const std::optional<OperationGraph> isolated = IsolateKnownValues(graph))
+    graph = ExtractGraph(isolated->operations, isolated->outputs);
   if (FuseBitProducts(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);
   ReshareOutputs(graph);
   AssignRingWidths(graph.operations);

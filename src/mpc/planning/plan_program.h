@@ -1,6 +1,7 @@
 // Turns a builder's graph into a Program: the passes behind ProgramBuilder::Finish.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,13 @@ size_t GetOperandRingWidth(const Operation& operation);
 
 // The number of Exchange and Broadcast operations on the longest path to each value, itself included.
 std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations);
+
+// Whether `operation` needs no communication if its operands are replicated.
+bool IsLocalOperation(const Operation& operation);
+
+// Gives the values that depend only on one computing party's inputs Sharing::Form::kOneParty, and inserts the
+// Reshare operations between the forms. The result has unused operations. Nothing if no value changes.
+std::optional<OperationGraph> IsolateKnownValues(const OperationGraph& graph);
 
 // Chooses the pairs that know each permutation's factors. Where the result of one permutation flows through
 // linear operations into another, the second starts at the pair at which the first ends.

@@ -3,6 +3,7 @@
 #include "mpc/protocols/addend_division.h"
 #include "mpc/protocols/circuit_evaluation.h"
 #include "mpc/protocols/conversion.h"
+#include "mpc/protocols/one_party.h"
 #include "mpc/protocols/permute.h"
 #include "mpc/protocols/reshare.h"
 #include "mpc/protocols/sort.h"
@@ -48,6 +49,9 @@ BooleanShares DrawRandomBits(ProtocolContext& context, const Operation& operatio
 
 Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& operation,
                                    std::vector<Operand> operands) {
+  if (operation.sharing.IsOneParty()) co_return EvaluateAtOneParty(context, operation, operands);
+  if (!operands.empty() && operands[0].definition->sharing.IsOneParty())
+    co_return co_await ShareFromOneParty(context, operation, operands[0]);
   if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) {
     std::vector<const BooleanShares*> inputs;
     inputs.reserve(operands.size());
@@ -96,8 +100,10 @@ Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& op
 
 ProtocolCost DeclareOperation(std::span<const Operation> operations, Turn turn) {
   const Operation& operation = operations[turn.operation];
-  if (operation.operands.empty()) return {};
+  if (operation.operands.empty() || operation.sharing.IsOneParty()) return {};
   const Operation& operand = operations[operation.operands[0]];
+  if (operand.sharing.IsOneParty())
+    return DeclareShareFromOneParty(turn, operation, operand.sharing.GetHolder());
   const size_t row_count = operation.shape.row_count;
   const uint64_t vector_size = GetPackedSize(row_count, operation.bit_width);
   if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) {

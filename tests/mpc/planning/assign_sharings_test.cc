@@ -106,5 +106,24 @@ TEST_F(AssignSharingsTest, TransposedChainStaysInTwoPartyShares) {
   ExpectWordsPerRow(AddSquareSum(program_.AddPermute(AddPermutation(2), sums, true)), 4);
 }
 
+TEST_F(AssignSharingsTest, ValueThatOnePartyKnowsSendsOneWord) {
+  const ValueId bit = program_.AddPermute(AddPermutation(1), program_.AddRandomInput(kBoolean, kShape, 1, 1));
+  const ValueId masked = program_.AddMask(bit, program_.AddRandomInput(kArithmetic, kShape, 30, 1));
+  const ValueId complement = program_.AddLinear({{-1, masked}}, 5);
+  ExpectWordsPerRow(
+      program_.AddRowSum(program_.AddProducts({{masked, AddValue()}, {complement, AddValue()}})), 1);
+}
+
+TEST_F(AssignSharingsTest, ValuesOfTwoPartiesAreNotKnownToEither) {
+  const ValueId value = program_.AddRandomInput(kArithmetic, kShape, 30, 0);
+  ExpectWordsPerRow(AddSquareSum(program_.AddPermute(AddPermutation(1), value)), 3);
+}
+
+TEST_F(AssignSharingsTest, PlacementThatOnePartyKnowsIsLikeItsInput) {
+  const ValueId placement =
+      program_.AddPlacement(program_.AddInput(kArithmetic, kShape, program_.DrawPermutation(kShape), 0, 2));
+  ExpectWordsPerRow(AddSquareSum(program_.AddPermute(placement, AddValue())), 3 + 10.0 / kRingWidth);
+}
+
 }  // namespace
 }  // namespace tercet
