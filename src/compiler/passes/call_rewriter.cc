@@ -31,8 +31,9 @@ ExpressionPtr CallRewriter::AddCall(AggregateCall call, const SqlType& type) {
 std::vector<ExpressionPtr> CallRewriter::AddInputWindow(const std::vector<ExpressionPtr>& subpartitions,
                                                         std::vector<SortKey> order,
                                                         std::vector<WindowCall> calls,
-                                                        const std::vector<SqlType>& types) {
-  Window window{window_.partitions, std::move(order), std::move(calls)};
+                                                        const std::vector<SqlType>& types,
+                                                        std::vector<double> quantile_fractions) {
+  Window window{window_.partitions, std::move(order), std::move(calls), false, std::move(quantile_fractions)};
   window.partitions.insert(window.partitions.end(), subpartitions.begin(), subpartitions.end());
   std::vector<ExpressionPtr>& outputs = input_windows_[GetFingerprint(MakeNode(window, {}, {}))];
   if (!outputs.empty()) return outputs;

@@ -22,6 +22,7 @@ class CallRewriter {
   // Applies `rewrite` to each call of each secret Aggregate and Window of `plan`.
   static PlanPtr RewriteCalls(const PlanPtr& plan, PassContext& context, const Rewrite& rewrite);
 
+  const PlanPtr& GetNode() const { return plan_; }
   bool IsWindow() const { return plan_->GetIf<Window>() != nullptr; }
   // Of the call that is being rewritten.
   const WindowFrame& GetFrame() const { return frame_; }
@@ -34,7 +35,8 @@ class CallRewriter {
   // `calls`. Equal requests share one Window.
   std::vector<ExpressionPtr> AddInputWindow(const std::vector<ExpressionPtr>& subpartitions,
                                             std::vector<SortKey> order, std::vector<WindowCall> calls,
-                                            const std::vector<SqlType>& types);
+                                            const std::vector<SqlType>& types,
+                                            std::vector<double> quantile_fractions = {});
   // A Window with only row_number().
   ExpressionPtr AddPosition(const std::vector<ExpressionPtr>& subpartitions, std::vector<SortKey> order);
 

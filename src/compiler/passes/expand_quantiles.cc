@@ -1,5 +1,7 @@
 #include "compiler/passes/expand_quantiles.h"
 
+#include <set>
+
 #include "common/error.h"
 #include "compiler/passes/call_rewriter.h"
 #include "plan/expression_traits.h"
@@ -9,10 +11,6 @@ namespace {
 
 // DuckDB stores a wider DECIMAL in 128 bits.
 constexpr int kMaxInt64Precision = 18;
-
-bool IsQuantile(const AggregateCall& call) {
-  return call.function == "quantile_disc" || call.function == "quantile_cont";
-}
 
 // The constant second argument of a quantile, in [0, 1].
 struct Fraction {
@@ -46,31 +44,31 @@ struct Ordering {
 
 class QuantileExpander {
  public:
-  explicit QuantileExpander(CallRewriter& rewriter) : rewriter_(rewriter) {}
+  QuantileExpander(CallRewriter& rewriter, PassContext& context) : rewriter_(rewriter), context_(context) {}
 
   ExpressionPtr ExpandCall(const AggregateCall& call, const SqlType& type) {
     const Fraction fraction(call);
     const Ordering ordering = GetOrdering(ApplyFilter(call.arguments.front(), call.filter));
     return call.function == "quantile_cont"
                ? ExpandContinuous(ordering, fraction, type)
-               : MakeCast(PickValue(ordering, TestDiscretePosition(ordering, fraction)), type);
+               : MakeCast(PickValue(ordering.value, TestDiscretePosition(ordering, fraction)), type);
   }
 
  private:
   Ordering GetOrdering(const ExpressionPtr& value) {
     const std::vector<ExpressionPtr> outputs = rewriter_.AddInputWindow(
         {}, {{value}}, {{.call = {"row_number"}}, {{"count", {value}}, kWholePartition}},
-        {kBigintType, kBigintType});
+        {kBigintType, kBigintType}, ListQuantileFractions(rewriter_.GetNode(), context_));
     return {value, outputs[0], outputs[1]};
   }
 
   // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than
   // MAX.
-  ExpressionPtr PickValue(const Ordering& ordering, const ExpressionPtr& is_selected) {
-    const SqlType& type = ordering.value->type;
+  ExpressionPtr PickValue(const ExpressionPtr& value, const ExpressionPtr& is_selected) {
+    const SqlType& type = value->type;
     if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal)
-      return rewriter_.AddCall({"max", {ordering.value}, false, is_selected}, type);
-    return MakeCast(rewriter_.AddCall({"sum", {ordering.value}, false, is_selected}, GetSumType(type)), type);
+      return rewriter_.AddCall({"max", {value}, false, is_selected}, type);
+    return MakeCast(rewriter_.AddCall({"sum", {value}, false, is_selected}, GetSumType(type)), type);
   }
 
   // Holds in the first row whose position is at least `count` * `fraction` + `offset` / denominator.
@@ -108,21 +106,19 @@ class QuantileExpander {
     const auto make_offset = [&](const ExpressionPtr& count) {
       return MakeRealFunction("*", {MakeSum(count, MakeInteger(-1), kBigintType), MakeReal(fraction.real)});
     };
-    const auto pick = [&](const char* rounding) {
+    const auto test_position = [&](const char* rounding) {
       // A fraction whose denominator is a small power of two gives an exact product.
       if (fraction.is_exact && (fraction.numerator * 1024) % fraction.denominator == 0) {
         const BigInt margin = rounding == std::string_view("ceil") ? fraction.denominator : 1;
-        return PickValue(ordering, TestCeilingPosition(ordering, fraction, margin - fraction.numerator));
+        return TestCeilingPosition(ordering, fraction, margin - fraction.numerator);
       }
-      return PickValue(
+      return TestRealPosition(
           ordering,
-          TestRealPosition(
-              ordering, MakeRealFunction(
-                            "+", {MakeRealFunction(rounding, {make_offset(ordering.count)}), MakeReal(1)})));
+          MakeRealFunction("+", {MakeRealFunction(rounding, {make_offset(ordering.count)}), MakeReal(1)}));
     };
-    const ExpressionPtr low = pick("floor");
-    const ExpressionPtr high = pick("ceil");
-    const ExpressionPtr offset = make_offset(rewriter_.AddCall({"count", {ordering.value}}, kBigintType));
+    const ExpressionPtr low = PickValue(ordering.value, test_position("floor"));
+    const ExpressionPtr high = PickValue(ordering.value, test_position("ceil"));
+    const ExpressionPtr offset = make_offset(PickValue(ordering.count, test_position("floor")));
     const ExpressionPtr weight = MakeRealFunction("-", {offset, MakeRealFunction("floor", {offset})});
     return MakeCase({MakePredicate("=", {weight, MakeReal(0)}), MakeCast(low, type),
                      Interpolate(low, high, weight, type)});
@@ -154,17 +150,39 @@ class QuantileExpander {
   }
 
   CallRewriter& rewriter_;
+  PassContext& context_;
 };
-
-ExpressionPtr ExpandQuantile(const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
-  if (!IsQuantile(call) || call.is_distinct || !rewriter.CoversPartition()) return nullptr;
-  return QuantileExpander(rewriter).ExpandCall(call, type);
-}
 
 }  // namespace
 
+bool IsPlainQuantile(const AggregateCall& call) {
+  return (call.function == "quantile_disc" || call.function == "quantile_cont") && !call.is_distinct;
+}
+
+std::vector<double> ListQuantileFractions(const PlanPtr& plan, PassContext& context) {
+  const auto* aggregate = plan->GetIf<Aggregate>();
+  if (aggregate == nullptr || aggregate->calls.empty()) return {};
+  const std::vector<ExpressionPtr>& first_arguments = aggregate->calls.front().arguments;
+  std::set<double> fractions;
+  for (const AggregateCall& call : aggregate->calls) {
+    if (!IsPlainQuantile(call) || call.filter || !AreEqual(call.arguments.front(), first_arguments.front()))
+      return {};
+    fractions.insert(Fraction(call).real);
+  }
+  // A group of NULLs has no row at a quantile, but must appear in the result.
+  if (!aggregate->groups.empty() &&
+      context.analyzer.GetBounds(plan->inputs.front(), first_arguments.front()).is_nullable)
+    return {};
+  return {fractions.begin(), fractions.end()};
+}
+
 PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context) {
-  return CallRewriter::RewriteCalls(plan, context, ExpandQuantile);
+  return CallRewriter::RewriteCalls(
+      plan, context, [&](const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
+        return IsPlainQuantile(call) && rewriter.CoversPartition()
+                   ? QuantileExpander(rewriter, context).ExpandCall(call, type)
+                   : nullptr;
+      });
 }
 
 }  // namespace tercet

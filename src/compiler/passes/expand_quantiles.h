@@ -11,6 +11,12 @@
 
 namespace tercet {
 
+// Whether `call` is a quantile without DISTINCT.
+bool IsPlainQuantile(const AggregateCall& call);
+// The distinct fractions of the calls of `plan`, ascending, if it is an Aggregate whose result depends only
+// on the rows at those quantiles of one argument. Otherwise empty.
+std::vector<double> ListQuantileFractions(const PlanPtr& plan, PassContext& context);
+
 PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet

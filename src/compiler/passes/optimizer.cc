@@ -17,6 +17,7 @@
 #include "compiler/passes/remove_distinct.h"
 #include "compiler/passes/remove_unique_aggregates.h"
 #include "compiler/passes/reorder_joins.h"
+#include "compiler/passes/separate_quantiles.h"
 #include "compiler/passes/simplify.h"
 #include "compiler/passes/subtract_same_owner_pairs.h"
 #include "plan/canonical_plan.h"
@@ -71,6 +72,7 @@ constexpr std::array kPasses = {
     kInline,
     kPrune,
     // These rewrites leave aggregates that need fewer keys, so aggregate once more.
+    Pass{"separate_quantiles", SeparateQuantiles},
     Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs},
     Pass{"aggregate_by_join_key", AggregateByJoinKey},
     kPreaggregate,

@@ -22,13 +22,13 @@ Block SortPartitions(SecureContext& context, const Block& block, const std::vect
 
 }  // namespace
 
-Block CompactPartitions(SecureContext& context, const Block& block, size_t capacity) {
+Block CompactPartitions(SecureContext& context, const Block& block, size_t capacity, ErrorClass error_class) {
   if (block.shape.row_count <= capacity) return block;
   ProgramBuilder& builder = context.GetBuilder();
   const ValueId compaction = BuildCompaction(builder, context.GetRows(block.shape).GetBit(block.is_valid));
   const Block compacted = PermuteRows(builder, block, compaction);
   const Block first_dropped = SelectRows(builder, compacted, {.count = 1, .start = capacity});
-  context.AddError({ErrorClass::kTooManyRows, first_dropped.shape, first_dropped.is_valid});
+  context.AddError({error_class, first_dropped.shape, first_dropped.is_valid});
   return SelectRows(builder, compacted, {.count = capacity});
 }
 

@@ -19,9 +19,9 @@ Block SortRows(SecureContext& context, const std::vector<Block>& blocks, const s
 // The rows of `block` from row `offset` on.
 Block SkipRows(ProgramBuilder& builder, const Block& block, uint64_t offset);
 
-// Each partition's valid rows in at most `capacity` rows. More are a secret error of
-// ErrorClass::kTooManyRows.
-Block CompactPartitions(SecureContext& context, const Block& block, size_t capacity);
+// Each partition's valid rows in at most `capacity` rows. More are a secret error of `error_class`.
+Block CompactPartitions(SecureContext& context, const Block& block, size_t capacity,
+                        ErrorClass error_class = ErrorClass::kTooManyRows);
 
 // One partition of at most `row_bound` rows with the valid rows of `table`. More valid rows than that are
 // a secret error of ErrorClass::kTooManyRows.

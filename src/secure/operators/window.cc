@@ -9,8 +9,9 @@
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 #include "secure/operators/measure.h"
+#include "secure/operators/rank_selection.h"
 #include "secure/operators/sort.h"
-#include "secure/operators/window_frames.h"
+#include "secure/operators/window_sort.h"
 
 namespace tercet {
 namespace {
@@ -122,34 +123,6 @@ class WindowEvaluator {
   const WindowFrames& frames_;
 };
 
-struct SortedWindow {
-  Block rows;
-  WindowFrames frames;
-};
-
-// Sorts each partition of `block` by the SQL partition and the order of `window`, with invalid rows last.
-SortedWindow SortWindow(SecureContext& context, const Block& block, const Window& window) {
-  ProgramBuilder& builder = context.GetBuilder();
-  Block partition_values{.shape = block.shape};
-  std::vector<ColumnId> partition_columns;
-  for (const ExpressionPtr& partition : window.partitions) {
-    partition_columns.push_back(partition_columns.size());
-    partition_values.columns[partition_columns.back()] = context.Evaluate(block, partition);
-  }
-  const RowOperations rows = context.GetRows(block.shape);
-  const ValueId partition_key =
-      rows.ConcatenateBits({BuildEqualityKey(context, partition_values, partition_columns),
-                            rows.GetBit(rows.Negate(block.is_valid))});
-  const ValueId order_key = BuildSortKey(context, block, window.order);
-  const ValueId permutation = builder.AddSort(rows.ConcatenateBits({order_key, partition_key}));
-  const ValueId sorted_partition_key = builder.AddPermute(permutation, partition_key);
-  const ValueId sorted_peer_key =
-      rows.ConcatenateBits({builder.AddPermute(permutation, order_key), sorted_partition_key});
-  return {PermuteRows(builder, block, permutation),
-          {context, Grouping::FindRuns(builder, sorted_partition_key),
-           Grouping::FindRuns(builder, sorted_peer_key)}};
-}
-
 // The number of first rows per SQL partition that suffice to compute the rows that `consumer` keeps.
 std::optional<uint64_t> FindRowLimit(PlanAnalyzer& analyzer, const PlanPtr& node, const PlanPtr& consumer) {
   const Window& window = *node->GetIf<Window>();
@@ -201,8 +174,11 @@ SecretTable EvaluateWindow(SecureContext& context, const PlanPtr& node, const Se
   const Window& window = *node->GetIf<Window>();
   Block block = ConcatenateBlocks(builder, input.blocks);
   if (!input.IsKeyedWithin(GetPlainColumns(window.partitions))) {
-    if (const std::optional<uint64_t> row_limit = FindRowLimit(analyzer, node, consumer))
-      block = KeepFirstRows(context, node, block, *row_limit);
+    if (std::optional<Block> rows = SelectQuantileRows(context, node, input)) return {.blocks = {*rows}};
+    if (const std::optional<uint64_t> row_limit = FindRowLimit(analyzer, node, consumer)) {
+      const std::optional<Block> first_rows = SelectFirstRows(context, node, input, *row_limit);
+      block = KeepFirstRows(context, node, first_rows.value_or(block), *row_limit);
+    }
     block = CollectRows(builder, block);
   }
   context.AddStep(

@@ -1,0 +1,109 @@
+// All machines must derive equal parameters, so this file uses only correctly rounded operations.
+#include "secure/operators/rank_brackets.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <functional>
+#include <numbers>
+
+#include "secure/partition_capacity.h"
+
+namespace tercet {
+namespace {
+
+constexpr int kSecurityBits = 50;
+constexpr size_t kMinSamplingInterval = 4;
+// The sampling circuit has one operand per row of an interval.
+constexpr size_t kMaxSamplingInterval = 256;
+// Comparing each row with the thresholds costs about a third of sorting it.
+constexpr size_t kMinReductionFactor = 2;
+// With more values of the tie-breaker than sampled rows, this many of them share a key with probability below
+// 2^-50.
+constexpr int64_t kMaxTiedSampleRows = 24;
+
+// The natural logarithm of the inverse failure probability of each of `event_count` events.
+double GetTailExponent(size_t event_count) {
+  return std::numbers::ln2 * (kSecurityBits + static_cast<int>(std::bit_width(event_count)));
+}
+
+size_t CountSampledRows(const SelectionInput& input, size_t sampling_interval) {
+  return input.shape.partition_count * ((input.shape.row_count + sampling_interval - 1) / sampling_interval);
+}
+
+// The rows per partition in brackets that hold `sampled_row_count` sampled rows together: Chernoff's bound
+// on the rows that it takes to sample so many, then the bound on a hash partition.
+size_t ComputeCapacity(const SelectionInput& input, size_t sampling_interval, double sampled_row_count) {
+  const double exponent = GetTailExponent(1);
+  const double mean = sampled_row_count + exponent + std::sqrt(exponent * (2 * sampled_row_count + exponent));
+  const double key_count =
+      std::ceil(mean * static_cast<double>(sampling_interval) / static_cast<double>(input.rows_per_key));
+  return input.rows_per_key *
+         GetPartitionCapacity(static_cast<uint64_t>(key_count), input.shape.partition_count);
+}
+
+// The margin slope * m + offset bounds the error of a quantile's rank in a sample of m rows (Bernstein's
+// inequality). It is linear in m, so the margins of all groups have a public sum, which `slope` minimizes.
+SampleRank ComputeMargin(const SelectionInput& input, size_t sample_size, double fraction, double exponent) {
+  const double group_size = static_cast<double>(sample_size) / static_cast<double>(input.group_count);
+  const double variance = fraction * (1 - fraction);
+  // One unit absorbs the rounding of `fraction`.
+  const double units = std::ceil(kRankDenominator * std::sqrt(exponent * variance / (2 * group_size))) + 1;
+  const double slope = units / kRankDenominator;
+  const double offset = std::ceil(exponent * ((variance + slope * slope) / (2 * slope) + 1.0 / 3));
+  return {static_cast<int64_t>(units) + 1,
+          static_cast<int64_t>(offset) + kMaxTiedSampleRows + kQuantilePositionMargin + 1};
+}
+
+// The result of `plan_brackets` for the sampling interval that leaves the fewest rows to sort.
+std::optional<RankBrackets> ChooseSamplingInterval(const SelectionInput& input,
+                                                   const std::function<RankBrackets(size_t)>& plan_brackets) {
+  std::optional<RankBrackets> best;
+  size_t best_row_count = input.shape.GetTotalRowCount() / kMinReductionFactor;
+  for (size_t interval = kMinSamplingInterval;
+       interval <= std::min(kMaxSamplingInterval, input.shape.row_count); interval *= 2) {
+    RankBrackets brackets = plan_brackets(interval);
+    const size_t row_count =
+        CountSampledRows(input, interval) + brackets.capacity * input.shape.partition_count;
+    if (row_count >= best_row_count) continue;
+    best_row_count = row_count;
+    best = std::move(brackets);
+  }
+  return best;
+}
+
+}  // namespace
+
+std::optional<RankBrackets> BracketQuantiles(const SelectionInput& input,
+                                             const std::vector<double>& fractions) {
+  const double exponent = GetTailExponent(2 * input.group_count * fractions.size());
+  return ChooseSamplingInterval(input, [&](size_t interval) {
+    const size_t sample_size = CountSampledRows(input, interval);
+    RankBrackets brackets{.sampling_interval = interval,
+                          .tie_breaker_width = static_cast<size_t>(std::bit_width(sample_size))};
+    double sampled_row_count = 0;
+    for (const double fraction : fractions) {
+      const auto center = static_cast<int64_t>(fraction * kRankDenominator);
+      const SampleRank margin = ComputeMargin(input, sample_size, fraction, exponent);
+      brackets.boundaries.push_back({center - margin.slope, -margin.offset});
+      brackets.boundaries.push_back({center + margin.slope, margin.offset});
+      sampled_row_count += 2.0 * static_cast<double>(margin.slope * sample_size) / kRankDenominator +
+                           static_cast<double>(input.group_count * (2 * margin.offset + kMaxTiedSampleRows));
+    }
+    brackets.capacity = ComputeCapacity(input, interval, sampled_row_count);
+    return brackets;
+  });
+}
+
+std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit) {
+  if (row_limit >= input.shape.GetTotalRowCount()) return std::nullopt;
+  const auto end_rank = static_cast<int64_t>(std::max<uint64_t>(row_limit, 1) + 1);
+  return ChooseSamplingInterval(input, [&](size_t interval) {
+    return RankBrackets{
+        .sampling_interval = interval,
+        .boundaries = {{.offset = end_rank}},
+        .capacity = ComputeCapacity(input, interval, static_cast<double>(input.group_count * end_rank))};
+  });
+}
+
+}  // namespace tercet

@@ -1,0 +1,222 @@
+#include "secure/operators/sample_thresholds.h"
+
+#include <algorithm>
+#include <bit>
+#include <format>
+#include <numeric>
+
+#include "mpc/circuits/integer_circuits.h"
+#include "secure/expressions/row_circuit.h"
+#include "secure/operators/window_frames.h"
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// The XOR of the `words` whose selector is 1. It sends one word, because a sum of products is reshared once.
+Word SelectOneHot(CircuitBuilder& circuit, const Word& selectors, std::span<const Word> words) {
+  Word result;
+  for (size_t plane = 0; plane < words.front().size(); ++plane) {
+    Word terms;
+    for (size_t index = 0; index < words.size(); ++index)
+      terms.push_back(circuit.And(selectors[index], words[index][plane]));
+    result.push_back(circuit.XorAll(terms));
+  }
+  return result;
+}
+
+// One uniformly chosen row of every `interval` rows of the Boolean `value`, which is padded with zero rows.
+ValueId DrawSample(ProgramBuilder& builder, ValueId value, size_t interval) {
+  const Shape shape = builder.GetShape(value);
+  const size_t row_count = (shape.row_count + interval - 1) / interval;
+  const ValueId padded =
+      builder.AddRows({{value, shape.row_count}, {.count = row_count * interval - shape.row_count}});
+  std::vector<CircuitOperand> operands;
+  for (size_t index = 0; index < interval; ++index)
+    operands.push_back({SliceRows(builder, padded, index * row_count, row_count)});
+  operands.push_back({builder.AddRandomBits(*operands.front().planes, std::countr_zero(interval))});
+  return ApplyCircuit({builder, {shape.partition_count, row_count}}, "select row", operands,
+                      [&](CircuitBuilder& circuit, auto words) {
+                        return SelectOneHot(circuit, DecodeWord(circuit, words.back()),
+                                            words.first(interval));
+                      });
+}
+
+// The index of the plane of `flags` that is 1. Local.
+ValueId EncodeGroup(const RowOperations& rows, ValueId flags) {
+  return ApplyCircuit(rows, "encode one-hot", {{flags}}, [](CircuitBuilder& circuit, auto words) {
+    Word code(std::bit_width(words[0].size()), kFalseWire);
+    for (size_t group = 0; group < words[0].size(); ++group)
+      code =
+          XorWords(circuit, code, MaskWord(circuit, words[0][group], MakeConstantWord(group, code.size())));
+    return code;
+  });
+}
+
+// A sample in one partition, sorted by group and key.
+struct SortedSample {
+  Shape shape;
+  ValueId group = 0;  // the group's index, then a plane that is 1 in valid rows
+  ValueId key = 0;
+};
+
+SortedSample SortSample(const SecureContext& context, const GroupedKeys& input, size_t interval) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const RowOperations input_rows = context.GetRows(builder.GetShape(input.key));
+  const ValueId all_planes = input_rows.ConcatenateBits(
+      {input.key, EncodeGroup(input_rows, input.group_flags), input_rows.GetBit(input.is_valid)});
+  const ValueId sample = builder.AddExchange(DrawSample(builder, all_planes, interval), 1);
+  const RowOperations rows = context.GetRows(builder.GetShape(sample));
+  const ValueId permutation = builder.AddSort(sample);
+  const size_t key_width = builder.GetBitWidth(input.key);
+  return {rows.GetShape(),
+          builder.AddPermute(permutation,
+                             rows.SliceBits(sample, key_width, builder.GetBitWidth(sample) - key_width)),
+          builder.AddPermute(permutation, rows.SliceBits(sample, 0, key_width))};
+}
+
+// One plane per boundary, which is 1 in the rows at or after it. Each plane implies the one before it.
+ValueId TestBoundaries(const SecureContext& context, const WindowFrames& frames,
+                       const std::vector<SampleRank>& boundaries) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const RowOperations rows = context.GetRows(frames.GetShape());
+  const ValueId position = frames.CountRows(kUpToCurrentRow);
+  const ValueId group_size = frames.CountRows(kWholePartition);
+  std::vector<ValueId> planes;
+  for (const auto& [slope, offset] : boundaries) {
+    const ValueId excess =
+        builder.AddLinear({{kRankDenominator, position}, {-slope, group_size}}, -kRankDenominator * offset);
+    const BigInt magnitude = BigInt(kRankDenominator + std::abs(slope)) * frames.GetShape().row_count +
+                             kRankDenominator * std::abs(offset);
+    planes.push_back(rows.GetBit(
+        rows.Negate(rows.TestLessValues(MakeArithmeticValue(excess, kHugeintType, {-magnitude, magnitude}),
+                                        MakeConstantValue(BigInt(0), kHugeintType)))));
+  }
+  return ApplyCircuit(rows, "order boundaries", {{rows.ConcatenateBits(planes)}},
+                      [](CircuitBuilder& circuit, auto words) {
+                        Word reached = words[0];
+                        // Move each start back to the later starts, then each boundary forward to the one
+                        // before it.
+                        for (size_t index = reached.size(); index >= 4; index -= 2)
+                          reached[index - 4] = circuit.Or(reached[index - 4], reached[index - 2]);
+                        for (size_t index = 1; index < reached.size(); ++index)
+                          reached[index] = circuit.And(reached[index], reached[index - 1]);
+                        return reached;
+                      });
+}
+
+// One plane per boundary, which is 1 in the first row at or after it unless that is the group's first row.
+ValueId MarkBoundaries(const SecureContext& context, const SortedSample& sample,
+                       const std::vector<SampleRank>& boundaries) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const RowOperations rows = context.GetRows(sample.shape);
+  const Grouping groups = Grouping::FindRuns(builder, sample.group);
+  const WindowFrames frames(context, groups, groups);
+  const ValueId reached = TestBoundaries(context, frames, boundaries);
+  const ValueId is_valid = rows.SliceBits(sample.group, builder.GetBitWidth(sample.group) - 1, 1);
+  return builder.AddMask(rows.GetBit(Conjoin(frames.HasRowAt(-1), {.terms = {is_valid}})),
+                         SubtractVectors(builder, reached, ShiftRows(builder, reached, -1)));
+}
+
+// Row boundary * group_count + group holds the marked key, then a plane that is 1 if there is one.
+ValueId TabulateMarkedKeys(const SecureContext& context, const SortedSample& sample, ValueId marks,
+                           size_t group_count) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const size_t boundary_count = builder.GetBitWidth(marks);
+  const size_t entry_count = group_count * boundary_count;
+  const size_t marked_count = std::min(entry_count, sample.shape.row_count);
+  const ValueId compaction = BuildCompaction(
+      builder,
+      ApplyCircuit(context.GetRows(sample.shape), "any plane", {{marks}},
+                   [](CircuitBuilder& circuit, auto words) { return Word{circuit.OrAll(words[0])}; }));
+
+  // Pairs every entry with every marked row.
+  const Shape pairs{1, entry_count * marked_count};
+  const auto repeat_marked_rows = [&](ValueId value) {
+    return CircuitOperand{builder.AddRows({{.source = builder.AddPermute(compaction, value),
+                                            .count = pairs.row_count,
+                                            .period = marked_count}})};
+  };
+  std::vector<BigInt> entry_groups;
+  std::vector<BigInt> entry_boundaries;
+  for (size_t pair = 0; pair < pairs.row_count; ++pair) {
+    entry_groups.emplace_back(pair / marked_count % group_count);
+    entry_boundaries.push_back(GetPowerOfTwo(pair / marked_count / group_count));
+  }
+  const ValueId matching_keys = ApplyCircuit(
+      context.GetRows(pairs), "match marked key",
+      {repeat_marked_rows(sample.key),
+       repeat_marked_rows(sample.group),
+       repeat_marked_rows(marks),
+       {builder.AddConstant(ShareKind::kBoolean, pairs, entry_groups, builder.GetBitWidth(sample.group) - 1)},
+       {builder.AddConstant(ShareKind::kBoolean, pairs, entry_boundaries, boundary_count)}},
+      [](CircuitBuilder& circuit, auto words) {
+        Wire has_mark = kFalseWire;
+        for (size_t index = 0; index < words[2].size(); ++index)
+          has_mark = circuit.Xor(has_mark, circuit.And(words[2][index], words[4][index]));
+        const Wire matches =
+            circuit.And(has_mark, TestEqual(circuit, ResizeWord(words[1], words[3].size()), words[3]));
+        return MaskWord(circuit, matches, ConcatenateWords({words[0], {kTrueWire}}));
+      });
+  const ValueId totals = builder.AddRows({{.source = builder.AddPrefixSum(matching_keys),
+                                           .count = entry_count,
+                                           .start = marked_count - 1,
+                                           .stride = static_cast<int64_t>(marked_count)}});
+  return SubtractVectors(builder, totals, ShiftRows(builder, totals, -1));
+}
+
+// One step of the binary search: `high_planes` of the zone, extended by the plane `plane`. A threshold that
+// the sample lacks follows all keys, except for the start of the first bracket, which is the key zero.
+ValueId RefineZone(const SecureContext& context, const GroupedKeys& input, ValueId thresholds,
+                   std::optional<ValueId> high_planes, size_t plane) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const Shape shape = builder.GetShape(input.key);
+  const size_t group_count = builder.GetBitWidth(input.group_flags);
+  const size_t boundary_count = builder.GetShape(thresholds).row_count / group_count;
+  std::vector<CircuitOperand> operands = {{input.key}, {input.group_flags}, {high_planes}};
+  for (size_t boundary = (size_t{1} << plane) - 1; boundary < boundary_count;
+       boundary += size_t{2} << plane) {
+    for (size_t group = 0; group < group_count; ++group) {
+      operands.push_back({builder.AddRows({{.source = thresholds,
+                                            .count = shape.row_count,
+                                            .start = boundary * group_count + group,
+                                            .stride = 0}})});
+    }
+  }
+  const bool has_first_start = plane == 0 && boundary_count % 2 == 0;
+  const auto build_step = [&](CircuitBuilder& circuit, std::span<const Word> words) {
+    const Word paths = DecodeWord(circuit, words[2]);
+    Word selectors;
+    for (size_t index = 0; index + 3 < words.size(); ++index)
+      selectors.push_back(circuit.And(paths[index / group_count],
+                                      group_count == 1 ? kTrueWire : words[1][index % group_count]));
+    Word threshold = SelectOneHot(circuit, selectors, words.subspan(3));
+    const Wire exists = circuit.Or(threshold.back(), has_first_start ? paths.front() : kFalseWire);
+    threshold.pop_back();
+    return ConcatenateWords(
+        {{circuit.And(exists, CircuitBuilder::Not(TestLess(circuit, words[0], threshold)))}, words[2]});
+  };
+  return ApplyCircuit(context.GetRows(shape), std::format("refine zone {}", has_first_start), operands,
+                      build_step, CircuitForm::kBlocked);
+}
+
+}  // namespace
+
+ValueId ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBrackets& brackets) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const Shape shape = builder.GetShape(rows.key);
+  if (brackets.tie_breaker_width > 0)
+    rows.key = context.GetRows(shape).ConcatenateBits(
+        {builder.AddRandomBits(rows.key, brackets.tie_breaker_width), rows.key});
+  const SortedSample sample = SortSample(context, rows, brackets.sampling_interval);
+  const ValueId thresholds = builder.AddBroadcast(
+      TabulateMarkedKeys(context, sample, MarkBoundaries(context, sample, brackets.boundaries),
+                         builder.GetBitWidth(rows.group_flags)),
+      shape.partition_count);
+  std::optional<ValueId> zone;
+  for (size_t plane = std::bit_width(brackets.boundaries.size()); plane-- > 0;)
+    zone = RefineZone(context, rows, thresholds, zone, plane);
+  return *zone;
+}
+
+}  // namespace tercet

@@ -1,0 +1,96 @@
+// Runs quantiles and top-k queries on enough rows that the compiler selects rows instead of sorting them all.
+#include <gmock/gmock.h>
+
+#include "tests/compiler/support/reference_comparison.h"
+#include "tests/local/support/sql_batch.h"
+
+namespace tercet {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+const CompileOptions kOptions{.recipient = "regulator", .hash_seed = 7, .partition_rows = 16384};
+constexpr const char* kThresholdStep = "by thresholds from a sample";
+
+const SqlDataSet& GetDataSet() {
+  static const SqlDataSet kDataSet =
+      LoadSqlDataSet(TERCET_SOURCE_DIRECTORY "/tests/local/selection/federation.toml",
+                     TERCET_SOURCE_DIRECTORY "/tests/local/selection/data.sql");
+  return kDataSet;
+}
+
+std::vector<std::string> ListSteps(const std::string& sql) {
+  const QueryPlan query = CompileBatch(GetDataSet().catalog, {{"query", sql}}, kOptions).queries.front();
+  EXPECT_EQ(query.refusal, std::nullopt);
+  return query.steps;
+}
+
+// Each of `queries` has an ORDER BY or one row, and a plan with `expected_step`.
+void CheckAnswers(const std::vector<std::string>& queries, const std::string& expected_step,
+                  bool has_annotations = true) {
+  Federation definition = GetDataSet().catalog.federation;
+  for (ColumnDefinition& column : definition.tables.at("readings").columns) {
+    if (!has_annotations) column.visible_to.clear();
+  }
+  TestFederation federation(definition);
+  AddSnapshots(GetDataSet(), federation);
+  const std::vector<SqlResult> results = RunSqlBatch(federation, federation.GetCatalog(), queries, kOptions);
+  DuckDbConnection reference(GetDataSet().reference);
+  for (size_t index = 0; index < queries.size(); ++index) {
+    SCOPED_TRACE(queries[index]);
+    EXPECT_THAT(ListSteps(queries[index]), Contains(HasSubstr(expected_step)));
+    ASSERT_EQ(results[index].refusal, std::nullopt);
+    ASSERT_EQ(results[index].answer.error, std::nullopt);
+    EXPECT_TRUE(CompareRows(results[index].answer.rows, reference.QueryRows(queries[index]), true));
+  }
+}
+
+TEST(QuantileSelectionTest, FindsExtremeAndOverlappingQuantiles) {
+  CheckAnswers({"SELECT quantile_disc(energy, 0), quantile_disc(energy, 0.001), quantile_cont(energy, 0.9), "
+                "quantile_disc(energy, 0.901::DOUBLE), quantile_cont(energy, 1) FROM readings"},
+               kThresholdStep);
+}
+
+TEST(QuantileSelectionTest, KeepsTinyGroupsAndGroupsOfNulls) {
+  CheckAnswers(
+      {"SELECT tariff, count(*), median(energy), median(voltage) FROM readings GROUP BY ALL ORDER BY ALL"},
+      kThresholdStep);
+}
+
+TEST(QuantileSelectionTest, SplitsHeavyTies) {
+  CheckAnswers({"WITH meters AS (SELECT sum(outages) AS total FROM readings GROUP BY meter) "
+                "SELECT median(total), quantile_disc(total, 0.95) FROM meters"},
+               kThresholdStep);
+}
+
+TEST(QuantileSelectionTest, AcceptsNoRowsAndOneRow) {
+  CheckAnswers({"SELECT median(energy) FILTER (meter < 0), median(energy) FILTER (meter = 29999 AND utility "
+                "= 2) FROM readings"},
+               kThresholdStep);
+}
+
+TEST(QuantileSelectionTest, SortsIfTheGroupsAreUnknown) {
+  EXPECT_THAT(ListSteps("SELECT voltage, median(energy) FROM readings GROUP BY ALL"),
+              Not(Contains(HasSubstr(kThresholdStep))));
+}
+
+TEST(FirstRowSelectionTest, BreaksHeavyTiesByTheLastKey) {
+  CheckAnswers({"SELECT tariff, meter, utility, rank() OVER w AS n, sum(energy) OVER w FROM readings "
+                "WINDOW w AS (PARTITION BY tariff ORDER BY outages, meter DESC, utility) QUALIFY n <= 12 "
+                "ORDER BY tariff, n",
+                "SELECT tariff, meter, utility, row_number() OVER (PARTITION BY tariff ORDER BY voltage DESC "
+                "NULLS FIRST, "
+                "meter, utility) AS n FROM readings QUALIFY n = 1 ORDER BY tariff"},
+               kThresholdStep);
+}
+
+TEST(FirstRowSelectionTest, SortsIfTheOrderHasTies) {
+  EXPECT_THAT(ListSteps("SELECT tariff, outages FROM readings QUALIFY row_number() OVER (PARTITION BY tariff "
+                        "ORDER BY outages) <= 2"),
+              Not(Contains(HasSubstr(kThresholdStep))));
+}
+
+}  // namespace
+}  // namespace tercet
