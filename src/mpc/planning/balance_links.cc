@@ -17,7 +17,8 @@ std::map<ValueId, ValueId> FindFreeConversions(const Program& program, const Sta
   for (const ValueId value : stage.operations) {
     const Operation& consumer = program.operations[value];
     for (const ValueId operand : consumer.operands) {
-      if (!program.operations[operand].Is<operation::ToArithmetic>() ||
+      const Operation& source = program.operations[operand];
+      if (!source.Is<operation::ToArithmetic>() || source.sharing.IsOneParty() ||
           !std::ranges::binary_search(stage.operations, operand))
         continue;
       if (consumer.Is<operation::Reshare>() && consumer.sharing.IsReplicated()) {

@@ -25,5 +25,15 @@ TEST(BalanceLinksTest, ConversionsOffsetThePermutationsOfAComputingParty) {
   for (const auto& sent_bytes : cost.link_bytes) EXPECT_LT(std::ranges::max(sent_bytes), 1.15 * mean_bytes);
 }
 
+TEST(BalanceLinksTest, LeavesACleartextConversionAtItsParty) {
+  constexpr Shape kShape{6, 16384};
+  CheckedProgram program(1);
+  const ValueId indicator =
+      program.AddArithmetic(program.AddRandomInput(ShareKind::kBoolean, kShape, 1, 1), false);
+  const ValueId value = program.AddRandomInput(ShareKind::kArithmetic, kShape, 30);
+  program.AddOutput(program.AddRowSum(program.AddProducts({{indicator, value}})), 400);
+  program.ExpectCorrectRun();
+}
+
 }  // namespace
 }  // namespace tercet
