@@ -17,7 +17,8 @@ constexpr MessageType MakeWorkerMessageType(std::string_view name) {
   return {.name = name, .sender_roles = {Role::kCoordinator}};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format,
+                                   hot_key_row_counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerFile, address, name)
 

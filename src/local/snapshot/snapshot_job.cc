@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <format>
+#include <numeric>
 
 #include "common/error.h"
 #include "local/exchange.h"
@@ -50,12 +51,24 @@ size_t ChooseSegmentCount(const SnapshotSpecification& specification, size_t wor
                   has_unique_keys ? std::bit_ceil(row_count / kUniqueKeysPerSegment) : 1);
 }
 
+std::vector<uint64_t> EstimateBucketRows(const SnapshotSpecification& specification) {
+  std::vector<uint64_t> row_counts(specification.bucket_count,
+                                   CountSourceRows(specification.files) / specification.bucket_count + 1);
+  if (specification.cluster_columns.empty()) return row_counts;
+  for (const SourceFile& file : specification.files) {
+    for (const auto& [hash, row_count] : file.hot_key_row_counts)
+      row_counts[hash % row_counts.size()] += row_count;
+  }
+  return row_counts;
+}
+
 }  // namespace
 
 struct SnapshotJob::State {
   SnapshotSpecification specification;
   std::vector<RowRange> split_ranges;  // the split tasks come first
   std::vector<LocalTask> tasks;
+  std::vector<size_t> merge_tasks;  // by bucket: the index in tasks
 
   void AddSplitTasks(size_t file_index) {
     const SourceFile& file = specification.files[file_index];
@@ -69,17 +82,30 @@ struct SnapshotJob::State {
     }
   }
 
-  void AddMergeTask(size_t bucket) {
+  // The largest first, so that a hot key's segment does not finish last.
+  void AddMergeTasks() {
+    const std::vector<uint64_t> row_counts = EstimateBucketRows(specification);
+    std::vector<size_t> buckets(row_counts.size());
+    std::iota(buckets.begin(), buckets.end(), 0);
+    std::ranges::stable_sort(buckets, std::greater(), [&](size_t bucket) { return row_counts[bucket]; });
+    merge_tasks.resize(buckets.size());
+    for (const size_t bucket : buckets) AddMergeTask(bucket, row_counts[bucket]);
+  }
+
+  void AddMergeTask(size_t bucket, uint64_t row_count) {
+    merge_tasks[bucket] = tasks.size();
     LocalTask task{.name = std::format("merge {} {}", specification.rules.table.name, bucket),
                    .output_count = kMergeOutputCount,
-                   .kind = 1};
+                   .kind = 1,
+                   .weight = row_count};
     for (size_t split = 0; split < split_ranges.size(); ++split) task.inputs.push_back({split, bucket});
     tasks.push_back(std::move(task));
   }
 
   std::vector<LocalOutput> GetMergeOutputs(size_t output) const {
     std::vector<LocalOutput> outputs;
-    for (size_t task = split_ranges.size(); task < tasks.size(); ++task) outputs.push_back({task, output});
+    outputs.reserve(merge_tasks.size());
+    for (const size_t task : merge_tasks) outputs.push_back({task, output});
     return outputs;
   }
 };
@@ -93,7 +119,7 @@ SnapshotJob::SnapshotJob(const Catalog& catalog, SnapshotRequest request) {
   specification.cluster_columns = ChooseClusterColumns(specification.rules.table, specification.files);
   specification.bucket_count = ChooseSegmentCount(specification, request.worker_count);
   for (size_t i = 0; i < specification.files.size(); ++i) state->AddSplitTasks(i);
-  for (size_t i = 0; i < specification.bucket_count; ++i) state->AddMergeTask(i);
+  state->AddMergeTasks();
   state_ = std::move(state);
 }
 

@@ -95,15 +95,15 @@ Segment WriteSegment(TaskDatabase& database, const SnapshotSpecification& specif
   names.reserve(columns.size());
   for (const NamedColumn& column : columns) names.push_back(QuoteIdentifier(column.name));
   // Adjacent equal keys compress well, and keep the hash table entries of an aggregation in the cache.
-  std::vector<std::string> order;
-  order.reserve(specification.cluster_columns.size());
-  if (CountRows(database, source) <= kMaxSortedRows) {
-    for (const size_t column : specification.cluster_columns) order.push_back("source." + names[column]);
-  }
+  // Their hash sorts faster than a string does.
+  std::vector<std::string> keys;
+  keys.reserve(specification.cluster_columns.size());
+  for (const size_t column : specification.cluster_columns) keys.push_back("source." + names[column]);
+  const bool is_sorted = !keys.empty() && CountRows(database, source) <= kMaxSortedRows;
   database.GetConnection().Execute(std::format(
-      "COPY (SELECT {} FROM {} AS source({}) {} {}) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false)",
-      FormatStoredColumns(columns), source, JoinSql(names), order.empty() ? "" : "ORDER BY", JoinSql(order),
-      QuoteString(path.string())));
+      "COPY (SELECT {} FROM {} AS source({}) {}) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false)",
+      FormatStoredColumns(columns), source, JoinSql(names),
+      is_sorted ? std::format("ORDER BY hash({})", JoinSql(keys)) : "", QuoteString(path.string())));
   return {.id = ComputeSegmentId(path),
           .row_count = CountRows(database, FormatParquetSource({path}, columns)),
           .byte_count = std::filesystem::file_size(path)};
@@ -118,11 +118,16 @@ void RunSplitTask(TaskDatabase& database, const SnapshotSpecification& specifica
   std::string source;
   ReportReadErrors(path, [&] {
     source = ValidateSourceRows(database, specification.rules, specification.files[file_index], rows);
-    // Decodes the columns that no check reads, so that a later failure is one of writing.
-    database.GetConnection().Execute("SELECT bit_xor(hash(*COLUMNS(*))) FROM " + source);
   });
   ExchangeWriter writer(database);
-  SendBuckets(writer, specification, source, file_index);
+  try {
+    SendBuckets(writer, specification, source, file_index);
+  } catch (const DuckDbError&) {
+    // The failure is one of writing only if every column can be decoded.
+    ReportReadErrors(
+        path, [&] { database.GetConnection().Execute("SELECT bit_xor(hash(*COLUMNS(*))) FROM " + source); });
+    throw;
+  }
   if (std::filesystem::last_write_time(path) != modification_time) {
     throw UserError(std::format("{}: the file changed while it was read", path.string()));
   }

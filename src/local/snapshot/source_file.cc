@@ -4,6 +4,7 @@
 #include <format>
 
 #include "common/error.h"
+#include "local/exchange.h"
 #include "local/job_runner.h"
 #include "local/snapshot/snapshot_job.h"
 #include "local/snapshot/source_csv_reader.h"
@@ -15,6 +16,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kSampleRows = 65'536;
+constexpr size_t kHotKeyCount = 16;
 
 // True if no key value has more than a quarter of the sample, and values do not repeat 100 times on average.
 bool IsClusterable(TaskDatabase& database, const std::vector<size_t>& key, const std::string& source) {
@@ -23,6 +25,19 @@ bool IsClusterable(TaskDatabase& database, const std::vector<size_t>& key, const
       "row_count FROM (FROM {} LIMIT {}) GROUP BY {})",
       source, kSampleRows, JoinSql(GetPositionalNames(key))));
   return result.rows[0][0] == SqlValue(BigInt(1));
+}
+
+std::map<uint64_t, uint64_t> EstimateHotKeyRows(TaskDatabase& database, const std::vector<size_t>& key,
+                                                const std::string& source, uint64_t row_count) {
+  const RowSet hot_keys = database.GetConnection().QueryRows(
+      std::format("SELECT {}, count(*) FROM (FROM {} LIMIT {}) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {}",
+                  FormatClusteringHash(GetPositionalNames(key)), source, kSampleRows, kHotKeyCount));
+  std::map<uint64_t, uint64_t> row_counts;
+  for (const SqlRow& row : hot_keys.rows) {
+    row_counts[std::get<BigInt>(row[0]).get_ui()] =
+        std::get<BigInt>(row[1]).get_ui() * row_count / std::min<uint64_t>(row_count, kSampleRows);
+  }
+  return row_counts;
 }
 
 std::vector<SqlRow> ReadValidatedRows(const Catalog& catalog, const SnapshotRequest& request,
@@ -59,6 +74,8 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
       const RowSet count = database.GetConnection().QueryRows("SELECT count(*) FROM " + source);
       file.row_count = std::get<BigInt>(count.rows[0][0]).get_ui();
       file.is_clusterable = !table.keys.empty() && IsClusterable(database, table.keys[0], source);
+      if (file.is_clusterable)
+        file.hot_key_row_counts = EstimateHotKeyRows(database, table.keys[0], source, file.row_count);
     });
   });
   return file;

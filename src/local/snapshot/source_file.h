@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct SourceFile {
   // The first rows are spread evenly enough over the values of the table's first declared key.
   bool is_clusterable = false;
   CsvFormat csv_format;
+  // By clustering hash: the estimated rows of the most frequent values of that key. It affects only
+  // scheduling.
+  std::map<uint64_t, uint64_t> hot_key_row_counts;
 };
 
 // Checks that `path` is readable and has every column of `table` in a type that converts without loss.

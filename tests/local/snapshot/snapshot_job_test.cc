@@ -115,6 +115,20 @@ TEST_F(SnapshotJobTest, StoresAllRowsClusteredByTheFirstKey) {
   }
 }
 
+TEST_F(SnapshotJobTest, MergesTheSegmentOfAHotKeyFirst) {
+  const std::string hot_rows = SelectLoans(0, 9000, "REPLACE (if(id % 5 = 0, 'hot', customer) AS customer)");
+  const std::filesystem::path path = WriteParquet("0.parquet", hot_rows);
+  const Catalog& catalog = federation_.GetCatalog();
+  const SnapshotJob job(
+      catalog,
+      {"loans", "a", {InspectSourceFile(catalog.federation.tables.at("loans"), path)}, kWorkerCount});
+  const Snapshot snapshot = AddLoans({path});
+  ExpectRows(snapshot, hot_rows);
+  const auto hot_segment = std::ranges::max_element(snapshot.segments, {}, &Segment::row_count);
+  EXPECT_EQ(job.GetSegmentOutputs().at(hot_segment - snapshot.segments.begin()).task,
+            1);  // after the split task
+}
+
 // Stored segments are clustered by this hash. If DuckDB changes it, snapshots need a new format version.
 TEST_F(SnapshotJobTest, ClusteringHashIsUnchanged) {
   const std::string sql =
