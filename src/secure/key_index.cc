@@ -47,18 +47,38 @@ KeyIndex::KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, cons
 ValueId KeyIndex::SumByKey(const std::vector<ValueId>& values, const std::vector<size_t>& spaces) const {
   std::vector<std::vector<ValueId>> addends(GetGroupSpace() + 1);
   for (size_t index = 0; index < values.size(); ++index) addends[spaces[index]].push_back(values[index]);
-  if (addends.back().size() < values.size()) {
-    std::vector<RowSegment> segments;
-    for (size_t part = 0; part < GetGroupSpace(); ++part) {
-      segments.push_back({.count = GetShape(part).row_count});
-      if (!addends[part].empty()) segments.back().source = AddVectors(*builder_, addends[part]);
-    }
-    addends.back().push_back(grouping_.SumGroups(grouping_.Sort(builder_->AddRows(segments))));
+  if (addends.back().size() == values.size()) return AddVectors(*builder_, values);
+  std::vector<RowSegment> segments;
+  std::set<size_t> parts;
+  for (size_t part = 0; part < GetGroupSpace(); ++part) {
+    segments.push_back({.count = GetShape(part).row_count});
+    if (addends[part].empty()) continue;
+    segments.back().source = AddVectors(*builder_, addends[part]);
+    parts.insert(part);
   }
+  const ValueId sum = grouping_.SumGroups(grouping_.Sort(builder_->AddRows(segments)));
+  if (builder_->GetKind(sum) == ShareKind::kArithmetic && grouping_.GetScope() == RowScope::kPartition) {
+    std::erase_if(segments, [](const RowSegment& segment) { return !segment.source; });
+    part_sums_.try_emplace(sum, PartSum{parts, builder_->AddRows(segments), grouping_.IsGroup()});
+  }
+  addends.back().push_back(sum);
   return AddVectors(*builder_, addends.back());
 }
 
-Block KeyIndex::SpreadToPart(const Block& groups, size_t space) const {
+void KeyIndex::DeclareZeroUnless(ValueId sum, const Condition& condition) const {
+  if (const auto found = part_sums_.find(sum); found != part_sums_.end())
+    found->second.zero_unless = Conjoin(found->second.zero_unless, condition);
+}
+
+const KeyTransfer& KeyIndex::GetTransfer(const std::set<size_t>& sources,
+                                         const std::set<size_t>& targets) const {
+  std::vector<size_t> row_counts(GetGroupSpace());
+  for (size_t part = 0; part < row_counts.size(); ++part) row_counts[part] = GetShape(part).row_count;
+  return transfers_.try_emplace({sources, targets}, *builder_, grouping_, row_counts, sources, targets)
+      .first->second;
+}
+
+Block KeyIndex::SpreadToPart(const Block& groups, size_t space, const std::set<size_t>& target_parts) const {
   size_t start = 0;
   for (size_t part = 0; part < space; ++part) start += GetShape(part).row_count;
   const RowMap spread = [&](const std::vector<ValueId>& values) {
@@ -67,6 +87,14 @@ Block KeyIndex::SpreadToPart(const Block& groups, size_t space) const {
   };
   Block result = SumExclusiveRows(*builder_, {groups}, GetShape(space), spread, true);
   result.space = space;
+  for (auto& [column, value] : result.columns) {
+    const SecretValue& source = groups.columns.at(column);
+    const auto sum = source.arithmetic ? part_sums_.find(*source.arithmetic) : part_sums_.end();
+    if (sum == part_sums_.end() || !value.arithmetic) continue;
+    value.arithmetic = GetTransfer(sum->second.parts, target_parts).SumIntoPart(sum->second.rows, space);
+    if (!GetMissingTerms(Conjoin(groups.is_valid, source.not_null), sum->second.zero_unless).IsTrue())
+      value.zero_unless = {};
+  }
   return result;
 }
 

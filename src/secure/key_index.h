@@ -1,12 +1,13 @@
 // The alignment of several lists of keys, on which joins and aggregates by that key run without sorting.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "secure/grouping.h"
+#include "secure/key_transfer.h"
 
 namespace tercet {
 
@@ -28,17 +29,31 @@ class KeyIndex {
 
   // The sum, per group, of values[i] in the space spaces[i].
   ValueId SumByKey(const std::vector<ValueId>& values, const std::vector<size_t>& spaces) const;
-  // Copies each group's row of `groups` to the group's rows in the part `space`.
-  Block SpreadToPart(const Block& groups, size_t space) const;
+  // States that `sum`, a result of SumByKey, is zero in every group in which `condition` fails.
+  void DeclareZeroUnless(ValueId sum, const Condition& condition) const;
+  // Copies each group's row of `groups` to the group's rows in the part `space`. Calls with equal
+  // `target_parts`, which include `space`, share their work.
+  Block SpreadToPart(const Block& groups, size_t space, const std::set<size_t>& target_parts) const;
   // The rows of all parts in sorted order. Parts without a value are NULL.
   SecretValue SortParts(const std::vector<std::optional<SecretValue>>& part_values,
                         const SqlType& type) const;
 
  private:
+  // An arithmetic result of SumByKey whose addends all lie in parts. It can move to other parts directly.
+  struct PartSum {
+    std::set<size_t> parts;
+    ValueId rows = 0;  // of `parts`, concatenated
+    Condition zero_unless;
+  };
+
+  const KeyTransfer& GetTransfer(const std::set<size_t>& sources, const std::set<size_t>& targets) const;
+
   ProgramBuilder* builder_;
   Grouping grouping_;
   std::string name_;
   std::vector<Block> spaces_;  // the keys in each space
+  mutable std::map<ValueId, PartSum> part_sums_;
+  mutable std::map<std::array<std::set<size_t>, 2>, KeyTransfer> transfers_;
 };
 
 // A union of blocks with equal columns.

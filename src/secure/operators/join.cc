@@ -134,12 +134,35 @@ SecretTable ProbeSide(SecureContext& context, JoinType type, const PlanPtr& node
   return result;
 }
 
+// A full join as one block, if each input is one block, and corresponding valid rows always match.
+std::optional<Block> MergeAlignedInputs(SecureContext& context, const PlanPtr& node,
+                                        const std::array<SecretTable, 2>& inputs) {
+  const auto& [left, right] = inputs;
+  if (left.blocks.size() != 1 || right.blocks.size() != 1 || left.index == nullptr ||
+      left.index != right.index || left.blocks[0].space != right.blocks[0].space)
+    return std::nullopt;
+  const JoinCandidates join = JoinMethod(context, node, inputs, 0).FindCandidates();
+  if (join.build_key_columns.empty() || !join.residuals.empty() ||
+      join.blocks[0].candidates.at(0).is_valid != right.blocks[0].is_valid)
+    return std::nullopt;
+  context.AddStep("secret: join " + join.method);
+  const RowOperations rows = context.GetRows(left.blocks[0].shape);
+  Block merged{.shape = rows.GetShape(),
+               .is_valid = rows.Disjoin({left.blocks[0].is_valid, right.blocks[0].is_valid})};
+  for (const SecretTable& input : inputs) {
+    for (const auto& [column, value] : input.blocks[0].columns)
+      merged.columns[column] = rows.Restrict(value, input.blocks[0].is_valid);
+  }
+  return merged;
+}
+
 }  // namespace
 
 SecretTable JoinTables(SecureContext& context, const PlanPtr& node,
                        const std::array<SecretTable, 2>& inputs) {
   const JoinType type = node->GetIf<Join>()->type;
   if (type == JoinType::kFull) {
+    if (std::optional<Block> merged = MergeAlignedInputs(context, node, inputs)) return {.blocks = {*merged}};
     SecretTable result{.blocks = ProbeSide(context, JoinType::kLeft, node, inputs, 0).blocks};
     std::ranges::move(ProbeSide(context, JoinType::kFull, node, inputs, 1).blocks,
                       std::back_inserter(result.blocks));

@@ -19,6 +19,8 @@ constexpr size_t kMaxBroadcastRows = 32;
 constexpr size_t kMaxSplitSlots = 64;
 // The most pairs of a probe block and a candidate, including those that constants rule out.
 constexpr size_t kMaxCandidateBlocks = size_t{1} << 17;
+// Converting a wider value to planes after a move costs less than moving its planes too.
+constexpr size_t kMaxMovedPlanes = 32;
 
 bool IsColumnIn(const ExpressionPtr& expression, const ColumnSet& columns) {
   return IsColumn(expression) && columns.contains(expression->column);
@@ -30,26 +32,65 @@ bool PrefersNestedLoop(const std::vector<Block>& probe_blocks, size_t build_row_
          CountRows(probe_blocks) * build_row_count <= kMaxNestedLoopPairs;
 }
 
-// Moves the one valid row per key of `slot` to the space `space`.
-Block MoveToSpace(ProgramBuilder& builder, const KeyIndex& index, const std::vector<Block>& slot,
-                  size_t space) {
-  std::vector<size_t> spaces;
-  spaces.reserve(slot.size());
-  for (const Block& block : slot) spaces.push_back(block.space);
-  if (std::ranges::count(spaces, space) == std::ssize(spaces)) {
-    if (slot.size() == 1) return slot.front();
-    const RowMap add = [&](const std::vector<ValueId>& values) { return AddVectors(builder, values); };
-    return SumExclusiveRows(builder, slot, index.GetShape(space), add, true);
-  }
-  if (space != index.GetGroupSpace()) {
-    return index.SpreadToPart(MoveToSpace(builder, index, slot, index.GetGroupSpace()), space);
+// Sums the one valid row per key of `slot` into the group space.
+Block MoveToGroups(ProgramBuilder& builder, const KeyIndex& index, std::vector<Block> slot,
+                   const std::vector<size_t>& spaces) {
+  for (Block& block : slot) {
+    for (auto& [column, value] : block.columns) {
+      if (value.arithmetic && value.bits && builder.GetBitWidth(*value.bits) > kMaxMovedPlanes)
+        value.bits.reset();
+    }
   }
   const RowMap sum_by_key = [&](const std::vector<ValueId>& values) {
     return index.SumByKey(values, spaces);
   };
-  Block groups = SumExclusiveRows(builder, slot, index.GetShape(space), sum_by_key, false);
+  Block groups = SumExclusiveRows(builder, slot, index.GetShape(index.GetGroupSpace()), sum_by_key, false);
   groups.is_valid = Conjoin(groups.is_valid, index.GetGrouping().IsGroup());
+  for (const auto& [column, value] : groups.columns) {
+    if (value.arithmetic)
+      index.DeclareZeroUnless(*value.arithmetic, Conjoin(groups.is_valid, value.not_null));
+  }
   return groups;
+}
+
+// Moves the one valid row per key of `slot` to each of `target_spaces`.
+std::map<size_t, Block> MoveToSpaces(ProgramBuilder& builder, const KeyIndex& index,
+                                     const std::vector<Block>& slot, std::set<size_t> target_spaces) {
+  std::vector<size_t> spaces;
+  std::ranges::transform(slot, std::back_inserter(spaces), &Block::space);
+  std::map<size_t, Block> results;
+  const size_t home = spaces.front();
+  const bool has_one_space = std::ranges::count(spaces, home) == std::ssize(spaces);
+  if (has_one_space) {
+    const RowMap add = [&](const std::vector<ValueId>& values) { return AddVectors(builder, values); };
+    results[home] =
+        slot.size() == 1 ? slot.front() : SumExclusiveRows(builder, slot, index.GetShape(home), add, true);
+    target_spaces.erase(home);
+  }
+  if (target_spaces.empty()) return results;
+  if (!results.contains(index.GetGroupSpace()))
+    results[index.GetGroupSpace()] = MoveToGroups(builder, index, slot, spaces);
+  target_spaces.erase(index.GetGroupSpace());
+  for (const size_t part : target_spaces)
+    results[part] = index.SpreadToPart(results.at(index.GetGroupSpace()), part, target_spaces);
+  return results;
+}
+
+// False if `conjuncts` that read only constants of the two blocks reject all their pairs.
+bool CanMatch(SecureContext& context, const Block& probe, const Block& build,
+              std::vector<ExpressionPtr> conjuncts) {
+  Block constants{.shape = probe.shape, .is_valid = probe.is_valid};
+  for (const Block* block : {&probe, &build}) {
+    for (const auto& [column, value] : block->columns) {
+      if (value.constant) constants.columns.emplace(column, value);
+    }
+  }
+  std::erase_if(conjuncts, [&](const ExpressionPtr& conjunct) {
+    return CanFail(conjunct) || !std::ranges::all_of(GetColumns(conjunct), [&](ColumnId column) {
+             return constants.columns.contains(column);
+           });
+  });
+  return !context.TestConjuncts(constants, conjuncts).is_false;
 }
 
 }  // namespace
@@ -226,18 +267,28 @@ std::vector<ProbeBlock> JoinMethod::LookUp(const KeyIndex& index, const std::vec
       }
     }
   }
-  std::map<size_t, std::vector<Block>> candidates_by_space;
   std::vector<ProbeBlock> result;
-  for (const Block& probe : probe_blocks) {
-    const auto [candidates, is_new] = candidates_by_space.try_emplace(probe.space);
-    for (size_t slot = 0; is_new && slot < slots.size(); ++slot) {
-      candidates->second.push_back(MoveToSpace(context_.GetBuilder(), index, slots[slot], probe.space));
+  for (const Block& probe : probe_blocks) result.push_back({probe});
+  const std::vector<ExpressionPtr> conjuncts = SplitConjunction(node_->GetIf<Join>()->condition);
+  for (const Slot& slot : slots) {
+    std::vector<ProbeBlock*> targets;
+    std::set<size_t> target_spaces;
+    for (ProbeBlock& block : result) {
+      const auto can_match = [&](const Block& build) {
+        return CanMatch(context_, block.probe, build, conjuncts);
+      };
+      if (std::ranges::none_of(slot, can_match)) continue;
+      targets.push_back(&block);
+      target_spaces.insert(block.probe.space);
     }
-    ProbeBlock& block = result.emplace_back(ProbeBlock{probe, candidates->second});
+    const std::map<size_t, Block> moved = MoveToSpaces(context_.GetBuilder(), index, slot, target_spaces);
+    for (ProbeBlock* block : targets) block->candidates.push_back(moved.at(block->probe.space));
+  }
+  for (ProbeBlock& block : result) {
     // A matching row's key equals the probe row's, so the key need not move.
     for (const KeyPair& pair : key_) {
       if (pair.build->kind != ExpressionKind::kColumn || pair.build->type.kind == TypeKind::kDouble) continue;
-      SecretValue key = context_.Evaluate(probe, pair.probe);
+      SecretValue key = context_.Evaluate(block.probe, pair.probe);
       for (Block& candidate : block.candidates) candidate.columns[pair.build->column] = key;
     }
   }
