@@ -1,6 +1,7 @@
 #include "mpc/clear_column.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace tercet {
 
@@ -23,6 +24,15 @@ void ClearColumn::SetValue(size_t row, const BigInt& value) {
   uint64_t* row_limbs = &limbs[row * GetLimbCount()];
   std::fill_n(row_limbs, GetLimbCount(), 0);
   mpz_export(row_limbs, nullptr, -1, sizeof(uint64_t), 0, 0, residue.get_mpz_t());
+}
+
+void ClearColumn::SetBytes(size_t row, std::string_view bytes, bool is_negative) {
+  const size_t limb_count = GetLimbCount();
+  if (limb_count == 0) return;
+  uint64_t* row_limbs = &limbs[row * limb_count];
+  std::fill_n(row_limbs, limb_count, is_negative ? UINT64_MAX : 0);
+  std::memcpy(row_limbs, bytes.data(), std::min(bytes.size(), limb_count * sizeof(uint64_t)));
+  row_limbs[limb_count - 1] &= UINT64_MAX >> (64 * limb_count - bit_width);
 }
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "common/big_int.h"
@@ -19,6 +20,8 @@ struct ClearColumn {
   size_t GetLimbCount() const { return (bit_width + 63) / 64; }
   BigInt GetValue(size_t row) const;               // in [0, 2^bit_width)
   void SetValue(size_t row, const BigInt& value);  // reduces `value`, which may be negative
+  // Reduces the little-endian `bytes`, extended by ones if `is_negative` and by zeros otherwise.
+  void SetBytes(size_t row, std::string_view bytes, bool is_negative);
 };
 
 }  // namespace tercet

@@ -2,12 +2,17 @@
 
 namespace tercet {
 
+size_t GetInputLayout(const InputSource& input) {
+  if (const auto* column = std::get_if<ColumnInput>(&input)) return column->layout;
+  if (const auto* grouping = std::get_if<GroupingInput>(&input)) return grouping->layout;
+  return std::get<ErrorInput>(input).layout;
+}
+
 const std::string& GetSupplier(const BatchPlan& plan, size_t input_id) {
   const InputSource& source = plan.inputs.at(input_id);
   if (const auto* index = std::get_if<IndexInput>(&source))
     return plan.hybrid_indexes.at(index->index).organization;
-  const auto* column = std::get_if<ColumnInput>(&source);
-  return plan.layouts.at(column != nullptr ? column->layout : std::get<ErrorInput>(source).layout).owner;
+  return plan.layouts.at(GetInputLayout(source)).owner;
 }
 
 }  // namespace tercet

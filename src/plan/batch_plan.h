@@ -84,7 +84,48 @@ struct IndexInput {
   Kind kind = Kind::kSort;
 };
 
-using InputSource = std::variant<ColumnInput, ErrorInput, IndexInput>;
+// The grouping of rows of one owner by columns that this owner supplies, and therefore knows.
+// A seeded hash assigns each group to a target partition. A source partition sends each target partition a
+// cell of `cell_rows` rows: one row per group that the two have in common, padding, and a last row that
+// belongs to no group. Both `source` and `target` are layouts that hold only GroupingInputs.
+struct OwnerGrouping {
+  // `keys` and `filters` are indexes in BatchPlan::inputs of ColumnInputs of `layout`. Rows that agree on
+  // `keys` form a group. A row in which one of `filters` is zero belongs to no group.
+  struct Part {
+    size_t layout = 0;
+    std::vector<size_t> keys;
+    std::vector<size_t> filters;
+  };
+
+  std::vector<Part> parts;  // equal in their partition counts and in the encodings of their keys
+  size_t cell_rows = 0;
+  size_t source = 0;  // the rows of the parts, then one separator row per target partition
+  size_t target = 0;  // one row per group, then padding
+};
+
+// A value that an owner derives for one partition of `layout`, the source or the target of an OwnerGrouping.
+// The input rows of a source partition are its own, and those of a target partition are the received cells.
+struct GroupingInput {
+  enum class Kind {
+    // The permutation that brings each group's input rows together. Rows without a group come last, except
+    // that each separator follows the groups of its cell.
+    kSort,
+    kIsGroupEnd,  // in sorted order, one plane: the next row does not belong to the same group
+    // The permutation that moves each group's last sorted row to the group's row in the cells or in the
+    // target, and each separator to its cell's last row. Sorted rows are padded to at least that many rows.
+    kCompaction,
+    kOverflow,  // one row and plane: a cell or the target partition was too small, and lacks groups
+    kIsGroup,   // target only, one plane: the row is not padding
+    kKey,       // target only: key column `key` of each group
+  };
+
+  size_t grouping = 0;  // in BatchPlan::owner_groupings
+  size_t layout = 0;
+  Kind kind = Kind::kSort;
+  size_t key = 0;
+};
+
+using InputSource = std::variant<ColumnInput, ErrorInput, IndexInput, GroupingInput>;
 
 struct OutputColumn {
   std::string name;
@@ -119,6 +160,7 @@ struct BatchPlan {
   std::vector<LocalRelation> relations;
   std::vector<RowLayout> layouts;
   std::vector<HybridIndex> hybrid_indexes;
+  std::vector<OwnerGrouping> owner_groupings;
   // Indexed by the input_id of ProgramBuilder::AddInput. Only the inputs that `program` contains are
   // computed, and only the relations, layouts and indexes that those refer to.
   std::vector<InputSource> inputs;
@@ -128,6 +170,8 @@ struct BatchPlan {
   std::string hash;  // SHA-256, in hexadecimal; organizations compare it before they run the plan
 };
 
+// The layout whose partition file holds `input`, which is not an IndexInput.
+size_t GetInputLayout(const InputSource& input);
 // The organization that supplies `plan.inputs[input_id]`.
 const std::string& GetSupplier(const BatchPlan& plan, size_t input_id);
 

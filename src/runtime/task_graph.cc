@@ -159,11 +159,6 @@ std::string TaskGraph::DescribeTask(TaskIndex task) const {
   return std::format("stage {}, partition {}", GetStageIndex(task), GetPartition(task));
 }
 
-size_t GetInputLayout(const InputSource& input) {
-  if (const auto* column = std::get_if<ColumnInput>(&input)) return column->layout;
-  return std::get<ErrorInput>(input).layout;
-}
-
 std::shared_ptr<const QueryJob> CreateQueryJob(const TaskGraph& graph, const BatchSpec& spec,
                                                const std::string& organization, size_t worker_count) {
   const bool has_layouts = std::ranges::any_of(graph.GetStages(), [&](const StageNode& stage) {

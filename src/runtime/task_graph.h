@@ -37,7 +37,7 @@ struct IndexPart {
 // What one organization contributes to each task of a stage.
 struct StageSupply {
   std::set<size_t> layouts;                                // whose partition files it reads
-  std::vector<InputChunk> owned_chunks;                    // ColumnInputs and ErrorInputs
+  std::vector<InputChunk> owned_chunks;                    // all but IndexInputs
   std::set<IndexPart> key_parts;                           // whose keys it sends
   std::map<size_t, std::vector<InputChunk>> index_chunks;  // IndexInputs, by hybrid index
 };
@@ -117,9 +117,6 @@ class TaskGraph {
   std::vector<size_t> task_stages_;
   std::map<size_t, OutputLocation> outputs_;
 };
-
-// The layout whose partition file holds a ColumnInput or an ErrorInput.
-size_t GetInputLayout(const InputSource& input);
 
 // The local stage of `organization`, or null if it has none. `graph` and `spec` must outlive it.
 std::shared_ptr<const QueryJob> CreateQueryJob(const TaskGraph& graph, const BatchSpec& spec,

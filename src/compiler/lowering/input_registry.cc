@@ -1,5 +1,8 @@
 #include "compiler/lowering/input_registry.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <format>
 
@@ -54,6 +57,21 @@ size_t InputRegistry::AddHybridIndex(const HybridIndex& index) {
   return Intern(description, plan_.hybrid_indexes, index);
 }
 
+size_t InputRegistry::AddOwnerGrouping(OwnerGrouping grouping, Shape target_shape) {
+  std::string description = std::format("owner grouping {} {} {}", grouping.cell_rows,
+                                        target_shape.partition_count, target_shape.row_count);
+  RowLayout layout = plan_.layouts[grouping.parts.front().layout];
+  layout.shape.row_count = target_shape.partition_count;
+  for (const OwnerGrouping::Part& part : grouping.parts) {
+    description += fmt::format(" {} {}", part.keys, part.filters);
+    layout.shape.row_count += plan_.layouts[part.layout].shape.row_count;
+  }
+  grouping.source = Intern("source of " + description, plan_.layouts, layout);
+  layout.shape = target_shape;
+  grouping.target = Intern("target of " + description, plan_.layouts, layout);
+  return Intern(description, plan_.owner_groupings, grouping);
+}
+
 ValueId InputRegistry::AddColumn(const ColumnInput& input, ShareKind kind) {
   const size_t bit_width =
       kind == ShareKind::kBoolean ? GetEncodedRange(input.value->type, input.bounds).GetBitWidth() : 0;
@@ -74,6 +92,20 @@ ValueId InputRegistry::AddIndexValue(const IndexInput& input, Shape shape) {
                   is_bit ? ShareKind::kBoolean : ShareKind::kPermutation, shape, is_bit ? 1 : 0);
 }
 
+ValueId InputRegistry::AddGroupingValue(const GroupingInput& input, ShareKind kind, Shape shape,
+                                        size_t bit_width) {
+  return AddInput(std::format("grouping value {} {} {} {}", input.layout, static_cast<int>(input.kind),
+                              input.key, static_cast<int>(kind)),
+                  input, kind, shape, bit_width);
+}
+
+std::optional<size_t> InputRegistry::FindColumnInput(ValueId value) const {
+  const auto found = input_ids_.find(value);
+  if (found == input_ids_.end() || !std::holds_alternative<ColumnInput>(plan_.inputs[found->second]))
+    return std::nullopt;
+  return found->second;
+}
+
 ValueId InputRegistry::AddInput(const std::string& description, const InputSource& source, ShareKind kind,
                                 Shape shape, size_t bit_width) {
   const size_t input_id = Intern(description, plan_.inputs, source);
@@ -81,7 +113,9 @@ ValueId InputRegistry::AddInput(const std::string& description, const InputSourc
   const auto party = std::ranges::find(parties, GetSupplier(plan_, input_id));
   const std::optional<int> supplier_party =
       party == parties.end() ? std::nullopt : std::optional<int>(party - parties.begin());
-  return builder_.AddInput(input_id, supplier_party, kind, shape, bit_width);
+  const ValueId value = builder_.AddInput(input_id, supplier_party, kind, shape, bit_width);
+  input_ids_.emplace(value, input_id);
+  return value;
 }
 
 }  // namespace tercet

@@ -22,11 +22,17 @@ class InputRegistry {
   size_t AddRelation(const PlanPtr& plan, size_t key_count);
   size_t AddLayout(const RowLayout& layout);
   size_t AddHybridIndex(const HybridIndex& index);
+  // Also adds the grouping's `source`, and its `target` of `target_shape`.
+  size_t AddOwnerGrouping(OwnerGrouping grouping, Shape target_shape);
 
   // Each returns the program's value for the input.
   ValueId AddColumn(const ColumnInput& input, ShareKind kind);
   ValueId AddErrorWord(const ErrorInput& input);
   ValueId AddIndexValue(const IndexInput& input, Shape shape);
+  ValueId AddGroupingValue(const GroupingInput& input, ShareKind kind, Shape shape, size_t bit_width = 0);
+
+  // The index in BatchPlan::inputs of `value`, if AddColumn returned it.
+  std::optional<size_t> FindColumnInput(ValueId value) const;
 
   // Text that identifies all entries, for the plan's hash.
   const std::string& GetDescription() const { return description_; }
@@ -41,6 +47,7 @@ class InputRegistry {
   ProgramBuilder& builder_;
   BatchPlan& plan_;
   std::map<std::string, size_t> indexes_;
+  std::map<ValueId, size_t> input_ids_;
   std::string description_;
 };
 

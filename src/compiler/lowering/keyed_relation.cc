@@ -37,27 +37,6 @@ PlanPtr SelectDistinct(const PlanPtr& plan) {
   return MakeNode(std::move(aggregate), {plan}, plan->columns);
 }
 
-PlanPtr ListUnfilteredKeys(const Federation& federation, const std::vector<KeyOrigin>& origins) {
-  ColumnId next_id = 0;
-  const auto make_columns = [&](const KeyOrigin& origin) {
-    std::vector<PlanColumn> columns;
-    columns.reserve(origin.column_indexes.size());
-    for (const size_t index : origin.column_indexes) {
-      columns.push_back({next_id++, federation.tables.at(origin.table).columns[index].type});
-    }
-    return columns;
-  };
-  std::vector<PlanPtr> lists;
-  lists.reserve(origins.size());
-  for (const KeyOrigin& origin : origins) {
-    lists.push_back(
-        SelectDistinct(MakeNode(Scan{origin.table, origin.column_indexes}, {}, make_columns(origin))));
-  }
-  return Canonicalize(lists.size() == 1
-                          ? lists.front()
-                          : SelectDistinct(MakeNode(Union{}, lists, make_columns(origins.front()))));
-}
-
 PlanPtr AppendColumn(const PlanPtr& plan, const ExpressionPtr& expression) {
   std::vector<PlanColumn> columns = plan->columns;
   columns.push_back({GetUnusedColumnId(plan), expression->type});
@@ -77,6 +56,27 @@ PlanPtr NumberDuplicates(const PlanPtr& plan) {
 
 bool HasFewValues(const ValueBounds& bounds) {
   return bounds.domain && bounds.domain->size() <= kMaxPivotValues;
+}
+
+PlanPtr ListUnfilteredKeys(const Federation& federation, const std::vector<KeyOrigin>& origins) {
+  ColumnId next_id = 0;
+  const auto make_columns = [&](const KeyOrigin& origin) {
+    std::vector<PlanColumn> columns;
+    columns.reserve(origin.column_indexes.size());
+    for (const size_t index : origin.column_indexes) {
+      columns.push_back({next_id++, federation.tables.at(origin.table).columns[index].type});
+    }
+    return columns;
+  };
+  std::vector<PlanPtr> lists;
+  lists.reserve(origins.size());
+  for (const KeyOrigin& origin : origins) {
+    lists.push_back(
+        SelectDistinct(MakeNode(Scan{origin.table, origin.column_indexes}, {}, make_columns(origin))));
+  }
+  return Canonicalize(lists.size() == 1
+                          ? lists.front()
+                          : SelectDistinct(MakeNode(Union{}, lists, make_columns(origins.front()))));
 }
 
 std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& plan,

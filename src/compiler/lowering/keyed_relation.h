@@ -26,6 +26,9 @@ struct KeyedRelation {
 
 bool HasFewValues(const ValueBounds& bounds);
 
+// Canonical: each owner's distinct values of the columns of all `origins`.
+PlanPtr ListUnfilteredKeys(const Federation& federation, const std::vector<KeyOrigin>& origins);
+
 // Lays out `plan` by `key`; std::nullopt if an owner's rows per key cannot be pivoted into few blocks.
 std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                          const std::vector<ColumnId>& key);

@@ -1,6 +1,7 @@
 #include "compiler/lowering/query_lowering.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/error.h"
 #include "plan/analysis/dependency_graph.h"
@@ -61,6 +62,7 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
   SecretTable table = placement == Placement::kSecret  ? LowerSecret(plan)
                       : placement == Placement::kLocal ? local_tables_.ShareRelation(plan)
                                                        : LowerPublic(plan);
+  if (placement == Placement::kLocal) owner_groupings_.AddTable(plan, table);
   std::erase_if(table.blocks, [](const Block& block) { return block.is_valid.is_false; });
   if (table.blocks.empty()) table = {.blocks = {MakeEmptyBlock(plan->columns)}};
   return tables_[plan] = std::move(table);
@@ -72,7 +74,10 @@ SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
   if (const auto* project = plan->GetIf<Project>())
     return ProjectTable(context_, input, project->expressions, plan->columns);
   if (plan->GetIf<Join>() != nullptr) return JoinTables(context_, plan, {input, Lower(plan->inputs.back())});
-  if (plan->GetIf<Aggregate>() != nullptr) return AggregateTable(context_, plan, input);
+  if (plan->GetIf<Aggregate>() != nullptr) {
+    return AggregateTable(context_, plan, input,
+                          std::bind_front(&OwnerGroupings::ShareGrouping, &owner_groupings_));
+  }
   if (plan->GetIf<Window>() != nullptr) return EvaluateWindow(context_, plan, input, plan);
   if (plan->GetIf<Union>() != nullptr) return LowerUnion(plan);
   Check(plan->GetIf<Sort>() != nullptr, "a scan cannot be secret");

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "compiler/lowering/local_tables.h"
+#include "compiler/lowering/owner_groupings.h"
 #include "compiler/lowering/result_plan.h"
 #include "secure/operators/output.h"
 
@@ -15,7 +16,9 @@ namespace tercet {
 class QueryLowering {
  public:
   QueryLowering(SecureContext& context, LocalTables& local_tables)
-      : context_(context), local_tables_(local_tables) {}
+      : context_(context),
+        local_tables_(local_tables),
+        owner_groupings_(context, local_tables.GetRegistry(), local_tables.GetPartitionRows()) {}
 
   // Throws UserError if an operator has no affordable form on shares.
   SecretOutput LowerResult(ResultPlan result, const std::vector<std::string>& column_names);
@@ -33,6 +36,7 @@ class QueryLowering {
 
   SecureContext& context_;
   LocalTables& local_tables_;
+  OwnerGroupings owner_groupings_;
   std::map<PlanPtr, SecretTable> tables_;
 };
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kMaxRowsPerGroup = 1024;
 constexpr uint64_t kMinRowsPerKey = 4;
+constexpr uint64_t kMaxKeysPerRow = 4;
 
 bool ReadOnly(const std::vector<ExpressionPtr>& expressions, const PlanPtr& input) {
   const ColumnSet columns = GetColumns(input);
@@ -67,10 +68,12 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, repeated, unique);
     if (keys.left.empty() || DependsOnTies(unique) || !ReadOnly(aggregate.groups, unique)) continue;
     // With few groups, each partition's own sort shrinks the input, and the rewrite pays only if rows repeat
-    // often.
+    // often, or if it avoids the sort because owners know the groups.
     const uint64_t key_count = context.analyzer.GetRowBound(unique);
-    if (context.analyzer.GetRowBound(plan) < key_count / kMaxRowsPerGroup &&
-        context.analyzer.GetRowBound(repeated) / kMinRowsPerKey < key_count)
+    const uint64_t row_count = context.analyzer.GetRowBound(repeated);
+    const bool avoids_sort = context.IsLocal(unique) && key_count / kMaxKeysPerRow <= row_count;
+    if (!avoids_sort && context.analyzer.GetRowBound(plan) < key_count / kMaxRowsPerGroup &&
+        row_count / kMinRowsPerKey < key_count)
       continue;
     if (!context.analyzer.IsUnique(unique, GetPlainColumns(keys.right))) continue;
     if (!context.analyzer.IsUnique(repeated, GetPlainColumns(keys.left)))

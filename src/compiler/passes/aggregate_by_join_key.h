@@ -1,6 +1,6 @@
 // Where a secret aggregate needs a sort, and its groups come from the unique side of an n:1 join, first sums
-// the other side by the join key. That runs on the key index, and leaves the sort one row per row of the
-// unique side:
+// the other side by the join key. That runs on the key index, and leaves one row per row of the unique
+// side, whose owner can then supply the grouping in place of the sort:
 //
 //   Aggregate(r.parent; SUM(x))                Aggregate(r.parent; SUM(partial))
 //     Join(l.key = r.key)              ->        Join(l.key = r.key)

@@ -2,6 +2,8 @@
 
 #include <format>
 
+#include "local/query/grouping_tasks.h"
+
 namespace tercet {
 
 LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>& input_ids,
@@ -9,14 +11,21 @@ LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>
   const auto is_owned = [&](size_t layout) { return plan.layouts.at(layout).owner == owner; };
   LayoutColumns layouts;
   std::set<size_t> indexes;
-  for (const size_t input_id : std::set(input_ids.begin(), input_ids.end())) {
+  std::set<size_t> needed_inputs(input_ids.begin(), input_ids.end());
+  for (const size_t index : FindOwnerGroupings(plan, input_ids, owner)) {
+    for (const OwnerGrouping::Part& part : plan.owner_groupings[index].parts) {
+      needed_inputs.insert(part.keys.begin(), part.keys.end());
+      needed_inputs.insert(part.filters.begin(), part.filters.end());
+    }
+  }
+  for (const size_t input_id : needed_inputs) {
     const InputSource& source = plan.inputs.at(input_id);
     if (const auto* column = std::get_if<ColumnInput>(&source)) {
       if (is_owned(column->layout)) layouts[column->layout].push_back({GetInputSection(input_id), column});
     } else if (const auto* error = std::get_if<ErrorInput>(&source)) {
       if (is_owned(error->layout)) layouts.try_emplace(error->layout);
-    } else {
-      indexes.insert(std::get<IndexInput>(source).index);
+    } else if (const auto* index = std::get_if<IndexInput>(&source)) {
+      indexes.insert(index->index);
     }
   }
   for (const size_t index : indexes) {

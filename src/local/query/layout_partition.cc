@@ -1,9 +1,7 @@
 #include "local/query/layout_partition.h"
 
-#include <algorithm>
-#include <cstring>
-
 #include "common/error.h"
+#include "local/query/grouping_partition.h"
 #include "local/query/layout_columns.h"
 #include "local/query/relation_errors.h"
 #include "local/query/sparse_column.h"
@@ -20,17 +18,10 @@ struct LayoutPartition::State {
                            size_t bit_width) const {
     const ValueEncoder encoder(input.value->type, input.bounds);
     ClearColumn column = ClearColumn::MakeZeros(plan.layouts.at(layout).shape.row_count, bit_width);
-    const size_t limb_count = column.GetLimbCount();
-    if (limb_count == 0) return column;
-    const uint64_t top_limb_mask = ~uint64_t{0} >> (64 * limb_count - bit_width);
     VisitSparseValues(
         GetSection(bundle, section), encoder.GetByteWidth(), [&](uint32_t row, std::string_view value) {
           Check(row < column.row_count, "a value lies outside its partition");
-          uint64_t* limbs = &column.limbs[row * limb_count];
-          const bool is_negative = encoder.IsSigned() && static_cast<signed char>(value.back()) < 0;
-          std::fill_n(limbs, limb_count, is_negative ? ~uint64_t{0} : 0);
-          std::memcpy(limbs, value.data(), std::min(value.size(), limb_count * sizeof(uint64_t)));
-          limbs[limb_count - 1] &= top_limb_mask;
+          column.SetBytes(row, value, encoder.IsSigned() && static_cast<signed char>(value.back()) < 0);
         });
     return column;
   }
@@ -50,6 +41,8 @@ ClearColumn LayoutPartition::GetInput(size_t input_id, size_t bit_width) const {
   if (const auto* input = std::get_if<ColumnInput>(&source)) {
     return state_->ExpandColumn(*input, input->layout, GetInputSection(input_id), bit_width);
   }
+  if (const auto* input = std::get_if<GroupingInput>(&source))
+    return ReadGroupingInput(state_->bundle, *input, bit_width);
   const auto* input = std::get_if<ErrorInput>(&source);
   Check(input != nullptr, "an IndexInput belongs to no layout");
   uint64_t word = state_->errors.GetErrorWord(state_->plan.layouts.at(input->layout).keys);

@@ -20,7 +20,8 @@ class LayoutPartition {
   ~LayoutPartition();
 
   // The values of `plan.inputs[input_id]` modulo 2^bit_width, negative ones sign-extended first. A
-  // ColumnInput has the layout's row count. An ErrorInput has one row, whose bit i is ErrorClass i.
+  // ColumnInput has the layout's row count. An ErrorInput has one row, whose bit i is ErrorClass i. A
+  // GroupingInput has the rows that its kind defines.
   ClearColumn GetInput(size_t input_id, size_t bit_width) const;
   // The key columns of `plan.hybrid_indexes[index].parts[part]`, at the part's bit widths. Padding is zero.
   std::vector<ClearColumn> GetKeyColumns(size_t index, size_t part) const;

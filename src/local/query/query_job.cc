@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "local/query/assembly_task.h"
+#include "local/query/grouping_tasks.h"
 #include "local/query/query_tasks.h"
 #include "local/query/sql_task.h"
 #include "local/query/stage_routes.h"
@@ -37,6 +38,18 @@ void CheckSnapshots(const BatchPlan& plan, const LayoutColumns& layouts, const O
 struct QueryJob::State {
   StagePlan plan;
   QueryTasks tasks = ListQueryTasks(plan);
+  GroupingTasks grouping_tasks;  // at the end of `tasks`
+
+  LocalOutput GetAssembledOutput(size_t layout, size_t partition) const {
+    const size_t stage_index = plan.assembly_stages.at(layout);
+    const LocalStage& stage = plan.stages[stage_index];
+    Check(partition < stage.partition_count, "partition is outside the layout");
+    const size_t task = GetAssemblyTask(stage, partition);
+    const IndexRange partitions = GetAssembledPartitions(stage, task);
+    const size_t layout_position = std::ranges::find(stage.layouts, layout) - stage.layouts.begin();
+    return {tasks.indexes[stage_index][task],
+            layout_position * partitions.count + partition - partitions.first};
+  }
 };
 
 QueryJob::QueryJob(const BatchPlan& plan, const std::vector<size_t>& input_ids, const Catalog& catalog,
@@ -45,7 +58,12 @@ QueryJob::QueryJob(const BatchPlan& plan, const std::vector<size_t>& input_ids, 
   OwnerData data{catalog, std::move(snapshots)};
   LayoutColumns layouts = FindLayoutColumns(plan, input_ids, owner);
   CheckSnapshots(plan, layouts, data, owner);
-  state_ = std::make_unique<State>(PlanStages(plan, std::move(data), std::move(layouts), options));
+  auto state = std::make_unique<State>(PlanStages(plan, std::move(data), std::move(layouts), options));
+  state->grouping_tasks = GroupingTasks(
+      plan, FindOwnerGroupings(plan, input_ids, owner),
+      [&](size_t layout, size_t partition) { return state->GetAssembledOutput(layout, partition); },
+      state->tasks.tasks);
+  state_ = std::move(state);
 }
 
 QueryJob::~QueryJob() = default;
@@ -62,6 +80,10 @@ void QueryJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token
       throw EnvironmentError(std::format("{} does not match its checksum", files.segments[i].string()));
     }
   }
+  if (state_->grouping_tasks.HasTask(task)) {
+    state_->grouping_tasks.RunTask(task, files, stop_token);
+    return;
+  }
   const TaskPosition& position = state_->tasks.positions[task];
   const LocalStage& stage = state_->plan.stages[position.stage];
   if (!stage.layouts.empty()) {
@@ -75,18 +97,16 @@ void QueryJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token
 std::vector<size_t> QueryJob::GetLayouts() const {
   std::vector<size_t> layouts;
   for (const auto& [layout, columns] : state_->plan.layout_columns) layouts.push_back(layout);
+  for (const auto& [layout, outputs] : state_->grouping_tasks.GetPartitionOutputs())
+    layouts.push_back(layout);
+  std::ranges::sort(layouts);
   return layouts;
 }
 
 LocalOutput QueryJob::GetPartitionOutput(size_t layout, size_t partition) const {
-  const size_t stage_index = state_->plan.assembly_stages.at(layout);
-  const LocalStage& stage = state_->plan.stages[stage_index];
-  Check(partition < stage.partition_count, "partition is outside the layout");
-  const size_t task = GetAssemblyTask(stage, partition);
-  const IndexRange partitions = GetAssembledPartitions(stage, task);
-  const size_t layout_position = std::ranges::find(stage.layouts, layout) - stage.layouts.begin();
-  return {state_->tasks.indexes[stage_index][task],
-          layout_position * partitions.count + partition - partitions.first};
+  const auto& outputs = state_->grouping_tasks.GetPartitionOutputs();
+  const auto found = outputs.find(layout);
+  return found != outputs.end() ? found->second.at(partition) : state_->GetAssembledOutput(layout, partition);
 }
 
 }  // namespace tercet

@@ -20,8 +20,11 @@ constexpr size_t kMaxSplitCount = 16;
 
 class Aggregator {
  public:
-  Aggregator(SecureContext& context, const PlanPtr& node)
-      : context_(context), node_(node), aggregate_(*node->GetIf<Aggregate>()) {
+  Aggregator(SecureContext& context, const PlanPtr& node, const OwnerGroupingSource& owner_groupings)
+      : context_(context),
+        owner_groupings_(owner_groupings),
+        node_(node),
+        aggregate_(*node->GetIf<Aggregate>()) {
     const PlanProperties& properties = context.GetAnalyzer().GetProperties(node);
     for (size_t index = 0; index < node->columns.size(); ++index) {
       const PlanColumn& column = node->columns[index];
@@ -40,7 +43,7 @@ class Aggregator {
     const bool is_keyed = table.IsKeyedWithin({secret_columns_.begin(), secret_columns_.end()});
     CarryDependentColumns(is_keyed ? table.key_columns : std::vector<ColumnSet>{});
     if (is_keyed && SplitNonKeyColumns(table)) return AggregateByIndex(table);
-    if (is_keyed || !CanUseIndicators(table.blocks)) return AggregateBySort(table.blocks, is_keyed);
+    if (is_keyed || !CanUseIndicators(table.blocks)) return AggregateByPermutations(table.blocks, is_keyed);
     return AggregateByIndicators(table.blocks);
   }
 
@@ -150,23 +153,38 @@ class Aggregator {
   }
 
   // With `is_partitioned_by_groups`, no group spans two partitions.
-  SecretTable AggregateBySort(const std::vector<Block>& input, bool is_partitioned_by_groups) {
+  SecretTable AggregateByPermutations(const std::vector<Block>& input, bool is_partitioned_by_groups) {
+    return {.blocks = ReduceEachClass(input, [&](const std::vector<Block>& blocks) {
+              std::vector<Block> merged = MergeAlignedBlocks(blocks);
+              if (is_partitioned_by_groups) return ReduceBySort(merged, true);
+              if (std::optional<Block> groups = ReduceAtOwner(merged, SIZE_MAX)) return std::move(*groups);
+              // Several owners may have rows of one group, so a sort combines their results.
+              for (Block& block : merged)
+                block = ReduceAtOwner({block}, block.shape.GetTotalRowCount() / 2).value_or(block);
+              return ReduceBySort(merged, false);
+            })};
+  }
+
+  std::optional<Block> ReduceAtOwner(const std::vector<Block>& blocks, size_t max_group_rows) const {
+    std::optional<SharedOwnerGrouping> grouping = owner_groupings_(blocks, secret_columns_, max_group_rows);
+    if (!grouping) return std::nullopt;
+    return Reduce(blocks, *MakeOwnerReducer(context_, std::move(*grouping)), true);
+  }
+
+  Block ReduceBySort(std::vector<Block> blocks, bool is_partitioned_by_groups) {
     ProgramBuilder& builder = context_.GetBuilder();
     const uint64_t group_bound =
         context_.GetAnalyzer().GetDistinctBound(node_, {secret_columns_.begin(), secret_columns_.end()});
-    const auto reduce = [&](const std::vector<Block>& blocks, RowScope scope) {
-      const Block block = ConcatenateBlocks(builder, blocks);
+    const auto reduce = [&](const std::vector<Block>& parts, RowScope scope) {
+      const Block block = ConcatenateBlocks(builder, parts);
       return Reduce({block}, *MakeSortReducer(context_, block, secret_columns_, group_bound, scope), false);
     };
-    context_.AddStep(std::format("secret: aggregate {} rows by an oblivious sort", CountRows(input)));
-    return {.blocks = ReduceEachClass(input, [&](const std::vector<Block>& blocks) {
-              std::vector<Block> merged = MergeAlignedBlocks(blocks);
-              if (is_partitioned_by_groups) return reduce(merged, RowScope::kPartition);
-              const Block block = ConcatenateBlocks(builder, merged);
-              if (block.shape.partition_count > 1 && group_bound < block.shape.row_count / 2)
-                merged = {reduce(merged, RowScope::kPartition)};
-              return reduce(DistributeForSort(context_, merged), RowScope::kTable);
-            })};
+    context_.AddStep(std::format("secret: aggregate {} rows by an oblivious sort", CountRows(blocks)));
+    if (is_partitioned_by_groups) return reduce(blocks, RowScope::kPartition);
+    const Shape shape = ConcatenateBlocks(builder, blocks).shape;
+    if (shape.partition_count > 1 && group_bound < shape.row_count / 2)
+      blocks = {reduce(blocks, RowScope::kPartition)};
+    return reduce(DistributeForSort(context_, blocks), RowScope::kTable);
   }
 
   // Equal for blocks whose corresponding rows belong to the same group.
@@ -243,6 +261,7 @@ class Aggregator {
   }
 
   SecureContext& context_;
+  const OwnerGroupingSource& owner_groupings_;
   PlanPtr node_;
   const Aggregate& aggregate_;
   std::vector<PlanColumn> group_columns_;
@@ -253,8 +272,9 @@ class Aggregator {
 
 }  // namespace
 
-SecretTable AggregateTable(SecureContext& context, const PlanPtr& node, const SecretTable& input) {
-  return Aggregator(context, node).Run(input);
+SecretTable AggregateTable(SecureContext& context, const PlanPtr& node, const SecretTable& input,
+                           const OwnerGroupingSource& owner_groupings) {
+  return Aggregator(context, node, owner_groupings).Run(input);
 }
 
 }  // namespace tercet

@@ -58,9 +58,7 @@ ClearColumn BatchInputs::GetInput(size_t input_id, size_t partition, size_t bit_
     if (input->kind == IndexInput::Kind::kSort) return index.sort;
     return input->kind == IndexInput::Kind::kIsGroupEnd ? index.is_group_end : index.compaction;
   }
-  const auto* column = std::get_if<ColumnInput>(&source);
-  const size_t layout = column ? column->layout : std::get<ErrorInput>(source).layout;
-  return layouts_.at(layout).at(partition).GetInput(input_id, bit_width);
+  return layouts_.at(GetInputLayout(source)).at(partition).GetInput(input_id, bit_width);
 }
 
 InputProvider BatchInputs::GetProvider() const {

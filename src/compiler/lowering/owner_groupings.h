@@ -1,0 +1,52 @@
+// Recognizes groupings that one owner knows, and requests their permutations from it.
+//
+// An owner knows a grouping if it supplies every grouping column, and no operator has moved the rows since.
+// It sends only shares, whose sizes follow from the bound on its distinct values of those columns (I2).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "compiler/lowering/input_registry.h"
+#include "secure/operators/owner_reducer.h"
+
+namespace tercet {
+
+// The arguments must outlive the object.
+class OwnerGroupings {
+ public:
+  OwnerGroupings(SecureContext& context, InputRegistry& registry, uint64_t partition_rows)
+      : context_(context), registry_(registry), partition_rows_(partition_rows) {}
+
+  // Records the columns that owners supply for `table`, the shares of the local `plan`.
+  void AddTable(const PlanPtr& plan, const SecretTable& table);
+
+  // An OwnerGroupingSource. Records the owner's overflows as errors in the context.
+  std::optional<SharedOwnerGrouping> ShareGrouping(const std::vector<Block>& blocks,
+                                                   const std::vector<ColumnId>& columns,
+                                                   size_t max_group_rows);
+
+ private:
+  // Apart from zero in the rows that `plan` lacks, `input` has only values of `column` of the local `plan`.
+  struct SuppliedColumn {
+    ColumnInput input;
+    PlanPtr plan;
+    ColumnId column = 0;
+  };
+  // The grouping columns of one block, all in one layout.
+  using SuppliedKey = std::vector<const SuppliedColumn*>;
+
+  const RowLayout& GetLayout(const SuppliedKey& key) const;
+  std::optional<SuppliedKey> FindSuppliedKey(const Block& block, const std::vector<ColumnId>& columns) const;
+  uint64_t GetGroupBound(const std::vector<SuppliedKey>& keys) const;
+  OwnerGrouping::Part AddPart(const SuppliedKey& key, const std::vector<ValueBounds>& bounds,
+                              const Condition& filter);
+
+  SecureContext& context_;
+  InputRegistry& registry_;
+  uint64_t partition_rows_;
+  std::map<ValueId, SuppliedColumn> supplied_columns_;  // by the Boolean form
+};
+
+}  // namespace tercet

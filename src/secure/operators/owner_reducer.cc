@@ -1,0 +1,82 @@
+#include "secure/operators/owner_reducer.h"
+
+#include <algorithm>
+
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+class OwnerReducer final : public Reducer {
+ public:
+  OwnerReducer(const SecureContext& context, SharedOwnerGrouping grouping)
+      : builder_(context.GetBuilder()),
+        grouping_(std::move(grouping)),
+        cell_count_(grouping_.groups.shape.partition_count) {}
+
+  Block GetGroups() const override { return grouping_.groups; }
+  size_t GetMaxGroupSize() const override { return grouping_.source.GetShape().GetTotalRowCount(); }
+  Condition GetAppliedCondition(size_t block_index) const override {
+    return grouping_.parts[block_index].is_valid;
+  }
+
+  // A separator has the prefix sum of the last group before it, so the difference in the first row of the
+  // next cell is that row's sum. The other rows without a group are arbitrary, and sort last at the target.
+  ValueId Sum(const std::vector<ValueId>& values) const override {
+    const ValueId sums =
+        grouping_.source.SumGroups(PadToCells(SortSource(ConcatenateRows(builder_, values))));
+    return Truncate(grouping_.target.SumGroups(SendCells(sums)));
+  }
+
+  SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
+    const Grouping& source = grouping_.source;
+    const Grouping& target = grouping_.target;
+    const Shape source_shape = source.GetShape();
+    std::vector<Block> parts;
+    parts.reserve(values.size());
+    for (size_t part = 0; part < values.size(); ++part)
+      parts.push_back({.shape = grouping_.parts[part].shape, .columns = {{0, values[part]}}});
+    const Block rows = ConcatenateBlocks(builder_, parts);
+    const SecretValue sorted =
+        MapValue(builder_, rows.shape, rows.columns.at(0), [&](ValueId value) { return SortSource(value); });
+    const SecretValue received =
+        MapValue(builder_, source_shape, source.ScanGroups(sorted, combine),
+                 [&](ValueId value) { return SendCells(source.TakeLast(PadToCells(value))); });
+    return MapValue(builder_, target.GetShape(), target.ScanGroups(received, combine),
+                    [&](ValueId value) { return Truncate(target.TakeLast(value)); });
+  }
+
+ private:
+  // Appends zeros up to `row_count` rows.
+  ValueId PadRows(ValueId value, size_t row_count) const {
+    const size_t own_count = builder_.GetShape(value).row_count;
+    return builder_.AddRows({{value, own_count}, {.count = row_count - std::min(own_count, row_count)}});
+  }
+
+  ValueId SortSource(ValueId value) const {
+    return grouping_.source.Sort(PadRows(value, grouping_.source.GetShape().row_count));
+  }
+  ValueId PadToCells(ValueId sorted) const { return PadRows(sorted, cell_count_ * grouping_.cell_rows); }
+
+  // From the source's cells to the target's sorted order.
+  ValueId SendCells(ValueId value) const {
+    const ValueId cells = SliceRows(builder_, value, 0, cell_count_ * grouping_.cell_rows);
+    return grouping_.target.Sort(builder_.AddExchange(cells, cell_count_));
+  }
+
+  ValueId Truncate(ValueId value) const {
+    return SliceRows(builder_, value, 0, grouping_.groups.shape.row_count);
+  }
+
+  ProgramBuilder& builder_;
+  SharedOwnerGrouping grouping_;
+  size_t cell_count_;
+};
+
+}  // namespace
+
+std::unique_ptr<Reducer> MakeOwnerReducer(const SecureContext& context, SharedOwnerGrouping grouping) {
+  return std::make_unique<OwnerReducer>(context, std::move(grouping));
+}
+
+}  // namespace tercet
