@@ -40,6 +40,7 @@ struct Stage {
   uint64_t peak_memory_bytes = 0;  // at one party
   uint64_t task_bytes = 0;         // among the parties, without input sharing
   uint64_t round_count = 0;
+  std::vector<uint64_t> round_bytes;  // task_bytes, by round
 };
 
 // The index of `value` in stage.operations, which contains it.

@@ -161,6 +161,7 @@ void EstimateStage(const Program& program, Stage& stage) {
   TaskScheduler scheduler(program, stage);
   std::map<uint64_t, std::vector<uint32_t>> completions;  // by round
   uint64_t round = 0;
+  stage.round_bytes.clear();
   for (;; ++round, scheduler.AdvanceRound()) {
     if (const auto completed = completions.extract(round)) {
       for (const uint32_t index : completed.mapped()) scheduler.CompleteOperation(index);
@@ -174,6 +175,7 @@ void EstimateStage(const Program& program, Stage& stage) {
       }
     }
     if (completions.empty()) break;
+    stage.round_bytes.push_back(scheduler.GetRoundBytes());
   }
   stage.round_count = round;
   stage.task_bytes = scheduler.GetDeclaredBytes();

@@ -32,6 +32,7 @@ class TaskScheduler {
   std::span<const uint32_t> GetOperands(uint32_t index) const { return nodes_[index].operands; }
   uint64_t GetDeclaredRoundCount(uint32_t index) const { return nodes_[index].round_count; }
   uint64_t GetDeclaredBytes() const { return declared_bytes_; }
+  uint64_t GetRoundBytes() const { return running_bytes_per_round_; }
   uint64_t GetPeakMemoryBytes() const { return peak_memory_bytes_; }
 
  private:

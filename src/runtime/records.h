@@ -72,9 +72,11 @@ struct CheckpointRecord {
 struct RunStatus {
   TaskIndex task = 0;
   RunState state = RunState::kStarted;
-  std::string error;  // may hold private values
+  std::string error;   // may hold private values
+  uint64_t round = 0;  // that a secret run is in
 
-  static constexpr auto kFields = std::tuple(&RunStatus::task, &RunStatus::state, &RunStatus::error);
+  using Self = RunStatus;
+  static constexpr auto kFields = std::tuple(&Self::task, &Self::state, &Self::error, &Self::round);
   bool operator==(const RunStatus&) const = default;
 };
 

@@ -96,6 +96,11 @@ void Run::MarkEvaluating() {
   group_.on_change_();
 }
 
+void Run::SetRound(uint64_t round) {
+  const std::lock_guard lock(mutex_);
+  status_.round = round;
+}
+
 void Run::LogStep(std::string_view event, RuntimeClock::time_point start_time) const {
   spdlog::debug("event={} {} seconds={:.4f}", event, description_, GetSecondsSince(start_time));
 }

@@ -58,6 +58,8 @@ class Run : public std::enable_shared_from_this<Run> {
   Completion BeginOperation();
   void StartRoutine(Routine routine) { std::move(routine).Start(BeginOperation()); }
   void MarkEvaluating();
+  // Does not call `on_change`: the next report includes it.
+  void SetRound(uint64_t round);
   // Logs, at the debug level, that a step which began at `start_time` has ended.
   void LogStep(std::string_view event, RuntimeClock::time_point start_time) const;
   void RequestStop() { stop_source_.request_stop(); }

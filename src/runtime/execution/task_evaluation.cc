@@ -148,6 +148,7 @@ Routine EvaluateTask(std::shared_ptr<SecretRun> context) {
   for (size_t round = 0; sent || round == 0; ++round) {
     const bool is_protocol_round = sent.has_value();
     if (!is_protocol_round) sent.emplace();
+    context->run->SetRound(round);
     const std::string slot = "round " + std::to_string(round);
     context->SendShares(previous_party, slot, {{input_digest}, Payload(std::move(sent->previous.bytes))});
     context->SendShares(next_party, slot, {{input_digest}, Payload(std::move(sent->next.bytes))});

@@ -11,8 +11,9 @@ namespace {
 // Added to each run's estimate, for its messages and bookkeeping.
 constexpr uint64_t kRunOverheadBytes = uint64_t{1} << 20;
 
-// Three times what six links of 1 Gbit/s carry in a round of 30 ms, since a task's rounds are uneven.
-constexpr uint64_t kMaxBytesPerRound = uint64_t{64} << 20;
+// Four times what six links of 1 Gbit/s carry in a round of 30 ms, so that each link always has a queue
+// (journal/link_utilization.md).
+constexpr uint64_t kMaxBytesPerRound = uint64_t{96} << 20;
 
 // Further runs would then add no throughput. They would only slow the others down, so that a crash loses more
 // unfinished work.
@@ -23,7 +24,7 @@ bool AreLinksAndCoresFull(const LiveWorkers& workers) {
   for (const LiveWorker& worker : std::views::values(workers)) {
     bytes_per_round += worker.secret_load.bytes_per_round;
     run_count += worker.secret_load.run_count;
-    thread_count += worker.report->thread_count;
+    if (!worker.report->avoids_secret_tasks) thread_count += worker.report->thread_count;
   }
   return bytes_per_round >= kMaxBytesPerRound && run_count >= thread_count;
 }
@@ -39,6 +40,7 @@ BatchDispatcher::BatchDispatcher(JobKey key, std::shared_ptr<const TaskGraph> gr
       query_job_(std::move(query_job)),
       is_outstanding_(graph_->GetTaskCount(), true) {
   if (query_job_ != nullptr) local_scheduler_.emplace(key_, query_job_, std::vector<std::string>());
+  for (const Stage& stage : graph_->GetPlan().program.stages) link_loads_.emplace_back(stage.round_bytes);
 }
 
 void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers& workers,
@@ -132,7 +134,7 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
   const JobReport* job = worker == nullptr ? nullptr : worker->FindLoadedJob(key_);
   if (IsActive(state)) {
     const RunStatus* status = job == nullptr ? nullptr : FindValue(job->secret_runs, run.participation.run);
-    if (status != nullptr) state = status->state;
+    if (status != nullptr) std::tie(state, run.round) = std::pair(status->state, status->round);
     const bool has_lost_source = std::ranges::any_of(
         run.sources, [&](const WorkerId& source) { return FindLiveWorker(workers, source) == nullptr; });
     if (job == nullptr || (state == RunState::kStarted && has_lost_source)) state = RunState::kFailed;
@@ -147,7 +149,8 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
   report_.runs[task] = run.participation;
   if (worker == nullptr || state > RunState::kDone) return;
   worker->assignment.jobs[key_.id].secret_runs[run.participation.run] = run.assignment;
-  if (IsActive(state) && party_ != kNoParty) worker->AddSecretRun(EstimateLoad(task, run.assignment.run));
+  if (IsActive(state) && party_ != kNoParty)
+    worker->AddSecretRun(EstimateLoad(task, run.assignment.run, run.round));
 }
 
 std::map<uint64_t, TaskIndex> BatchDispatcher::ListProposals() const {
@@ -161,7 +164,7 @@ std::map<uint64_t, TaskIndex> BatchDispatcher::ListProposals() const {
 
 bool BatchDispatcher::OfferWorker(TaskIndex task, LiveWorkers& workers) {
   const RunDirective& run = FindDirective(task)->run;
-  const SecretLoad load = EstimateLoad(task, run);
+  const SecretLoad load = EstimateLoad(task, run, 0);
   // A task that is alone in its stage is on a chain of rounds, so it does not wait for the links.
   if (graph_->GetStage(task).task_count > 1 && AreLinksAndCoresFull(workers)) return true;
   const Participation* previous = FindValue(previous_runs_, task);
@@ -280,11 +283,13 @@ std::vector<LiveWorker*> BatchDispatcher::ListLoadedWorkers(LiveWorkers& workers
   return loaded_workers;
 }
 
-SecretLoad BatchDispatcher::EstimateLoad(TaskIndex task, const RunDirective& run) const {
+SecretLoad BatchDispatcher::EstimateLoad(TaskIndex task, const RunDirective& run, uint64_t round) const {
   const StageNode& stage = graph_->GetStage(task);
   if (run.IsRepair()) return {1, kRunOverheadBytes + 2 * stage.checkpoint_bytes, stage.checkpoint_bytes};
   // A task that is alone in its stage is bound by one worker, and leaves the links idle for most of a round.
-  return {1, kRunOverheadBytes + stage.memory_bytes, stage.task_count > 1 ? stage.bytes_per_round : 0};
+  const uint64_t bytes_per_round =
+      stage.task_count > 1 ? link_loads_[graph_->GetStageIndex(task)].GetBytesPerRound(round) : 0;
+  return {1, kRunOverheadBytes + stage.memory_bytes, bytes_per_round};
 }
 
 }  // namespace tercet

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/records.h"
+#include "runtime/scheduling/link_load.h"
 #include "runtime/scheduling/live_worker.h"
 #include "runtime/scheduling/local_scheduler.h"
 #include "runtime/task_graph.h"
@@ -49,6 +50,7 @@ class BatchDispatcher {
     Participation participation;
     SecretAssignment assignment;
     std::vector<WorkerId> sources;  // the workers that it reads from
+    uint64_t round = 0;
   };
 
   void ObserveLoading(const LiveWorkers& workers);
@@ -66,7 +68,7 @@ class BatchDispatcher {
   std::map<size_t, LocalOutput> ListPartitionOutputs(TaskIndex task) const;
   std::string FindPreferredWorker(TaskIndex task) const;
   std::vector<LiveWorker*> ListLoadedWorkers(LiveWorkers& workers) const;
-  SecretLoad EstimateLoad(TaskIndex task, const RunDirective& run) const;
+  SecretLoad EstimateLoad(TaskIndex task, const RunDirective& run, uint64_t round) const;
 
   const JobKey key_;
   const std::shared_ptr<const TaskGraph> graph_;
@@ -74,6 +76,7 @@ class BatchDispatcher {
   const int party_;
   const std::shared_ptr<const QueryJob> query_job_;
   std::optional<LocalScheduler> local_scheduler_;
+  std::vector<LinkLoad> link_loads_;  // by stage
 
   std::vector<bool> is_outstanding_;  // by task; kept while the leader restarts
   std::map<TaskIndex, StartedRun> started_runs_;

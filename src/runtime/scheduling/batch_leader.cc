@@ -30,16 +30,18 @@ BatchLeader::Summary BatchLeader::Task::GetSummary() const {
           .lineage = directive.attempt};
 }
 
-BatchLeader::BatchLeader(std::shared_ptr<const TaskGraph> graph)
-    : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()), ticket_order_(tasks_.size()) {
-  std::iota(ticket_order_.begin(), ticket_order_.end(), 0);
-  std::ranges::stable_sort(ticket_order_, std::greater(),
+BatchLeader::BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket)
+    : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()) {
+  std::vector<TaskIndex> order(tasks_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(),
                            [&](TaskIndex index) { return graph_->GetStage(index).later_round_count; });
+  for (const TaskIndex index : order) tasks_[index].ticket = first_ticket++;
 }
 
 BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
                                           const std::set<size_t>& finished_queries,
-                                          RuntimeClock::time_point now, uint64_t& next_ticket) {
+                                          RuntimeClock::time_point now) {
   waiting_for_.clear();
   late_suppliers_.clear();
   // While a computing party is silent, its checkpoints are unknown rather than lost, so nothing changes.
@@ -49,7 +51,7 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
       has_adopted_checkpoints_ = true;
       MarkNeededTasks(finished_queries);
     } while (ForgetLostAttempts());
-    for (const TaskIndex index : ticket_order_) AdvanceRun(index, now, next_ticket);
+    for (TaskIndex index = 0; index < tasks_.size(); ++index) AdvanceRun(index, now);
     for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of " + supplier);
   }
   BatchSchedule schedule{
@@ -215,7 +217,7 @@ bool BatchLeader::CanRun(TaskIndex index, RuntimeClock::time_point now) {
   return has_inputs && !task.has_internal_error && task.retry_delay.IsElapsed(now);
 }
 
-void BatchLeader::AdvanceRun(TaskIndex index, RuntimeClock::time_point now, uint64_t& next_ticket) {
+void BatchLeader::AdvanceRun(TaskIndex index, RuntimeClock::time_point now) {
   Task& task = tasks_[index];
   RunDirective& run = task.directive.run;
   const bool needs_run = task.directive.is_needed && task.holder_count < kPartyCount;
@@ -234,7 +236,7 @@ void BatchLeader::AdvanceRun(TaskIndex index, RuntimeClock::time_point now, uint
     if (FindCheckpoint(party, index, task.directive.attempt) == nullptr) repaired_party = party;
   }
   if (run.id == 0 || run.repaired_party != repaired_party) {
-    run = {GenerateRandomId(), next_ticket++, task.upstream.lineage, repaired_party};
+    run = {GenerateRandomId(), task.ticket, task.upstream.lineage, repaired_party};
   }
   StartRun(index);
 }

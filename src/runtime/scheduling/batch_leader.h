@@ -26,11 +26,12 @@ using BatchReports = std::map<std::string, const BatchReport*>;
 // Does no I/O. Not thread-safe.
 class BatchLeader {
  public:
-  explicit BatchLeader(std::shared_ptr<const TaskGraph> graph);
+  // The tasks get consecutive tickets from `first_ticket`. Those with the most rounds after them come first,
+  // so that those rounds overlap with other stages' traffic.
+  BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket);
 
-  // `next_ticket` is shared by all batches.
   BatchSchedule UpdateSchedule(const BatchReports& reports, const std::set<size_t>& finished_queries,
-                               RuntimeClock::time_point now, uint64_t& next_ticket);
+                               RuntimeClock::time_point now);
 
  private:
   // The conjunction, and XOR of the attempts, of a set of tasks.
@@ -45,6 +46,7 @@ class BatchLeader {
 
   struct Task {
     TaskDirective directive;
+    uint64_t ticket = 0;
     uint64_t lineage = 0;  // of the completed attempt
     bool has_internal_error = false;
     RetryDelay retry_delay;
@@ -62,7 +64,7 @@ class BatchLeader {
   void MarkNeededTasks(const std::set<size_t>& finished_queries);
   bool ForgetLostAttempts();
   bool CanRun(TaskIndex index, RuntimeClock::time_point now);
-  void AdvanceRun(TaskIndex index, RuntimeClock::time_point now, uint64_t& next_ticket);
+  void AdvanceRun(TaskIndex index, RuntimeClock::time_point now);
   void StartRun(TaskIndex index);
 
   const CheckpointRecord* FindCheckpoint(int party, TaskIndex index, AttemptId attempt) const;
@@ -73,9 +75,6 @@ class BatchLeader {
 
   const std::shared_ptr<const TaskGraph> graph_;
   std::vector<Task> tasks_;
-  // Of tasks that become ready together, those with the most rounds after them go first, so that those
-  // rounds overlap with other stages' traffic.
-  std::vector<TaskIndex> ticket_order_;
   bool has_adopted_checkpoints_ = false;
   std::string failure_;
   // Valid during one pass.

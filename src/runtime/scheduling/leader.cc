@@ -36,10 +36,11 @@ Message Leader::ApplyReport(const Request& request, const std::function<void()>&
   return followers_.at(request.peer.organization).report.ApplyUpdate(request.header, on_change);
 }
 
-void Leader::AddBatch(const std::string& batch_id, std::shared_ptr<const TaskGraph> graph) {
+void Leader::AddBatch(const std::string& batch_id, const std::shared_ptr<const TaskGraph>& graph) {
   if (std::ranges::count(batches_, batch_id, &Batch::id) > 0) return;
   LogStages(batch_id, *graph);
-  batches_.push_back({batch_id, graph->GetPlan().hash, BatchLeader(std::move(graph))});
+  batches_.push_back({batch_id, graph->GetPlan().hash, BatchLeader(graph, next_ticket_)});
+  next_ticket_ += graph->GetTaskCount();
 }
 
 void Leader::FinishQuery(const std::string& batch_id, size_t query) {
@@ -64,7 +65,7 @@ void Leader::PublishSchedule(RuntimeClock::time_point now, RuntimeClock::time_po
       if (follower.report.IsUpdatedSince(cutoff))
         reports[name] = FindValue(follower.report.GetState(), batch.id);
     }
-    (*schedule)[batch.id] = batch.leader.UpdateSchedule(reports, batch.finished_queries, now, next_ticket_);
+    (*schedule)[batch.id] = batch.leader.UpdateSchedule(reports, batch.finished_queries, now);
   }
   for (const Follower& follower : std::views::values(followers_)) follower.publisher->PublishState(schedule);
 }

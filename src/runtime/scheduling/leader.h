@@ -24,7 +24,7 @@ class Leader {
   Leader(Transport& transport, const Federation& federation, RuntimeTimeouts timeouts);
 
   Message ApplyReport(const Request& request, const std::function<void()>& on_change);
-  void AddBatch(const std::string& batch_id, std::shared_ptr<const TaskGraph> graph);
+  void AddBatch(const std::string& batch_id, const std::shared_ptr<const TaskGraph>& graph);
   void FinishQuery(const std::string& batch_id, size_t query);
   void RemoveBatch(const std::string& batch_id);
 

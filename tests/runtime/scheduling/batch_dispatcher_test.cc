@@ -13,8 +13,7 @@ std::shared_ptr<const TaskGraph> MakeGraph() {
   BatchPlan plan;
   plan.program.stages.push_back({.partition_count = kTaskCount,
                                  .peak_memory_bytes = kTaskMemoryBytes,
-                                 .task_bytes = uint64_t{250} << 20,
-                                 .round_count = 10});
+                                 .round_bytes = {uint64_t{400} << 20, 1, 1}});
   return std::make_shared<const TaskGraph>(std::make_shared<const BatchPlan>(std::move(plan)),
                                            std::array<std::string, kPartyCount>{"a", "b", "c"});
 }
@@ -67,6 +66,14 @@ TEST_F(BatchDispatcherTest, OffersNoMoreRunsThanFillTheLinksOrTheThreads) {
   for (auto& [name, report] : reports_) report.memory_budget_bytes = 10 * kTaskMemoryBytes;
   EXPECT_EQ(RunPass().runs.size(), 3);
   reports_["first"].thread_count = kTaskCount;
+  EXPECT_EQ(RunPass().runs.size(), kTaskCount);
+}
+
+TEST_F(BatchDispatcherTest, RunThatHasSentMostOfItsBytesAdmitsAnother) {
+  for (auto& [name, report] : reports_) report.memory_budget_bytes = 10 * kTaskMemoryBytes;
+  for (TaskIndex task = 0; task + 1 < kTaskCount; ++task) StartRun(task, "first");
+  EXPECT_EQ(RunPass().runs.size(), kTaskCount - 1);
+  GetJob("first").secret_runs[1] = {.state = RunState::kEvaluating, .round = 1};
   EXPECT_EQ(RunPass().runs.size(), kTaskCount);
 }
 

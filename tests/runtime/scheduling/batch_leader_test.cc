@@ -18,7 +18,7 @@ std::shared_ptr<const TaskGraph> MakeGraph() {
   plan.program.operations.emplace_back();
   const auto add_stage = [&](size_t partition_count, std::vector<StageInput> inputs) {
     plan.program.stages.push_back(
-        {.partition_count = partition_count, .inputs = std::move(inputs), .exports = {0}});
+        {.partition_count = partition_count, .inputs = std::move(inputs), .exports = {0}, .round_count = 1});
   };
   add_stage(2, {});
   add_stage(1, {{.source = Source::kExchange, .source_stage = 0}});
@@ -36,14 +36,14 @@ class BatchLeaderTest : public testing::Test {
     RestartLeader();
   }
 
-  void RestartLeader() { leader_.emplace(MakeGraph()); }
+  void RestartLeader() { leader_.emplace(MakeGraph(), 0); }
 
   // Returns the tasks that have a run.
   std::vector<TaskIndex> RunPass() {
     BatchReports reports;
     for (const auto& [party, report] : reports_) reports[party] = &report;
     now_ += std::chrono::minutes(1);
-    schedule_ = leader_->UpdateSchedule(reports, finished_queries_, now_, next_ticket_);
+    schedule_ = leader_->UpdateSchedule(reports, finished_queries_, now_);
     std::vector<TaskIndex> tasks;
     for (const auto& [task, directive] : schedule_.tasks) {
       if (directive.run.id != 0) tasks.push_back(task);
@@ -71,7 +71,6 @@ class BatchLeaderTest : public testing::Test {
   std::optional<BatchLeader> leader_;
   BatchSchedule schedule_;
   RuntimeClock::time_point now_;
-  uint64_t next_ticket_ = 0;
 };
 
 TEST_F(BatchLeaderTest, RunsTasksInDependencyOrderAndReleasesUnneededShares) {
@@ -84,6 +83,13 @@ TEST_F(BatchLeaderTest, RunsTasksInDependencyOrderAndReleasesUnneededShares) {
   EXPECT_TRUE(schedule_.tasks[1].is_needed);
   finished_queries_ = {0};
   EXPECT_THAT(RunPass(), IsEmpty());
+}
+
+TEST_F(BatchLeaderTest, RetryKeepsItsTicket) {
+  const uint64_t ticket = StartRun(0).ticket;
+  reports_["b"].runs[0].state = RunState::kFailed;
+  EXPECT_EQ(StartRun(0).ticket, ticket);
+  EXPECT_LT(ticket, schedule_.tasks[1].run.ticket);
 }
 
 TEST_F(BatchLeaderTest, StartsARunOnlyWithThreeOffers) {
