@@ -15,6 +15,10 @@
 
 namespace tercet {
 
+// A task occupies one core. DuckDB spills to the output directory above the task's memory limit, by default
+// this.
+inline constexpr uint64_t kLocalTaskMemoryBytes = uint64_t{512} << 20;
+
 // Names one output file of a task.
 struct LocalOutput {
   size_t task = 0;
@@ -30,6 +34,7 @@ struct LocalTask {
   // SnapshotJob only: the index of the source file that the task reads, on the worker that has that file.
   std::optional<size_t> source_file;
   size_t output_count = 0;
+  uint64_t memory_bytes = kLocalTaskMemoryBytes;
   // Tasks of one kind take a time that is proportional to their weight. The scheduler finds slow runs by
   // that.
   size_t kind = 0;
@@ -48,8 +53,6 @@ inline std::filesystem::path GetOutputPath(const std::filesystem::path& output_d
   return output_directory / std::to_string(output);
 }
 
-// A task occupies one core. DuckDB spills to the output directory above this limit.
-inline constexpr uint64_t kLocalTaskMemoryBytes = uint64_t{512} << 20;
 // The limit of a query task after a statement has failed for lack of memory.
 inline constexpr uint64_t kMaxLocalTaskMemoryBytes = uint64_t{3} << 30;
 

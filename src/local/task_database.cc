@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/error.h"
-#include "local/job.h"
 
 namespace tercet {
 
@@ -14,10 +13,11 @@ void ThrowIfStopped(const std::stop_token& stop_token) {
   if (stop_token.stop_requested()) throw EnvironmentError("the local task was cancelled");
 }
 
-TaskDatabase::TaskDatabase(const std::filesystem::path& parent_directory, const std::stop_token& stop_token)
+TaskDatabase::TaskDatabase(const std::filesystem::path& parent_directory, const std::stop_token& stop_token,
+                           uint64_t memory_bytes)
     : directory_(parent_directory),
       connection_(DuckDbDatabase({.thread_count = 1,
-                                  .memory_limit_bytes = kLocalTaskMemoryBytes,
+                                  .memory_limit_bytes = memory_bytes,
                                   .temp_directory = directory_.GetPath() / "spill",
                                   .enable_external_access = true})),
       stop_token_(stop_token),
@@ -42,10 +42,10 @@ std::filesystem::path TaskDatabase::MakeTemporaryPath() {
 }
 
 void RunWithDatabase(const std::filesystem::path& output_directory, const std::stop_token& stop_token,
-                     const std::function<void(TaskDatabase&)>& run_task) {
+                     const std::function<void(TaskDatabase&)>& run_task, uint64_t memory_bytes) {
   try {
     std::filesystem::create_directories(output_directory);
-    TaskDatabase database(output_directory, stop_token);
+    TaskDatabase database(output_directory, stop_token, memory_bytes);
     run_task(database);
   } catch (const std::filesystem::filesystem_error& error) {
     throw EnvironmentError(error.what());

@@ -18,6 +18,9 @@ constexpr uint64_t kMaxSplitRows = 17 * 122'880;
 // If the clustering key is unique, no aggregation by it reduces the rows, and a batch encodes each of them.
 // That takes ten times as long as scanning a row.
 constexpr uint64_t kUniqueKeysPerSegment = 256 << 10;
+// Sorting a segment of 4 million rows within the default limit spills, which takes up to 30% longer.
+constexpr uint64_t kMergeBytesPerRow = 256;
+constexpr uint64_t kMaxMergeMemoryBytes = uint64_t{1536} << 20;
 
 void CheckOwnership(const Federation& federation, const SnapshotRequest& request) {
   const auto table = federation.tables.find(request.table);
@@ -96,6 +99,8 @@ struct SnapshotJob::State {
     merge_tasks[bucket] = tasks.size();
     LocalTask task{.name = std::format("merge {} {}", specification.rules.table.name, bucket),
                    .output_count = kMergeOutputCount,
+                   .memory_bytes =
+                       std::clamp(row_count * kMergeBytesPerRow, kLocalTaskMemoryBytes, kMaxMergeMemoryBytes),
                    .kind = 1,
                    .weight = row_count};
     for (size_t split = 0; split < split_ranges.size(); ++split) task.inputs.push_back({split, bucket});
@@ -131,14 +136,17 @@ void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_to
   const LocalTask& description = state_->tasks.at(task);
   Check(files.inputs.size() == description.inputs.size(),
         "files.inputs is not parallel to the task's inputs");
-  RunWithDatabase(files.output_directory, stop_token, [&](TaskDatabase& database) {
-    if (description.source_file) {
-      RunSplitTask(database, state_->specification, *description.source_file, state_->split_ranges[task],
-                   files);
-    } else {
-      RunMergeTask(database, state_->specification, files);
-    }
-  });
+  RunWithDatabase(
+      files.output_directory, stop_token,
+      [&](TaskDatabase& database) {
+        if (description.source_file) {
+          RunSplitTask(database, state_->specification, *description.source_file, state_->split_ranges[task],
+                       files);
+        } else {
+          RunMergeTask(database, state_->specification, files);
+        }
+      },
+      description.memory_bytes);
 }
 
 std::vector<LocalOutput> SnapshotJob::GetSegmentOutputs() const {

@@ -27,6 +27,7 @@ struct LiveWorker {
   WorkerAssignment assignment;
   // The load, over all jobs.
   size_t local_run_count = 0;
+  uint64_t local_memory_bytes = 0;
   SecretLoad secret_load;
 
   const WorkerId& GetId() const { return report->id; }
@@ -41,6 +42,10 @@ struct LiveWorker {
     return job_report != nullptr && job_report->loading.state == RunState::kDone ? job_report : nullptr;
   }
 
+  void AddLocalRun(const LocalTask& task) {
+    ++local_run_count;
+    local_memory_bytes += task.memory_bytes;
+  }
   void AddSecretRun(const SecretLoad& load) {
     secret_load.run_count += load.run_count;
     secret_load.memory_bytes += load.memory_bytes;
@@ -48,16 +53,14 @@ struct LiveWorker {
   }
 
   // One run of each kind is admitted whatever the budget, so that neither stage can stop the other.
-  bool CanAdmitLocalRun() const {
-    return local_run_count == 0 ||
-           (local_run_count < report->thread_count && HasMemory(kLocalTaskMemoryBytes));
+  bool CanAdmitLocalRun(const LocalTask& task) const {
+    return local_run_count == 0 || (local_run_count < report->thread_count && HasMemory(task.memory_bytes));
   }
   bool CanAdmitSecretRun(uint64_t memory_bytes) const {
     return secret_load.run_count == 0 || HasMemory(memory_bytes);
   }
   bool HasMemory(uint64_t memory_bytes) const {
-    return local_run_count * kLocalTaskMemoryBytes + secret_load.memory_bytes + memory_bytes <=
-           report->memory_budget_bytes;
+    return local_memory_bytes + secret_load.memory_bytes + memory_bytes <= report->memory_budget_bytes;
   }
 };
 

@@ -43,7 +43,7 @@ void LocalScheduler::ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_poi
     task.runs = std::move(runs);
     KeepFinishedRun(index, now);
     if (task.IsDone()) continue;
-    for (const Run& run : task.runs) ++workers.at(run.worker.name).local_run_count;
+    for (const Run& run : task.runs) workers.at(run.worker.name).AddLocalRun(job_->GetTasks()[index]);
     for (const TaskIndex input : task.input_tasks) {
       if (task.fatal_error == nullptr) task.fatal_error = tasks_[input].fatal_error;
     }
@@ -140,7 +140,9 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
   obstacle_.clear();
   const auto is_ready = [&](TaskIndex index) {
     return is_needed[index] && tasks_[index].retry_delay.IsElapsed(now) &&
-           std::ranges::any_of(std::views::values(workers), &LiveWorker::CanAdmitLocalRun) &&
+           std::ranges::any_of(
+               std::views::values(workers),
+               [&](const LiveWorker& worker) { return worker.CanAdmitLocalRun(job_->GetTasks()[index]); }) &&
            std::ranges::all_of(tasks_[index].input_tasks,
                                [&](TaskIndex input) { return tasks_[input].IsDone(); });
   };
@@ -190,7 +192,7 @@ LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers,
     return slow_until_time == nullptr || now >= *slow_until_time;
   });
   std::erase_if(candidates, [&](const LiveWorker* worker) {
-    return !worker->CanAdmitLocalRun() || worker->FindLoadedJob(key_) == nullptr ||
+    return !worker->CanAdmitLocalRun(definition) || worker->FindLoadedJob(key_) == nullptr ||
            (!task.runs.empty() && task.runs[0].worker == worker->GetId());
   });
   if (candidates.empty()) return nullptr;
@@ -224,7 +226,7 @@ void LocalScheduler::StartRun(TaskIndex index, LiveWorkers& workers, RuntimeCloc
   }
   for (const LocalOutput& input : definition.inputs) run.assignment.inputs.push_back(FindOutput(input)->file);
   for (const TaskIndex input : tasks_[index].input_tasks) run.sources.push_back(tasks_[input].runs[0].worker);
-  ++worker->local_run_count;
+  worker->AddLocalRun(definition);
   known_runs_.insert(run.id);
   tasks_[index].runs.push_back(std::move(run));
 }
