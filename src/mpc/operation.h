@@ -104,6 +104,7 @@ struct Rows {
 };
 struct Sort {
   size_t limit = 0;
+  size_t tolerance = 1;
 };
 struct Placement {};
 // The operands are the permutation and the value.

@@ -58,7 +58,10 @@ class OperationEncoder {
   }
   void Encode(const operation::Rows& rows) { Encode(rows.segments); }
   void Encode(const operation::DivideAddends& division) { EncodeAll(division.ring_width, division.divisor); }
-  void Encode(const operation::Sort& sort) { Encode(sort.limit); }
+  void Encode(const operation::Sort& sort) {
+    Encode(sort.limit);
+    Encode(sort.tolerance);
+  }
   void Encode(const operation::Permute& permute) { Encode(permute.is_inverse); }
 
   std::string& output_;

@@ -329,9 +329,10 @@ ValueId ProgramBuilder::AddRows(const std::vector<RowSegment>& segments) {
   return state_->InternOperation(std::move(result));
 }
 
-ValueId ProgramBuilder::AddSort(ValueId key, std::optional<size_t> limit) {
+ValueId ProgramBuilder::AddSort(ValueId key, std::optional<size_t> limit, size_t tolerance) {
+  Check(tolerance > 0, "the tolerance of a sort is 0");
   const size_t row_count = GetShape(key).row_count;
-  const Operation sort{operation::Sort{std::min(limit.value_or(row_count), row_count)},
+  const Operation sort{operation::Sort{std::min(limit.value_or(row_count), row_count), tolerance},
                        {key},
                        ShareKind::kPermutation,
                        GetShape(key),

@@ -110,7 +110,9 @@ class ProgramBuilder {
 
   // The permutation that sorts stably by the unsigned Boolean `key`, ascending. With a `limit`, only the
   // first `limit` output rows are in order. Opens only values that are independent of the data (I4).
-  ValueId AddSort(ValueId key, std::optional<size_t> limit = std::nullopt);
+  // It may leave runs of up to `tolerance` rows unordered among themselves, which saves about log2(tolerance)
+  // comparisons per row.
+  ValueId AddSort(ValueId key, std::optional<size_t> limit = std::nullopt, size_t tolerance = 1);
   // The permutation that moves row i to row destinations[i]. The arithmetic `destinations` are distinct.
   ValueId AddPlacement(ValueId destinations);
   // Applies `permutation` or its inverse to an arithmetic or Boolean value.

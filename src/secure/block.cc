@@ -10,6 +10,9 @@
 namespace tercet {
 namespace {
 
+// Collecting rows needs no padding, unlike repartitioning them.
+constexpr size_t kMaxCollectedRows = size_t{1} << 20;
+
 // Orders constants by representation, so that NaN equals itself and 0.0 differs from -0.0.
 SqlValue GetComparableConstant(const SecretValue& value) {
   const auto* real = std::get_if<double>(&*value.constant);
@@ -210,6 +213,24 @@ Block CollectRows(ProgramBuilder& builder, const Block& block) {
                  [&](const std::vector<ValueId>& values) { return builder.AddExchange(values.front(), 1); });
 }
 
+Block PadRows(ProgramBuilder& builder, const Block& block, size_t row_count) {
+  if (row_count == block.shape.row_count) return block;
+  // Copies of the first row keep every column within its bounds.
+  Block padding = SelectRows(builder, block, {.count = row_count - block.shape.row_count, .stride = 0});
+  padding.is_valid = kFalseCondition;
+  return ConcatenateBlocks(builder, {block, padding});
+}
+
+Block RepartitionRows(ProgramBuilder& builder, const Block& block, size_t partition_count) {
+  if (partition_count == 1) return CollectRows(builder, block);
+  if (partition_count == block.shape.partition_count) return block;
+  const Block padded = PadRows(builder, block, RoundUpToMultiple(block.shape.row_count, partition_count));
+  return MapRows(builder, {padded}, {partition_count, padded.shape.GetTotalRowCount() / partition_count},
+                 [&](const std::vector<ValueId>& values) {
+                   return builder.AddExchange(values.front(), partition_count);
+                 });
+}
+
 Block BroadcastRows(ProgramBuilder& builder, const Block& block, size_t partition_count) {
   Block collected = CollectRows(builder, block);
   if (partition_count == 1) return collected;
@@ -225,8 +246,10 @@ Block ConcatenateBlocks(ProgramBuilder& builder, std::vector<Block> blocks) {
   Shape shape{blocks.front().shape.partition_count, 0};
   if (std::ranges::any_of(
           blocks, [&](const Block& block) { return block.shape.partition_count != shape.partition_count; })) {
-    shape.partition_count = 1;
-    for (Block& block : blocks) block = CollectRows(builder, block);
+    for (const Block& block : blocks)
+      shape.partition_count = std::max(shape.partition_count, block.shape.partition_count);
+    if (CountRows(blocks) <= kMaxCollectedRows) shape.partition_count = 1;
+    for (Block& block : blocks) block = RepartitionRows(builder, block, shape.partition_count);
   }
   for (const Block& block : blocks) shape.row_count += block.shape.row_count;
   return MapRows(builder, blocks, shape,

@@ -52,10 +52,14 @@ Block SelectRows(ProgramBuilder& builder, const Block& block, RowSegment segment
 Block PermuteRows(ProgramBuilder& builder, const Block& block, ValueId permutation);
 // All rows in one partition.
 Block CollectRows(ProgramBuilder& builder, const Block& block);
+// `block` with invalid rows appended to each partition, up to `row_count` rows.
+Block PadRows(ProgramBuilder& builder, const Block& block, size_t row_count);
+// Deals the rows of `block`, and invalid rows as needed, evenly to `partition_count` partitions.
+Block RepartitionRows(ProgramBuilder& builder, const Block& block, size_t partition_count);
 // All rows in each of `partition_count` partitions.
 Block BroadcastRows(ProgramBuilder& builder, const Block& block, size_t partition_count);
-// One block with the rows of `blocks`, which is not empty. It has one partition unless all blocks have
-// the same number.
+// One block with the rows of `blocks`, which is not empty. Blocks that differ in their partition counts are
+// collected in one partition if they have few rows, and otherwise repartitioned.
 Block ConcatenateBlocks(ProgramBuilder& builder, std::vector<Block> blocks);
 
 }  // namespace tercet

@@ -6,15 +6,13 @@
 namespace tercet {
 namespace {
 
-size_t RoundUp(size_t value, size_t divisor) { return (value + divisor - 1) / divisor * divisor; }
-
 // Partition p of the result is partition p + offset of `value`, or zero. After an exchange every task has a
 // cell of each partition, so the shift is local there.
 ValueId ShiftPartitions(ProgramBuilder& builder, ValueId value, int64_t offset) {
   if (offset == 0) return value;
   const auto [partition_count, row_count] = builder.GetShape(value);
   const size_t cell_count = row_count < partition_count ? 1 : partition_count;
-  const size_t padded_count = RoundUp(row_count, cell_count);
+  const size_t padded_count = RoundUpToMultiple(row_count, cell_count);
   const ValueId cells = builder.AddExchange(
       builder.AddRows({{.source = value, .count = row_count}, {.count = padded_count - row_count}}),
       cell_count);
@@ -60,24 +58,6 @@ ValueId SumNeighborPartitions(ProgramBuilder& builder, ValueId value, ValueId is
     reaches = rows.GetBit({.terms = {reaches, ShiftRows(builder, reaches, direction * distance)}});
   }
   return builder.AddExchange(ShiftRows(builder, sums, direction), partition_count);
-}
-
-Block PadRows(ProgramBuilder& builder, const Block& block, size_t row_count) {
-  if (row_count == block.shape.row_count) return block;
-  // Copies of the first row keep every column within its bounds.
-  Block padding = SelectRows(builder, block, {.count = row_count - block.shape.row_count, .stride = 0});
-  padding.is_valid = kFalseCondition;
-  return ConcatenateBlocks(builder, {block, padding});
-}
-
-Block RepartitionRows(ProgramBuilder& builder, const Block& block, size_t partition_count) {
-  if (partition_count == 1) return CollectRows(builder, block);
-  if (partition_count == block.shape.partition_count) return block;
-  const Block padded = PadRows(builder, block, RoundUp(block.shape.row_count, partition_count));
-  return MapRows(builder, {padded}, {partition_count, padded.shape.GetTotalRowCount() / partition_count},
-                 [&](const std::vector<ValueId>& values) {
-                   return builder.AddExchange(values.front(), partition_count);
-                 });
 }
 
 }  // namespace tercet

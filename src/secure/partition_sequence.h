@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-#include "secure/block.h"
+#include "mpc/program_builder.h"
 
 namespace tercet {
 
@@ -23,10 +23,5 @@ ValueId SumPrefixes(ProgramBuilder& builder, ValueId value, RowScope scope);
 // `value` over its neighbors in `direction` (-1 or 1), up to and including the first that is not transparent.
 // Takes log2(partition_count) rounds.
 ValueId SumNeighborPartitions(ProgramBuilder& builder, ValueId value, ValueId is_transparent, int direction);
-
-// `block` with invalid rows appended to each partition, up to `row_count` rows.
-Block PadRows(ProgramBuilder& builder, const Block& block, size_t row_count);
-// Deals the rows of `block`, and invalid rows as needed, evenly to `partition_count` partitions.
-Block RepartitionRows(ProgramBuilder& builder, const Block& block, size_t partition_count);
 
 }  // namespace tercet

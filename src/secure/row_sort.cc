@@ -10,18 +10,37 @@ namespace {
 
 // A partition has at least this many times P^2 rows, so the two margins add at most a quarter.
 constexpr size_t kMinRowsPerMarginRow = 8;
+// Minimizes the comparisons of the three steps together (journal/sort_across_partitions.md).
+constexpr size_t kRangeRowsPerTolerance = 40;
 // Several tasks of a sort share a worker, so each gets this fraction of the rows that one task may hold.
 constexpr size_t kTasksPerWorker = 8;
+// A step of CollectInSteps keeps at most one in this many rows.
+constexpr size_t kMinShrinkRatio = 4;
+
+size_t GetTargetRows(size_t max_task_rows) { return std::max<size_t>(max_task_rows / kTasksPerWorker, 1); }
 
 size_t ChooseSortPartitionCount(size_t row_count, size_t max_task_rows) {
   if (row_count <= max_task_rows) return 1;
-  const size_t target_count = row_count / std::max<size_t>(max_task_rows / kTasksPerWorker, 1);
+  const size_t target_count = row_count / GetTargetRows(max_task_rows);
   const auto fits_margins = [&](size_t count) {
     return kMinRowsPerMarginRow * count * count * count <= row_count;
   };
   size_t count = 2;
   while (count < target_count && fits_margins(count + 1)) ++count;
   return count;
+}
+
+// After step 2, the ranks at which the partitions pass any threshold differ by at most this. An unordered run
+// of step 1 adds tolerance / P + 1 rows per source partition, and one of step 2 `tolerance` rows at each end.
+size_t GetMargin(size_t partition_count, size_t tolerance) {
+  return tolerance == 1 ? partition_count : 2 * partition_count + 3 * tolerance;
+}
+
+// Doubling the tolerance saves two comparisons per row, and enlarges the margins that step 3 sorts.
+size_t ChooseTolerance(Shape shape) {
+  const size_t range_size = shape.row_count / shape.partition_count;
+  const size_t tolerance = range_size / kRangeRowsPerTolerance;
+  return tolerance >= shape.partition_count / 4 ? std::max<size_t>(tolerance, 1) : 1;
 }
 
 // Reads the rows of each partition as a matrix of `column_count` columns, and lists them column by column.
@@ -39,14 +58,19 @@ ValueId TransposeRows(ProgramBuilder& builder, ValueId value, size_t column_coun
 }  // namespace
 
 RowSort::RowSort(ProgramBuilder& builder, ValueId key, RowScope scope)
-    : builder_(&builder), shape_(builder.GetShape(key)), permutations_{builder.AddSort(key)} {
-  if (scope == RowScope::kPartition || shape_.partition_count == 1) return;
-  margin_ = shape_.partition_count;
+    : builder_(&builder), shape_(builder.GetShape(key)) {
+  if (scope == RowScope::kPartition || shape_.partition_count == 1) {
+    permutations_ = {builder.AddSort(key)};
+    return;
+  }
+  const size_t tolerance = ChooseTolerance(shape_);
+  margin_ = GetMargin(shape_.partition_count, tolerance);
   Check(
       shape_.row_count % shape_.partition_count == 0 && margin_ <= shape_.row_count / shape_.partition_count,
       "the shape of a table's sort key does not come from DistributeForSort");
+  permutations_ = {builder.AddSort(key, std::nullopt, tolerance)};
   const ValueId dealt = Deal(builder.AddPermute(permutations_[0], key));
-  permutations_.push_back(builder.AddSort(dealt));
+  permutations_.push_back(builder.AddSort(dealt, std::nullopt, tolerance));
   // The margin after the last partition holds the largest key, so that it stays last.
   permutations_.push_back(builder.AddSort(SendRanges(builder.AddPermute(permutations_[1], dealt), -1)));
 }
@@ -136,6 +160,19 @@ std::vector<Block> DistributeForSort(const SecureContext& context, std::vector<B
   blocks.back() = PadRows(builder, blocks.back(),
                           blocks.back().shape.row_count + range_size * partition_count - row_count);
   return blocks;
+}
+
+Block CollectInSteps(const SecureContext& context, Block block, size_t kept_rows,
+                     const std::function<Block(const Block&)>& shrink) {
+  ProgramBuilder& builder = context.GetBuilder();
+  while (block.shape.GetTotalRowCount() > context.GetMaxTaskRows()) {
+    const size_t row_count = block.shape.GetTotalRowCount();
+    const size_t partition_count = std::min(row_count / GetTargetRows(context.GetMaxTaskRows()),
+                                            row_count / kMinShrinkRatio / kept_rows);
+    if (partition_count <= 1) break;
+    block = shrink(RepartitionRows(builder, block, partition_count));
+  }
+  return shrink(CollectRows(builder, block));
 }
 
 }  // namespace tercet

@@ -6,10 +6,12 @@
 //     smaller keys, so reading them rank by rank puts each row within P^2 rows of its final position.
 //  3. Send each partition its range of that sequence, with a margin of P^2 rows on both sides. It sorts
 //     them stably and drops the margins.
+// If partitions are large, steps 1 and 2 leave short runs unordered, and the margin grows accordingly.
 // Cells are full whatever the keys are, so nothing overflows, and only the local sorts open anything (I4).
-// Costs three local sorts, and three uses of a permutation for each column.
+// Costs two to three local sorts, and three uses of a permutation for each column.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "secure/partition_sequence.h"
@@ -45,5 +47,10 @@ class RowSort {
 // `blocks`, padded with invalid rows, in a common number of partitions such that their concatenation can be
 // sorted in RowScope::kTable. That is one partition if they have at most context.GetMaxTaskRows() rows.
 std::vector<Block> DistributeForSort(const SecureContext& context, std::vector<Block> blocks);
+
+// One partition with the rows of `block` that `shrink` keeps. It leaves at most `kept_rows` rows per
+// partition, and is applied to ever fewer partitions until one task can hold the rest.
+Block CollectInSteps(const SecureContext& context, Block block, size_t kept_rows,
+                     const std::function<Block(const Block&)>& shrink);
 
 }  // namespace tercet

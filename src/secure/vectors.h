@@ -8,6 +8,10 @@
 
 namespace tercet {
 
+constexpr size_t RoundUpToMultiple(size_t value, size_t divisor) {
+  return (value + divisor - 1) / divisor * divisor;
+}
+
 // Row by row; `values` is not empty.
 ValueId AddVectors(ProgramBuilder& builder, const std::vector<ValueId>& values);
 ValueId SubtractVectors(ProgramBuilder& builder, ValueId left, ValueId right);

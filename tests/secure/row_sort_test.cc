@@ -134,6 +134,27 @@ INSTANTIATE_TEST_SUITE_P(KeyDistributions, TableScopeTest,
                                          Keys::kAllMinimal, Keys::kAllMaximal, Keys::kOneHeavy,
                                          Keys::kOnePerPartition));
 
+// Partitions of this size leave runs unordered in the first two steps. Wide keys need a comparison sort.
+TEST(RowSortTest, SortsLargePartitionsExactly) {
+  constexpr Shape kLargeShape{3, 6000};
+  for (const size_t key_count : {2, 1 << 30}) {
+    ProgramBuilder builder;
+    const ValueId key = builder.AddInput(0, std::nullopt, ShareKind::kBoolean, kLargeShape, 120);
+    const ValueId sorted = builder.AddExchange(RowSort(builder, key, RowScope::kTable).Sort(key), 1);
+    std::mt19937 random(key_count);
+    std::vector<BigInt> keys(kLargeShape.GetTotalRowCount());
+    std::ranges::generate(keys, [&] { return random() % key_count; });
+    const InputProvider provide = [&](size_t /*input_id*/, size_t partition, const Operation& input) {
+      const auto first = keys.begin() + static_cast<ptrdiff_t>(partition * kLargeShape.row_count);
+      return MakeColumn({first, first + kLargeShape.row_count}, input.bit_width);
+    };
+    const std::vector<BigInt> actual =
+        GetColumnValues(RunProgram(builder.Finish({sorted}), provide).outputs.front());
+    std::ranges::sort(keys);
+    EXPECT_EQ(actual, keys);
+  }
+}
+
 using PartitionSequenceTest = TableScopeTest;
 
 TEST_P(PartitionSequenceTest, ShiftsAndPrefixSumsCrossPartitions) {

@@ -17,6 +17,7 @@ struct SortParameters {
   // A pass compares each unfinished row with as many pivots as this number of comparisons allows, at least
   // one.
   size_t pass_budget = 0;
+  size_t tolerance = 1;  // segments of at most this many rows stay unordered
 };
 
 // Comparison i asks whether row left_rows[i] is less than row right_rows[i].

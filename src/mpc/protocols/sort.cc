@@ -36,11 +36,11 @@ const CircuitSchedule& ChooseComparator(size_t bit_width, size_t comparison_coun
 // are unfinished, may keep half the size of the first.
 SortParameters ChooseSortParameters(size_t bit_width, const Operation& sort) {
   const CircuitSchedule& comparator = *GetComparator(bit_width, kMinimumBlockWidth);
-  const size_t limit = std::get<operation::Sort>(sort.parameters).limit;
+  const auto [limit, tolerance] = std::get<operation::Sort>(sort.parameters);
   const uint64_t pass_bits = 8 * kBytesPerRound * (comparator.GetSumCounts().size() + 1);
   const uint64_t comparison_bits = kPartyCount * (comparator.GetMessageBytes(8) + 1);
   return {sort.shape.row_count, limit,
-          std::max<size_t>(pass_bits / comparison_bits / sort.shape.partition_count, limit / 2)};
+          std::max<size_t>(pass_bits / comparison_bits / sort.shape.partition_count, limit / 2), tolerance};
 }
 
 // This party's addend of the keys, with the row index as the least significant planes.

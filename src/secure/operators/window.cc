@@ -63,7 +63,7 @@ class WindowEvaluator {
 
  private:
   SecretValue MakePosition(ValueId position) const {
-    return MakeArithmeticValue(position, kBigintType, {1, block_.shape.row_count});
+    return MakeArithmeticValue(position, kBigintType, {1, frames_.GetMaxRowCount()});
   }
 
   SecretValue EvaluateAggregate(const WindowCall& call, const Measure& measure) const {
@@ -74,7 +74,7 @@ class WindowEvaluator {
     // Invalid rows form partitions of their own, so they need no mask.
     const Summation summation{.inputs = {{.shape = block_.shape}},
                               .output_shape = block_.shape,
-                              .max_row_count = block_.shape.row_count,
+                              .max_row_count = frames_.GetMaxRowCount(),
                               .sum = [&](const std::vector<ValueId>& values) {
                                 return frames_.SumFrames(values.front(), call.frame);
                               }};
@@ -173,17 +173,19 @@ SecretTable EvaluateWindow(SecureContext& context, const PlanPtr& node, const Se
   PlanAnalyzer& analyzer = context.GetAnalyzer();
   const Window& window = *node->GetIf<Window>();
   Block block = ConcatenateBlocks(builder, input.blocks);
-  if (!input.IsKeyedWithin(GetPlainColumns(window.partitions))) {
+  const RowScope scope =
+      input.IsKeyedWithin(GetPlainColumns(window.partitions)) ? RowScope::kPartition : RowScope::kTable;
+  if (scope == RowScope::kTable) {
     if (std::optional<Block> rows = SelectQuantileRows(context, node, input)) return {.blocks = {*rows}};
     if (const std::optional<uint64_t> row_limit = FindRowLimit(analyzer, node, consumer)) {
       const std::optional<Block> first_rows = SelectFirstRows(context, node, input, *row_limit);
       block = KeepFirstRows(context, node, first_rows.value_or(block), *row_limit);
     }
-    block = CollectRows(builder, block);
+    block = DistributeForSort(context, {block}).front();
   }
   context.AddStep(
       std::format("secret: window over {} rows by an oblivious sort", block.shape.GetTotalRowCount()));
-  const SortedWindow sorted = SortWindow(context, block, window);
+  const SortedWindow sorted = SortWindow(context, block, window, scope);
   const WindowEvaluator evaluator(context, sorted.rows, sorted.frames);
   Block result = sorted.rows;
   const size_t first_call = node->columns.size() - window.calls.size();

@@ -4,7 +4,7 @@
 
 namespace tercet {
 
-SortedWindow SortWindow(SecureContext& context, const Block& block, const Window& window) {
+SortedWindow SortWindow(SecureContext& context, const Block& block, const Window& window, RowScope scope) {
   ProgramBuilder& builder = context.GetBuilder();
   Block partition_values{.shape = block.shape};
   std::vector<ColumnId> partition_columns;
@@ -14,16 +14,15 @@ SortedWindow SortWindow(SecureContext& context, const Block& block, const Window
   }
   const RowOperations rows = context.GetRows(block.shape);
   const ValueId partition_key =
-      rows.ConcatenateBits({BuildEqualityKey(context, partition_values, partition_columns),
+      rows.ConcatenateBits({BuildEqualityKey(context, partition_values, partition_columns, scope),
                             rows.GetBit(rows.Negate(block.is_valid))});
   const ValueId order_key = BuildSortKey(context, block, window.order);
-  const ValueId permutation = builder.AddSort(rows.ConcatenateBits({order_key, partition_key}));
-  const ValueId sorted_partition_key = builder.AddPermute(permutation, partition_key);
-  const ValueId sorted_peer_key =
-      rows.ConcatenateBits({builder.AddPermute(permutation, order_key), sorted_partition_key});
-  return {PermuteRows(builder, block, permutation),
-          {context, Grouping::FindRuns(builder, sorted_partition_key),
-           Grouping::FindRuns(builder, sorted_peer_key)}};
+  const RowSort sort(builder, rows.ConcatenateBits({order_key, partition_key}), scope);
+  const ValueId sorted_partition_key = sort.Sort(partition_key);
+  const ValueId sorted_peer_key = rows.ConcatenateBits({sort.Sort(order_key), sorted_partition_key});
+  return {sort.Sort(block),
+          {context, Grouping::FindRuns(builder, sorted_partition_key, scope),
+           Grouping::FindRuns(builder, sorted_peer_key, scope)}};
 }
 
 }  // namespace tercet

@@ -10,7 +10,8 @@ struct SortedWindow {
   WindowFrames frames;
 };
 
-// Sorts each partition of `block` by the SQL partition and the order of `window`, with invalid rows last.
-SortedWindow SortWindow(SecureContext& context, const Block& block, const Window& window);
+// Sorts `block` within `scope` by the SQL partition and the order of `window`, with invalid rows last.
+SortedWindow SortWindow(SecureContext& context, const Block& block, const Window& window,
+                        RowScope scope = RowScope::kPartition);
 
 }  // namespace tercet
