@@ -1,7 +1,10 @@
 // Runs quantiles and top-k queries on enough rows that the compiler selects rows instead of sorting them all.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "tests/compiler/support/reference_comparison.h"
+#include "tests/local/support/batch_inputs.h"
 #include "tests/local/support/sql_batch.h"
 
 namespace tercet {
@@ -13,6 +16,7 @@ using testing::Not;
 
 const CompileOptions kOptions{.recipient = "regulator", .hash_seed = 7, .partition_rows = 16384};
 constexpr const char* kThresholdStep = "by thresholds from a sample";
+constexpr size_t kEnergyBitWidth = 28;
 
 const SqlDataSet& GetDataSet() {
   static const SqlDataSet kDataSet =
@@ -69,6 +73,29 @@ TEST(QuantileSelectionTest, AcceptsNoRowsAndOneRow) {
   CheckAnswers({"SELECT median(energy) FILTER (meter < 0), median(energy) FILTER (meter = 29999 AND utility "
                 "= 2) FROM readings"},
                kThresholdStep);
+}
+
+// Without randomness the sample consists of the first rows of each partition, which here have the least
+// values.
+TEST(QuantileSelectionTest, ReportsAMissedBracketAsAnError) {
+  TestFederation federation(GetDataSet().catalog.federation);
+  AddSnapshots(GetDataSet(), federation);
+  BatchPlan plan = CompileBatch(federation.GetCatalog(),
+                                {{"query", "SELECT quantile_disc(energy, 0.5) FROM readings"}}, kOptions);
+  for (Operation& operation : plan.program.operations) {
+    if (operation.Is<operation::RandomBits>())
+      operation.parameters = operation::Constant{std::make_shared<std::vector<BigInt>>(1)};
+  }
+  const BatchInputs inputs(federation, plan);
+  const auto provide_input = [&](size_t input_id, size_t partition, const Operation& input) {
+    if (input.bit_width < kEnergyBitWidth) return inputs.GetInput(input_id, partition, input.bit_width);
+    std::vector<BigInt> row_numbers(input.shape.row_count);
+    std::iota(row_numbers.begin(), row_numbers.end(), 0);
+    return MakeColumn(row_numbers, input.bit_width);
+  };
+  const Answer answer =
+      DecodeAnswer(plan.queries.front().columns, RunProgram(plan.program, provide_input).outputs.front());
+  EXPECT_THAT(answer.error, testing::Optional(HasSubstr("submit the query again")));
 }
 
 TEST(QuantileSelectionTest, SortsIfTheGroupsAreUnknown) {

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "compiler/passes/call_rewriter.h"
+#include "compiler/passes/partial_aggregation.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -11,6 +12,9 @@ namespace {
 
 // DuckDB stores a wider DECIMAL in 128 bits.
 constexpr int kMaxInt64Precision = 18;
+
+// Rows with weights are sorted, which costs several times as much per row as a selection by rank.
+constexpr uint64_t kMinPreaggregationFactor = 8;
 
 // The constant second argument of a quantile, in [0, 1].
 struct Fraction {
@@ -37,8 +41,8 @@ struct Fraction {
 // The rows of each group in the order of `value`, with NULL last.
 struct Ordering {
   ExpressionPtr value;
-
-  ExpressionPtr position;  // from 1
+  ExpressionPtr weight;    // the number of rows that a row stands for
+  ExpressionPtr position;  // of the last of those, from 1
   ExpressionPtr count;     // of the values that are not NULL
 };
 
@@ -48,7 +52,9 @@ class QuantileExpander {
 
   ExpressionPtr ExpandCall(const AggregateCall& call, const SqlType& type) {
     const Fraction fraction(call);
-    const Ordering ordering = GetOrdering(ApplyFilter(call.arguments.front(), call.filter));
+    const ExpressionPtr value = ApplyFilter(call.arguments.front(), call.filter);
+    const Ordering ordering =
+        call.arguments.size() == 3 ? GetWeightedOrdering(value, call.arguments.back()) : GetOrdering(value);
     return call.function == "quantile_cont"
                ? ExpandContinuous(ordering, fraction, type)
                : MakeCast(PickValue(ordering.value, TestDiscretePosition(ordering, fraction)), type);
@@ -59,7 +65,18 @@ class QuantileExpander {
     const std::vector<ExpressionPtr> outputs = rewriter_.AddInputWindow(
         {}, {{value}}, {{.call = {"row_number"}}, {{"count", {value}}, kWholePartition}},
         {kBigintType, kBigintType}, ListQuantileFractions(rewriter_.GetNode(), context_));
-    return {value, outputs[0], outputs[1]};
+    return {value, MakeInteger(1), outputs[0], outputs[1]};
+  }
+
+  Ordering GetWeightedOrdering(const ExpressionPtr& value, const ExpressionPtr& weight) {
+    const SqlType sum_type = GetSumType(weight->type);
+    const std::vector<ExpressionPtr> outputs = rewriter_.AddInputWindow(
+        {}, {{value}},
+        {{{"sum", {weight}}, {.is_range = false}},
+         {{"sum", {weight}, false, MakePredicate("is_not_null", {value})}, kWholePartition}},
+        {sum_type, sum_type});
+    return {value, ConvertUnscaled(weight, kBigintType), ConvertUnscaled(outputs[0], kBigintType),
+            ConvertUnscaled(outputs[1], kBigintType)};
   }
 
   // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than
@@ -81,17 +98,22 @@ class QuantileExpander {
                                          scale(ordering.count, -fraction.numerator), kHugeintType);
     return MakeConjunction(
         {MakePredicate(">=", {excess, MakeInteger(offset, kHugeintType)}),
-         MakePredicate("<", {excess, MakeInteger(offset + fraction.denominator, kHugeintType)})});
+         MakePredicate("<", {MakeSum(excess, scale(ordering.weight, -fraction.denominator), kHugeintType),
+                             MakeInteger(offset, kHugeintType)})});
   }
 
   static ExpressionPtr TestRealPosition(const Ordering& ordering, const ExpressionPtr& position) {
-    return MakePredicate("=", {MakeCast(ordering.position, kDoubleType), position});
+    const ExpressionPtr last = MakeCast(ordering.position, kDoubleType);
+    if (IsConstant(ordering.weight, 1)) return MakePredicate("=", {last, position});
+    const ExpressionPtr previous = MakeSum(ordering.position, MakeNegation(ordering.weight), kBigintType);
+    return MakeConjunction({MakePredicate("<", {MakeCast(previous, kDoubleType), position}),
+                            MakePredicate(">=", {last, position})});
   }
 
   // DuckDB takes position max(1, n - floor(n - n * q)), exactly for a DECIMAL q and in floating point
   // otherwise.
   static ExpressionPtr TestDiscretePosition(const Ordering& ordering, const Fraction& fraction) {
-    if (fraction.real == 0) return MakePredicate("=", {ordering.position, MakeInteger(1)});
+    if (fraction.real == 0) return MakePredicate("=", {ordering.position, ordering.weight});
     if (fraction.is_exact) return TestCeilingPosition(ordering, fraction, 0);
     const ExpressionPtr above = MakeRealFunction(
         "-", {ordering.count, MakeRealFunction("*", {ordering.count, MakeReal(fraction.real)})});
@@ -153,6 +175,33 @@ class QuantileExpander {
   PassContext& context_;
 };
 
+// Lets the owners count equal values, if they are few. The counts become each call's third argument.
+PlanPtr CountEqualValues(const PlanPtr& plan, const Aggregate& original, PassContext& context) {
+  if (ListQuantileFractions(plan, context).empty()) return plan;
+  const PlanPtr& input = plan->inputs.front();
+  Demand demand(context);
+  demand.grouped_columns = GetPlainColumns(original.groups);
+  Aggregate aggregate = original;
+  for (ExpressionPtr& group : aggregate.groups) group = demand.AddKey(group);
+  const ExpressionPtr value = demand.AddKey(original.calls.front().arguments.front());
+  const ExpressionPtr weight = demand.AddMeasure(*ToMeasure({"count_star"}));
+  for (AggregateCall& call : aggregate.calls) call.arguments = {value, call.arguments.back(), weight};
+  const PartialAggregate partial = AggregatePartially(input, demand, context);
+  if (context.analyzer.GetRowBound(partial.plan) >
+      context.analyzer.GetRowBound(input) / kMinPreaggregationFactor)
+    return plan;
+  const auto resolve = [&](const ExpressionPtr& expression) { return partial.Resolve(expression); };
+  aggregate = std::get<Aggregate>(MapExpressions(aggregate, resolve));
+  AggregateBuilder builder(context);
+  builder.AddGroupsOf(plan, aggregate.groups);
+  Substitution results;
+  for (size_t index = 0; index < aggregate.calls.size(); ++index) {
+    const PlanColumn& column = GetCallColumn(plan, index);
+    results[column.id] = builder.AddCall(aggregate.calls[index], column.type);
+  }
+  return MakeProjection(builder.Build(partial.plan), plan->columns, results);
+}
+
 }  // namespace
 
 bool IsPlainQuantile(const AggregateCall& call) {
@@ -178,7 +227,8 @@ std::vector<double> ListQuantileFractions(const PlanPtr& plan, PassContext& cont
 
 PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context) {
   return CallRewriter::RewriteCalls(
-      plan, context, [&](const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
+      context.RewriteSecretNodes<Aggregate>(plan, CountEqualValues), context,
+      [&](const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
         return IsPlainQuantile(call) && rewriter.CoversPartition()
                    ? QuantileExpander(rewriter, context).ExpandCall(call, type)
                    : nullptr;

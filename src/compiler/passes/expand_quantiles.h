@@ -5,6 +5,9 @@
 //   Aggregate(g; QUANTILE_DISC(x, q))  ->  Aggregate(g; SUM(x) FILTER (WHERE position = MAX(1, CEIL(n * q))))
 //                                            Window(PARTITION BY g ORDER BY x; ROW_NUMBER() AS position,
 //                                            COUNT(x) AS n)
+//
+// If an aggregate has only quantiles of one argument, the window may omit the rows far from them. If that
+// argument has few distinct values, the owners count equal values, and positions are sums of these counts.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

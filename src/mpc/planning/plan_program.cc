@@ -121,6 +121,7 @@ std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
 
 Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs) {
   OperationGraph graph = ExtractGraph(operations, outputs);
+  if (ComposePermutationChains(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);
   if (const std::optional<OperationGraph> isolated = IsolateKnownValues(graph))
     graph = ExtractGraph(isolated->operations, isolated->outputs);
   if (FuseBitProducts(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);

@@ -30,6 +30,10 @@ bool IsLocalOperation(const Operation& operation);
 // Reshare operations between the forms. The result has unused operations. Nothing if no value changes.
 std::optional<OperationGraph> IsolateKnownValues(const OperationGraph& graph);
 
+// Applies the product of consecutive permutations to a wide Boolean value, where that sends fewer bytes.
+// Returns whether it did; `operations` are then no longer in topological order.
+bool ComposePermutationChains(std::vector<Operation>& operations);
+
 // Chooses the pairs that know each permutation's factors. Where the result of one permutation flows through
 // linear operations into another, the second starts at the pair at which the first ends.
 void AssignFactorPairs(std::vector<Operation>& operations);

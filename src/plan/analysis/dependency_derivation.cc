@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "plan/analysis/magnitude_sum.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -184,6 +185,23 @@ class DependencyDeriver {
   void Apply(const Filter& filter) {
     graph_ = std::move(inputs_.front());
     AddEqualities(graph_, filter.predicate, GetColumns(plan_), {});
+    if (placement_.placement != Placement::kSecret) return;
+    if (const uint64_t row_count = CountRowsAboveMinimum(filter); row_count != kUnbounded)
+      graph_.row = graph_.AddComposite({graph_.row}, {row_count});
+  }
+
+  // Markov's inequality: at most s / c rows reach c in a column whose magnitudes add up to s. For example,
+  // HAVING COUNT(*) >= 3 leaves at most a third as many groups as there are rows.
+  uint64_t CountRowsAboveMinimum(const Filter& filter) const {
+    BigInt row_count = kUnbounded;
+    for (const ColumnId id : GetColumns(filter.predicate)) {
+      const PlanColumn& column = FindColumn(plan_, id);
+      const ValueBounds& bounds = analyzer_.GetColumnBounds(plan_).at(id);
+      if (column.type.kind != TypeKind::kInteger || bounds.is_nullable || bounds.range.minimum < 2) continue;
+      const BigInt sum = ComputeMagnitudeSum(plan_->inputs.front(), MakeColumn(column), false, analyzer_);
+      row_count = std::min<BigInt>(row_count, sum / bounds.range.minimum);
+    }
+    return std::max<uint64_t>(row_count.get_ui(), 1);
   }
 
   void Apply(const Project& project) {

@@ -70,19 +70,26 @@ Block SkipRows(ProgramBuilder& builder, const Block& block, uint64_t offset) {
   return result;
 }
 
+std::vector<Block> CompactBlocks(SecureContext& context, const SecretTable& table, uint64_t row_bound,
+                                 ErrorClass error_class) {
+  std::vector<Block> blocks = table.blocks;
+  for (Block& block : blocks) {
+    // The valid rows of an indexed block have distinct keys, which the hash spreads evenly.
+    const size_t partition_count = table.index ? block.shape.partition_count : 1;
+    const size_t block_capacity = GetPartitionCapacity(row_bound, partition_count);
+    if (block_capacity < block.shape.row_count / 2)
+      block = CompactPartitions(context, block, block_capacity, error_class);
+  }
+  return blocks;
+}
+
 Block CompactRows(SecureContext& context, const SecretTable& table, uint64_t row_bound) {
   ProgramBuilder& builder = context.GetBuilder();
   const size_t capacity = std::max<uint64_t>(row_bound, 1);
   if (CountRows(table.blocks) > capacity) {
     context.AddStep(std::format("secret: compact {} rows to {}", CountRows(table.blocks), capacity));
   }
-  std::vector<Block> blocks = table.blocks;
-  for (Block& block : blocks) {
-    // The valid rows of an indexed block have distinct keys, which the hash spreads evenly.
-    const size_t partition_count = table.index ? block.shape.partition_count : 1;
-    const size_t block_capacity = GetPartitionCapacity(capacity, partition_count);
-    if (block_capacity < block.shape.row_count / 2) block = CompactPartitions(context, block, block_capacity);
-  }
+  const std::vector<Block> blocks = CompactBlocks(context, table, capacity, ErrorClass::kTooManyRows);
   return CompactPartitions(context, CollectRows(builder, ConcatenateBlocks(builder, blocks)), capacity);
 }
 

@@ -23,6 +23,11 @@ Block SkipRows(ProgramBuilder& builder, const Block& block, uint64_t offset);
 Block CompactPartitions(SecureContext& context, const Block& block, size_t capacity,
                         ErrorClass error_class = ErrorClass::kTooManyRows);
 
+// The blocks of `table`, which has at most `row_bound` valid rows, each compacted if that halves it. A
+// partition that overflows is a secret error of `error_class`.
+std::vector<Block> CompactBlocks(SecureContext& context, const SecretTable& table, uint64_t row_bound,
+                                 ErrorClass error_class = ErrorClass::kPartitionOverflow);
+
 // One partition of at most `row_bound` rows with the valid rows of `table`. More valid rows than that are
 // a secret error of ErrorClass::kTooManyRows.
 Block CompactRows(SecureContext& context, const SecretTable& table, uint64_t row_bound);

@@ -24,6 +24,12 @@ TEST(ExpandQuantilesTest, AcceptsStringsFiltersAndRealFractions) {
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Window([visits]))");
 }
 
+TEST(ExpandQuantilesTest, CountsEqualValuesAtTheOwnersIfTheyAreFew) {
+  EXPECT_EQ(OptimizeToOutline("SELECT median(days % 5) FROM visits"),
+            "Aggregate(Window([Aggregate(visits)]))");
+  EXPECT_EQ(OptimizeToOutline("SELECT median(days) FROM visits"), "Aggregate(Window([visits]))");
+}
+
 TEST(ExpandQuantilesTest, SkipsLocalAggregate) {
   const std::string sql = "SELECT site, median(days) FROM visits GROUP BY ALL";
   EXPECT_EQ(OptimizeToOutline(sql), "[Aggregate(visits)]");

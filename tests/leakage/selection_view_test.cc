@@ -1,0 +1,70 @@
+// Selection by rank shows a computing party nothing about the keys, the groups or the sample (I4).
+#include <gmock/gmock.h>
+
+#include "plan/public_database.h"
+#include "secure/operators/sample_thresholds.h"
+#include "tests/leakage/support/party_view.h"
+
+namespace tercet {
+namespace {
+
+constexpr Shape kShape{2, 32};
+enum InputId : size_t { kValidity, kGroupFlags, kKey };
+
+Program BuildZoneProgram() {
+  const Catalog catalog;
+  PublicDatabase database(catalog);
+  PlanAnalyzer analyzer(catalog, database);
+  ProgramBuilder builder;
+  const auto add_input = [&](InputId id, size_t bit_width) {
+    return builder.AddInput(id, std::nullopt, ShareKind::kBoolean, kShape, bit_width);
+  };
+  const GroupedKeys rows{{.terms = {add_input(kValidity, 1)}}, add_input(kGroupFlags, 2), add_input(kKey, 8)};
+  const RankBrackets brackets{.sampling_interval = 4,
+                              .boundaries = {{kRankDenominator / 2, -1}, {kRankDenominator / 2, 2}},
+                              .tie_breaker_width = 4};
+  return builder.Finish({builder.AddExchange(ComputeZones({builder, analyzer, 0}, rows, brackets), 1)});
+}
+
+// Distinct keys in two groups, or a few valid rows with one key in one group.
+InputProvider ProvideRows(bool is_varied) {
+  return [is_varied](size_t input_id, size_t partition, const Operation& input) {
+    std::vector<BigInt> values;
+    for (size_t row = 0; row < kShape.row_count; ++row) {
+      if (input_id == kValidity) values.emplace_back(is_varied || row < 3 ? 1 : 0);
+      if (input_id == kGroupFlags) values.emplace_back(is_varied ? 1 + row % 2 : 1);
+      if (input_id == kKey) values.emplace_back(is_varied ? partition * kShape.row_count + row : 7);
+    }
+    return MakeColumn(values, input.bit_width);
+  };
+}
+
+class SelectionViewTest : public testing::TestWithParam<int> {};
+
+TEST_P(SelectionViewTest, DependsOnTheRowsOnlyWithAPlantedKnownKey) {
+  const Program program = BuildZoneProgram();
+  EXPECT_EQ(FindViewDifference(program, ProvideRows(true), ProvideRows(false), {.observer = GetParam()}),
+            std::nullopt);
+  EXPECT_NE(FindViewDifference(program, ProvideRows(true), ProvideRows(false),
+                               {.observer = GetParam(), .knows_third_key = true}),
+            std::nullopt);
+}
+
+// Each party lacks one of the three keys.
+TEST_P(SelectionViewTest, RandomBitsDependOnEveryPairKey) {
+  ProgramBuilder builder;
+  const ValueId model = builder.AddInput(kKey, std::nullopt, ShareKind::kBoolean, {1, kShape.row_count}, 8);
+  const Program program = builder.Finish({builder.AddRandomBits(model, 16)});
+  const auto draw_bits = [&](uint8_t key_change, bool is_varied) {
+    const auto edit_keys = [&](PerParty<PairKey>& keys) { keys[GetParam()][0] ^= key_change; };
+    return GetColumnValues(
+        RunProgram(program, ProvideRows(is_varied), {.edit_keys = edit_keys}).outputs.front());
+  };
+  EXPECT_EQ(draw_bits(0, true), draw_bits(0, false));
+  EXPECT_NE(draw_bits(0, true), draw_bits(1, true));
+}
+
+INSTANTIATE_TEST_SUITE_P(AllParties, SelectionViewTest, testing::Range(0, kPartyCount));
+
+}  // namespace
+}  // namespace tercet
