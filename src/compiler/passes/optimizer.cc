@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "compiler/passes/aggregate_by_join_key.h"
+#include "compiler/passes/compare_extremes_per_row.h"
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_lookups.h"
 #include "compiler/passes/expand_quantiles.h"
@@ -79,6 +80,7 @@ constexpr std::array kPasses = {
     kInline,
     Pass{"remove_unique_aggregates", RemoveUniqueAggregates},
     kInline,
+    Pass{"compare_extremes_per_row", CompareExtremesPerRow},
     Pass{"expand_quantiles", ExpandQuantiles, false},
     kInline,
     kSimplify,
