@@ -53,11 +53,22 @@ std::string ReadCertificate(const TomlEntry& entry, const std::filesystem::path&
   return text;
 }
 
-Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::path& directory) {
-  const std::string& name = entry.GetName();
-  if (const auto cause = FindOrganizationNameError(name)) entry.Fail(*cause);
-  entry.CheckKeys({"address", "ca_certificate", "retired_ca_certificates"});
-  Organization organization{.name = name};
+std::string ReadFingerprint(const TomlEntry& entry) {
+  static const std::regex kPattern("[0-9a-f]{64}");
+  std::string fingerprint = entry.GetString();
+  if (!std::regex_match(fingerprint, kPattern))
+    entry.Fail("expected a SHA-256 of 64 lower-case hexadecimal digits");
+  return fingerprint;
+}
+
+// Adds the keys of `entry` to `organization`, and replaces those that it has.
+void ReadOrganizationKeys(const TomlEntry& entry, const std::filesystem::path& directory,
+                          Organization& organization) {
+  entry.CheckKeys({"address", "ca_certificate", "retired_ca_certificates", "revoked_certificates"});
+  if (const auto member = entry.FindMember("revoked_certificates")) {
+    for (const TomlEntry& element : member->GetElements())
+      organization.revoked_certificates.insert(ReadFingerprint(element));
+  }
   if (const auto member = entry.FindMember("address"))
     organization.coordinator_address = ReadAddress(*member);
   if (const auto member = entry.FindMember("ca_certificate")) {
@@ -68,6 +79,20 @@ Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::pat
       organization.retired_ca_certificates.push_back(ReadCertificate(element, directory));
     }
   }
+}
+
+Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::path& directory) {
+  const std::string& name = entry.GetName();
+  if (const auto cause = FindOrganizationNameError(name)) entry.Fail(*cause);
+  Organization organization{.name = name};
+  if (const std::filesystem::path path = GetMemberFilePath(directory, name); std::filesystem::exists(path)) {
+    const toml::table document = ParseToml(ReadUserFile(path), path.string());
+    const TomlEntry root(document, path.string());
+    root.CheckKeys({"organizations"});
+    root.GetMember("organizations").CheckKeys({name});
+    ReadOrganizationKeys(root.GetMember("organizations").GetMember(name), path.parent_path(), organization);
+  }
+  ReadOrganizationKeys(entry, directory, organization);
   return organization;
 }
 
@@ -135,6 +160,11 @@ std::optional<std::string> FindOrganizationNameError(const std::string& name) {
   return std::format(
       "a name has 1 to {} letters, digits, '_' or '-', starts with a letter or digit, and is not 'public'",
       kMaxNameLength);
+}
+
+std::filesystem::path GetMemberFilePath(const std::filesystem::path& directory,
+                                        const std::string& organization) {
+  return directory / "members" / (organization + ".toml");
 }
 
 Federation LoadFederation(const std::filesystem::path& path) {

@@ -20,6 +20,7 @@ struct Organization {
   std::string ca_certificate;       // PEM text; empty until deployed
   // Earlier CAs. They verify old log entries, and authenticate nobody.
   std::vector<std::string> retired_ca_certificates;
+  std::set<std::string> revoked_certificates;  // the SHA-256 of each, in hexadecimal
 };
 
 struct ColumnReference {
@@ -83,5 +84,9 @@ std::optional<std::string> FindOrganizationNameError(const std::string& name);
 
 // Throws UserError naming the file and key of any unknown, missing or inconsistent entry.
 Federation LoadFederation(const std::filesystem::path& path);
+
+// The optional file that supplies the keys of [organizations.NAME] to a federation file in `directory`.
+std::filesystem::path GetMemberFilePath(const std::filesystem::path& directory,
+                                        const std::string& organization);
 
 }  // namespace tercet

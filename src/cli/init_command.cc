@@ -13,8 +13,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// From the coordinator's port, so that organizations on one machine get distinct ports.
+// From the node's own port, so that nodes on one machine get distinct ports.
 constexpr uint16_t kPostgresPortOffset = 1000;
+constexpr uint16_t kWebPortOffset = 2000;
+constexpr uint16_t kMetricsPortOffset = 3000;
 
 struct InitOptions {
   std::string organization;
@@ -23,7 +25,11 @@ struct InitOptions {
   std::string coordinator_address;
   std::vector<std::string> worker_addresses;
   std::vector<std::string> analysts;
+  std::vector<std::string> revoked_names;
+  fs::path policy_file;
   std::optional<uint16_t> postgres_port;
+  std::optional<uint16_t> web_port;
+  std::string metrics_host = "127.0.0.1";
 };
 
 void ValidateOptions(const InitOptions& options) {
@@ -57,11 +63,32 @@ std::string ChooseListenAddress(const std::string& advertised_address) {
   return FormatAddress({host.find(':') == std::string::npos ? "0.0.0.0" : "::", port});
 }
 
-std::string ChoosePostgresListenAddress(const InitOptions& options) {
-  const auto [host, port] = ParseAddress(ChooseListenAddress(options.coordinator_address));
-  const uint16_t postgres_port = options.postgres_port.value_or(
-      port <= UINT16_MAX - kPostgresPortOffset ? port + kPostgresPortOffset : port - kPostgresPortOffset);
-  return postgres_port == 0 ? "" : FormatAddress({host, postgres_port});
+// Empty if `port` is zero. Without `port`, the port is `offset` away from that of `base_address`.
+std::string ChooseListenerAddress(const Address& base_address, uint16_t offset,
+                                  std::optional<uint16_t> port = std::nullopt) {
+  const uint16_t chosen_port = port.value_or(
+      base_address.port <= UINT16_MAX - offset ? base_address.port + offset : base_address.port - offset);
+  return chosen_port == 0 ? "" : FormatAddress({base_address.host, chosen_port});
+}
+
+NodeConfig MakeNodeConfig(const InitOptions& options, Role role, const std::string& name,
+                          const std::string& address) {
+  NodeConfig config{.role = role,
+                    .name = name,
+                    .listen_address = ChooseListenAddress(address),
+                    .advertised_address = address,
+                    .thread_count = 0};
+  const Address listen_address = ParseAddress(config.listen_address);
+  if (options.metrics_host != "none") {
+    config.metrics_listen_address =
+        ChooseListenerAddress({options.metrics_host, listen_address.port}, kMetricsPortOffset);
+  }
+  if (role == Role::kCoordinator) {
+    config.postgres_listen_address =
+        ChooseListenerAddress(listen_address, kPostgresPortOffset, options.postgres_port);
+    config.web_listen_address = ChooseListenerAddress(listen_address, kWebPortOffset, options.web_port);
+  }
+  return config;
 }
 
 // Keeps an existing configuration, which the operator may have edited.
@@ -69,18 +96,13 @@ void AddNode(const InitOptions& options, const OrganizationDirectory& directory,
              const std::string& name, const std::string& address) {
   const fs::path path = GetConfigPath(options.directory, name);
   if (!fs::exists(path)) {
-    directory.WriteNode(
-        {.role = role,
-         .name = name,
-         .listen_address = ChooseListenAddress(address),
-         .advertised_address = address,
-         .thread_count = 0,
-         .postgres_listen_address = role == Role::kCoordinator ? ChoosePostgresListenAddress(options) : ""});
+    directory.WriteNode(MakeNodeConfig(options, role, name, address));
   } else if (const std::string existing = LoadNodeConfig(path).advertised_address; existing != address) {
     throw UserError(
         std::format("{} has the address {}, not {}; list the existing nodes first, or edit that file",
                     path.string(), existing, address));
   }
+  directory.IssueMissingCredentials(role, name);
   std::cerr << std::format("on {}: tercet node --config {}\n", ParseAddress(address).host, path.string());
 }
 
@@ -88,28 +110,48 @@ void AddUser(const InitOptions& options, const OrganizationDirectory& directory,
              const std::string& name) {
   const fs::path path = GetConfigPath(options.directory, name);
   if (!fs::exists(path)) directory.WriteUser(role, name);
+  directory.IssueMissingCredentials(role, name);
   std::cerr << std::format("as {}: export TERCET_CONFIG={}\n", GetRoleName(role), path.string());
   if (const auto url = FormatPostgresUrl(options.directory, name))
     std::cerr << std::format("  or: psql '{}'\n", *url);
 }
 
+void CopyPolicy(const InitOptions& options) {
+  const Federation federation = LoadFederation(options.policy_file);
+  if (!federation.organizations.contains(options.organization)) {
+    throw UserError(std::format("invalid --organization '{0}': {1} has no [organizations.{0}]",
+                                options.organization, options.policy_file.string()));
+  }
+  // The copy would fix the member files' present content in its own sections.
+  if (std::error_code error;
+      fs::equivalent(fs::absolute(options.policy_file).parent_path(), options.directory, error)) {
+    throw UserError(
+        std::format("invalid --policy: keep the original outside {}", options.directory.string()));
+  }
+  CopyFederationFile(options.policy_file, federation, options.directory);
+}
+
 void InitializeOrganization(InitOptions options) {
   ValidateOptions(options);
   if (options.directory.empty()) options.directory = options.organization;
+  if (!options.policy_file.empty()) CopyPolicy(options);
   const fs::path federation_file =
-      options.federation_file.empty() ? "federation.toml" : fs::absolute(options.federation_file);
+      options.federation_file.empty() ? fs::path(kFederationFileName) : fs::absolute(options.federation_file);
   const OrganizationDirectory directory(options.directory, options.organization, options.coordinator_address,
                                         federation_file);
+  for (const std::string& name : options.revoked_names) directory.RevokeCredentials(name);
+  const std::string member_lines = directory.WriteMemberFile();
   AddNode(options, directory, Role::kCoordinator, std::string(kCoordinatorName), options.coordinator_address);
   for (size_t index = 0; index < options.worker_addresses.size(); ++index) {
     AddNode(options, directory, Role::kWorker, GetWorkerName(index), options.worker_addresses[index]);
   }
   AddUser(options, directory, Role::kOwner, std::string(kOwnerUserName));
   for (const std::string& name : options.analysts) AddUser(options, directory, Role::kAnalyst, name);
-  std::cerr << std::format("First put these lines into every organization's federation file (yours is {}):\n",
-                           (options.directory / federation_file).string());
-  std::cout << std::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = \"\"\"\n{}\"\"\"\n",
-                           options.organization, options.coordinator_address, directory.GetCaCertificate());
+  const fs::path members_directory = (options.directory / federation_file).parent_path() / "members";
+  std::cerr << std::format("Send {}, printed below, to every other organization, and save theirs in {}/:\n",
+                           GetMemberFilePath(options.directory, options.organization).string(),
+                           members_directory.string());
+  std::cout << member_lines;
 }
 
 }  // namespace
@@ -118,7 +160,8 @@ void AddInitCommand(CLI::App& app) {
   const auto options = std::make_shared<InitOptions>();
   CLI::App* command = app.add_subcommand("init", "Create an organization's CA, identities and configuration");
   command->footer(
-      "Prints the organization's lines for the federation file. Repeat the command with more --worker or "
+      "Writes and prints the organization's member file, which holds no secret. Repeat the command with more "
+      "--worker or "
       "--analyst options to add them; existing files are kept.");
   command->add_option("--organization", options->organization, "Its name in the federation file")->required();
   command->add_option("--coordinator", options->coordinator_address, "HOST:PORT of the coordinator")
@@ -130,9 +173,26 @@ void AddInitCommand(CLI::App& app) {
       ->delimiter(',');
   command->add_option("--postgres-port", options->postgres_port,
                       "The coordinator's port for PostgreSQL clients; 0: none; default: its port + 1000");
+  command->add_option("--web-port", options->web_port,
+                      "The coordinator's port for the web page; 0: none; default: its port + 2000");
+  command
+      ->add_option(
+          "--metrics-host", options->metrics_host,
+          "Where each node serves metrics, on its port + 3000; 0.0.0.0: on all interfaces; none: nowhere")
+      ->capture_default_str();
+  command
+      ->add_option("--revoke", options->revoked_names,
+                   "Revoke the certificates of these nodes or users; those still listed get new ones")
+      ->delimiter(',');
+  CLI::Option* policy = command
+                            ->add_option("--policy", options->policy_file,
+                                         "The agreed federation file, which is copied with its schema")
+                            ->type_name("FILE");
   command->add_option("--directory", options->directory, "Where to write; default: ./ORGANIZATION");
-  command->add_option("--federation", options->federation_file,
-                      "The federation file's path on every machine; default: federation.toml in --directory");
+  command
+      ->add_option("--federation", options->federation_file,
+                   "The federation file's path on every machine; default: federation.toml in --directory")
+      ->excludes(policy);
   command->callback([options] { InitializeOrganization(*options); });
 }
 

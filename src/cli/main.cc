@@ -18,6 +18,7 @@ namespace {
 void AddCommands(CLI::App& app) {
   AddInitCommand(app);
   AddNodeCommand(app);
+  AddStartCommand(app);
   AddSnapshotCommands(app);
   AddReviewCommands(app);
   AddBatchCommands(app);

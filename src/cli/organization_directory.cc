@@ -1,8 +1,13 @@
 #include "cli/organization_directory.h"
 
+#include <toml++/toml.h>
+
 #include <format>
+#include <regex>
+#include <sstream>
 
 #include "common/error.h"
+#include "common/files.h"
 #include "net/address.h"
 #include "net/certificate_authority.h"
 
@@ -23,6 +28,20 @@ std::string EncodeUrlPath(const fs::path& path) {
   return encoded;
 }
 
+toml::table FormatSection(const Organization& organization) {
+  toml::table section;
+  const auto add_list = [&](std::string_view key, const auto& values) {
+    toml::array array;
+    array.insert(array.end(), values.begin(), values.end());
+    if (!array.empty()) section.insert(key, std::move(array));
+  };
+  if (!organization.coordinator_address.empty()) section.insert("address", organization.coordinator_address);
+  if (!organization.ca_certificate.empty()) section.insert("ca_certificate", organization.ca_certificate);
+  add_list("retired_ca_certificates", organization.retired_ca_certificates);
+  add_list("revoked_certificates", organization.revoked_certificates);
+  return section;
+}
+
 }  // namespace
 
 std::string GetWorkerName(size_t worker_index) { return std::format("worker{}", worker_index + 1); }
@@ -40,6 +59,38 @@ std::optional<std::string> FormatPostgresUrl(const fs::path& directory, std::str
       "postgresql://{0}@{1}/tercet?sslmode=verify-full&sslrootcert={2}&sslcert={3}.crt&sslkey={3}.key",
       user_name, FormatAddress(address), EncodeUrlPath(directory / "ca.crt"),
       EncodeUrlPath(directory / user_name));
+}
+
+std::vector<std::string> ListNodeNames(const fs::path& directory) {
+  const std::regex pattern(R"((coordinator|worker\d+)\.toml)");
+  std::vector<std::string> names;
+  for (const std::string& file_name : GetSystemFileSystem().ListDirectory(directory)) {
+    if (std::regex_match(file_name, pattern)) names.push_back(fs::path(file_name).stem());
+  }
+  return names;
+}
+
+NodeSpecification DescribeNodeProcess(const fs::path& directory, const std::string& name) {
+  const fs::path config_path = GetConfigPath(directory, name);
+  const NodeConfig config = LoadNodeConfig(config_path);
+  return {.name = std::format("{}/{}", config.organization, name),
+          .address = config.advertised_address,
+          .command = {fs::read_symlink("/proc/self/exe"), "node", "--config", config_path},
+          .log_file = directory / (name + ".log"),
+          .state_directory = config.state_directory};
+}
+
+void CopyFederationFile(const fs::path& source, const Federation& federation, const fs::path& directory) {
+  toml::table document = toml::parse(ReadFile(source));
+  toml::table sections;
+  for (const auto& [name, organization] : federation.organizations)
+    sections.insert(name, FormatSection(organization));
+  document.insert_or_assign("organizations", std::move(sections));
+  document.insert_or_assign("schema", "schema.sql");
+  std::ostringstream text;
+  text << document << '\n';
+  WriteFileAtomically(directory / "schema.sql", federation.schema_sql);
+  WriteFileAtomically(directory / kFederationFileName, text.view());
 }
 
 OrganizationDirectory::OrganizationDirectory(fs::path directory, std::string organization,
@@ -85,6 +136,33 @@ CredentialFiles OrganizationDirectory::IssueMissingCredentials(Role role, const 
                                 DescribePeer(identity.GetPeer())));
   }
   return {.certificate = files.certificate.filename(), .private_key = files.private_key.filename()};
+}
+
+void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
+  const CredentialFiles files = GetCredentialFiles(name);
+  if (name == "ca" || !fs::exists(files.certificate)) {
+    throw UserError(std::format("invalid --revoke '{}': {} is not the certificate of a node or user", name,
+                                files.certificate.string()));
+  }
+  const std::string certificate = ReadFile(files.certificate);
+  WriteFileAtomically(directory_ / "revoked" / (ComputeCertificateFingerprint(certificate) + ".crt"),
+                      certificate);
+  fs::remove(files.certificate);
+  fs::remove(files.private_key);
+}
+
+std::string OrganizationDirectory::WriteMemberFile() const {
+  std::string text = std::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = \"\"\"\n{}\"\"\"\n",
+                                 organization_, coordinator_address_, authority_.certificate);
+  std::string fingerprints;
+  for (const std::string& name : GetSystemFileSystem().ListDirectory(directory_ / "revoked")) {
+    if (!name.ends_with(".crt")) continue;
+    fingerprints +=
+        std::format("  \"{}\",\n", ComputeCertificateFingerprint(ReadFile(directory_ / "revoked" / name)));
+  }
+  if (!fingerprints.empty()) text += std::format("revoked_certificates = [\n{}]\n", fingerprints);
+  WriteFileAtomically(GetMemberFilePath(directory_, organization_), text);
+  return text;
 }
 
 CredentialFiles OrganizationDirectory::GetCredentialFiles(const std::string& name) const {

@@ -2,6 +2,9 @@
 //
 //   ca.crt, ca.key                  the certificate authority
 //   NAME.toml, NAME.crt, NAME.key   a node or a user
+//   federation.toml, schema.sql     a copy of the agreed policy
+//   members/ORGANIZATION.toml       each organization's address and CA certificate
+//   revoked/FINGERPRINT.crt         a revoked certificate
 //   state/NAME/                     a node's state
 //
 // The configurations use relative paths, so the files NAME.* can be copied to another machine.
@@ -11,10 +14,12 @@
 #include <optional>
 #include <string>
 
+#include "cli/dev/supervisor.h"
 #include "net/node_config.h"
 
 namespace tercet {
 
+inline constexpr std::string_view kFederationFileName = "federation.toml";
 inline constexpr std::string_view kCoordinatorName = "coordinator";
 inline constexpr std::string_view kOwnerUserName = "user";
 
@@ -24,6 +29,15 @@ std::filesystem::path GetConfigPath(const std::filesystem::path& directory, std:
 // The libpq connection URL of a user in `directory`, unless its coordinator has no PostgreSQL listener.
 std::optional<std::string> FormatPostgresUrl(const std::filesystem::path& directory,
                                              std::string_view user_name);
+
+// The coordinator and the workers that have a configuration in `directory`.
+std::vector<std::string> ListNodeNames(const std::filesystem::path& directory);
+// The `tercet node` process of a node in `directory`, which logs to NAME.log.
+NodeSpecification DescribeNodeProcess(const std::filesystem::path& directory, const std::string& name);
+// Writes the federation file `source`, whose content is `federation`, and its schema into `directory`. The
+// copy has the addresses and certificates of `federation` in its own sections.
+void CopyFederationFile(const std::filesystem::path& source, const Federation& federation,
+                        const std::filesystem::path& directory);
 
 // Existing keys are never replaced. Methods throw UserError if one belongs to another organization or role.
 class OrganizationDirectory {
@@ -39,10 +53,14 @@ class OrganizationDirectory {
   // coordinator's address and the paths of `config`.
   void WriteNode(NodeConfig config) const;
   void WriteUser(Role role, const std::string& name) const;
-
- private:
   // Returns paths relative to the directory.
   CredentialFiles IssueMissingCredentials(Role role, const std::string& name) const;
+  // Moves the certificate to revoked/, and deletes its key. Throws UserError if there is none.
+  void RevokeCredentials(const std::string& name) const;
+  // Writes this organization's member file, and returns its content.
+  std::string WriteMemberFile() const;
+
+ private:
   CredentialFiles GetCredentialFiles(const std::string& name) const;
 
   std::filesystem::path directory_;

@@ -271,6 +271,18 @@ std::set<std::string> LogState::ListMissingApprovals(const BatchRecord& batch,
   return owners;
 }
 
+std::set<uint64_t> LogState::ListVersionsPinnedByApprovals() const {
+  std::set<uint64_t> pinned_versions;
+  for (const auto& [key, decision] : decisions_) {
+    for (const auto& [policy_hash, versions] : decision.required_versions) {
+      for (const auto& [table, parts] : versions) {
+        for (const auto& [owner, version] : parts) pinned_versions.insert(version);
+      }
+    }
+  }
+  return pinned_versions;
+}
+
 bool LogState::HasApproval(const std::string& owner, const std::string& sql_hash,
                            const std::string& recipient) const {
   const auto decision = decisions_.find({owner, sql_hash, recipient});

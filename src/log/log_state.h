@@ -70,6 +70,8 @@ class LogState {
   bool IsSnapshotDropped(const std::string& owner, const std::string& snapshot_id) const;
   // The ID of an unfinished batch that reads the snapshot.
   std::optional<std::string> FindPinningBatch(uint64_t version) const;
+  // The versions that any owner's standing approval requires. They can still be dropped.
+  std::set<uint64_t> ListVersionsPinnedByApprovals() const;
   // The newest version of each table part that is not dropped and was validated under `policy_hash`.
   SnapshotVersions GetLatestVersions(const std::string& policy_hash) const;
   // Throws UserError unless each version exists, is not dropped, and has its table, owner and policy.

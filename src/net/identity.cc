@@ -103,7 +103,10 @@ TrustStore::TrustStore(std::map<std::string, std::string> ca_certificates)
     : ca_certificates_(std::move(ca_certificates)) {
   for (const auto& [organization, pem] : ca_certificates_) {
     try {
-      if (pem.empty()) throw UserError("missing; add the lines that `tercet init` printed");
+      if (pem.empty())
+        throw UserError(std::format(
+            "missing; save the member file that {0} sent as members/{0}.toml beside the federation file",
+            organization));
       const std::string subject = GetCertificateOrganization(pem);
       if (subject != organization) throw UserError(std::format("it is the certificate of '{}'", subject));
     } catch (const UserError& error) {
@@ -113,7 +116,10 @@ TrustStore::TrustStore(std::map<std::string, std::string> ca_certificates)
   }
 }
 
-TrustStore::TrustStore(const Federation& federation) : TrustStore(CollectCaCertificates(federation)) {}
+TrustStore::TrustStore(const Federation& federation) : TrustStore(CollectCaCertificates(federation)) {
+  for (const auto& [name, organization] : federation.organizations)
+    revoked_certificates_[name] = organization.revoked_certificates;
+}
 
 Peer TrustStore::VerifyCertificate(std::string_view der_certificate) const {
   const CertificatePtr certificate = ParseDerCertificate(der_certificate);
@@ -127,6 +133,11 @@ Peer TrustStore::VerifyCertificate(std::string_view der_certificate) const {
     throw UserError(
         std::format("the certificate of {} was not issued by the CA that the federation file pins for {}",
                     DescribePeer(peer), peer.organization));
+  }
+  const auto revoked = revoked_certificates_.find(peer.organization);
+  if (revoked != revoked_certificates_.end() &&
+      revoked->second.contains(ComputeSha256Hex(EncodeDerCertificate(*certificate)))) {
+    throw UserError(std::format("the certificate of {} has been revoked", DescribePeer(peer)));
   }
   return peer;
 }

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -79,7 +80,8 @@ class TrustStore {
   explicit TrustStore(const Federation& federation);
 
   // The subject of a DER certificate. Throws UserError unless the CA of the subject's own organization
-  // issued it. Ignores the validity period, which TLS checks: signatures outlive certificates.
+  // issued it and the federation has not revoked it. Ignores the validity period, which TLS checks:
+  // signatures outlive certificates.
   Peer VerifyCertificate(std::string_view der_certificate) const;
 
   // The signer of `bytes`. Throws UserError unless `signature` is the result of Identity::Sign(bytes).
@@ -89,6 +91,7 @@ class TrustStore {
 
  private:
   std::map<std::string, std::string> ca_certificates_;
+  std::map<std::string, std::set<std::string>> revoked_certificates_;  // fingerprints by organization
 };
 
 }  // namespace tercet

@@ -1,14 +1,83 @@
-"""A deployment as docs/operations.md describes it: the package, `tercet init` and `tercet node`."""
+"""A deployment as docs/deployment.md describes it."""
 
 import shutil
 import subprocess
 import tarfile
+import tomllib
+import urllib.request
 from contextlib import ExitStack
 
 import pytest
 
 import nightly
-from harness import OWNERS, POLICY, Tercet, reserve_address
+from harness import OWNERS, POLICY, Tercet, reserve_address, wait_until
+
+ORGANIZATIONS = ["office", *OWNERS]
+
+
+class Deployment(ExitStack):
+    """Commands 2 and 3 of the guide, for three organizations. Stops their nodes on exit."""
+
+    def __init__(self, tercet, federation):
+        super().__init__()
+        self.tercet = tercet
+        self.processes = {}
+        self.init_arguments = {
+            name: [
+                "init",
+                f"--organization={name}",
+                f"--policy={federation.federation_file}",
+                f"--coordinator={reserve_address(self)}",
+                f"--worker={reserve_address(self)}",
+                *["--analyst=ada", "--postgres-port=0", "--web-port=0", "--metrics-host=none"],
+            ]
+            for name in ORGANIZATIONS
+        }
+        for name in ORGANIZATIONS:
+            self.run_init(name)
+
+    def run_init(self, organization, *options):
+        self.tercet.run(*self.init_arguments[organization], *options)
+
+    def send_member_file(self, sender):
+        for recipient in set(ORGANIZATIONS) - {sender}:
+            directory = self.tercet.directory
+            shutil.copy(directory / sender / "members" / f"{sender}.toml", directory / recipient / "members")
+
+    def start_nodes(self, organization, *nodes):
+        process = self.processes[organization] = self.enter_context(
+            self.tercet.start("start", organization, *nodes)
+        )
+        self.callback(process.terminate)
+
+    def restart_nodes(self, organization):
+        process = self.processes[organization]
+        process.terminate()
+        process.wait()
+        self.start_nodes(organization)
+
+    def start_all(self):
+        for name in ORGANIZATIONS:
+            self.send_member_file(name)
+        for name in ORGANIZATIONS:
+            self.start_nodes(name)
+
+    def run_doctor(self, organization):
+        return self.tercet.run("doctor", f"--config={organization}/user.toml", expected_exit_code=None)
+
+
+def add_and_approve(tercet, federation):
+    for owner in OWNERS:
+        tercet.run(
+            "snapshot", "add", f"--config={owner}/user.toml", "--all", federation.data_directory / owner
+        )
+        tercet.run("approve", f"--config={owner}/user.toml", federation.customers_query)
+
+
+def check_answer(tercet, federation):
+    query = federation.customers_query
+    answer = tercet.run("run", "--config=office/ada.toml", "--format=csv", query).stdout
+    assert answer == federation.compute_expected_csv(query)
 
 
 @pytest.fixture
@@ -29,36 +98,80 @@ def test_packaged_nodes_answer_a_query(packaged_tercet, federation, tmp_path):
     libraries = subprocess.run(["ldd", tercet.executable], check=True, capture_output=True, text=True).stdout
     assert "libduckdb" in libraries and "/.env/" not in libraries and "not found" not in libraries
 
-    organizations = ["office", *OWNERS]
-    with ExitStack() as stack:
-        policy = POLICY
-        for name in organizations:
-            addresses = [f"--coordinator={reserve_address(stack)}", f"--worker={reserve_address(stack)}"]
-            policy += tercet.run("init", f"--organization={name}", *addresses, "--analyst=ada").stdout
-        for name in organizations:
-            (tmp_path / name / "federation.toml").write_text(policy)
-            shutil.copy(federation.directory / "schema.sql", tmp_path / name)
-            for node in ["coordinator", "worker1"]:
-                process = stack.enter_context(tercet.start("node", f"--config={name}/{node}.toml"))
-                stack.callback(process.terminate)
-
-        query = federation.customers_query
-        for owner in OWNERS:
-            tercet.run(
-                "snapshot", "add", f"--config={owner}/user.toml", "sales", federation.get_sales_path(owner)
-            )
-        for owner in OWNERS:
-            tercet.run("approve", f"--config={owner}/user.toml", query)
-        answer = tercet.run("run", "--config=office/ada.toml", "--format=csv", query).stdout
-        assert answer == federation.compute_expected_csv(query)
+    with Deployment(tercet, federation) as deployment:
+        assert "members/north.toml" in tercet.run("start", "office", expected_exit_code=1).stderr
+        deployment.start_all()
+        add_and_approve(tercet, federation)
+        check_answer(tercet, federation)
+        query = federation.totals_query
         error = tercet.run("approve", "--config=north/ada.toml", query, expected_exit_code=1).stderr
         assert "permission denied" in error
+
+    installer = tercet.executable.parents[1] / "share/tercet/systemd/install-nodes"
+    root = tmp_path / "root"
+    subprocess.run([installer, tmp_path / "north", "worker1"], env={"DESTDIR": str(root)}, check=True)
+    assert [path.name for path in root.rglob("*.key")] == ["worker1.key"]
+    assert "/opt/tercet/bin/tercet node" in (root / "etc/systemd/system/tercet@.service").read_text()
+    subprocess.run([root / "opt/tercet/bin/tercet", "--version"], check=True)
+
+
+def test_worker_is_added_and_replaced(tercet, federation, tmp_path):
+    with Deployment(tercet, federation) as deployment:
+        deployment.start_all()
+        deployment.run_init("north", f"--worker={reserve_address(deployment)}")
+        metrics_address = reserve_address(deployment)
+        with (tmp_path / "north/worker2.toml").open("a") as config:
+            config.write(f'metrics_listen_address = "{metrics_address}"\n')
+        deployment.start_nodes("north", "worker2")
+        wait_until(lambda: "worker worker2" in deployment.run_doctor("north").stdout)
+        add_and_approve(tercet, federation)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        assert opener.open(f"http://{metrics_address}/readyz").read() == b"ready\n"
+
+        deployment.processes["north"].terminate()
+        deployment.processes["north"].wait()
+        assert deployment.run_doctor("north").returncode == 1
+        shutil.rmtree(tmp_path / "north/state/worker2")
+        deployment.start_nodes("north", "worker2")
+        wait_until(lambda: deployment.run_doctor("north").returncode == 0)
+        check_answer(tercet, federation)
+
+
+def test_revoked_keys_open_no_connection(tercet, federation, tmp_path):
+    with Deployment(tercet, federation) as deployment:
+        deployment.start_all()
+        add_and_approve(tercet, federation)
+        shutil.copytree(tmp_path / "north", tmp_path / "earlier", ignore=shutil.ignore_patterns("state"))
+        deployment.run_init("north", "--revoke=coordinator,ada")
+        deployment.send_member_file("north")
+
+        # North's coordinator still runs with its revoked key.
+        deployment.restart_nodes("office")
+        wait_until(lambda: "coordinator of north has been revoked" in deployment.run_doctor("office").stdout)
+
+        # The log still holds its signatures.
+        for name in OWNERS:
+            deployment.restart_nodes(name)
+        check_answer(tercet, federation)
+        tercet.run("audit", "--config=office/user.toml")
+        tercet.run("status", "--config=north/ada.toml")
+        tercet.run("status", "--config=earlier/ada.toml", "--timeout=1", expected_exit_code=3)
+        assert "analyst ada of north has been revoked" in (tmp_path / "north/coordinator.log").read_text()
+
+
+def test_printed_lines_complete_a_federation_file(tercet):
+    policy = POLICY
+    for name in ORGANIZATIONS:
+        policy += tercet.run(
+            "init", f"--organization={name}", "--coordinator=c:7000", "--worker=w:7000"
+        ).stdout
+    assert tomllib.loads(policy)["organizations"]["south"]["address"] == "c:7000"
 
 
 def test_repeated_init_adds_a_worker_and_keeps_every_file(tercet, tmp_path):
     arguments = ["init", "--organization=bank", "--coordinator=127.0.0.1:7000", "--worker=127.0.0.1:7001"]
     federation_lines = tercet.run(*arguments).stdout
-    contents = {path: path.read_bytes() for path in (tmp_path / "bank").iterdir()}
+    contents = {path: path.read_bytes() for path in (tmp_path / "bank").rglob("*.*")}
 
     assert tercet.run(*arguments, "--worker=127.0.0.1:7002").stdout == federation_lines
     assert {path: path.read_bytes() for path in contents} == contents

@@ -1,13 +1,11 @@
 #include "cli/dev/dev_federation.h"
 
 #include <sys/file.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <asio/io_context.hpp>
 #include <cstdio>
 #include <format>
-#include <sstream>
 
 #include "cli/organization_directory.h"
 #include "common/error.h"
@@ -20,7 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFederationFileName = "federation.toml";
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 constexpr uint64_t kMinDefaultMemoryBudgetMib = 256;
 constexpr uint64_t kMaxDefaultMemoryBudgetMib = 1536;
@@ -45,22 +42,6 @@ uint64_t ChooseMemoryBudgetMib(const DevFederationOptions& options, size_t organ
   const uint64_t share =
       GetPhysicalMemoryBytes() / kMebibyte * 3 / 4 / (organization_count * options.worker_count);
   return std::clamp(share, kMinDefaultMemoryBudgetMib, kMaxDefaultMemoryBudgetMib);
-}
-
-// Copies the user's federation file and schema, with the addresses and certificates of `federation`.
-void WriteFederationFile(const DevFederationOptions& options, const Federation& federation) {
-  toml::table document = toml::parse(ReadFile(options.federation_file));
-  toml::table organizations;
-  for (const auto& [name, organization] : federation.organizations) {
-    organizations.insert(name, toml::table{{"address", organization.coordinator_address},
-                                           {"ca_certificate", organization.ca_certificate}});
-  }
-  document.insert_or_assign("organizations", std::move(organizations));
-  document.insert_or_assign("schema", "schema.sql");
-  std::ostringstream text;
-  text << document << '\n';
-  WriteFileAtomically(options.state_directory / "schema.sql", federation.schema_sql);
-  WriteFileAtomically(options.state_directory / kFederationFileName, text.view());
 }
 
 }  // namespace
@@ -124,7 +105,7 @@ DevFederation::DevFederation(const DevFederationOptions& options,
     std::ranges::move(WriteOrganization(organization, {addresses[name].begin(), addresses[name].end()}),
                       std::back_inserter(nodes));
   }
-  WriteFederationFile(options_, federation_);
+  CopyFederationFile(options_.federation_file, federation_, options_.state_directory);
   supervisor_.emplace(std::move(nodes), std::move(report_failure));
 }
 
@@ -159,12 +140,7 @@ std::vector<NodeSpecification> DevFederation::WriteOrganization(
                          .postgres_listen_address = index == 0 ? postgres_address : "",
                          .web_listen_address = index == 0 ? web_address : "",
                          .metrics_listen_address = index == 0 ? metrics_address : ""});
-    nodes[index] = {
-        .name = std::format("{}/{}", organization.name, name),
-        .address = addresses[index],
-        .command = {fs::read_symlink("/proc/self/exe"), "node", "--config", GetConfigPath(path, name)},
-        .log_file = path / (name + ".log"),
-        .state_directory = LoadNodeConfig(GetConfigPath(path, name)).state_directory};
+    nodes[index] = DescribeNodeProcess(path, name);
   });
   return nodes;
 }

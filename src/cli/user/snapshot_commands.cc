@@ -4,10 +4,12 @@
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
 #include "cli/user/csv_format_options.h"
+#include "cli/user/snapshot_retention.h"
+#include "cli/user/snapshot_sources.h"
 #include "common/error.h"
-#include "common/files.h"
 #include "common/text_table.h"
 #include "server/api_json.h"
+#include "server/request_validation.h"
 
 namespace tercet {
 namespace {
@@ -16,8 +18,9 @@ struct AddOptions {
   ClientOptions client;
   AddSnapshotRequest request;
   std::vector<std::string> paths;
-
+  std::vector<std::string> table_directories;  // of --all
   bool is_empty = false;
+  std::optional<RetentionRule> retention;
 };
 
 struct ListOptions {
@@ -26,27 +29,17 @@ struct ListOptions {
   std::string format;
 };
 
+struct PruneOptions {
+  ClientOptions client;
+  std::string table;
+  std::optional<RetentionRule> retention;
+  bool is_dry_run = false;
+};
+
 struct DropOptions {
   ClientOptions client;
   std::vector<uint64_t> versions;
 };
-
-// A directory stands for the files in it that are not hidden.
-std::vector<std::string> ExpandDirectories(const std::vector<std::string>& paths) {
-  std::vector<std::string> files;
-  for (const std::string& path : paths) {
-    if (!std::filesystem::is_directory(path)) {
-      files.push_back(path);
-      continue;
-    }
-    const size_t earlier_count = files.size();
-    for (const std::string& name : GetSystemFileSystem().ListDirectory(path)) {
-      if (!name.starts_with('.')) files.push_back(std::filesystem::path(path) / name);
-    }
-    if (files.size() == earlier_count) throw UserError(std::format("the directory {} has no files", path));
-  }
-  return files;
-}
 
 std::string FormatManifest(const TableDefinition& table, const Manifest& manifest) {
   if (table.is_public) return "every row of this public table would be published\n";
@@ -70,7 +63,50 @@ std::string FormatManifest(const TableDefinition& table, const Manifest& manifes
   return FormatTextTable(bounds);
 }
 
+// The log refuses the drop if a batch has pinned the snapshot since it was listed.
+void PruneSnapshots(Client& client, const std::string& table, const RetentionRule& rule, bool is_dry_run) {
+  for (const SnapshotInfo& snapshot : ListExpiredSnapshots(client.ListSnapshots(), client.GetOrganization(),
+                                                           table, rule, std::time(nullptr))) {
+    const std::string name = std::format("snapshot {} of {}", snapshot.version, snapshot.table);
+    if (snapshot.is_pinned) {
+      std::cout << std::format("kept {}: an unfinished batch or an approval pins it\n", name);
+      continue;
+    }
+    if (!is_dry_run) client.DropSnapshot(snapshot.version);
+    std::cout << std::format("{} {}\n", is_dry_run ? "would drop" : "dropped", name);
+  }
+}
+
+void AddSnapshot(Client& client, const AddSnapshotRequest& request,
+                 const std::optional<RetentionRule>& retention) {
+  const AddedSnapshot added = client.AddSnapshot(request);
+  if (request.is_dry_run) {
+    std::cout << std::format(
+        "{} rows from {} files are valid; nothing was stored\n{}", added.row_count, added.file_count,
+        FormatManifest(client.GetFederation().tables.at(added.info.table), added.info.manifest));
+    return;
+  }
+  std::cout << std::format("added snapshot {} of {}", added.info.version, added.info.table);
+  if (added.file_count > 0)
+    std::cout << std::format(": {} rows from {} files", added.row_count, added.file_count);
+  std::cout << std::format("; the published row bound is {}\n", added.info.manifest.row_bound) << std::flush;
+  if (retention) PruneSnapshots(client, added.info.table, *retention, /*is_dry_run=*/false);
+}
+
+void AddAllTables(const AddOptions& options) {
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  AddSnapshotRequest request = options.request;
+  for (TableFiles& entry :
+       FindTableFiles(client->GetFederation(), client->GetOrganization(), options.table_directories)) {
+    request.table = entry.table;
+    request.files = std::move(entry.files);
+    AddSnapshot(*client, request, options.retention);
+  }
+}
+
 void RunAdd(const AddOptions& options) {
+  if (!options.table_directories.empty()) return AddAllTables(options);
+  if (options.request.table.empty()) throw CLI::RequiredError("table or --all");
   if (options.paths.empty() && !options.is_empty) {
     throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
   }
@@ -80,18 +116,17 @@ void RunAdd(const AddOptions& options) {
   } else {
     request.files = ExpandDirectories(options.paths);
   }
+  AddSnapshot(*options.client.MakeClient(), request, options.retention);
+}
+
+void RunPrune(const PruneOptions& options) {
+  if (!options.retention) throw CLI::RequiredError("--keep-last or --keep-days");
   const std::unique_ptr<Client> client = options.client.MakeClient();
-  const AddedSnapshot added = client->AddSnapshot(request);
-  if (request.is_dry_run) {
-    std::cout << std::format(
-        "{} rows from {} files are valid; nothing was stored\n{}", added.row_count, added.file_count,
-        FormatManifest(client->GetFederation().tables.at(request.table), added.info.manifest));
-    return;
-  }
-  std::cout << std::format("added snapshot {} of {}", added.info.version, added.info.table);
-  if (added.file_count > 0)
-    std::cout << std::format(": {} rows from {} files", added.row_count, added.file_count);
-  std::cout << std::format("; the published row bound is {}\n", added.info.manifest.row_bound);
+  const std::string table =
+      options.table.empty()
+          ? ""
+          : GetTableToPublish(client->GetFederation(), options.table, client->GetOrganization()).name;
+  PruneSnapshots(*client, table, *options.retention, options.is_dry_run);
 }
 
 void RunList(const ListOptions& options) {
@@ -123,21 +158,42 @@ void RunDrop(const DropOptions& options) {
   }
 }
 
+void AddRetentionOptions(CLI::App& command, std::optional<RetentionRule>& rule) {
+  const auto add_limit = [&](const std::string& name, uint64_t RetentionRule::* limit,
+                             const std::string& description) {
+    const auto set_limit = [&rule, limit](uint32_t value) { (rule ? *rule : rule.emplace()).*limit = value; };
+    command.add_option_function<uint32_t>(name, set_limit, description)
+        ->type_name("COUNT")
+        ->check(CLI::PositiveNumber.description(""))
+        ->group("Retention");
+  };
+  add_limit("--keep-last", &RetentionRule::kept_count,
+            "Drop the table's unpinned snapshots, except the newest COUNT");
+  add_limit("--keep-days", &RetentionRule::kept_days,
+            "Likewise, except those of the last COUNT days and the newest");
+}
+
 void AddAddCommand(CLI::App& parent) {
   auto [command, options] =
       AddClientCommand(parent, "add", "Validate files and store them as a new version of a table", RunAdd);
   command.footer("Add the public tables first: domains may refer to them. Invalid data stores nothing.");
-  command.add_option("table", options.request.table, "A table that this organization owns or publishes")
-      ->required();
+  CLI::Option* table =
+      command.add_option("table", options.request.table, "A table that this organization owns or publishes");
   CLI::Option* paths =
       command.add_option("files", options.paths, "Parquet or CSV files, or directories of them")
           ->type_name("PATH");
+  CLI::Option* all = command
+                         .add_option("--all", options.table_directories,
+                                     "Add DIRECTORY/TABLE/* for every table that this organization supplies")
+                         ->type_name("DIRECTORY")
+                         ->excludes(table);
   command
       .add_option("--on-workers", options.request.worker_count,
                   "The paths are glob patterns, which all COUNT workers expand below their import_directory")
       ->type_name("COUNT")
-      ->check(CLI::PositiveNumber);
-  command.add_flag("--empty", options.is_empty, "Add a snapshot without rows")->excludes(paths);
+      ->check(CLI::PositiveNumber)
+      ->excludes(all);
+  command.add_flag("--empty", options.is_empty, "Add a snapshot without rows")->excludes(paths, all);
   command
       .add_option("--min-row-bound", options.request.min_row_bound,
                   "Publish at least this row bound, to hide the table's size")
@@ -154,6 +210,7 @@ void AddAddCommand(CLI::App& parent) {
                    "Do not publish which columns have few distinct values");
   command.add_flag("--dry-run", options.request.is_dry_run,
                    "Validate the files and print the manifest, without storing or publishing it");
+  AddRetentionOptions(command, options.retention);
   AddCsvFormatOptions(command, options.request.csv_format);
 }
 
@@ -162,6 +219,15 @@ void AddListCommand(CLI::App& parent) {
       AddClientCommand(parent, "list", "List the snapshots of all organizations", RunList);
   command.add_option("table", options.table, "List only this table");
   AddReportFormatOption(command, options.format);
+}
+
+void AddPruneCommand(CLI::App& parent) {
+  auto [command, options] =
+      AddClientCommand(parent, "prune", "Drop this organization's old snapshots", RunPrune);
+  command.footer("A snapshot stays while an unfinished batch or an approval with --pin-inputs pins it.");
+  command.add_option("table", options.table, "Prune only this table");
+  command.add_flag("--dry-run", options.is_dry_run, "List the snapshots, and drop nothing");
+  AddRetentionOptions(command, options.retention);
 }
 
 void AddDropCommand(CLI::App& parent) {
@@ -180,6 +246,7 @@ void AddSnapshotCommands(CLI::App& app) {
   AddAddCommand(command);
   AddListCommand(command);
   AddDropCommand(command);
+  AddPruneCommand(command);
 }
 
 }  // namespace tercet

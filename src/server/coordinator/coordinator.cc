@@ -14,6 +14,7 @@
 #include "server/coordinator/diagnostics.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/snapshot_import.h"
+#include "server/monitoring/coordinator_monitor.h"
 #include "server/node_report.h"
 #include "server/postgres/server.h"
 
@@ -34,7 +35,8 @@ LogContext MakeLogContext(Transport& transport, const Federation& federation, co
     const Endpoint endpoint{organization, federation.organizations.at(organization).coordinator_address};
     return DecodeBody(transport.Call(endpoint, type, EncodeBody(request), {timeout, stop_token}).payload);
   };
-  std::vector<TrustStore> trust_stores = {transport.GetTrustStore()};
+  // Without the revocations, since signatures outlive certificates.
+  std::vector<TrustStore> trust_stores = {TrustStore(transport.GetTrustStore().GetCaCertificates())};
   for (const auto& [name, organization] : federation.organizations) {
     for (const std::string& certificate : organization.retired_ca_certificates) {
       trust_stores.emplace_back(std::map<std::string, std::string>{{name, certificate}});
@@ -79,6 +81,11 @@ class Coordinator : public Node {
         status_service_(context_, executor_, answers_) {
     ServeCoordinators();
     ServeUsers();
+    // Before the loops start, since it may throw.
+    monitor_.emplace(
+        config,
+        WebSources{context_, executor_, status_service_, egress_attribution_, [this] { CheckReadiness(); }},
+        replicas_);
     StartLoops(options);
     transport_.StartServing();
     log_.Start();
@@ -90,6 +97,7 @@ class Coordinator : public Node {
     log_.Stop();
     transport_.Stop();
     postgres_server_.reset();
+    monitor_.reset();
     loops_.clear();
     runtime_.reset();  // its callbacks use the services
   }
@@ -135,7 +143,10 @@ class Coordinator : public Node {
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
     ServeWhenReady(kAudit, [this](NoBody) { return AuditOrganization(context_, egress_attribution_); });
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
-      return DiagnoseOrganization(context_, replicas_, output_shares_, policy_hash);
+      std::vector<Diagnosis> diagnoses =
+          DiagnoseOrganization(context_, replicas_, output_shares_, policy_hash);
+      std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
+      return diagnoses;
     });
   }
 
@@ -255,6 +266,7 @@ class Coordinator : public Node {
   BatchExecutor executor_;
   BatchStatusService status_service_;
   std::list<Loop> loops_;
+  std::optional<CoordinatorMonitor> monitor_;
   std::optional<postgres::Server> postgres_server_;
 };
 

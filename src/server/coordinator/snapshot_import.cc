@@ -222,8 +222,10 @@ std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context) {
   return context.log.ReadState([](const LogState& state) {
     std::vector<SnapshotInfo> snapshots;
     snapshots.reserve(state.GetSnapshots().size());
+    const std::set<uint64_t> approved_versions = state.ListVersionsPinnedByApprovals();
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       snapshots.push_back(DescribeSnapshot(state, version));
+      snapshots.back().is_pinned |= approved_versions.contains(version);
     }
     return snapshots;
   });

@@ -1,0 +1,136 @@
+"""The HTTP listeners of a coordinator: the web page's API, the metrics and the health checks."""
+
+import http.client
+import json
+import random
+import socket
+import ssl
+import tomllib
+from contextlib import closing, suppress
+
+import pytest
+
+from harness import wait_until
+
+
+class Listeners:
+    """Those of one organization's coordinator in a `tercet dev` federation."""
+
+    def __init__(self, tercet, organization):
+        directory = tercet.directory / ".tercet" / organization
+        config = tomllib.loads((directory / "coordinator.toml").read_text())
+        self.web_address = config["web_listen_address"]
+        self.metrics_address = config["metrics_listen_address"]
+        self.tls_context = ssl.create_default_context(cafile=directory / "state/coordinator/web.crt")
+        self.token = tercet.run("token", f"--as={organization}").stdout.strip()
+
+    def request_page(self, path, token=None):
+        connection = http.client.HTTPSConnection(self.web_address, context=self.tls_context)
+        return send_request(connection, path, {"Authorization": f"Bearer {token or self.token}"})
+
+    def fetch_json(self, path):
+        status, body = self.request_page(path)
+        assert status == 200, body
+        return json.loads(body)
+
+    def request_probe(self, path):
+        return send_request(http.client.HTTPConnection(self.metrics_address), path, {})
+
+    def fetch_metrics(self):
+        lines = self.request_probe("/metrics")[1].splitlines()
+        return {line.rsplit(" ", 1)[0]: float(line.rsplit(" ", 1)[1]) for line in lines if line[0] != "#"}
+
+
+def send_request(connection, path, headers):
+    with closing(connection):
+        connection.request("GET", path, headers=headers)
+        response = connection.getresponse()
+        return response.status, response.read().decode(errors="replace")
+
+
+def send_bytes(address, tls_context, payload):
+    """Return the start of the response; empty if the server closed the connection first."""
+    host, port = address.split(":")
+    with socket.create_connection((host, port)) as raw_socket, suppress(ConnectionError, ssl.SSLError):
+        with (
+            tls_context.wrap_socket(raw_socket, server_hostname=host) if tls_context else raw_socket as stream
+        ):
+            stream.sendall(payload)
+            return stream.recv(12)
+    return b""
+
+
+@pytest.mark.smoke
+def test_api_and_metrics_describe_a_batch(tercet, running_federation):
+    tercet.run("run", "--batch-id=night", running_federation.customers_query)
+    north = Listeners(tercet, "north")
+    wait_until(lambda: north.fetch_json("/api/organization")["batches"][0]["query_counts"] == {"released": 1})
+
+    nodes = north.fetch_json("/api/plan?batch=night")["queries"]["customers"]["nodes"]
+    assert [node["kind"] for node in nodes[:3]] == ["cleartext", "hybrid", "secret"]
+    assert nodes[0]["details"] == ["at north and south"] and nodes[-1]["details"] == ["opened at office"]
+
+    audit = json.loads(tercet.run("audit", "--as=north", "--format=json", "night").stdout)["egress"]
+    rows = north.fetch_json("/api/egress?batch=night")["rows"]
+    for egress_class in ["annotated_column", "shares"]:
+        expected_bytes = sum(row["byte_count"] for row in audit if row["egress_class"] == egress_class)
+        assert sum(row["bytes"] for row in rows if row["class"] == egress_class) == expected_bytes > 0
+
+    metrics = north.fetch_metrics()
+    assert metrics['tercet_queries_total{outcome="released"}'] == 1
+    assert metrics['tercet_worker_up{worker="worker2"}'] == metrics["tercet_ready"] == 1
+    assert metrics['tercet_egress_bytes_total{class="control",recipient="office"}'] > 0
+    assert north.request_probe("/readyz") == (200, "ready\n")
+
+    # A coordinator that starts while a computing party is down is alive, and not ready.
+    tercet.run("dev", "kill", "south/coordinator")
+    tercet.run("dev", "restart", "north/coordinator")
+    wait_until(lambda: "web page" in tercet.run("doctor", "--as=north", expected_exit_code=1).stdout)
+    assert north.request_probe("/healthz")[0] == 200
+    wait_until(lambda: "south" in north.request_probe("/readyz")[1])
+    assert north.request_probe("/readyz")[0] == 503
+
+
+def test_only_the_recipient_sees_a_data_dependent_error(tercet, running_federation):
+    query = running_federation.write_query("overflow", "SELECT sum(amount)::TINYINT AS total FROM sales")
+    for owner in ["north", "south"]:
+        tercet.run("approve", f"--as={owner}", query)
+    tercet.run("run", "--batch-id=night", query, expected_exit_code=1)
+    office, north = Listeners(tercet, "office"), Listeners(tercet, "north")
+    assert office.fetch_json("/api/batch?batch=night")["queries"][0]["state"] == "failed"
+    wait_until(lambda: north.fetch_json("/api/batch?batch=night")["queries"][0]["state"] == "released")
+    assert north.fetch_json("/api/batch?batch=night")["queries"][0]["error"] is None
+    assert office.fetch_metrics()['tercet_queries_total{outcome="failed"}'] == 0
+
+
+@pytest.mark.smoke
+def test_listeners_refuse_bad_requests_and_keep_serving(tercet, running_federation):
+    office = Listeners(tercet, "office")
+    for token in ["none", office.token[:-2], Listeners(tercet, "north").token]:
+        assert office.request_page("/api/organization", token)[0] == 401
+    for path, status in [("/api/batch", 400), ("/api/plan?batch=%ff%00", 400), ("/../web.key", 404)]:
+        assert office.request_page(path)[0] == status
+
+    generator = random.Random(1)
+    payloads = [
+        b"GET /" + b"a" * 100_000 + b" HTTP/1.1\r\n\r\n",
+        b"GET / HTTP/1.1\r\nName: " + b"a" * 10_000_000,
+        b"GET / HTTP/1.1\r\n" + b"Name: value\r\n" * 10_000 + b"\r\n",
+        b"GET / HTTP/1.1\r\nContent-Length: 99999999999999\r\n\r\n",
+        b"GET / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nffffffffffffffff\r\n",
+        b"GET / HTTP/1.1\r\nRange: bytes=0-,0-\r\n\r\n",
+        b"POST /metrics HTTP/1.1\r\nContent-Length: 2\r\n\r\nab",
+        *(generator.randbytes(200) + b"\r\n\r\n" for _ in range(20)),
+    ]
+    for payload in payloads:
+        for address, tls_context in [
+            (office.web_address, office.tls_context),
+            (office.metrics_address, None),
+        ]:
+            response = send_bytes(address, tls_context, payload)
+            assert response == b"" or response.startswith(b"HTTP/1.1 4"), payload[:60]
+    assert not send_bytes(office.web_address, None, b"GET / HTTP/1.1\r\n\r\n").startswith(b"HTTP")
+
+    assert office.fetch_json("/api/organization")["organization"] == "office"
+    assert office.request_probe("/healthz")[0] == 200
+    assert tercet.get_nodes()["office/coordinator"]["restarts"] == 0
