@@ -1,12 +1,22 @@
 #include "local/query/size_estimator.h"
 
 #include <algorithm>
+#include <set>
+
+#include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
 
-// For a column that has at most kFewValuesBound values and no domain.
+// For a column that has at most kFewValuesBound values and no domain, and for the year, quarter or month of a
+// date.
 constexpr double kAssumedFewValues = 16;
+
+bool IsSmallDatePart(const ExpressionPtr& expression) {
+  static const std::set<SqlValue> kParts = {"year", "quarter", "month"};
+  return kParts.contains(IsCallOf(expression, {"date_part"}) ? expression->arguments[0]->value
+                                                             : expression->function);
+}
 
 }  // namespace
 
@@ -22,6 +32,8 @@ double SizeEstimator::EstimateValues(const PlanPtr& input, const ExpressionPtr& 
     const auto& arguments = expression->arguments;
     value_count = EstimateValues(input, arguments.back());
     for (size_t i = 1; i < arguments.size(); i += 2) value_count += EstimateValues(input, arguments[i]);
+  } else if (IsSmallDatePart(expression)) {
+    value_count = kAssumedFewValues;
   } else {
     for (const ExpressionPtr& argument : expression->arguments)
       value_count *= EstimateValues(input, argument);

@@ -6,6 +6,7 @@
 #include <format>
 
 #include "local/query/layout_encoder.h"
+#include "local/query/narrow_tuning.h"
 #include "local/query/relation_errors.h"
 #include "local/snapshot/row_validation.h"
 #include "local/snapshot/table_columns.h"
@@ -152,7 +153,9 @@ class SqlTask {
 
   // After an error, finds the members that cause it by running each alone, and then runs the others.
   bool StoreSharedScan(const std::string& table, const Materialization& narrow) {
-    if (!CatchQueryError([&] { StoreQuery(table, FormatQuery(narrow.plan)); })) return true;
+    for (const PlanPtr& plan : {TuneNarrowPlan(narrow.plan), narrow.plan}) {
+      if (!CatchQueryError([&] { StoreQuery(table, FormatQuery(plan)); })) return true;
+    }
     const SharedScan& scan = plan_.shared_scans[*narrow.shared_scan];
     const auto store_members = [&](const std::set<size_t>& members) {
       StoreQuery(table, FormatQuery(ReplaceInputs(scan.BuildGuardedPlan(members), narrow.plan->inputs)));

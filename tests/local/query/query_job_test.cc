@@ -36,6 +36,15 @@ const std::vector<std::string> kQueries = {
     "SELECT 1, count(*), sum(amount) FROM loans",
     "SELECT loan, sum(units), count(*) FROM payments GROUP BY 1",
     "SELECT loan, max(units) FROM payments WHERE units % 2 = 0 GROUP BY 1",
+    // Groups and conditional sums that other groups determine, and comparisons that can be narrowed.
+    "SELECT customer, sum(CASE WHEN days <= 190 THEN amount ELSE 0 END) FROM loans WHERE currency <> 'USD' "
+    "GROUP BY 1",
+    "SELECT currency, count(*) FROM loans WHERE days <= 190 AND currency IN ('USD', 'JPY') GROUP BY 1",
+    "SELECT currency, count(*) FROM loans WHERE days > 190 GROUP BY 1",
+    "SELECT currency, count(*) FILTER (amount < (days / 3)::DECIMAL(18,2) * 0.6) FROM loans GROUP BY 1",
+    "SELECT customer, count(*) FILTER ((id * 1e12)::DECIMAL(18,2) > amount * 0.6) FROM trades GROUP BY 1",
+    "SELECT customer, count(*) FILTER (DATE '2026-01-01' + days <= TIMESTAMP '2026-03-01'), count(*) FILTER "
+    "(DATE '2026-01-01' + days >= TIMESTAMP '2026-03-01 12:00:00') FROM loans GROUP BY 1",
     // Aggregations that share a semi or anti join, which needs an exchange for `payments`.
     "SELECT customer, count(*) FROM loans l WHERE NOT EXISTS (FROM loans o WHERE o.customer = l.customer AND "
     "o.days > 195) GROUP BY 1",
