@@ -33,8 +33,9 @@ std::vector<std::string> ListSteps(const std::string& sql) {
 
 // Each of `queries` has an ORDER BY or one row, and a plan with `expected_step`.
 void CheckAnswers(const std::vector<std::string>& queries, const std::string& expected_step,
-                  bool has_annotations = true) {
+                  bool has_annotations = true, uint64_t max_task_rows = Limits().max_task_rows) {
   Federation definition = GetDataSet().catalog.federation;
+  definition.limits.max_task_rows = max_task_rows;
   for (ColumnDefinition& column : definition.tables.at("readings").columns) {
     if (!has_annotations) column.visible_to.clear();
   }
@@ -61,6 +62,11 @@ TEST(QuantileSelectionTest, KeepsTinyGroupsAndGroupsOfNulls) {
   CheckAnswers(
       {"SELECT tariff, count(*), median(energy), median(voltage) FROM readings GROUP BY ALL ORDER BY ALL"},
       kThresholdStep);
+}
+
+TEST(QuantileSelectionTest, SortsTheSampleAndTheBracketsInSeveralTasks) {
+  CheckAnswers({"SELECT outages > 0, quantile_disc(energy, 0.3) FROM readings GROUP BY ALL ORDER BY ALL"},
+               kThresholdStep, true, 2500);
 }
 
 TEST(QuantileSelectionTest, SplitsHeavyTies) {

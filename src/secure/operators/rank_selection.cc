@@ -11,6 +11,7 @@
 #include "secure/operators/sample_thresholds.h"
 #include "secure/operators/sort.h"
 #include "secure/operators/window_sort.h"
+#include "secure/row_sort.h"
 
 namespace tercet {
 namespace {
@@ -64,7 +65,7 @@ class RankSelector {
     const ColumnId weight = next_column_++;
     const Block summary = SummarizeZones(*brackets, zone, weight);
     window_.order.insert(window_.order.begin(), {MakeColumn(zone, kBigintType)});
-    auto [sorted, frames] = SortWindow(context_, summary, window_);
+    auto [sorted, frames] = SortWindow(context_, summary, window_, RowScope::kTable);
 
     const RowOperations rows = context_.GetRows(sorted.shape);
     const ValueId weights = rows.GetArithmetic(sorted.columns.at(weight));
@@ -81,9 +82,9 @@ class RankSelector {
           MakeArithmeticValue(call.call.function == "row_number" ? position : count, kBigintType,
                               {1, block_.shape.GetTotalRowCount()});
     }
-    return CompactPartitions(
-        context_, sorted, input->group_count * window.quantile_fractions.size() * 2 * kQuantilePositionMargin,
-        ErrorClass::kPartitionOverflow);
+    const size_t row_bound =
+        input->group_count * window.quantile_fractions.size() * 2 * kQuantilePositionMargin;
+    return CompactRows(context_, {.blocks = {sorted}}, row_bound);
   }
 
  private:
@@ -145,7 +146,7 @@ class RankSelector {
     return CompactPartitions(context_, selected, brackets.capacity, ErrorClass::kPartitionOverflow);
   }
 
-  // In one partition: the rows in the brackets, of weight 1, and for each group and gap between brackets one
+  // Ready for a sort: the rows in the brackets, of weight 1, and for each group and gap between brackets one
   // row whose weight is the gap's row count.
   Block SummarizeZones(const RankBrackets& brackets, ColumnId zone, ColumnId weight) {
     const ValueId zones = LocateRows(brackets);
@@ -154,7 +155,9 @@ class RankSelector {
                                 .bounds = {.is_nullable = false, .range = {0, brackets.boundaries.size()}},
                                 .bits = zones};
     block_.columns[weight] = MakeConstantValue(BigInt(1), kBigintType);
-    std::vector<Block> parts = {CollectRows(builder_, CompactBrackets(zones, brackets))};
+    const Block selected = CompactBrackets(zones, brackets);
+    const Block first_rows = CollectRows(builder_, SelectRows(builder_, selected, {.count = 1}));
+    std::vector<Block> gaps;
 
     const RowOperations rows = context_.GetRows(block_.shape);
     const std::unique_ptr<Reducer> reducer = MakeDenseReducer(context_, {block_}, group_columns_);
@@ -162,7 +165,7 @@ class RankSelector {
     const RowOperations group_rows = context_.GetRows(groups.shape);
     const Range count_range{0, block_.shape.GetTotalRowCount()};
     for (size_t gap = 0; gap <= brackets.boundaries.size(); gap += 2) {
-      Block part = SelectRows(builder_, parts.front(), {.count = groups.shape.row_count, .stride = 0});
+      Block part = SelectRows(builder_, first_rows, {.count = groups.shape.row_count, .stride = 0});
       for (const ColumnId column : group_columns_) part.columns[column] = groups.columns.at(column);
       part.columns[zone] = MakeConstantValue(BigInt(gap), kBigintType);
       const Condition is_in_gap =
@@ -173,9 +176,10 @@ class RankSelector {
           group_rows.GetBits(MakeArithmeticValue(narrow_count, kBigintType, count_range)), false);
       part.columns[weight] = MakeArithmeticValue(count, kBigintType, count_range);
       part.is_valid = group_rows.TestNonzero(narrow_count, count_range);
-      parts.push_back(std::move(part));
+      gaps.push_back(std::move(part));
     }
-    return ConcatenateBlocks(builder_, parts);
+    return ConcatenateBlocks(builder_,
+                             DistributeForSort(context_, {selected, ConcatenateBlocks(builder_, gaps)}));
   }
 
   // Holds in the rows that stand for a position within kQuantilePositionMargin of a fraction of `count`. A

@@ -8,6 +8,7 @@
 #include "mpc/circuits/integer_circuits.h"
 #include "secure/expressions/row_circuit.h"
 #include "secure/operators/window_frames.h"
+#include "secure/row_sort.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -53,7 +54,7 @@ ValueId EncodeGroup(const RowOperations& rows, ValueId flags) {
   });
 }
 
-// A sample in one partition, sorted by group and key.
+// A sample, sorted by group and key within RowScope::kTable.
 struct SortedSample {
   Shape shape;
   ValueId group = 0;  // the group's index, then a plane that is 1 in valid rows
@@ -63,16 +64,23 @@ struct SortedSample {
 SortedSample SortSample(const SecureContext& context, const GroupedKeys& input, size_t interval) {
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations input_rows = context.GetRows(builder.GetShape(input.key));
-  const ValueId all_planes = input_rows.ConcatenateBits(
-      {input.key, EncodeGroup(input_rows, input.group_flags), input_rows.GetBit(input.is_valid)});
-  const ValueId sample = builder.AddExchange(DrawSample(builder, all_planes, interval), 1);
-  const RowOperations rows = context.GetRows(builder.GetShape(sample));
-  const ValueId permutation = builder.AddSort(sample);
+  const ValueId drawn =
+      DrawSample(builder,
+                 input_rows.ConcatenateBits({input.key, EncodeGroup(input_rows, input.group_flags),
+                                             input_rows.GetBit(input.is_valid)}),
+                 interval);
+  const size_t bit_width = builder.GetBitWidth(drawn);
+  const SecretValue planes{.type = kHugeintType,
+                           .bounds = {.is_nullable = false, .range = {0, GetPowerOfTwo(bit_width) - 1}},
+                           .bits = drawn};
+  const Block block =
+      DistributeForSort(context, {{.shape = builder.GetShape(drawn), .columns = {{0, planes}}}}).front();
+  const RowOperations rows = context.GetRows(block.shape);
+  const ValueId sample = rows.GetBits(rows.Mask(block.columns.at(0), block.is_valid));
+  const RowSort sort(builder, sample, RowScope::kTable);
   const size_t key_width = builder.GetBitWidth(input.key);
-  return {rows.GetShape(),
-          builder.AddPermute(permutation,
-                             rows.SliceBits(sample, key_width, builder.GetBitWidth(sample) - key_width)),
-          builder.AddPermute(permutation, rows.SliceBits(sample, 0, key_width))};
+  return {block.shape, sort.Sort(rows.SliceBits(sample, key_width, bit_width - key_width)),
+          sort.Sort(rows.SliceBits(sample, 0, key_width))};
 }
 
 // One plane per boundary, which is 1 in the rows at or after it. Each plane implies the one before it.
@@ -86,8 +94,9 @@ ValueId TestBoundaries(const SecureContext& context, const WindowFrames& frames,
   for (const auto& [slope, offset] : boundaries) {
     const ValueId excess =
         builder.AddLinear({{kRankDenominator, position}, {-slope, group_size}}, -kRankDenominator * offset);
-    const BigInt magnitude = BigInt(kRankDenominator + std::abs(slope)) * frames.GetShape().row_count +
-                             kRankDenominator * std::abs(offset);
+    const BigInt magnitude =
+        BigInt(kRankDenominator + std::abs(slope)) * frames.GetShape().GetTotalRowCount() +
+        kRankDenominator * std::abs(offset);
     planes.push_back(rows.GetBit(
         rows.Negate(rows.TestLessValues(MakeArithmeticValue(excess, kHugeintType, {-magnitude, magnitude}),
                                         MakeConstantValue(BigInt(0), kHugeintType)))));
@@ -110,12 +119,28 @@ ValueId MarkBoundaries(const SecureContext& context, const SortedSample& sample,
                        const std::vector<SampleRank>& boundaries) {
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations rows = context.GetRows(sample.shape);
-  const Grouping groups = Grouping::FindRuns(builder, sample.group);
+  const Grouping groups = Grouping::FindRuns(builder, sample.group, RowScope::kTable);
   const WindowFrames frames(context, groups, groups);
   const ValueId reached = TestBoundaries(context, frames, boundaries);
   const ValueId is_valid = rows.SliceBits(sample.group, builder.GetBitWidth(sample.group) - 1, 1);
-  return builder.AddMask(rows.GetBit(Conjoin(frames.HasRowAt(-1), {.terms = {is_valid}})),
-                         SubtractVectors(builder, reached, ShiftRows(builder, reached, -1)));
+  return builder.AddMask(
+      rows.GetBit(Conjoin(frames.HasRowAt(-1), {.terms = {is_valid}})),
+      SubtractVectors(builder, reached, ShiftRows(builder, reached, -1, RowScope::kTable)));
+}
+
+// The rows of each partition of `values` in which a plane of the last value is 1, then other rows, at most
+// `row_count` in all.
+std::vector<ValueId> CompactMarkedRows(ProgramBuilder& builder, std::vector<ValueId> values,
+                                       size_t row_count) {
+  const Shape shape = builder.GetShape(values.back());
+  if (shape.row_count <= row_count) return values;
+  const ValueId compaction = BuildCompaction(
+      builder,
+      ApplyCircuit({builder, shape}, "any plane", {{values.back()}},
+                   [](CircuitBuilder& circuit, auto words) { return Word{circuit.OrAll(words[0])}; }));
+  for (ValueId& value : values)
+    value = SliceRows(builder, builder.AddPermute(compaction, value), 0, row_count);
+  return values;
 }
 
 // Row boundary * group_count + group holds the marked key, then a plane that is 1 if there is one.
@@ -124,18 +149,16 @@ ValueId TabulateMarkedKeys(const SecureContext& context, const SortedSample& sam
   ProgramBuilder& builder = context.GetBuilder();
   const size_t boundary_count = builder.GetBitWidth(marks);
   const size_t entry_count = group_count * boundary_count;
-  const size_t marked_count = std::min(entry_count, sample.shape.row_count);
-  const ValueId compaction = BuildCompaction(
-      builder,
-      ApplyCircuit(context.GetRows(sample.shape), "any plane", {{marks}},
-                   [](CircuitBuilder& circuit, auto words) { return Word{circuit.OrAll(words[0])}; }));
+  std::vector<ValueId> marked = CompactMarkedRows(builder, {sample.key, sample.group, marks}, entry_count);
+  for (ValueId& value : marked) value = builder.AddExchange(value, 1);
+  marked = CompactMarkedRows(builder, marked, entry_count);
+  const size_t marked_count = builder.GetShape(marked.front()).row_count;
 
   // Pairs every entry with every marked row.
   const Shape pairs{1, entry_count * marked_count};
   const auto repeat_marked_rows = [&](ValueId value) {
-    return CircuitOperand{builder.AddRows({{.source = builder.AddPermute(compaction, value),
-                                            .count = pairs.row_count,
-                                            .period = marked_count}})};
+    return CircuitOperand{
+        builder.AddRows({{.source = value, .count = pairs.row_count, .period = marked_count}})};
   };
   std::vector<BigInt> entry_groups;
   std::vector<BigInt> entry_boundaries;
@@ -145,9 +168,9 @@ ValueId TabulateMarkedKeys(const SecureContext& context, const SortedSample& sam
   }
   const ValueId matching_keys = ApplyCircuit(
       context.GetRows(pairs), "match marked key",
-      {repeat_marked_rows(sample.key),
-       repeat_marked_rows(sample.group),
-       repeat_marked_rows(marks),
+      {repeat_marked_rows(marked[0]),
+       repeat_marked_rows(marked[1]),
+       repeat_marked_rows(marked[2]),
        {builder.AddConstant(ShareKind::kBoolean, pairs, entry_groups, builder.GetBitWidth(sample.group) - 1)},
        {builder.AddConstant(ShareKind::kBoolean, pairs, entry_boundaries, boundary_count)}},
       [](CircuitBuilder& circuit, auto words) {

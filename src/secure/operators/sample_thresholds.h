@@ -1,6 +1,6 @@
 // Finds the keys at given ranks in a secret sample of each group, and locates every row among these keys.
 //
-// The sample is sorted in one task, which opens what AddSort and AddPlacement open; nothing else is opened.
+// Sorting the sample opens what AddSort and AddPlacement open; nothing else is opened.
 // Each row then costs about 6 bits per key bit for each of the log2(boundaries + 1) steps of a binary search,
 // or half as much if there is one group and one boundary.
 #pragma once
