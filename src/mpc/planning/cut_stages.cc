@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "mpc/planning/assign_phases.h"
+#include "mpc/planning/defer_operations.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/protocols/dispatch.h"
 
@@ -39,23 +40,28 @@ void SinkInputs(std::span<const Operation> operations, std::vector<uint32_t>& le
   }
 }
 
-// Adds each operation's phase to its level. Returns whether any stage has several phases.
-bool AddPhases(const Program& program, std::vector<uint32_t>& levels) {
-  // An operation that needs no earlier message may recur in several stages, and SinkInputs or recomputation
-  // places it. Every other operation has one stage.
+// The operations whose level decides that `stage` evaluates them. One that needs no earlier message may recur
+// in several stages, and SinkInputs or recomputation places it.
+std::vector<ValueId> ListOwnValues(const Program& program, const Stage& stage) {
+  std::vector<ValueId> values;
+  for (const ValueId value : stage.operations) {
+    const Operation& operation = program.operations[value];
+    if (operation.Is<operation::Input>() ||
+        std::ranges::binary_search(stage.inputs, value, {}, &StageInput::value))
+      continue;
+    const auto is_listed = [&](ValueId operand) { return std::ranges::binary_search(values, operand); };
+    if (!IsLocalAndReplicated(operation) || std::ranges::any_of(operation.operands, is_listed))
+      values.push_back(value);
+  }
+  return values;
+}
 
+// Refines each level into phases. Returns whether any stage has several.
+bool AddPhases(const Program& program, std::vector<uint32_t>& levels) {
+  for (uint32_t& level : levels) level *= kMaxPhaseCount;
   bool has_phases = false;
   for (const Stage& stage : program.stages) {
-    std::vector<ValueId> values;
-    for (const ValueId value : stage.operations) {
-      const Operation& operation = program.operations[value];
-      if (operation.Is<operation::Input>() ||
-          std::ranges::binary_search(stage.inputs, value, {}, &StageInput::value))
-        continue;
-      const auto is_listed = [&](ValueId operand) { return std::ranges::binary_search(values, operand); };
-      if (!IsLocalAndReplicated(operation) || std::ranges::any_of(operation.operands, is_listed))
-        values.push_back(value);
-    }
+    const std::vector<ValueId> values = ListOwnValues(program, stage);
     const std::vector<uint32_t> phases = AssignPhases(program.operations, values);
     for (size_t index = 0; index < values.size(); ++index) {
       levels[values[index]] += phases[index];
@@ -63,6 +69,17 @@ bool AddPhases(const Program& program, std::vector<uint32_t>& levels) {
     }
   }
   return has_phases;
+}
+
+// Refines each level into an early and a deferred one. Returns whether any operation is deferred.
+bool AddDeferrals(const Program& program, std::vector<uint32_t>& levels) {
+  for (uint32_t& level : levels) level *= 2;
+  std::vector<std::vector<ValueId>> stage_values;
+  stage_values.reserve(program.stages.size());
+  for (const Stage& stage : program.stages) stage_values.push_back(ListOwnValues(program, stage));
+  const std::vector<ValueId> deferred_values = SelectDeferredOperations(program, stage_values);
+  for (const ValueId value : deferred_values) ++levels[value];
+  return !deferred_values.empty();
 }
 
 class StageCutter {
@@ -207,14 +224,15 @@ class StageCutter {
 
 }  // namespace
 
-// Cuts twice: the phases of the first cut's stages refine the levels of the second.
+// Each refinement of the levels looks at the stages of the previous cut.
 Program CutStages(OperationGraph graph) {
   std::vector<uint32_t> levels = ComputeLevels(graph.operations);
-  for (uint32_t& level : levels) level *= kMaxPhaseCount;
   const std::vector<ValueId> outputs = graph.outputs;
   Program program = StageCutter(std::move(graph), levels).Cut();
-  if (!AddPhases(program, levels)) return program;
-  return StageCutter({std::move(program.operations), outputs}, std::move(levels)).Cut();
+  for (const auto refine_levels : {AddDeferrals, AddPhases}) {
+    if (refine_levels(program, levels)) program = StageCutter({std::move(program.operations), outputs}, levels).Cut();
+  }
+  return program;
 }
 
 }  // namespace tercet
