@@ -87,7 +87,8 @@ struct IndexInput {
 // The grouping of rows of one owner by columns that this owner supplies, and therefore knows.
 // A seeded hash assigns each group to a target partition. A source partition sends each target partition a
 // cell of `cell_rows` rows: one row per group that the two have in common, padding, and a last row that
-// belongs to no group. Both `source` and `target` are layouts that hold only GroupingInputs.
+// belongs to no group. Both `source` and `target` are layouts that hold only GroupingInputs. Several
+// groupings may have one target, which then receives their cells in the order of their indexes.
 struct OwnerGrouping {
   // `keys` and `filters` are indexes in BatchPlan::inputs of ColumnInputs of `layout`. Rows that agree on
   // `keys` form a group. A row in which one of `filters` is zero belongs to no group.

@@ -57,19 +57,29 @@ size_t InputRegistry::AddHybridIndex(const HybridIndex& index) {
   return Intern(description, plan_.hybrid_indexes, index);
 }
 
-size_t InputRegistry::AddOwnerGrouping(OwnerGrouping grouping, Shape target_shape) {
-  std::string description = std::format("owner grouping {} {} {}", grouping.cell_rows,
-                                        target_shape.partition_count, target_shape.row_count);
-  RowLayout layout = plan_.layouts[grouping.parts.front().layout];
-  layout.shape.row_count = target_shape.partition_count;
-  for (const OwnerGrouping::Part& part : grouping.parts) {
-    description += fmt::format(" {} {}", part.keys, part.filters);
-    layout.shape.row_count += plan_.layouts[part.layout].shape.row_count;
+std::vector<size_t> InputRegistry::AddOwnerGroupings(std::vector<OwnerGrouping> groupings,
+                                                     Shape target_shape) {
+  std::string description =
+      std::format("owner groupings {} {}", target_shape.partition_count, target_shape.row_count);
+  for (const OwnerGrouping& grouping : groupings) {
+    description += std::format(" cells {}", grouping.cell_rows);
+    for (const OwnerGrouping::Part& part : grouping.parts)
+      description += fmt::format(" {} {}", part.keys, part.filters);
   }
-  grouping.source = Intern("source of " + description, plan_.layouts, layout);
-  layout.shape = target_shape;
-  grouping.target = Intern("target of " + description, plan_.layouts, layout);
-  return Intern(description, plan_.owner_groupings, grouping);
+  RowLayout target = plan_.layouts[groupings.front().parts.front().layout];
+  target.shape = target_shape;
+  std::vector<size_t> indexes;
+  for (OwnerGrouping& grouping : groupings) {
+    RowLayout source = plan_.layouts[grouping.parts.front().layout];
+    source.shape.row_count = target_shape.partition_count;
+    for (const OwnerGrouping::Part& part : grouping.parts)
+      source.shape.row_count += plan_.layouts[part.layout].shape.row_count;
+    const std::string name = std::format("{} of {}", indexes.size(), description);
+    grouping.source = Intern("source " + name, plan_.layouts, source);
+    grouping.target = Intern("target of " + description, plan_.layouts, target);
+    indexes.push_back(Intern("grouping " + name, plan_.owner_groupings, grouping));
+  }
+  return indexes;
 }
 
 ValueId InputRegistry::AddColumn(const ColumnInput& input, ShareKind kind) {

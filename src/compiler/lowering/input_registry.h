@@ -22,8 +22,8 @@ class InputRegistry {
   size_t AddRelation(const PlanPtr& plan, size_t key_count);
   size_t AddLayout(const RowLayout& layout);
   size_t AddHybridIndex(const HybridIndex& index);
-  // Also adds the grouping's `source`, and its `target` of `target_shape`.
-  size_t AddOwnerGrouping(OwnerGrouping grouping, Shape target_shape);
+  // Also adds each grouping's `source`, and their common `target` of `target_shape`.
+  std::vector<size_t> AddOwnerGroupings(std::vector<OwnerGrouping> groupings, Shape target_shape);
 
   // Each returns the program's value for the input.
   ValueId AddColumn(const ColumnInput& input, ShareKind kind);

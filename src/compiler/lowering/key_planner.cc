@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -10,11 +11,19 @@ namespace {
 
 // Building an oblivious index costs about as many bytes per row as using it for this many blocks.
 constexpr double kObliviousIndexCost = 4;
+// An input of at most this many rows is broadcast or sorted at less cost than a secondary key has.
+constexpr uint64_t kMaxSmallInputRows = 32;
 
 // Columns of one node.
 struct NodeKey {
   PlanPtr node;
   std::vector<ColumnId> columns;
+};
+// Where the values of a key come from.
+struct KeyTrace {
+  std::vector<NodeKey> sources;  // local subplans
+  std::map<PlanPtr, size_t> probe_sides;
+  bool passes_aggregate = false;
 };
 // One column of each input of an operator.
 using KeyColumn = std::vector<ColumnId>;
@@ -50,6 +59,32 @@ size_t CountAlignedInputs(const PlanPtr& node) {
   return join->type == JoinType::kFull ? 0 : 1;
 }
 
+// Replaces each of `columns` that the inner `join` equates with a column of input `input` by that column.
+std::vector<ColumnId> ReplaceByEqualColumns(const PlanPtr& join, size_t input,
+                                            std::vector<ColumnId> columns) {
+  const EquiJoinKeys keys =
+      GetEquiJoinKeys(join->GetIf<Join>()->condition, join->inputs[input], join->inputs[1 - input]);
+  for (size_t index = 0; index < keys.left.size(); ++index) {
+    if (IsColumn(keys.left[index]) && IsColumn(keys.right[index]))
+      std::ranges::replace(columns, keys.right[index]->column, keys.left[index]->column);
+  }
+  return columns;
+}
+
+// Each owner's distinct values of the columns `key` of the local `plan`, in that order.
+PlanPtr SelectDistinctKeys(const PlanPtr& plan, const std::vector<ColumnId>& key) {
+  const PlanPtr keys = PruneColumns(plan, key);
+  Aggregate aggregate{.is_per_owner = true};
+  for (const PlanColumn& column : keys->columns) aggregate.groups.push_back(MakeColumn(column));
+  return Canonicalize(MakeNode(std::move(aggregate), {keys}, keys->columns));
+}
+
+NodeKey SelectInputKey(const PlanPtr& node, const std::vector<KeyColumn>& key, size_t input) {
+  NodeKey input_key{node->inputs[input], {}};
+  for (const KeyColumn& column : key) input_key.columns.push_back(column[input]);
+  return input_key;
+}
+
 class KeyPlanner {
  public:
   explicit KeyPlanner(PlanAnalyzer& analyzer) : analyzer_(analyzer) {}
@@ -57,13 +92,13 @@ class KeyPlanner {
   std::vector<PlannedIndex> Run(const PlanPtr& plan) {
     for (const PlanPtr& node : ListNodes(plan)) {
       if (analyzer_.GetProperties(node).placement != Placement::kSecret) continue;
-      std::optional<std::vector<KeyedRelation>> best;
-      for (const std::vector<KeyColumn>& key : ListCandidateKeys(node)) {
-        std::optional<std::vector<KeyedRelation>> relations = LayOutInputs(node, key);
-        if (relations && (!best || EstimateCost(*relations) < EstimateCost(*best)))
-          best = std::move(relations);
-      }
-      if (best) AddIndex(std::move(*best));
+      std::vector<PlannedIndex> options;
+      const std::vector<std::vector<KeyColumn>> keys = ListCandidateKeys(node);
+      for (const std::vector<KeyColumn>& key : keys) AddOption(node, key, std::nullopt, options);
+      if (options.empty()) AddSecondaryKeyOptions(node, keys, options);
+      if (options.empty()) continue;
+      AddIndex(std::ranges::min(options, {},
+                                [&](const PlannedIndex& option) { return EstimateCost(option.relations); }));
     }
     return std::move(indexes_);
   }
@@ -108,36 +143,103 @@ class KeyPlanner {
   }
 
   bool IsOwnerColumn(const NodeKey& key) const {
-    std::vector<NodeKey> sources;
-    TraceToLocalNodes(key, sources);
-    return std::ranges::any_of(sources, [&](const NodeKey& source) {
+    KeyTrace trace;
+    TraceToLocalNodes(key, trace);
+    return std::ranges::any_of(trace.sources, [&](const NodeKey& source) {
       return analyzer_.GetProperties(source.node).columns.at(source.columns.front()).owner_values.has_value();
     });
   }
 
   // Appends the local subplans that the values of `key` come from. False if some come from elsewhere.
-  bool TraceToLocalNodes(const NodeKey& key, std::vector<NodeKey>& sources) const {
+  bool TraceToLocalNodes(const NodeKey& key, KeyTrace& trace) const {
     const Placement placement = analyzer_.GetProperties(key.node).placement;
-    if (placement == Placement::kLocal) sources.push_back(key);
+    if (placement == Placement::kLocal) trace.sources.push_back(key);
     if (placement != Placement::kSecret) return placement == Placement::kLocal;
+    trace.passes_aggregate |= key.node->GetIf<Aggregate>() != nullptr;
+    if (const PlannedSecondaryKey* secondary_key = FindPlannedSecondaryKey(indexes_, key.node))
+      return TraceThroughSecondaryKey(key, *secondary_key, trace);
     const bool needs_all_inputs = key.node->GetIf<Union>() != nullptr;
     for (size_t input = 0; input < CountAlignedInputs(key.node); ++input) {
       const std::optional<std::vector<ColumnId>> columns = TraceToInput(key.node, input, key.columns);
       if (!columns) continue;
-      if (!TraceToLocalNodes({key.node->inputs[input], *columns}, sources)) return false;
+      if (key.node->GetIf<Join>() != nullptr) trace.probe_sides[key.node] = input;
+      if (!TraceToLocalNodes({key.node->inputs[input], *columns}, trace)) return false;
       if (!needs_all_inputs) return true;
     }
     return needs_all_inputs;
   }
 
-  std::optional<std::vector<KeyedRelation>> LayOutInputs(const PlanPtr& node,
-                                                         const std::vector<KeyColumn>& key) {
-    std::vector<NodeKey> sources;
-    for (size_t input = 0; input < node->inputs.size(); ++input) {
-      NodeKey input_key{node->inputs[input], {}};
-      for (const KeyColumn& column : key) input_key.columns.push_back(column[input]);
-      if (!TraceToLocalNodes(input_key, sources)) return std::nullopt;
+  // A join outputs the rows that have the secondary key, and an aggregate rows of that key's index.
+  bool TraceThroughSecondaryKey(NodeKey key, const PlannedSecondaryKey& secondary_key,
+                                KeyTrace& trace) const {
+    const auto* join = key.node->GetIf<Join>();
+    if (join != nullptr && join->type == JoinType::kInner)
+      key.columns = ReplaceByEqualColumns(key.node, secondary_key.input, key.columns);
+    const std::optional<std::vector<ColumnId>> columns =
+        TraceToInput(key.node, secondary_key.input, key.columns);
+    if (join != nullptr)
+      return columns && TraceToLocalNodes({key.node->inputs[secondary_key.input], *columns}, trace);
+    if (columns != secondary_key.columns) return false;
+    trace.sources.push_back({secondary_key.keys, GetColumnIds(secondary_key.keys->columns)});
+    return true;
+  }
+
+  void AddSecondaryKeyOptions(const PlanPtr& node, std::vector<std::vector<KeyColumn>> keys,
+                              std::vector<PlannedIndex>& options) {
+    if (std::ranges::any_of(node->inputs, [&](const PlanPtr& input) {
+          return analyzer_.GetRowBound(input) <= kMaxSmallInputRows;
+        }))
+      return;
+    // An aggregate can split its blocks only by columns with few values.
+    if (node->GetIf<Aggregate>() != nullptr && !keys.empty())
+      std::erase_if(keys, [size = keys.front().size()](const std::vector<KeyColumn>& key) {
+        return key.size() < size;
+      });
+    for (const std::vector<KeyColumn>& key : keys) {
+      for (size_t input = 0; input < CountAlignedInputs(node); ++input) AddOption(node, key, input, options);
     }
+  }
+
+  std::optional<PlannedSecondaryKey> PlanSecondaryKey(const PlanPtr& node, size_t input, const NodeKey& key) {
+    KeyTrace trace;
+    if (!TraceToLocalNodes(key, trace) || trace.sources.size() != 1 || trace.passes_aggregate)
+      return std::nullopt;
+    const auto& [source, columns] = trace.sources.front();
+    // One owner's grouping completes an aggregate without an index.
+    const bool needs_index =
+        node->GetIf<Join>() != nullptr || analyzer_.GetProperties(source).owners.size() > 1;
+    if (!needs_index || DependsOnTies(source) ||
+        ColumnSet(columns.begin(), columns.end()).size() < columns.size())
+      return std::nullopt;
+    PlanPtr& keys = distinct_keys_[{source, columns}];
+    if (!keys) keys = SelectDistinctKeys(source, columns);
+    if (analyzer_.GetPlacement(keys).placement != Placement::kLocal) return std::nullopt;
+    return PlannedSecondaryKey{node, input, key.columns, keys, std::move(trace.probe_sides)};
+  }
+
+  // Appends the index of `node` by `key`, if there is one. `secondary_input` takes part by its distinct keys.
+  void AddOption(const PlanPtr& node, const std::vector<KeyColumn>& key,
+                 std::optional<size_t> secondary_input, std::vector<PlannedIndex>& options) {
+    PlannedIndex option;
+    KeyTrace trace;
+    for (size_t input = 0; input < node->inputs.size(); ++input) {
+      const NodeKey input_key = SelectInputKey(node, key, input);
+      if (input != secondary_input) {
+        if (!TraceToLocalNodes(input_key, trace)) return;
+        continue;
+      }
+      const std::optional<PlannedSecondaryKey> secondary_key = PlanSecondaryKey(node, input, input_key);
+      if (!secondary_key) return;
+      trace.sources.push_back({secondary_key->keys, GetColumnIds(secondary_key->keys->columns)});
+      option.secondary_keys = {*secondary_key};
+    }
+    std::optional<std::vector<KeyedRelation>> relations = LayOutSources(trace.sources);
+    if (!relations) return;
+    option.relations = std::move(*relations);
+    options.push_back(std::move(option));
+  }
+
+  std::optional<std::vector<KeyedRelation>> LayOutSources(const std::vector<NodeKey>& sources) {
     std::vector<KeyedRelation> relations;
     for (const NodeKey& source : sources) {
       const auto conflicts = [&](const KeyedRelation& other) {
@@ -166,8 +268,9 @@ class KeyPlanner {
     return cost;
   }
 
-  // Merges `relations` with every index that already has one of them.
-  void AddIndex(std::vector<KeyedRelation> relations) {
+  // Merges `added` with every index that already has one of its relations.
+  void AddIndex(PlannedIndex added) {
+    std::vector<KeyedRelation>& relations = added.relations;
     const auto is_listed = [&](const KeyedRelation& relation) {
       return std::ranges::count(relations, relation.plan, &KeyedRelation::plan) > 0;
     };
@@ -176,16 +279,28 @@ class KeyPlanner {
       for (const KeyedRelation& relation : index.relations) {
         if (!is_listed(relation)) relations.push_back(relation);
       }
+      std::ranges::copy(index.secondary_keys, std::back_inserter(added.secondary_keys));
       return true;
     });
-    indexes_.push_back({.relations = std::move(relations)});
+    indexes_.push_back(std::move(added));
   }
 
   PlanAnalyzer& analyzer_;
   std::vector<PlannedIndex> indexes_;
+  std::map<std::pair<PlanPtr, std::vector<ColumnId>>, PlanPtr>
+      distinct_keys_;  // by local subplan and columns
 };
 
 }  // namespace
+
+const PlannedSecondaryKey* FindPlannedSecondaryKey(const std::vector<PlannedIndex>& indexes,
+                                                   const PlanPtr& node) {
+  for (const PlannedIndex& index : indexes) {
+    const auto key = std::ranges::find(index.secondary_keys, node, &PlannedSecondaryKey::node);
+    if (key != index.secondary_keys.end()) return &*key;
+  }
+  return nullptr;
+}
 
 std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan) {
   return KeyPlanner(analyzer).Run(plan);

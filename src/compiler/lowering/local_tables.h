@@ -25,6 +25,7 @@ class LocalTables {
   // Throws UserError if the rows of `plan` exceed limits.max_shared_rows.
   SecretTable ShareRelation(const PlanPtr& plan);
 
+  const std::vector<PlannedIndex>& GetPlannedIndexes() const { return planned_indexes_; }
   InputRegistry& GetRegistry() const { return registry_; }
   uint64_t GetPartitionRows() const { return partition_rows_; }
   // The layouts that have been shared so far.

@@ -18,44 +18,78 @@ using Kind = GroupingInput::Kind;
 // Fewer target partitions have larger cells, which need less padding.
 constexpr uint64_t kTargetPartitionRatio = 8;
 
+// The rows of a source, and a bound on its groups.
+struct SourceSize {
+  Shape shape;
+  uint64_t group_bound = 0;
+
+  uint64_t GetPartitionGroups() const { return std::min<uint64_t>(group_bound, shape.row_count); }
+  uint64_t GetPartialCount() const { return GetPartitionGroups() * shape.partition_count; }
+};
+
 struct ExchangeShape {
-  size_t cell_rows = 0;
+  std::vector<size_t> cell_rows;  // by source
   Shape target;
 };
 
-ExchangeShape ChooseExchangeShape(Shape source, uint64_t group_bound, uint64_t partition_rows) {
-  group_bound = std::min<uint64_t>(group_bound, source.GetTotalRowCount());
-  const uint64_t source_groups = std::min<uint64_t>(group_bound, source.row_count);
-  const uint64_t partial_count = source_groups * source.partition_count;
-  const size_t cell_count = std::min<uint64_t>(
-      ChoosePartitionCount(partial_count, kTargetPartitionRatio * partition_rows), source_groups);
-  // Counting the cells of all source partitions keeps their mean, and bounds the probability that any
-  // overflows.
-  const size_t cell_capacity = std::min<uint64_t>(
-      GetPartitionCapacity(partial_count, cell_count * source.partition_count), source_groups);
-  return {cell_capacity + 1,
-          {cell_count,
-           std::min(GetPartitionCapacity(group_bound, cell_count), cell_capacity * source.partition_count)}};
+ExchangeShape ChooseExchangeShape(const std::vector<SourceSize>& sources, uint64_t group_bound,
+                                  uint64_t partition_rows) {
+  uint64_t partial_count = 0;
+  for (const SourceSize& source : sources) partial_count += source.GetPartialCount();
+  const size_t cell_count =
+      std::min<uint64_t>(ChoosePartitionCount(partial_count, kTargetPartitionRatio * partition_rows),
+                         sources.front().GetPartitionGroups());
+  ExchangeShape result{.target = {cell_count, 0}};
+  for (const SourceSize& source : sources) {
+    // Counting the cells of all source partitions keeps their mean, and bounds the probability that any
+    // overflows.
+    const size_t cell_capacity = std::min<uint64_t>(
+        GetPartitionCapacity(source.GetPartialCount(), cell_count * source.shape.partition_count),
+        source.GetPartitionGroups());
+    result.cell_rows.push_back(cell_capacity + 1);
+    result.target.row_count += cell_capacity * source.shape.partition_count;
+  }
+  result.target.row_count = std::min(result.target.row_count,
+                                     GetPartitionCapacity(std::min(group_bound, partial_count), cell_count));
+  return result;
 }
 
-// Registers the GroupingInputs of one OwnerGrouping. The program keeps those that it uses.
+// Registers the GroupingInputs of OwnerGroupings with one target. The program keeps those that it uses.
 class GroupingInputs {
  public:
-  GroupingInputs(SecureContext& context, InputRegistry& registry, size_t index)
+  GroupingInputs(SecureContext& context, InputRegistry& registry, std::vector<size_t> indexes)
       : context_(context),
         registry_(registry),
-        index_(index),
-        grouping_(registry.GetPlan().owner_groupings[index]),
-        source_(registry.GetPlan().layouts[grouping_.source].shape),
-        target_(registry.GetPlan().layouts[grouping_.target].shape) {}
+        indexes_(std::move(indexes)),
+        target_layout_(registry.GetPlan().owner_groupings[indexes_.front()].target),
+        target_(registry.GetPlan().layouts[target_layout_].shape) {}
 
-  SharedOwnerGrouping SharePermutations() {
-    const Shape received{target_.partition_count, source_.partition_count * grouping_.cell_rows};
-    const size_t sent_rows = target_.partition_count * grouping_.cell_rows;
-    return {.source = ShareStep(grouping_.source, source_, sent_rows, source_.row_count),
-            .target = ShareStep(grouping_.target, received, target_.row_count, source_.partition_count),
-            .cell_rows = grouping_.cell_rows,
-            .groups = {.shape = target_, .is_valid = {.terms = {ShareTargetValue(Kind::kIsGroup, 0, 1)}}}};
+  std::vector<SharedOwnerGrouping> SharePermutations() {
+    const BatchPlan& plan = registry_.GetPlan();
+    std::vector<size_t> first_rows = {0};
+    size_t cell_count = 0;
+    for (const size_t index : indexes_) {
+      const OwnerGrouping& grouping = plan.owner_groupings[index];
+      const size_t partition_count = plan.layouts[grouping.source].shape.partition_count;
+      first_rows.push_back(first_rows.back() + partition_count * grouping.cell_rows);
+      cell_count += partition_count;
+    }
+    const Grouping target =
+        ShareStep(indexes_.front(), target_layout_, {target_.partition_count, first_rows.back()},
+                  target_.row_count, cell_count);
+    std::vector<SharedOwnerGrouping> results;
+    for (const size_t index : indexes_) {
+      const OwnerGrouping& grouping = plan.owner_groupings[index];
+      const Shape source = plan.layouts[grouping.source].shape;
+      const size_t sent_rows = target_.partition_count * grouping.cell_rows;
+      results.push_back(
+          {.source = ShareStep(index, grouping.source, source, sent_rows, source.row_count),
+           .target = target,
+           .cell_rows = grouping.cell_rows,
+           .first_received_row = first_rows[results.size()],
+           .groups = {.shape = target_, .is_valid = {.terms = {ShareTargetValue(Kind::kIsGroup, 0, 1)}}}});
+    }
+    return results;
   }
 
   // Each group's value of the next grouping column.
@@ -71,10 +105,9 @@ class GroupingInputs {
   }
 
  private:
-  Grouping ShareStep(size_t layout, Shape input, size_t output_rows, size_t max_group_size) {
+  Grouping ShareStep(size_t index, size_t layout, Shape input, size_t output_rows, size_t max_group_size) {
     const auto share = [&](Kind kind, ShareKind share_kind, size_t row_count) {
-      return registry_.AddGroupingValue({index_, layout, kind}, share_kind,
-                                        {input.partition_count, row_count},
+      return registry_.AddGroupingValue({index, layout, kind}, share_kind, {input.partition_count, row_count},
                                         share_kind == ShareKind::kBoolean ? 1 : 0);
     };
     context_.AddError({ErrorClass::kPartitionOverflow,
@@ -89,7 +122,7 @@ class GroupingInputs {
 
   // Returns the Boolean form, and declares the arithmetic one.
   ValueId ShareTargetValue(Kind kind, size_t key, size_t bit_width) {
-    const GroupingInput input{index_, grouping_.target, kind, key};
+    const GroupingInput input{indexes_.front(), target_layout_, kind, key};
     const ValueId bits = registry_.AddGroupingValue(input, ShareKind::kBoolean, target_, bit_width);
     context_.GetBuilder().DeclareEquivalent(
         bits, registry_.AddGroupingValue(input, ShareKind::kArithmetic, target_));
@@ -98,9 +131,8 @@ class GroupingInputs {
 
   SecureContext& context_;
   InputRegistry& registry_;
-  size_t index_;
-  OwnerGrouping grouping_;
-  Shape source_;
+  std::vector<size_t> indexes_;
+  size_t target_layout_;
   Shape target_;
   size_t next_key_ = 0;
 };
@@ -136,37 +168,94 @@ void OwnerGroupings::AddTable(const PlanPtr& plan, const SecretTable& table) {
 std::optional<SharedOwnerGrouping> OwnerGroupings::ShareGrouping(const std::vector<Block>& blocks,
                                                                  const std::vector<ColumnId>& columns,
                                                                  size_t max_group_rows) {
-  std::vector<SuppliedKey> keys;
-  Shape source{blocks.front().shape.partition_count, 0};
-  for (const Block& block : blocks) {
-    std::optional<SuppliedKey> key = FindSuppliedKey(block, columns);
-    if (!key || block.shape.partition_count != source.partition_count) return std::nullopt;
-    keys.push_back(std::move(*key));
-    if (GetLayout(keys.back()).owner != GetLayout(keys.front()).owner) return std::nullopt;
-    source.row_count += block.shape.row_count;
-  }
-  const auto [cell_rows, target] = ChooseExchangeShape(source, GetGroupBound(keys), partition_rows_);
-  if (target.GetTotalRowCount() > max_group_rows) return std::nullopt;
-  context_.AddStep(
-      std::format("secret: aggregate {} rows into {} possible groups by permutations that {} supplies",
-                  CountRows(blocks), target.GetTotalRowCount(), GetLayout(keys.front()).owner));
+  const std::optional<std::map<SourceId, std::vector<size_t>>> sources = FindSources(blocks, columns);
+  if (!sources || sources->size() > 1) return std::nullopt;
+  std::vector<SharedOwnerGrouping> shared = ShareSources({blocks}, columns, max_group_rows);
+  if (shared.empty()) return std::nullopt;
+  context_.AddStep(std::format(
+      "secret: aggregate {} rows into {} possible groups by permutations that {} supplies", CountRows(blocks),
+      shared.front().groups.shape.GetTotalRowCount(), sources->begin()->first.first));
+  return std::move(shared.front());
+}
 
-  std::vector<ValueBounds> bounds;
-  bounds.reserve(columns.size());
-  for (const ColumnId column : columns) bounds.push_back(UniteColumnBounds(blocks, column));
-  OwnerGrouping grouping{.cell_rows = cell_rows};
-  std::vector<Block> parts;
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    const size_t layout = keys[index].front()->input.layout;
-    parts.push_back({blocks[index].shape, SelectSuppliedTerms(registry_, blocks[index].is_valid, layout)});
-    grouping.parts.push_back(AddPart(keys[index], bounds, parts.back().is_valid));
+std::optional<SecondaryKey> OwnerGroupings::FindSecondaryKey(const SecretTable& table, SecondaryKey key) {
+  const auto sources = FindSources(table.blocks, key.columns);
+  const auto list_sources = FindSources(key.key_lists.blocks, key.columns);
+  if (!sources || !list_sources || key.key_lists.index == nullptr) return std::nullopt;
+  std::map<std::string, size_t> list_indexes;
+  for (const auto& [source, indexes] : *list_sources) list_indexes[source.first] = indexes.front();
+  for (const auto& [source, indexes] : *sources) {
+    if (!list_indexes.contains(source.first)) return std::nullopt;
   }
-  GroupingInputs inputs(context_, registry_, registry_.AddOwnerGrouping(grouping, target));
-  SharedOwnerGrouping shared = inputs.SharePermutations();
-  shared.parts = std::move(parts);
-  for (size_t index = 0; index < columns.size(); ++index) {
-    shared.groups.columns[columns[index]] =
-        inputs.ShareNextColumn(keys.front()[index]->input.value->type, bounds[index]);
+  key.share_routes = [this, list_indexes, lists = key.key_lists.blocks, list_columns = key.columns](
+                         const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) {
+    std::vector<KeyRoute> routes;
+    const auto block_sources = FindSources(blocks, columns).value();
+    for (const auto& [source, indexes] : block_sources) {
+      const size_t list_index = list_indexes.at(source.first);
+      Block list{.shape = lists[list_index].shape, .is_valid = lists[list_index].is_valid};
+      for (size_t position = 0; position < columns.size(); ++position)
+        list.columns[columns[position]] = lists[list_index].columns.at(list_columns[position]);
+      std::vector<Block> rows;
+      for (const size_t index : indexes) rows.push_back(blocks[index]);
+      const std::vector<SharedOwnerGrouping> shared = ShareSources({rows, {list}}, columns, SIZE_MAX);
+      routes.push_back({indexes, list_index, shared.front(), shared.back()});
+    }
+    return routes;
+  };
+  return key;
+}
+
+std::optional<std::map<OwnerGroupings::SourceId, std::vector<size_t>>> OwnerGroupings::FindSources(
+    const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) const {
+  std::map<SourceId, std::vector<size_t>> sources;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const std::optional<SuppliedKey> key = FindSuppliedKey(blocks[index], columns);
+    if (!key) return std::nullopt;
+    sources[{GetLayout(*key).owner, blocks[index].shape.partition_count}].push_back(index);
+  }
+  return sources;
+}
+
+std::vector<SharedOwnerGrouping> OwnerGroupings::ShareSources(const std::vector<std::vector<Block>>& sources,
+                                                              const std::vector<ColumnId>& columns,
+                                                              size_t max_group_rows) {
+  std::vector<SuppliedKey> all_keys;
+  std::vector<SourceSize> sizes;
+  std::vector<ValueBounds> bounds;
+  for (const std::vector<Block>& blocks : sources) {
+    std::vector<SuppliedKey> keys;
+    keys.reserve(blocks.size());
+    for (const Block& block : blocks) keys.push_back(FindSuppliedKey(block, columns).value());
+    const size_t partition_count = blocks.front().shape.partition_count;
+    sizes.push_back({{partition_count, CountRows(blocks) / partition_count}, GetGroupBound(keys)});
+    all_keys.insert(all_keys.end(), keys.begin(), keys.end());
+    for (size_t position = 0; position < columns.size(); ++position) {
+      const ValueBounds source_bounds = UniteColumnBounds(blocks, columns[position]);
+      if (position == bounds.size()) bounds.push_back(source_bounds);
+      bounds[position] = UniteBounds(bounds[position], source_bounds);
+    }
+  }
+  const auto [cell_rows, target] = ChooseExchangeShape(sizes, GetGroupBound(all_keys), partition_rows_);
+  if (target.GetTotalRowCount() > max_group_rows) return {};
+
+  std::vector<OwnerGrouping> groupings;
+  std::vector<std::vector<Block>> parts(sources.size());
+  auto key = all_keys.begin();
+  for (size_t source = 0; source < sources.size(); ++source) {
+    OwnerGrouping& grouping = groupings.emplace_back(OwnerGrouping{.cell_rows = cell_rows[source]});
+    for (const Block& block : sources[source]) {
+      const Condition filter = SelectSuppliedTerms(registry_, block.is_valid, key->front()->input.layout);
+      parts[source].push_back({block.shape, filter});
+      grouping.parts.push_back(AddPart(*key++, bounds, filter));
+    }
+  }
+  GroupingInputs inputs(context_, registry_, registry_.AddOwnerGroupings(groupings, target));
+  std::vector<SharedOwnerGrouping> shared = inputs.SharePermutations();
+  for (size_t source = 0; source < sources.size(); ++source) shared[source].parts = std::move(parts[source]);
+  for (size_t position = 0; position < columns.size(); ++position) {
+    shared.front().groups.columns[columns[position]] =
+        inputs.ShareNextColumn(all_keys.front()[position]->input.value->type, bounds[position]);
   }
   return shared;
 }

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "compiler/lowering/input_registry.h"
-#include "secure/operators/owner_reducer.h"
+#include "secure/operators/secondary_key.h"
 
 namespace tercet {
 
@@ -27,6 +27,10 @@ class OwnerGroupings {
                                                    const std::vector<ColumnId>& columns,
                                                    size_t max_group_rows);
 
+  // `key` with its `share_routes`, if the owners supply its columns in `table` and in its key lists. The
+  // result must not outlive this object.
+  std::optional<SecondaryKey> FindSecondaryKey(const SecretTable& table, SecondaryKey key);
+
  private:
   // Apart from zero in the rows that `plan` lacks, `input` has only values of `column` of the local `plan`.
   struct SuppliedColumn {
@@ -37,6 +41,16 @@ class OwnerGroupings {
   // The grouping columns of one block, all in one layout.
   using SuppliedKey = std::vector<const SuppliedColumn*>;
 
+  // The owner and the partition count, which the parts of one OwnerGrouping have in common.
+  using SourceId = std::pair<std::string, size_t>;
+
+  // The indexes of `blocks` by source; std::nullopt unless owners supply `columns` in all of them.
+  std::optional<std::map<SourceId, std::vector<size_t>>> FindSources(
+      const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) const;
+  // Groups the `sources` of one owner together. Only the first result has the groups' columns. Empty if there
+  // would be more than `max_group_rows` padded groups.
+  std::vector<SharedOwnerGrouping> ShareSources(const std::vector<std::vector<Block>>& sources,
+                                                const std::vector<ColumnId>& columns, size_t max_group_rows);
   const RowLayout& GetLayout(const SuppliedKey& key) const;
   std::optional<SuppliedKey> FindSuppliedKey(const Block& block, const std::vector<ColumnId>& columns) const;
   uint64_t GetGroupBound(const std::vector<SuppliedKey>& keys) const;

@@ -73,15 +73,39 @@ SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
   const SecretTable& input = Lower(plan->inputs.front());
   if (const auto* project = plan->GetIf<Project>())
     return ProjectTable(context_, input, project->expressions, plan->columns);
-  if (plan->GetIf<Join>() != nullptr) return JoinTables(context_, plan, {input, Lower(plan->inputs.back())});
+  if (plan->GetIf<Join>() != nullptr) return LowerJoin(plan);
   if (plan->GetIf<Aggregate>() != nullptr) {
     return AggregateTable(context_, plan, input,
-                          std::bind_front(&OwnerGroupings::ShareGrouping, &owner_groupings_));
+                          std::bind_front(&OwnerGroupings::ShareGrouping, &owner_groupings_),
+                          LowerSecondaryKey(plan));
   }
   if (plan->GetIf<Window>() != nullptr) return EvaluateWindow(context_, plan, input, plan);
   if (plan->GetIf<Union>() != nullptr) return LowerUnion(plan);
   Check(plan->GetIf<Sort>() != nullptr, "a scan cannot be secret");
   return LowerSort(plan);
+}
+
+SecretTable QueryLowering::LowerJoin(const PlanPtr& plan) {
+  const std::array<SecretTable, 2> inputs = {Lower(plan->inputs.front()), Lower(plan->inputs.back())};
+  JoinOptions options{.secondary_key = LowerSecondaryKey(plan)};
+  for (const PlannedIndex& index : local_tables_.GetPlannedIndexes()) {
+    for (const PlannedSecondaryKey& key : index.secondary_keys) {
+      if (key.probe_sides.contains(plan)) options.preferred_probe_side = key.probe_sides.at(plan);
+    }
+  }
+  return JoinTables(context_, plan, inputs, options);
+}
+
+std::optional<SecondaryKey> QueryLowering::LowerSecondaryKey(const PlanPtr& plan) {
+  const PlannedSecondaryKey* planned = FindPlannedSecondaryKey(local_tables_.GetPlannedIndexes(), plan);
+  if (planned == nullptr) return std::nullopt;
+  std::vector<PlanColumn> columns;
+  for (const ColumnId column : planned->columns)
+    columns.push_back(FindColumn(plan->inputs[planned->input], column));
+  const SecretTable key_lists =
+      ProjectTable(context_, Lower(planned->keys), MakeColumns(planned->keys), columns);
+  return owner_groupings_.FindSecondaryKey(Lower(plan->inputs[planned->input]),
+                                           {planned->input, planned->columns, key_lists});
 }
 
 SecretTable QueryLowering::LowerFilter(const PlanPtr& plan) {

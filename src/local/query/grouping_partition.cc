@@ -204,20 +204,25 @@ GroupingSource BuildGroupingSource(const BatchPlan& plan, const OwnerGrouping& g
   return source;
 }
 
-Bundle BuildGroupingTarget(const BatchPlan& plan, const OwnerGrouping& grouping,
+Bundle BuildGroupingTarget(const BatchPlan& plan, const std::vector<const OwnerGrouping*>& groupings,
                            const std::vector<std::string_view>& cells) {
+  const OwnerGrouping& grouping = *groupings.front();
   const size_t capacity = plan.layouts[grouping.target].shape.row_count;
   const size_t key_size = GetKeySize(plan, grouping);
   std::vector<GroupMember> members;
-  for (size_t cell = 0; cell < cells.size(); ++cell) {
-    for (size_t row = 0; row < cells[cell].size() / key_size; ++row) {
-      members.push_back(
-          MakeMember(plan, cells[cell].substr(row * key_size, key_size), cell * grouping.cell_rows + row));
+  size_t first_row = 0;
+  size_t cell_index = 0;
+  for (const OwnerGrouping* source : groupings) {
+    for (size_t partition = 0; partition < plan.layouts[source->source].shape.partition_count; ++partition) {
+      const std::string_view cell = cells.at(cell_index++);
+      for (size_t row = 0; row < cell.size() / key_size; ++row)
+        members.push_back(MakeMember(plan, cell.substr(row * key_size, key_size), first_row + row));
+      first_row += source->cell_rows;
     }
   }
   std::ranges::sort(members);
 
-  RoutingBuilder routing(cells.size() * grouping.cell_rows, capacity);
+  RoutingBuilder routing(first_row, capacity);
   std::string keys = routing.AppendGroups(members, 0, capacity);
   Bundle bundle = std::move(routing).BuildBundle();
   std::string is_group(keys.size() / key_size, 1);

@@ -19,8 +19,9 @@ struct GroupingSource {
 // `parts` has the same partition of each part's layout.
 GroupingSource BuildGroupingSource(const BatchPlan& plan, const OwnerGrouping& grouping,
                                    const std::vector<LayoutPartition>& parts);
-// The file of a target partition. `cells` has its cell of each source partition, in order.
-Bundle BuildGroupingTarget(const BatchPlan& plan, const OwnerGrouping& grouping,
+// The file of a target partition. `cells` has its cell of each source partition of each of `groupings`, in
+// order.
+Bundle BuildGroupingTarget(const BatchPlan& plan, const std::vector<const OwnerGrouping*>& groupings,
                            const std::vector<std::string_view>& cells);
 
 // The values of `input` modulo 2^bit_width, from the file of a partition of its layout.

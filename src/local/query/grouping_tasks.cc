@@ -34,8 +34,8 @@ void RunSourceTask(const BatchPlan& plan, const OwnerGrouping& grouping, const L
   for (const Bundle& bundle : cells) WriteBundle(GetOutputPath(files.output_directory, output++), bundle);
 }
 
-void RunTargetTask(const BatchPlan& plan, const OwnerGrouping& grouping, const LocalTaskFiles& files,
-                   const std::stop_token& stop_token) {
+void RunTargetTask(const BatchPlan& plan, const std::vector<const OwnerGrouping*>& groupings,
+                   const LocalTaskFiles& files, const std::stop_token& stop_token) {
   std::vector<Bundle> bundles;
   for (const auto& path : files.inputs) {
     ThrowIfStopped(stop_token);
@@ -45,17 +45,22 @@ void RunTargetTask(const BatchPlan& plan, const OwnerGrouping& grouping, const L
   for (const Bundle& bundle : bundles) {
     for (const auto& [name, cell] : bundle) cells.emplace_back(cell);
   }
-  WriteBundle(GetOutputPath(files.output_directory, 0), BuildGroupingTarget(plan, grouping, cells));
+  WriteBundle(GetOutputPath(files.output_directory, 0), BuildGroupingTarget(plan, groupings, cells));
 }
 
 }  // namespace
 
 std::set<size_t> FindOwnerGroupings(const BatchPlan& plan, const std::vector<size_t>& input_ids,
                                     const std::string& owner) {
-  std::set<size_t> groupings;
+  std::set<size_t> targets;
   for (const size_t input_id : input_ids) {
     const auto* input = std::get_if<GroupingInput>(&plan.inputs.at(input_id));
-    if (input != nullptr && GetSupplier(plan, input_id) == owner) groupings.insert(input->grouping);
+    if (input != nullptr && GetSupplier(plan, input_id) == owner)
+      targets.insert(plan.owner_groupings[input->grouping].target);
+  }
+  std::set<size_t> groupings;
+  for (size_t index = 0; index < plan.owner_groupings.size(); ++index) {
+    if (targets.contains(plan.owner_groupings[index].target)) groupings.insert(index);
   }
   return groupings;
 }
@@ -63,14 +68,27 @@ std::set<size_t> FindOwnerGroupings(const BatchPlan& plan, const std::vector<siz
 GroupingTasks::GroupingTasks(const BatchPlan& plan, const std::set<size_t>& groupings,
                              const PartitionOutputs& get_partition_output, std::vector<LocalTask>& tasks)
     : plan_(&plan) {
-  for (const size_t index : groupings) AddTasks(plan.owner_groupings[index], get_partition_output, tasks);
+  std::map<size_t, std::vector<const OwnerGrouping*>> groupings_by_target;
+  for (const size_t index : groupings)
+    groupings_by_target[plan.owner_groupings[index].target].push_back(&plan.owner_groupings[index]);
+  for (const auto& [target, sources] : groupings_by_target) {
+    std::vector<LocalTask> targets(plan.layouts[target].shape.partition_count,
+                                   {.output_count = 1, .kind = kFirstTaskKind + target});
+    for (const OwnerGrouping* source : sources) AddSourceTasks(*source, get_partition_output, tasks, targets);
+    for (size_t partition = 0; partition < targets.size(); ++partition) {
+      targets[partition].name = std::format("group {}.{}", target, partition);
+      outputs_[target].push_back({tasks.size(), 0});
+      definitions_[tasks.size()] = {sources, true};
+      tasks.push_back(std::move(targets[partition]));
+    }
+  }
 }
 
-void GroupingTasks::AddTasks(const OwnerGrouping& grouping, const PartitionOutputs& get_partition_output,
-                             std::vector<LocalTask>& tasks) {
+void GroupingTasks::AddSourceTasks(const OwnerGrouping& grouping,
+                                   const PartitionOutputs& get_partition_output,
+                                   std::vector<LocalTask>& tasks, std::vector<LocalTask>& targets) {
   const Shape shape = plan_->layouts[grouping.source].shape;
   const size_t partitions_per_task = std::max<size_t>(kSourceTaskRows / shape.row_count, 1);
-  std::vector<LocalTask> targets(plan_->layouts[grouping.target].shape.partition_count);
   for (size_t first = 0; first < shape.partition_count; first += partitions_per_task) {
     LocalTask task{.name = std::format("group {}.{}", grouping.source, first / partitions_per_task),
                    .kind = kFirstTaskKind + grouping.source};
@@ -81,16 +99,8 @@ void GroupingTasks::AddTasks(const OwnerGrouping& grouping, const PartitionOutpu
       outputs_[grouping.source].push_back({tasks.size(), task.output_count++});
     }
     for (LocalTask& target : targets) target.inputs.push_back({tasks.size(), task.output_count++});
-    definitions_[tasks.size()] = {&grouping, false};
+    definitions_[tasks.size()] = {{&grouping}, false};
     tasks.push_back(std::move(task));
-  }
-  for (size_t partition = 0; partition < targets.size(); ++partition) {
-    targets[partition].name = std::format("group {}.{}", grouping.target, partition);
-    targets[partition].output_count = 1;
-    targets[partition].kind = kFirstTaskKind + grouping.target;
-    outputs_[grouping.target].push_back({tasks.size(), 0});
-    definitions_[tasks.size()] = {&grouping, true};
-    tasks.push_back(std::move(targets[partition]));
   }
 }
 
@@ -98,7 +108,11 @@ void GroupingTasks::RunTask(size_t task, const LocalTaskFiles& files,
                             const std::stop_token& stop_token) const {
   const Definition& definition = definitions_.at(task);
   GetSystemFileSystem().CreateDirectories(files.output_directory);
-  (definition.is_target ? RunTargetTask : RunSourceTask)(*plan_, *definition.grouping, files, stop_token);
+  if (definition.is_target) {
+    RunTargetTask(*plan_, definition.groupings, files, stop_token);
+  } else {
+    RunSourceTask(*plan_, *definition.groupings.front(), files, stop_token);
+  }
 }
 
 }  // namespace tercet

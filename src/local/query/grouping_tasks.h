@@ -15,7 +15,8 @@
 
 namespace tercet {
 
-// The indexes in BatchPlan::owner_groupings to which those of `input_ids` refer that `owner` supplies.
+// The indexes in BatchPlan::owner_groupings to which those of `input_ids` refer that `owner` supplies,
+// and those of the other groupings with the same targets.
 std::set<size_t> FindOwnerGroupings(const BatchPlan& plan, const std::vector<size_t>& input_ids,
                                     const std::string& owner);
 
@@ -38,12 +39,13 @@ class GroupingTasks {
 
  private:
   struct Definition {
-    const OwnerGrouping* grouping = nullptr;
+    std::vector<const OwnerGrouping*> groupings;  // of one target
     bool is_target = false;
   };
 
-  void AddTasks(const OwnerGrouping& grouping, const PartitionOutputs& get_partition_output,
-                std::vector<LocalTask>& tasks);
+  // Adds their cells to the inputs of `targets`.
+  void AddSourceTasks(const OwnerGrouping& grouping, const PartitionOutputs& get_partition_output,
+                      std::vector<LocalTask>& tasks, std::vector<LocalTask>& targets);
 
   const BatchPlan* plan_ = nullptr;
   std::map<size_t, Definition> definitions_;  // by task

@@ -38,7 +38,7 @@ SampleSorter::SampleSorter(const SortParameters& parameters)
 }
 
 void SampleSorter::AddSegment(size_t begin, size_t size, size_t sample_size) {
-  if (size > 1 && sample_size < size && begin < parameters_.limit)
+  if (size > parameters_.tolerance && sample_size < size && begin < parameters_.limit)
     segments_.push_back({begin, size, sample_size});
 }
 
@@ -139,7 +139,7 @@ std::vector<size_t> EstimateSortPasses(const SortParameters& parameters) {
   size_t size = parameters.row_count;
   size_t active_row_count = size;
   size_t sample_size = 0;
-  while (size > 1 && parameters.limit > 0) {
+  while (size > parameters.tolerance && parameters.limit > 0) {
     const size_t pivot_count = GetPivotCount(parameters, active_row_count);
     if (size <= 2 * pivot_count + 1) {
       passes.push_back(active_row_count * (size - 1) / 2);

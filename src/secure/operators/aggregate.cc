@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "plan/expression_traits.h"
 #include "secure/operators/measure.h"
 #include "secure/operators/reducers.h"
 #include "secure/operators/row_operators.h"
@@ -37,14 +38,19 @@ class Aggregator {
     }
   }
 
-  SecretTable Run(const SecretTable& input) {
+  SecretTable Run(const SecretTable& input, const std::optional<SecondaryKey>& secondary_key) {
     SecretTable table = EvaluateArguments(input);
     ClassifyGroupColumns(table.blocks);
     const bool is_keyed = table.IsKeyedWithin({secret_columns_.begin(), secret_columns_.end()});
     CarryDependentColumns(is_keyed ? table.key_columns : std::vector<ColumnSet>{});
     if (is_keyed && SplitNonKeyColumns(table)) return AggregateByIndex(table);
-    if (is_keyed || !CanUseIndicators(table.blocks)) return AggregateByPermutations(table.blocks, is_keyed);
-    return AggregateByIndicators(table.blocks);
+    if (is_keyed) return AggregateByPermutations(table.blocks, true);
+    if (CanUseIndicators(table.blocks)) return AggregateByIndicators(table.blocks);
+    if (secondary_key) {
+      if (std::optional<SecretTable> result = AggregateBySecondaryKey(table.blocks, *secondary_key))
+        return std::move(*result);
+    }
+    return AggregateByPermutations(table.blocks, false);
   }
 
  private:
@@ -139,6 +145,28 @@ class Aggregator {
       return Reduce(blocks, *MakeIndexReducer(context_, {blocks, table.index, table.key_columns}), true);
     });
     return result;
+  }
+
+  std::optional<SecretTable> AggregateBySecondaryKey(const std::vector<Block>& input,
+                                                     const SecondaryKey& key) {
+    SecretTable table{.blocks = input, .index = key.key_lists.index};
+    std::vector<ColumnId> columns;
+    for (const ColumnId input_column : key.columns) {
+      const auto group = std::ranges::find_if(aggregate_.groups, [&](const ExpressionPtr& expression) {
+        return IsColumn(expression) && expression->column == input_column;
+      });
+      columns.push_back(group_columns_.at(group - aggregate_.groups.begin()).id);
+      table.key_columns.push_back({columns.back()});
+      if (std::ranges::count(secret_columns_, columns.back()) == 0) return std::nullopt;
+    }
+    if (!SplitNonKeyColumns(table)) return std::nullopt;
+    context_.AddStep(std::format("secret: aggregate on the {}, through permutations that the owners supply",
+                                 table.index->GetName()));
+    table.blocks = ReduceEachClass(table.blocks, [&](const std::vector<Block>& blocks) {
+      const std::vector<Block> merged = MergeAlignedBlocks(blocks);
+      return Reduce(merged, *MakeSecondaryKeyReducer(context_, key, merged, columns), true);
+    });
+    return table;
   }
 
   SecretTable AggregateByIndicators(const std::vector<Block>& input) {
@@ -273,8 +301,9 @@ class Aggregator {
 }  // namespace
 
 SecretTable AggregateTable(SecureContext& context, const PlanPtr& node, const SecretTable& input,
-                           const OwnerGroupingSource& owner_groupings) {
-  return Aggregator(context, node, owner_groupings).Run(input);
+                           const OwnerGroupingSource& owner_groupings,
+                           const std::optional<SecondaryKey>& secondary_key) {
+  return Aggregator(context, node, owner_groupings).Run(input, secondary_key);
 }
 
 }  // namespace tercet

@@ -110,9 +110,9 @@ std::vector<Block> BuildOutput(const SecureContext& context, JoinType type, cons
   FailCheck("unknown join type");
 }
 
-SecretTable ProbeSide(SecureContext& context, JoinType type, const PlanPtr& node,
-                      const std::array<SecretTable, 2>& inputs, size_t probe_side) {
-  const JoinCandidates join = JoinMethod(context, node, inputs, probe_side).FindCandidates();
+SecretTable MatchSide(SecureContext& context, JoinType type, const PlanPtr& node,
+                      const std::array<SecretTable, 2>& inputs, size_t probe_side,
+                      const JoinCandidates& join) {
   context.AddStep("secret: join " + join.method);
   SecretTable result;
   for (const ProbeBlock& block : join.blocks) {
@@ -132,6 +132,12 @@ SecretTable ProbeSide(SecureContext& context, JoinType type, const PlanPtr& node
                                         join.build_key_columns[position].end());
   }
   return result;
+}
+
+SecretTable ProbeSide(SecureContext& context, JoinType type, const PlanPtr& node,
+                      const std::array<SecretTable, 2>& inputs, size_t probe_side) {
+  return MatchSide(context, type, node, inputs, probe_side,
+                   JoinMethod(context, node, inputs, probe_side).FindCandidates());
 }
 
 // A full join as one block, if each input is one block, and corresponding valid rows always match.
@@ -158,8 +164,8 @@ std::optional<Block> MergeAlignedInputs(SecureContext& context, const PlanPtr& n
 
 }  // namespace
 
-SecretTable JoinTables(SecureContext& context, const PlanPtr& node,
-                       const std::array<SecretTable, 2>& inputs) {
+SecretTable JoinTables(SecureContext& context, const PlanPtr& node, const std::array<SecretTable, 2>& inputs,
+                       const JoinOptions& options) {
   const JoinType type = node->GetIf<Join>()->type;
   if (type == JoinType::kFull) {
     if (std::optional<Block> merged = MergeAlignedInputs(context, node, inputs)) return {.blocks = {*merged}};
@@ -168,6 +174,13 @@ SecretTable JoinTables(SecureContext& context, const PlanPtr& node,
                       std::back_inserter(result.blocks));
     return result;
   }
+  if (const std::optional<SecondaryKey>& key = options.secondary_key) {
+    if (const std::optional<JoinCandidates> join = LookUpBySecondaryKey(context, node, inputs, *key))
+      return MatchSide(context, type, node, inputs, key->input, *join);
+  }
+  if (const std::optional<size_t> side = options.preferred_probe_side;
+      side && JoinMethod(context, node, inputs, *side).UsesKeyIndex())
+    return ProbeSide(context, type, node, inputs, *side);
   const bool is_swapped = type == JoinType::kInner && JoinMethod(context, node, inputs, 1).EstimateCost() <
                                                           JoinMethod(context, node, inputs, 0).EstimateCost();
   return ProbeSide(context, type, node, inputs, is_swapped ? 1 : 0);

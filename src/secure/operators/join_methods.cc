@@ -17,8 +17,6 @@ namespace {
 constexpr size_t kMaxBroadcastRows = 32;
 // The most slots into which the secret values of the build side are split.
 constexpr size_t kMaxSplitSlots = 64;
-// The most pairs of a probe block and a candidate, including those that constants rule out.
-constexpr size_t kMaxCandidateBlocks = size_t{1} << 17;
 // Converting a wider value to planes after a move costs less than moving its planes too.
 constexpr size_t kMaxMovedPlanes = 32;
 

@@ -14,6 +14,8 @@ namespace tercet {
 inline constexpr size_t kMaxNestedLoopPairs = size_t{1} << 23;
 // Every later operator emits its operations once per block.
 inline constexpr size_t kMaxJoinOutputBlocks = size_t{1} << 13;
+// The most pairs of a probe block and a candidate, including those that constants rule out.
+inline constexpr size_t kMaxCandidateBlocks = size_t{1} << 17;
 
 struct ProbeBlock {
   Block probe;
@@ -52,6 +54,7 @@ class JoinMethod {
 
   // Orders the methods of the two choices of `probe_side`; lower is cheaper.
   std::array<size_t, 3> EstimateCost() const;
+  bool UsesKeyIndex() const { return kind_ == Kind::kKeyIndex; }
   JoinCandidates FindCandidates() const;
 
  private:

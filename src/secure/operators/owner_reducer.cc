@@ -7,6 +7,19 @@
 namespace tercet {
 namespace {
 
+// Appends zeros up to `row_count` rows.
+ValueId AppendZeros(ProgramBuilder& builder, ValueId value, size_t row_count) {
+  const size_t own_count = builder.GetShape(value).row_count;
+  return builder.AddRows({{value, own_count}, {.count = row_count - std::min(own_count, row_count)}});
+}
+
+// From the output rows of the source or target `step` to its input rows.
+ValueId SpreadStep(ProgramBuilder& builder, const Grouping& step, ValueId group_value) {
+  const size_t row_count = step.GetShape().row_count;
+  return step.Unsort(
+      SliceRows(builder, step.SpreadGroups(AppendZeros(builder, group_value, row_count)), 0, row_count));
+}
+
 class OwnerReducer final : public Reducer {
  public:
   OwnerReducer(const SecureContext& context, SharedOwnerGrouping grouping)
@@ -47,21 +60,20 @@ class OwnerReducer final : public Reducer {
   }
 
  private:
-  // Appends zeros up to `row_count` rows.
-  ValueId PadRows(ValueId value, size_t row_count) const {
-    const size_t own_count = builder_.GetShape(value).row_count;
-    return builder_.AddRows({{value, own_count}, {.count = row_count - std::min(own_count, row_count)}});
-  }
-
   ValueId SortSource(ValueId value) const {
-    return grouping_.source.Sort(PadRows(value, grouping_.source.GetShape().row_count));
+    return grouping_.source.Sort(AppendZeros(builder_, value, grouping_.source.GetShape().row_count));
   }
-  ValueId PadToCells(ValueId sorted) const { return PadRows(sorted, cell_count_ * grouping_.cell_rows); }
+  ValueId PadToCells(ValueId sorted) const {
+    return AppendZeros(builder_, sorted, cell_count_ * grouping_.cell_rows);
+  }
 
   // From the source's cells to the target's sorted order.
   ValueId SendCells(ValueId value) const {
     const ValueId cells = SliceRows(builder_, value, 0, cell_count_ * grouping_.cell_rows);
-    return grouping_.target.Sort(builder_.AddExchange(cells, cell_count_));
+    const ValueId received = builder_.AddExchange(cells, cell_count_);
+    const ValueId placed = builder_.AddRows(
+        {{.count = grouping_.first_received_row}, {received, builder_.GetShape(received).row_count}});
+    return grouping_.target.Sort(AppendZeros(builder_, placed, grouping_.target.GetShape().row_count));
   }
 
   ValueId Truncate(ValueId value) const {
@@ -77,6 +89,17 @@ class OwnerReducer final : public Reducer {
 
 std::unique_ptr<Reducer> MakeOwnerReducer(const SecureContext& context, SharedOwnerGrouping grouping) {
   return std::make_unique<OwnerReducer>(context, std::move(grouping));
+}
+
+ValueId SpreadOwnerGroups(ProgramBuilder& builder, const SharedOwnerGrouping& grouping, ValueId group_value,
+                          size_t part) {
+  const size_t partition_count = grouping.source.GetShape().partition_count;
+  const ValueId cells = SliceRows(builder, SpreadStep(builder, grouping.target, group_value),
+                                  grouping.first_received_row, partition_count * grouping.cell_rows);
+  const ValueId rows = SpreadStep(builder, grouping.source, builder.AddExchange(cells, partition_count));
+  size_t start = 0;
+  for (size_t index = 0; index < part; ++index) start += grouping.parts[index].shape.row_count;
+  return SliceRows(builder, rows, start, grouping.parts[part].shape.row_count);
 }
 
 }  // namespace tercet

@@ -20,8 +20,9 @@ struct SharedOwnerGrouping {
   Grouping source;
   Grouping target;
   size_t cell_rows = 0;
-  Block groups;              // the target's rows, with the grouping columns
-  std::vector<Block> parts;  // without columns; their invalid rows belong to no group
+  size_t first_received_row = 0;  // of this source's cells, among the input rows of a target partition
+  Block groups;                   // the target's rows, with the grouping columns
+  std::vector<Block> parts;       // without columns; their invalid rows belong to no group
 };
 
 // Shares the grouping of `blocks` by `columns`, with one part per block, if one owner knows it and it has at
@@ -31,5 +32,10 @@ using OwnerGroupingSource = std::function<std::optional<SharedOwnerGrouping>(
 
 // Reduces the blocks that `grouping` was shared for.
 std::unique_ptr<Reducer> MakeOwnerReducer(const SecureContext& context, SharedOwnerGrouping grouping);
+
+// The transpose of that reducer's Sum, at the same cost: copies each group's row of `group_value`, which is
+// zero in the invalid rows of grouping.groups, to the group's rows in part `part`. Other rows get zero.
+ValueId SpreadOwnerGroups(ProgramBuilder& builder, const SharedOwnerGrouping& grouping, ValueId group_value,
+                          size_t part);
 
 }  // namespace tercet

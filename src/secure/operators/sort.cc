@@ -57,10 +57,9 @@ Block SortRows(SecureContext& context, const std::vector<Block>& blocks, const s
   context.AddStep(row_limit < row_count
                       ? std::format("secret: select the first {} of {} rows", row_limit, row_count)
                       : std::format("secret: sort {} rows", row_count));
-  if (block.shape.partition_count > 1 && row_limit < block.shape.row_count) {
-    block = SortPartitions(context, block, keys, row_limit);
-  }
-  return SortPartitions(context, CollectRows(builder, block), keys, row_limit);
+  const auto select = [&](const Block& rows) { return SortPartitions(context, rows, keys, row_limit); };
+  if (block.shape.partition_count > 1 && row_limit < block.shape.row_count) block = select(block);
+  return CollectInSteps(context, block, row_limit, select);
 }
 
 Block SkipRows(ProgramBuilder& builder, const Block& block, uint64_t offset) {
@@ -90,7 +89,8 @@ Block CompactRows(SecureContext& context, const SecretTable& table, uint64_t row
     context.AddStep(std::format("secret: compact {} rows to {}", CountRows(table.blocks), capacity));
   }
   const std::vector<Block> blocks = CompactBlocks(context, table, capacity, ErrorClass::kTooManyRows);
-  return CompactPartitions(context, CollectRows(builder, ConcatenateBlocks(builder, blocks)), capacity);
+  return CollectInSteps(context, ConcatenateBlocks(builder, blocks), capacity,
+                        [&](const Block& rows) { return CompactPartitions(context, rows, capacity); });
 }
 
 }  // namespace tercet

@@ -1,0 +1,49 @@
+// Joins and aggregates by a key that the rows are not laid out by, but that each row's owner knows.
+//
+// Each owner's distinct values of the key are a part of an ordinary key index, hybrid or oblivious. The owner
+// groups its rows and that key list together (owner_reducer.h), which gives linear maps between the two.
+// Rows stay where they are, so a chain of joins can use one such key after another. Nothing is opened, and
+// the organization that builds a hybrid index sees only the key lists, not how many rows have a key (I3).
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "secure/operators/join_methods.h"
+#include "secure/operators/owner_reducer.h"
+
+namespace tercet {
+
+// Two sources of one owner's grouping.
+struct KeyRoute {
+  std::vector<size_t> block_indexes;  // the parts of `rows`
+  size_t list_index = 0;              // in SecondaryKey::key_lists; the only part of `list`
+  SharedOwnerGrouping rows;
+  SharedOwnerGrouping list;
+};
+
+struct SecondaryKey {
+  size_t input = 0;               // of the operator
+  std::vector<ColumnId> columns;  // of that input
+  // Has an index, the key columns `columns`, and in each owner's block all keys of that owner's valid rows.
+  SecretTable key_lists;
+  // Routes that cover `blocks`, whose `block_columns` have the values of `columns` in blocks of the input.
+  std::function<std::vector<KeyRoute>(const std::vector<Block>& blocks,
+                                      const std::vector<ColumnId>& block_columns)>
+      share_routes;
+};
+
+// Probes with the input key.input of the Join `node`. std::nullopt if the other input lacks the key's index.
+std::optional<JoinCandidates> LookUpBySecondaryKey(SecureContext& context, const PlanPtr& node,
+                                                   const std::array<SecretTable, 2>& inputs,
+                                                   const SecondaryKey& key);
+
+// Groups `blocks` by `columns`, which hold the key. The groups lie in a space of the key's index.
+std::unique_ptr<Reducer> MakeSecondaryKeyReducer(const SecureContext& context, const SecondaryKey& key,
+                                                 const std::vector<Block>& blocks,
+                                                 const std::vector<ColumnId>& columns);
+
+}  // namespace tercet
