@@ -60,7 +60,7 @@ void SortEntries(const KeyDigits& digits, size_t level, std::span<SortEntry> ent
 
 }  // namespace
 
-ClearIndex ComputeClearIndex(const std::vector<std::vector<ClearColumn>>& parts) {
+ClearIndex ComputeClearIndex(std::vector<std::vector<ClearColumn>> parts) {
   Check(!parts.empty() && !parts[0].empty(), "a hybrid index needs a part and a key column");
   const KeyDigits digits = ExtractDigits(parts);
   size_t row_count = 0;
@@ -80,6 +80,7 @@ ClearIndex ComputeClearIndex(const std::vector<std::vector<ClearColumn>>& parts)
     index.is_group_end.limbs[row] = entries[row].is_group_end ? 1 : 0;
     index.compaction.limbs[entries[row].is_group_end ? next_end_row++ : next_other_row++] = row;
   }
+  index.keys = std::move(parts);
   return index;
 }
 

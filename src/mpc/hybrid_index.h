@@ -13,11 +13,12 @@ struct ClearIndex {
   ClearColumn sort;          // sorts the rows stably by key
   ClearColumn is_group_end;  // in sorted order: the row is the last one with its key
   ClearColumn compaction;    // of sorted rows: group ends first, keeping the order of both classes
+  std::vector<std::vector<ClearColumn>> keys;  // the argument of ComputeClearIndex
 };
 
 // parts[p][c] is key column c of part p; the index covers the concatenated rows of the parts. A column has
 // the same bit width in all parts. Keys compare as unsigned integers, the first column being the most
 // significant. Thread-safe.
-ClearIndex ComputeClearIndex(const std::vector<std::vector<ClearColumn>>& parts);
+ClearIndex ComputeClearIndex(std::vector<std::vector<ClearColumn>> parts);
 
 }  // namespace tercet

@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "mpc/kernels/group_routing.h"
 #include "mpc/program_builder.h"
 
 namespace tercet {
@@ -114,9 +115,16 @@ struct Permute {
 // Converts the operand to the result's Sharing. A replicated result has fresh randomness. The operand of a
 // one-party result is an input of that party.
 struct Reshare {};
-struct Exchange {};
+struct Exchange {
+  bool stays_known = false;
+};
 struct Broadcast {};
 struct RandomBits {};
+// Only the party that knows the operand evaluates it. The planes of the result are the destinations of the
+// sort, those of the compaction, and three flags: see ComputeKnownRouting.
+struct RouteKnownGroups {
+  RoutingCells cells;
+};
 
 }  // namespace operation
 
@@ -125,8 +133,8 @@ using OperationParameters =
                  operation::ScaleRows, operation::Products, operation::RowSum, operation::PrefixSum,
                  operation::Addends, operation::ToArithmetic, operation::Rows, operation::Sort,
                  operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
-                 operation::Broadcast, operation::DivideAddends, operation::BitProduct,
-                 operation::RandomBits>;
+                 operation::Broadcast, operation::DivideAddends, operation::BitProduct, operation::RandomBits,
+                 operation::RouteKnownGroups>;
 
 struct Operation {
   OperationParameters parameters;

@@ -62,6 +62,11 @@ class OperationEncoder {
     Encode(sort.limit);
     Encode(sort.tolerance);
   }
+  void Encode(const operation::Exchange& exchange) { Encode(exchange.stays_known); }
+  void Encode(const operation::RouteKnownGroups& routing) {
+    const RoutingCells& cells = routing.cells;
+    EncodeAll(cells.seed, cells.cell_count, cells.cell_rows, cells.has_separators);
+  }
   void Encode(const operation::Permute& permute) { Encode(permute.is_inverse); }
 
   std::string& output_;

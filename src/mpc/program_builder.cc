@@ -10,8 +10,10 @@
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/kernels/permutation.h"
 #include "mpc/operation_encoding.h"
+#include "mpc/planning/known_values.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/planning/radix_sort.h"
+#include "mpc/protocols/known_routing.h"
 
 namespace tercet {
 namespace {
@@ -103,6 +105,11 @@ Shape ProgramBuilder::GetShape(ValueId value) const { return state_->operations.
 size_t ProgramBuilder::GetBitWidth(ValueId boolean) const {
   state_->CheckKind(boolean, ShareKind::kBoolean);
   return state_->operations[boolean].bit_width;
+}
+
+std::optional<int> ProgramBuilder::FindKnowingParty(ValueId value) const {
+  const int knower = FindKnowers(std::span(state_->operations).first(value + 1)).back();
+  return knower >= 0 ? std::optional(knower) : std::nullopt;
 }
 
 ValueId ProgramBuilder::AddInput(size_t input_id, std::optional<int> supplier_party, ShareKind kind,
@@ -359,13 +366,26 @@ ValueId ProgramBuilder::AddPermute(ValueId permutation, ValueId value, bool is_i
       state_->DeriveOperation(operation::Permute{is_inverse}, {permutation, value}));
 }
 
-ValueId ProgramBuilder::AddExchange(ValueId value, size_t partition_count) {
+KnownRouting ProgramBuilder::AddKnownRouting(ValueId key, const RoutingCells& cells) {
+  state_->CheckKind(key, ShareKind::kBoolean);
+  Check(FindKnowingParty(key).has_value(), "no party knows the key of a routing");
+  const Shape shape{GetShape(key).partition_count, CountRoutingRows(GetShape(key).row_count, cells)};
+  const ValueId planes = state_->InternOperation({operation::RouteKnownGroups{cells},
+                                                  {key},
+                                                  ShareKind::kBoolean,
+                                                  shape,
+                                                  2 * GetIndexBitWidth(shape.row_count) + kRoutingFlagCount});
+  return UnpackKnownRouting(*this, planes, GetShape(key).row_count, cells);
+}
+
+ValueId ProgramBuilder::AddExchange(ValueId value, size_t partition_count, bool stays_known) {
+  Check(!stays_known || FindKnowingParty(value), "no party knows the value of an exchange with stays_known");
   state_->CheckVector(value);
   const Shape shape = GetShape(value);
   Check(partition_count > 0 && shape.row_count % partition_count == 0,
         "partition_count does not divide row_count");
   if (shape.partition_count == 1 && partition_count == 1) return value;
-  Operation exchange = state_->DeriveOperation(operation::Exchange{}, {value});
+  Operation exchange = state_->DeriveOperation(operation::Exchange{stays_known}, {value});
   exchange.shape = {partition_count, shape.GetTotalRowCount() / partition_count};
   if (const BigInt* uniform = state_->GetUniformValue(value)) {
     return AddConstant(exchange.kind, exchange.shape, {*uniform}, exchange.bit_width);

@@ -23,6 +23,7 @@
 namespace tercet {
 
 struct Program;
+struct RoutingCells;
 
 using ValueId = uint32_t;
 
@@ -55,6 +56,15 @@ struct AddendDivision {
   ValueId remainders = 0;
 };
 
+// The members of a GroupRouting, as values. The flags have one plane.
+struct KnownRouting {
+  ValueId sort = 0;
+  ValueId is_group_end = 0;
+  ValueId compaction = 0;
+  ValueId is_group = 0;      // for each row of the cells
+  ValueId has_overflow = 0;  // one row
+};
+
 class ProgramBuilder {
  public:
   ProgramBuilder();
@@ -63,6 +73,9 @@ class ProgramBuilder {
   ShareKind GetKind(ValueId value) const;
   Shape GetShape(ValueId value) const;
   size_t GetBitWidth(ValueId boolean) const;
+  // The computing party on whose inputs alone `value` depends, and which therefore computes it in cleartext.
+  // Takes time linear in the number of operations.
+  std::optional<int> FindKnowingParty(ValueId value) const;
 
   // A value that one organization supplies. `input_id` is the caller's name for it. `supplier_party` is
   // that organization's index among the computing parties, if it is one. A permutation is supplied as
@@ -118,9 +131,14 @@ class ProgramBuilder {
   // Applies `permutation` or its inverse to an arithmetic or Boolean value.
   ValueId AddPermute(ValueId permutation, ValueId value, bool is_inverse = false);
 
+  // RouteGroups on the Boolean `key`, which one party knows. Rows in which its first plane is 0
+  // belong to no group. Opens nothing, and costs one row index per row of each permutation.
+  KnownRouting AddKnownRouting(ValueId key, const RoutingCells& cells);
+
   // Splits each partition into `partition_count` equal cells. Output partition d is the concatenation of
   // every input partition's cell d. With partition_count = 1 it collects all rows.
-  ValueId AddExchange(ValueId value, size_t partition_count);
+  // With `stays_known`, one party must know `value`, and then knows the result.
+  ValueId AddExchange(ValueId value, size_t partition_count, bool stays_known = false);
   // Copies a value of one partition to `partition_count` partitions.
   ValueId AddBroadcast(ValueId value, size_t partition_count);
 

@@ -43,6 +43,11 @@ ValueId SliceRows(ProgramBuilder& builder, ValueId value, size_t start, size_t c
   return builder.AddRows({{.source = value, .count = count, .start = start}});
 }
 
+ValueId PadRows(ProgramBuilder& builder, ValueId value, size_t row_count) {
+  const size_t own_count = builder.GetShape(value).row_count;
+  return builder.AddRows({{value, own_count}, {.count = row_count - std::min(own_count, row_count)}});
+}
+
 ValueId ReverseRows(ProgramBuilder& builder, ValueId value) {
   const size_t row_count = builder.GetShape(value).row_count;
   return builder.AddRows({{.source = value, .count = row_count, .start = row_count - 1, .stride = -1}});

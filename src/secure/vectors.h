@@ -18,6 +18,8 @@ ValueId SubtractVectors(ProgramBuilder& builder, ValueId left, ValueId right);
 
 ValueId ConcatenateRows(ProgramBuilder& builder, const std::vector<ValueId>& values);
 ValueId SliceRows(ProgramBuilder& builder, ValueId value, size_t start, size_t count);
+// Appends zeros if `value` has fewer than `row_count` rows.
+ValueId PadRows(ProgramBuilder& builder, ValueId value, size_t row_count);
 ValueId ReverseRows(ProgramBuilder& builder, ValueId value);
 // Row i of the result is row i + offset of `value`, or zero if there is no such row.
 ValueId ShiftRows(ProgramBuilder& builder, ValueId value, int64_t offset);

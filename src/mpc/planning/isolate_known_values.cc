@@ -3,21 +3,11 @@
 #include <algorithm>
 #include <map>
 
+#include "mpc/planning/known_values.h"
 #include "mpc/planning/plan_program.h"
 
 namespace tercet {
 namespace {
-
-// Who knows a value, besides the party indexes.
-constexpr int kEveryone = -1;
-constexpr int kNobody = -2;
-
-bool HasCleartextForm(const Operation& operation) {
-  return operation.IsLinear() || operation.Is<operation::EvaluateCircuit>() ||
-         operation.Is<operation::Products>() || operation.Is<operation::ToArithmetic>() ||
-         operation.Is<operation::Addends>() || operation.Is<operation::Permute>() ||
-         operation.Is<operation::Placement>();
-}
 
 class KnownValueIsolator {
  public:
@@ -26,12 +16,13 @@ class KnownValueIsolator {
 
   // Returns whether any protocol can be replaced.
   bool FindKnownValues() {
+    const std::vector<int> knowers = FindKnowers(graph_.operations);
     bool has_known_protocol = false;
     for (ValueId value = 0; value < values_.size(); ++value) {
       const Operation& operation = graph_.operations[value];
       ValueState& state = values_[value];
-      state.knower = FindKnower(operation);
-      state.is_cleartext = state.knower >= 0 && !operation.Is<operation::Input>() &&
+      state.knower = knowers[value];
+      state.is_cleartext = state.knower >= 0 && !IsSharedByKnower(operation) &&
                            (!IsLocalOperation(operation) || AnyOperand(operation, &ValueState::is_cleartext));
       has_known_protocol |= state.is_cleartext;
     }
@@ -64,22 +55,6 @@ class KnownValueIsolator {
                                [&](ValueId operand) { return values_[operand].*property; });
   }
 
-  int FindKnower(const Operation& operation) const {
-    if (const auto* input = std::get_if<operation::Input>(&operation.parameters))
-      return input->supplier_party.value_or(kNobody);
-    if (operation.Is<operation::Constant>()) return kEveryone;
-    if (!HasCleartextForm(operation)) return kNobody;
-    int knower = kEveryone;
-    for (const ValueId operand : operation.operands) {
-      const int operand_knower = values_[operand].knower;
-      if (operand_knower == kEveryone) continue;
-      if (knower != kEveryone && knower != operand_knower) return kNobody;
-      knower = operand_knower;
-    }
-    // The placement of public destinations has three factors, of which each party lacks one.
-    return knower == kEveryone && operation.kind == ShareKind::kPermutation ? kNobody : knower;
-  }
-
   // Sharing the operands of such an operation sends fewer bytes than sharing its result.
   bool RepeatsRows(const Operation& operation) const {
     size_t operand_row_count = 0;
@@ -105,11 +80,10 @@ class KnownValueIsolator {
     if (operation.kind == ShareKind::kPermutation) return values_[value].shares;
     if (const auto found = cleartexts_.find({value, party}); found != cleartexts_.end()) return found->second;
     operation.sharing = Sharing::MakeOneParty(party);
+    if (IsSharedByKnower(operation))
+      return cleartexts_[{value, party}] = EmitReshare(values_[value].shares, operation.sharing);
     for (ValueId& operand : operation.operands) operand = RequireCleartext(operand, party);
-    const ValueId cleartext = operation.Is<operation::Input>()
-                                  ? EmitReshare(values_[value].shares, operation.sharing)
-                                  : Emit(std::move(operation));
-    return cleartexts_[{value, party}] = cleartext;
+    return cleartexts_[{value, party}] = Emit(std::move(operation));
   }
 
   // Emits every form that a consumer might need. Unused ones are removed later.
@@ -119,7 +93,10 @@ class KnownValueIsolator {
     const bool has_shared_operands = std::ranges::all_of(operation.operands, [&](ValueId operand) {
       return !values_[operand].is_cleartext || values_[operand].is_read_as_shares;
     });
-    if (!state.is_cleartext || (IsLocalOperation(operation) && has_shared_operands)) {
+    if (operation.Is<operation::Exchange>() && IsSharedByKnower(operation)) {
+      operation.operands = {EmitReshare(RequireCleartext(operation.operands[0], state.knower), {})};
+      state.shares = Emit(std::move(operation));
+    } else if (!state.is_cleartext || (IsLocalOperation(operation) && has_shared_operands)) {
       for (ValueId& operand : operation.operands) operand = values_[operand].shares;
       state.shares = Emit(std::move(operation));
     } else if (operation.Is<operation::Placement>()) {

@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "mpc/circuit_schedule.h"
 #include "mpc/circuits/clear_evaluator.h"
+#include "mpc/protocols/known_routing.h"
 #include "mpc/protocols/permute.h"
 #include "mpc/protocols/reshare.h"
 
@@ -57,6 +58,8 @@ BitPlanes ComputePlanes(const ProtocolContext& context, const Operation& operati
     AppendPlanes(addends, BitPlanes::MakeZeros(addends.row_count, addends.bit_width));
     return addends;
   }
+  if (const auto* routing = std::get_if<operation::RouteKnownGroups>(&operation.parameters))
+    return ComputeKnownRouting(operands[0].GetShares<BitPlanes>().first, routing->cells);
   const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters);
   if (circuit == nullptr) return MoveVector<BitPlanes>(context, operation, operands);
   BitPlanes inputs = BitPlanes::MakeZeros(operation.shape.row_count, 0);

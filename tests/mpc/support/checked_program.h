@@ -44,7 +44,7 @@ class CheckedProgram {
   ValueId AddSort(ValueId key, std::optional<size_t> limit = std::nullopt);
   ValueId AddPlacement(ValueId destinations);
   ValueId AddPermute(ValueId permutation, ValueId value, bool is_inverse = false);
-  ValueId AddExchange(ValueId value, size_t partition_count);
+  ValueId AddExchange(ValueId value, size_t partition_count, bool stays_known = false);
   ValueId AddBroadcast(ValueId value, size_t partition_count);
 
   // Adds all rows of `value` to the outputs; an arithmetic value modulo 2^bit_width.

@@ -1,0 +1,43 @@
+#include "mpc/planning/known_values.h"
+
+namespace tercet {
+namespace {
+
+bool HasCleartextForm(const Operation& operation) {
+  return operation.IsLinear() || operation.Is<operation::EvaluateCircuit>() ||
+         operation.Is<operation::Products>() || operation.Is<operation::ToArithmetic>() ||
+         operation.Is<operation::Addends>() || operation.Is<operation::Permute>() ||
+         operation.Is<operation::Placement>() || operation.Is<operation::RouteKnownGroups>();
+}
+
+int FindKnower(const Operation& operation, const std::vector<int>& knowers) {
+  if (const auto* input = std::get_if<operation::Input>(&operation.parameters))
+    return input->supplier_party.value_or(kNobody);
+  if (operation.Is<operation::Constant>()) return kEveryone;
+  if (!HasCleartextForm(operation) && !IsSharedByKnower(operation)) return kNobody;
+  int knower = kEveryone;
+  for (const ValueId operand : operation.operands) {
+    const int operand_knower = knowers[operand];
+    if (operand_knower == kEveryone) continue;
+    if (knower != kEveryone && knower != operand_knower) return kNobody;
+    knower = operand_knower;
+  }
+  // The placement of public destinations has three factors, of which each party lacks one.
+  return knower == kEveryone && operation.kind == ShareKind::kPermutation ? kNobody : knower;
+}
+
+}  // namespace
+
+std::vector<int> FindKnowers(std::span<const Operation> operations) {
+  std::vector<int> knowers;
+  knowers.reserve(operations.size());
+  for (const Operation& operation : operations) knowers.push_back(FindKnower(operation, knowers));
+  return knowers;
+}
+
+bool IsSharedByKnower(const Operation& operation) {
+  const auto* exchange = std::get_if<operation::Exchange>(&operation.parameters);
+  return operation.Is<operation::Input>() || (exchange != nullptr && exchange->stays_known);
+}
+
+}  // namespace tercet

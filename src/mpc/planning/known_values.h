@@ -1,0 +1,22 @@
+// Which computing party knows each value of a graph: its own inputs, and what depends only on those and on
+// constants.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "mpc/operation.h"
+
+namespace tercet {
+
+// Who knows a value, besides the party indexes.
+inline constexpr int kEveryone = -1;
+inline constexpr int kNobody = -2;
+
+// One entry per operation.
+std::vector<int> FindKnowers(std::span<const Operation> operations);
+
+// Whether a party that knows `operation` holds all its nonzero components, as it does for its inputs.
+bool IsSharedByKnower(const Operation& operation);
+
+}  // namespace tercet

@@ -1,0 +1,23 @@
+// The cleartext evaluation of operation::RouteKnownGroups, by the party that knows the key.
+#pragma once
+
+#include "mpc/kernels/bit_planes.h"
+#include "mpc/kernels/group_routing.h"
+#include "mpc/program_builder.h"
+
+namespace tercet {
+
+// The planes that follow the two row indexes in the operation's result.
+inline constexpr size_t kRoutingFlagCount = 3;
+
+// The rows of the result for a key of `key_rows` rows: those of GroupRouting::compaction.
+size_t CountRoutingRows(size_t key_rows, const RoutingCells& cells);
+
+// See ProgramBuilder::AddKnownRouting.
+BitPlanes ComputeKnownRouting(const BitPlanes& key, const RoutingCells& cells);
+
+// Splits `planes`, the result for a key of `key_rows` rows, and turns the destinations into permutations.
+KnownRouting UnpackKnownRouting(ProgramBuilder& builder, ValueId planes, size_t key_rows,
+                                const RoutingCells& cells);
+
+}  // namespace tercet
