@@ -17,6 +17,7 @@ using testing::Not;
 const CompileOptions kOptions{.recipient = "regulator", .hash_seed = 7, .partition_rows = 16384};
 constexpr const char* kThresholdStep = "by thresholds from a sample";
 constexpr size_t kEnergyBitWidth = 28;
+const std::string kLimitStep = "secret: select the first 40 of ";
 
 const SqlDataSet& GetDataSet() {
   static const SqlDataSet kDataSet =
@@ -29,6 +30,13 @@ std::vector<std::string> ListSteps(const std::string& sql) {
   const QueryPlan query = CompileBatch(GetDataSet().catalog, {{"query", sql}}, kOptions).queries.front();
   EXPECT_EQ(query.refusal, std::nullopt);
   return query.steps;
+}
+
+std::string FindStep(const std::string& sql, const std::string& prefix) {
+  const std::vector<std::string> steps = ListSteps(sql);
+  const auto found =
+      std::ranges::find_if(steps, [&](const std::string& step) { return step.starts_with(prefix); });
+  return found == steps.end() ? "" : *found;
 }
 
 // Each of `queries` has an ORDER BY or one row, and a plan with `expected_step`.
@@ -117,6 +125,17 @@ TEST(FirstRowSelectionTest, BreaksHeavyTiesByTheLastKey) {
                 "NULLS FIRST, "
                 "meter, utility) AS n FROM readings QUALIFY n = 1 ORDER BY tariff"},
                kThresholdStep);
+}
+
+// There are at most a third as many meters with three rows as there are rows.
+TEST(LimitTest, CompactsToTheBoundOfAMinimumCount) {
+  const std::string sql =
+      "SELECT meter, round(sum(energy), -3) AS e FROM readings GROUP BY ALL HAVING count(*) >= 3 ORDER BY e "
+      "DESC, meter LIMIT 40";
+  const uint64_t row_count = std::stoull(FindStep(sql, kLimitStep).substr(kLimitStep.size()));
+  EXPECT_LT(row_count, 25000);
+  CheckAnswers({sql}, kLimitStep);
+  CheckAnswers({sql}, kLimitStep, false);
 }
 
 TEST(FirstRowSelectionTest, SortsIfTheOrderHasTies) {

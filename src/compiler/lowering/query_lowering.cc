@@ -33,7 +33,8 @@ SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std
   const SecretTable& table = Lower(result.rows);
   std::vector<Block> blocks;
   if (result.sort.limit.value_or(UINT64_MAX) <= max_result_rows) {
-    blocks = {ConcatenateBlocks(context_.GetBuilder(), table.blocks)};
+    blocks = {ConcatenateBlocks(context_.GetBuilder(),
+                                CompactBlocks(context_, table, analyzer.GetRowBound(result.rows)))};
   } else {
     const uint64_t row_bound =
         std::min(analyzer.GetRowBound(result.rows), AddBounds(max_result_rows, result.sort.offset));
@@ -153,7 +154,8 @@ SecretTable QueryLowering::LowerSort(const PlanPtr& plan) {
   Sort sort = *plan->GetIf<Sort>();
   if (!sort.limit && sort.offset == 0) return Lower(input);
   sort.keys = BreakTies(context_.GetAnalyzer(), input, sort.keys, MakeColumns(input));
-  return {.blocks = {ApplySort(Lower(input).blocks, sort)}};
+  return {.blocks = {ApplySort(
+              CompactBlocks(context_, Lower(input), context_.GetAnalyzer().GetRowBound(input)), sort)}};
 }
 
 Block QueryLowering::ApplySort(const std::vector<Block>& blocks, const Sort& sort) {

@@ -33,6 +33,7 @@ ValueId DrawSample(ProgramBuilder& builder, ValueId value, size_t interval) {
   const ValueId padded =
       builder.AddRows({{value, shape.row_count}, {.count = row_count * interval - shape.row_count}});
   std::vector<CircuitOperand> operands;
+  operands.reserve(interval + 1);
   for (size_t index = 0; index < interval; ++index)
     operands.push_back({SliceRows(builder, padded, index * row_count, row_count)});
   operands.push_back({builder.AddRandomBits(*operands.front().planes, std::countr_zero(interval))});
