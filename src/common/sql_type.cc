@@ -93,9 +93,12 @@ Range GetTypeRange(const SqlType& type) {
 }
 
 std::string FormatScaledInteger(const BigInt& value, int scale) {
-  std::string digits = std::format("{:0>{}}", BigInt(abs(value)).get_str(), scale + 1);
-  if (scale > 0) digits.insert(digits.size() - scale, ".");
-  return value < 0 ? "-" + digits : digits;
+  std::string text = value.fits_slong_p() ? std::to_string(value.get_si()) : value.get_str();
+  if (scale == 0) return text;
+  const size_t sign_length = value < 0 ? 1 : 0;
+  if (const size_t min_length = sign_length + scale + 1; text.size() < min_length)
+    text.insert(sign_length, min_length - text.size(), '0');
+  return text.insert(text.size() - scale, 1, '.');
 }
 
 std::string FormatLiteral(const SqlValue& value, const SqlType& type) {

@@ -25,10 +25,10 @@ std::string EscapeControlCharacters(std::string_view text, std::string_view kept
   return escaped;
 }
 
-std::string FormatTextTable(const TextTable& table) {
+std::string FormatTextTable(TextTable table) {
   std::vector<std::vector<std::string>> lines(1);
   for (const TextTable::Column& column : table.columns) lines[0].push_back(column.heading);
-  lines.insert(lines.end(), table.rows.begin(), table.rows.end());
+  lines.insert(lines.end(), std::move_iterator(table.rows.begin()), std::move_iterator(table.rows.end()));
   std::vector<size_t> widths(table.columns.size());
   for (std::vector<std::string>& cells : lines) {
     for (size_t column = 0; column < widths.size(); ++column) {
@@ -41,13 +41,12 @@ std::string FormatTextTable(const TextTable& table) {
 
   std::string text;
   for (const std::vector<std::string>& cells : lines) {
-    std::string line;
     for (size_t column = 0; column < widths.size(); ++column) {
-      const std::string padding(widths[column] - CountCodePoints(cells[column]), ' ');
-      line += table.columns[column].is_right_aligned ? padding + cells[column] : cells[column] + padding;
-      line += "  ";
+      const size_t padding = widths[column] - CountCodePoints(cells[column]);
+      const size_t left_padding = table.columns[column].is_right_aligned ? padding : 0;
+      text.append(left_padding, ' ').append(cells[column]).append(padding - left_padding + 2, ' ');
     }
-    text += line.substr(0, line.find_last_not_of(' ') + 1) + '\n';
+    text.erase(text.find_last_not_of(' ') + 1).push_back('\n');
   }
   return text;
 }

@@ -18,7 +18,7 @@ struct TextTable {
 };
 
 // A line of headings, a rule, and one line per row. Cells pass through EscapeControlCharacters.
-std::string FormatTextTable(const TextTable& table);
+std::string FormatTextTable(TextTable table);
 
 // Replaces control characters, apart from those in `kept`, by escapes such as "\x1b", so that text from
 // another organization cannot control the terminal.

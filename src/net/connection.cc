@@ -151,6 +151,7 @@ asio::awaitable<Peer> Connection::Authenticate(TlsStream::Side side) {
 
 void Connection::StartTransfer(Peer peer) {
   peer_ = std::move(peer);
+  is_authenticated_ = true;
   handshake_timer_.cancel();
   is_writing_ = true;
   SpawnCoroutine(WriteFrames());

@@ -49,6 +49,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void RequestClose(std::string cause);
 
   bool IsClosed() const { return is_closed_; }
+  bool IsAuthenticated() const { return is_authenticated_; }
   size_t GetPendingCallCount() const { return pending_call_count_; }
 
  private:
@@ -104,6 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::mutex close_mutex_;
   std::atomic<bool> is_closed_ = false;
   std::string close_cause_;  // written before is_closed_
+  std::atomic<bool> is_authenticated_ = false;
   std::atomic<size_t> pending_call_count_ = 0;
 };
 

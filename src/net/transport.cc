@@ -8,6 +8,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/strand.hpp>
+#include <deque>
 #include <format>
 #include <future>
 
@@ -22,6 +23,8 @@ using asio::ip::tcp;
 // One TCP connection does not fill a long link, nor one thread's TLS a fast one (journal/transport.md).
 constexpr size_t kBulkConnectionCount = 4;
 constexpr size_t kMaxSmallFrameBytes = size_t{64} << 10;
+// Of accepted connections. Another one displaces the oldest, whose peer dials again if it is a node.
+constexpr size_t kMaxHandshakeCount = 2048;
 constexpr std::string_view kStoppedCause = "this process is stopping";
 
 // The connections to one endpoint. Closed ones expire.
@@ -77,7 +80,7 @@ class Transport::Implementation {
     Check(acceptor_.has_value(), "StartServing requires a listen_address");
     const auto serve = [this](tcp::socket socket) {
       const std::lock_guard lock(mutex_);
-      if (!is_stopped_) AddConnection(std::move(socket))->StartAccepting();
+      if (!is_stopped_) AcceptConnection(std::move(socket));
     };
     asio::co_spawn(acceptor_->get_executor(),
                    AcceptSockets(*acceptor_, [this] { return MakeStrand(); }, serve), asio::detached);
@@ -137,6 +140,22 @@ class Transport::Implementation {
     return connection;
   }
 
+  // Requires mutex_.
+  void AcceptConnection(tcp::socket socket) {
+    std::erase_if(handshaking_connections_, [](const std::weak_ptr<Connection>& slot) {
+      const auto connection = LockIfOpen(slot);
+      return !connection || connection->IsAuthenticated();
+    });
+    if (handshaking_connections_.size() >= kMaxHandshakeCount) {
+      if (const auto oldest = handshaking_connections_.front().lock())
+        oldest->RequestClose(std::format("more than {} handshakes are in progress", kMaxHandshakeCount));
+      handshaking_connections_.pop_front();
+    }
+    const std::shared_ptr<Connection> connection = AddConnection(std::move(socket));
+    handshaking_connections_.push_back(connection);
+    connection->StartAccepting();
+  }
+
   void CloseSockets() {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
@@ -156,6 +175,7 @@ class Transport::Implementation {
   bool is_stopped_ = false;
   std::map<Endpoint, ConnectionSet> dialed_connections_;
   std::vector<std::weak_ptr<Connection>> all_connections_;  // each is kept alive by its own coroutines
+  std::deque<std::weak_ptr<Connection>> handshaking_connections_;  // accepted ones, oldest first
 
   std::vector<std::jthread> io_threads_;
 };

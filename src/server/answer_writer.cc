@@ -1,85 +1,143 @@
 #include "server/answer_writer.h"
 
-#include <algorithm>
+#include <fmt/ranges.h>
+
+#include <cmath>
 #include <format>
+#include <nlohmann/json.hpp>
 
 #include "common/duckdb.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "common/text_table.h"
+#include "server/value_text.h"
 
 namespace tercet {
 namespace {
 
-// The type in which a column of `type` is written.
-std::string GetWrittenType(const SqlType& type, AnswerFormat format) {
-  if (format == AnswerFormat::kTable) return "VARCHAR";
-  // DuckDB would write these to Parquet as DOUBLE, and lose digits.
-  if (format == AnswerFormat::kParquet && type.name.ends_with("HUGEINT")) return "DECIMAL(38,0)";
-  return type.name;
+bool IsNumericType(const SqlType& type) {
+  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal || type.kind == TypeKind::kDouble;
 }
 
-// Loads `answer` under unique column names, and returns the query that reads it for `format`.
-std::string LoadAnswer(DuckDbConnection& connection, RowSet answer, AnswerFormat format) {
-  std::string select_list;
-  for (size_t column = 0; column < answer.column_names.size(); ++column) {
-    select_list += std::format("{}c{}::{} AS {}", column == 0 ? "" : ", ", column,
-                               GetWrittenType(answer.column_types[column], format),
-                               QuoteIdentifier(answer.column_names[column]));
-    answer.column_names[column] = std::format("c{}", column);
+std::string FormatTable(const RowSet& answer) {
+  TextTable table;
+  for (size_t column = 0; column < answer.column_names.size(); ++column)
+    table.columns.push_back({answer.column_names[column], IsNumericType(answer.column_types[column])});
+  for (const SqlRow& row : answer.rows) {
+    std::vector<std::string>& cells = table.rows.emplace_back(row.size());
+    for (size_t column = 0; column < row.size(); ++column)
+      cells[column] = IsNull(row[column]) ? "NULL" : FormatValue(row[column], answer.column_types[column]);
   }
-  connection.CreateTable("answer", answer);
-  return std::format("SELECT {} FROM answer", select_list);
+  return FormatTextTable(std::move(table));
 }
 
-std::string CopyAnswer(const RowSet& answer, AnswerFormat format, std::string_view copy_options) {
+// Quotes an empty field, to tell it from NULL.
+void AppendCsvField(std::string& csv, const std::string& text) {
+  const auto is_special = [](char byte) {
+    return byte == ',' || byte == '"' || byte == '#' || byte == '\n' || byte == '\r';
+  };
+  csv += text.empty() || std::ranges::any_of(text, is_special) ? QuoteIdentifier(text) : text;
+}
+
+std::string FormatCsv(const RowSet& answer) {
+  std::string csv;
+  for (const std::string& name : answer.column_names) {
+    AppendCsvField(csv, name);
+    csv += ',';
+  }
+  csv.back() = '\n';
+  for (const SqlRow& row : answer.rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      if (!IsNull(row[column])) AppendCsvField(csv, FormatValue(row[column], answer.column_types[column]));
+      csv += ',';
+    }
+    csv.back() = '\n';
+  }
+  return csv;
+}
+
+// As in DuckDB, a number keeps all of its digits, and a DOUBLE may be NaN or Infinity.
+std::string FormatJsonValue(const SqlValue& value, const SqlType& type) {
+  if (IsNull(value)) return "null";
+  if (const auto* real = std::get_if<double>(&value); real != nullptr && !std::isfinite(*real)) {
+    if (std::isnan(*real)) return "NaN";
+    return *real < 0 ? "-Infinity" : "Infinity";
+  }
+  if (type.kind == TypeKind::kDecimal) return FormatScaledInteger(std::get<BigInt>(value), type.scale);
+  std::string text = FormatValue(value, type);
+  return IsNumericType(type) || type.kind == TypeKind::kBoolean ? text : nlohmann::json(std::move(text)).dump();
+}
+
+std::string FormatJsonArray(const RowSet& answer) {
+  std::vector<std::string> prefixes;
+  prefixes.reserve(answer.column_names.size());
+  for (const std::string& name : answer.column_names)
+    prefixes.push_back((prefixes.empty() ? "\n\t{" : ",") + nlohmann::json(name).dump() + ":");
+  std::string json = "[";
+  for (const SqlRow& row : answer.rows) {
+    for (size_t column = 0; column < row.size(); ++column)
+      json.append(prefixes[column]).append(FormatJsonValue(row[column], answer.column_types[column]));
+    json += &row == &answer.rows.back() ? "}" : "},";
+  }
+  return json + "\n]\n";
+}
+
+// The query that reads `path`, which holds `csv`, the result of FormatCsv(answer).
+std::string PrintCsvQuery(const RowSet& answer, const std::string& csv, const std::filesystem::path& path) {
+  constexpr size_t kMinBufferBytes = size_t{1} << 20;
+  std::vector<std::string> definitions;
+  std::vector<std::string> outputs;
+  for (size_t column = 0; column < answer.column_names.size(); ++column) {
+    const std::string& type = answer.column_types[column].name;
+    definitions.push_back(std::format("c{}: 'VARCHAR'", column));
+    // DuckDB would write a HUGEINT to Parquet as a DOUBLE, and lose digits.
+    outputs.push_back(std::format("c{}::{} AS {}", column, type.ends_with("HUGEINT") ? "DECIMAL(38,0)" : type,
+                                  QuoteIdentifier(answer.column_names[column])));
+  }
+  return fmt::format(
+      "SELECT {0} FROM read_csv({1}, columns = {{{2}}}, auto_detect = false, header = true, delim = ',', "
+      "quote = '\"', escape = '\"', new_line = '\\n', allow_quoted_nulls = false, hive_partitioning = false, "
+      "max_line_size = {3}, buffer_size = {3})",
+      fmt::join(outputs, ", "), QuoteString(path.string()), fmt::join(definitions, ", "), csv.size() + kMinBufferBytes);
+}
+
+std::string FormatParquet(const RowSet& answer, const std::string& provenance) {
   const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.GetPath() / "answer";
-  DuckDbConnection connection(DuckDbDatabase({.enable_external_access = true}));
-  const std::string query = LoadAnswer(connection, answer, format);
+  const std::filesystem::path csv_path = directory.GetPath() / "answer.csv";
+  const std::filesystem::path parquet_path = directory.GetPath() / "answer.parquet";
+  const std::string csv = FormatCsv(answer);
+  GetSystemFileSystem().OpenForWriting(csv_path, WriteMode::kTruncateOwnerOnly)->Append(csv);
   try {
-    connection.Execute(std::format("COPY ({}) TO {} ({})", query, QuoteString(path.string()), copy_options));
+    DuckDbConnection(DuckDbDatabase({.enable_external_access = true}))
+        .Execute(std::format("COPY ({}) TO {} (FORMAT parquet{})", PrintCsvQuery(answer, csv, csv_path),
+                             QuoteString(parquet_path.string()),
+                             provenance.empty() ? "" : ", KV_METADATA {tercet_provenance: " + QuoteString(provenance) + "}"));
   } catch (const DuckDbError& error) {
     if (error.GetKind() != DuckDbErrorKind::kData) throw EnvironmentError(error.what());
     throw UserError(std::format("the answer does not fit this format; fetch it as CSV ({})", error.what()));
   }
-  return ReadFile(path);
-}
-
-std::string FormatAnswerTable(const RowSet& answer) {
-  DuckDbConnection connection{DuckDbDatabase()};
-  TextTable table;
-  for (size_t column = 0; column < answer.column_names.size(); ++column) {
-    const TypeKind kind = answer.column_types[column].kind;
-    table.columns.push_back({answer.column_names[column], kind == TypeKind::kInteger ||
-                                                              kind == TypeKind::kDecimal ||
-                                                              kind == TypeKind::kDouble});
-  }
-  for (const SqlRow& row : connection.QueryRows(LoadAnswer(connection, answer, AnswerFormat::kTable)).rows) {
-    std::vector<std::string>& cells = table.rows.emplace_back();
-    for (const SqlValue& value : row) cells.push_back(IsNull(value) ? "NULL" : std::get<std::string>(value));
-  }
-  return FormatTextTable(table);
+  return ReadFile(parquet_path);
 }
 
 }  // namespace
 
-std::string FormatAnswer(const RowSet& answer, AnswerFormat format) {
+std::string FormatAnswer(const RowSet& answer, AnswerFormat format, const std::string& provenance) {
+  Check(!answer.column_names.empty(), "the answer has no columns");
   switch (format) {
     case AnswerFormat::kTable:
-      return FormatAnswerTable(answer);
+      return FormatTable(answer);
     case AnswerFormat::kCsv:
-      return CopyAnswer(answer, format, "FORMAT csv, HEADER");
+      return FormatCsv(answer);
     case AnswerFormat::kJson:
-      return CopyAnswer(answer, format, "FORMAT json, ARRAY");
+      return FormatJsonArray(answer);
     case AnswerFormat::kParquet:
-      return CopyAnswer(answer, format, "FORMAT parquet");
+      return FormatParquet(answer, provenance);
   }
   FailCheck("unknown AnswerFormat");
 }
 
-void WriteAnswer(const RowSet& answer, AnswerFormat format, const std::filesystem::path& path) {
-  WriteFileAtomically(std::filesystem::absolute(path), FormatAnswer(answer, format));
+void WriteAnswer(const RowSet& answer, AnswerFormat format, const std::filesystem::path& path, const std::string& provenance) {
+  WriteFileAtomically(std::filesystem::absolute(path), FormatAnswer(answer, format, provenance));
 }
 
 }  // namespace tercet

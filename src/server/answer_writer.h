@@ -1,4 +1,4 @@
-// Formats answers through DuckDB, so that they equal its own output.
+// Formats answers as DuckDB does.
 #pragma once
 
 #include <filesystem>
@@ -11,8 +11,9 @@ namespace tercet {
 enum class AnswerFormat { kTable, kCsv, kJson, kParquet };
 
 // The bytes of a file that holds `answer`. kCsv equals the output of DuckDB's `COPY ... (HEADER)`.
-std::string FormatAnswer(const RowSet& answer, AnswerFormat format);
+// A Parquet file stores `provenance` under the metadata key tercet_provenance.
+std::string FormatAnswer(const RowSet& answer, AnswerFormat format, const std::string& provenance = "");
 // Replaces `path` atomically.
-void WriteAnswer(const RowSet& answer, AnswerFormat format, const std::filesystem::path& path);
+void WriteAnswer(const RowSet& answer, AnswerFormat format, const std::filesystem::path& path, const std::string& provenance = "");
 
 }  // namespace tercet

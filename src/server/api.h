@@ -39,6 +39,7 @@ struct SnapshotInfo {
   int64_t unix_time = 0;
   bool is_pinned = false;  // by an unfinished batch
   bool is_dropped = false;
+  bool is_pinned_by_approval = false;  // a standing approval requires this version
 };
 
 struct AddedSnapshot {
@@ -95,6 +96,8 @@ struct BatchStatus {
   uint64_t finished_task_count = 0;
   uint64_t task_count = 0;
   std::vector<std::string> waiting_for;  // one phrase for each node or organization that delays the batch
+  double finished_fraction = 0;  // of the planned work
+  std::optional<double> remaining_seconds;  // an estimate, once there is one
 
   bool IsFinished() const;
 };

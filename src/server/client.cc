@@ -148,6 +148,8 @@ BatchStatus Client::GetStatus(const std::string& batch_id) {
 
 std::vector<BatchStatus> Client::ListBatches() { return state_->CallCoordinator(kListBatches, nullptr); }
 
+std::vector<QueryText> Client::ListQueryTexts(const std::string& batch_id) { return state_->CallCoordinator(kListQueryTexts, batch_id); }
+
 BatchStatus Client::WaitForBatch(const std::string& batch_id,
                                  const std::function<void(const BatchStatus&)>& report_progress) {
   BatchStatus status{.batch_id = batch_id};

@@ -46,6 +46,8 @@ class Client {
   BatchStatus Submit(const BatchRequest& request);
   BatchStatus GetStatus(const std::string& batch_id);
   std::vector<BatchStatus> ListBatches();
+  // Parallel to BatchStatus::queries.
+  std::vector<QueryText> ListQueryTexts(const std::string& batch_id);
   // Returns once every query has an outcome. Has no timeout, and outlasts restarts of the coordinator. Calls
   // `report_progress` at least every two seconds; an exception from it ends the wait.
   BatchStatus WaitForBatch(const std::string& batch_id,

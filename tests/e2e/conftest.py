@@ -4,6 +4,7 @@ from pathlib import Path
 import pytest
 
 from harness import SmallFederation, Tercet
+from postgres_harness import PostgresFederation, start_postgres_federation
 
 
 @pytest.fixture
@@ -23,3 +24,9 @@ def running_federation(tercet: Tercet, federation: SmallFederation) -> Iterator[
     tercet.environment["TERCET_CONFIG"] = str(tercet.directory / ".tercet" / "office" / "user.toml")
     yield federation
     tercet.run("dev", "down", expected_exit_code=None)
+
+
+@pytest.fixture(scope="module")
+def server(executable: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[PostgresFederation]:
+    with start_postgres_federation(executable, tmp_path_factory.mktemp("postgres")) as federation:
+        yield federation

@@ -24,9 +24,12 @@ class PostgresFederation:
     def get_directory(self, organization: str) -> Path:
         return self.tercet.directory / ".tercet" / organization
 
+    def get_address(self, organization: str, key: str) -> str:
+        return tomllib.loads((self.get_directory(organization) / "coordinator.toml").read_text())[key]
+
     def get_url(self, organization: str) -> str:
-        config = tomllib.loads((self.get_directory(organization) / "coordinator.toml").read_text())
-        url = self.url.replace(urlsplit(self.url).netloc, f"user@{config['postgres_listen_address']}")
+        address = self.get_address(organization, "postgres_listen_address")
+        url = self.url.replace(urlsplit(self.url).netloc, f"user@{address}")
         return url.replace("/office/", f"/{organization}/")
 
     def approve_query(self, name: str, sql: str) -> Path:

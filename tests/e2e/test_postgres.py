@@ -18,7 +18,7 @@ import pytest
 import sqlalchemy
 
 from harness import TIMEOUT_SECONDS, wait_until
-from postgres_harness import PostgresFederation, start_postgres_federation
+from postgres_harness import PostgresFederation
 
 PSQL = Path(sys.executable).parent / "psql"
 SCRIPT = """-- Totals; by region.
@@ -29,17 +29,11 @@ FROM sales
 GROUP BY region ORDER BY region;
 """
 ALL_TYPES = """
-    SELECT count(*) AS n, sum(sale_id) AS id_sum, sum(amount) * 1000000000000.000001 AS scaled, min(amount) AS low,
-        max(sale_id) / 8 AS ratio, max(region) AS region, max(sale_id) > 5 AS is_large,
+    SELECT count(*) AS n, sum(sale_id) AS id_sum, sum(amount) * 1000000000000.000001 AS scaled,
+        min(amount) AS low, max(sale_id) / 8 AS ratio, max(region) AS region, max(sale_id) > 5 AS is_large,
         DATE '1999-12-31' + min(sale_id)::INTEGER AS day, max(sale_id) FILTER (WHERE sale_id < 0) AS missing
     FROM sales
 """
-
-
-@pytest.fixture(scope="module")
-def server(executable: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[PostgresFederation]:
-    with start_postgres_federation(executable, tmp_path_factory.mktemp("postgres")) as federation:
-        yield federation
 
 
 @pytest.fixture

@@ -100,7 +100,13 @@ def test_fetch_formats_hold_the_same_rows(tercet, running_federation, tmp_path):
         path = tmp_path / "answers" / f"customers.{file_format}"
         rows = duckdb.sql(f"SELECT customer, total::DECIMAL(18,2)::VARCHAR FROM '{path}'").fetchall()
         assert [list(row) for row in rows] == expected_rows[1:]
-    assert json.loads((tmp_path / "answers" / "night.provenance.json").read_text())["versions"]["sales"]
+    provenance = json.loads((tmp_path / "answers" / "night.provenance.json").read_text())
+    [(metadata,)] = duckdb.sql(f"SELECT decode(value) FROM parquet_kv_metadata('{path}')").fetchall()
+    assert provenance["queries"][0]["sql"] == json.loads(metadata)["sql"] == query.read_text()
+    assert provenance["versions"] == json.loads(metadata)["versions"]
+    north_version = provenance["versions"]["sales"]["north"]
+    line = f"log entry {provenance['log_index']}, snapshots: sales (north {north_version}, south"
+    assert line in tercet.run("fetch", "night").stderr
 
 
 def test_status_doctor_and_cancel_during_an_outage(tercet, running_federation):

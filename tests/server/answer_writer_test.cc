@@ -7,6 +7,7 @@
 #include "common/duckdb.h"
 #include "common/error.h"
 #include "common/files.h"
+#include "server/row_encoding.h"
 
 namespace tercet {
 namespace {
@@ -16,6 +17,17 @@ constexpr const char* kQuery = R"(
                         ('', NULL, NULL, 'inf', false, 1), (NULL, 0, DATE '0001-01-01', 1e300, NULL, NULL))
     AS answer("it's ""text""", amount, day, ratio, flag, total))";
 
+// Pseudo-random values of every type and magnitude, and strings with each ASCII character.
+constexpr const char* kVariedQuery = R"(
+  SELECT chr(i::INTEGER % 128) || ['', ' ', 'é', chr(10), '"'][1 + i % 5] AS text, (h // pow(3, i % 40)::BIGINT) AS count,
+    (h % 1000 * 0.001)::DECIMAL(3,3) AS share, (h // pow(7, i % 22)::BIGINT * 0.0001)::DECIMAL(38,4) AS amount,
+    h::HUGEINT * h AS total, (h // pow(10, i % 19)::BIGINT) * pow(10, i % 60 - 30) AS ratio,
+    DATE '1970-01-01' + (h % pow(10, i % 10)::BIGINT)::INTEGER AS day,
+    make_timestamp(h // pow(10, i % 19)::BIGINT * pow(10, i % 19 // 2)::BIGINT) AS time
+  FROM (SELECT range AS i, (hash(range) >> 1)::BIGINT - (1::BIGINT << 62) AS h FROM range(2000))
+  UNION ALL BY NAME SELECT 'infinity'::DATE AS day, '-infinity'::TIMESTAMP AS time, -0.0::DOUBLE AS ratio)";
+constexpr const char* kSingleColumnQuery = "FROM (VALUES (NULL), (''), (NULL), ('x'), (NULL))";
+
 class AnswerWriterTest : public testing::Test {
  protected:
   TemporaryDirectory directory_;
@@ -23,7 +35,7 @@ class AnswerWriterTest : public testing::Test {
 };
 
 TEST_F(AnswerWriterTest, CsvEqualsDuckDbsOwnCopy) {
-  for (const std::string query : {kQuery, "SELECT 1 AS x, 2 AS x", "SELECT 1 AS x WHERE false"}) {
+  for (const std::string query : {kQuery, kVariedQuery, kSingleColumnQuery, "SELECT 'nan'::DOUBLE AS x", "SELECT 1 AS x, 2 AS x", "SELECT 1 AS x WHERE false"}) {
     const std::filesystem::path path = directory_.GetPath() / "expected.csv";
     connection_.Execute("COPY (" + query + ") TO " + QuoteString(path.string()) + " (HEADER)");
     EXPECT_EQ(FormatAnswer(connection_.QueryRows(query), AnswerFormat::kCsv), ReadFile(path));
@@ -31,13 +43,29 @@ TEST_F(AnswerWriterTest, CsvEqualsDuckDbsOwnCopy) {
 }
 
 TEST_F(AnswerWriterTest, ParquetKeepsValuesAndIsReproducible) {
-  const RowSet answer =
-      connection_.QueryRows(std::string("SELECT * REPLACE (total // 100 AS total) FROM (") + kQuery + ")");
+  for (const std::string& query : std::vector<std::string>{std::string("SELECT * REPLACE (total // 100 AS total) FROM (") + kQuery + ")", kVariedQuery, kSingleColumnQuery, "SELECT 1 WHERE false"}) {
+  const RowSet answer = connection_.QueryRows(query);
   const std::filesystem::path path = directory_.GetPath() / "answer.parquet";
   WriteAnswer(answer, AnswerFormat::kParquet, path);
   EXPECT_EQ(connection_.QueryRows("FROM read_parquet(" + QuoteString(path.string()) + ")").rows, answer.rows);
   EXPECT_EQ(FormatAnswer(answer, AnswerFormat::kParquet), ReadFile(path));
+  }
   EXPECT_THROW(FormatAnswer(connection_.QueryRows(kQuery), AnswerFormat::kParquet), UserError);  // 39 digits
+}
+
+TEST_F(AnswerWriterTest, JsonHasTheValuesOfDuckDbsOwnCopy) {
+  for (const std::string query : {kVariedQuery, "SELECT true AS x", "SELECT 1 AS x WHERE false"}) {
+    const std::filesystem::path path = directory_.GetPath() / "expected.json";
+    connection_.Execute("COPY (" + query + ") TO " + QuoteString(path.string()) + " (ARRAY)");
+    EXPECT_EQ(nlohmann::json::parse(FormatAnswer(connection_.QueryRows(query), AnswerFormat::kJson)), nlohmann::json::parse(ReadFile(path)));
+  }
+}
+
+TEST_F(AnswerWriterTest, RowsSurviveTheirEncoding) {
+  for (const std::string query : {kQuery, kVariedQuery, kSingleColumnQuery}) {
+    const RowSet answer = connection_.QueryRows(query);
+    EXPECT_EQ(nlohmann::json(answer).get<RowSet>().rows, answer.rows);
+  }
 }
 
 TEST_F(AnswerWriterTest, JsonKeepsEveryDigit) {

@@ -27,6 +27,7 @@ struct BatchOptions {
   std::string format;
   AnswerOptions answers;
   bool waits = false;
+  bool approves = false;
 };
 
 void PrintStatus(const BatchStatus& status, const BatchOptions& options) {
@@ -85,6 +86,7 @@ void RunBatch(const BatchOptions& options) {
   }
   const std::string batch_id =
       options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
+  if (options.approves) client->Approve({ReadQueryFiles(options.query_paths), options.recipient});
   std::cerr << std::format("submitting batch {}\n", batch_id);
   SubmitBatch(*client, options, batch_id);
   if (!WriteBatchAnswers(*client, WaitWithProgress(*client, batch_id), {}, options.answers))
@@ -158,6 +160,7 @@ void AddRunCommand(CLI::App& app) {
       "The default batch ID is random. Ctrl-C leaves the batch running.\nExits with 1 unless every query is "
       "released.");
   AddSubmissionOptions(command, options);
+  command.add_flag("--approve", options.approves, "As an owner, first approve the queries for this organization");
   AddAnswerOptions(command, options.answers);
 }
 

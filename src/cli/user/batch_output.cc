@@ -1,9 +1,11 @@
 #include "cli/user/batch_output.h"
 
+#include <spdlog/fmt/chrono.h>
 #include <spdlog/fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <format>
 #include <iostream>
 
@@ -19,7 +21,8 @@ namespace tercet {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-constexpr size_t kBarWidth = 24;
+constexpr size_t kBarWidth = 16;
+constexpr std::chrono::seconds kProgressLineInterval{10};  // if standard error is not a terminal
 
 size_t CountQueries(const BatchStatus& status, QueryState state) {
   return std::ranges::count(status.queries, state, &QueryStatus::state);
@@ -43,15 +46,48 @@ std::string FormatDelays(const BatchStatus& status) {
   return text;
 }
 
-std::string FormatProgressBar(const BatchStatus& status, Clock::duration elapsed_time) {
-  const double fraction = std::min(1.0, static_cast<double>(status.finished_task_count) /
-                                            static_cast<double>(std::max<uint64_t>(status.task_count, 1)));
-  const double seconds = std::chrono::duration<double>(elapsed_time).count();
-  std::string line =
-      std::format("[{:<{}}] {:3.0f}%  {:.0f} s", std::string(static_cast<size_t>(fraction * kBarWidth), '#'),
-                  kBarWidth, fraction * 100, seconds);
-  if (fraction > 0) line += std::format(", about {:.0f} s left", seconds * (1 - fraction) / fraction);
-  return line + "  " + SummarizeStates(status);
+// "42%, about 95 s left (until 14:03:20)", in local time.
+std::string FormatProgress(const BatchStatus& status) {
+  std::string text = std::format("{:.0f}%", std::floor(status.finished_fraction * 100));
+  if (!status.remaining_seconds) return text;
+  const auto seconds = static_cast<std::time_t>(std::ceil(*status.remaining_seconds));
+  const std::time_t finish_time = std::time(nullptr) + seconds;
+  std::tm local_time{};
+  localtime_r(&finish_time, &local_time);
+  return text + fmt::format(", about {} s left (until {:%T})", seconds, local_time);
+}
+
+// Fits in 80 columns: a wrapped line could not be erased.
+std::string FormatProgressBar(const BatchStatus& status) {
+  const auto length = static_cast<size_t>(std::clamp(status.finished_fraction, 0.0, 1.0) * kBarWidth);
+  return std::format("[{:<{}}] {}, {} running", std::string(length, '#'), kBarWidth, FormatProgress(status),
+                     CountQueries(status, QueryState::kRunning));
+}
+
+// "batch night, log entry 9, snapshots: sales (north 3, south 4)"
+std::string FormatProvenanceLine(const BatchStatus& status) {
+  std::vector<std::string> tables;
+  for (const auto& [table, parts] : status.versions) {
+    std::vector<std::string> owners;
+    for (const auto& [owner, version] : parts) owners.push_back(std::format("{} {}", owner, version));
+    tables.push_back(fmt::format("{} ({})", table, fmt::join(owners, ", ")));
+  }
+  return EscapeControlCharacters(fmt::format("batch {}, log entry {}, snapshots: {}", status.batch_id,
+                                             status.log_index, fmt::join(tables, ", ")));
+}
+
+// The status, with the text of each query.
+nlohmann::json MakeProvenance(const BatchStatus& status, const std::vector<QueryText>& texts) {
+  nlohmann::json provenance = status;
+  for (size_t index = 0; index < texts.size(); ++index) provenance.at("queries").at(index)["sql"] = texts[index].sql;
+  return provenance;
+}
+
+// Empty if the batch has no query `name`.
+std::string FormatQueryProvenance(const BatchStatus& status, const std::vector<QueryText>& texts, const std::string& name) {
+  const auto text = std::ranges::find(texts, name, &QueryText::name);
+  if (text == texts.end()) return "";
+  return FormatJson({{"batch_id", status.batch_id}, {"log_index", status.log_index}, {"versions", status.versions}, {"query", name}, {"sql", text->sql}});
 }
 
 std::string GetFormatName(const AnswerOptions& options) {
@@ -59,7 +95,7 @@ std::string GetFormatName(const AnswerOptions& options) {
   return options.output_directory.empty() ? "table" : "csv";
 }
 
-void WriteOneAnswer(const RowSet& answer, const std::string& name, const AnswerOptions& options,
+void WriteOneAnswer(const RowSet& answer, const std::string& name, const std::string& provenance, const AnswerOptions& options,
                     bool has_heading) {
   static const std::map<std::string, AnswerFormat> kFormats = {{"table", AnswerFormat::kTable},
                                                                {"csv", AnswerFormat::kCsv},
@@ -70,13 +106,13 @@ void WriteOneAnswer(const RowSet& answer, const std::string& name, const AnswerO
     ValidateQueryName(name);  // another organization may have chosen it
     const std::filesystem::path path =
         options.output_directory / (name + "." + (format == "table" ? "txt" : format));
-    WriteAnswer(answer, kFormats.at(format), path);
+    WriteAnswer(answer, kFormats.at(format), path, provenance);
     std::cout << std::format("{}: {} rows\n", path.string(), answer.rows.size());
   } else if (has_heading) {
     std::cout << std::format("== {} ==\n{}\n", EscapeControlCharacters(name),
                              FormatAnswer(answer, kFormats.at(format)));
   } else {
-    std::cout << FormatAnswer(answer, kFormats.at(format));
+    std::cout << FormatAnswer(answer, kFormats.at(format), provenance);
   }
 }
 
@@ -86,7 +122,7 @@ std::string FormatBatchStatus(const BatchStatus& status) {
   std::string text = std::format("batch {} (log entry {}, recipient {}): {}\n", status.batch_id,
                                  status.log_index, status.recipient, SummarizeStates(status));
   if (status.task_count > 0)
-    text += std::format("{} of {} tasks finished\n", status.finished_task_count, status.task_count);
+    text += std::format("{} of {} tasks finished; {}\n", status.finished_task_count, status.task_count, FormatProgress(status));
   TextTable table{{{"query"}, {"status"}, {"shared rows", true}, {"rounds", true}}};
   std::string errors;
   for (const QueryStatus& query : status.queries) {
@@ -111,13 +147,18 @@ std::string FormatBatchList(const std::vector<BatchStatus>& statuses) {
 BatchStatus WaitWithProgress(Client& client, const std::string& batch_id) {
   const bool is_terminal = isatty(STDERR_FILENO) != 0;
   const std::string_view clear_line = is_terminal ? "\r\x1b[K" : "";
-  const Clock::time_point start_time = Clock::now();
+  Clock::time_point last_line_time = Clock::now();
   std::string reported_delays;
   BatchStatus final_status = client.WaitForBatch(batch_id, [&](const BatchStatus& status) {
     std::cerr << clear_line;
     if (const std::string delays = FormatDelays(status); delays != std::exchange(reported_delays, delays))
       std::cerr << delays;
-    if (is_terminal) std::cerr << FormatProgressBar(status, Clock::now() - start_time);
+    if (is_terminal) {
+      std::cerr << FormatProgressBar(status);
+    } else if (Clock::now() - last_line_time >= kProgressLineInterval) {
+      std::cerr << FormatProgressBar(status) << '\n';
+      last_line_time = Clock::now();
+    }
   });
   std::cerr << clear_line;
   return final_status;
@@ -140,20 +181,22 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
     for (const QueryStatus& query : status.queries) query_names.push_back(query.name);
   }
   ValidateAnswerOptions(options, query_names.size());
+  const std::vector<QueryText> texts = client.ListQueryTexts(status.batch_id);
   size_t answer_count = 0;
   for (const std::string& name : query_names) {
     try {
-      WriteOneAnswer(client.Fetch(status.batch_id, name), name, options, query_names.size() > 1);
+      WriteOneAnswer(client.Fetch(status.batch_id, name), name, FormatQueryProvenance(status, texts, name), options, query_names.size() > 1);
       ++answer_count;
     } catch (const UserError& error) {
       std::cerr << "error: " << EscapeControlCharacters(error.what(), "\n") << '\n';
     }
   }
+  if (options.output_directory.empty() && answer_count > 0) std::cerr << FormatProvenanceLine(status) << '\n';
   if (!options.output_directory.empty() && answer_count > 0) {
     ValidateBatchId(status.batch_id);
     WriteFileAtomically(
         std::filesystem::absolute(options.output_directory / (status.batch_id + ".provenance.json")),
-        FormatJson(status));
+        FormatJson(MakeProvenance(status, texts)));
   }
   return answer_count == query_names.size();
 }

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "server/coordinator/egress_attribution.h"
+#include "server/coordinator/finish_estimator.h"
 #include "server/coordinator/output_shares.h"
 #include "server/coordinator/snapshot_replicas.h"
 
@@ -25,6 +26,8 @@ class BatchExecutor {
   // Starts, trims and releases batches. One thread calls it, after each change of the log.
   void UpdateBatches();
   BatchProgress GetProgress(const std::string& batch_id) const;
+  // `progress` is a result of GetProgress.
+  FinishEstimate EstimateFinish(const std::string& batch_id, const BatchProgress& progress) const;
 
   // The runtime's callbacks.
   void HandleOutput(const QueryOutput& output);
@@ -34,6 +37,7 @@ class BatchExecutor {
   struct RunningBatch {
     std::shared_ptr<const BatchPlan> plan;
     std::vector<size_t> planned_queries;  // from the plan's query indexes to the log's
+    mutable FinishEstimator finish_estimator;
     std::string storage_error;            // of the last output
   };
 

@@ -62,10 +62,14 @@ BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
     status.queries.push_back(DescribeQuery(batch, query));
     status.rounds = std::max(status.rounds, status.queries.back().rounds);
   }
-  if (status.IsFinished()) return status;
+  if (status.IsFinished()) {
+ status.finished_fraction = 1; return status; }
   BatchProgress progress = executor_.GetProgress(record.batch_id);
   status.finished_task_count = progress.finished_task_count;
   status.task_count = progress.task_count;
+  const FinishEstimate estimate = executor_.EstimateFinish(record.batch_id, progress);
+  status.finished_fraction = estimate.finished_fraction;
+  status.remaining_seconds = estimate.remaining_seconds;
   status.waiting_for = std::move(progress.waiting_for);
   for (const std::string& party : ListLateParties(batch, context_.federation.computing_parties)) {
     status.waiting_for.push_back(party + " to store its shares of an output");
@@ -87,6 +91,14 @@ BatchStatus BatchStatusService::GetStatus(const StatusRequest& request) const {
     if (batch.record->recipient == context_.organization) answers_.WaitForAnswers(batch, deadline);
   }
   return DescribeBatch(batch);
+}
+
+std::vector<QueryText> BatchStatusService::ListQueryTexts(const std::string& batch_id) const {
+  const LoggedBatch batch = context_.GetBatch(batch_id);
+  std::vector<QueryText> texts;
+  texts.reserve(batch.record->queries.size());
+  for (const BatchQuery& query : batch.record->queries) texts.push_back({query.name, query.sql});
+  return texts;
 }
 
 std::vector<BatchStatus> BatchStatusService::ListStatuses() const {

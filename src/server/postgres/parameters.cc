@@ -8,9 +8,9 @@
 
 #include "server/postgres/error.h"
 #include "server/postgres/messages.h"
-#include "server/postgres/result_encoding.h"
 #include "server/request_validation.h"
 #include "server/sql_tokens.h"
+#include "server/value_text.h"
 
 namespace tercet::postgres {
 namespace {
@@ -133,16 +133,12 @@ std::string ReadBinaryNumeric(FieldReader& reader) {
 }
 
 template <typename Integer>
-std::string ReadTemporalValue(FieldReader& reader, int64_t epoch_offset, std::string (*format)(int64_t)) {
+std::string ReadTemporalValue(FieldReader& reader, const SqlType& type, int64_t epoch_offset) {
   using Limits = std::numeric_limits<Integer>;
   const auto value = reader.ReadInteger<Integer>();
-  if (value == Limits::min() || value == Limits::max()) return value < 0 ? "'-infinity'" : "'infinity'";
+  if (value == Limits::min() || value == Limits::max()) return type.name + (value < 0 ? " '-infinity'" : " 'infinity'");
   if (value >= Limits::max() - epoch_offset) FailValue("a date in the range of its type");
-  std::string text = format(value + epoch_offset);
-  // DuckDB expects the era after the date, in parentheses.
-  if (constexpr std::string_view kEra = " BC"; text.ends_with(kEra))
-    text.insert(text.find(' '), " (BC)").resize(text.size() - kEra.size());
-  return QuoteString(text);
+  return type.name + " " + QuoteString(FormatValue(BigInt(value + epoch_offset), type));
 }
 
 std::string ReadBinaryValue(TypeOid type, FieldReader& reader) {
@@ -162,10 +158,9 @@ std::string ReadBinaryValue(TypeOid type, FieldReader& reader) {
     case kFloat8:
       return FormatDouble(std::bit_cast<double>(reader.ReadInteger<uint64_t>()));
     case kDate:
-      return "DATE " + ReadTemporalValue<int32_t>(reader, kEpochOffsetDays, FormatDate);
+      return ReadTemporalValue<int32_t>(reader, ParseType("DATE"), kEpochOffsetDays);
     case kTimestamp:
-      return "TIMESTAMP " +
-             ReadTemporalValue<int64_t>(reader, kEpochOffsetDays * kMicrosecondsPerDay, FormatTimestamp);
+      return ReadTemporalValue<int64_t>(reader, ParseType("TIMESTAMP"), kEpochOffsetDays * kMicrosecondsPerDay);
     default:
       FailType(type);
   }

@@ -3,65 +3,35 @@
 #include <fmt/format.h>
 
 #include <bit>
-#include <chrono>
 #include <cmath>
 #include <limits>
 
 #include "server/postgres/error.h"
 #include "server/postgres/messages.h"
+#include "server/value_text.h"
 
 namespace tercet::postgres {
 namespace {
 
-// The quotient, rounded down, and the non-negative remainder.
-std::pair<int64_t, int64_t> DivideWithFloor(int64_t dividend, int64_t divisor) {
-  const auto [quotient, remainder] = std::div(dividend, divisor);
-  return remainder < 0 ? std::pair(quotient - 1, remainder + divisor) : std::pair(quotient, remainder);
-}
-
-std::string FormatDateWithTime(int64_t days, std::string_view time) {
-  // std::chrono has 16-bit years, but the calendar repeats every 400.
-  constexpr int64_t kDaysPerCycle = 146'097;
-  const auto [cycle, day_of_cycle] = DivideWithFloor(days, kDaysPerCycle);
-  const std::chrono::year_month_day date{std::chrono::sys_days(std::chrono::days(day_of_cycle))};
-  const int64_t year = static_cast<int>(date.year()) + 400 * cycle;
-  return fmt::format("{:04}-{:02}-{:02}{}{}", year > 0 ? year : 1 - year, static_cast<unsigned>(date.month()),
-                     static_cast<unsigned>(date.day()), time, year > 0 ? "" : " BC");
-}
-
-template <typename Integer>
-bool IsInfinite(int64_t value) {
-  return std::abs(value) == std::numeric_limits<Integer>::max();
-}
-
-std::string FormatInfinity(int64_t value) { return value < 0 ? "-infinity" : "infinity"; }
-
-std::string FormatDouble(double value) {
-  if (std::isnan(value)) return "NaN";
-  if (std::isinf(value)) return value < 0 ? "-Infinity" : "Infinity";
-  return fmt::format("{}", value);
-}
-
-std::string FormatExactValue(const BigInt& value, const ResultColumn& column) {
-  const int64_t integer = value.get_si();
-  switch (column.postgres_type.oid) {
-    case TypeOid::kBool:
-      return integer == 0 ? "f" : "t";
-    case TypeOid::kDate:
-      return IsInfinite<int32_t>(integer) ? FormatInfinity(integer) : FormatDate(integer);
-    case TypeOid::kTimestamp:
-      return IsInfinite<int64_t>(integer) ? FormatInfinity(integer) : FormatTimestamp(integer);
-    case TypeOid::kNumeric:
-      return FormatScaledInteger(value, column.type.scale);
-    default:
-      return std::to_string(integer);
+std::string FormatText(const SqlValue& value, const SqlType& type) {
+  if (const auto* real = std::get_if<double>(&value)) {
+    if (std::isnan(*real)) return "NaN";
+    if (std::isinf(*real)) return *real < 0 ? "-Infinity" : "Infinity";
+    return fmt::format("{}", *real);
   }
+  const auto& exact = std::get<BigInt>(value);
+  if (type.kind == TypeKind::kBoolean) return exact == 0 ? "f" : "t";
+  if (type.kind != TypeKind::kDate && type.kind != TypeKind::kTimestamp) return FormatScaledInteger(exact, type.scale);
+  constexpr std::string_view kDuckDbEra = " (BC)";
+  std::string text = FormatValue(value, type);
+  const size_t era_offset = text.find(kDuckDbEra);
+  return era_offset == std::string::npos ? text : text.erase(era_offset, kDuckDbEra.size()) + " BC";
 }
 
 template <typename Integer>
 void AppendTemporalValue(std::string& bytes, int64_t value, int64_t epoch_offset) {
   using Limits = std::numeric_limits<Integer>;
-  if (IsInfinite<Integer>(value)) return AppendInteger(bytes, value < 0 ? Limits::min() : Limits::max());
+  if (std::abs(value) == Limits::max()) return AppendInteger(bytes, value < 0 ? Limits::min() : Limits::max());
   if (value <= Limits::min() + epoch_offset)
     throw PostgresError(sqlstate::kDataException, "a date is too early for the binary format; request text");
   AppendInteger(bytes, static_cast<Integer>(value - epoch_offset));
@@ -104,28 +74,16 @@ void AppendBinaryExactValue(std::string& bytes, const BigInt& value, const Resul
 void AppendValue(std::string& bytes, const SqlValue& value, const ResultColumn& column) {
   if (const auto* text = std::get_if<std::string>(&value)) {
     bytes += *text;
+  } else if (!column.is_binary) {
+    bytes += FormatText(value, column.type);
   } else if (const auto* real = std::get_if<double>(&value)) {
-    if (column.is_binary) return AppendInteger(bytes, std::bit_cast<uint64_t>(*real));
-    bytes += FormatDouble(*real);
+    AppendInteger(bytes, std::bit_cast<uint64_t>(*real));
   } else {
-    if (column.is_binary) return AppendBinaryExactValue(bytes, std::get<BigInt>(value), column);
-    bytes += FormatExactValue(std::get<BigInt>(value), column);
+    AppendBinaryExactValue(bytes, std::get<BigInt>(value), column);
   }
 }
 
 }  // namespace
-
-std::string FormatDate(int64_t days) { return FormatDateWithTime(days, ""); }
-
-std::string FormatTimestamp(int64_t microseconds) {
-  const auto [days, time_of_day] = DivideWithFloor(microseconds, kMicrosecondsPerDay);
-  const std::chrono::hh_mm_ss time{std::chrono::microseconds(time_of_day)};
-  std::string text = fmt::format(" {:02}:{:02}:{:02}.{:06}", time.hours().count(), time.minutes().count(),
-                                 time.seconds().count(), time.subseconds().count());
-  text.erase(text.find_last_not_of('0') + 1);
-  if (text.ends_with('.')) text.pop_back();
-  return FormatDateWithTime(days, text);
-}
 
 std::string EncodeRowDescription(const std::vector<ResultColumn>& columns) {
   std::string body;

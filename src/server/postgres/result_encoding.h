@@ -21,8 +21,4 @@ std::string EncodeRowDescription(const std::vector<ResultColumn>& columns);
 // The body of a DataRow message. Throws PostgresError for a value outside the range of the binary format.
 std::string EncodeDataRow(const std::vector<ResultColumn>& columns, const SqlRow& row);
 
-// ISO 8601, with PostgreSQL's suffix " BC". Both count from 1970-01-01, and are finite.
-std::string FormatDate(int64_t days);
-std::string FormatTimestamp(int64_t microseconds);
-
 }  // namespace tercet::postgres

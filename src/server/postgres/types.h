@@ -38,7 +38,6 @@ struct PostgresType {
 
 // In the binary format, dates and timestamps count from 2000-01-01.
 inline constexpr int32_t kEpochOffsetDays = 10'957;
-inline constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
 // A binary NUMERIC has digits in base 10,000, and one of these signs.
 inline constexpr size_t kNumericDigitWidth = 4;
 inline constexpr uint16_t kNumericPositive = 0;

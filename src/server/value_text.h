@@ -1,0 +1,16 @@
+// Values as text, without the cost of loading them into DuckDB (journal/answer-delivery.md).
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/sql_type.h"
+
+namespace tercet {
+
+inline constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
+
+// Equals DuckDB's cast to VARCHAR. `value` is not NULL.
+std::string FormatValue(const SqlValue& value, const SqlType& type);
+
+}  // namespace tercet
