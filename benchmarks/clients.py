@@ -85,9 +85,8 @@ def report_times(executable: Path, name: str, repeat_count: int) -> None:
         print(f"{name} answer: the first run took {measure_milliseconds(interfaces['run, CSV']):.0f} ms")
         for interface, function in interfaces.items():
             times = [measure_milliseconds(function) for _ in range(repeat_count)]
-            print(
-                f"  {interface:16} median {statistics.median(times):5.0f} ms, from {min(times):.0f} to {max(times):.0f}"
-            )
+            median = statistics.median(times)
+            print(f"  {interface:16} median {median:5.0f} ms, from {min(times):.0f} to {max(times):.0f}")
 
 
 def main() -> None:

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "cli/commands.h"
+#include "cli/help.h"
 #include "common/error.h"
 
 namespace tercet {
@@ -45,6 +46,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   app.set_version_flag("--version", "tercet " TERCET_VERSION);
   app.require_subcommand(1);
   AddCommands(app);
+  CompleteHelp(app);
   try {
     app.parse(argument_count, arguments);
     return 0;

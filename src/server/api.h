@@ -37,9 +37,8 @@ struct SnapshotInfo {
   std::string owner;
   Manifest manifest;
   int64_t unix_time = 0;
-  bool is_pinned = false;  // by an unfinished batch
+  bool is_pinned = false;  // by an unfinished batch, or by an approval of that version
   bool is_dropped = false;
-  bool is_pinned_by_approval = false;  // a standing approval requires this version
 };
 
 struct AddedSnapshot {
@@ -95,8 +94,8 @@ struct BatchStatus {
   uint64_t rounds = 0;  // the maximum over the queries
   uint64_t finished_task_count = 0;
   uint64_t task_count = 0;
-  std::vector<std::string> waiting_for;  // one phrase for each node or organization that delays the batch
-  double finished_fraction = 0;  // of the planned work
+  std::vector<std::string> waiting_for;     // one phrase for each node or organization that delays the batch
+  double finished_fraction = 0;             // of the planned work
   std::optional<double> remaining_seconds;  // an estimate, once there is one
 
   bool IsFinished() const;

@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryText, name, sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvFormat, separator, decimal_separator, date_format, null_text, encoding,
                                    empty_rows, trims_spaces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest, unix_time, is_pinned,
-                                   is_dropped, is_pinned_by_approval)
+                                   is_dropped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRequest, queries, recipient, pins_inputs, is_dry_run)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalReport, name, recipient, refusal, is_required, disclosures, inputs)
@@ -26,7 +26,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(QueryState, {{QueryState::kRunning, FormatQueryStat
                                           {QueryState::kCancelled, FormatQueryState(QueryState::kCancelled)}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryStatus, name, state, error, shared_rows, rounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchStatus, batch_id, recipient, log_index, versions, queries, rounds,
-                                   finished_task_count, task_count, waiting_for, finished_fraction, remaining_seconds)
+                                   finished_task_count, task_count, waiting_for, finished_fraction,
+                                   remaining_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EgressRow, node, batch_id, egress_class, label, recipient, message_count,
                                    byte_count, queries, rule)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReport, entry_count, last_hash, egress, unreachable_nodes)

@@ -81,6 +81,12 @@ def test_psql_runs_an_approved_file_whose_layout_it_alters(server: PostgresFeder
         run_psql(server, "-f", path)
 
 
+def test_repeated_column_names_become_distinct(server: PostgresFederation) -> None:
+    path = server.approve_query("repeated", "SELECT count(*) AS n, max(sale_id) AS n FROM sales")
+    assert server.tercet.run("run", "--format=csv", path).stdout == "n,n_1\n1000,499\n"
+    assert run_psql(server, "--csv", "-f", path) == "n,n_1\n1000,499\n"
+
+
 def test_explain_equals_the_command_and_admits_nothing(server: PostgresFederation) -> None:
     path = server.data.write_query("query", "SELECT max(amount) FROM sales")
     batch_count = server.count_batches()

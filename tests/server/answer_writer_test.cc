@@ -35,7 +35,8 @@ class AnswerWriterTest : public testing::Test {
 };
 
 TEST_F(AnswerWriterTest, CsvEqualsDuckDbsOwnCopy) {
-  for (const std::string query : {kQuery, kVariedQuery, kSingleColumnQuery, "SELECT 'nan'::DOUBLE AS x", "SELECT 1 AS x, 2 AS x", "SELECT 1 AS x WHERE false"}) {
+  for (const std::string query : {kQuery, kVariedQuery, kSingleColumnQuery, "SELECT 'nan'::DOUBLE AS x",
+                                  "SELECT 1 AS \"a,b\"", "SELECT 1 AS x WHERE false"}) {
     const std::filesystem::path path = directory_.GetPath() / "expected.csv";
     connection_.Execute("COPY (" + query + ") TO " + QuoteString(path.string()) + " (HEADER)");
     EXPECT_EQ(FormatAnswer(connection_.QueryRows(query), AnswerFormat::kCsv), ReadFile(path));
@@ -43,12 +44,15 @@ TEST_F(AnswerWriterTest, CsvEqualsDuckDbsOwnCopy) {
 }
 
 TEST_F(AnswerWriterTest, ParquetKeepsValuesAndIsReproducible) {
-  for (const std::string& query : std::vector<std::string>{std::string("SELECT * REPLACE (total // 100 AS total) FROM (") + kQuery + ")", kVariedQuery, kSingleColumnQuery, "SELECT 1 WHERE false"}) {
-  const RowSet answer = connection_.QueryRows(query);
-  const std::filesystem::path path = directory_.GetPath() / "answer.parquet";
-  WriteAnswer(answer, AnswerFormat::kParquet, path);
-  EXPECT_EQ(connection_.QueryRows("FROM read_parquet(" + QuoteString(path.string()) + ")").rows, answer.rows);
-  EXPECT_EQ(FormatAnswer(answer, AnswerFormat::kParquet), ReadFile(path));
+  for (const std::string& query :
+       std::vector<std::string>{std::string("SELECT * REPLACE (total // 100 AS total) FROM (") + kQuery + ")",
+                                kVariedQuery, kSingleColumnQuery, "SELECT 1 WHERE false"}) {
+    const RowSet answer = connection_.QueryRows(query);
+    const std::filesystem::path path = directory_.GetPath() / "answer.parquet";
+    WriteAnswer(answer, AnswerFormat::kParquet, path);
+    EXPECT_EQ(connection_.QueryRows("FROM read_parquet(" + QuoteString(path.string()) + ")").rows,
+              answer.rows);
+    EXPECT_EQ(FormatAnswer(answer, AnswerFormat::kParquet), ReadFile(path));
   }
   EXPECT_THROW(FormatAnswer(connection_.QueryRows(kQuery), AnswerFormat::kParquet), UserError);  // 39 digits
 }
@@ -57,7 +61,8 @@ TEST_F(AnswerWriterTest, JsonHasTheValuesOfDuckDbsOwnCopy) {
   for (const std::string query : {kVariedQuery, "SELECT true AS x", "SELECT 1 AS x WHERE false"}) {
     const std::filesystem::path path = directory_.GetPath() / "expected.json";
     connection_.Execute("COPY (" + query + ") TO " + QuoteString(path.string()) + " (ARRAY)");
-    EXPECT_EQ(nlohmann::json::parse(FormatAnswer(connection_.QueryRows(query), AnswerFormat::kJson)), nlohmann::json::parse(ReadFile(path)));
+    EXPECT_EQ(nlohmann::json::parse(FormatAnswer(connection_.QueryRows(query), AnswerFormat::kJson)),
+              nlohmann::json::parse(ReadFile(path)));
   }
 }
 

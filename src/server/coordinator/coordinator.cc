@@ -138,6 +138,8 @@ class Coordinator : public Node {
     ServeWhenReady(kGetStatus,
                    [this](const StatusRequest& request) { return status_service_.GetStatus(request); });
     ServeWhenReady(kListBatches, [this](NoBody) { return status_service_.ListStatuses(); });
+    ServeWhenReady(kListQueryTexts,
+                   [this](const std::string& batch_id) { return status_service_.ListQueryTexts(batch_id); });
     ServeWhenReady(kCancel,
                    [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
