@@ -58,6 +58,9 @@ The first two rows include a change of partition sizes that landed between the m
 rows; above `limits.max_task_rows` these sorts span several tasks. Measured in one process with 600,000 counterparties, q26 and q27
 sent 1.40 GB against 1.44 GB declared, and were exact.
 
+With the changes to joins and to cleartext values of the same period, the seven reports together take 46.8 GB in 1,207 rounds. Under the strict
+policy they take 92.9 GB in 1,536 rounds, of which the index's sort is 32.8 GB. Indicators of groups are 9 GB of either.
+
 ## Not built
 
 - **Thresholds for a plain `ORDER BY ... LIMIT`.** The sort with a limit already takes under two comparisons per row. Thresholds would save about
