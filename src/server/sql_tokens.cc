@@ -42,10 +42,11 @@ size_t MeasureBlockComment(std::string_view text) {
 size_t MeasureQuotedText(std::string_view text, size_t quote_offset, bool has_backslash_escapes) {
   const char quote = text[quote_offset];
   for (size_t offset = quote_offset + 1; offset < text.size(); ++offset) {
-    if (has_backslash_escapes && text[offset] == '\\') {
+    const bool is_doubled_quote = text[offset] == quote && text.substr(offset + 1).starts_with(quote);
+    if (is_doubled_quote || (has_backslash_escapes && text[offset] == '\\')) {
       ++offset;
-    } else if (text[offset] == quote && (++offset == text.size() || text[offset] != quote)) {
-      return offset;
+    } else if (text[offset] == quote) {
+      return offset + 1;
     }
   }
   return kUnterminated;

@@ -18,6 +18,7 @@ void PackStrings(const uint64_t* words, size_t string_count, size_t bit_count, s
 
 void UnpackStrings(std::span<const uint8_t> bytes, size_t string_count, size_t bit_count, uint64_t* words) {
   Check(bytes.size() == GetPackedSize(string_count, bit_count), "the buffer does not have the packed size");
+  if (bytes.empty()) return;  // a malformed header can declare billions of empty strings
   BitReader reader(bytes);
   const size_t stride = (bit_count + 63) / 64;
   for (size_t i = 0; i < string_count; ++i) reader.ReadBits(words + i * stride, bit_count);

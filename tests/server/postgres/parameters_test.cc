@@ -15,7 +15,8 @@ namespace {
 using enum TypeOid;
 
 TEST(ParametersTest, AValueCannotMergeWithItsNeighbors) {
-  EXPECT_EQ(BindParameters("SELECT 1-$1, $2$2, 'a'$2, $1.5, '$1' -- $3", {FormatParameter(kInt4, false, "-5"), "'b'"}),
+  EXPECT_EQ(BindParameters("SELECT 1-$1, $2$2, 'a'$2, $1.5, '$1' -- $3",
+                           {FormatParameter(kInt4, false, "-5"), "'b'"}),
             "SELECT 1-(-5), 'b' 'b', 'a' 'b', (-5) .5, '$1'");
 }
 
@@ -30,12 +31,15 @@ TEST(ParametersTest, RejectsInexactAndOversizedValues) {
 
 // The first byte of `input` selects the type and the format, and the others are the value.
 bool CheckLiteral(const std::string& input) {
-  constexpr std::array kTypes = {kNumeric, kInt2, kInt4, kInt8, kFloat4, kFloat8, kDate, kTimestamp, kBool, kText};
-  static const std::regex kLiteralPattern(R"(TRUE|FALSE|[0-9.]+|\(-[0-9.]+\)|(DOUBLE |DATE |TIMESTAMP )?STRING)");
+  constexpr std::array kTypes = {kNumeric, kInt2, kInt4,      kInt8, kFloat4,
+                                 kFloat8,  kDate, kTimestamp, kBool, kText};
+  static const std::regex kLiteralPattern(
+      R"(TRUE|FALSE|[0-9.]+|\(-[0-9.]+\)|(DOUBLE |DATE |TIMESTAMP )?STRING)");
   if (input.empty()) return false;
   const auto selector = static_cast<unsigned char>(input[0]);
   return IsAccepted<PostgresError>([&] {
-    const std::string literal = FormatParameter(kTypes.at(selector / 2 % kTypes.size()), selector % 2 == 1, input.substr(1));
+    const std::string literal =
+        FormatParameter(kTypes.at(selector / 2 % kTypes.size()), selector % 2 == 1, input.substr(1));
     std::string outline;
     for (const SqlToken& token : TokenizeSql(literal))
       outline.append(token.separator).append(token.kind == SqlToken::Kind::kString ? "STRING" : token.text);
@@ -44,10 +48,11 @@ bool CheckLiteral(const std::string& input) {
 }
 
 TEST(ParametersTest, EveryValueBecomesOneLiteralOrIsRejected) {
-  RunMutationTest({DecodeHex("00") + "-12.50e+3", DecodeHex("0100020000400000020001" "1388"), DecodeHex("03fffe"), "\x06-9000000000",
-                   DecodeHex("093f800000"), "\x0a-1.5e300", DecodeHex("0dfff00000"), "\x0e" "2024-01-01 10:00",
-                   DecodeHex("0f8000000000000001"), "\x10true", "\x12it's -- \\ é"},
-                  CheckLiteral);
+  RunMutationTest(
+      {DecodeHex("00") + "-12.50e+3", DecodeHex("01000200004000000200011388"), DecodeHex("03fffe"),
+       "\x06-9000000000", DecodeHex("093f800000"), "\x0a-1.5e300", DecodeHex("0dfff00000"),
+       DecodeHex("0e") + "2024-01-01 10:00", DecodeHex("0f8000000000000001"), "\x10true", "\x12it's -- \\ é"},
+      CheckLiteral);
 }
 
 }  // namespace
