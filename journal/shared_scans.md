@@ -55,9 +55,29 @@ Nanoseconds per loan row for one sorted segment, best of four:
 | and 3 `sum(CASE ...)` | +90 |
 | and 1 sum of a DECIMAL(38) product | +130 |
 
-The profile is flat: string comparison in hash tables is about 13%, and Tercet's own encoding 5%. Next steps, with estimated gains per loan row
-out of about 1,300 ns: multiply by a looked-up rate after the narrow aggregation (250), apply an anti join on group columns after it (200), and drop
-determined groups (130). All three would give about 1.3 million rows/s.
+The profile is flat: string comparison in hash tables is about 13%, and Tercet's own encoding 5%.
+
+## Tuning the narrow aggregation
+
+The costliest statement, on 5 million loan rows, edited by hand one step at a time. CPU seconds of three runs, at a load average of 30:
+
+| Step | Seconds | Built |
+| --- | --- | --- |
+| As it was | 1.60, 2.01, 2.04 | |
+| Compute groups that other groups determine after the aggregation | 1.19, 1.35, 1.68 | Yes, but for the owner column |
+| Group by the branch number of a CASE instead of its string | 1.30, 1.61, 1.54 | No gain |
+| Compare dates as dates, not as timestamps | 1.08, 1.31, 1.28 | Yes |
+| Compare DECIMAL(19,3) values in 64 bits, and repeat the statement if that overflows | 0.82, 1.04, 1.02 | Yes |
+| Multiply by the looked-up rate after the aggregation | 0.60, 0.78, 0.70 | No |
+
+The last step would drop the overflow check of each row's product, on which the widths of the secret sums rely, and a check per group costs most of the gain.
+Disabling DuckDB's compressed materialization, join filters or statistics propagation gained nothing.
+
+`bank1`'s whole job with two segments per table went from 16.5 and 15.6 CPU seconds to 12.4 and 14.0 in paired runs. Later runs took 13.7 to 14.9 s, which is
+**1.1 to 1.2 million rows/s per core**. The batch makes six passes with about 50 aggregate calls and many CASE expressions, and no function has more than 4% of the profile. The
+4 million rows/s of a plain GROUP BY are out of reach in this engine. Since the scan overlaps the secret stage, only its first 3 s delay a batch.
+
+Treating the year, quarter or month of a date as a column with few values merged one more pass, and removed an exchange of 256 by 256 tasks for 20 groups.
 
 ## Errors
 

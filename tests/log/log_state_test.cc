@@ -196,7 +196,9 @@ TEST_F(LogStateTest, KeepsTheHashSeedUntilTheRecipientReportsAnOverflow) {
   ApplyRecord("office", MakeBatch("concurrent", 8));
   EXPECT_THAT(ApplyRecord("bank1", OverflowRecord{"night"}), HasSubstr("recipient"));
   EXPECT_EQ(state_.GetHashSeed(), 7);
+  EXPECT_FALSE(state_.HasRetiredHashSeed());
   ApplyRecord("office", OverflowRecord{"night"});
+  EXPECT_TRUE(state_.HasRetiredHashSeed());
   ApplyRecord("office", MakeBatch("stale", 7));
   EXPECT_EQ(state_.GetHashSeed(), std::nullopt);
   ApplyRecord("office", MakeBatch("next", 9));

@@ -263,14 +263,13 @@ TEST_F(QueryJobTest, DividesTheRowsOfAHotKeyOverTasks) {
       "SELECT i, if(i % 5 = 0, 'hot', 'customer ' || i % 997), 'EUR', i FROM range(40000) AS t(i)";
   fixture.SetRows("trades", rows);
   RelationBatch batch(fixture);
+  const std::string semi_join =
+      " FROM trades t WHERE EXISTS (FROM trades o WHERE o.customer = t.customer AND o.id < 9) GROUP BY 1";
   const std::vector<std::string> queries = {
       "SELECT customer, count(*), min(id) FROM trades GROUP BY 1",
       "SELECT customer, sum(amount * rate) FROM trades JOIN rates USING (currency) GROUP BY 1",
       "SELECT customer, count(DISTINCT id % 7) FROM trades GROUP BY 1",
-      "SELECT customer, count(*) FROM trades t WHERE EXISTS (FROM trades o WHERE o.customer = t.customer AND "
-      "o.id < 9) GROUP BY 1",
-      "SELECT customer, max(id) FROM trades t WHERE EXISTS (FROM trades o WHERE o.customer = t.customer AND "
-      "o.id < 9) GROUP BY 1"};
+      "SELECT customer, count(*)" + semi_join, "SELECT customer, max(id)" + semi_join};
   for (const std::string& sql : queries) batch.AddQuery(sql);
   const QueryJobOptions options{.worker_count = 4, .min_slice_rows = 100};
   const auto is_slice = [](const LocalTask& task) { return task.name.ends_with("slice"); };
