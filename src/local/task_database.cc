@@ -51,7 +51,7 @@ void RunWithDatabase(const std::filesystem::path& output_directory, const std::s
     throw EnvironmentError(error.what());
   } catch (const DuckDbError& error) {
     ThrowIfStopped(stop_token);
-    spdlog::error("a local task failed in DuckDB: {}", error.what());
+    spdlog::error("event=duckdb_failed cause={:?}", error.what());
     Check(error.GetKind() != DuckDbErrorKind::kStatement,
           "DuckDB rejected the SQL of a local task; the worker's log has the cause");
     throw EnvironmentError(error.GetKind() == DuckDbErrorKind::kOutOfMemory

@@ -34,7 +34,7 @@ LogStore::LogStore(const std::filesystem::path& directory) {
   } catch (const CorruptDatabaseError& error) {
     database_.reset();
     const std::string backup = directory.string() + ".corrupt-" + EncodeHex(GenerateRandomBytes(4));
-    spdlog::error("event=log_corrupt moved_to={} cause=\"{}\"", backup, error.what());
+    spdlog::error("event=log_corrupt moved_to={} cause={:?}", backup, error.what());
     GetSystemFileSystem().Rename(directory, backup);
     OpenDatabase(directory);
   }

@@ -182,7 +182,7 @@ void Sequencer::PublishCertificate(CommitCertificate certificate) {
 void Sequencer::ReportStall(const std::string& reason) {
   const std::scoped_lock lock(mutex_);
   if (reason != stall_reason_ && !stop_source_.stop_requested()) {
-    spdlog::info("event=log_stalled waiting_for=\"{}\"", reason);
+    spdlog::info("event=log_stalled waiting_for={:?}", reason);
   }
   stall_reason_ = reason;
   proposals_.clear();

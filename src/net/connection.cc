@@ -79,7 +79,7 @@ void Connection::Close(const std::string& cause) {
     close_cause_ = cause;
     is_closed_ = true;
   }
-  spdlog::debug("connection with {} closed: {}", description_, cause);
+  spdlog::debug("event=connection_closed peer={:?} cause={:?}", description_, cause);
   CloseSocket(socket_);
   resolver_.cancel();
   handshake_timer_.cancel();
@@ -127,7 +127,7 @@ asio::awaitable<void> Connection::Accept() {
     StartTransfer(co_await Authenticate(TlsStream::Side::kServer));
     co_return;
   } catch (const std::runtime_error& error) {
-    if (!is_closed_) spdlog::info("handshake with {} failed: {}", description_, error.what());
+    if (!is_closed_) spdlog::info("event=handshake_failed peer={:?} cause={:?}", description_, error.what());
   }
   co_await DrainSocket(socket_);  // so that the client receives the TLS alert, which names the cause
   Close("the handshake failed");
@@ -289,7 +289,7 @@ void Connection::HandleRequest(const FramePrefix& prefix, const std::string& typ
 Responder Connection::MakeResponder(const FramePrefix& prefix, const MessageType& type) {
   if (prefix.kind == FrameKind::kOneWay) {
     return Responder([name = type.name](const std::exception_ptr& error, const Message&) {
-      if (error) spdlog::debug("one-way message {}: {}", name, GetErrorText(error));
+      if (error) spdlog::debug("event=one_way_message_failed type={} cause={:?}", name, GetErrorText(error));
     });
   }
   return Responder([weak_self = weak_from_this(), call_id = prefix.call_id, type,

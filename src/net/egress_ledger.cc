@@ -123,7 +123,7 @@ void EgressLedger::FlushPeriodically(const std::stop_token& stop_token) {
     try {
       Flush();
     } catch (const std::exception& error) {
-      spdlog::warn("event=egress_ledger_not_written cause={:?}", std::string_view(error.what()));
+      spdlog::warn("event=egress_ledger_not_written cause={:?}", error.what());
     }
   }
 }

@@ -108,7 +108,7 @@ OutgoingFrame EncodeErrorFrame(const MessageType& type, const std::exception_ptr
   auto [error_class, text] = DescribeError(error);
   const bool is_internal = error_class == kInternalErrorClass;
   const bool is_withheld = leaves_organization && (is_internal || !type.has_public_errors);
-  if (is_internal || is_withheld) spdlog::warn("{} failed: {}", type.name, text);
+  if (is_internal || is_withheld) spdlog::warn("event=request_failed type={} cause={:?}", type.name, text);
   if (is_withheld)
     text = std::format("{} failed at another organization, whose log has the cause", type.name);
   Message message;

@@ -59,7 +59,7 @@ asio::awaitable<void> AcceptSockets(tcp::acceptor& acceptor,
       serve(std::move(socket));
       continue;
     }
-    spdlog::warn("cannot accept a connection: {}", error.message());
+    spdlog::warn("event=accept_failed cause={:?}", error.message());
     asio::steady_timer timer(acceptor.get_executor(), kAcceptRetryDelay);
     co_await timer.async_wait(asio::use_awaitable);
   }

@@ -52,7 +52,7 @@ void RunIoThread(asio::io_context& io_context) {
     try {
       io_context.run();
     } catch (const std::exception& error) {
-      spdlog::error("a transport callback threw: {}", error.what());
+      spdlog::error("event=transport_callback_failed cause={:?}", error.what());
     }
   }
 }
@@ -174,7 +174,7 @@ class Transport::Implementation {
   std::mutex mutex_;
   bool is_stopped_ = false;
   std::map<Endpoint, ConnectionSet> dialed_connections_;
-  std::vector<std::weak_ptr<Connection>> all_connections_;  // each is kept alive by its own coroutines
+  std::vector<std::weak_ptr<Connection>> all_connections_;         // each is kept alive by its own coroutines
   std::deque<std::weak_ptr<Connection>> handshaking_connections_;  // accepted ones, oldest first
 
   std::vector<std::jthread> io_threads_;

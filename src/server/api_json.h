@@ -12,7 +12,7 @@ namespace tercet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SqlType, kind, name, precision, scale)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryText, name, sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvFormat, separator, decimal_separator, date_format, null_text, encoding,
-                                   empty_rows, trims_spaces)
+                                   empty_rows, quoted_empty, trims_spaces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest, unix_time, is_pinned,
                                    is_dropped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count)

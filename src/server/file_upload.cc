@@ -29,7 +29,7 @@ FileUpload::~FileUpload() {
     try {
       CallMethod(transport_, GetEndpoint(worker), kRemoveUpload, upload_id_, {.timeout = kRemovalTimeout});
     } catch (const std::exception& error) {
-      spdlog::debug("event=upload_not_removed worker={} cause=\"{}\"", worker.name, error.what());
+      spdlog::debug("event=upload_not_removed worker={} cause={:?}", worker.name, error.what());
     }
   }
 }

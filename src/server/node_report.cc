@@ -4,10 +4,16 @@
 
 namespace tercet {
 
-void ServeNodeDescription(Transport& transport, const Federation& federation) {
+bool IsDiskAlmostFull(const std::filesystem::path& directory) {
+  return std::filesystem::space(directory).available < kMinFreeDiskBytes;
+}
+
+void ServeNodeDescription(Transport& transport, const Federation& federation,
+                          const std::filesystem::path& state_directory) {
   ServeMethod(transport, kDescribeNode,
-              [policy_hash = federation.policy_hash](const std::string& /*filler*/) {
-                return NodeDescription{TERCET_VERSION, policy_hash};
+              [policy_hash = federation.policy_hash, state_directory](const std::string& /*filler*/) {
+                return NodeDescription{TERCET_VERSION, policy_hash, std::time(nullptr),
+                                       IsDiskAlmostFull(state_directory)};
               });
 }
 

@@ -9,8 +9,12 @@
 
 namespace tercet {
 
+inline constexpr uint64_t kMinFreeDiskBytes = uint64_t{256} << 20;
+bool IsDiskAlmostFull(const std::filesystem::path& directory);
+
 // Registers the handler of kDescribeNode.
-void ServeNodeDescription(Transport& transport, const Federation& federation);
+void ServeNodeDescription(Transport& transport, const Federation& federation,
+                          const std::filesystem::path& state_directory);
 // The rows of the node's ledger: all, or those of one batch.
 std::vector<EgressRow> ReadEgressRows(Transport& transport, const std::optional<std::string>& batch_id);
 

@@ -108,8 +108,12 @@ inline constexpr Method<LedgerRequest, std::vector<EgressRow>> kReadLedger{
 struct NodeDescription {
   std::string program_version;
   std::string policy_hash;
+  int64_t unix_time = 0;
+  bool is_disk_almost_full = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeDescription, program_version, policy_hash)
+// With defaults, so that a node of another version can still report that version.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeDescription, program_version, policy_hash, unix_time,
+                                                is_disk_almost_full)
 
 // Also between coordinators. The request is filler that measures the link's bandwidth.
 inline constexpr Method<std::string, NodeDescription> kDescribeNode{

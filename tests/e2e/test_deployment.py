@@ -106,6 +106,11 @@ def test_packaged_nodes_answer_a_query(packaged_tercet, federation, tmp_path):
         query = federation.totals_query
         error = tercet.run("approve", "--config=north/ada.toml", query, expected_exit_code=1).stderr
         assert "permission denied" in error
+        tercet.run("approve", "--config=south/user.toml", "--recipient=north", query)
+        answer = tercet.run(
+            "run", "--config=north/user.toml", "--recipient=north", "--approve", "--format=csv", query
+        )
+        assert answer.stdout == federation.compute_expected_csv(query)
 
     installer = tercet.executable.parents[1] / "share/tercet/systemd/install-nodes"
     root = tmp_path / "root"

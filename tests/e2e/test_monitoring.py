@@ -51,12 +51,11 @@ def send_request(connection, path, headers):
 def send_bytes(address, tls_context, payload):
     """Return the start of the response; empty if the server closed the connection first."""
     host, port = address.split(":")
-    with socket.create_connection((host, port)) as raw_socket, suppress(ConnectionError, ssl.SSLError):
-        with (
-            tls_context.wrap_socket(raw_socket, server_hostname=host) if tls_context else raw_socket as stream
-        ):
-            stream.sendall(payload)
-            return stream.recv(12)
+    raw_socket = socket.create_connection((host, port))
+    stream = tls_context.wrap_socket(raw_socket, server_hostname=host) if tls_context else raw_socket
+    with stream, suppress(ConnectionError, ssl.SSLError):
+        stream.sendall(payload)
+        return stream.recv(12)
     return b""
 
 

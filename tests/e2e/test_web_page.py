@@ -11,6 +11,15 @@ from selenium.webdriver.common.by import By
 from harness import wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>"
+BROWSER_FLAGS = [
+    "headless",
+    "window-size=1400,1000",
+    "disable-gpu",
+    "disable-quic",
+    "disable-background-networking",
+    "disable-component-update",
+    "disable-sync",
+]
 
 
 @pytest.fixture
@@ -22,8 +31,7 @@ def browser(tmp_path):
     options.binary_location = browser_path
     options.accept_insecure_certs = True  # the page's certificate is self-signed
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    flags = "headless disable-gpu disable-quic disable-background-networking disable-component-update disable-sync"
-    for flag in [*flags.split(), "window-size=1400,1000", f"user-data-dir={tmp_path / 'profile'}"]:
+    for flag in [*BROWSER_FLAGS, f"user-data-dir={tmp_path / 'profile'}"]:
         options.add_argument(f"--{flag}")
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")  # Chromium's sandbox does not start as root

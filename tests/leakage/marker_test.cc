@@ -143,7 +143,7 @@ class MarkerTest : public testing::TestWithParam<Policy> {
   // All nodes share one log here. Only a worker that evaluates its own rows writes the exempt line.
   void SearchLogs() {
     for (const std::string& line : deployment_.ListLogLines()) {
-      if (!line.starts_with("a data-dependent error fails")) SearchBytes("a node", "the log", line);
+      if (!line.starts_with("event=data_dependent_error")) SearchBytes("a node", "the log", line);
     }
   }
 

@@ -28,6 +28,9 @@ void AddCsvFormatOptions(CLI::App& command, CsvFormat& format) {
                   "Whether to keep a row of only separators as a row of NULLs")
       ->check(CLI::IsMember({"skip", "keep"}))
       ->group(group);
+  command.add_option("--quoted-empty", format.quoted_empty, R"(Whether "" is NULL or the empty string)")
+      ->check(CLI::IsMember({"null", "text"}))
+      ->group(group);
   command.add_flag("--trim-spaces", format.trims_spaces, "Remove the spaces around VARCHAR values")
       ->group(group);
 }

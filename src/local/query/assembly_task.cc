@@ -55,7 +55,8 @@ class LayoutAssembler {
       keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
       RelationErrors errors = errors_;
       if (keys.size() > layout_.shape.row_count) {
-        spdlog::warn("{} keys exceed a partition's capacity of {}", keys.size(), layout_.shape.row_count);
+        spdlog::warn("event=partition_overflow key_count={} capacity={}", keys.size(),
+                     layout_.shape.row_count);
         errors.AddError({layout_.keys}, ErrorClass::kPartitionOverflow);
         keys.clear();
       }

@@ -93,12 +93,12 @@ class SqlTask {
     std::string query = PrintPlan(
         plan, {.get_table_source = [this](const std::string& table) { return GetTableSource(table); },
                .get_replacement = [this](const PlanPtr& node) { return GetReplacement(node); }});
-    spdlog::debug("local query: {}", query);
+    spdlog::debug("event=local_query sql={:?}", query);
     return query;
   }
 
   void FailRelations(const std::set<size_t>& relations, ErrorClass error_class, const std::string& cause) {
-    spdlog::warn("a data-dependent error fails {} local relations: {}", relations.size(), cause);
+    spdlog::warn("event=data_dependent_error relation_count={} cause={:?}", relations.size(), cause);
     errors_.AddError(relations, error_class);
   }
 

@@ -31,7 +31,7 @@ class CsvConverter {
       const SqlType& type = table_.columns[column].type;
       std::string text = names[column];
       if (IsSet(flags[column])) {
-        if (type.kind == TypeKind::kVarchar) RefuseLeadingSpaces(column);
+        if (type.kind == TypeKind::kVarchar) RefuseText(column);
         text = ChooseSpelling(column).canonical_text;
       }
       items.push_back(std::format("CAST({} AS {}) AS {}", text, type.name, names[column]));
@@ -42,6 +42,24 @@ class CsvConverter {
  private:
   static bool IsSet(const SqlValue& flag) { return flag == SqlValue(BigInt(1)); }
 
+  // A file with a space after each separator would store keys that match no other owner's.
+  std::string FormatSpaceFlag(size_t column) const {
+    if (file_.csv_format.trims_spaces) return "FALSE";
+    return std::format("{}(starts_with({}, ' '))", reader_.IsHeaderPadded() ? "bool_or" : "bool_and",
+                       GetPositionalName(column));
+  }
+
+  // Also flags a column of a file that quotes every field, and so spells NULL and the empty string alike.
+  std::string FormatTextFlag(size_t column) const {
+    const CsvFormat& format = file_.csv_format;
+    if (!reader_.IsHeaderQuoted() || !table_.columns[column].is_nullable || !format.quoted_empty.empty() ||
+        !format.null_text.empty()) {
+      return FormatSpaceFlag(column);
+    }
+    return std::format("{0} OR (bool_or({1} = '') AND count({1}) = count(*))", FormatSpaceFlag(column),
+                       GetPositionalName(column));
+  }
+
   // One scan, which is all that a clean file costs. Flags each column that needs more than a plain cast, and
   // last whether a row is ambiguous.
   SqlRow FlagColumns(const std::vector<std::string>& names) {
@@ -51,7 +69,7 @@ class CsvConverter {
       const SqlType& type = table_.columns[column].type;
       const std::string& name = names[column];
       items.push_back(type.kind == TypeKind::kVarchar
-                          ? std::format("bool_and(starts_with({}, ' '))", name)
+                          ? FormatTextFlag(column)
                           : std::format("bool_or({} IS NOT NULL AND NOT ({}))", name,
                                         FormatPlainCheck(name, type, format, reader_.GetSeparator())));
     }
@@ -110,7 +128,7 @@ class CsvConverter {
     for (size_t index = 1; index < matches.size(); ++index) {
       if (violation_rows[index] == 0) continue;
       RefuseValue(column, violation_rows[index],
-                  std::format("is ambiguous; state {} or {}", matches[0].option, matches[index].option));
+                  std::format(" is ambiguous; state {} or {}", matches[0].option, matches[index].option));
     }
     if (violation_rows[0] != 0) RefuseInvalidValue(column, violation_rows[0]);
     return matches[0];
@@ -120,7 +138,7 @@ class CsvConverter {
     const RowSet value = database_.GetConnection().QueryRows(
         std::format("SELECT left({}, {}) FROM {} LIMIT 1 OFFSET {}", GetPositionalName(column),
                     kMaxQuotedValueLength, source_, row_number - 1));
-    throw UserError(std::format("{}: line {}, column {}: the value {} {}", file_.path,
+    throw UserError(std::format("{}: line {}, column {}: the value {}{}", file_.path,
                                 reader_.FindLineNumber(row_number), table_.columns[column].name,
                                 std::get<std::string>(value.rows.at(0)[0]), cause));
   }
@@ -129,15 +147,23 @@ class CsvConverter {
     const SqlType& type = table_.columns[column].type;
     RefuseValue(
         column, row_number,
-        std::format("is not a valid {} ({})", type.name, DescribeExpectedSpelling(type, file_.csv_format)));
+        std::format(" is not a valid {} ({})", type.name, DescribeExpectedSpelling(type, file_.csv_format)));
   }
 
-  // A file with a space after each separator would store keys that match no other owner's.
-  [[noreturn]] void RefuseLeadingSpaces(size_t column) {
+  [[noreturn]] void RefuseText(size_t column) {
+    const std::string name = GetPositionalName(column);
+    const std::vector<uint64_t> row_numbers =
+        FindFirstRows({std::format("starts_with({}, ' ')", name), name + " = ''"});
+    if (IsSet(database_.GetConnection()
+                  .QueryRows(std::format("SELECT {} FROM {}", FormatSpaceFlag(column), source_))
+                  .rows[0][0])) {
+      RefuseValue(column, row_numbers[0],
+                  " starts with a space, as the other fields do; state --trim-spaces, or use Parquet if the "
+                  "spaces belong to the values");
+    }
     RefuseValue(
-        column, FindFirstValues(column, {"TRUE"})[0],
-        "starts with a space, as every value of the column does; state --trim-spaces, or use Parquet if "
-        "the spaces belong to the values");
+        column, row_numbers[1],
+        R"("" is ambiguous in a file that quotes every field; state --quoted-empty null or --quoted-empty text)");
   }
 
   [[noreturn]] void RefuseEmptyRow(const std::vector<std::string>& names) {

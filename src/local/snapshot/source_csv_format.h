@@ -13,6 +13,7 @@ struct CsvFormat {
   std::string null_text;          // an unquoted field that stands for NULL, besides the empty one
   std::string encoding;           // "utf-8" (the default), "utf-16" or "latin-1"
   std::string empty_rows;         // "skip" or "keep": what a row of only separators means
+  std::string quoted_empty;       // "null" or "text": what `""` means in a VARCHAR column
   bool trims_spaces = false;      // around VARCHAR values
 };
 

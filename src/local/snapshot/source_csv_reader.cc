@@ -15,7 +15,9 @@ const std::vector<std::string> kSeparators = {",", ";", "\t", "|"};
 std::string NormalizeName(const std::string& name) {
   const size_t first = name.find_first_not_of(' ');
   if (first == std::string::npos) return "";
-  return ToLowerCase(name.substr(first, name.find_last_not_of(' ') + 1 - first));
+  std::string normalized = ToLowerCase(name.substr(first, name.find_last_not_of(' ') + 1 - first));
+  std::ranges::replace(normalized, ' ', '_');
+  return normalized;
 }
 
 std::vector<std::string> SplitHeader(std::string_view line, std::string_view separator) {
@@ -73,10 +75,10 @@ std::string CsvReader::FormatRecords(size_t skipped_record_count, std::string_vi
   std::vector<std::string> fields(field_names_.size());
   for (size_t field = 0; field < fields.size(); ++field) fields[field] = GetFieldName(field) + ": 'VARCHAR'";
   return std::format(
-      R"(read_csv({}, delim = {}, quote = '"', escape = '"', allow_quoted_nulls = false, nullstr = ['', {}], )"
+      R"(read_csv({}, delim = {}, quote = '"', escape = '"', allow_quoted_nulls = {}, nullstr = ['', {}], )"
       "skip = {}, columns = {{{}}}{})",
-      FormatCommonOptions(file_), QuoteString(separator_), QuoteString(file_.csv_format.null_text),
-      skipped_record_count, JoinSql(fields), extra_options);
+      FormatCommonOptions(file_), QuoteString(separator_), file_.csv_format.quoted_empty == "null",
+      QuoteString(file_.csv_format.null_text), skipped_record_count, JoinSql(fields), extra_options);
 }
 
 // Takes the first line and separator that name the most columns, so that an error can list the missing one.
@@ -97,6 +99,7 @@ void CsvReader::FindHeader() {
       if (match_count == 0 || std::pair(match_count, names.size()) <= best_counts) continue;
       best_counts = {match_count, names.size()};
       separator_ = separator;
+      header_line_ = GetText(lines[index][0]);
       field_names_ = std::move(names);
       header_line_index_ = index;
     }

@@ -18,6 +18,9 @@ class CsvReader {
   CsvReader(TaskDatabase& database, const TableDefinition& table, const SourceFile& file);
 
   const std::string& GetSeparator() const { return separator_; }
+  // The header shows how the exporter writes every row.
+  bool IsHeaderQuoted() const { return header_line_.starts_with('"') && header_line_.ends_with('"'); }
+  bool IsHeaderPadded() const { return header_line_.find(separator_ + ' ') != std::string::npos; }
   // A FROM item with the columns of the table as text, under their positional names.
   std::string FormatTextRows() const;
   // The line on which a row of FormatTextRows starts, as an editor counts it. Both count from 1.
@@ -35,7 +38,8 @@ class CsvReader {
   const TableDefinition& table_;
   const SourceFile& file_;
   std::string separator_;
-  std::vector<std::string> field_names_;  // trimmed, in lower case
+  std::string header_line_;
+  std::vector<std::string> field_names_;  // trimmed, in lower case, with underscores for spaces
   std::vector<size_t> column_fields_;     // by column of the table: its index in field_names_
   size_t header_line_index_ = 0;
   size_t header_record_index_ = 0;  // less than header_line_index_ if a quoted title has a line break

@@ -31,8 +31,11 @@ std::string FormatMatch(const std::string& text, std::string_view pattern) {
   return std::format("regexp_full_match({}, {})", text, QuoteString(pattern));
 }
 
-// Thousands may be separated by the other of '.' and ',', an apostrophe, or a space of any width.
-Spelling MakeNumberSpelling(const std::string& text, const SqlType& type, char decimal_separator) {
+// Thousands may be separated by the other of '.' and ',', an apostrophe, or a space of any width. Accounting
+// systems write a negative number in parentheses or with a trailing minus.
+Spelling MakeNumberSpelling(const std::string& field, const SqlType& type, char decimal_separator) {
+  const std::string text =
+      std::format(R"(regexp_replace({}, '^\((.+)\)$|^(.+)-$|^\x{{2212}}(.+)$', '-\1\2\3'))", field);
   const std::string thousands = std::format(R"([{}'\x{{2019}}\pZ])", decimal_separator == '.' ? ',' : '.');
   std::string pattern =
       std::format(R"([+-]?(\d*|[1-9]\d{{0,2}}({}\d{{3}})+)([{}]\d*)?)", thousands, decimal_separator);

@@ -63,6 +63,9 @@ std::string FormatColumn(const ColumnDefinition& column,
 
 // DuckDB's message goes on to suggest options of read_csv, which `snapshot add` does not have.
 std::string DescribeCsvError(const std::string& message) {
+  if (message.find("invalid state") != std::string::npos) {
+    return "it mixes kinds of line ending, or has a misplaced quote";
+  }
   std::string cause = message.substr(0, message.find("\nPossible"));
   if (cause.find("Invalid unicode") != std::string::npos || cause.find("BOM") != std::string::npos) {
     cause += "\nState --encoding latin-1 or --encoding utf-16 if the file is not UTF-8";

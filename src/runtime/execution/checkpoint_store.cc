@@ -23,7 +23,7 @@ CheckpointStore::CheckpointStore(std::filesystem::path directory, std::string pl
         continue;
       }
     } catch (const EnvironmentError& error) {
-      spdlog::warn("event=checkpoint_dropped cause=\"{}\"", error.what());
+      spdlog::warn("event=checkpoint_dropped cause={:?}", error.what());
     }
     file_system_.Remove(path);
   }

@@ -82,7 +82,7 @@ void Run::FinishOperation(const std::exception_ptr& error) {
 void Run::LogError() const {
   if (stop_source_.stop_requested() && IsRetryable(status_.state)) return LogStep("run_stopped", start_time_);
   spdlog::log(status_.state == RunState::kBroken ? spdlog::level::err : spdlog::level::warn,
-              R"(event=run_failed {} seconds={:.4f} cause="{}")", description_, GetSecondsSince(start_time_),
+              "event=run_failed {} seconds={:.4f} cause={:?}", description_, GetSecondsSince(start_time_),
               status_.error);
 }
 

@@ -49,7 +49,7 @@ std::map<RunId, SavedRun> ListSavedRuns(const std::filesystem::path& run_directo
         throw EnvironmentError("its checksum or version differs");
       runs[std::stoull(name)] = run;
     } catch (const std::exception& error) {
-      spdlog::warn(R"(event=local_outputs_dropped directory="{}" cause="{}")", directory.string(),
+      spdlog::warn(R"(event=local_outputs_dropped directory="{}" cause={:?})", directory.string(),
                    error.what());
     }
   }

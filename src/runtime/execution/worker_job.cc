@@ -64,7 +64,7 @@ JobReport WorkerJob::ApplyAssignment(const JobAssignment& assignment) {
     try {
       content_->batch->checkpoints.DisposeCheckpoint(task, disposal);
     } catch (const EnvironmentError& error) {
-      spdlog::warn(R"(event=checkpoint_not_removed job="{}" cause="{}")", content_->id, error.what());
+      spdlog::warn(R"(event=checkpoint_not_removed job="{}" cause={:?})", content_->id, error.what());
     }
   }
   // Read after the runs' states, so that a run is never reported done without its checkpoint.

@@ -88,7 +88,7 @@ void BatchSet::CreateDispatcher(Batch& batch, size_t worker_count) {
     batch.dispatcher.emplace(jobs_.DescribeJob(GetBatchJobId(batch.spec.batch_id), description), batch.graph,
                              organization_, std::move(query_job));
   } catch (const std::exception& error) {
-    spdlog::error("event=local_stage_not_planned batch={} cause=\"{}\"", batch.spec.batch_id, error.what());
+    spdlog::error("event=local_stage_not_planned batch={} cause={:?}", batch.spec.batch_id, error.what());
     batch.is_broken = true;
   }
 }

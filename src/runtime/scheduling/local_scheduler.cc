@@ -109,7 +109,7 @@ bool LocalScheduler::ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers,
 
 void LocalScheduler::HandleFailure(TaskIndex index, const RunStatus& status, RuntimeClock::time_point now) {
   Task& task = tasks_[index];
-  spdlog::warn(R"(event=local_task_failed job="{}" task="{}" cause="{}")", key_.id,
+  spdlog::warn(R"(event=local_task_failed job="{}" task="{}" cause={:?})", key_.id,
                job_->GetTasks()[index].name, status.error);
   if (IsFatal(status.state)) {
     task.fatal_error = std::make_shared<const RunStatus>(status);

@@ -92,7 +92,7 @@ void ResultDelivery::StartDelivery(size_t query, AttemptId attempt,
       deliver(delivery->stop_source.get_token());
       delivery->state = RunState::kDone;
     } catch (const std::exception& error) {
-      spdlog::warn("event=result_delayed batch={} query={} cause=\"{}\"", batch_id, query, error.what());
+      spdlog::warn("event=result_delayed batch={} query={} cause={:?}", batch_id, query, error.what());
       delivery->state = RunState::kFailed;
     }
   });

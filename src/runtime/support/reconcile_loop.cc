@@ -25,7 +25,7 @@ void ReconcileLoop::Start(std::chrono::milliseconds period, std::function<void()
       try {
         run_pass();
       } catch (const std::exception& error) {
-        spdlog::error("event=runtime_pass_failed cause=\"{}\"", error.what());
+        spdlog::error("event=runtime_pass_failed cause={:?}", error.what());
       }
       std::this_thread::sleep_for(std::clamp(RuntimeClock::now() - start_time, kMinPause, kMaxPause));
     }

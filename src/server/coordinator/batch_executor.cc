@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <format>
 
+#include "runtime/scheduling/leader.h"
+#include "server/coordinator/batch_queue.h"
 #include "server/coordinator/logged_catalog.h"
 
 namespace tercet {
@@ -71,11 +73,16 @@ void BatchExecutor::UpdateBatches() {
 
   const std::vector<LoggedBatch> batches = context_.ListBatches(
       [&](const LoggedBatch& batch) { return unfinished_ids.contains(batch.record->batch_id); });
+  std::vector<const BatchRecord*> records(batches.size());
+  std::ranges::transform(batches, records.begin(),
+                         [](const LoggedBatch& batch) { return batch.record.get(); });
+  const std::vector<size_t> queue_positions =
+      ListQueuePositions(records, context_.federation, kMaxActiveBatchCount);
   std::map<std::string, std::string> wait_reasons;
   for (size_t rank = 0; rank < batches.size(); ++rank) {
     const std::string& batch_id = batches[rank].record->batch_id;
-    if (rank >= kMaxRunningBatchCount) {
-      wait_reasons[batch_id] = std::format("{} earlier batches", rank);
+    if (queue_positions[rank] > 0 && !FindRunningBatch(batch_id)) {
+      wait_reasons[batch_id] = std::format("{} earlier batches", queue_positions[rank]);
       continue;
     }
     try {
@@ -88,7 +95,7 @@ void BatchExecutor::UpdateBatches() {
   const std::scoped_lock lock(mutex_);
   for (const auto& [batch_id, reason] : wait_reasons) {
     if (!wait_reasons_.contains(batch_id))
-      spdlog::warn("event=batch_waiting batch={} waiting_for=\"{}\"", batch_id, reason);
+      spdlog::warn("event=batch_waiting batch={} waiting_for={:?}", batch_id, reason);
   }
   wait_reasons_ = std::move(wait_reasons);
 }
@@ -104,7 +111,7 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
       StartBatch(batch);
     } catch (const UserError& error) {
       if (!IsParticipant(record, context_.federation.computing_parties, context_.organization)) throw;
-      spdlog::error("event=batch_rejected batch={} cause=\"{}\"", record.batch_id, error.what());
+      spdlog::error("event=batch_rejected batch={} cause={:?}", record.batch_id, error.what());
       context_.log.CommitRecord(
           TerminationRecord{record.batch_id, batch.ListQueries(QueryOutcome::Kind::kPending), error.what()},
           kLogTimeout);
@@ -157,7 +164,8 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   // The lock delays the runtime's first callback until the batch is registered.
   const std::scoped_lock lock(mutex_);
   context_.runtime.StartBatch(std::move(spec), plan);
-  running_batches_[batch.batch_id] = {plan, ListPlannedQueries(batch), FinishEstimator(std::move(task_bytes))};
+  running_batches_[batch.batch_id] = {plan, ListPlannedQueries(batch),
+                                      FinishEstimator(std::move(task_bytes))};
   spdlog::info("event=batch_started batch={} plan_hash={}", batch.batch_id, plan->hash);
 }
 
@@ -181,7 +189,8 @@ BatchProgress BatchExecutor::GetProgress(const std::string& batch_id) const {
   return progress;
 }
 
-FinishEstimate BatchExecutor::EstimateFinish(const std::string& batch_id, const BatchProgress& progress) const {
+FinishEstimate BatchExecutor::EstimateFinish(const std::string& batch_id,
+                                             const BatchProgress& progress) const {
   const std::scoped_lock lock(mutex_);
   const auto batch = running_batches_.find(batch_id);
   if (batch == running_batches_.end()) return {};

@@ -14,9 +14,6 @@
 
 namespace tercet {
 
-// Later batches wait, in the log's order, which is the same at every organization.
-inline constexpr size_t kMaxRunningBatchCount = 8;
-
 // Thread-safe.
 class BatchExecutor {
  public:
@@ -38,7 +35,7 @@ class BatchExecutor {
     std::shared_ptr<const BatchPlan> plan;
     std::vector<size_t> planned_queries;  // from the plan's query indexes to the log's
     mutable FinishEstimator finish_estimator;
-    std::string storage_error;            // of the last output
+    std::string storage_error;  // of the last output
   };
 
   void UpdateBatch(const LoggedBatch& batch);

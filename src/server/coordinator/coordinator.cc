@@ -117,7 +117,7 @@ class Coordinator : public Node {
       });
     }
     ServeBatchAnnouncements(context_);
-    ServeNodeDescription(transport_, federation_);
+    ServeNodeDescription(transport_, federation_, context_.state_directory);
   }
 
   void ServeUsers() {
@@ -194,7 +194,7 @@ class Coordinator : public Node {
       postgres_server_.emplace(address, transport_.GetIdentity(), transport_.GetTrustStore(),
                                MakeUserServices());
     } catch (const EnvironmentError& error) {
-      spdlog::error("event=postgres_listener_failed cause=\"{}\"", error.what());
+      spdlog::error("event=postgres_listener_failed cause={:?}", error.what());
     }
   }
 
@@ -247,7 +247,7 @@ class Coordinator : public Node {
         } catch (const std::exception& error) {
           if (!SleepFor(kLoopRetryInterval, context_.stop_token) || last_error == error.what()) continue;
           last_error = error.what();
-          spdlog::warn("event=retrying activity=\"{}\" cause=\"{}\"", loop.name, last_error);
+          spdlog::warn("event=retrying activity=\"{}\" cause={:?}", loop.name, last_error);
         }
       }
     });

@@ -12,6 +12,7 @@ namespace tercet {
 namespace {
 
 constexpr std::chrono::seconds kProbeTimeout{3};
+constexpr int64_t kMaxClockSkewSeconds = 60;
 constexpr size_t kProbeBytes = size_t{4} << 20;
 
 // Seconds for one call of kDescribeNode.
@@ -32,6 +33,11 @@ std::string DescribeLink(const CoordinatorContext& context, const Endpoint& endp
                      transfer_seconds * 1e3);
 }
 
+Diagnosis DiagnoseFullDisk(const std::string& subject) {
+  return {subject, false,
+          std::format("its state_directory has less than {} MiB free", kMinFreeDiskBytes >> 20)};
+}
+
 Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& subject,
                        const Endpoint& endpoint) {
   try {
@@ -44,6 +50,10 @@ Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& sub
       return {subject, false,
               std::format("has another federation file or schema (policy hash {})", node.policy_hash)};
     }
+    if (const int64_t skew = node.unix_time - std::time(nullptr); std::abs(skew) > kMaxClockSkewSeconds) {
+      return {subject, false, std::format("its clock differs by {} s from this coordinator's", skew)};
+    }
+    if (node.is_disk_almost_full) return DiagnoseFullDisk(subject);
     return {
         subject, true,
         endpoint.organization == context.organization ? endpoint.address : DescribeLink(context, endpoint)};
@@ -90,7 +100,7 @@ AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& 
       if (worker.is_live)
         ledgers[index] = context.CallWorker({worker.name, worker.address}, kReadLedger, {batch_id}, timeout);
     } catch (const EnvironmentError& error) {
-      spdlog::debug("event=ledger_not_read cause={:?}", std::string_view(error.what()));
+      spdlog::debug("event=ledger_not_read cause={:?}", error.what());
     }
   });
   for (size_t index = 0; index < workers.size(); ++index) {
@@ -122,7 +132,8 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
                                             const std::string& client_policy_hash) {
   const std::string& policy_hash = context.federation.policy_hash;
   std::vector<Diagnosis> diagnoses = {
-      {"coordinator", true, "version " TERCET_VERSION},
+      IsDiskAlmostFull(context.state_directory) ? DiagnoseFullDisk("coordinator")
+                                                : Diagnosis{"coordinator", true, "version " TERCET_VERSION},
       {"policy", client_policy_hash == policy_hash,
        client_policy_hash == policy_hash
            ? policy_hash

@@ -77,8 +77,7 @@ void EgressAttribution::RecordPlan(const LoggedBatch& batch, const BatchPlan& pl
   try {
     store_.WriteValue(std::to_string(batch.log_index), nlohmann::json(DescribeLabels(plan)).dump());
   } catch (const EnvironmentError& error) {
-    spdlog::warn("event=egress_labels_not_stored batch={} cause=\"{}\"", batch.record->batch_id,
-                 error.what());
+    spdlog::warn("event=egress_labels_not_stored batch={} cause={:?}", batch.record->batch_id, error.what());
   }
 }
 

@@ -144,7 +144,7 @@ void OutputShares::RepairOutputs() {
     try {
       LoadCommittedOutput(*batch, query);
     } catch (const UserError& error) {
-      spdlog::error("event=output_lost batch={} query={} cause=\"{}\"", batch->record->batch_id, query,
+      spdlog::error("event=output_lost batch={} query={} cause={:?}", batch->record->batch_id, query,
                     error.what());
     }
   };

@@ -27,7 +27,7 @@ std::string FetchList(const CoordinatorContext& context, const std::string& snap
     try {
       return context.CallWorker(worker, kReadSegmentList, snapshot_id);
     } catch (const EnvironmentError& error) {
-      spdlog::debug("event=segment_list_unavailable snapshot={} cause=\"{}\"", snapshot_id, error.what());
+      spdlog::debug("event=segment_list_unavailable snapshot={} cause={:?}", snapshot_id, error.what());
     }
   }
   throw EnvironmentError(std::format("no running worker of {} has the segment list of snapshot {}",
@@ -194,7 +194,7 @@ void SnapshotReplicas::RestoreSegments(const std::set<std::string>& segment_ids,
           context_.CallWorker(target, kStoreSegment, copy, kBulkCallTimeout);
           spdlog::info("event=segment_restored worker={} segment={}", target.name, copy.segment_id);
         } catch (const EnvironmentError& error) {
-          spdlog::warn("event=segment_not_restored segment={} cause=\"{}\"", copy.segment_id, error.what());
+          spdlog::warn("event=segment_not_restored segment={} cause={:?}", copy.segment_id, error.what());
         }
       },
       inventories.size() * kCopiesPerWorker);

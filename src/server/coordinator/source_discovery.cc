@@ -49,7 +49,7 @@ void WaitForSourceLoss(const CoordinatorContext& context, const std::vector<Sour
                         {kCallTimeout, stop_token}))
           return;
       } catch (const std::exception& error) {
-        spdlog::debug("event=source_check_failed address={} cause=\"{}\"", address, error.what());
+        spdlog::debug("event=source_check_failed address={} cause={:?}", address, error.what());
       }
     }
   }

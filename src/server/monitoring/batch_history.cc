@@ -37,7 +37,7 @@ BatchHistory::BatchHistory(const CoordinatorContext& context, const BatchExecuto
           try {
             if (context_.log.IsReady() || !timelines_.empty()) SampleBatches();
           } catch (const std::exception& error) {
-            spdlog::debug("event=batch_not_sampled cause={:?}", std::string_view(error.what()));
+            spdlog::debug("event=batch_not_sampled cause={:?}", error.what());
           }
         }
       }) {}
@@ -83,7 +83,7 @@ void BatchHistory::StoreValue(const std::string& key, const std::string& value) 
   try {
     store_.WriteValue(key, value);
   } catch (const EnvironmentError& error) {
-    spdlog::warn("event=history_not_stored key={} cause={:?}", key, std::string_view(error.what()));
+    spdlog::warn("event=history_not_stored key={} cause={:?}", key, error.what());
   }
 }
 

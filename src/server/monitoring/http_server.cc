@@ -58,7 +58,7 @@ HttpResponse CallHandler(const HttpHandler& handler, const httplib::Request& req
   } catch (const EnvironmentError& error) {
     return {.status = 503, .body = error.what()};
   } catch (const std::exception& error) {
-    spdlog::error("event=http_request_failed cause={:?}", std::string_view(error.what()));
+    spdlog::error("event=http_request_failed cause={:?}", error.what());
     return {.status = 500, .body = "an internal error occurred; the node's log has the cause\n"};
   }
 }

@@ -110,7 +110,7 @@ std::unique_ptr<HttpServer> StartMetricsServer(const NodeConfig& config, const F
   try {
     return std::make_unique<HttpServer>(config.metrics_listen_address, std::nullopt, std::move(handler));
   } catch (const EnvironmentError& error) {
-    spdlog::error("event=metrics_not_served cause={:?}", std::string_view(error.what()));
+    spdlog::error("event=metrics_not_served cause={:?}", error.what());
     return nullptr;
   }
 }

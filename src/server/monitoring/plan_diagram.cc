@@ -49,7 +49,11 @@ class DiagramBuilder {
     for (const auto& [stage, sources] : ListStageSources(plan_, query)) {
       std::set<size_t> inputs = AddCleartextNodes(sources.layouts);
       for (const size_t index : sources.hybrid_indexes) inputs.insert(AddHybridNode(index));
-      for (const size_t source : sources.stages) inputs.insert(stage_nodes.at(source));
+      for (const size_t source : sources.stages) {
+        if (stage_nodes.contains(source)) inputs.insert(stage_nodes.at(source));
+      }
+      // Such a stage only combines error words or constants.
+      if (inputs.empty() && stage != plan_.program.outputs[query.output].stage) continue;
       const Stage& description = plan_.program.stages[stage];
       stage_nodes[stage] =
           AddNode("secret", fmt::format("Stage {}", stage),

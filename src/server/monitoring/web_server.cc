@@ -49,7 +49,7 @@ WebServer::WebServer(const NodeConfig& config, WebSources sources) : api_(std::m
     throw UserError(std::format("web_certificate_file and web_private_key_file: {}", error.what()));
   } catch (const EnvironmentError& error) {
     diagnosis_.detail = std::format("web_listen_address: {}", error.what());
-    spdlog::error("event=web_page_not_served cause={:?}", std::string_view(error.what()));
+    spdlog::error("event=web_page_not_served cause={:?}", error.what());
   }
 }
 

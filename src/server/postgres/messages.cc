@@ -20,7 +20,7 @@ std::string_view ClassifyError(const std::exception& error) {
   if (const auto* coded = dynamic_cast<const PostgresError*>(&error)) return coded->GetCode();
   if (dynamic_cast<const UserError*>(&error) != nullptr) return sqlstate::kInvalidStatement;
   if (dynamic_cast<const EnvironmentError*>(&error) != nullptr) return sqlstate::kSystemError;
-  spdlog::error("event=postgres_internal_error cause=\"{}\"", EscapeControlCharacters(error.what()));
+  spdlog::error("event=postgres_internal_error cause={:?}", error.what());
   return sqlstate::kInternalError;
 }
 

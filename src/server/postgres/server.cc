@@ -92,7 +92,7 @@ class Server::Listener {
       connection.thread = std::jthread([this, &connection] { RunConnection(connection); });
       connections_.splice(connections_.end(), added);
     } catch (const std::system_error& error) {
-      spdlog::warn("event=postgres_accept_failed cause=\"{}\"", error.what());
+      spdlog::warn("event=postgres_accept_failed cause={:?}", error.what());
     }
   }
 
@@ -108,13 +108,12 @@ class Server::Listener {
       try {
         ServeConnection(connection);
       } catch (const UserError& error) {
-        spdlog::info("event=postgres_connection_rejected cause=\"{}\"",
-                     EscapeControlCharacters(error.what()));
+        spdlog::info("event=postgres_connection_rejected cause={:?}", error.what());
         connection.stream.SendError(error, /*is_fatal=*/true);
       }
       connection.socket.Close();
     } catch (const std::exception& error) {
-      spdlog::debug("event=postgres_connection_closed cause=\"{}\"", error.what());
+      spdlog::debug("event=postgres_connection_closed cause={:?}", error.what());
     }
     connection.socket.Abort();
     connection.phase = kClosed;

@@ -68,7 +68,7 @@ void SnapshotStorage::ScrubSegments(std::chrono::milliseconds interval, const st
       const std::vector<std::string> segment_ids = segments_.ListSegments();
       if (!segment_ids.empty()) ScrubSegment(segment_ids[turn % segment_ids.size()]);
     } catch (const EnvironmentError& error) {
-      spdlog::warn("event=scrub_failed cause=\"{}\"", error.what());
+      spdlog::warn("event=scrub_failed cause={:?}", error.what());
     }
   }
 }

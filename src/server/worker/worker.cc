@@ -21,7 +21,7 @@ class Worker : public Node {
         storage_(transport_, config.state_directory, options.scrub_interval),
         source_files_(transport_, config, federation_),
         runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
-    ServeNodeDescription(transport_, federation_);
+    ServeNodeDescription(transport_, federation_, config.state_directory);
     ServeMethod(transport_, kReadLedger, [this](const LedgerRequest& request) {
       return ReadEgressRows(transport_, request.batch_id);
     });

@@ -56,6 +56,7 @@ TEST(CsvConversionTest, FindsTheHeaderAndTheSeparator) {
 TEST(CsvConversionTest, RefusesAMalformedFile) {
   EXPECT_THAT(ReadCsv(kColumns, "Title\nid,nom\n1,a\n"), HasSubstr("line 2: column name is missing"));
   EXPECT_THAT(ReadCsv(kColumns, "id,name,ID\n1,a,2\n"), HasSubstr("column id is repeated"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\r\n1,a\n2,b\r\n"), HasSubstr("mixes kinds of line ending"));
   EXPECT_THAT(ReadCsv(kColumns, "1,a\n"), HasSubstr("add a header"));
   EXPECT_THAT(ReadCsv(kColumns, ""), HasSubstr("add a header"));
   EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2\n"), HasSubstr("Line: 3"));
@@ -71,6 +72,7 @@ TEST(CsvConversionTest, ReadsNumbersWhoseSpellingTheColumnSettles) {
   EXPECT_EQ(ReadColumn("DECIMAL(9,2)", "1.500\n10,5\n-1.234.567,89"), "1500.00\n10.50\n-1234567.89\n");
   EXPECT_EQ(ReadColumn("DECIMAL(9,2)", "1,500\n1'000.25\n1 000"), "1500.00\n1000.25\n1000.00\n");
   EXPECT_EQ(ReadColumn("DECIMAL(9,2)", "1.500\n10.25"), "1.50\n10.25\n");
+  EXPECT_EQ(ReadColumn("DECIMAL(9,2)", "(1,000.5)\n2.5-\n\u22123"), "-1000.50\n-2.50\n-3.00\n");
   EXPECT_EQ(ReadColumn("DOUBLE", "1,5E3\n0,125"), "1500.0\n0.125\n");
   EXPECT_EQ(ReadColumn("DECIMAL(38,10)", "1234567890123456789012345678,0123456789"),
             "1234567890123456789012345678.0123456789\n");
@@ -89,7 +91,7 @@ TEST(CsvConversionTest, RefusesAmbiguousNumbersUntilTheSeparatorIsStated) {
 }
 
 TEST(CsvConversionTest, NeverDropsDigits) {
-  for (const char* value : {"0.005", "0,005", "1.23E+2", "12345678", "1,23,4", "(5)", ".", "1_0"}) {
+  for (const char* value : {"0.005", "0,005", "1.23E+2", "12345678", "1,23,4", "(-5)", ".", "1_0"}) {
     EXPECT_THAT(ReadColumn("DECIMAL(9,2)", std::format("1\n{}", value)), HasSubstr("line 3, column v"))
         << value;
   }
@@ -136,7 +138,16 @@ TEST(CsvConversionTest, RefusesAnEmptyRowThatMayBeData) {
   EXPECT_EQ(ReadCsv(columns, content, {.empty_rows = "keep"}), "1|x\nNULL|NULL\n");
 }
 
+TEST(CsvConversionTest, RefusesAnEmptyStringIfEveryFieldIsQuoted) {
+  const std::string content = "\"id\",\"name\"\n\"1\",\"\"\n";
+  EXPECT_THAT(ReadCsv(kColumns, content), HasSubstr(R"(line 2, column name: the value "" is ambiguous)"));
+  EXPECT_EQ(ReadCsv(kColumns, content, {.quoted_empty = "null"}), "1|NULL\n");
+  EXPECT_EQ(ReadCsv(kColumns, content, {.quoted_empty = "text"}), "1|\n");
+  EXPECT_EQ(ReadCsv(kColumns, content + "\"2\",\n"), "1|\n2|NULL\n");
+}
+
 TEST(CsvConversionTest, AppliesTheStatedTextFormat) {
+  EXPECT_THAT(ReadCsv(kColumns, "id, name\n1,a\n2, b\n"), HasSubstr("line 3, column name"));
   EXPECT_THAT(ReadCsv(kColumns, "id, name\n1, a\n"), HasSubstr("state --trim-spaces"));
   EXPECT_EQ(ReadCsv(kColumns, "id, name\n1, a \n2, \n3,\"\"\n", {.trims_spaces = true}), "1|a\n2|NULL\n3|\n");
   EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,NA\n2,\"NA\"\n3,\n", {.null_text = "NA"}),

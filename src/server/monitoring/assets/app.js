@@ -62,13 +62,15 @@ function renderOrganization(organization, selectedId) {
   renderIfChanged("workers", organization.workers, createWorkerList);
 }
 
-async function refreshPlan(batchId, query, isCurrent) {
+async function refreshPlan({ batch_id: batchId, timeline }, query, isCurrent) {
   const [sql, plans] = await Promise.all([
     fetchImmutableJson("sql", { batch: batchId, query: query.name }),
     query.state === "refused" ? {} : catchRefusal(fetchImmutableJson("plan", { batch: batchId })),
   ]);
   const plan = plans.queries?.[query.name] ?? null;
-  if (isCurrent()) renderIfChanged("plan", { name: query.name, error: query.error ?? plans.refusal, sql, plan }, createPlan);
+  if (!isCurrent()) return;
+  renderIfChanged("timeline", { timeline, stageNames: plan?.nodes.map((node) => node.title) ?? [] }, createTimeline);
+  renderIfChanged("plan", { name: query.name, error: query.error ?? plans.refusal, sql, plan }, createPlan);
 }
 
 async function refreshEgress(batchId, isCurrent) {
@@ -89,10 +91,9 @@ async function refreshDashboard(isCurrent) {
     if (!isCurrent()) return;
     const query = batch.queries.find(({ name }) => name === selection.get("query")) ?? batch.queries[0];
     renderIfChanged("summary", batch, createSummary);
-    renderIfChanged("timeline", batch.timeline, createTimeline);
     renderIfChanged("queries", { batchId, queries: batch.queries, selectedName: query.name }, createQueryList);
     getElement("batch").hidden = false;
-    await Promise.all([refreshPlan(batchId, query, isCurrent), refreshEgress(batchId, isCurrent)]);
+    await Promise.all([refreshPlan(batch, query, isCurrent), refreshEgress(batchId, isCurrent)]);
   }
   if (isCurrent()) showProblem(organization.problem);
 }

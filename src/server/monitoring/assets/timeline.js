@@ -3,6 +3,11 @@ import { createElement, createNote, formatDuration } from "./dom.js";
 
 const TICK_SECONDS = [0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600];
 const MAX_TICK_COUNT = 10;
+const MAX_WAIT_LANE_COUNT = 4;
+
+function sumSeconds(lane) {
+  return lane.intervals.reduce((sum, [start, end]) => sum + end - start, 0);
+}
 
 function positionElement(element, start, end, totalSeconds) {
   element.style.left = `${(100 * start) / totalSeconds}%`;
@@ -26,7 +31,6 @@ function createLane(lane, totalSeconds) {
     const title = `${formatDuration(start)} to ${formatDuration(end)}`;
     return positionElement(createElement("span", { class: `bar ${lane.kind}`, title }), start, end, totalSeconds);
   });
-  const waitSeconds = lane.intervals.reduce((sum, [start, end]) => sum + end - start, 0);
   return createElement(
     "div",
     { class: "lane" },
@@ -35,17 +39,33 @@ function createLane(lane, totalSeconds) {
     createElement(
       "span",
       { class: "number" },
-      lane.kind === "secret" ? `${lane.finished_task_count} / ${lane.task_count} tasks` : formatDuration(waitSeconds),
+      lane.kind === "secret" ? `${lane.finished_task_count} / ${lane.task_count} tasks` : formatDuration(sumSeconds(lane)),
     ),
   );
 }
 
-export function createTimeline(timeline) {
+function mergeStageLanes(lanes) {
+  const intervals = [];
+  for (const [start, end] of lanes.flatMap((lane) => lane.intervals).sort((a, b) => a[0] - b[0])) {
+    if (intervals.length === 0 || intervals.at(-1)[1] < start) intervals.push([start, end]);
+    intervals.at(-1)[1] = Math.max(intervals.at(-1)[1], end);
+  }
+  const sumField = (field) => lanes.reduce((sum, lane) => sum + lane[field], 0);
+  const counts = { task_count: sumField("task_count"), finished_task_count: sumField("finished_task_count") };
+  return { kind: "secret", name: `All ${lanes.length} secret stages`, intervals, ...counts };
+}
+
+// Shows the longest waits, which name the stragglers, and of the stages only those in `stageNames`.
+export function createTimeline({ timeline, stageNames }) {
   if (!timeline?.lanes.length) return createNote("This coordinator has seen no task of the batch run.");
   const totalSeconds = Math.max(timeline.seconds, TICK_SECONDS[0]);
-  // The wait that ended last comes first: it names the straggler.
-  const getEndTime = (lane) => lane.intervals.at(-1)[1];
-  const waits = timeline.lanes.filter((lane) => lane.kind === "wait").sort((a, b) => getEndTime(b) - getEndTime(a));
-  const lanes = [...waits, ...timeline.lanes.filter((lane) => lane.kind !== "wait")];
+  const listLanes = (kind) => timeline.lanes.filter((lane) => lane.kind === kind);
+  const stages = listLanes("secret");
+  const lanes = [
+    ...listLanes("wait").sort((a, b) => sumSeconds(b) - sumSeconds(a)).slice(0, MAX_WAIT_LANE_COUNT),
+    ...listLanes("cleartext"),
+    ...(stages.length > 1 ? [mergeStageLanes(stages)] : []),
+    ...stages.filter((lane) => stageNames.includes(lane.name)),
+  ];
   return [createAxis(totalSeconds), ...lanes.map((lane) => createLane(lane, totalSeconds))];
 }

@@ -18,8 +18,8 @@ function createLink(selection, isSelected, ...children) {
   return createElement("a", { href: `#${new URLSearchParams(selection)}`, "aria-current": isSelected }, ...children);
 }
 
-function createProgressBar({ finished_task_count: value, task_count: max }) {
-  return createElement("progress", { value, max: Math.max(max, 1) });
+function createProgressBar(batch) {
+  return createElement("progress", { value: batch.finished_fraction });
 }
 
 export function createBatchList({ batches, selectedId }) {

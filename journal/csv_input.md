@@ -1,0 +1,24 @@
+# Reading CSV without guessing
+
+**Problem.** Only ISO dates and a decimal point were accepted, an error named a row and not a line, and no option stated another format. A semicolon file
+with decimal commas, the usual export in much of Europe, could not be added at all.
+
+| Option | Result |
+| --- | --- |
+| DuckDB's type sniffer | It decides from a sample, picks one order for 01/02/2026 without saying so, and reads 007 as 7. Rejected without a trial |
+| Options only, and refuse the rest | Never wrong, but it refuses a column that holds 31/12/2026 and has only one reading |
+| Try each known spelling on the whole column; accept if all that fit agree | Chosen. A clean file costs one checking scan, and each other column two more |
+
+The spelling is chosen by shape alone, and the scale is checked afterwards. In the first design a spelling fitted only if the value also fitted the type:
+`1.005` in a DECIMAL(9,2) then failed as a decimal point, and was silently read as 1,005.
+
+The dialect sniffer went too. The header is the first line that names the table's columns under one of four separators, and DuckDB's parser confirms it,
+because `skip` counts records and a quoted title can span lines. With a fixed dialect, a short row gives an error with its line.
+
+DuckDB 1.5.1's `strptime`, as tried: `infinity` and `epoch` parse as 1900-01-01 under any format, `%Y` takes `26` as the year 26, and `%Y%m%d` takes seven digits. Each has a guard.
+
+Of 76 generated variants of one file, two were at first read differently without a message: quotes around every field turned NULL into the empty string, and a space after
+each separator survived because one quoted value had none. The header now tells both cases, and the file is refused with the option to state.
+
+Still refused, each with its cause: mixed line endings and lines of only spaces (DuckDB's lenient mode would also drop surplus fields without an error), and exponents in exact
+types (a spreadsheet's 1.23457E+11 has already lost digits).
