@@ -2,7 +2,7 @@
 
 ## Overhead of the clients
 
-The target was 100 ms beyond the query. `benchmarks/clients.py` showed the worst gap: the command line took 4 s for a stored answer of 100,000 rows.
+The target was 100 ms beyond the query. `benchmarks/client_overhead.py` showed the worst gap: the command line took 4 s for a stored answer of 100,000 rows.
 Every value was a JSON node three times (stored, sent, received), and the rows then went into DuckDB as an SQL literal, only to be printed.
 
 1. **Rows are one binary value** in the store and on the wire. psql and psycopg gain from this alone.
