@@ -102,7 +102,9 @@ def main() -> None:
         options = ["--federation=federation.toml", "--data=data", "--workers=1"]
         exports = run_command(executable, "dev", "up", *options, *(f"{name}.sql" for name in QUERIES))
         try:
-            os.environ.update(shlex.split(line)[1].split("=", 1) for line in exports.splitlines())
+            for line in exports.splitlines():
+                variable, value = shlex.split(line)[1].split("=", 1)
+                os.environ[variable] = value
             for name in QUERIES:
                 report_times(executable, name, arguments.repeats)
         finally:
