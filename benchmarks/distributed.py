@@ -16,7 +16,7 @@ from typing import Any
 
 import timeline
 from deployment import HOST_SYNTAX, BenchmarkError, Deployment, run_command, write_deployment
-from nightly import DEFAULT_EXECUTABLE, find_wrong_answers, print_figures
+from nightly import DEFAULT_EXECUTABLE, clear_index_cache, find_wrong_answers, print_figures
 
 POLL_SECONDS = 0.5
 SAMPLE_SECONDS = 1
@@ -120,6 +120,12 @@ def approve_queries(arguments: argparse.Namespace) -> None:
         User(arguments.executable, deployment, host.organization).run_command("approve", *arguments.queries)
 
 
+def clear_host_cache(arguments: argparse.Namespace) -> None:
+    deployment = Deployment(arguments.deployment)
+    host = deployment.find_host(arguments.host)
+    clear_index_cache(deployment.get_state_directory(host.organization, deployment.get_worker_name(host)))
+
+
 def measure_batch(user: User, batch_id: str, queries: list[Path]) -> dict[str, Any]:
     """Return the batch's times from the start of its submission, which are late by up to one poll."""
     start_time = time.time()
@@ -213,6 +219,7 @@ def parse_arguments() -> argparse.Namespace:
 
     add_command("load", load_snapshots, "on each coordinator: add the snapshots", "deployment", "host")
     add_command("approve", approve_queries, "on each coordinator: approve", "deployment", "host", "queries")
+    add_command("clear-cache", clear_host_cache, "on each host: make the next batch cold", "deployment", "host")
 
     command = add_command(
         "run", run_batch, "at the recipient: time and check a batch", "deployment", "queries"

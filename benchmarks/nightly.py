@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -47,6 +48,12 @@ def find_wrong_answers(
         return path.exists() and path.read_bytes() == (expected_directory / file_name).read_bytes()
 
     return [query.stem for query in queries if not is_correct(f"{query.stem}.csv")]
+
+
+def clear_index_cache(worker_state_directory: Path) -> None:
+    cache_directory = worker_state_directory / "runtime" / "cache"
+    if cache_directory.exists():
+        shutil.rmtree(cache_directory)
 
 
 def print_figures(figures: dict[str, object]) -> None:

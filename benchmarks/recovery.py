@@ -15,6 +15,7 @@ from pathlib import Path
 from nightly import (
     NIGHTLY_DIRECTORY,
     add_workload_arguments,
+    clear_index_cache,
     find_wrong_answers,
     list_queries,
     prepare_workload,
@@ -65,6 +66,8 @@ class Federation:
         self, batch_id: str, fault_seconds: float = 0, fault: Callable[[], None] | None = None
     ) -> float:
         """Return the seconds from submission to the last answer. Calls `fault` after `fault_seconds`."""
+        for worker_directory in self.state_directory.glob("*/state/worker*"):
+            clear_index_cache(worker_directory)
         start_time = time.monotonic()
         self.run_command("submit", f"--batch-id={batch_id}", *list_queries())
         if fault:

@@ -119,6 +119,15 @@ struct Exchange {
   bool stays_known = false;
 };
 struct Broadcast {};
+// The operand at `position` of a group of cached values (planning/cached_values.h).
+struct Store {
+  size_t position = 0;
+  std::shared_ptr<const CacheKey> key;
+};
+// The Store operand at `position`, from an earlier stage.
+struct Load {
+  size_t position = 0;
+};
 struct RandomBits {};
 // Only the party that knows the operand evaluates it. The planes of the result are the destinations of the
 // sort, those of the compaction, and three flags: see ComputeKnownRouting.
@@ -134,7 +143,7 @@ using OperationParameters =
                  operation::Addends, operation::ToArithmetic, operation::Rows, operation::Sort,
                  operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
                  operation::Broadcast, operation::DivideAddends, operation::BitProduct, operation::RandomBits,
-                 operation::RouteKnownGroups>;
+                 operation::RouteKnownGroups, operation::Store, operation::Load>;
 
 struct Operation {
   OperationParameters parameters;

@@ -58,6 +58,11 @@ class OperationEncoder {
   }
   void Encode(const operation::Rows& rows) { Encode(rows.segments); }
   void Encode(const operation::DivideAddends& division) { EncodeAll(division.ring_width, division.divisor); }
+  void Encode(const operation::Store& store) {
+    EncodeAll(store.position, store.key->name.size());
+    output_ += store.key->name;
+  }
+  void Encode(const operation::Load& load) { Encode(load.position); }
   void Encode(const operation::Sort& sort) {
     Encode(sort.limit);
     Encode(sort.tolerance);

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,8 @@ struct Stage {
   std::vector<ValueId> operations;  // ascending; includes the inputs. Local ones may recur in other stages.
   std::vector<StageInput> inputs;
   std::vector<ValueId> exports;  // what a task's checkpoint holds
+  // If set, the exports of any attempt with an equal key and equal sources can replace those of a task.
+  std::optional<CacheKey> cache_key;
 
   // Estimates for one task.
   uint64_t peak_memory_bytes = 0;  // at one party

@@ -10,6 +10,7 @@
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/kernels/permutation.h"
 #include "mpc/operation_encoding.h"
+#include "mpc/planning/cached_values.h"
 #include "mpc/planning/known_values.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/planning/radix_sort.h"
@@ -94,6 +95,7 @@ struct ProgramBuilder::State {
   std::unordered_map<std::string, ValueId> operation_index;
   std::unordered_map<std::string, std::shared_ptr<const CircuitSchedule>> circuits;
   std::unordered_map<ValueId, ValueId> arithmetic_equivalents;
+  std::map<std::pair<std::string, std::vector<ValueId>>, std::vector<ValueId>> cached_groups;
 };
 
 ProgramBuilder::ProgramBuilder() : state_(std::make_unique<State>()) {}
@@ -401,6 +403,13 @@ ValueId ProgramBuilder::AddBroadcast(ValueId value, size_t partition_count) {
                             : state_->DeriveOperation(operation::Broadcast{}, {value});
   broadcast.shape.partition_count = partition_count;
   return state_->InternOperation(std::move(broadcast));
+}
+
+std::vector<ValueId> ProgramBuilder::AddCachedValues(const CacheKey& key,
+                                                     const std::vector<ValueId>& values) {
+  const auto [group, is_new] = state_->cached_groups.try_emplace({key.name, values});
+  if (is_new) group->second = AppendCachedGroup(state_->operations, key, values);
+  return group->second;
 }
 
 Program ProgramBuilder::Finish(const std::vector<ValueId>& outputs) const {

@@ -65,6 +65,12 @@ struct KnownRouting {
   ValueId has_overflow = 0;  // one row
 };
 
+// Identifies values across programs.
+struct CacheKey {
+  std::string name;                  // of their meaning, given the sources' content
+  std::vector<std::string> sources;  // the caller's names for the data that they depend on
+};
+
 class ProgramBuilder {
  public:
   ProgramBuilder();
@@ -141,6 +147,11 @@ class ProgramBuilder {
   ValueId AddExchange(ValueId value, size_t partition_count, bool stays_known = false);
   // Copies a value of one partition to `partition_count` partitions.
   ValueId AddBroadcast(ValueId value, size_t partition_count);
+
+  // Copies of the Boolean values and permutations `values`, which the parties may take from any earlier
+  // program that had the same `key` and sources. They are consistent with each other, but not with any other
+  // result of the operations behind them, which must not cross partitions.
+  std::vector<ValueId> AddCachedValues(const CacheKey& key, const std::vector<ValueId>& values);
 
   // The operations that `outputs` depend on, with ring widths assigned, cut into stages. Each output is
   // Boolean with one partition. May be called repeatedly, with different outputs.

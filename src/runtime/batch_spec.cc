@@ -13,6 +13,7 @@ std::string SerializeBatchSpec(const BatchSpec& spec) {
   json["batch_id"] = spec.batch_id;
   json["manifests"] = spec.catalog.manifests;
   json["options"] = spec.options;
+  json["versions"] = spec.versions;
   for (const auto& [table, rows] : spec.catalog.public_rows) json["public_rows"][table] = SerializeRows(rows);
   for (const auto& [table, snapshot] : spec.snapshots) json["snapshots"][table] = SerializeSnapshot(snapshot);
   for (const QueryText& query : spec.queries)
@@ -29,6 +30,7 @@ BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation)
   json.at("batch_id").get_to(spec.batch_id);
   json.at("manifests").get_to(spec.catalog.manifests);
   json.at("options").get_to(spec.options);
+  json.at("versions").get_to(spec.versions);
   for (const auto& [table, rows] : json["public_rows"].items()) {
     spec.catalog.public_rows[table] = DeserializeRows(rows);
   }

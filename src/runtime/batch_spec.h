@@ -19,6 +19,8 @@ struct BatchSpec {
   CompileOptions options;
   // By table: this organization's pinned snapshots. They never leave the organization.
   std::map<std::string, Snapshot> snapshots;
+  // Of all organizations' pinned snapshots, by table and owner. They identify cached stages across batches.
+  std::map<std::string, std::map<std::string, uint64_t>> versions;
 };
 
 // The bytes from which a worker of the same organization restores `spec`. They omit the federation.

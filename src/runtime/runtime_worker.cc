@@ -32,8 +32,10 @@ class RuntimeWorker::Implementation {
  public:
   Implementation(Transport& transport, const NodeConfig& config, Federation federation,
                  SegmentStore& segments, RuntimeWorkerOptions options)
-      : environment_{
-            std::move(federation), std::move(options), {config.organization, config.coordinator_address}},
+      : environment_{std::move(federation),
+                     std::move(options),
+                     {config.organization, config.coordinator_address},
+                     config.state_directory / "runtime" / "cache"},
         checkpoint_directory_(config.state_directory / "runtime" / "checkpoints"),
         run_directory_(config.state_directory / "runtime" / "runs"),
         report_{.id = {config.name,

@@ -31,9 +31,11 @@ TaskGraph::TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::stri
     const size_t index = stages_.size();
     stages_.push_back({.first_task = task_stages_.size(),
                        .task_count = stage.partition_count,
-                       .memory_bytes = stage.peak_memory_bytes,
-                       .bytes_per_round = stage.task_bytes / std::max<uint64_t>(stage.round_count, 1)});
+                       .memory_bytes = stage.peak_memory_bytes});
     task_stages_.insert(task_stages_.end(), stage.partition_count, index);
+    // The sections of a cached stage do not depend on its consumers.
+    for (size_t position = 0; stage.cache_key && position < stage.exports.size(); ++position)
+      AddSectionGroup(index, {position}, 1);
     AddSupplies(index);
     AddImports(index);
   }

@@ -69,7 +69,6 @@ struct StageNode {
   bool has_output = false;
   uint64_t supply_round_count = 0;  // hops before the inputs are shared
   uint64_t memory_bytes = 0;        // of one task at one party, with its inputs
-  uint64_t bytes_per_round = 0;     // of one task, on average
   uint64_t later_round_count = 0;   // of the longest chain of stages that depends on this one
   uint64_t checkpoint_bytes = 0;    // estimated
 };
@@ -97,6 +96,10 @@ class TaskGraph {
   size_t GetStageIndex(TaskIndex task) const { return task_stages_.at(task); }
   const StageNode& GetStage(TaskIndex task) const { return stages_[GetStageIndex(task)]; }
   size_t GetPartition(TaskIndex task) const { return task - GetStage(task).first_task; }
+  // Whether each attempt of the task is valid by itself, whatever upstream attempts it read.
+  bool IsCached(TaskIndex task) const {
+    return plan_->program.stages[GetStageIndex(task)].cache_key.has_value();
+  }
   std::vector<TaskIndex> ListUpstreamTasks(TaskIndex task) const;
   // "stage 2, partition 17"
   std::string DescribeTask(TaskIndex task) const;

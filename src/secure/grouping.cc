@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/error.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -77,6 +78,13 @@ Grouping Grouping::FindRuns(ProgramBuilder& builder, ValueId key, RowScope scope
 
 size_t Grouping::CountRowsInScope() const {
   return scope_ == RowScope::kTable ? GetShape().GetTotalRowCount() : GetShape().row_count;
+}
+
+Grouping Grouping::Cache(const CacheKey& key) const {
+  Check(sort_ && scope_ == RowScope::kPartition, "only a sort within partitions can be cached");
+  const std::vector<ValueId> values =
+      builder_->AddCachedValues(key, {sort_->GetPermutations().front(), is_group_end_, compaction_});
+  return {*builder_, values[0], values[1], values[2], max_group_size_};
 }
 
 Grouping Grouping::SelectRows(std::vector<RowSegment> segments, size_t max_group_size) const {

@@ -38,6 +38,10 @@ class Grouping {
   // RowScope::kPartition.
   Grouping SelectRows(std::vector<RowSegment> segments, size_t max_group_size) const;
 
+  // An equivalent grouping, which may be that of an earlier batch with the same `key`. Its order of the
+  // groups is arbitrary. Needs a sort, in RowScope::kPartition.
+  Grouping Cache(const CacheKey& key) const;
+
   Shape GetShape() const { return builder_->GetShape(is_group_end_); }
   // RowScope::kPartition if there is one partition.
   RowScope GetScope() const { return scope_; }

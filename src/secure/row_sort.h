@@ -27,6 +27,8 @@ class RowSort {
   // The order of a local `permutation`.
   RowSort(ProgramBuilder& builder, ValueId permutation) : builder_(&builder), permutations_{permutation} {}
 
+  const std::vector<ValueId>& GetPermutations() const { return permutations_; }
+
   // From the original to the sorted order, and back.
   ValueId Sort(ValueId value) const;
   ValueId Unsort(ValueId sorted) const;

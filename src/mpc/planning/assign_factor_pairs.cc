@@ -67,9 +67,33 @@ void ChainPermutation(std::vector<Operation>& operations, const Operation& earli
   if (is_inverse) std::ranges::reverse(permutation.factor_pairs);
 }
 
+// The pairs of a cached group do not depend on the rest of the program. Each permutation starts where the
+// previous one ends.
+void AssignCachedPairs(std::vector<Operation>& operations, const Operation& load) {
+  PairRotation first;
+  for (size_t partition = 0; partition < PairRotation::kPeriod; ++partition)
+    first.pairs[partition] = Turn{0, partition}.ChoosePair();
+  for (size_t position = 0; position < load.operands.size(); ++position) {
+    Operation& store = operations[load.operands[position]];
+    if (store.kind != ShareKind::kPermutation) continue;
+    Operation& source = operations[store.operands[position]];
+    if (source.factor_pairs.empty())
+      source.factor_pairs = CompleteFactorPairs(first, GetSupplierParty(operations, source));
+    RequireFactorPairs(operations, store.operands[position]);
+    store.factor_pairs = source.factor_pairs;
+    first = source.factor_pairs.back();
+  }
+}
+
 }  // namespace
 
 void AssignFactorPairs(std::vector<Operation>& operations) {
+  for (Operation& operation : operations) {
+    const auto* load = std::get_if<operation::Load>(&operation.parameters);
+    if (load == nullptr) continue;
+    AssignCachedPairs(operations, operation);
+    operation.factor_pairs = operations[operation.operands[load->position]].factor_pairs;
+  }
   // The last Permute from which each value derives through linear operations.
   std::vector<const Operation*> origins(operations.size());
   for (ValueId value = 0; value < operations.size(); ++value) {

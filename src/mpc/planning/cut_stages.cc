@@ -4,8 +4,10 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "mpc/planning/assign_phases.h"
+#include "mpc/planning/cached_values.h"
 #include "mpc/planning/defer_operations.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/protocols/dispatch.h"
@@ -100,6 +102,10 @@ class StageCutter {
     SinkInputs(program_.operations, levels_);
     PinOperations();
     CreateStages(MergeSmallComponents());
+    for (const Operation& operation : program_.operations) {
+      if (!operation.Is<operation::Load>()) continue;
+      for (const ValueId store : operation.operands) ExportValue(store);
+    }
     for (uint32_t stage = 0; stage < program_.stages.size(); ++stage) AddDependencies(stage);
     for (const ValueId output : outputs_)
       program_.outputs.push_back({output, homes_[output], ExportValue(output)});
@@ -125,7 +131,8 @@ class StageCutter {
       const bool is_small_input =
           operation.Is<operation::Input>() && operation.shape.partition_count == 1 &&
           GetPackedSize(operation.shape.row_count, operation.bit_width) <= kSmallInputBytes;
-      if (!is_small_input && !operation.IsCrossPartition() && !IsLocalAndReplicated(operation))
+      if (!is_small_input && !operation.IsCrossPartition() && !operation.Is<operation::Load>() &&
+          !IsLocalAndReplicated(operation))
         is_pinned_[value] = true;
       for (const ValueId operand : operation.operands) {
         if (!is_pinned_[operand] || levels_[operand] != levels_[value]) continue;
@@ -139,15 +146,17 @@ class StageCutter {
   ComponentGroups MergeSmallComponents() {
     ComponentGroups groups;
     std::vector<uint64_t> task_bytes(levels_.size());
+    std::set<uint32_t> store_levels;  // a cached group needs a stage of its own
     for (ValueId value = 0; value < levels_.size(); ++value) {
       if (!is_pinned_[value]) continue;
       const size_t partition_count = program_.operations[value].shape.partition_count;
       if (FindRoot(value) == value) groups[{levels_[value], partition_count}].push_back(value);
+      if (program_.operations[value].Is<operation::Store>()) store_levels.insert(levels_[value]);
       if (partition_count > 1)
         task_bytes[FindRoot(value)] += DeclareOperation(program_.operations, {value, 0}).GetTotalBytes();
     }
     for (auto& [key, roots] : groups) {
-      if (key.second == 1) continue;
+      if (key.second == 1 || store_levels.contains(key.first)) continue;
       const ValueId largest = std::ranges::max(roots, {}, [&](ValueId root) { return task_bytes[root]; });
       for (const ValueId root : roots) {
         if (task_bytes[root] < kSmallTaskBytes) parents_[root] = largest;
@@ -189,6 +198,10 @@ class StageCutter {
     if (const auto* input = std::get_if<operation::Input>(&operation.parameters)) {
       return StageInput{value, Source::kSupplier, input->input_id};
     }
+    if (const auto* load = std::get_if<operation::Load>(&operation.parameters)) {
+      const ValueId store = operation.operands[load->position];
+      return StageInput{value, Source::kSamePartition, 0, homes_[store], ExportValue(store)};
+    }
     if (!operation.IsCrossPartition()) return std::nullopt;
     const ValueId source = operation.operands[0];
     return StageInput{value, operation.Is<operation::Exchange>() ? Source::kExchange : Source::kBroadcast, 0,
@@ -227,11 +240,14 @@ class StageCutter {
 // Each refinement of the levels looks at the stages of the previous cut.
 Program CutStages(OperationGraph graph) {
   std::vector<uint32_t> levels = ComputeLevels(graph.operations);
+  SeparateCachedLevels(graph.operations, levels);
   const std::vector<ValueId> outputs = graph.outputs;
   Program program = StageCutter(std::move(graph), levels).Cut();
   for (const auto refine_levels : {AddDeferrals, AddPhases}) {
-    if (refine_levels(program, levels)) program = StageCutter({std::move(program.operations), outputs}, levels).Cut();
+    if (refine_levels(program, levels))
+      program = StageCutter({std::move(program.operations), outputs}, levels).Cut();
   }
+  AssignCacheKeys(program);
   return program;
 }
 

@@ -123,6 +123,8 @@ Shares ComputeShares(const ProtocolContext& context, const Operation& operation,
 
 Shares EvaluateLinearOperation(const ProtocolContext& context, const Operation& operation,
                                std::span<const Operand> operands) {
+  if (const auto* store = std::get_if<operation::Store>(&operation.parameters))
+    return *operands[store->position].shares;
   return operation.kind == ShareKind::kArithmetic ? ComputeShares<RingVector>(context, operation, operands)
                                                   : ComputeShares<BitPlanes>(context, operation, operands);
 }

@@ -18,7 +18,7 @@ struct Operand {
   }
 };
 
-// Evaluates a Constant, Linear, ScaleRows, RowSum, PrefixSum or Rows operation.
+// Evaluates a Constant, Linear, ScaleRows, RowSum, PrefixSum, Rows or Store operation.
 Shares EvaluateLinearOperation(const ProtocolContext& context, const Operation& operation,
                                std::span<const Operand> operands);
 

@@ -21,7 +21,8 @@ Routine LoadJob(WorkerServices& services, const JobEnvironment& environment,
     co_return;
   }
   const auto batch = std::make_shared<LoadedBatch>(description, environment.federation, services.organization,
-                                                   environment.options, content->checkpoint_directory);
+                                                   environment.options, content->checkpoint_directory,
+                                                   environment.cache_directory);
   run->CheckNotStopped();
   services.transport.GetEgressGate().AllowBatch(batch->spec.batch_id,
                                                 ListEgressRules(batch->graph, services.organization));

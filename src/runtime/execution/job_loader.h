@@ -16,6 +16,7 @@ struct JobEnvironment {
   Federation federation;
   RuntimeWorkerOptions options;
   Endpoint coordinator;
+  std::filesystem::path cache_directory;
 };
 
 struct JobContent {

@@ -17,11 +17,15 @@ std::shared_ptr<const BatchPlan> CompilePlan(const BatchSpec& spec, const std::s
 
 LoadedBatch::LoadedBatch(const JobDescription& description, const Federation& federation,
                          const std::string& organization, const RuntimeWorkerOptions& options,
-                         const std::filesystem::path& checkpoint_directory)
+                         const std::filesystem::path& checkpoint_directory,
+                         const std::filesystem::path& cache_directory)
     : spec(ParseBatchSpec(description.parameters, federation)),
       graph(CompilePlan(spec, description.plan_hash, options), federation.computing_parties),
       query_job(CreateQueryJob(graph, spec, organization, description.worker_count)),
-      checkpoints(checkpoint_directory, description.plan_hash, *options.checkpoint_file_system) {}
+      checkpoints(checkpoint_directory, description.plan_hash, *options.checkpoint_file_system),
+      cache(cache_directory, graph, spec) {
+  cache.ImportCheckpoints(checkpoints);
+}
 
 std::string GetStageLabel(size_t stage) { return "stage " + std::to_string(stage); }
 

@@ -8,6 +8,7 @@
 
 #include "net/egress_gate.h"
 #include "runtime/execution/checkpoint_store.h"
+#include "runtime/execution/stage_cache.h"
 #include "runtime/job_description.h"
 #include "runtime/runtime_worker.h"
 #include "runtime/task_graph.h"
@@ -19,12 +20,14 @@ struct LoadedBatch {
   // Throws InternalError unless the plan's hash equals the coordinator's.
   LoadedBatch(const JobDescription& description, const Federation& federation,
               const std::string& organization, const RuntimeWorkerOptions& options,
-              const std::filesystem::path& checkpoint_directory);
+              const std::filesystem::path& checkpoint_directory,
+              const std::filesystem::path& cache_directory);
 
   const BatchSpec spec;
   const TaskGraph graph;
   const std::shared_ptr<const QueryJob> query_job;  // null if the organization has no local stage
   CheckpointStore checkpoints;
+  StageCache cache;
 };
 
 // The labels under which the egress ledger records a run's messages.

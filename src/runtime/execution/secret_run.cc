@@ -70,6 +70,7 @@ std::vector<Payload> SecretRun::ReadSections(const std::vector<SectionAddress>& 
 void SecretRun::WriteCheckpoint(const CheckpointRecord& record,
                                 const std::function<void(CheckpointWriter&)>& write_sections) const {
   const auto start_time = RuntimeClock::now();
+  batch->cache.SaveCheckpoint(assignment.task, record, write_sections);
   batch->checkpoints.WriteCheckpoint(assignment.task, record, node.has_output, write_sections,
                                      run->GetStopToken());
   run->LogStep("checkpoint_written", start_time);

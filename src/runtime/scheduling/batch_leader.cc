@@ -103,11 +103,11 @@ void BatchLeader::ObserveTasks(RuntimeClock::time_point now) {
     const auto is_current = [&](uint64_t lineage) {
       return task.upstream.is_complete && lineage == task.upstream.lineage;
     };
-    if (!is_current(task.lineage)) directive.attempt = 0;
-    if (!is_current(directive.run.lineage) || (directive.run.IsRepair() && directive.attempt == 0)) {
+    const bool is_cached = graph_->IsCached(index);
+    if (!is_cached && !is_current(task.lineage)) directive.attempt = 0;
+    if (directive.run.IsRepair() ? directive.attempt == 0 : !is_current(directive.run.lineage))
       directive.run = {};
-    }
-    if (!has_adopted_checkpoints_ && task.upstream.is_complete) AdoptCheckpoints(index);
+    if (!has_adopted_checkpoints_ && (is_cached || task.upstream.is_complete)) AdoptCheckpoints(index);
     if (directive.run.IsStarted()) ObserveRun(index, now);
     task.holder_count = CountHolders(index, directive.attempt);
     const bool needs_run = directive.attempt == 0 || task.holder_count == kRepairHolderCount;
@@ -123,7 +123,8 @@ void BatchLeader::AdoptCheckpoints(TaskIndex index) {
   std::map<AttemptId, int> record_counts;
   for (const std::string& party : graph_->GetParties()) {
     const CheckpointRecord* record = FindValue(reports_.at(party)->checkpoints, index);
-    if (record != nullptr && record->lineage == task.upstream.lineage) ++record_counts[record->attempt];
+    if (record != nullptr && (graph_->IsCached(index) || record->lineage == task.upstream.lineage))
+      ++record_counts[record->attempt];
   }
   if (record_counts.empty()) return;
   task.directive.attempt =

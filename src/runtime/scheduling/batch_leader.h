@@ -2,7 +2,8 @@
 //
 // The decisions follow from the organizations' reports, so a restarted leader needs no stored state, and
 // recovery is the same code as normal operation. Each pass establishes:
-//   - A task is complete only if its attempt read exactly the completed attempts of its upstream tasks.
+//   - A task is complete only if its attempt read exactly the completed attempts of its upstream tasks. Only
+//     a cached task (execution/stage_cache.h) is complete without them.
 //   - Needed shares that one party has lost are repaired from the other two. If two have lost them, the task
 //     runs again, which invalidates everything that depends on it.
 //   - A run is proposed once its inputs exist, and started once each computing party has offered a worker.
