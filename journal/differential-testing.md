@@ -27,4 +27,4 @@ The next 10,000 queries found:
 - One wrong answer. A single owner's relation had keys from a public table and one private column. Pruned to its keys it was public,
   so no owner shared its rows. The corpus has it as `public_keys_with_private_column`.
 - Two errors that DuckDB does not raise, both from a `TINYINT` product evaluated before the join that removes its row. That is the
-  trade-off of `preaggregation.md`. The tester counts these on their own line, if the optimized plan overflows in DuckDB too.
+  trade-off of `preaggregation.md`. They count as wrong answers since `deferred_overflows.md`.

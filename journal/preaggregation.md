@@ -66,7 +66,7 @@ Moving an expression below a secret join evaluates it on rows that the join woul
 | Move it anyway | An overflow in a removed row fails the query | Arithmetic |
 
 Every nightly measure can overflow `DECIMAL(18,8)` in principle, so the second or third option would tax all reports for a case that
-needs a single loan of EUR 10 billion. The last row is a known deviation from "rewrites add no errors".
+needs a single loan of EUR 10 billion. The last row was a known deviation from "rewrites add no errors"; `deferred_overflows.md` narrows it.
 
 DuckDB's common subexpression elimination moves an expression that occurs under two `TRY`s out of both, and the error escapes. The
 printer hides each `TRY` in a lambda.

@@ -126,8 +126,9 @@ class BatchCompiler {
 
   CompiledQuery Optimize(const std::string& sql, QueryPlan& query) {
     const Query imported = ImportQuery(database_, catalog_, sql);
-    query.tables = ListInputTables(catalog_.federation, imported);
-    query.disclosures = ListDisclosures(catalog_.federation, imported, options_.recipient);
+    QueryExposure exposure = DescribeExposure(catalog_.federation, imported, options_.recipient);
+    query.tables = std::move(exposure.tables);
+    query.disclosures = std::move(exposure.disclosures);
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
     CheckReleasePolicy(imported, options_.recipient, analyzer_);
     const Query optimized = OptimizeQuery(imported, analyzer_, options_.disabled_passes);

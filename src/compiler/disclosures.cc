@@ -12,22 +12,9 @@
 namespace tercet {
 namespace {
 
-// By table, the columns that can affect the answer.
-std::map<std::string, std::set<size_t>> ListUsedColumns(const Query& query) {
-  std::map<std::string, std::set<size_t>> columns;
-  for (const PlanPtr& node : ListNodes(PruneColumns(query.root, GetColumnIds(query.root->columns)))) {
-    if (const auto* scan = node->GetIf<Scan>()) {
-      columns[scan->table].insert(scan->column_indexes.begin(), scan->column_indexes.end());
-    }
-  }
-  return columns;
-}
-
-}  // namespace
-
-std::vector<std::string> ListInputTables(const Federation& federation, const Query& query) {
+std::vector<std::string> ListInputTables(const Federation& federation, const ScannedColumns& used_columns) {
   std::set<std::string> tables;
-  for (const auto& [table, columns] : ListUsedColumns(query)) {
+  for (const auto& [table, columns] : used_columns) {
     tables.insert(table);
     for (const size_t column : columns) {
       if (const auto& source = federation.tables.at(table).columns[column].domain_source)
@@ -38,9 +25,9 @@ std::vector<std::string> ListInputTables(const Federation& federation, const Que
 }
 
 std::vector<std::string> ListDisclosures(const Federation& federation, const Query& query,
-                                         const std::string& recipient) {
+                                         const ScannedColumns& used_columns, const std::string& recipient) {
   std::vector<std::string> disclosures;
-  for (const auto& [name, columns] : ListUsedColumns(query)) {
+  for (const auto& [name, columns] : used_columns) {
     const TableDefinition& table = federation.tables.at(name);
     std::map<std::string, std::vector<std::string>> columns_by_viewer;
     for (const size_t column : columns) {
@@ -65,6 +52,16 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
       "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests.",
       fmt::join(federation.computing_parties, ", ")));
   return disclosures;
+}
+
+}  // namespace
+
+QueryExposure DescribeExposure(const Federation& federation, const Query& query,
+                               const std::string& recipient) {
+  const ScannedColumns used_columns =
+      ListScannedColumns(PruneColumns(query.root, GetColumnIds(query.root->columns)));
+  return {ListInputTables(federation, used_columns),
+          ListDisclosures(federation, query, used_columns, recipient)};
 }
 
 }  // namespace tercet

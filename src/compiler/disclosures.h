@@ -10,11 +10,14 @@
 
 namespace tercet {
 
-// The tables that `query` reads, and the public tables that give their columns' domains. Sorted.
-std::vector<std::string> ListInputTables(const Federation& federation, const Query& query);
+struct QueryExposure {
+  // The tables that the query reads, and the public tables that give their columns' domains. Sorted.
+  std::vector<std::string> tables;
+  // Who may learn what under any plan of the query, one sentence each.
+  std::vector<std::string> disclosures;
+};
 
-// Who may learn what under any plan of `query`, one sentence each.
-std::vector<std::string> ListDisclosures(const Federation& federation, const Query& query,
-                                         const std::string& recipient);
+QueryExposure DescribeExposure(const Federation& federation, const Query& query,
+                               const std::string& recipient);
 
 }  // namespace tercet

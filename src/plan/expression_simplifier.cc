@@ -165,6 +165,14 @@ ExpressionPtr SimplifyCast(const ExpressionPtr& expression) {
                                                                  : expression;
 }
 
+ExpressionPtr SimplifyListElement(const ExpressionPtr& expression) {
+  const ExpressionPtr& list = expression->arguments.front();
+  const auto* position = std::get_if<BigInt>(&expression->arguments.back()->value);
+  const bool is_known = IsCallOf(list, {"list_value", "quantile_list"}) && position != nullptr &&
+                        *position >= 1 && *position <= list->arguments.size();
+  return is_known ? MakeCast(list->arguments[position->get_ui() - 1], expression->type) : expression;
+}
+
 // Removes an identity element, unless the operation also changes the type in a way that no safe cast does.
 ExpressionPtr SimplifyExactOperation(const ExpressionPtr& expression) {
   const int identity = expression->function == "exact_multiply" ? 1 : 0;
@@ -191,6 +199,7 @@ ExpressionPtr SimplifyOperation(const ExpressionPtr& expression) {
   if (expression->kind == ExpressionKind::kCast) return SimplifyCast(expression);
   if (IsCallOf(expression, {"and", "or"})) return SimplifyConnective(expression);
   if (IsCallOf(expression, {"exact_add", "exact_multiply"})) return SimplifyExactOperation(expression);
+  if (IsCallOf(expression, {"array_extract", "list_extract"})) return SimplifyListElement(expression);
   if (IsCallOf(expression, {"not"})) return SimplifyNot(expression);
   if (IsCallOf(expression, {"in"})) return SimplifyIn(expression);
   if (IsCallOf(expression, {"is_null", "is_not_null"})) return SimplifyNullTest(expression);

@@ -32,11 +32,13 @@ const NameSet kTotalFunctions = {"=",         "<>",         "<",           "<=",
 // NULL if an argument is NULL and for some other arguments (a zero divisor, an infinite date), and no error
 // that depends on the row but overflow.
 const NameSet kPartialFunctions = {
-    "/",         "//",       "%",         "mod",     "date_part",  "datepart", "date_trunc", "datetrunc",
-    "date_diff", "datediff", "year",      "quarter", "month",      "week",     "day",        "dayofmonth",
-    "dayofweek", "isodow",   "dayofyear", "hour",    "minute",     "second",   "last_day",   "monthname",
-    "dayname",   "strftime", "pow",       "power",   "exp",        "cbrt",     "atan",       "atan2",
-    "isoyear",   "yearweek", "decade",    "century", "millennium", "try"};
+    "/",         "//",         "%",         "mod",      "date_part", "datepart", "date_trunc",
+    "datetrunc", "date_diff",  "datediff",  "year",     "quarter",   "month",    "week",
+    "day",       "dayofmonth", "dayofweek", "isodow",   "dayofyear", "hour",     "minute",
+    "second",    "last_day",   "monthname", "dayname",  "strftime",  "pow",      "power",
+    "exp",       "cbrt",       "atan",      "atan2",    "isoyear",   "yearweek", "decade",
+    "century",   "millennium", "epoch",     "epoch_us", "date_sub",  "age",      "normalized_interval",
+    "try"};
 
 // No error, and their own treatment of NULL.
 const NameSet kNullAwareFunctions = {"and",
@@ -50,7 +52,10 @@ const NameSet kNullAwareFunctions = {"and",
                                      "is_not_null",
                                      "is_distinct_from",
                                      "is_not_distinct_from",
-                                     "average"};
+                                     "average",
+                                     "list_value",
+                                     "quantile_list",
+                                     "concat_ws"};
 
 bool IsNumber(const SqlType& type) {
   return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
@@ -178,6 +183,13 @@ ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, std::vector<Expr
   Expression result = *expression;
   result.arguments = std::move(arguments);
   return std::make_shared<const Expression>(std::move(result));
+}
+
+ExpressionPtr MakeErrorGuard(const ExpressionPtr& has_failed, const ExpressionPtr& value,
+                             std::string_view message) {
+  return MakeCase({has_failed,
+                   MakeFunction("error", {MakeConstant(std::string(message), kVarcharType)}, value->type),
+                   value});
 }
 
 size_t FindOrAppend(std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {

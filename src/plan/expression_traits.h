@@ -54,6 +54,13 @@ ExpressionPtr MapArguments(const ExpressionPtr& expression, const Mapper& mapper
   return ReplaceArguments(expression, std::move(arguments));
 }
 
+// The error() of this message is an ErrorClass::kBoundExceeded, and any other an ErrorClass::kOutOfRange.
+inline constexpr std::string_view kBoundExceededMessage = "a value exceeds its bound";
+
+// `value`, or an error where `has_failed` holds.
+ExpressionPtr MakeErrorGuard(const ExpressionPtr& has_failed, const ExpressionPtr& value,
+                             std::string_view message = "an expression failed");
+
 // Returns the index of `expression` in `expressions`, after appending it if no equal one is there.
 size_t FindOrAppend(std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression);
 

@@ -29,6 +29,13 @@ PlanPtr SelectColumns(PlanPtr input, const std::vector<ColumnId>& columns) {
 
 ExpressionPtr MakeColumn(const PlanColumn& column) { return MakeColumn(column.id, column.type); }
 
+std::vector<ExpressionPtr> MakeColumns(const std::vector<PlanColumn>& columns) {
+  std::vector<ExpressionPtr> expressions;
+  expressions.reserve(columns.size());
+  for (const PlanColumn& column : columns) expressions.push_back(MakeColumn(column));
+  return expressions;
+}
+
 ColumnSet GetColumns(const PlanPtr& plan) {
   ColumnSet columns;
   for (const PlanColumn& column : plan->columns) columns.insert(column.id);

@@ -136,6 +136,7 @@ PlanPtr MakeFilter(PlanPtr input, ExpressionPtr predicate);
 // A Project that passes through `columns`, in that order.
 PlanPtr SelectColumns(PlanPtr input, const std::vector<ColumnId>& columns);
 ExpressionPtr MakeColumn(const PlanColumn& column);
+std::vector<ExpressionPtr> MakeColumns(const std::vector<PlanColumn>& columns);
 ColumnSet GetColumns(const PlanPtr& plan);
 const PlanColumn& FindColumn(const PlanPtr& plan, ColumnId column);
 // True if `plan` is a Sort, or Project nodes over one.

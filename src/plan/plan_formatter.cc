@@ -7,6 +7,7 @@
 #include <chrono>
 #include <format>
 
+#include "plan/ordered_call.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -71,11 +72,14 @@ std::string FormatFunction(const Expression& call, const ColumnNames& names) {
   return fmt::format("{}({})", call.function, fmt::join(FormatAll(call.arguments, names), ", "));
 }
 
-std::string FormatCall(const AggregateCall& call, const ColumnNames& names) {
+std::string FormatOrder(const std::vector<SortKey>& keys, const ColumnNames& names);
+
+std::string FormatCall(AggregateCall call, const ColumnNames& names) {
+  const std::string order = FormatOrder(DetachOrder(call), names);
   std::string text = call.function == "count_star"
                          ? "count(*)"
-                         : fmt::format("{}({}{})", call.function, call.is_distinct ? "DISTINCT " : "",
-                                       fmt::join(FormatAll(call.arguments, names), ", "));
+                         : fmt::format("{}({}{}{})", call.function, call.is_distinct ? "DISTINCT " : "",
+                                       fmt::join(FormatAll(call.arguments, names), ", "), order);
   if (call.filter) text += std::format(" FILTER ({})", FormatExpression(call.filter, names));
   return text;
 }

@@ -151,6 +151,15 @@ std::vector<PlanPtr> ListNodes(const PlanPtr& plan) {
   return nodes;
 }
 
+ScannedColumns ListScannedColumns(const PlanPtr& plan) {
+  ScannedColumns columns;
+  for (const PlanPtr& node : ListNodes(plan)) {
+    if (const auto* scan = node->GetIf<Scan>())
+      columns[scan->table].insert(scan->column_indexes.begin(), scan->column_indexes.end());
+  }
+  return columns;
+}
+
 bool DependsOnTies(const PlanPtr& plan) {
   return std::ranges::any_of(ListNodes(plan), [](const PlanPtr& node) {
     return node->GetIf<Sort>() != nullptr || node->GetIf<Window>() != nullptr;

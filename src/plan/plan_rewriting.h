@@ -32,6 +32,9 @@ PlanPtr TransformBottomUp(const PlanPtr& plan, const PlanMapper& mapper);
 // Each node once, inputs before their parents.
 std::vector<PlanPtr> ListNodes(const PlanPtr& plan);
 
+using ScannedColumns = std::map<std::string, std::set<size_t>>;  // column indexes, by table
+ScannedColumns ListScannedColumns(const PlanPtr& plan);
+
 // True if `plan` has a limit or a window. Two copies of it, especially with different columns, may break ties
 // differently, so results that must agree have to come from one evaluation.
 bool DependsOnTies(const PlanPtr& plan);

@@ -6,6 +6,7 @@
 #include <format>
 
 #include "common/row_literal.h"
+#include "plan/ordered_call.h"
 
 namespace tercet {
 namespace {
@@ -56,12 +57,13 @@ std::string PrintOrder(const std::vector<SortKey>& keys) {
   return items.empty() ? "" : " ORDER BY " + JoinWithCommas(items);
 }
 
-std::string PrintCall(const AggregateCall& call) {
+std::string PrintCall(AggregateCall call) {
+  const std::string order = PrintOrder(DetachOrder(call));
   std::string text =
       call.function == "count_star"
           ? "count(*)"
           : std::format("{}({}{})", QuoteIdentifier(call.function), call.is_distinct ? "DISTINCT " : "",
-                        JoinWithCommas(PrintExpressions(call.arguments)));
+                        JoinWithCommas(PrintExpressions(call.arguments)) + order);
   if (call.filter) text += std::format(" FILTER (WHERE {})", PrintExpression(call.filter));
   return text;
 }

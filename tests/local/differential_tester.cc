@@ -115,8 +115,7 @@ class Tester {
         return "refused: " + GetRefusalCause(outcome.detail);
       case Verdict::kReferenceFailed:
         return "not compared: " + outcome.detail;
-      case Verdict::kEarlyOverflow:
-        return "FAILED, a known limit: overflow in a row that a join or filter removes";
+
       case Verdict::kWrongAnswer:
         return "WRONG ANSWER";
       case Verdict::kCrash:

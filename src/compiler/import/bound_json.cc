@@ -76,6 +76,8 @@ SqlType ImportType(const Json& type) {
   return result;
 }
 
+bool IsListType(const SqlType& type) { return type.name.ends_with("[]"); }
+
 ExpressionPtr ImportValue(const Json& value) {
   const SqlType type = ImportType(value.at("type"));
   if (value.at("is_null").get<bool>()) return MakeConstant({}, type);
@@ -83,6 +85,16 @@ ExpressionPtr ImportValue(const Json& value) {
   if (IsExactType(type)) return MakeConstant(ImportInteger(content), type);
   if (type.kind == TypeKind::kDouble) return MakeConstant(content.get<double>(), type);
   if (type.kind == TypeKind::kVarchar) return MakeConstant(content.get<std::string>(), type);
+  if (type.name == "INTERVAL") {
+    const std::string text = std::format("{} months {} days {} microseconds", content.value("months", 0),
+                                         content.value("days", 0), content.value("micros", int64_t{0}));
+    return MakeCast(MakeConstant(text, kVarcharType), type);
+  }
+  if (IsListType(type)) {
+    std::vector<ExpressionPtr> elements;
+    for (const Json& element : content.at("children")) elements.push_back(ImportValue(element));
+    return MakeFunction("list_value", std::move(elements), type);
+  }
   RefuseUnknown("a constant of type " + type.name);
 }
 

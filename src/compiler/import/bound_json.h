@@ -26,6 +26,7 @@ const std::string& GetString(const Json& object, std::string_view key);
 
 // The type of an untyped NULL becomes INTEGER, as it does in DuckDB's results.
 SqlType ImportType(const Json& type);
+bool IsListType(const SqlType& type);
 ExpressionPtr ImportValue(const Json& value);
 
 }  // namespace tercet::importer

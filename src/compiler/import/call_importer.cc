@@ -3,42 +3,11 @@
 #include <map>
 
 #include "compiler/import/function_allow_list.h"
-#include "compiler/import/row_values.h"
 #include "plan/expression_traits.h"
+#include "plan/ordered_call.h"
 
 namespace tercet::importer {
 namespace {
-
-ExpressionPtr ImportQuantileFraction(const Json& data) {
-  CheckKeys(data, {"quantiles", "order", "desc", "quantile_type"});
-  if (HasValue(data, "desc"))
-    RefuseConstruct("a quantile in descending order", "negate the value, or use 1 - fraction");
-  return ImportValue(data.at("quantiles").at(0));
-}
-
-// The function and arguments, which a window aggregate has in common with a grouped one.
-AggregateCall ImportAggregateFunction(const Json& json, const ExpressionImporter& importer) {
-  AggregateCall call{ResolveAggregateFunction(GetString(json, "name")),
-                     importer.ImportExpressions(json.at("children"))};
-  if (json.at("return_type").at("id") == "LIST") {
-    RefuseConstruct(call.function + " with a list as its result", "write one call for each element");
-  }
-  if (call.function == "median") {
-    const bool is_interpolated = call.arguments.at(0)->type.kind != TypeKind::kVarchar &&
-                                 call.arguments[0]->type.kind != TypeKind::kBoolean;
-    call.function = is_interpolated ? "quantile_cont" : "quantile_disc";
-  }
-  if (call.function.starts_with("quantile_")) {
-    call.arguments.resize(1);
-    call.arguments.push_back(ImportQuantileFraction(json.at("function_data")));
-  } else if (HasValue(json, "function_data") && call.function != "mad") {
-    RefuseUnknown("function_data of " + call.function);
-  }
-  if (call.function == "count" && call.arguments.empty()) call.function = "count_star";
-  if (call.function == "any_value") call.function = "min";
-  if (call.function == "count_if") call = {"sum", {MakeCast(call.arguments.at(0), ParseType("INTEGER"))}};
-  return call;
-}
 
 int64_t ImportRowOffset(const Json& json, const ExpressionImporter& importer) {
   const ExpressionPtr offset = importer.ImportExpression(json);
@@ -110,7 +79,14 @@ AggregateCall ImportWindowFunction(const Json& json, const ExpressionImporter& i
                                                                 {"WINDOW_LAST_VALUE", "last_value"},
                                                                 {"WINDOW_NTH_VALUE", "nth_value"}};
   const std::string& kind = GetString(json, "type");
-  if (kind == "WINDOW_AGGREGATE") return ImportAggregateFunction(json, importer);
+  if (kind == "WINDOW_AGGREGATE") {
+    const std::string function = ResolveAggregateFunction(GetString(json, "name"));
+    const bool is_descending = HasValue(json, "function_data") && HasValue(json.at("function_data"), "desc");
+    if (DependsOnRowOrder(function) || json.at("return_type").at("id") == "LIST" || is_descending)
+      RefuseConstruct("this call of " + function + " as a window function",
+                      "compute it with GROUP BY in a subquery, and join the result");
+    return ImportAggregateFunction(json, importer);
+  }
   if (!kFunctions.contains(kind)) RefuseUnknown(kind);
   AggregateCall call{kFunctions.at(kind), importer.ImportExpressions(json.at("children"))};
   if (call.function == "lag" || call.function == "lead") {
@@ -123,34 +99,40 @@ AggregateCall ImportWindowFunction(const Json& json, const ExpressionImporter& i
   return call;
 }
 
-[[noreturn]] void RefuseOrderedArguments() {
-  RefuseConstruct("ORDER BY among the arguments of an aggregate or window function",
-                  "remove it, or move it into OVER (...)");
-}
-
 }  // namespace
 
-bool IsDistinctRowCount(const Json& json) {
-  return json.at("name") == "count" && json.at("aggregate_type") == "DISTINCT" &&
-         json.at("children").size() == 1 && IsRowValue(json.at("children").at(0));
-}
+AggregateCall ImportAggregateFunction(const Json& json, const ExpressionImporter& importer) {
+  AggregateCall call{ResolveAggregateFunction(GetString(json, "name")),
+                     importer.ImportExpressions(json.at("children"))};
 
-TypedCall ImportAggregateCall(const Json& json, const ExpressionImporter& importer) {
-  AggregateCall call = IsDistinctRowCount(json)
-                           ? AggregateCall{"count", importer.ImportRowFields(json.at("children").at(0))}
-                           : ImportAggregateFunction(json, importer);
-  if (HasValue(json, "order_bys")) RefuseOrderedArguments();
-  CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
-                   "function_data", "aggregate_type", "filter"});
-  call.is_distinct = GetString(json, "aggregate_type") == "DISTINCT";
-  if (HasValue(json, "filter")) call.filter = importer.ImportExpression(json.at("filter"));
-  return {std::move(call), ImportType(json.at("return_type"))};
+  if (json.at("return_type").at("id") == "LIST" && !call.function.starts_with("quantile_")) {
+    RefuseConstruct(call.function + " with a list as its result",
+                    "filter on row_number(), and aggregate with list(x ORDER BY y)");
+  }
+  if (call.function == "median") {
+    const bool is_interpolated = call.arguments.at(0)->type.kind != TypeKind::kVarchar &&
+                                 call.arguments[0]->type.kind != TypeKind::kBoolean;
+    call.function = is_interpolated ? "quantile_cont" : "quantile_disc";
+  }
+  if (call.function.starts_with("quantile_")) {
+    call.arguments.resize(1);
+    CheckKeys(json.at("function_data"), {"quantiles", "order", "desc", "quantile_type"});
+    for (const Json& fraction : json.at("function_data").at("quantiles"))
+      call.arguments.push_back(ImportValue(fraction));
+  } else if (HasValue(json, "function_data") && call.function != "mad") {
+    RefuseUnknown("function_data of " + call.function);
+  }
+  if (call.function == "count" && call.arguments.empty()) call.function = "count_star";
+  if (call.function == "any_value") call.function = "min";
+  if (call.function == "count_if") call = {"sum", {MakeCast(call.arguments.at(0), ParseType("INTEGER"))}};
+  return call;
 }
 
 Window ImportWindowCall(const Json& json, const ExpressionImporter& importer) {
   if (HasValue(json, "ignore_nulls"))
     RefuseConstruct("IGNORE NULLS", "filter out the NULL values in a subquery");
-  if (HasValue(json, "arg_orders")) RefuseOrderedArguments();
+  if (HasValue(json, "arg_orders"))
+    RefuseConstruct("ORDER BY among the arguments of a window function", "move it into OVER (...)");
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "partitions", "orders", "filters", "start", "end", "start_expr",
                    "end_expr", "offset_expr", "default_expr", "exclude_clause", "distinct"});

@@ -9,12 +9,9 @@
 
 namespace tercet::importer {
 
-// True for count(DISTINCT (a, b, ...)).
-bool IsDistinctRowCount(const Json& json);
-
-// count_if becomes sum, any_value becomes min, and median becomes a quantile. If IsDistinctRowCount holds,
-// the arguments are the row's fields, and the caller must apply RewriteDistinctRowCount.
-TypedCall ImportAggregateCall(const Json& json, const ExpressionImporter& importer);
+// The function and arguments, which a window aggregate has in common with a grouped one. count_if becomes
+// sum, any_value becomes min, and median becomes a quantile. A quantile has one more argument per fraction.
+AggregateCall ImportAggregateFunction(const Json& json, const ExpressionImporter& importer);
 
 // A Window with one call. lag and lead always get three arguments: value, offset and default.
 Window ImportWindowCall(const Json& json, const ExpressionImporter& importer);

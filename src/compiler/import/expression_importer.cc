@@ -5,6 +5,7 @@
 
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/row_values.h"
+#include "compiler/import/table_functions.h"
 #include "plan/expression_traits.h"
 
 namespace tercet::importer {
@@ -101,6 +102,20 @@ std::vector<ExpressionPtr> ExpressionImporter::ImportExpressions(const Json& arr
   return expressions;
 }
 
+ExpressionPtr ExpressionImporter::ImportOutput(const Json& json) const {
+  ExpressionPtr expression = ImportExpression(json);
+  const bool is_list_text = json.at("expression_class") == "BOUND_REF" && IsListType(expression->type) &&
+                            expression->kind == ExpressionKind::kCast &&
+                            expression->arguments.front()->type == kVarcharType;
+  return is_list_text ? expression->arguments.front() : expression;
+}
+
+std::vector<ExpressionPtr> ExpressionImporter::ImportOutputs(const Json& array) const {
+  std::vector<ExpressionPtr> expressions;
+  for (const Json& element : array) expressions.push_back(ImportOutput(element));
+  return expressions;
+}
+
 std::vector<SortKey> ExpressionImporter::ImportOrder(const Json& array) const {
   std::vector<SortKey> keys;
   for (const Json& key : array) {
@@ -125,8 +140,9 @@ ExpressionPtr ExpressionImporter::ImportReference(const Json& json) const {
 
 ExpressionPtr ExpressionImporter::ImportCast(const Json& json) const {
   CheckKeys(json, {"child", "try_cast"});
-  ExpressionPtr argument = ImportExpression(json.at("child"));
   const SqlType type = ImportType(json.at("return_type"));
+  ExpressionPtr argument =
+      type == kVarcharType ? ImportOutput(json.at("child")) : ImportExpression(json.at("child"));
   if (HasNullType(json.at("child"))) return MakeConstant({}, type);
   if (argument->type == type) return argument;
   if (IsConstant(argument)) {
@@ -188,9 +204,11 @@ ExpressionPtr ExpressionImporter::ImportFunction(const Json& json) const {
   CheckKeys(json, {"name", "arguments", "catalog_name", "schema_name", "has_serialize", "function_data",
                    "is_operator"});
   std::vector<ExpressionPtr> arguments = ImportExpressions(json.at("children"));
-  CheckResultSize(name, arguments);
-  return FoldConstants(
-      MakeFunction(std::move(name), std::move(arguments), ImportType(json.at("return_type"))));
+  CheckArguments(name, arguments);
+  ExpressionPtr call =
+      MakeFunction(std::move(name), std::move(arguments), ImportType(json.at("return_type")));
+  if (IsRowGenerator(call->function)) CheckListSize(database_, call);
+  return FoldConstants(std::move(call));
 }
 
 ExpressionPtr ExpressionImporter::FoldConstants(ExpressionPtr expression) const {
@@ -198,8 +216,8 @@ ExpressionPtr ExpressionImporter::FoldConstants(ExpressionPtr expression) const 
     return IsConstant(argument) || (argument->type.kind == TypeKind::kOther && GetColumns(argument).empty());
   };
   // A list stays an expression, because its elements would be ambiguous as text.
-  if (IsConstant(expression) || expression->kind == ExpressionKind::kColumn ||
-      expression->type.name.ends_with("[]") || !std::ranges::all_of(expression->arguments, is_literal)) {
+  if (IsConstant(expression) || expression->kind == ExpressionKind::kColumn || IsListType(expression->type) ||
+      !std::ranges::all_of(expression->arguments, is_literal)) {
     return expression;
   }
   const auto values = database_.EvaluateExpression(expression, {}, {SqlRow()});

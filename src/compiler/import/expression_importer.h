@@ -23,6 +23,8 @@ class ExpressionImporter {
 
   ExpressionPtr ImportExpression(const Json& json) const;
   std::vector<ExpressionPtr> ImportExpressions(const Json& array) const;
+  // Likewise, but a column that holds the text of a list() stays a VARCHAR, which can be shared.
+  std::vector<ExpressionPtr> ImportOutputs(const Json& array) const;
   // Omits constant keys.
   std::vector<SortKey> ImportOrder(const Json& array) const;
   // The fields of an expression for which IsRowValue holds.
@@ -32,6 +34,7 @@ class ExpressionImporter {
                                const ExpressionImporter& right_importer) const;
 
  private:
+  ExpressionPtr ImportOutput(const Json& json) const;
   ExpressionPtr ImportRowMembership(const Json& operands) const;
   ExpressionPtr ImportReference(const Json& json) const;
   ExpressionPtr ImportCast(const Json& json) const;

@@ -26,12 +26,14 @@ constexpr std::string_view kScalarFunctions =
     "not_like_escape ilike_escape not_ilike_escape regexp_matches regexp_full_match regexp_replace "
     "regexp_extract "
     "ascii unicode=ord chr format printf hex=to_hex md5 sha1 sha256 hash levenshtein hamming jaccard "
-    "jaro_similarity jaro_winkler_similarity string_split=str_split=string_to_array=split "
+    "jaro_similarity jaro_winkler_similarity damerau_levenshtein string_split_regex=regexp_split_to_array "
+    "regexp_extract_all string_split=str_split=string_to_array=split "
     // Lists
-    "list_value=list_pack array_extract list_extract=list_element array_slice=list_slice array_length "
+    "generate_series range list_sort=array_sort  list_value=list_pack=unpivot_list  array_extract "
+    "list_extract=list_element array_slice=list_slice array_length "
     "list_contains=array_contains=list_has=array_has "
     // Dates and times
-    "date_part=datepart date_trunc=datetrunc date_diff=datediff date_sub=datesub year quarter month "
+    "age date_part=datepart  date_trunc=datetrunc date_diff=datediff date_sub=datesub year quarter month "
     "day=dayofmonth "
     "hour minute second millisecond microsecond week=weekofyear dayofweek=weekday isodow dayofyear isoyear "
     "yearweek decade century millennium epoch epoch_ms epoch_us dayname monthname last_day make_date "
@@ -48,7 +50,8 @@ constexpr std::string_view kAggregateFunctions =
     "product median quantile_disc=quantile quantile_cont var_samp=variance var_pop stddev_samp=stddev "
     "stddev_pop "
     "covar_samp covar_pop corr regr_slope regr_intercept regr_r2 regr_count skewness kurtosis mad "
-    "arg_min=argmin=min_by arg_max=argmax=max_by";
+    "arg_min=argmin=min_by arg_max=argmax=max_by first=arbitrary last mode list=array_agg "
+    "string_agg=group_concat=listagg";
 
 std::map<std::string, std::string> ParseNames(std::string_view list) {
   std::map<std::string, std::string> canonical_names;
@@ -76,7 +79,6 @@ std::string ResolveScalarFunction(const std::string& name) {
                                                             "get_current_time",
                                                             "get_current_timestamp",
                                                             "transaction_timestamp",
-                                                            "age",
                                                             "nextval",
                                                             "currval",
                                                             "version"};
@@ -88,8 +90,10 @@ std::string ResolveScalarFunction(const std::string& name) {
   RefuseConstruct("function " + name, "use the scalar functions that docs/sql.md lists");
 }
 
-void CheckResultSize(const std::string& name, const std::vector<ExpressionPtr>& arguments) {
+void CheckArguments(const std::string& name, const std::vector<ExpressionPtr>& arguments) {
   constexpr int kMaxCount = 1000;
+  if (name == "age" && arguments.size() == 1)
+    RefuseConstruct("age with one argument, which depends on the clock,", "pass both dates");
   if (name != "repeat" && name != "lpad" && name != "rpad") return;
   const Expression& count = *arguments.at(1);
   if (count.kind != ExpressionKind::kConstant || count.value > SqlValue(BigInt(kMaxCount))) {
@@ -100,12 +104,11 @@ void CheckResultSize(const std::string& name, const std::vector<ExpressionPtr>& 
 
 std::string ResolveAggregateFunction(const std::string& name) {
   static const std::map<std::string, std::string> kNames = ParseNames(kAggregateFunctions);
-  static const std::set<std::string_view> kOrderDependentNames = {
-      "first", "last", "arbitrary", "string_agg", "group_concat", "listagg", "list", "array_agg", "mode"};
+
   if (const auto found = kNames.find(name); found != kNames.end()) return found->second;
-  if (kOrderDependentNames.contains(name)) {
-    RefuseConstruct("aggregate " + name + ", which depends on row order,",
-                    "use min, max, any_value or row_number()");
+  if (name.starts_with("approx_") || name == "reservoir_quantile") {
+    RefuseConstruct("aggregate " + name + ", whose result is an estimate,",
+                    "use count(DISTINCT x) or quantile_disc(x, fraction)");
   }
   RefuseConstruct("aggregate " + name, "use the aggregates that docs/sql.md lists");
 }

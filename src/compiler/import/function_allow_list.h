@@ -16,6 +16,6 @@ std::string ResolveAggregateFunction(const std::string& name);
 
 // Throws UserError if a private value could choose the size of the result of the scalar function `name`.
 // DuckDB allocates such a result whatever its memory limit, and the stall would be visible to others.
-void CheckResultSize(const std::string& name, const std::vector<ExpressionPtr>& arguments);
+void CheckArguments(const std::string& name, const std::vector<ExpressionPtr>& arguments);
 
 }  // namespace tercet::importer

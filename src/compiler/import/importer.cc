@@ -1,6 +1,7 @@
 #include "compiler/import/importer.h"
 
 #include "common/error.h"
+#include "compiler/import/aggregate_importer.h"
 #include "compiler/import/operator_importer.h"
 #include "compiler/import/statement_check.h"
 
@@ -10,7 +11,8 @@ Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::s
   Query query;
   try {
     importer::CheckStatement(database, sql);
-    const importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
+    importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
+    importer::RestoreListOrders(document.at("plans").at(0));
     query.root =
         importer::OperatorImporter(database, catalog.federation).ImportPlan(document.at("plans").at(0));
   } catch (const importer::Json::exception& error) {

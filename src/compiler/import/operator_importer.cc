@@ -3,19 +3,21 @@
 #include <algorithm>
 #include <numeric>
 
+#include "compiler/import/aggregate_importer.h"
 #include "compiler/import/call_importer.h"
 #include "compiler/import/grouping_sets.h"
 #include "compiler/import/ordering.h"
 #include "compiler/import/row_values.h"
 #include "compiler/import/set_operations.h"
 #include "compiler/import/subquery_joins.h"
+#include "compiler/import/table_functions.h"
 
 namespace tercet::importer {
 namespace {
 
 [[noreturn]] void RefuseOperator(const std::string& name) {
   if (name == "LOGICAL_POSITIONAL_JOIN") RefuseConstruct("POSITIONAL JOIN", "join on a key column");
-  if (name == "LOGICAL_UNNEST") RefuseConstruct("UNNEST or UNPIVOT", "use UNION ALL or a VALUES list");
+
   RefuseUnknown(name);
 }
 
@@ -45,6 +47,21 @@ std::optional<uint64_t> ImportLimitValue(const Json& json) {
   return value < INT64_MAX ? std::optional(value) : std::nullopt;
 }
 
+// `plan` outputs `group_count` groups, the calls of `aggregates`, and then other columns.
+Relation FinishAggregates(const PlanPtr& plan, size_t group_count,
+                          const std::vector<ImportedAggregate>& aggregates) {
+  const std::vector<ExpressionPtr> columns = MakeColumns(plan->columns);
+  auto next_column = columns.begin() + static_cast<ptrdiff_t>(group_count);
+  Relation result{plan, {columns.begin(), next_column}};
+  for (const ImportedAggregate& aggregate : aggregates) {
+    Substitution outputs;
+    for (ColumnId index = 0; index < aggregate.calls.size(); ++index) outputs[index] = *next_column++;
+    result.columns.push_back(Substitute(aggregate.result, outputs));
+  }
+  result.columns.insert(result.columns.end(), next_column, columns.end());
+  return result;
+}
+
 bool HaveEqualWindows(const Window& left, const Window& right) {
   const auto are_keys_equal = [](const SortKey& first, const SortKey& second) {
     return AreEqual(first.expression, second.expression) && first.is_descending == second.is_descending &&
@@ -72,13 +89,21 @@ bool DependsOnInputOrder(const Window& window) {
 
 }  // namespace
 
-PlanPtr OperatorImporter::ImportPlan(const Json& json) { return ProjectColumns(ImportOperator(json)); }
+PlanPtr OperatorImporter::ImportPlan(const Json& json) {
+  Relation result = ImportOperator(json);
+  // An answer holds a list, an INTERVAL and the like as text.
+  for (ExpressionPtr& column : result.columns) {
+    if (column != nullptr && column->type.kind == TypeKind::kOther) column = MakeCast(column, kVarcharType);
+  }
+  return ProjectColumns(result);
+}
 
 Relation OperatorImporter::ImportOperator(const Json& json, const RequiredMarks& required) {
   static const std::map<std::string, Relation (OperatorImporter::*)(const Json&)> kImporters = {
       {"LOGICAL_GET", &OperatorImporter::ImportScan},
       {"LOGICAL_DUMMY_SCAN", &OperatorImporter::ImportDummyScan},
       {"LOGICAL_EXPRESSION_GET", &OperatorImporter::ImportValues},
+      {"LOGICAL_UNNEST", &OperatorImporter::ImportUnnest},
       {"LOGICAL_PROJECTION", &OperatorImporter::ImportProjection},
       {"LOGICAL_FILTER", &OperatorImporter::ImportFilter},
       {"LOGICAL_AGGREGATE_AND_GROUP_BY", &OperatorImporter::ImportAggregate},
@@ -115,6 +140,7 @@ PlanPtr OperatorImporter::ProjectColumns(const Relation& relation) {
 }
 
 Relation OperatorImporter::ImportScan(const Json& json) {
+  if (IsRowGenerator(GetString(json, "name"))) return ImportRowGenerator(builder_, database_, json);
   const auto table = json.at("name") == "seq_scan"
                          ? federation_.tables.find(GetString(json.at("function_data"), "table"))
                          : federation_.tables.end();
@@ -172,6 +198,15 @@ Relation OperatorImporter::ImportValues(const Json& json) {
   return MakeRelation(builder_.AddUnion(std::move(branches)));
 }
 
+Relation OperatorImporter::ImportUnnest(const Json& json) {
+  CheckKeys(json, {"unnest_index", "expressions"});
+  const Relation input = ImportUnorderedChild(json, 0);
+  std::vector<ExpressionPtr> lists;
+  for (const Json& unnest : json.at("expressions"))
+    lists.push_back(MakeImporter(input).ImportExpression(unnest.at("child")));
+  return UnnestLists(builder_, database_, input, lists);
+}
+
 Relation OperatorImporter::ImportProjection(const Json& json) {
   CheckKeys(json, {"expressions"});
   const Json& child = json.at("children").at(0);
@@ -182,7 +217,7 @@ Relation OperatorImporter::ImportProjection(const Json& json) {
   }
   const Relation input = ImportOperator(child);
   return MakeRelation(
-      builder_.AddProject(input.plan, MakeImporter(input).ImportExpressions(json.at("expressions"))));
+      builder_.AddProject(input.plan, MakeImporter(input).ImportOutputs(json.at("expressions"))));
 }
 
 Relation OperatorImporter::ImportFilter(const Json& json) {
@@ -208,12 +243,14 @@ Relation OperatorImporter::ImportFilter(const Json& json) {
 Relation OperatorImporter::ImportAggregate(const Json& json) {
   CheckKeys(json, {"expressions", "group_index", "aggregate_index", "groupings_index", "groups",
                    "grouping_sets", "grouping_functions", "distinct_validity"});
-  const Relation input = ImportUnorderedChild(json, 0);
+  const Relation input = ImportOperator(json.at("children").at(0));
   const ExpressionImporter importer = MakeImporter(input);
-  GroupingSets grouping{.groups = importer.ImportExpressions(json.at("groups"))};
-  PlanPtr rows = input.plan;
+  GroupingSets grouping{.groups = importer.ImportOutputs(json.at("groups"))};
+  PlanPtr rows = RemoveOrder(input.plan);
+  std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
-    grouping.calls.push_back(ImportAggregateCall(call, importer));
+    aggregates.push_back(ImportAggregateCall(call, importer, IsOrdered(input.plan)));
+    std::ranges::copy(aggregates.back().calls, std::back_inserter(grouping.calls));
     if (!IsDistinctRowCount(call)) continue;
     if (json.at("grouping_sets").size() > 1) {
       RefuseConstruct("count(DISTINCT (a, b)) with several grouping sets",
@@ -227,7 +264,7 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
     std::vector<size_t>& set = grouping.sets.emplace_back(grouping.groups.size());
     std::iota(set.begin(), set.end(), 0);
   }
-  return MakeRelation(ExpandGroupingSets(builder_, rows, grouping));
+  return FinishAggregates(ExpandGroupingSets(builder_, rows, grouping), grouping.groups.size(), aggregates);
 }
 
 Relation OperatorImporter::ImportDistinct(const Json& json) {
@@ -313,6 +350,12 @@ Relation OperatorImporter::ImportSetOperation(const Json& json) {
   inputs.reserve(json.at("children").size());
   for (size_t index = 0; index < json.at("children").size(); ++index) {
     inputs.push_back(ProjectColumns(ImportUnorderedChild(json, index)));
+  }
+  for (const PlanPtr& input : inputs) {
+    if (!std::ranges::equal(input->columns, inputs.front()->columns, {}, &PlanColumn::type,
+                            &PlanColumn::type))
+      RefuseConstruct("a set operation on the result of list() and another kind of list",
+                      "cast both to VARCHAR");
   }
   const bool keeps_duplicates = HasValue(json, "setop_all");
   if (json.at("type") == "LOGICAL_UNION") {

@@ -32,6 +32,7 @@ class OperatorImporter {
   Relation ImportScan(const Json& json);
   Relation ImportDummyScan(const Json& json);
   Relation ImportValues(const Json& json);
+  Relation ImportUnnest(const Json& json);
   Relation ImportProjection(const Json& json);
   Relation ImportFilter(const Json& json);
   Relation ImportAggregate(const Json& json);

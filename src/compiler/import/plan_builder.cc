@@ -7,13 +7,6 @@
 
 namespace tercet::importer {
 
-std::vector<ExpressionPtr> MakeColumns(const std::vector<PlanColumn>& columns) {
-  std::vector<ExpressionPtr> expressions;
-  expressions.reserve(columns.size());
-  for (const PlanColumn& column : columns) expressions.push_back(MakeColumn(column));
-  return expressions;
-}
-
 Relation MakeRelation(PlanPtr plan) {
   std::vector<ExpressionPtr> columns = MakeColumns(plan->columns);
   return {std::move(plan), std::move(columns)};

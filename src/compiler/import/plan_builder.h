@@ -23,7 +23,6 @@ struct TypedCall {
   SqlType type;
 };
 
-std::vector<ExpressionPtr> MakeColumns(const std::vector<PlanColumn>& columns);
 // A Relation of all columns of `plan`.
 Relation MakeRelation(PlanPtr plan);
 // Replaces each column of `from` by the column of `to` with the same index.

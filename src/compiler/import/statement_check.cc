@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "compiler/import/table_functions.h"
 
 namespace tercet::importer {
 namespace {
@@ -35,15 +36,18 @@ std::string ConvertToLowerCase(std::string text) {
 }
 
 void CheckConstruct(const Json& node, std::string_view type) {
-  constexpr std::string_view kTableRemedy = "read the tables of the federation's schema, or a VALUES list";
-  if (type == "TABLE_FUNCTION") {
+  constexpr std::string_view kTableRemedy =
+      "read the tables of the federation's schema, a VALUES list or generate_series";
+  if (type == "TABLE_FUNCTION" && !IsRowGenerator(node.at("function").value("function_name", ""))) {
     RefuseConstruct(std::format("table function {}", node.at("function").value("function_name", "")),
                     kTableRemedy);
   }
   if (type == "SHOW_REF") RefuseConstruct("SHOW, DESCRIBE or SUMMARIZE", "submit a SELECT statement");
   if (type == "COLLATE") RefuseConstruct("COLLATE", "compare lower(...) of the strings instead");
   if (type == "VALUE_PARAMETER") RefuseConstruct("a query parameter", "write its value as a literal");
-  if (type == "RECURSIVE_CTE_NODE") RefuseConstruct("a recursive CTE", "write a fixed number of joins");
+  if (type == "RECURSIVE_CTE_NODE")
+    RefuseConstruct("a recursive CTE",
+                    "use generate_series for a sequence, or write a fixed number of joins");
   if (type == "LAMBDA") RefuseConstruct("a lambda function", "use scalar functions and joins");
   if (HasValue(node, "sample")) RefuseConstruct("sampling", "filter on a column instead");
 }
@@ -107,7 +111,9 @@ Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
   if (!document.at("error").get<bool>()) return document;
   const std::string& message = GetString(document, "error_message");
   if (message.starts_with("Only SELECT statements")) {
-    RefuseConstruct("a statement other than SELECT", "submit exactly one SELECT statement per query");
+    RefuseConstruct(
+        "a statement other than SELECT",
+        "submit exactly one SELECT statement per query; in a PIVOT, list the values with ON column IN (...)");
   }
   if (message.starts_with("Max expression depth") || message.starts_with("memory exhausted")) RefuseNesting();
   if (GetString(document, "error_type") == "permission") {

@@ -2,6 +2,7 @@
 
 #include "compiler/passes/remove_distinct.h"
 #include "plan/canonical_plan.h"
+#include "plan/expression_traits.h"
 
 namespace tercet {
 
@@ -17,6 +18,10 @@ CallRewriter::CallRewriter(PlanPtr plan, PassContext& context)
 
 bool CallRewriter::CoversPartition() const {
   return !frame_.start && (!frame_.end || (frame_.is_range && window_.order.empty()));
+}
+
+uint64_t CallRewriter::GetPartitionSizeBound() const {
+  return context_.analyzer.GetGroupSizeBound(plan_->inputs.front(), GetPlainColumns(window_.partitions));
 }
 
 ExpressionPtr CallRewriter::AddCall(AggregateCall call, const SqlType& type) {

@@ -29,6 +29,12 @@ class CallRewriter {
   const std::vector<SortKey>& GetOrder() const { return window_.order; }
   bool CoversPartition() const;
 
+  // Of an expression over the operator's input.
+  ValueBounds GetBounds(const ExpressionPtr& expression) const {
+    return context_.analyzer.GetBounds(input_, expression);
+  }
+  uint64_t GetPartitionSizeBound() const;
+
   // Adds `call` over the current frame, and returns its output.
   ExpressionPtr AddCall(AggregateCall call, const SqlType& type);
   // Adds a Window below the operator, within its partitions and `subpartitions`, and returns the outputs of

@@ -1,7 +1,9 @@
 #include "compiler/passes/decompose_calls.h"
 
 #include "compiler/passes/moments.h"
+#include "compiler/passes/ordered_aggregates.h"
 #include "plan/expression_traits.h"
+#include "plan/ordered_call.h"
 
 namespace tercet {
 namespace {
@@ -77,17 +79,49 @@ ExpressionPtr DecomposeNthValue(const AggregateCall& call, CallRewriter& rewrite
                      MakePredicate(">=", {rewriter.AddCall({"count_star"}, kBigintType), ordinal}));
 }
 
+ExpressionPtr DecomposeMedianDeviation(const AggregateCall& call, const SqlType& type,
+                                       CallRewriter& rewriter) {
+  if (!rewriter.CoversPartition() || (type.kind != TypeKind::kDecimal && type != kDoubleType)) return nullptr;
+  const auto make_median = [&](const ExpressionPtr& value) {
+    return AggregateCall{
+        "quantile_cont", {value, MakeConstant(BigInt(5), MakeDecimalType(2, 1))}, false, call.filter};
+  };
+  const ExpressionPtr value = MakeCast(call.arguments.front(), type);
+  const ExpressionPtr median =
+      rewriter.AddInputWindow({}, {}, {{make_median(value), kWholePartition}}, {type}).front();
+  return rewriter.AddCall(make_median(MakeFunction("abs", {MakeFunction("-", {value, median}, type)}, type)),
+                          type);
+}
+
+// DuckDB interpolates the microseconds in floating point, and rounds. An infinite value fails the query.
+ExpressionPtr DecomposeTimestampQuantile(AggregateCall call, const SqlType& type, CallRewriter& rewriter) {
+  const ExpressionPtr moment = MakeCast(call.arguments.front(), type);
+  const ExpressionPtr microseconds = MakeFunction("epoch_us", {moment}, kBigintType);
+  const ExpressionPtr is_infinite =
+      MakeConjunction({MakePredicate("is_null", {microseconds}), MakePredicate("is_not_null", {moment})});
+  const ExpressionPtr has_infinity =
+      rewriter.AddCall({"bool_or", {is_infinite}, false, call.filter}, kBooleanType);
+  call.arguments.front() = microseconds;
+  const ExpressionPtr rounded = MakeRealFunction("round", {rewriter.AddCall(std::move(call), kDoubleType)});
+  return MakeErrorGuard(has_infinity, MakeFunction("make_timestamp", {MakeCast(rounded, kBigintType)}, type));
+}
+
 ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewriter& rewriter) {
   static const std::set<std::string> kIdempotent = {"min",      "max",     "bool_or",
                                                     "bool_and", "arg_min", "arg_max"};
+  if (DependsOnRowOrder(call.function)) return DecomposeOrderedCall(call, rewriter);
   if (kIdempotent.contains(call.function)) call.is_distinct = false;
   if (call.is_distinct && call.arguments.size() == 1) ExtractFilter(call);
   // RemoveDistinct has cheaper methods for the other calls of an Aggregate.
-  if (call.is_distinct && (rewriter.IsWindow() || IsMoment(call))) KeepFirstOccurrences(call, rewriter);
+  if (call.is_distinct && (rewriter.IsWindow() || IsMoment(call) || call.function == "mad"))
+    KeepFirstOccurrences(call, rewriter);
   ExpressionPtr result;
   if (call.function == "avg") result = DecomposeAverage(call, rewriter);
   if (call.function == "arg_min" || call.function == "arg_max")
     result = DecomposeArgumentOfExtreme(call, rewriter);
+  if (call.function == "mad" && !call.is_distinct) result = DecomposeMedianDeviation(call, type, rewriter);
+  if (call.function == "quantile_cont" && type.kind == TypeKind::kTimestamp)
+    result = DecomposeTimestampQuantile(call, type, rewriter);
   if (call.function == "nth_value") result = DecomposeNthValue(call, rewriter);
   if (IsMoment(call) && !call.is_distinct) result = DecomposeMoment(call, rewriter);
   return result ? result : rewriter.AddCall(std::move(call), type);

@@ -6,7 +6,8 @@
 
 #include "compiler/passes/join_splitter.h"
 #include "compiler/passes/null_padding.h"
-#include "compiler/passes/sweep_join.h"
+#include "compiler/passes/sweep_condition.h"
+#include "compiler/passes/sweep_residuals.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 
@@ -33,7 +34,7 @@ class JoinAggregator {
     for (const size_t side : {0, 1})
       sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
     if (join_.type <= JoinType::kFull && context_.IsSecret(plan_)) {
-      for (const size_t build : {1, 0}) {
+      for (const size_t build : OrderBuildSides(condition)) {
         const bool may_build =
             join_.type == JoinType::kInner || (join_.type == JoinType::kLeft && build == 1);
         if (auto swept = may_build ? Sweep(build, condition, values) : std::nullopt) return *swept;
@@ -53,6 +54,18 @@ class JoinAggregator {
  private:
   ExpressionPtr Resolve(const ExpressionPtr& expression) const {
     return sides_[0].Resolve(sides_[1].Resolve(expression));
+  }
+
+  // An interval costs one sort if its bounds come from the build side, and otherwise two.
+  std::array<size_t, 2> OrderBuildSides(const ExpressionPtr& condition) const {
+    const auto is_interval_of_left = [&](const ExpressionPtr& first, const ExpressionPtr& second) {
+      const auto parsed = ParseSweepCondition({first, second}, sides_[1].plan, sides_[0].plan);
+      return parsed && parsed->IsInterval() && parsed->HasOneProbeValue();
+    };
+    const std::vector<ExpressionPtr> conjuncts = SplitConjunction(Resolve(condition));
+    return std::ranges::adjacent_find(conjuncts, is_interval_of_left) != conjuncts.end()
+               ? std::array<size_t, 2>{0, 1}
+               : std::array<size_t, 2>{1, 0};
   }
 
   // True if duplicates do not matter to `demand`, and none of its measures reads `side`.
@@ -119,8 +132,8 @@ class JoinAggregator {
     measures.reserve(items.size());
     for (const Demand::Item& item : items)
       measures.push_back({item.measure.function, sides_[build].values.at(item.placeholder)});
-    const std::optional<SweptJoin> swept =
-        SweepJoin(probe.plan, sides_[build].plan, MakeConjunction(std::move(conjuncts)), measures, context_);
+    const std::optional<SweptJoin> swept = SweepJoinWithResiduals(
+        probe.plan, sides_[build].plan, MakeConjunction(std::move(conjuncts)), measures, context_);
     if (!swept) return std::nullopt;
     const bool is_inner = join_.type == JoinType::kInner;
     for (size_t index = 0; index < items.size(); ++index) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/passes/deferred_errors.h"
 #include "compiler/passes/simplify.h"
 #include "plan/expression_traits.h"
 
@@ -40,8 +41,12 @@ JoinSplitter::JoinSplitter(const PlanPtr& join, PassContext& context)
 
 std::optional<size_t> JoinSplitter::FindSide(const ExpressionPtr& expression) const {
   if (GetColumns(expression).empty() || CanFail(expression)) return std::nullopt;
+  // PushFailingExpressions has guarded only what lies above a secret join.
+  const bool is_guarded = context_.IsSecret(join_);
   for (const size_t side : {0, 1}) {
-    if (ReadsOnly(expression, columns_[side])) return side;
+    if (ReadsOnly(expression, columns_[side]) &&
+        (is_guarded || !NeedsOverflowGuard(expression, join_->inputs[side], context_)))
+      return side;
   }
   return std::nullopt;
 }

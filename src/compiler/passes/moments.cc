@@ -81,6 +81,46 @@ class Moments {
   ExpressionPtr count_;
 };
 
+// Skewness or excess kurtosis of a sample. Like DuckDB, it sums the powers of the values in floating point.
+ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) {
+  const auto multiply = [](const ExpressionPtr& left, const ExpressionPtr& right) {
+    return MakeRealFunction("*", {left, right});
+  };
+  const auto add = [&](const ExpressionPtr& left, double factor, const ExpressionPtr& right) {
+    return MakeRealFunction("+", {left, multiply(MakeReal(factor), right)});
+  };
+  const ExpressionPtr& value = call.arguments.front();
+  const ExpressionPtr count = rewriter.AddCall({"count", {value}, false, call.filter}, kBigintType);
+  const auto shift_count = [&](int offset) { return MakeSum(count, MakeInteger(offset), kBigintType); };
+  const auto add_mean = [&](const ExpressionPtr& power) {
+    return Divide(rewriter.AddCall({"sum", {power}, false, call.filter}, kDoubleType), count);
+  };
+  const ExpressionPtr square = multiply(value, value);
+  const ExpressionPtr mean = add_mean(value);
+  const ExpressionPtr squared_mean = multiply(mean, mean);
+  const ExpressionPtr second = add_mean(square);
+  const ExpressionPtr third = add_mean(multiply(square, value));
+  const ExpressionPtr variance = add(second, -1, squared_mean);
+  const ExpressionPtr is_constant = MakePredicate("<=", {variance, MakeReal(0)});
+  const ExpressionPtr null = MakeConstant({}, kDoubleType);
+  if (call.function == "skewness") {
+    const ExpressionPtr moment = add(add(third, -3, multiply(second, mean)), 2, multiply(squared_mean, mean));
+    const ExpressionPtr correction =
+        Divide(MakeRealFunction("sqrt", {multiply(count, shift_count(-1))}), shift_count(-2));
+    return MakeCase(
+        {MakePredicate("<=", {count, MakeInteger(2)}), null, is_constant,
+         MakeReal(std::numeric_limits<double>::quiet_NaN()),
+         Divide(multiply(correction, moment), multiply(variance, MakeRealFunction("sqrt", {variance})))});
+  }
+  const ExpressionPtr moment = add(add(add(add_mean(multiply(square, square)), -4, multiply(third, mean)), 6,
+                                       multiply(second, squared_mean)),
+                                   -3, multiply(squared_mean, squared_mean));
+  const ExpressionPtr excess =
+      add(Divide(multiply(shift_count(1), moment), multiply(variance, variance)), -3, shift_count(-1));
+  return MakeCase({MakePredicate("<=", {count, MakeInteger(3)}), null, is_constant, null,
+                   Divide(multiply(shift_count(-1), excess), multiply(shift_count(-2), shift_count(-3)))});
+}
+
 ExpressionPtr DecomposeRegression(const std::string& function, const Moments& moments) {
   const ExpressionPtr null = MakeConstant({}, kDoubleType);
   const ExpressionPtr not_a_number = MakeReal(std::numeric_limits<double>::quiet_NaN());
@@ -107,14 +147,15 @@ ExpressionPtr DecomposeRegression(const std::string& function, const Moments& mo
 }  // namespace
 
 bool IsMoment(const AggregateCall& call) {
-  static const std::set<std::string> kFunctions = {"var_samp",       "var_pop",   "stddev_samp", "stddev_pop",
-                                                   "covar_samp",     "covar_pop", "corr",        "regr_slope",
-                                                   "regr_intercept", "regr_r2",   "regr_count"};
+  static const std::set<std::string> kFunctions = {
+      "var_samp",   "var_pop",        "stddev_samp", "stddev_pop", "covar_samp", "covar_pop", "corr",
+      "regr_slope", "regr_intercept", "regr_r2",     "regr_count", "skewness",   "kurtosis"};
   return kFunctions.contains(call.function);
 }
 
 ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter) {
   const std::string& function = call.function;
+  if (function == "skewness" || function == "kurtosis") return DecomposeShape(call, rewriter);
   if (!HasExactOperands(call) && !rewriter.CoversPartition()) return nullptr;
   const Moments moments(call, rewriter);
   if (function == "regr_count") return moments.GetCount();

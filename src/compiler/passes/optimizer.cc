@@ -24,6 +24,7 @@
 #include "plan/canonical_plan.h"
 #include "plan/projection_inlining.h"
 #include "plan/verifier.h"
+#include "plan/visibility_verifier.h"
 
 namespace tercet {
 namespace {
@@ -62,7 +63,7 @@ constexpr std::array kPasses = {
     // Place. From here on it is settled which operators are secret.
     Pass{"reorder_joins", ReorderJoins},
     Pass{"decompose_calls", DecomposeCalls, false},
-    Pass{"push_failing_expressions", PushFailingExpressions},
+    Pass{"push_failing_expressions", PushFailingExpressions, false},
     kInline,
     // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
     // removal.
@@ -104,7 +105,9 @@ Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::str
   for (const Pass& pass : kPasses) {
     if (disabled_passes.contains(std::string(pass.name))) continue;
     const PlanPtr result = MakeProjection(pass.rewrite(query.root, context), outputs, {});
-    if (result != query.root) VerifyPlan(result, analyzer.GetCatalog(), pass.name);
+    if (result == query.root) continue;
+    VerifyPlan(result, analyzer.GetCatalog(), pass.name);
+    VerifyVisibility(query.root, result, analyzer, pass.name);
     query.root = result;
   }
   return query;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/passes/deferred_errors.h"
 #include "compiler/passes/null_padding.h"
 #include "compiler/passes/simplify.h"
 #include "plan/expression_simplifier.h"
@@ -18,9 +19,9 @@ bool IsGrouped(const PlanPtr& plan) {
 
 // The secret operators that an expression may move through.
 enum class PushScope {
-  kRowOperators,  // joins, filters, windows and sorts
-  kAllOperators,  // also projections, unions and aggregates, which usually costs more than a circuit above
-                  // them
+  kRowOperators,        // joins, filters, windows and sorts
+  kUngroupedOperators,  // also projections and unions, through which pre-aggregation moves expressions
+  kAllOperators,        // also aggregates, which usually costs more than a circuit above them
 };
 
 class ExpressionPusher {
@@ -32,14 +33,11 @@ class ExpressionPusher {
   ExpressionPtr Push(const ExpressionPtr& expression, bool is_unconditional) {
     const ExpressionPtr operand = StripLosslessCasts(expression);
     const bool is_free = IsColumn(operand) && operand->type.scale == expression->type.scale;
-    const bool can_fail = CanFail(expression);
-    if (is_free || GetColumns(expression).empty() || (moves_only_failing_ && !can_fail)) return expression;
+    if (is_free || GetColumns(expression).empty()) return expression;
     if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, "average")) {
       for (PlanPtr& input : inputs_) {
-        const bool adds_errors = can_fail && (!is_unconditional || context_.IsSecret(input));
-        ExpressionPtr pushed = adds_errors
-                                   ? PushWithDeferredError(input, expression, PushScope::kRowOperators)
-                                   : PushInto(input, expression, PushScope::kRowOperators);
+        if (!ReadsOnly(expression, GetColumns(input))) continue;
+        ExpressionPtr pushed = PushIntoInput(input, expression, is_unconditional);
         if (!pushed && !moves_only_failing_) pushed = PushIfUnsupported(input, expression);
         if (pushed) return pushed;
       }
@@ -51,6 +49,19 @@ class ExpressionPusher {
   const std::vector<PlanPtr>& GetInputs() const { return inputs_; }
 
  private:
+  // Returns `expression` itself if no part of it has to move.
+  ExpressionPtr PushIntoInput(PlanPtr& input, const ExpressionPtr& expression, bool is_unconditional) {
+    const bool can_fail = CanFail(expression);
+    const bool adds_errors = (!is_unconditional || context_.IsSecret(input)) &&
+                             (can_fail || NeedsOverflowGuard(expression, input, context_));
+    if (adds_errors) {
+      return PushWithDeferredError(
+          input, expression, moves_only_failing_ ? PushScope::kUngroupedOperators : PushScope::kRowOperators);
+    }
+    return moves_only_failing_ && !can_fail ? expression
+                                            : PushInto(input, expression, PushScope::kRowOperators);
+  }
+
   // The lowering lays a local plan out by owner and by its small-domain groups, where functions of them are
   // free.
   bool IsConstantPerBlock(const PlanPtr& plan, const ExpressionPtr& expression) const {
@@ -76,7 +87,7 @@ class ExpressionPusher {
   ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     if (!ReadsOnly(expression, GetColumns(plan))) return nullptr;
     if (!context_.IsSecret(plan)) {
-      const bool is_free = scope == PushScope::kRowOperators && IsConstantPerBlock(plan, expression);
+      const bool is_free = scope != PushScope::kAllOperators && IsConstantPerBlock(plan, expression);
       return is_free ? nullptr : context_.AppendColumn(plan, expression);
     }
     if (ExpressionPtr folded =
@@ -86,18 +97,20 @@ class ExpressionPusher {
     const bool is_union = plan->GetIf<Union>() != nullptr;
     if (!is_union && plan->GetIf<Project>() == nullptr && plan->GetIf<Aggregate>() == nullptr)
       return PushThroughRowOperator(plan, expression, scope);
-    if (scope == PushScope::kRowOperators) return nullptr;
-    return is_union ? PushThroughUnion(plan, expression) : PushThroughDefinitions(plan, expression);
+    if (scope <
+        (plan->GetIf<Aggregate>() != nullptr ? PushScope::kAllOperators : PushScope::kUngroupedOperators))
+      return nullptr;
+    return is_union ? PushThroughUnion(plan, expression, scope)
+                    : PushThroughDefinitions(plan, expression, scope);
   }
 
   // `plan` is a Project or an Aggregate.
-  ExpressionPtr PushThroughDefinitions(PlanPtr& plan, const ExpressionPtr& expression) {
+  ExpressionPtr PushThroughDefinitions(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     const Substitution definitions = GetDefinitions(plan);
     const auto has_definition = [&](ColumnId column) { return definitions.contains(column); };
     if (!std::ranges::all_of(GetColumns(expression), has_definition)) return nullptr;
     PlanPtr input = plan->inputs.front();
-    const ExpressionPtr pushed =
-        PushInto(input, Substitute(expression, definitions), PushScope::kAllOperators);
+    const ExpressionPtr pushed = PushInto(input, Substitute(expression, definitions), scope);
     if (!pushed) return nullptr;
     Operator op = plan->op;
     if (auto* aggregate = std::get_if<Aggregate>(&op)) {
@@ -108,15 +121,14 @@ class ExpressionPusher {
     return AppendOutput(plan, std::move(op), {input}, expression->type);
   }
 
-  ExpressionPtr PushThroughUnion(PlanPtr& plan, const ExpressionPtr& expression) {
+  ExpressionPtr PushThroughUnion(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     std::vector<PlanPtr> inputs = plan->inputs;
     for (PlanPtr& input : inputs) {
       std::vector<PlanColumn> columns = input->columns;
       Substitution renaming;
       for (size_t index = 0; index < columns.size(); ++index)
         renaming[plan->columns[index].id] = MakeColumn(columns[index]);
-      const ExpressionPtr pushed =
-          PushInto(input, Substitute(expression, renaming), PushScope::kAllOperators);
+      const ExpressionPtr pushed = PushInto(input, Substitute(expression, renaming), scope);
       if (!pushed) return nullptr;
       columns.push_back(context_.MakeFreshColumn(expression->type));
       input = MakeProjection(input, columns, {{columns.back().id, pushed}});
@@ -155,20 +167,30 @@ class ExpressionPusher {
     const auto make_try = [](const ExpressionPtr& value) {
       return MakeFunction("try", {value}, value->type);
     };
-    const ExpressionPtr value = PushInto(plan, make_try(expression), scope);
+    ExpressionPtr value = make_try(expression);
+    // Any value serves in a row that fails, and NULL would cost a bit in every row.
+    if (const ValueBounds bounds = context_.analyzer.GetBounds(plan, expression);
+        !bounds.is_nullable && IsExactType(value->type) && bounds.range.Contains({0, 0}))
+      value = MakeFunction("coalesce", {value, MakeConstant(BigInt(0), value->type)}, value->type);
+    value = PushInto(plan, value, scope);
     if (!value) return nullptr;
     // A hash is never NULL, not even that of NULL.
     const ExpressionPtr hash = MakeFunction("hash", {expression}, ParseType("UBIGINT"));
     const ExpressionPtr has_failed = PushInto(plan, MakePredicate("is_null", {make_try(hash)}), scope);
-    if (!has_failed) return nullptr;
-    const ExpressionPtr message = MakeConstant(std::string("an expression failed"), kVarcharType);
-    return MakeCase({has_failed, MakeFunction("error", {message}, expression->type), value});
+    return has_failed ? MakeErrorGuard(has_failed, value) : nullptr;
   }
 
   std::vector<PlanPtr> inputs_;
   bool moves_only_failing_;
   PassContext& context_;
 };
+
+// DuckDB evaluates the operands of such a conjunct on all rows of the inputs of `join`.
+bool ComparesInputs(const ExpressionPtr& conjunct, const PlanPtr& join) {
+  if (!IsComparison(conjunct) && !IsCallOf(conjunct, {"is_not_distinct_from"})) return false;
+  return !GetEquiJoinKeys(MakePredicate("=", conjunct->arguments), join->inputs[0], join->inputs[1])
+              .left.empty();
+}
 
 PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, PassContext& context) {
   if (!context.IsSecret(plan) || plan->GetIf<Union>() != nullptr) return plan;
@@ -177,10 +199,8 @@ PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, PassContext& 
   Operator op = MapExpressions(plan->op, [&](const ExpressionPtr& expression) {
     if (join == nullptr) return pusher.Push(expression, /*is_unconditional=*/true);
     std::vector<ExpressionPtr> conjuncts = SplitConjunction(expression);
-    for (ExpressionPtr& conjunct : conjuncts) {
-      conjunct =
-          pusher.Push(conjunct, !GetEquiJoinKeys(conjunct, plan->inputs[0], plan->inputs[1]).left.empty());
-    }
+    for (ExpressionPtr& conjunct : conjuncts)
+      conjunct = pusher.Push(conjunct, ComparesInputs(conjunct, plan));
     return MakeConjunction(std::move(conjuncts));
   });
   return pusher.GetInputs() == plan->inputs ? plan : RebuildNode(plan, std::move(op), pusher.GetInputs());
@@ -189,11 +209,16 @@ PlanPtr PushFromNode(const PlanPtr& plan, bool moves_only_failing, PassContext& 
 }  // namespace
 
 PlanPtr PushExpressions(const PlanPtr& plan, PassContext& context) {
-  return TransformBottomUp(plan, [&](const PlanPtr& node) { return PushFromNode(node, false, context); });
+  const PlanPtr tested =
+      TransformBottomUp(plan, [&](const PlanPtr& node) { return TestFailedRows(node, context); });
+  return TransformBottomUp(tested, [&](const PlanPtr& node) { return PushFromNode(node, false, context); });
 }
 
 PlanPtr PushFailingExpressions(const PlanPtr& plan, PassContext& context) {
-  return TransformBottomUp(plan, [&](const PlanPtr& node) { return PushFromNode(node, true, context); });
+  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    const PlanPtr pushed = PushFromNode(node, true, context);
+    return pushed != node && node->GetIf<Aggregate>() != nullptr ? CountFailedRows(pushed, context) : pushed;
+  });
 }
 
 }  // namespace tercet

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "compiler/passes/join_splitter.h"
-#include "compiler/passes/sweep_join.h"
+#include "compiler/passes/sweep_residuals.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -12,7 +12,7 @@ namespace {
 // Returns null unless SweepJoin applies.
 PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const std::optional<SweptJoin> swept =
-      SweepJoin(plan->inputs[0], plan->inputs[1], join.condition, {}, context);
+      SweepJoinWithResiduals(plan->inputs[0], plan->inputs[1], join.condition, {}, context);
   if (!swept) return nullptr;
   if (join.type == JoinType::kMark)
     return MakeProjection(swept->plan, plan->columns, {{plan->columns.back().id, swept->is_matched}});
@@ -23,7 +23,13 @@ PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& c
 PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const PlanPtr& right = plan->inputs[1];
   if (join.type <= JoinType::kFull || context.IsPublic(right)) return plan;
-  const bool is_range = std::ranges::count_if(SplitConjunction(join.condition), IsOrderComparison) > 1;
+  // The extremes of the right side decide one plain inequality more cheaply.
+  const std::vector<ExpressionPtr> conjuncts = SplitConjunction(join.condition);
+  const bool is_range = std::ranges::count_if(conjuncts, IsOrderComparison) > 1 ||
+                        std::ranges::any_of(conjuncts, [](const ExpressionPtr& conjunct) {
+                          return IsCallOf(conjunct, {"or"}) ||
+                                 (IsOrderComparison(conjunct) && IsConstant(conjunct->arguments[1]));
+                        });
   if (PlanPtr swept = is_range ? SweepExistenceJoin(plan, join, context) : nullptr) return swept;
   JoinSplitter splitter(plan, context);
   const ExpressionPtr condition = splitter.SplitCondition(join.condition, {false, true});

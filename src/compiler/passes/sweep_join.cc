@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "compiler/passes/sweep_condition.h"
+#include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -14,38 +16,6 @@ constexpr uint64_t kMaxRowsPerKeyOfOrdinaryJoin = 32;
 enum class TieOrder { kBeforeProbe, kProbe, kAfterProbe };
 
 ExpressionPtr MakeTieOrder(TieOrder order) { return MakeInteger(static_cast<int>(order)); }
-
-struct SweepCondition {
-  bool IsInterval() const { return inequalities.size() == 2; }
-  const ExpressionPtr& GetProbeValue() const { return inequalities.front()->arguments[1]; }
-
-  EquiJoinKeys keys;  // left: probe; right: build
-  // Each is `build value <op> probe value`. An interval's start comes first.
-  std::vector<ExpressionPtr> inequalities;
-};
-
-bool IsLess(const ExpressionPtr& inequality) { return IsCallOf(inequality, {"<", "<="}); }
-bool IsInclusive(const ExpressionPtr& inequality) { return IsCallOf(inequality, {"<=", ">="}); }
-
-std::optional<SweepCondition> ParseCondition(const ExpressionPtr& condition, const PlanPtr& probe,
-                                             const PlanPtr& build) {
-  SweepCondition result{GetEquiJoinKeys(condition, probe, build)};
-  for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
-    if (std::ranges::count(result.keys.conjuncts, conjunct) > 0) continue;
-    if (!IsOrderComparison(conjunct) || CanFail(conjunct)) return std::nullopt;
-    const ExpressionPtr inequality =
-        ReadsOnly(conjunct->arguments[0], GetColumns(build)) ? conjunct : MirrorComparison(conjunct);
-    if (!ReadsOnly(inequality->arguments[0], GetColumns(build)) ||
-        !ReadsOnly(inequality->arguments[1], GetColumns(probe)))
-      return std::nullopt;
-    result.inequalities.insert(IsLess(inequality) ? result.inequalities.begin() : result.inequalities.end(),
-                               inequality);
-  }
-  const std::vector<ExpressionPtr>& inequalities = result.inequalities;
-  const bool is_interval = result.IsInterval() && IsLess(inequalities[0]) && !IsLess(inequalities[1]) &&
-                           AreEqual(inequalities[1]->arguments[1], result.GetProbeValue());
-  return is_interval || inequalities.size() == 1 ? std::optional(result) : std::nullopt;
-}
 
 // The union has these columns: the keys, the compared value, the tie order, the probe's columns, and the
 // terms.
@@ -72,12 +42,6 @@ class Sweeper {
   }
 
  private:
-  static ExpressionPtr TestPositive(const ExpressionPtr& count) {
-    return MakeFunction("coalesce",
-                        {MakePredicate(">", {count, MakeInteger(0, count->type)}), MakeBoolean(false)},
-                        kBooleanType);
-  }
-
   // Returns the running aggregate of `term`.
   ExpressionPtr AddTerm(const DecomposableCall& term) {
     terms_.push_back(term);
@@ -125,11 +89,19 @@ class Sweeper {
 
   PlanPtr UniteRows() {
     const ExpressionPtr& first = condition_.inequalities.front();
-    const ExpressionPtr& last = condition_.inequalities.back();
+    ExpressionPtr last = condition_.inequalities.back();
     std::vector<ExpressionPtr> can_match = ListNotNullTests(condition_.keys.right, first->arguments[0]);
     if (condition_.IsInterval()) {
-      can_match.push_back(MakePredicate(IsInclusive(first) && IsInclusive(last) ? "<=" : "<",
-                                        {first->arguments[0], last->arguments[0]}));
+      ExpressionPtr is_nonempty = MakePredicate(IsInclusive(first) && IsInclusive(last) ? "<=" : "<",
+                                                {first->arguments[0], last->arguments[0]});
+      if (const ExpressionPtr& is_endless = condition_.is_endless) {
+        is_nonempty = MakePredicate("or", {is_endless, is_nonempty});
+        // NULL sorts after every probe value.
+        const ExpressionPtr& end = last->arguments[0];
+        last = ReplaceArguments(
+            last, {MakeCase({is_endless, MakeConstant({}, end->type), end}), last->arguments[1]});
+      }
+      can_match.push_back(std::move(is_nonempty));
     }
     const PlanPtr build = MakeFilter(build_, MakeConjunction(std::move(can_match)));
     std::vector<PlanPtr> inputs = {MakeProbeRows(), MakeBuildRows(build, first, false)};
@@ -166,11 +138,41 @@ class Sweeper {
   std::vector<PlanColumn> total_columns_;  // parallel to terms_
 };
 
+// Each probe row has an interval. Its matches are the build rows up to its end, minus those before its start.
+SweptJoin SweepProbeInterval(const PlanPtr& probe, const PlanPtr& build, const SweepCondition& condition,
+                             const std::vector<DecomposableCall>& measures, PassContext& context) {
+  std::vector<DecomposableCall> terms = {{"sum", MakeInteger(1)}};
+  for (const DecomposableCall& measure : measures)
+    terms.insert(terms.end(), {measure, ToMeasure({"count", {measure.argument}}).value()});
+  const ExpressionPtr before_start = SimplifyOperation(MakePredicate("not", {condition.inequalities.back()}));
+  const SweptJoin included =
+      Sweeper(probe, build, {condition.keys, {condition.inequalities.front()}}, context).Sweep(terms);
+  const SweptJoin excluded =
+      Sweeper(included.plan, build, {condition.keys, {before_start}}, context).Sweep(terms);
+  const auto subtract = [&](size_t index) {
+    const SqlType type = terms[index].GetType();
+    const ExpressionPtr subtrahend =
+        MakeFunction("coalesce", {excluded.totals[index], MakeInteger(0, type)}, type);
+    return MakeSum(included.totals[index], MakeNegation(subtrahend), type);
+  };
+  const ExpressionPtr has_start = MakePredicate("is_not_null", {before_start->arguments[1]});
+  SweptJoin result{excluded.plan,
+                   MakeConjunction({included.is_matched, has_start, TestPositive(subtract(0))})};
+  for (size_t index = 1; index < terms.size(); index += 2)
+    result.totals.push_back(ApplyFilter(subtract(index), TestPositive(subtract(index + 1))));
+  return result;
+}
+
 }  // namespace
+
+ExpressionPtr TestPositive(const ExpressionPtr& count) {
+  return MakePredicate("coalesce",
+                       {MakePredicate(">", {count, MakeInteger(0, count->type)}), MakeBoolean(false)});
+}
 
 std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, const ExpressionPtr& condition,
                                    const std::vector<DecomposableCall>& measures, PassContext& context) {
-  std::optional<SweepCondition> parsed = ParseCondition(condition, probe, build);
+  std::optional<SweepCondition> parsed = ParseSweepCondition(SplitConjunction(condition), probe, build);
   if (!parsed) return std::nullopt;
   const auto is_exact_sum = [](const DecomposableCall& measure) {
     return measure.function == "sum" && IsExactType(measure.GetType());
@@ -182,6 +184,7 @@ std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, c
       kMaxRowsPerKeyOfOrdinaryJoin) {
     return std::nullopt;
   }
+  if (!parsed->HasOneProbeValue()) return SweepProbeInterval(probe, build, *parsed, measures, context);
   return Sweeper(probe, build, std::move(*parsed), context).Sweep(measures);
 }
 

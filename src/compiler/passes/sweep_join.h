@@ -17,9 +17,12 @@ struct SweptJoin {
   std::vector<ExpressionPtr> totals;  // of each measure over the matches, if there are any
 };
 
+// TRUE if `count` is above 0, and otherwise FALSE, also for NULL.
+ExpressionPtr TestPositive(const ExpressionPtr& count);
+
 // `measures` read `build`. Returns std::nullopt if either input has few rows per key, so that an ordinary
-// join is cheaper, or unless `condition` consists of equalities and either one inequality, or two that bound
-// one probe value from both sides. The latter needs measures that are exact sums.
+// join is cheaper, or if ParseSweepCondition rejects `condition`. An interval needs measures that are exact
+// sums, and a second sort if its bounds come from the probe row.
 std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, const ExpressionPtr& condition,
                                    const std::vector<DecomposableCall>& measures, PassContext& context);
 

@@ -36,13 +36,6 @@ std::vector<Element> SelectPositions(const std::vector<Element>& elements,
   return selected;
 }
 
-std::vector<ExpressionPtr> MakeColumns(const std::vector<PlanColumn>& columns) {
-  std::vector<ExpressionPtr> expressions;
-  expressions.reserve(columns.size());
-  for (const PlanColumn& column : columns) expressions.push_back(MakeColumn(column));
-  return expressions;
-}
-
 // Each task applies the unary operator of `plan` to its own rows.
 Fragment ApplyPerTask(const PlanPtr& plan, Fragment fragment) {
   fragment.plan = ReplaceInputs(plan, {fragment.plan});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <functional>
 #include <queue>
 #include <utility>
@@ -44,16 +45,35 @@ Word CircuitBuilder::AddInput(size_t bit_width) {
   return word;
 }
 
-Wire CircuitBuilder::InternGate(NodeKind kind, Wire left, Wire right) {
-  const uint64_t is_and = kind == NodeKind::kAnd ? 1 : 0;
-  const auto [entry, is_new] = gate_index_.try_emplace(is_and << 63 | uint64_t{left} << 32 | right,
-                                                       static_cast<Wire>(2 * nodes_.size()));
-  if (is_new) {
-    Check(nodes_.size() < kMaxNodeCount, "a circuit exceeds kMaxNodeCount gates");
-    nodes_.push_back(
-        {kind, left, right, std::max(GetDepth(left), GetDepth(right)) + static_cast<uint32_t>(is_and)});
+uint32_t& CircuitBuilder::FindGateSlot(NodeKind kind, Wire left, Wire right) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  for (size_t index = (uint64_t{left} << 32 | right) * kMultiplier >> 32;; ++index) {
+    uint32_t& slot = gate_slots_[index & (gate_slots_.size() - 1)];
+    const Node& node = nodes_[slot];
+    if (slot == 0 || (node.left == left && node.right == right && node.kind == kind)) {
+      return slot;
+    }
   }
-  return entry->second;
+}
+
+Wire CircuitBuilder::InternGate(NodeKind kind, Wire left, Wire right) {
+  if (2 * nodes_.size() > gate_slots_.size()) {
+    gate_slots_.assign(std::bit_ceil(8 * nodes_.size()), 0);
+    for (uint32_t index = 1; index < nodes_.size(); ++index) {
+      const Node& node = nodes_[index];
+      if (node.kind == NodeKind::kAnd || node.kind == NodeKind::kXor) {
+        FindGateSlot(node.kind, node.left, node.right) = index;
+      }
+    }
+  }
+  uint32_t& slot = FindGateSlot(kind, left, right);
+  if (slot == 0) {
+    Check(nodes_.size() < kMaxNodeCount, "a circuit exceeds kMaxNodeCount gates");
+    slot = nodes_.size();
+    nodes_.push_back(
+        {kind, left, right, std::max(GetDepth(left), GetDepth(right)) + (kind == NodeKind::kAnd ? 1 : 0)});
+  }
+  return 2 * slot;
 }
 
 Wire CircuitBuilder::Xor(Wire left, Wire right) {

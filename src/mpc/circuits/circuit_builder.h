@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "mpc/circuit.h"
@@ -70,13 +69,15 @@ class CircuitBuilder {
     uint32_t depth = 0;
   };
 
+  uint32_t& FindGateSlot(NodeKind kind, Wire left, Wire right);
   Wire InternGate(NodeKind kind, Wire left, Wire right);
   std::vector<bool> MarkLiveNodes(const Word& outputs) const;
 
   CircuitForm form_;
   std::vector<Node> nodes_;  // node 0 is the constant
   Word inputs_;
-  std::unordered_map<uint64_t, Wire> gate_index_;
+  // Open addressing; a slot holds the index of a gate in nodes_, or 0. At most half of the slots are used.
+  std::vector<uint32_t> gate_slots_;
 };
 
 }  // namespace tercet

@@ -202,8 +202,8 @@ class BoundsDeriver {
       bounds.is_nullable = can_be_empty;
     } else if (kPositionalFunctions.contains(function) && call.arguments.front()->type == type) {
       // The third argument of lag and lead is their default.
-      bounds =
-          UniteBounds(argument, call.arguments.size() == 3 ? GetBounds(call.arguments.back()) : argument);
+      bounds = UniteBounds(
+          argument, function == "lag" || function == "lead" ? GetBounds(call.arguments.back()) : argument);
       bounds.is_nullable = true;
     }
     return TightenBounds(std::move(bounds), type, is_cleartext_);

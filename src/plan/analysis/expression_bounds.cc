@@ -77,6 +77,8 @@ ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<Value
   if (call->kind == ExpressionKind::kCase || IsCallOf(call, {"coalesce", "greatest", "least"})) {
     return ComputeSelectionBounds(call, arguments);
   }
+  // No row that continues has the value of error().
+  if (IsCallOf(call, {"error"})) return GetBoundsOfValues({}, call->type);
   if (IsCallOf(call, {"try"})) return UniteBounds(arguments.front(), GetConstantBounds({}));
   if (IsLosslessCast(call) && call->type.scale == call->arguments.front()->type.scale)
     return arguments.front();

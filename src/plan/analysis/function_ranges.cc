@@ -128,8 +128,8 @@ std::optional<size_t> ComputeResultLength(const ExpressionPtr& call,
     if (!has_count || count.IsSigned() || count.maximum > *length) return length;
     return std::min(*length, kMaxBytesPerCharacter * count.maximum.get_ui());
   }
-  if (!IsCallOf(call, {"||", "concat"})) return std::nullopt;
-  size_t total = 0;
+  if (!IsCallOf(call, {"||", "concat", "concat_ws"})) return std::nullopt;
+  size_t total = IsCallOf(call, {"concat_ws"}) ? *length * arguments.size() : 0;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const std::optional<size_t> part = get_length(index);
     if (!part) return std::nullopt;

@@ -3,22 +3,13 @@
 #include <algorithm>
 #include <cctype>
 #include <map>
-#include <sstream>
 
 #include "secure/expressions/calendar.h"
+#include "secure/expressions/date_parts.h"
 #include "secure/expressions/exact_arithmetic.h"
 
 namespace tercet {
 namespace {
-
-constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
-constexpr int64_t kMicrosecondsPerMinute = 60 * kMicrosecondsPerSecond;
-constexpr int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
-constexpr int64_t kMicrosecondsPerDay = 24 * kMicrosecondsPerHour;
-
-bool IsTemporal(const SqlType& type) {
-  return type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp;
-}
 
 int64_t GetUnitsPerDay(const SqlType& type) { return type.kind == TypeKind::kDate ? 1 : kMicrosecondsPerDay; }
 
@@ -26,50 +17,6 @@ int64_t GetUnitsPerDay(const SqlType& type) { return type.kind == TypeKind::kDat
 Range GetFiniteRange(const SqlType& type) {
   const Range range = GetTypeRange(type);
   return {range.minimum + 1, range.maximum - 1};
-}
-
-struct Interval {
-  BigInt months;
-  BigInt microseconds;
-};
-
-// `text` is DuckDB's format, such as "1 year -2 months 3 days -04:05:06.7".
-Interval ParseInterval(const std::string& text) {
-  Interval interval;
-  std::istringstream tokens(text);
-  for (std::string token; tokens >> token;) {
-    std::string unit;
-    if (tokens >> unit) {
-      const int64_t count = std::stoll(token);
-      if (unit.starts_with("day")) {
-        interval.microseconds += BigInt(count) * kMicrosecondsPerDay;
-      } else {
-        interval.months += unit.starts_with("year") ? 12 * count : count;
-      }
-      continue;
-    }
-    const size_t minutes_index = token.find(':') + 1;
-    std::string fraction =
-        token.substr(std::min(token.size(), minutes_index + std::string_view("mm:ss.").size()));
-    fraction.resize(6, '0');
-    const BigInt magnitude = BigInt(std::abs(std::stol(token))) * kMicrosecondsPerHour +
-                             std::stol(token.substr(minutes_index)) * kMicrosecondsPerMinute +
-                             std::stol(token.substr(minutes_index + 3)) * kMicrosecondsPerSecond +
-                             std::stol(fraction);
-    interval.microseconds += magnitude * (token.starts_with('-') ? -1 : 1);
-  }
-  return interval;
-}
-
-// The canonical name of a date part, from a function's name or a constant specifier.
-std::string NormalizePart(std::string part) {
-  std::ranges::transform(part, part.begin(), [](unsigned char letter) { return std::tolower(letter); });
-  if (part.size() > 3 && part.ends_with('s')) {
-    part.pop_back();
-  }
-  static const std::map<std::string, std::string> kAliases = {
-      {"dayofmonth", "day"}, {"dayofyear", "doy"}, {"dayofweek", "dow"}, {"weekday", "dow"}};
-  return kAliases.contains(part) ? kAliases.at(part) : part;
 }
 
 // A DATE or TIMESTAMP, split into its finite value and its infinities.
@@ -121,6 +68,9 @@ class Moment {
     if (part == "day") {
       return CastTo(type);
     }
+    if (const auto count = CountClockUnits(part)) {
+      return KeepInfinities(CombineLinear(rows_, {{*FindUnitLength(part), *count}}, type));
+    }
     if (!kDayCounters.contains(part)) {
       return std::nullopt;
     }
@@ -139,10 +89,24 @@ class Moment {
     if (part == "day") {
       return rows_.Restrict(GetDays(), is_finite_);
     }
+    if (const auto count = CountClockUnits(part)) {
+      return rows_.Restrict(*count, is_finite_);
+    }
     return part == "year" ? ExtractPart(part) : std::nullopt;
   }
 
  private:
+  // The whole units since 1970, if `part` is shorter than a day.
+  std::optional<SecretValue> CountClockUnits(const std::string& part) const {
+    const std::optional<int64_t> length = FindUnitLength(part);
+    if (!length || *length >= kMicrosecondsPerDay) {
+      return std::nullopt;
+    }
+    const SecretValue microseconds =
+        CombineLinear(rows_, {{kMicrosecondsPerDay / GetUnitsPerDay(value_.type), finite_}}, kBigintType);
+    return DivideValue(rows_, microseconds, *length, Rounding::kFloor, kBigintType);
+  }
+
   SecretValue ConvertDays(const SecretValue& days, const SqlType& type) const {
     return KeepInfinities(CombineLinear(rows_, {{GetUnitsPerDay(type), days}}, type));
   }
@@ -169,6 +133,9 @@ class Moment {
         {"second", {kMicrosecondsPerSecond, 60}}};
     if (kCalendarParts.contains(part)) {
       return SplitDate(rows_, GetDays()).*kCalendarParts.at(part);
+    }
+    if (part == "epoch_u") {
+      return CountClockUnits("microsecond");
     }
     // 1970-01-01 is a Thursday.
     if (part == "dow") {
@@ -234,6 +201,9 @@ std::optional<SecretValue> ApplyPartFunction(const RowOperations& rows, const Ex
 
 std::optional<SecretValue> ApplyDateFunction(const RowOperations& rows, const Expression& call,
                                              const std::vector<SecretValue>& arguments) {
+  if (call.function == "make_timestamp" && arguments.size() == 1) {
+    return arguments[0];
+  }
   const auto moment = std::ranges::find_if(arguments, IsTemporal, &SecretValue::type);
   if (moment == arguments.end() || !IsExactType(call.type)) {
     return std::nullopt;

@@ -4,12 +4,15 @@
 #include <format>
 
 #include "common/error.h"
+#include "plan/expression_traits.h"
+#include "secure/expressions/date_expansion.h"
 #include "secure/expressions/date_functions.h"
 #include "secure/expressions/domain_lookup.h"
 #include "secure/expressions/double_functions.h"
 #include "secure/expressions/exact_functions.h"
 #include "secure/expressions/logic_functions.h"
 #include "secure/expressions/string_functions.h"
+#include "secure/expressions/text_expansion.h"
 #include "secure/value_operations.h"
 
 namespace tercet {
@@ -35,6 +38,17 @@ bool IsCheap(const Expression& call) {
              [](const SqlType& type) { return IsExactType(type) || type.kind == TypeKind::kVarchar; });
 }
 
+std::string GetRemedy(const Expression& call) {
+  if (call.type.name == "FLOAT") return "cast to DOUBLE instead";
+  if (call.type.name == "INTERVAL")
+    return "use date_diff('second', start, end) or another unit, which gives an integer";
+  const bool reads_double = std::ranges::count(call.arguments, kDoubleType, &Expression::type) > 0;
+  if (reads_double && (call.type == kVarcharType || call.function == "quantile_list"))
+    return "cast the DOUBLE to a DECIMAL and that to VARCHAR, or output each number as a column of its own";
+  return "apply it to one owner's columns before they are joined or aggregated across owners, or declare "
+         "`domains` for its columns in the federation file";
+}
+
 [[noreturn]] void RefuseCall(const Expression& call) {
   std::string types;
   for (const ExpressionPtr& argument : call.arguments) {
@@ -43,10 +57,19 @@ bool IsCheap(const Expression& call) {
   const std::string description = call.kind == ExpressionKind::kCast
                                       ? std::format("the cast from {} to {}", types, call.type.name)
                                       : std::format("the function {}({})", call.function, types);
-  throw UserError(
-      description +
-      " cannot be computed on secret shares; apply it to one owner's columns before they are "
-      "joined or aggregated across owners, or declare `domains` for its columns in the federation file");
+  throw UserError(description + " cannot be computed on secret shares; " + GetRemedy(call));
+}
+
+// `call` with a constant or a column for each of its `arguments`, and the values of those columns.
+std::pair<ExpressionPtr, std::map<ColumnId, SecretValue>> BindArguments(
+    Expression call, const std::vector<SecretValue>& arguments) {
+  std::map<ColumnId, SecretValue> parameters;
+  for (ColumnId index = 0; index < arguments.size(); ++index) {
+    const SecretValue& argument = parameters[index] = arguments[index];
+    call.arguments[index] = argument.constant ? MakeConstant(*argument.constant, argument.type)
+                                              : MakeColumn(index, argument.type);
+  }
+  return {std::make_shared<const Expression>(std::move(call)), std::move(parameters)};
 }
 
 // Each method takes a `guard`: the rows in which DuckDB would evaluate the expression, and may fail.
@@ -65,10 +88,19 @@ class Evaluator {
       return SimplifyValue(GetColumn(call.column));
     }
     if (call.function == "error") {
-      return RecordFailure({.value = MakeConstantValue({}, call.type), .fails = {}}, guard);
+      const bool exceeds_bound = call.arguments[0]->value == SqlValue(std::string(kBoundExceededMessage));
+      RecordError({}, guard, exceeds_bound ? ErrorClass::kBoundExceeded : ErrorClass::kOutOfRange);
+      return MakeConstantValue({}, call.type);
     }
     if (auto value = LookUpSubtree(expression, guard)) {
       return *value;
+    }
+    // An INTERVAL or a list has no form on shares, so these replace the call before its arguments are
+    // evaluated.
+    for (const auto expand : {ExpandIntervalFunction, ExpandListText}) {
+      if (const ExpressionPtr expansion = expand(expression)) {
+        return Evaluate(expansion, guard);
+      }
     }
     if (call.kind == ExpressionKind::kCase || call.function == "coalesce") {
       return EvaluateBranches(call, guard);
@@ -95,10 +127,11 @@ class Evaluator {
     return found->second;
   }
 
-  void RecordError(const Condition& fails, const Condition& guard) {
+  void RecordError(const Condition& fails, const Condition& guard,
+                   ErrorClass error_class = ErrorClass::kOutOfRange) {
     const Condition condition = Conjoin(fails, guard);
     if (!condition.is_false) {
-      errors_.push_back({ErrorClass::kOutOfRange, rows_.GetShape(), condition});
+      errors_.push_back({error_class, rows_.GetShape(), condition});
     }
   }
 
@@ -189,25 +222,23 @@ class Evaluator {
         return *result;
       }
     }
-    const std::optional<SecretValue> result = LookUpCall(call, arguments, guard);
-    if (!result) {
-      RefuseCall(call);
+    if (auto result = LookUpCall(call, arguments, guard)) {
+      return *result;
     }
-    return *result;
+    const auto [template_call, parameters] = BindArguments(call, arguments);
+    for (const auto expand : {ExpandDateFunction, ExpandTextFunction}) {
+      if (const ExpressionPtr expansion = expand(template_call)) {
+        return Evaluator(rows_, database_, parameters, errors_).Evaluate(expansion, guard);
+      }
+    }
+    RefuseCall(call);
   }
 
   // A lookup on the arguments, which may have few values even though the columns below them have many.
   std::optional<SecretValue> LookUpCall(const Expression& call, const std::vector<SecretValue>& arguments,
                                         const Condition& guard) {
-    Expression template_call = call;
-    std::map<ColumnId, SecretValue> parameters;
-    for (ColumnId index = 0; index < arguments.size(); ++index) {
-      const SecretValue& argument = parameters[index] = arguments[index];
-      template_call.arguments[index] = argument.constant ? MakeConstant(*argument.constant, argument.type)
-                                                         : MakeColumn(index, argument.type);
-    }
-    const auto result = LookUpExpression(rows_, database_, std::make_shared<const Expression>(template_call),
-                                         parameters, true);
+    const auto [template_call, parameters] = BindArguments(call, arguments);
+    const auto result = LookUpExpression(rows_, database_, template_call, parameters, true);
     return result ? std::optional(RecordFailure(*result, guard)) : std::nullopt;
   }
 

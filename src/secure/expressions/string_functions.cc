@@ -233,6 +233,21 @@ SecretValue ConcatenateValues(const RowOperations& rows, const SecretValue& left
                             });
 }
 
+// The `values` that are not NULL, with `separator` between them. NULL if there is none.
+SecretValue JoinValues(const RowOperations& rows, const SecretValue& separator,
+                       std::span<const SecretValue> values) {
+  if (values.size() == 1) {
+    return values.front();
+  }
+  const SecretValue left = JoinValues(rows, separator, values.first(values.size() / 2));
+  const SecretValue right = JoinValues(rows, separator, values.subspan(values.size() / 2));
+  const SecretValue empty = MakeConstantValue("", kVarcharType);
+  const SecretValue tail = rows.Select(left.not_null, ConcatenateValues(rows, separator, right), right);
+  return rows.Restrict(ConcatenateValues(rows, rows.Select(left.not_null, left, empty),
+                                         rows.Select(right.not_null, tail, empty)),
+                       rows.Disjoin({left.not_null, right.not_null}));
+}
+
 std::optional<SecretValue> ApplyConcatenation(const RowOperations& rows,
                                               const std::vector<SecretValue>& arguments, bool skips_nulls) {
   std::optional<SecretValue> result;
@@ -267,6 +282,11 @@ std::optional<SecretValue> ApplyStringFunction(const RowOperations& rows, const 
   }
   if (arguments.empty() || arguments[0].type.kind != TypeKind::kVarchar) {
     return std::nullopt;
+  }
+  if (call.function == "concat_ws") {
+    const SecretValue joined = JoinValues(rows, arguments[0], std::span(arguments).subspan(1));
+    return rows.Restrict(rows.Select(joined.not_null, joined, MakeConstantValue("", kVarcharType)),
+                         arguments[0].not_null);
   }
   if (call.function == "||" || call.function == "concat") {
     return ApplyConcatenation(rows, arguments, call.function == "concat");

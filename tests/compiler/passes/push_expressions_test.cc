@@ -46,7 +46,7 @@ TEST(PushExpressionsTest, LeavesFunctionOfOwnerColumnToTheLowering) {
 
 TEST(PushExpressionsTest, MovesOnlyUnsupportedFunctionOfGroupsThroughAggregate) {
   const std::string sql =
-      "SELECT strftime(admitted, '%Y'), year(admitted), count(*) FROM visits GROUP BY admitted";
+      "SELECT strftime(admitted, '%U'), year(admitted), count(*) FROM visits GROUP BY admitted";
   EXPECT_THAT(FormatSecretOperators(sql),
               AllOf(Not(HasSubstr("strftime")), HasSubstr("any_value"), HasSubstr("year(")));
   EXPECT_THAT(FormatSecretOperators(sql, {"push_expressions"}), HasSubstr("strftime"));

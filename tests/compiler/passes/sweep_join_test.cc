@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "tests/compiler/support/plan_outline.h"
@@ -57,12 +58,24 @@ TEST(SweepJoinTest, TestsExistenceInInterval) {
             "Filter(Filter(Window([Union(prescriptions, Filter(visits), Filter(visits))])))");
 }
 
-TEST(SweepJoinTest, SkipsMaximumOverInterval) {
+TEST(SweepJoinTest, SortsTwiceForIntervalOfProbeRow) {
   const std::string sql =
-      "SELECT drug, max(cost) FROM visits JOIN prescriptions ON issued BETWEEN admitted AND "
-      "admitted + days GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql),
-            "Aggregate(InnerJoin([Aggregate(visits)], Aggregate([Aggregate(prescriptions)])))");
+      "SELECT drug, max(cost) FROM visits JOIN prescriptions ON issued BETWEEN admitted AND admitted + days "
+      "GROUP BY ALL";
+  EXPECT_THAT(OptimizeToOutline(sql), ::testing::ContainsRegex("Window.*Window"));
+}
+
+TEST(SweepJoinTest, KeepsOneTotalPerOwnerForResidual) {
+  const std::string sql =
+      "SELECT count(*) FROM visits a JOIN visits b ON a.site <> b.site AND abs(a.admitted - b.admitted) < 9";
+  EXPECT_THAT(OptimizeToOutline(sql), ::testing::HasSubstr("Window"));
+}
+
+TEST(SweepJoinTest, SkipsMaximaOfBothSidesOverInterval) {
+  const std::string sql =
+      "SELECT max(dose), max(cost) FROM visits JOIN prescriptions ON issued BETWEEN admitted AND admitted + "
+      "days";
+  EXPECT_THAT(OptimizeToOutline(sql), ::testing::Not(::testing::HasSubstr("Window")));
 }
 
 TEST(SweepJoinTest, SkipsUniqueSide) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 
 namespace tercet {
 namespace {
@@ -38,7 +39,11 @@ const std::map<ValueKind, Strings> kPatterns = {
       "(<i> * <i>)",
       "(<i> % <i>)",
       "TRY_CAST(<r> AS BIGINT)",
-      "dayofweek(<t>)"}},
+      "dayofweek(<t>)",
+      "week(<t>)",
+      "date_sub('month', <t>, <t>)",
+      "date_diff('week', <t>, <t>)",
+      "date_part('year', age(<t>, <t>))"}},
     {kDecimal,
      {"(<d> + <n>)", "(<n> - <d>)", "(<d>::DECIMAL(28,4) * <n>)", "round(<d>, 1)", "round(<d>)", "floor(<d>)",
       "ceil(<d>)", "abs(<d>)", "<i>::DECIMAL(36,2)", "<d>::DECIMAL(34,1)", "TRY_CAST(<r> AS DECIMAL(18,3))",
@@ -47,8 +52,12 @@ const std::map<ValueKind, Strings> kPatterns = {
     {kRatio,
      {"(<n> / nullif(<n>, 0))", "(<n> / 3)", "(<n> / <n>)", "(<r> * <f>)", "(<r> - <r>)", "round(<r>, 2)",
       "sqrt(abs(<f>))", "<d>::DOUBLE"}},
-    {kString, {"(<s> || <s>)", "upper(<s>)", "<i>::VARCHAR", "left(<s>, 1)", "substring(<s>, 2, 2)"}},
-    {kDate, {"(<t> + 30)", "(<t> - 1)", "date_trunc('month', <t>)::DATE", "(<t> + INTERVAL 1 MONTH)::DATE"}},
+    {kString,
+     {"(<s> || <s>)", "upper(<s>)", "<i>::VARCHAR", "left(<s>, 1)", "substring(<s>, 2, 2)",
+      "strftime(<t>, '%Y-%m')", "concat_ws('/', <s>, <s>)", "lpad(<s>, 3, '0')"}},
+    {kDate,
+     {"(<t> + 30)", "(<t> - 1)", "last_day(<t>)", "(<t> + INTERVAL (<i> % 30) MONTH)::DATE",
+      "date_trunc('month', <t>)::DATE", "(<t> + INTERVAL 1 MONTH)::DATE"}},
     {kBoolean,
      {"(<a> = <a>)", "(<a> <> <a>)", "(<a> < <a>)", "(<a> >= <a>)", "(<n> > <n>)", "(<n> <= <n>)",
       "(<r> > <n>)", "(<a> IS NULL)", "(<a> IS NOT NULL)", "(<a> IS DISTINCT FROM <a>)",
@@ -70,13 +79,18 @@ struct CallPattern {
 
 // These also work over a window frame.
 const std::vector<CallPattern> kSimpleAggregates = {
-    {"count(*)", 'i'}, {"count(<a>)", 'i'}, {"sum(<i>)", 'i'},     {"sum(<d>)", 'd'},
-    {"sum(<d>)", 'd'}, {"sum(<f>)", 'f'},   {"min(<a>)", 'a'},     {"max(<a>)", 'a'},
-    {"avg(<n>)", 'r'}, {"avg(<f>)", 'r'},   {"bool_or(<b>)", 'b'}, {"bool_and(<b>)", 'b'}};
+    {"count(*)", 'i'},       {"count(<a>)", 'i'}, {"sum(<i>)", 'i'},     {"sum(<d>)", 'd'},
+    {"sum(<i> * <i>)", 'i'}, {"sum(<f>)", 'f'},   {"min(<a>)", 'a'},     {"max(<a>)", 'a'},
+    {"avg(<n>)", 'r'},       {"avg(<f>)", 'r'},   {"bool_or(<b>)", 'b'}, {"bool_and(<b>)", 'b'}};
 const std::vector<CallPattern> kOtherAggregates = {
     {"count(DISTINCT <a>)", 'i'}, {"count(DISTINCT <a>)", 'i'},     {"sum(DISTINCT <i>)", 'i'},
     {"avg(DISTINCT <d>)", 'r'},   {"quantile_disc(<a>, 0.5)", 'a'}, {"quantile_disc(<d>, 0.9)", 'd'},
     {"median(<d>)", 'd'}};
+// Each orders by its argument, so that ties do not matter. "$" is that argument.
+const std::vector<CallPattern> kOrderedAggregates = {{"string_agg(DISTINCT $, ',' ORDER BY $)", 's'},
+                                                     {"list($ ORDER BY $ DESC)::VARCHAR", 's'},
+                                                     {"last($ ORDER BY $ NULLS FIRST)", 'a'},
+                                                     {"mode($ ORDER BY $)", 'a'}};
 const std::vector<CallPattern> kInexactAggregates = {
     {"var_samp(<i> % 1000)", 'x'},           {"stddev_pop(<f>)", 'x'},
     {"var_pop(DISTINCT <d> % 100)", 'x'},    {"covar_samp(<f>, <i> % 1000)", 'x'},
@@ -123,6 +137,12 @@ TypedSql ExpressionGenerator::GenerateValue() {
 }
 
 TypedSql ExpressionGenerator::GenerateAggregate(bool allows_inexact) {
+  if (random_.DrawPercent(4)) {
+    const TypedSql column = DrawColumn();
+    const CallPattern ordered = random_.DrawOption(kOrderedAggregates);
+    return {std::regex_replace(ordered.pattern, std::regex("[$]"), column.sql),
+            ordered.result_kind == 'a' ? column.kind : kString};
+  }
   const size_t choice = random_.DrawBelow(100);
   const CallPattern call = random_.DrawOption(choice < 70                     ? kSimpleAggregates
                                               : choice > 90 && allows_inexact ? kInexactAggregates

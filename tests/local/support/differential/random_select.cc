@@ -128,6 +128,13 @@ class SelectGenerator {
         GenerateComparison(left, right, 85, {"=", "=", "=", "=", "=", "=", "=", "IS NOT DISTINCT FROM", "<"});
     if (random_.DrawPercent(25))
       condition += " AND " + GenerateComparison(left, right, 0, {"=", "<>", "<", ">="});
+    if (random_.DrawPercent(10)) {
+      const std::string first = MakeGenerator(left).GenerateExpression(ValueKind::kInteger, 0);
+      const std::string second = MakeGenerator(right).GenerateExpression(ValueKind::kInteger, 0);
+      const auto pattern = random_.DrawOption<std::string>(
+          {" AND abs({0}::HUGEINT - {1}) <= 2", " AND {1} BETWEEN {0} AND {0}::HUGEINT + 3"});
+      condition += fmt::format(fmt::runtime(pattern), first, second);
+    }
     if (random_.DrawPercent(12))
       condition += " AND " + MakeGenerator(left, right).GenerateExpression(ValueKind::kBoolean, 1);
     return condition;

@@ -6,9 +6,7 @@
 #include <ranges>
 
 #include "common/files.h"
-#include "compiler/import/importer.h"
 #include "compiler/passes/optimizer.h"
-#include "plan/sql_printer.h"
 #include "tests/compiler/support/random_query.h"
 #include "tests/compiler/support/reference_comparison.h"
 #include "tests/local/support/differential/random_select.h"
@@ -73,23 +71,7 @@ std::optional<RowSet> QueryReference(const SqlDataSet& data_set, const std::stri
   }
 }
 
-// True if the optimized plan of `sql` overflows in DuckDB too, so that the shares are not at fault.
-bool OverflowsAfterPasses(const SqlDataSet& data_set, const std::string& sql, const CompileOptions& options) {
-  PublicDatabase database(data_set.catalog);
-  PlanAnalyzer analyzer(data_set.catalog, database);
-  const Query query =
-      OptimizeQuery(ImportQuery(database, data_set.catalog, sql), analyzer, options.disabled_passes);
-  try {
-    // DuckDB's optimizer would skip rows that the owners evaluate.
-    DuckDbConnection(data_set.reference).Execute("PRAGMA disable_optimizer; " + PrintPlan(query.root));
-  } catch (const DuckDbError& error) {
-    return std::string_view(error.what()).starts_with("Out of Range Error: Overflow");
-  }
-  return false;
-}
-
-QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, const CompileOptions& options,
-                         const SqlResult& result) {
+QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, const SqlResult& result) {
   if (result.refusal)
     return {result.refusal->starts_with("the compiler failed") ? Verdict::kCrash : Verdict::kRefused,
             *result.refusal};
@@ -105,7 +87,7 @@ QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, con
   if (comparison) return {Verdict::kEqual, expected->rows.empty() ? "no rows" : "one or more rows"};
   if (compare(QueryReference(data_set, sql, false)))
     return {Verdict::kReferenceFailed, "DuckDB agrees only without its optimizer"};
-  if (result.answer.error && OverflowsAfterPasses(data_set, sql, options)) return {Verdict::kEarlyOverflow};
+
   return {Verdict::kWrongAnswer, comparison.message()};
 }
 
@@ -137,7 +119,7 @@ class ScenarioRunner {
     try {
       const std::vector<SqlResult> results = RunSqlBatch(federation_, catalog_, queries, options_);
       for (size_t index = 0; index < queries.size(); ++index)
-        outcomes.push_back(JudgeResult(data_set_, queries[index], options_, results[index]));
+        outcomes.push_back(JudgeResult(data_set_, queries[index], results[index]));
     } catch (const std::exception& error) {
       if (queries.size() == 1) return {{Verdict::kCrash, error.what()}};
       outcomes.clear();

@@ -33,10 +33,9 @@ enum class Verdict {
   kRefused,          // by a UserError of the compiler
   kReferenceFailed,  // DuckDB rejects the query, fails on the data, or contradicts itself without its
                      // optimizer
-  kEarlyOverflow,    // an error only in Tercet, from arithmetic that the passes moved below a join
-                     // (docs/compiler.md)
-  kWrongAnswer,      // including any other error that DuckDB does not raise
-  kCrash,            // an exception, a broken invariant or a signal
+
+  kWrongAnswer,  // including an error that DuckDB does not raise
+  kCrash,        // an exception, a broken invariant or a signal
 };
 
 struct QueryOutcome {

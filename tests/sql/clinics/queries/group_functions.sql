@@ -45,4 +45,4 @@ SELECT chr(-patient_id), count(*) FROM visits GROUP BY patient_id;
 
 -- query: function_of_measure
 -- expect plan refusal: cannot be computed on secret shares
-SELECT patient_id, strftime(max(admitted), '%Y/%m/%d') FROM visits GROUP BY patient_id;
+SELECT patient_id, strftime(max(admitted), '%Y/%U') FROM visits GROUP BY patient_id;

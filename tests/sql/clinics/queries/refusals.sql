@@ -85,25 +85,17 @@ WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 3) SELE
 -- expect import refusal: rowid
 SELECT max(rowid) FROM visits;
 
--- query: string_agg
--- expect import refusal: depends on row order
-SELECT string_agg(diagnosis, ',') FROM visits;
+-- query: aggregate_on_subquery_order
+-- expect import refusal: repeat the ORDER BY inside the call
+SELECT string_agg(diagnosis, ',') FROM (SELECT diagnosis FROM visits ORDER BY days);
 
 -- query: approximate_aggregate
 -- expect import refusal: aggregate approx_count_distinct
 SELECT approx_count_distinct(days) FROM visits;
 
--- query: ordered_aggregate
--- expect import refusal: ORDER BY among the arguments
-SELECT any_value(days ORDER BY cost) FROM visits;
-
--- query: quantile_list
--- expect import refusal: one call for each element
-SELECT quantile_disc(days, [0.1, 0.9]) FROM visits;
-
--- query: quantile_descending
--- expect import refusal: descending order
-SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY days DESC) FROM visits;
+-- query: long_series
+-- expect import refusal: more than 100000 elements
+SELECT count(*) FROM range(200000);
 
 -- query: limit_percent
 -- expect import refusal: percentage
@@ -127,7 +119,7 @@ SELECT row_number() OVER (), days FROM (SELECT days FROM visits ORDER BY days);
 
 -- query: unnest
 -- expect import refusal: UNNEST
-SELECT unnest([days, visit_id]) FROM visits;
+SELECT unnest(string_split(diagnosis, 'u')) FROM visits;
 
 -- query: struct
 -- expect import refusal: not supported

@@ -1,0 +1,29 @@
+# Overflows in rows that a join removes
+
+## Problem
+
+Pre-aggregation moves arithmetic below secret joins. An overflow in a row without a match then failed a query that DuckDB answers. The
+differential tester found 2 such queries in 10,000. Value bounds do not exclude it for the nightly reports: they declare no `ranges`, and
+DuckDB gives `amount * eur_rate` the type `DECIMAL(18,8)`. Declaring ranges would not help either, because the largest amounts are in yen,
+and the bounds multiply them by the largest rate.
+
+## Options
+
+| Option | Nightly batch at full scale, hybrid | Verdict |
+| --- | --- | --- |
+| No guard | 501.5 GB (cost model) | Violates I9 |
+| A failure bit as a key of the partial aggregate, as for casts before | Twice the blocks (estimate) | Replaced |
+| Widen the arithmetic to 38 digits | 21 more bits on 92, and 128-bit products at the owners (estimate) | Still overflows beyond 38 digits |
+| Count the failed rows as one more measure, and test the count in each row that reaches the last aggregate | 625.5 GB, 30,039 operations instead of 20,108 (cost model) | Chosen, with one exception |
+| The same, except for types of 18 or more digits over tables of more than 65,536 rows | 501.5 GB, the same program (cost model) | The exception |
+
+Where the join feeds the last aggregate directly, the guard is one bit per row: 0.6% for q08, 0.4% for q12 and 2.9% for q11. Where the count has to
+pass pivots or a second aggregate, it is a wide sum: 68% for q15 and 156% for q20, which are 117 of the 124 GB. A guarded sum is also
+another input than the unguarded sum of another report, so the two no longer share their permutations.
+
+## Choice
+
+The exception keeps the nightly plans as they were, and is a remaining deviation from I9 that `docs/sql.md` states. Removing it needs a failure
+measure that stays one bit wide through pivots and through `subtract_same_owner_pairs`.
+
+`TRY` was hidden from DuckDB's common subexpression elimination in a lambda. A `CASE` on a condition that always holds hides it too, and builds no list.

@@ -1,0 +1,186 @@
+#include "compiler/import/aggregate_importer.h"
+
+#include <algorithm>
+
+#include "compiler/import/function_allow_list.h"
+#include "compiler/import/row_values.h"
+#include "plan/expression_traits.h"
+#include "plan/ordered_call.h"
+
+namespace tercet::importer {
+namespace {
+
+ImportedAggregate MakeSingleCall(AggregateCall call, const SqlType& type) {
+  return {{{std::move(call), type}}, MakeColumn(0, type)};
+}
+
+void SkipNullValues(AggregateCall& call) {
+  const ExpressionPtr is_present = MakePredicate("is_not_null", {call.arguments.front()});
+  call.filter = call.filter != nullptr ? MakeConjunction({call.filter, is_present}) : is_present;
+}
+
+void ReverseOrder(std::vector<SortKey>& order) {
+  for (SortKey& key : order) key = {key.expression, !key.is_descending, !key.are_nulls_first};
+}
+
+// The value breaks ties, so that every evaluation gives the same result.
+ImportedAggregate MakeOrderedCall(AggregateCall call, std::vector<SortKey> order, const SqlType& type) {
+  const ExpressionPtr value = call.arguments.front();
+  if (std::ranges::none_of(order, [&](const SortKey& key) { return AreEqual(key.expression, value); }))
+    order.push_back({value});
+  return MakeSingleCall(AttachOrder(std::move(call), order), type);
+}
+
+// arg_min(x, (a, b)) or arg_max. In a row, NULL is the largest value.
+ImportedAggregate ImportExtremeOfRow(const Json& json, AggregateCall call,
+                                     const ExpressionImporter& importer) {
+  std::vector<SortKey> order;
+  for (const ExpressionPtr& field : importer.ImportRowFields(json.at("children").at(1))) {
+    if (!IsConstant(field)) order.push_back({field});
+  }
+  if (call.function == "arg_max") ReverseOrder(order);
+  call = {"first", {importer.ImportExpression(json.at("children").at(0))}, false, call.filter};
+  SkipNullValues(call);
+  return MakeOrderedCall(call, std::move(order), call.arguments.front()->type);
+}
+
+ImportedAggregate ImportOrderedCall(const Json& json, AggregateCall call, std::vector<SortKey> order,
+                                    const ExpressionImporter& importer) {
+  call.arguments = {importer.ImportExpression(json.at("children").at(0))};
+  ExpressionPtr& value = call.arguments.front();
+  if (call.function == "string_agg" || call.function == "list") {
+    // With DISTINCT, the sort key must be the argument, which the binder has cast to VARCHAR.
+    if (call.is_distinct && !order.empty()) value = order.front().expression;
+    if (call.function == "string_agg")
+      call.arguments.push_back(MakeConstant(json.at("function_data").value("separator", ""), kVarcharType));
+    return MakeOrderedCall(call, std::move(order), kVarcharType);
+  }
+  if (call.function == "any_value") SkipNullValues(call);
+  if (call.function == "last") ReverseOrder(order);
+  if (call.function != "mode") call = {"first", call.arguments, false, call.filter};
+  return MakeOrderedCall(call, std::move(order), call.arguments.front()->type);
+}
+
+ExpressionPtr NegateNumber(const ExpressionPtr& value) { return MakeFunction("-", {value}, value->type); }
+
+// A quantile in descending order is the negated quantile of the negated values.
+ImportedAggregate ImportQuantiles(const Json& json, AggregateCall call) {
+  const Json& data = json.at("function_data");
+  const bool is_list = json.at("return_type").at("id") == "LIST";
+  const SqlType type =
+      ImportType(is_list ? json.at("return_type").at("type_info").at("child_type") : json.at("return_type"));
+  const bool is_descending = HasValue(data, "desc");
+  if (is_descending) {
+    ExpressionPtr& value = call.arguments.front();
+    if (value->type.kind == TypeKind::kInteger) value = MakeCast(value, kHugeintType);
+    if (value->type != kHugeintType && value->type.kind != TypeKind::kDecimal && value->type != kDoubleType)
+      RefuseConstruct("a quantile of type " + value->type.name + " in descending order",
+                      "order it ascending, and use 1 - fraction");
+    value = NegateNumber(value);
+  }
+  const SqlType call_type = is_descending && type.kind == TypeKind::kInteger ? kHugeintType : type;
+  ImportedAggregate imported;
+  std::vector<ExpressionPtr> results;
+  for (const Json& fraction : data.at("quantiles")) {
+    const ExpressionPtr result = MakeColumn(imported.calls.size(), call_type);
+    results.push_back(is_descending ? MakeCast(NegateNumber(result), type) : result);
+    call.arguments = {call.arguments.front(), ImportValue(fraction)};
+    imported.calls.push_back({call, call_type});
+  }
+  if (results.empty()) RefuseConstruct("an empty list of quantiles", "list at least one fraction");
+  imported.result =
+      is_list ? MakeFunction("quantile_list", results, ImportType(json.at("return_type"))) : results.front();
+  return imported;
+}
+
+// The constant argument `index` of the list_sort `call`, or "".
+std::string GetSortOption(const Json& call, size_t index) {
+  const Json& arguments = call.at("children");
+  if (index >= arguments.size()) return "";
+  const Json* argument = &arguments.at(index);
+  if (argument->contains("child")) argument = &argument->at("child");
+  if (!argument->contains("value"))
+    RefuseConstruct("list_sort with a variable order", "write the order as a literal");
+  std::string option = argument->at("value").value("value", "");
+  std::ranges::transform(option, option.begin(), [](unsigned char letter) { return std::toupper(letter); });
+  return option;
+}
+
+// `json` is a part of an expression over the outputs of `aggregate`.
+void MoveListSorts(Json& json, Json& aggregate) {
+  if (!json.is_structured()) return;
+  for (Json& member : json) MoveListSorts(member, aggregate);
+  if (!json.is_object() || json.value("name", "") != "list_sort" ||
+      json.at("children").at(0).at("type") != "BOUND_REF")
+    return;
+  Json reference = json.at("children").at(0);
+  Json& calls = aggregate.at("expressions");
+  const size_t group_count = aggregate.at("groups").size();
+  const auto index = reference.at("index").get<size_t>();
+  if (index < group_count || index - group_count >= calls.size() ||
+      calls.at(index - group_count).at("name") != "list")
+    return;
+  // A copy, because another expression may read the call in another order.
+  Json call = calls.at(index - group_count);
+  const Json key = {{"type", GetSortOption(json, 1).starts_with("DESC") ? "DESCENDING" : "ASCENDING"},
+                    {"null_order", GetSortOption(json, 2).ends_with("FIRST") ? "NULLS FIRST" : "NULLS LAST"},
+                    {"expression", call.at("children").at(0)}};
+  call["order_bys"] = {{"orders", Json::array({key})}};
+  reference["index"] = group_count + calls.size();
+  calls.push_back(std::move(call));
+  json = std::move(reference);
+}
+
+}  // namespace
+
+void RestoreListOrders(Json& json) {
+  for (Json& child : json.at("children")) RestoreListOrders(child);
+  if (json.at("type") != "LOGICAL_PROJECTION") return;
+  Json* input = &json.at("children").at(0);
+  if (input->at("type") == "LOGICAL_FILTER") input = &input->at("children").at(0);
+  if (input->at("type") == "LOGICAL_AGGREGATE_AND_GROUP_BY" && !HasValue(*input, "grouping_functions"))
+    MoveListSorts(json.at("expressions"), *input);
+}
+
+bool IsDistinctRowCount(const Json& json) {
+  return json.at("name") == "count" && json.at("aggregate_type") == "DISTINCT" &&
+         json.at("children").size() == 1 && IsRowValue(json.at("children").at(0));
+}
+
+ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter& importer,
+                                      bool is_input_ordered) {
+  CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
+                   "function_data", "aggregate_type", "filter", "order_bys"});
+  const std::string function = ResolveAggregateFunction(GetString(json, "name"));
+  AggregateCall call{function,
+                     {},
+                     json.at("aggregate_type") == "DISTINCT",
+                     HasValue(json, "filter") ? importer.ImportExpression(json.at("filter")) : nullptr};
+  const Json& children = json.at("children");
+  if (IsDistinctRowCount(json)) {
+    call.arguments = importer.ImportRowFields(children.at(0));
+    return MakeSingleCall(std::move(call), kBigintType);
+  }
+  if (function.starts_with("arg_") && children.size() == 2 && IsRowValue(children.at(1)))
+    return ImportExtremeOfRow(json, std::move(call), importer);
+  const bool has_order = HasValue(json, "order_bys");
+  if (DependsOnRowOrder(function) || (function == "any_value" && has_order)) {
+    if (!has_order && function != "mode" && is_input_ordered)
+      RefuseConstruct("aggregate " + function + " that relies on the ORDER BY of a subquery",
+                      "repeat the ORDER BY inside the call, as in " + function + "(x ORDER BY y)");
+    return ImportOrderedCall(
+        json, std::move(call),
+        has_order ? importer.ImportOrder(json.at("order_bys").at("orders")) : std::vector<SortKey>(),
+        importer);
+  }
+  if (has_order && function.starts_with("arg_"))
+    RefuseConstruct("ORDER BY inside " + function, "write first(x ORDER BY y, z)");
+  const AggregateCall imported = ImportAggregateFunction(json, importer);
+  call.function = imported.function;
+  call.arguments = imported.arguments;
+  return call.function.starts_with("quantile_")
+             ? ImportQuantiles(json, std::move(call))
+             : MakeSingleCall(std::move(call), ImportType(json.at("return_type")));
+}
+
+}  // namespace tercet::importer

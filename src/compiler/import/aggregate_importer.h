@@ -1,0 +1,26 @@
+// Imports the calls of a GROUP BY, some of which become several calls and an expression over their results.
+#pragma once
+
+#include "compiler/import/call_importer.h"
+
+namespace tercet::importer {
+
+struct ImportedAggregate {
+  std::vector<TypedCall> calls;
+  ExpressionPtr result;  // its column i is the result of calls[i]
+};
+
+// Handles ORDER BY among the arguments, and lists of quantiles. The result of list() is its text, a VARCHAR.
+// `is_input_ordered` tells whether the input is a subquery with ORDER BY. If IsDistinctRowCount holds, the
+// caller must apply RewriteDistinctRowCount. Throws UserError outside the allow-list.
+ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter& importer,
+                                      bool is_input_ordered);
+
+// DuckDB binds list(x ORDER BY x) as list_sort(list(x)). Moves each such order back into its call, in the
+// operator `json` and its descendants.
+void RestoreListOrders(Json& json);
+
+// True for count(DISTINCT (a, b, ...)).
+bool IsDistinctRowCount(const Json& json);
+
+}  // namespace tercet::importer

@@ -1,0 +1,27 @@
+// Errors that owners detect in cleartext, and that fail the query only if their row reaches the operator that
+// holds the expression (I9). Owners share one more bit or count per row; nothing is opened.
+#pragma once
+
+#include "compiler/passes/pass_context.h"
+
+namespace tercet {
+
+// True if an overflow of `expression` on the rows of `input` is possible, and is to be deferred.
+//
+// Over a table of more than 65,536 rows, an overflow of a type of 18 or more digits is not deferred: it fails
+// the query even in a row that a join removes. Deferring it adds a quarter to the bytes of the nightly batch,
+// whose amounts have no declared range (journal/deferred_overflows.md).
+bool NeedsOverflowGuard(const ExpressionPtr& expression, const PlanPtr& input, PassContext& context);
+
+// Replaces the guards in the expressions of the Aggregate `plan` by one count of the failed rows, which is
+// pre-aggregated like any other. Returns `plan` if it has no guard.
+//
+//   Aggregate(SUM(guard(failed, x)))  ->  Filter(guard(n > 0, TRUE))
+//                                           Aggregate(SUM(x), COUNT(*) FILTER (WHERE failed) AS n)
+PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context);
+
+// After pre-aggregation, moves such a Filter below its Aggregate again, where it needs one bit per row
+// instead of a sum. Returns `plan` if it is no such Filter.
+PlanPtr TestFailedRows(const PlanPtr& plan, PassContext& context);
+
+}  // namespace tercet

@@ -1,0 +1,113 @@
+#include "compiler/passes/sweep_condition.h"
+
+#include <algorithm>
+
+#include "compiler/passes/aggregate_algebra.h"
+#include "plan/expression_simplifier.h"
+
+namespace tercet {
+namespace {
+
+using Operands = std::array<ExpressionPtr, 2>;
+
+// Two exact numbers whose difference is `distance`.
+std::optional<Operands> SplitDistance(const ExpressionPtr& distance) {
+  static const std::set<SqlValue> kAdditiveParts = {"year", "quarter", "month", "day",
+                                                    "hour", "minute",  "second"};
+  const std::vector<ExpressionPtr>& arguments = distance->arguments;
+  const auto subtract_origin = [&](size_t index) {
+    const ExpressionPtr origin = MakeConstant(BigInt(0), arguments[index]->type);
+    return ReplaceArguments(distance, arguments.size() == 3
+                                          ? std::vector{arguments[0], origin, arguments[index]}
+                                          : std::vector{arguments[index], origin});
+  };
+  if (IsCallOf(distance, {"date_diff"}) && kAdditiveParts.contains(arguments[0]->value))
+    return Operands{subtract_origin(2), subtract_origin(1)};
+  const bool is_number =
+      distance->type.kind == TypeKind::kInteger || distance->type.kind == TypeKind::kDecimal;
+  if (!IsCallOf(distance, {"-"}) || arguments.size() != 2 || !is_number) return std::nullopt;
+  if (arguments[0]->type.kind == TypeKind::kDate) return Operands{subtract_origin(0), subtract_origin(1)};
+  return Operands{arguments[0], arguments[1]};
+}
+
+// The inequalities between a build value and a probe value that bound a distance as `conjunct` does. Empty if
+// it is no such bound.
+std::vector<ExpressionPtr> ExpandDistanceBound(const ExpressionPtr& conjunct,
+                                               const ColumnSet& build_columns) {
+  const ExpressionPtr& limit = conjunct->arguments[1];
+  ExpressionPtr distance = StripLosslessCasts(conjunct->arguments[0]);
+  const bool is_absolute = IsCallOf(distance, {"abs"}) && IsLess(conjunct);
+  if (is_absolute) distance = distance->arguments.front();
+  const std::optional<Operands> operands = SplitDistance(distance);
+  if (!operands || !IsConstant(limit) ||
+      ReadsOnly((*operands)[0], build_columns) == ReadsOnly((*operands)[1], build_columns))
+    return {};
+  const SqlType type = GetSumType(limit->type);
+  // The limit moves to the build value, so that both bounds of an interval have the same probe value.
+  const auto compare = [&](size_t minuend) {
+    const ExpressionPtr left = MakeCast((*operands)[minuend], type);
+    const ExpressionPtr right = MakeCast((*operands)[1 - minuend], type);
+    return ReplaceArguments(conjunct, ReadsOnly(left, build_columns)
+                                          ? std::vector{MakeSum(left, MakeNegation(limit), type), right}
+                                          : std::vector{left, MakeSum(right, limit, type)});
+  };
+  return is_absolute ? std::vector{compare(0), compare(1)} : std::vector{compare(0)};
+}
+
+// False unless `conjunct` compares a build value with a probe value.
+bool AddInequality(const ExpressionPtr& conjunct, const PlanPtr& probe, const PlanPtr& build,
+                   SweepCondition& condition) {
+  if (!IsOrderComparison(conjunct) || CanFail(conjunct)) return false;
+  const ColumnSet build_columns = GetColumns(build);
+  if (const std::vector<ExpressionPtr> bounds = ExpandDistanceBound(conjunct, build_columns);
+      !bounds.empty()) {
+    return std::ranges::all_of(
+        bounds, [&](const ExpressionPtr& bound) { return AddInequality(bound, probe, build, condition); });
+  }
+  const ExpressionPtr inequality =
+      ReadsOnly(conjunct->arguments[0], build_columns) ? conjunct : MirrorComparison(conjunct);
+  if (!ReadsOnly(inequality->arguments[0], build_columns) ||
+      !ReadsOnly(inequality->arguments[1], GetColumns(probe)))
+    return false;
+  std::vector<ExpressionPtr>& inequalities = condition.inequalities;
+  inequalities.insert(IsLess(inequality) ? inequalities.begin() : inequalities.end(), inequality);
+  return true;
+}
+
+// False unless `conjunct` is an OR of a predicate of the build row and the end of its interval.
+bool AddOptionalEnd(const ExpressionPtr& conjunct, const PlanPtr& probe, const PlanPtr& build,
+                    SweepCondition& condition) {
+  if (!IsCallOf(conjunct, {"or"}) || conjunct->arguments.size() != 2 || CanFail(conjunct)) return false;
+  const size_t predicate_index = ReadsOnly(conjunct->arguments[0], GetColumns(build)) ? 0 : 1;
+  SweepCondition end;
+  if (!ReadsOnly(conjunct->arguments[predicate_index], GetColumns(build)) ||
+      !AddInequality(conjunct->arguments[1 - predicate_index], probe, build, end) ||
+      IsLess(end.inequalities.front()))
+    return false;
+  condition.is_endless = conjunct->arguments[predicate_index];
+  condition.inequalities.push_back(end.inequalities.front());
+  return true;
+}
+
+}  // namespace
+
+bool IsLess(const ExpressionPtr& inequality) { return IsCallOf(inequality, {"<", "<="}); }
+bool IsInclusive(const ExpressionPtr& inequality) { return IsCallOf(inequality, {"<=", ">="}); }
+
+std::optional<SweepCondition> ParseSweepCondition(const std::vector<ExpressionPtr>& conjuncts,
+                                                  const PlanPtr& probe, const PlanPtr& build) {
+  SweepCondition result{GetEquiJoinKeys(MakeConjunction(conjuncts), probe, build)};
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    if (std::ranges::count(result.keys.conjuncts, conjunct) == 0 &&
+        !AddInequality(conjunct, probe, build, result) && !AddOptionalEnd(conjunct, probe, build, result))
+      return std::nullopt;
+  }
+  const std::vector<ExpressionPtr>& inequalities = result.inequalities;
+  if (inequalities.size() == 1 && !result.is_endless) return result;
+  if (!result.IsInterval() || !IsLess(inequalities[0]) || IsLess(inequalities[1])) return std::nullopt;
+  const bool has_one_build_value = AreEqual(inequalities[0]->arguments[0], inequalities[1]->arguments[0]);
+  return result.HasOneProbeValue() || (has_one_build_value && !result.is_endless) ? std::optional(result)
+                                                                                  : std::nullopt;
+}
+
+}  // namespace tercet

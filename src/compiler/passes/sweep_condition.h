@@ -1,0 +1,32 @@
+// Recognizes the join conditions that a sweep can evaluate.
+#pragma once
+
+#include <optional>
+
+#include "plan/expression_traits.h"
+
+namespace tercet {
+
+struct SweepCondition {
+  bool IsInterval() const { return inequalities.size() == 2; }
+  // For an interval: its bounds come from the build row, and not from the probe row.
+  bool HasOneProbeValue() const { return AreEqual(inequalities.back()->arguments[1], GetProbeValue()); }
+  const ExpressionPtr& GetProbeValue() const { return inequalities.front()->arguments[1]; }
+
+  EquiJoinKeys keys;  // left: probe; right: build
+  // Each is `build value <op> probe value`. Of an interval, the one with < or <= comes first.
+  std::vector<ExpressionPtr> inequalities;
+  // May be null. Holds in the build rows whose interval has no end.
+  ExpressionPtr is_endless;
+};
+
+bool IsLess(const ExpressionPtr& inequality);
+bool IsInclusive(const ExpressionPtr& inequality);
+
+// std::nullopt unless `conjuncts` are equalities, and either one inequality or two that bound one value from
+// both sides. An upper bound from the build row may be part of an OR with a predicate of that row, such as
+// `end IS NULL`. A bound on a distance, as in `abs(a - b) <= 7` or `date_diff('day', a, b) < 30`, counts too.
+std::optional<SweepCondition> ParseSweepCondition(const std::vector<ExpressionPtr>& conjuncts,
+                                                  const PlanPtr& probe, const PlanPtr& build);
+
+}  // namespace tercet

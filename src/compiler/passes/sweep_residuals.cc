@@ -1,0 +1,102 @@
+#include "compiler/passes/sweep_residuals.h"
+
+#include <algorithm>
+
+#include "plan/expression_simplifier.h"
+#include "plan/expression_traits.h"
+#include "secure/block.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxCombinationCount = 16;
+
+// Each combination of values of the columns of `build` that `expression` reads. Empty if there are too many.
+std::vector<Substitution> ListCombinations(const ExpressionPtr& expression, const PlanPtr& build,
+                                           PassContext& context) {
+  const ColumnSet read_columns = GetColumns(expression);
+  std::vector<Substitution> combinations(1);
+  for (const PlanColumn& column : build->columns) {
+    if (!read_columns.contains(column.id)) continue;
+    const ValueBounds& bounds = context.analyzer.GetColumnBounds(build).at(column.id);
+    if (!bounds.domain || combinations.size() * bounds.domain->size() > kMaxCombinationCount) return {};
+    std::vector<Substitution> extended;
+    for (const Substitution& combination : combinations) {
+      for (const SqlValue& value : ListPossibleValues(bounds))
+        extended.emplace_back(combination)[column.id] = MakeConstant(value, column.type);
+    }
+    combinations = std::move(extended);
+  }
+  return combinations;
+}
+
+ExpressionPtr TestCombination(const Substitution& combination) {
+  std::vector<ExpressionPtr> tests;
+  for (const auto& [column, value] : combination)
+    tests.push_back(MakePredicate("is_not_distinct_from", {MakeColumn(column, value->type), value}));
+  return MakeConjunction(std::move(tests));
+}
+
+// The aggregate of `totals`, some of which may be NULL.
+ExpressionPtr CombineTotals(const DecomposableCall& measure, const std::vector<ExpressionPtr>& totals) {
+  const SqlType type = measure.GetType();
+  if (measure.function != "sum")
+    return MakeFunction(measure.function == "min" || measure.function == "bool_and" ? "least" : "greatest",
+                        totals, type);
+  const ExpressionPtr zero = type == kDoubleType ? MakeReal(0) : MakeInteger(0, type);
+  ExpressionPtr sum = zero;
+  std::vector<ExpressionPtr> tests;
+  for (const ExpressionPtr& total : totals) {
+    sum = MakeSum(sum, MakeFunction("coalesce", {total, zero}, type), type);
+    tests.push_back(MakePredicate("is_not_null", {total}));
+  }
+  return ApplyFilter(sum, MakePredicate("or", std::move(tests)));
+}
+
+}  // namespace
+
+std::optional<SweptJoin> SweepJoinWithResiduals(const PlanPtr& probe, const PlanPtr& build,
+                                                const ExpressionPtr& condition,
+                                                const std::vector<DecomposableCall>& measures,
+                                                PassContext& context) {
+  if (auto swept = SweepJoin(probe, build, condition, measures, context)) return swept;
+  const std::vector<ExpressionPtr> equalities = GetEquiJoinKeys(condition, probe, build).conjuncts;
+  std::vector<ExpressionPtr> conjuncts;
+  std::vector<ExpressionPtr> residuals;
+  for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
+    const bool is_residual = std::ranges::count(equalities, conjunct) == 0 && !CanFail(conjunct) &&
+                             !ListCombinations(conjunct, build, context).empty();
+    (is_residual ? residuals : conjuncts).push_back(conjunct);
+  }
+  const ExpressionPtr residual = MakeConjunction(residuals);
+  const std::vector<Substitution> combinations = ListCombinations(residual, build, context);
+  if (residuals.empty() || combinations.empty()) return std::nullopt;
+  // For each combination: the number of its matches, then its measures.
+  std::vector<DecomposableCall> terms;
+  for (const Substitution& combination : combinations) {
+    const ExpressionPtr has_combination = TestCombination(combination);
+    terms.push_back({"sum", MakeCase({has_combination, MakeInteger(1), MakeInteger(0)})});
+    for (const DecomposableCall& measure : measures)
+      terms.push_back({measure.function, ApplyFilter(measure.argument, has_combination)});
+  }
+  std::optional<SweptJoin> swept =
+      SweepJoin(probe, build, MakeConjunction(std::move(conjuncts)), terms, context);
+  if (!swept) return std::nullopt;
+  std::vector<ExpressionPtr> matches;
+  std::vector<std::vector<ExpressionPtr>> totals(measures.size());
+  auto next_total = swept->totals.begin();
+  for (const Substitution& combination : combinations) {
+    const ExpressionPtr is_accepted = SimplifyExpression(Substitute(residual, combination));
+    matches.push_back(MakeConjunction({is_accepted, TestPositive(*next_total++)}));
+    for (std::vector<ExpressionPtr>& parts : totals) parts.push_back(ApplyFilter(*next_total++, is_accepted));
+  }
+  SweptJoin result{
+      swept->plan,
+      MakeConjunction({swept->is_matched, MakePredicate("coalesce", {MakePredicate("or", std::move(matches)),
+                                                                     MakeBoolean(false)})})};
+  for (size_t index = 0; index < measures.size(); ++index)
+    result.totals.push_back(CombineTotals(measures[index], totals[index]));
+  return result;
+}
+
+}  // namespace tercet

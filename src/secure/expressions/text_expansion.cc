@@ -1,0 +1,137 @@
+#include "secure/expressions/text_expansion.h"
+
+#include "plan/expression_traits.h"
+#include "secure/expressions/date_parts.h"
+#include "secure/expressions/integer_formula.h"
+
+namespace tercet {
+namespace {
+
+ExpressionPtr MakeText(std::string text) { return MakeConstant(std::move(text), kVarcharType); }
+
+ExpressionPtr Concatenate(const ExpressionPtr& left, const ExpressionPtr& right) {
+  return left ? MakeFunction("||", {left, right}, kVarcharType) : right;
+}
+
+// `number` has few values.
+ExpressionPtr FormatDigits(const IntegerFormula& number, int min_digit_count) {
+  const ExpressionPtr format = MakeText("%0" + std::to_string(min_digit_count) + "d");
+  return MakeFunction("printf", {format, number.expression}, kVarcharType);
+}
+
+// At least four digits, unless `year` is negative.
+ExpressionPtr FormatYear(const IntegerFormula& year) {
+  const ExpressionPtr is_short =
+      MakeConjunction({CompareFormulas(">=", year, 0), CompareFormulas("<", year, 1000)});
+  return MakeCase({is_short, FormatDigits(year % 1000, 4), MakeCast(year.expression, kVarcharType)});
+}
+
+// Formats the day `offset` days after 1970-01-01, which has few values.
+ExpressionPtr FormatDayOffset(const IntegerFormula& offset, const std::string& format) {
+  const SqlType date_type = ParseType("DATE");
+  const ExpressionPtr date = MakeFunction(
+      "+", {MakeConstant(BigInt(0), date_type), MakeCast(offset.expression, ParseType("INTEGER"))},
+      date_type);
+  return MakeFunction("strftime", {date, MakeText(format)}, kVarcharType);
+}
+
+// Null for an unsupported `specifier`, which starts with "%".
+ExpressionPtr FormatField(const std::string& specifier, const ExpressionPtr& moment) {
+  static const std::map<char, std::string> kFields = {{'m', "month"},  {'d', "day"},    {'H', "hour"},
+                                                      {'M', "minute"}, {'S', "second"}, {'j', "dayofyear"},
+                                                      {'V', "week"}};
+  const char letter = specifier.back();
+  if (const auto field = kFields.find(letter); field != kFields.end()) {
+    const ExpressionPtr timestamp = MakeCast(moment, ParseType("TIMESTAMP"));
+    const int digit_count = letter == 'j' ? 3 : 2;
+    return FormatDigits(ExtractField(field->second, std::isupper(letter) != 0 ? timestamp : moment),
+                        specifier[1] == '-' ? 1 : digit_count);
+  }
+  if (specifier == "%%") return MakeText("%");
+  if (specifier == "%Y") return FormatYear(ExtractField("year", moment));
+  if (specifier == "%y")
+    return FormatDigits(MakeFunction("abs", {(ExtractField("year", moment) % 100).expression}, kBigintType),
+                        2);
+  if (specifier == "%b" || specifier == "%B")
+    return FormatDayOffset(ExtractField("month", moment) * 30 - 15, specifier);
+  // 1970-01-04 is a Sunday.
+  const bool is_weekday = std::string_view("aAuw").find(letter) != std::string_view::npos;
+  return is_weekday ? FormatDayOffset(ExtractField("dayofweek", moment) + 3, specifier) : nullptr;
+}
+
+// NULL for an infinite `moment`. Null if `format` has an unsupported specifier.
+ExpressionPtr FormatFiniteMoment(const ExpressionPtr& moment, const std::string& format) {
+  ExpressionPtr text;
+  for (size_t start = 0, end = 0; start < format.size(); start = end) {
+    const bool is_specifier = format[start] == '%';
+    end = is_specifier ? start + (format.compare(start, 2, "%-") == 0 ? 3 : 2) : format.find('%', start);
+    const std::string token = format.substr(start, end - start);
+    const ExpressionPtr part = is_specifier ? FormatField(token, moment) : MakeText(token);
+    if (!part) return nullptr;
+    text = Concatenate(text, part);
+  }
+  return text;
+}
+
+ExpressionPtr FormatInfinity(const ExpressionPtr& moment, const ExpressionPtr& finite_text) {
+  const ExpressionPtr zero = MakeConstant(BigInt(0), moment->type);
+  return MakeCase({MakePredicate("is_not_null", {ExtractField("dayofweek", moment).expression}), finite_text,
+                   MakePredicate(">", {moment, zero}), MakeText("infinity"),
+                   MakePredicate("<", {moment, zero}), MakeText("-infinity"),
+                   MakeConstant({}, kVarcharType)});
+}
+
+ExpressionPtr FormatDate(const ExpressionPtr& date) {
+  const IntegerFormula year = ExtractField("year", date);
+  const ExpressionPtr is_common_era = CompareFormulas(">", year, 0);
+  const ExpressionPtr year_text =
+      FormatYear(MakeCase({is_common_era, year.expression, (1 - year).expression}));
+  const ExpressionPtr era = MakeCase({is_common_era, MakeText(""), MakeText(" (BC)")});
+  return FormatInfinity(date, Concatenate(Concatenate(year_text, FormatFiniteMoment(date, "-%m-%d")), era));
+}
+
+// The padding depends only on the length of the text.
+ExpressionPtr ExpandPadding(const ExpressionPtr& call) {
+  const ExpressionPtr& count = call->arguments[1];
+  const ExpressionPtr& characters = call->arguments[2];
+  if (IsConstant(call->arguments[0]) || !IsConstant(count) || count->value < SqlValue(BigInt(0)) ||
+      !IsConstant(characters))
+    return nullptr;
+  const ExpressionPtr text =
+      MakeFunction("left", {call->arguments[0], MakeCast(count, kBigintType)}, kVarcharType);
+  const IntegerFormula missing = IntegerFormula(count) - MakeFunction("length", {text}, kBigintType);
+  const ExpressionPtr padding =
+      ReplaceArguments(call, {MakeText(""), MakeCast(missing.expression, count->type), characters});
+  return call->function == "lpad" ? Concatenate(padding, text) : Concatenate(text, padding);
+}
+
+}  // namespace
+
+ExpressionPtr ExpandListText(const ExpressionPtr& call) {
+  if (call->kind != ExpressionKind::kCast || call->type != kVarcharType ||
+      !IsCallOf(call->arguments.front(), {"quantile_list"}))
+    return nullptr;
+  ExpressionPtr text;
+  for (const ExpressionPtr& element : call->arguments.front()->arguments) {
+    if (element->type.kind > TypeKind::kDate) return nullptr;
+    text = Concatenate(Concatenate(text, MakeText(text ? ", " : "[")), MakeCast(element, kVarcharType));
+  }
+  return Concatenate(text, MakeText("]"));
+}
+
+ExpressionPtr ExpandTextFunction(const ExpressionPtr& call) {
+  if (IsCallOf(call, {"lpad", "rpad"})) return ExpandPadding(call);
+  if (call->type != kVarcharType || call->arguments.empty() || !IsTemporal(call->arguments.front()->type))
+    return nullptr;
+  const ExpressionPtr& moment = call->arguments.front();
+  if (call->kind == ExpressionKind::kCast)
+    return moment->type.kind == TypeKind::kDate ? FormatDate(moment) : nullptr;
+  if (IsCallOf(call, {"dayname", "monthname"}))
+    return FormatField(call->function == "dayname" ? "%A" : "%B", moment);
+  const auto* format = std::get_if<std::string>(&call->arguments.back()->value);
+  const ExpressionPtr text =
+      IsCallOf(call, {"strftime"}) && format != nullptr ? FormatFiniteMoment(moment, *format) : nullptr;
+  return text ? FormatInfinity(moment, text) : nullptr;
+}
+
+}  // namespace tercet

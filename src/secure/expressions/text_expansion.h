@@ -1,0 +1,15 @@
+// Formatting functions that have no circuit of their own, as concatenations of lookups in small tables.
+#pragma once
+
+#include "plan/expression.h"
+
+namespace tercet {
+
+// An equivalent of `call`, whose arguments are columns and constants: strftime, dayname, monthname, the cast
+// of a DATE to VARCHAR, lpad or rpad. Null if there is none.
+ExpressionPtr ExpandTextFunction(const ExpressionPtr& call);
+
+// An equivalent of `call` if it casts a list of integer or DECIMAL quantiles to VARCHAR. Otherwise null.
+ExpressionPtr ExpandListText(const ExpressionPtr& call);
+
+}  // namespace tercet

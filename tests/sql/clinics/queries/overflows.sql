@@ -1,0 +1,42 @@
+-- Patients 42 and 77 are not in the register. Each expression overflows or fails only in their rows, unless
+-- the query expects an error.
+
+-- query: sum_below_join
+SELECT region, sum(v.patient_id * 100000000), count(*) FROM visits v JOIN patients USING (patient_id) GROUP BY 1;
+
+-- query: sum_in_surviving_row
+-- expect error
+SELECT region, sum(v.patient_id * 100000000) FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1;
+
+-- query: decimal_product
+SELECT site, avg(v.patient_id * 1000000000000000.00::DECIMAL(18,2)) FROM visits v JOIN patients USING (patient_id) GROUP BY 1;
+
+-- query: group_key
+SELECT v.patient_id * 100000000, max(days) FROM visits v JOIN patients USING (patient_id) GROUP BY 1;
+
+-- query: case_on_other_side
+SELECT sum(CASE WHEN name IS NOT NULL THEN v.patient_id * 100000000 ELSE 1 END),
+       sum(coalesce(birth_year, 0) + CASE WHEN name IS NULL THEN 0 ELSE v.patient_id * 200000000 END)
+FROM visits v LEFT JOIN patients USING (patient_id);
+
+-- query: case_branch_that_is_taken
+-- expect error
+SELECT sum(CASE WHEN name IS NULL THEN v.patient_id * 100000000 END) FROM visits v LEFT JOIN patients USING (patient_id);
+
+-- query: projection
+SELECT visit_id, site, v.patient_id * 100000000 FROM visits v JOIN patients USING (patient_id);
+
+-- query: many_to_many
+SELECT drug, sum(v.patient_id * 100000000), sum(p.patient_id * 100000000)
+FROM visits v JOIN prescriptions p USING (patient_id) GROUP BY 1;
+
+-- query: local_many_to_many
+SELECT sum(a.patient_id * 100000000), max(a.patient_id * 100000000)
+FROM visits a JOIN visits b ON a.site = b.site AND a.patient_id = b.patient_id AND a.visit_id <> b.visit_id;
+
+-- query: failed_cast
+SELECT region, sum((v.patient_id * 10)::TINYINT) FROM visits v JOIN patients USING (patient_id) GROUP BY 1;
+
+-- query: failed_row_in_group_that_limit_removes
+-- expect error
+SELECT region FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1 ORDER BY sum(v.patient_id * 100000000) DESC LIMIT 1;
