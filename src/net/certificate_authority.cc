@@ -1,5 +1,6 @@
 #include "net/certificate_authority.h"
 
+#include <openssl/err.h>
 #include <openssl/x509v3.h>
 
 #include <format>
@@ -94,6 +95,17 @@ Credentials CreateBrowserCredentials(const std::string& host) {
   AddHostName(*certificate, host);
   SignCertificate(*certificate, *certificate, *key);
   return {.certificate = EncodePemCertificate(*certificate), .private_key = EncodePemPrivateKey(*key)};
+}
+
+bool AreBrowserCredentialsIntact(const Credentials& credentials) {
+  const CertificatePtr certificate = ParsePemCertificate(credentials.certificate);
+  const KeyPtr key = ParsePemPrivateKey(credentials.private_key);
+  const OpenSslPtr<EVP_PKEY_CTX, EVP_PKEY_CTX_free> context(EVP_PKEY_CTX_new(key.get(), nullptr));
+  const bool is_intact = context && EVP_PKEY_pairwise_check(context.get()) == 1 &&
+                         X509_check_private_key(certificate.get(), key.get()) == 1 &&
+                         X509_verify(certificate.get(), key.get()) == 1;
+  ERR_clear_error();
+  return is_intact;
 }
 
 std::string ComputeCertificateFingerprint(const std::string& certificate) {

@@ -20,6 +20,10 @@ Credentials IssueCredentials(const Credentials& authority, Role role, const std:
 // organization's CA can issue it.
 Credentials CreateBrowserCredentials(const std::string& host);
 
+// Whether the self-signature is valid, and the key pair is consistent and is the certificate's. Throws
+// UserError if either is malformed.
+bool AreBrowserCredentialsIntact(const Credentials& credentials);
+
 // The SHA-256 of a PEM certificate in hexadecimal, as browsers show it. Throws UserError if it is malformed.
 std::string ComputeCertificateFingerprint(const std::string& certificate);
 

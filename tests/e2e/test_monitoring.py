@@ -90,6 +90,17 @@ def test_api_and_metrics_describe_a_batch(tercet, running_federation):
     assert north.request_probe("/readyz")[0] == 503
 
 
+@pytest.mark.parametrize(("name", "offset"), [("web.crt", 300), ("web.key", 90), ("web.key", 0)])
+def test_corrupt_self_signed_certificate_is_replaced(tercet, running_federation, name, offset):
+    path = tercet.directory / ".tercet/office/state/coordinator" / name
+    content = bytearray(path.read_bytes())
+    content[offset] = ord("B") if content[offset] == ord("A") else ord("A")
+    path.write_bytes(content)
+    tercet.run("dev", "restart", "office/coordinator")
+    tercet.run("status", "--timeout=60")
+    assert Listeners(tercet, "office").fetch_json("/api/organization")["organization"] == "office"
+
+
 def test_only_the_recipient_sees_a_data_dependent_error(tercet, running_federation):
     query = running_federation.write_query("overflow", "SELECT sum(amount)::TINYINT AS total FROM sales")
     for owner in ["north", "south"]:

@@ -24,11 +24,20 @@ HttpResponse ServeAsset(std::string_view path) {
           .body = std::string(asset->second)};
 }
 
+// The state directory may be lost or corrupt, so a certificate that is unusable there is replaced.
 Credentials LoadWebCredentials(const NodeConfig& config, const std::string& host) {
   if (!config.web_credentials.certificate.empty()) return LoadCredentials(config.web_credentials);
   const CredentialFiles files{config.state_directory / "web.crt", config.state_directory / "web.key"};
-  if (!std::filesystem::exists(files.certificate)) SaveCredentials(CreateBrowserCredentials(host), files);
-  return LoadCredentials(files);
+  try {
+    Credentials credentials = LoadCredentials(files);
+    if (AreBrowserCredentialsIntact(credentials)) return credentials;
+  } catch (const UserError& error) {
+    spdlog::debug("event=web_certificate_unreadable cause={:?}", error.what());
+  }
+  Credentials credentials = CreateBrowserCredentials(host);
+  SaveCredentials(credentials, files);
+  spdlog::info("event=web_certificate_created path={:?}", files.certificate.string());
+  return credentials;
 }
 
 }  // namespace
