@@ -44,9 +44,11 @@ together, so every operator after the join paid for 28 to 38 million rows instea
 Padding rows are all zero, so they formed one group with a real key that encodes as zero. Sums are unaffected, but MIN and MAX scan
 only as many rows back as the index has parts. The key therefore has one more plane, which tells listed keys from padding.
 
-## What still runs in one task
+## What ran in one task
 
-A sort by a key that is not the partition key collects its rows in one task: the parent groups of q23 and q25, and the
+`sort_across_partitions.md` and `secondary_keys.md` describe what replaced this.
+
+A sort by a key that was not the partition key collected its rows in one task: the parent groups of q23 and q25, and the
 quantiles of q27. That is up to 12 million rows at full scale. Three ways to spread them were costed but not built:
 
 | Way | Estimate | Remark |

@@ -90,12 +90,16 @@ class KeyPlanner {
   explicit KeyPlanner(PlanAnalyzer& analyzer) : analyzer_(analyzer) {}
 
   std::vector<PlannedIndex> Run(const PlanPtr& plan) {
+    const ColumnSet join_columns = ListJoinColumns(plan);
     for (const PlanPtr& node : ListNodes(plan)) {
       if (analyzer_.GetProperties(node).placement != Placement::kSecret) continue;
       std::vector<PlannedIndex> options;
-      const std::vector<std::vector<KeyColumn>> keys = ListCandidateKeys(node);
+      std::vector<std::vector<KeyColumn>> keys = ListCandidateKeys(node);
+      // Among keys of equal cost the first wins, and one that a later join has saves that join a sort.
+      std::ranges::stable_partition(
+          keys, [&](const std::vector<KeyColumn>& key) { return IsJoinedGroupKey(node, key, join_columns); });
       for (const std::vector<KeyColumn>& key : keys) AddOption(node, key, std::nullopt, options);
-      if (options.empty()) AddSecondaryKeyOptions(node, keys, options);
+      if (options.empty()) AddSecondaryKeyOptions(node, ListCandidateKeys(node), options);
       if (options.empty()) continue;
       AddIndex(std::ranges::min(options, {},
                                 [&](const PlannedIndex& option) { return EstimateCost(option.relations); }));
@@ -118,6 +122,25 @@ class KeyPlanner {
       }
     }
     return columns;
+  }
+
+  static ColumnSet ListJoinColumns(const PlanPtr& plan) {
+    ColumnSet columns;
+    for (const PlanPtr& node : ListNodes(plan)) {
+      if (node->GetIf<Join>() == nullptr) continue;
+      for (const KeyColumn& column : ListKeyColumns(node)) columns.insert(column.begin(), column.end());
+    }
+    return columns;
+  }
+
+  // Whether `node` is an aggregate that outputs all columns of `key` as some of `join_columns`.
+  static bool IsJoinedGroupKey(const PlanPtr& node, const std::vector<KeyColumn>& key,
+                               const ColumnSet& join_columns) {
+    return node->GetIf<Aggregate>() != nullptr && std::ranges::all_of(key, [&](const KeyColumn& column) {
+             return std::ranges::any_of(node->columns, [&](const PlanColumn& output) {
+               return join_columns.contains(output.id) && TraceToInput(node, 0, {output.id}) == column;
+             });
+           });
   }
 
   // A column with few values can be a pivot or part of the key; an owner column is always a constant.
@@ -202,9 +225,13 @@ class KeyPlanner {
 
   std::optional<PlannedSecondaryKey> PlanSecondaryKey(const PlanPtr& node, size_t input, const NodeKey& key) {
     KeyTrace trace;
-    if (!TraceToLocalNodes(key, trace) || trace.sources.size() != 1 || trace.passes_aggregate)
-      return std::nullopt;
+    if (!TraceToLocalNodes(key, trace) || trace.sources.size() != 1) return std::nullopt;
     const auto& [source, columns] = trace.sources.front();
+    // An aggregate leaves rows where their owners know them only if it keeps their index.
+    const auto has_source = [&](const PlannedIndex& index) {
+      return std::ranges::count(index.relations, source, &KeyedRelation::plan) > 0;
+    };
+    if (trace.passes_aggregate && std::ranges::none_of(indexes_, has_source)) return std::nullopt;
     // One owner's grouping completes an aggregate without an index.
     const bool needs_index =
         node->GetIf<Join>() != nullptr || analyzer_.GetProperties(source).owners.size() > 1;
