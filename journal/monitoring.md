@@ -12,6 +12,9 @@
 The first timeline had a lane for every stage, and the nightly batch has more than 70. It now shows their union, and the selected query's. The first diagrams also showed the stages that only combine error
 words, four of 13 nodes for q23.
 
+The first version exited if its self-signed certificate did not load. The fault suite corrupts state directories, and two seeds then left a coordinator down for good. That certificate is
+now verified at each start, and replaced if it fails.
+
 The egress ledger was parsed from its file on every read, and grows by a line a second. Its totals are now read once and kept.
 
 Measured with `curl`, a new TLS connection per request, on a batch of the 30 reports at 2.4 million rows, on a machine with a load of 32 on 32 cores: 7 ms for the batch list, 8 ms for a batch
