@@ -28,3 +28,6 @@ The next 10,000 queries found:
   so no owner shared its rows. The corpus has it as `public_keys_with_private_column`.
 - Two errors that DuckDB does not raise, both from a `TINYINT` product evaluated before the join that removes its row. That is the
   trade-off of `preaggregation.md`. They count as wrong answers since `deferred_overflows.md`.
+
+A later run found a wrong answer on a public table alone, with `CUBE`, `avg` and a filtered `sum`. The printed SQL was right, and DuckDB 1.5.1 returned
+uninitialized memory for it. Disabling `common_subplan`, `common_aggregate` or `statistics_propagation` each gave the right answer; the first is now off.

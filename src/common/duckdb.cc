@@ -83,8 +83,9 @@ std::vector<std::pair<std::string, std::string>> ListSettings(const DuckDbOption
       {"autoload_known_extensions", "false"},
       {"arrow_lossless_conversion", "true"},
       {"arrow_large_buffer_size", "true"},
-      // In DuckDB 1.5.1 this rewrite of row_number() <= 1 can return wrong rows (journal/sql-import.md).
-      {"disabled_optimizers", "top_n_window_elimination"},
+      // In DuckDB 1.5.1 the rewrite of row_number() <= 1 can return wrong rows (journal/sql-import.md), and
+      // the sharing of equal subplans wrong columns (journal/differential-testing.md).
+      {"disabled_optimizers", "top_n_window_elimination,common_subplan"},
       {"threads", std::to_string(options.thread_count)},
       {"temp_directory", options.temp_directory.string()},
       {"enable_external_access", options.enable_external_access ? "true" : "false"}};

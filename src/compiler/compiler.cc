@@ -20,6 +20,10 @@
 namespace tercet {
 namespace {
 
+// They bound the time and the memory that the lowering of one query takes.
+constexpr uint64_t kMaxQueryOperations = 2'000'000;
+constexpr uint64_t kMaxQueryGates = 15'000'000;
+
 // A missing owner is never omitted (I10).
 void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
   const TableDefinition& table = catalog.federation.tables.at(table_name);
@@ -69,6 +73,7 @@ class BatchCompiler {
       QueryPlan& query = plan_.queries[index];
       if (!query.refusal) RefuseOnError(query, [&] { LowerAlone(compiled[index], query); });
     }
+    builder_.SetLimits(UINT64_MAX, UINT64_MAX);
     // Only accepted queries contribute keys to a shared sort.
     ShareObliviousSorts(analyzer_, ListIndexes(compiled));
     std::vector<ValueId> outputs;
@@ -146,6 +151,7 @@ class BatchCompiler {
 
   // Describes the query, and checks its limits, as if it ran alone.
   void LowerAlone(CompiledQuery& compiled, QueryPlan& query) {
+    builder_.SetLimits(kMaxQueryOperations, kMaxQueryGates);
     const LoweredQuery& lowered = compiled.lowered = Lower(compiled);
     query.cost = ComputeCost(builder_.Finish({lowered.output.value}), lowered.layouts);
     CheckLimits(catalog_.federation.limits, query.cost, lowered.steps);

@@ -40,6 +40,19 @@ void CheckShape(Shape shape) {
       shape.row_count, UINT32_MAX));
 }
 
+struct Budget {
+  void Consume(uint64_t count, std::string_view unit) {
+    used += count;
+    if (used <= limit) return;
+    throw UserError(std::format(
+        "the query needs more than {} {}; split it into queries with fewer columns, joins or grouping sets",
+        limit, unit));
+  }
+
+  uint64_t limit = UINT64_MAX;
+  uint64_t used = 0;
+};
+
 bool IsIdentitySegment(const RowSegment& segment, size_t source_row_count) {
   return segment.count == source_row_count &&
          (segment.count == 1 || (segment.start == 0 && segment.stride == 1 && segment.repeat == 1 &&
@@ -49,9 +62,13 @@ bool IsIdentitySegment(const RowSegment& segment, size_t source_row_count) {
 }  // namespace
 
 struct ProgramBuilder::State {
+  Budget operation_budget;
+  Budget gate_budget;
+
   // Invalidates references to operations.
   ValueId InternOperation(Operation operation) {
     CheckShape(operation.shape);
+    operation_budget.Consume(1, "operations on shares");
     if (operation.kind == ShareKind::kArithmetic) operation.bit_width = 0;
     if (operation.kind == ShareKind::kPermutation)
       operation.bit_width = GetIndexBitWidth(operation.shape.row_count);
@@ -140,6 +157,11 @@ ValueId ProgramBuilder::AddRandomBits(ValueId model, size_t bit_width) {
       {operation::RandomBits{}, {model}, ShareKind::kBoolean, GetShape(model), bit_width});
 }
 
+void ProgramBuilder::SetLimits(uint64_t operation_limit, uint64_t gate_limit) {
+  state_->operation_budget = {operation_limit};
+  state_->gate_budget = {gate_limit};
+}
+
 ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<ValueId>& inputs,
                                    const std::function<Circuit()>& build) {
   Check(!inputs.empty(), "a circuit has no inputs");
@@ -152,7 +174,10 @@ ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<Va
     input_count += GetBitWidth(input);
   }
   std::shared_ptr<const CircuitSchedule>& schedule = state_->circuits[key + name];
-  if (!schedule) schedule = std::make_shared<CircuitSchedule>(build());
+  if (!schedule) {
+    schedule = std::make_shared<CircuitSchedule>(build());
+    state_->gate_budget.Consume(schedule->GetCircuit().gates.size(), "circuit gates");
+  }
   Check(schedule->GetCircuit().input_count == input_count,
         "a circuit's input_count differs from its operands' planes");
   return state_->InternOperation({operation::EvaluateCircuit{schedule}, inputs, ShareKind::kBoolean,

@@ -157,6 +157,10 @@ class ProgramBuilder {
   // Boolean with one partition. May be called repeatedly, with different outputs.
   Program Finish(const std::vector<ValueId>& outputs) const;
 
+  // From now on, the Add functions throw UserError after `operation_limit` operations, equal ones included,
+  // or after `gate_limit` gates of new circuits. Initially there is no limit.
+  void SetLimits(uint64_t operation_limit, uint64_t gate_limit);
+
  private:
   struct State;
   std::unique_ptr<State> state_;

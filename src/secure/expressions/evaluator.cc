@@ -44,7 +44,7 @@ std::string GetRemedy(const Expression& call) {
     return "use date_diff('second', start, end) or another unit, which gives an integer";
   const bool reads_double = std::ranges::count(call.arguments, kDoubleType, &Expression::type) > 0;
   if (reads_double && (call.type == kVarcharType || call.function == "quantile_list"))
-    return "cast the DOUBLE to a DECIMAL and that to VARCHAR, or output each number as a column of its own";
+    return "write round(x, 2)::VARCHAR for a DOUBLE x, or output each number as a column of its own";
   return "apply it to one owner's columns before they are joined or aggregated across owners, or declare "
          "`domains` for its columns in the federation file";
 }
@@ -95,9 +95,8 @@ class Evaluator {
     if (auto value = LookUpSubtree(expression, guard)) {
       return *value;
     }
-    // An INTERVAL or a list has no form on shares, so these replace the call before its arguments are
-    // evaluated.
-    for (const auto expand : {ExpandIntervalFunction, ExpandListText}) {
+    // These look into the arguments, of which an INTERVAL or a list has no form on shares.
+    for (const auto expand : {ExpandIntervalFunction, ExpandTextCast}) {
       if (const ExpressionPtr expansion = expand(expression)) {
         return Evaluate(expansion, guard);
       }

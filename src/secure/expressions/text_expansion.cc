@@ -105,18 +105,44 @@ ExpressionPtr ExpandPadding(const ExpressionPtr& call) {
   return call->function == "lpad" ? Concatenate(padding, text) : Concatenate(text, padding);
 }
 
-}  // namespace
-
-ExpressionPtr ExpandListText(const ExpressionPtr& call) {
-  if (call->kind != ExpressionKind::kCast || call->type != kVarcharType ||
-      !IsCallOf(call->arguments.front(), {"quantile_list"}))
-    return nullptr;
+ExpressionPtr FormatQuantiles(const ExpressionPtr& list) {
   ExpressionPtr text;
-  for (const ExpressionPtr& element : call->arguments.front()->arguments) {
+  for (const ExpressionPtr& element : list->arguments) {
     if (element->type.kind > TypeKind::kDate) return nullptr;
     text = Concatenate(Concatenate(text, MakeText(text ? ", " : "[")), MakeCast(element, kVarcharType));
   }
   return Concatenate(text, MakeText("]"));
+}
+
+// DuckDB prints the shortest digits that identify a DOUBLE. For a rounded value of at most 15 digits, those
+// are the digits of the decimal number without its trailing zeros.
+ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded) {
+  const SqlValue digit_count = rounded->arguments.size() == 1 ? BigInt(0) : rounded->arguments.back()->value;
+  if (digit_count < SqlValue(BigInt(0)) || digit_count > SqlValue(BigInt(3))) return nullptr;
+  const auto make_real = [](double value) { return MakeConstant(value, kDoubleType); };
+  const ExpressionPtr magnitude = MakeFunction("abs", {rounded}, kDoubleType);
+  const IntegerFormula thousandths = MakeFunction("*", {magnitude, make_real(1000)}, kDoubleType);
+  const ExpressionPtr digits =
+      MakeFunction("rtrim", {FormatDigits(thousandths % 1000, 3), MakeText("0")}, kVarcharType);
+  const ExpressionPtr fraction =
+      MakeCase({MakePredicate("=", {digits, MakeText("")}), MakeText("0"), digits});
+  // The reciprocal shows the sign of -0.0 too.
+  const ExpressionPtr is_negative =
+      MakePredicate("<", {MakeFunction("/", {make_real(1), rounded}, kDoubleType), make_real(0)});
+  const ExpressionPtr integer = Concatenate(MakeCase({is_negative, MakeText("-"), MakeText("")}),
+                                            MakeCast((thousandths / 1000).expression, kVarcharType));
+  return MakeErrorGuard(MakePredicate(">=", {magnitude, make_real(1e12)}),
+                        Concatenate(integer, Concatenate(MakeText("."), fraction)), kBoundExceededMessage);
+}
+
+}  // namespace
+
+ExpressionPtr ExpandTextCast(const ExpressionPtr& call) {
+  if (call->kind != ExpressionKind::kCast || call->type != kVarcharType) return nullptr;
+  const ExpressionPtr& operand = call->arguments.front();
+  if (IsCallOf(operand, {"quantile_list"})) return FormatQuantiles(operand);
+  return IsCallOf(operand, {"round"}) && operand->type == kDoubleType ? FormatRoundedDouble(operand)
+                                                                      : nullptr;
 }
 
 ExpressionPtr ExpandTextFunction(const ExpressionPtr& call) {

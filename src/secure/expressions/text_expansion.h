@@ -9,7 +9,8 @@ namespace tercet {
 // of a DATE to VARCHAR, lpad or rpad. Null if there is none.
 ExpressionPtr ExpandTextFunction(const ExpressionPtr& call);
 
-// An equivalent of `call` if it casts a list of integer or DECIMAL quantiles to VARCHAR. Otherwise null.
-ExpressionPtr ExpandListText(const ExpressionPtr& call);
+// An equivalent of `call` if it casts a list of integer or DECIMAL quantiles, or a DOUBLE rounded to at most
+// three digits, to VARCHAR. Otherwise null.
+ExpressionPtr ExpandTextCast(const ExpressionPtr& call);
 
 }  // namespace tercet

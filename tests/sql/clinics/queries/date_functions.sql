@@ -14,3 +14,7 @@ FROM (SELECT min(admitted + INTERVAL (days) HOUR) a, max(admitted + INTERVAL (da
 -- query: invalid_date
 -- expect error
 SELECT make_date(2023, 2, count(*) + 10) FROM visits;
+
+-- query: rounded_percentage
+SELECT diagnosis, round(100 * count(*) / sum(count(*)) OVER (), 1) || '%', round(-avg(cost) / 1000, 2)::VARCHAR
+FROM visits GROUP BY 1;
