@@ -78,10 +78,13 @@ struct IndexInput {
     kSort,        // the permutation that sorts the rows stably by key
     kIsGroupEnd,  // in sorted order, one plane: the row is the last of its group
     kCompaction,  // the permutation that moves the group ends first, keeping the order of both classes
+    kKey,         // in the rows of one part: parts[part].key_columns[column], as Boolean shares
   };
 
   size_t index = 0;  // in BatchPlan::hybrid_indexes
   Kind kind = Kind::kSort;
+  size_t part = 0;
+  size_t column = 0;
 };
 
 // The grouping of rows of one owner by columns that this owner supplies, and therefore knows.

@@ -102,6 +102,14 @@ ValueId InputRegistry::AddIndexValue(const IndexInput& input, Shape shape) {
                   is_bit ? ShareKind::kBoolean : ShareKind::kPermutation, shape, is_bit ? 1 : 0);
 }
 
+ValueId InputRegistry::AddIndexKey(const IndexInput& input, ValueId original) {
+  const ValueId copy =
+      AddInput(std::format("index key {} {} {}", input.index, input.part, input.column), input,
+               ShareKind::kBoolean, builder_.GetShape(original), builder_.GetBitWidth(original));
+  input_ids_[copy] = input_ids_.at(original);
+  return copy;
+}
+
 ValueId InputRegistry::AddGroupingValue(const GroupingInput& input, ShareKind kind, Shape shape,
                                         size_t bit_width) {
   return AddInput(std::format("grouping value {} {} {} {}", input.layout, static_cast<int>(input.kind),
@@ -114,6 +122,13 @@ std::optional<size_t> InputRegistry::FindColumnInput(ValueId value) const {
   if (found == input_ids_.end() || !std::holds_alternative<ColumnInput>(plan_.inputs[found->second]))
     return std::nullopt;
   return found->second;
+}
+
+std::optional<size_t> InputRegistry::FindHybridIndex(ValueId value) const {
+  const auto found = input_ids_.find(value);
+  const auto* input =
+      found == input_ids_.end() ? nullptr : std::get_if<IndexInput>(&plan_.inputs[found->second]);
+  return input != nullptr ? std::optional(input->index) : std::nullopt;
 }
 
 ValueId InputRegistry::AddInput(const std::string& description, const InputSource& source, ShareKind kind,

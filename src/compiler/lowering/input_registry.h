@@ -29,10 +29,16 @@ class InputRegistry {
   ValueId AddColumn(const ColumnInput& input, ShareKind kind);
   ValueId AddErrorWord(const ErrorInput& input);
   ValueId AddIndexValue(const IndexInput& input, Shape shape);
+  // For IndexInput::Kind::kKey: a copy of `original`, which AddColumn returned.
+  ValueId AddIndexKey(const IndexInput& input, ValueId original);
   ValueId AddGroupingValue(const GroupingInput& input, ShareKind kind, Shape shape, size_t bit_width = 0);
 
-  // The index in BatchPlan::inputs of `value`, if AddColumn returned it.
+  // The index in BatchPlan::inputs of `value`, if AddColumn returned it, or of the column that it is a copy
+  // of.
   std::optional<size_t> FindColumnInput(ValueId value) const;
+
+  // The index in BatchPlan::hybrid_indexes of `value`, if AddIndexValue returned it.
+  std::optional<size_t> FindHybridIndex(ValueId value) const;
 
   // Text that identifies all entries, for the plan's hash.
   const std::string& GetDescription() const { return description_; }

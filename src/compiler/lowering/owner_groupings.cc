@@ -3,56 +3,16 @@
 #include <algorithm>
 #include <format>
 
-#include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/keyed_relation.h"
 #include "compiler/lowering/owner_blocks.h"
 #include "plan/analysis/dependency_graph.h"
-#include "secure/partition_capacity.h"
+#include "secure/operators/exchange_shape.h"
+#include "secure/operators/known_grouping.h"
 
 namespace tercet {
 namespace {
 
 using Kind = GroupingInput::Kind;
-
-// A target partition receives about this many times the rows of a key index's partition, before padding.
-// Fewer target partitions have larger cells, which need less padding.
-constexpr uint64_t kTargetPartitionRatio = 8;
-
-// The rows of a source, and a bound on its groups.
-struct SourceSize {
-  Shape shape;
-  uint64_t group_bound = 0;
-
-  uint64_t GetPartitionGroups() const { return std::min<uint64_t>(group_bound, shape.row_count); }
-  uint64_t GetPartialCount() const { return GetPartitionGroups() * shape.partition_count; }
-};
-
-struct ExchangeShape {
-  std::vector<size_t> cell_rows;  // by source
-  Shape target;
-};
-
-ExchangeShape ChooseExchangeShape(const std::vector<SourceSize>& sources, uint64_t group_bound,
-                                  uint64_t partition_rows) {
-  uint64_t partial_count = 0;
-  for (const SourceSize& source : sources) partial_count += source.GetPartialCount();
-  const size_t cell_count =
-      std::min<uint64_t>(ChoosePartitionCount(partial_count, kTargetPartitionRatio * partition_rows),
-                         sources.front().GetPartitionGroups());
-  ExchangeShape result{.target = {cell_count, 0}};
-  for (const SourceSize& source : sources) {
-    // Counting the cells of all source partitions keeps their mean, and bounds the probability that any
-    // overflows.
-    const size_t cell_capacity = std::min<uint64_t>(
-        GetPartitionCapacity(source.GetPartialCount(), cell_count * source.shape.partition_count),
-        source.GetPartitionGroups());
-    result.cell_rows.push_back(cell_capacity + 1);
-    result.target.row_count += cell_capacity * source.shape.partition_count;
-  }
-  result.target.row_count = std::min(result.target.row_count,
-                                     GetPartitionCapacity(std::min(group_bound, partial_count), cell_count));
-  return result;
-}
 
 // Registers the GroupingInputs of OwnerGroupings with one target. The program keeps those that it uses.
 class GroupingInputs {
@@ -169,7 +129,11 @@ std::optional<SharedOwnerGrouping> OwnerGroupings::ShareGrouping(const std::vect
                                                                  const std::vector<ColumnId>& columns,
                                                                  size_t max_group_rows) {
   const std::optional<std::map<SourceId, std::vector<size_t>>> sources = FindSources(blocks, columns);
-  if (!sources || sources->size() > 1) return std::nullopt;
+  if (!sources || sources->size() > 1) {
+    return CountRows(blocks) <= max_group_rows
+               ? ShareKnownGrouping(context_, blocks, columns, partition_rows_)
+               : std::nullopt;
+  }
   std::vector<SharedOwnerGrouping> shared = ShareSources({blocks}, columns, max_group_rows);
   if (shared.empty()) return std::nullopt;
   context_.AddStep(std::format(

@@ -22,7 +22,8 @@ class OwnerGroupings {
   // Records the columns that owners supply for `table`, the shares of the local `plan`.
   void AddTable(const PlanPtr& plan, const SecretTable& table);
 
-  // An OwnerGroupingSource. Records the owner's overflows as errors in the context.
+  // An OwnerGroupingSource, which falls back to ShareKnownGrouping. Records overflows as errors in the
+  // context.
   std::optional<SharedOwnerGrouping> ShareGrouping(const std::vector<Block>& blocks,
                                                    const std::vector<ColumnId>& columns,
                                                    size_t max_group_rows);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/error.h"
+#include "compiler/lowering/hybrid_keys.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/public_database.h"
 #include "secure/operators/aggregate.h"
@@ -63,7 +64,10 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
   SecretTable table = placement == Placement::kSecret  ? LowerSecret(plan)
                       : placement == Placement::kLocal ? local_tables_.ShareRelation(plan)
                                                        : LowerPublic(plan);
-  if (placement == Placement::kLocal) owner_groupings_.AddTable(plan, table);
+  if (placement == Placement::kLocal) {
+    UseHybridKeys(local_tables_.GetRegistry(), context_.GetAnalyzer().GetCatalog().federation, table);
+    owner_groupings_.AddTable(plan, table);
+  }
   std::erase_if(table.blocks, [](const Block& block) { return block.is_valid.is_false; });
   if (table.blocks.empty()) table = {.blocks = {MakeEmptyBlock(plan->columns)}};
   return tables_[plan] = std::move(table);

@@ -1,43 +1,19 @@
 #include "local/query/grouping_partition.h"
 
 #include <spdlog/spdlog.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <cstring>
 #include <format>
-#include <span>
 
 #include "local/binary_format.h"
 #include "local/query/relation_errors.h"
-#include "mpc/kernels/permutation.h"
+#include "mpc/kernels/group_routing.h"
 
 namespace tercet {
 namespace {
 
 using Kind = GroupingInput::Kind;
-
-// Makes the hash of a group independent of the hash that assigns rows to source partitions.
-constexpr uint64_t kGroupSeedOffset = 0x9e3779b97f4a7c15;
-constexpr uint32_t kUnassignedRow = UINT32_MAX;
-
-// An input row that belongs to a group. Ascending hashes have ascending target partitions.
-struct GroupMember {
-  uint64_t hash = 0;
-  std::string_view key;  // the two's-complement bytes of each key column, least significant first
-  uint32_t row = 0;
-
-  auto operator<=>(const GroupMember&) const = default;
-};
-
-GroupMember MakeMember(const BatchPlan& plan, std::string_view key, size_t row) {
-  return {XXH3_64bits_withSeed(key.data(), key.size(), plan.hash_seed + kGroupSeedOffset), key,
-          static_cast<uint32_t>(row)};
-}
-
-size_t GetTargetPartition(const GroupMember& member, size_t partition_count) {
-  return static_cast<size_t>((static_cast<unsigned __int128>(member.hash) * partition_count) >> 64);
-}
 
 // The bytes of each key column, with room for a sign bit.
 std::vector<size_t> GetKeyByteWidths(const BatchPlan& plan, const OwnerGrouping& grouping) {
@@ -72,74 +48,23 @@ void WritePermutation(Bundle& bundle, Kind kind, const Permutation& permutation)
               {reinterpret_cast<const char*>(permutation.data()), permutation.size() * sizeof(uint32_t)});
 }
 
-// Fills the entries that are kUnassignedRow with the rows that no entry names.
-Permutation CompletePermutation(Permutation permutation) {
-  std::vector<bool> is_used(permutation.size());
-  for (const uint32_t row : permutation) {
-    if (row != kUnassignedRow) is_used[row] = true;
-  }
-  uint32_t unused_row = 0;
-  for (uint32_t& row : permutation) {
-    if (row != kUnassignedRow) continue;
-    while (is_used[unused_row]) ++unused_row;
-    row = unused_row++;
-  }
-  return permutation;
+Bundle WriteRouting(const GroupRouting& routing) {
+  if (routing.has_overflow) spdlog::warn("the groups of a cell or target partition exceed its capacity");
+  Bundle bundle;
+  RelationErrors().WriteSection(bundle);
+  WritePermutation(bundle, Kind::kSort, routing.sort);
+  WritePermutation(bundle, Kind::kCompaction, routing.compaction);
+  WriteColumn(bundle, Kind::kIsGroupEnd, 0, 1,
+              std::string(routing.is_group_end.begin(), routing.is_group_end.end()));
+  WriteColumn(bundle, Kind::kOverflow, 0, 1, std::string(1, routing.has_overflow ? 1 : 0));
+  return bundle;
 }
 
-// Lists the sorted rows of one partition, and the output rows to which the group ends move.
-class RoutingBuilder {
- public:
-  RoutingBuilder(size_t input_rows, size_t output_rows)
-      : sort_(input_rows, kUnassignedRow),
-        is_group_end_(input_rows, 1),
-        compaction_(std::max(input_rows, output_rows), kUnassignedRow) {}
-
-  // Appends the sorted `members`, whose groups take up to `capacity` output rows from `first_output_row` on.
-  // Returns the keys of those groups, concatenated.
-  std::string AppendGroups(std::span<const GroupMember> members, size_t first_output_row, size_t capacity) {
-    std::string keys;
-    size_t group_count = 0;
-    for (size_t index = 0; index < members.size(); ++index) {
-      if (group_count == capacity) {
-        spdlog::warn("the groups of a partition or cell exceed its capacity of {}", capacity);
-        has_overflow_ = true;
-        break;
-      }
-      const GroupMember& member = members[index];
-      if (index + 1 < members.size() && members[index + 1].key == member.key) {
-        is_group_end_[sorted_count_] = 0;
-        sort_[sorted_count_++] = member.row;
-      } else {
-        AppendGroupEnd(member.row, first_output_row + group_count++);
-        keys += member.key;
-      }
-    }
-    return keys;
-  }
-
-  void AppendGroupEnd(size_t input_row, size_t output_row) {
-    compaction_[output_row] = sorted_count_;
-    sort_[sorted_count_++] = input_row;
-  }
-
-  Bundle BuildBundle() && {
-    Bundle bundle;
-    RelationErrors().WriteSection(bundle);
-    WritePermutation(bundle, Kind::kSort, CompletePermutation(std::move(sort_)));
-    WritePermutation(bundle, Kind::kCompaction, CompletePermutation(std::move(compaction_)));
-    WriteColumn(bundle, Kind::kIsGroupEnd, 0, 1, is_group_end_);
-    WriteColumn(bundle, Kind::kOverflow, 0, 1, std::string(1, has_overflow_ ? 1 : 0));
-    return bundle;
-  }
-
- private:
-  Permutation sort_;
-  std::string is_group_end_;
-  Permutation compaction_;
-  size_t sorted_count_ = 0;
-  bool has_overflow_ = false;
-};
+std::string ConcatenateKeys(const std::vector<std::string_view>& keys, const std::vector<uint32_t>& rows) {
+  std::string result;
+  for (const uint32_t row : rows) result += keys[row];
+  return result;
+}
 
 // The keys of all rows of `part`, concatenated.
 std::string ReadKeys(const BatchPlan& plan, const OwnerGrouping& grouping, const OwnerGrouping::Part& part,
@@ -180,27 +105,14 @@ GroupingSource BuildGroupingSource(const BatchPlan& plan, const OwnerGrouping& g
     keys += ReadKeys(plan, grouping, grouping.parts[part], parts[part]);
     std::ranges::copy(ReadFilters(plan, grouping.parts[part], parts[part]), std::back_inserter(has_group));
   }
-  const size_t row_count = has_group.size();
-  std::vector<GroupMember> members;
-  for (size_t row = 0; row < row_count; ++row) {
-    if (has_group[row])
-      members.push_back(MakeMember(plan, std::string_view(keys).substr(row * key_size, key_size), row));
+  std::vector<std::string_view> row_keys(has_group.size());
+  for (size_t row = 0; row < row_keys.size(); ++row) {
+    if (has_group[row]) row_keys[row] = std::string_view(keys).substr(row * key_size, key_size);
   }
-  std::ranges::sort(members);
-
-  GroupingSource source;
-  RoutingBuilder routing(row_count + cell_count, cell_count * grouping.cell_rows);
-  auto cell_start = members.begin();
-  for (size_t cell = 0; cell < cell_count; ++cell) {
-    const auto cell_end = std::partition_point(cell_start, members.end(), [&](const GroupMember& member) {
-      return GetTargetPartition(member, cell_count) == cell;
-    });
-    source.cells.push_back(
-        routing.AppendGroups({cell_start, cell_end}, cell * grouping.cell_rows, grouping.cell_rows - 1));
-    routing.AppendGroupEnd(row_count + cell, (cell + 1) * grouping.cell_rows - 1);
-    cell_start = cell_end;
-  }
-  source.bundle = std::move(routing).BuildBundle();
+  const GroupRouting routing = RouteGroups(row_keys, {plan.hash_seed, cell_count, grouping.cell_rows, true});
+  GroupingSource source{.bundle = WriteRouting(routing)};
+  for (const std::vector<uint32_t>& rows : routing.cells)
+    source.cells.push_back(ConcatenateKeys(row_keys, rows));
   return source;
 }
 
@@ -209,22 +121,18 @@ Bundle BuildGroupingTarget(const BatchPlan& plan, const std::vector<const OwnerG
   const OwnerGrouping& grouping = *groupings.front();
   const size_t capacity = plan.layouts[grouping.target].shape.row_count;
   const size_t key_size = GetKeySize(plan, grouping);
-  std::vector<GroupMember> members;
-  size_t first_row = 0;
+  std::vector<std::string_view> row_keys;
   size_t cell_index = 0;
   for (const OwnerGrouping* source : groupings) {
     for (size_t partition = 0; partition < plan.layouts[source->source].shape.partition_count; ++partition) {
       const std::string_view cell = cells.at(cell_index++);
-      for (size_t row = 0; row < cell.size() / key_size; ++row)
-        members.push_back(MakeMember(plan, cell.substr(row * key_size, key_size), first_row + row));
-      first_row += source->cell_rows;
+      for (size_t row = 0; row < source->cell_rows; ++row)
+        row_keys.push_back(cell.substr(std::min(row * key_size, cell.size()), key_size));
     }
   }
-  std::ranges::sort(members);
-
-  RoutingBuilder routing(first_row, capacity);
-  std::string keys = routing.AppendGroups(members, 0, capacity);
-  Bundle bundle = std::move(routing).BuildBundle();
+  const GroupRouting routing = RouteGroups(row_keys, {plan.hash_seed, 1, capacity});
+  Bundle bundle = WriteRouting(routing);
+  std::string keys = ConcatenateKeys(row_keys, routing.cells.front());
   std::string is_group(keys.size() / key_size, 1);
   is_group.resize(capacity);
   WriteColumn(bundle, Kind::kIsGroup, 0, 1, is_group);

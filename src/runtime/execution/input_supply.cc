@@ -92,10 +92,11 @@ Routine SupplyOwnedInputs(std::shared_ptr<SecretRun> context, const StageSupply&
     context->run->StartRoutine(ShareChunk(context, chunk, get_column));
 }
 
-// The column of `index` that an IndexInput of `kind` supplies, at least `bit_width` wide.
-ClearColumn SelectIndexColumn(const ClearIndex& index, IndexInput::Kind kind, size_t bit_width) {
-  if (kind == IndexInput::Kind::kSort) return index.sort;
-  if (kind == IndexInput::Kind::kCompaction) return index.compaction;
+// The column of `index` that `input` supplies, at least `bit_width` wide.
+ClearColumn SelectIndexColumn(const ClearIndex& index, const IndexInput& input, size_t bit_width) {
+  if (input.kind == IndexInput::Kind::kKey) return index.keys.at(input.part).at(input.column);
+  if (input.kind == IndexInput::Kind::kSort) return index.sort;
+  if (input.kind == IndexInput::Kind::kCompaction) return index.compaction;
   ClearColumn column = ClearColumn::MakeZeros(index.is_group_end.row_count, bit_width);
   for (size_t row = 0; row < column.row_count; ++row) {
     column.limbs[row * column.GetLimbCount()] = index.is_group_end.limbs[row];
@@ -113,9 +114,9 @@ Routine SupplyIndexInputs(std::shared_ptr<SecretRun> context, size_t hybrid_inde
     const RunMessage message = co_await context->inbox->ReceiveMessage(plan.layouts[part.layout].owner, slot);
     keys.push_back(DecodeKeyColumns(plan, part, message.payload));
   }
-  const auto index = std::make_shared<const ClearIndex>(ComputeClearIndex(keys));
+  const auto index = std::make_shared<const ClearIndex>(ComputeClearIndex(std::move(keys)));
   const ColumnSource get_column = [index, &plan](size_t input_id, const Operation& input) {
-    return SelectIndexColumn(*index, std::get<IndexInput>(plan.inputs[input_id]).kind, input.bit_width);
+    return SelectIndexColumn(*index, std::get<IndexInput>(plan.inputs[input_id]), input.bit_width);
   };
   for (const InputChunk& chunk : chunks) context->run->StartRoutine(ShareChunk(context, chunk, get_column));
 }

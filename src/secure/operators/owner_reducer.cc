@@ -1,23 +1,15 @@
 #include "secure/operators/owner_reducer.h"
 
-#include <algorithm>
-
 #include "secure/vectors.h"
 
 namespace tercet {
 namespace {
 
-// Appends zeros up to `row_count` rows.
-ValueId AppendZeros(ProgramBuilder& builder, ValueId value, size_t row_count) {
-  const size_t own_count = builder.GetShape(value).row_count;
-  return builder.AddRows({{value, own_count}, {.count = row_count - std::min(own_count, row_count)}});
-}
-
 // From the output rows of the source or target `step` to its input rows.
 ValueId SpreadStep(ProgramBuilder& builder, const Grouping& step, ValueId group_value) {
   const size_t row_count = step.GetShape().row_count;
   return step.Unsort(
-      SliceRows(builder, step.SpreadGroups(AppendZeros(builder, group_value, row_count)), 0, row_count));
+      SliceRows(builder, step.SpreadGroups(PadRows(builder, group_value, row_count)), 0, row_count));
 }
 
 class OwnerReducer final : public Reducer {
@@ -61,10 +53,10 @@ class OwnerReducer final : public Reducer {
 
  private:
   ValueId SortSource(ValueId value) const {
-    return grouping_.source.Sort(AppendZeros(builder_, value, grouping_.source.GetShape().row_count));
+    return grouping_.source.Sort(PadRows(builder_, value, grouping_.source.GetShape().row_count));
   }
   ValueId PadToCells(ValueId sorted) const {
-    return AppendZeros(builder_, sorted, cell_count_ * grouping_.cell_rows);
+    return PadRows(builder_, sorted, cell_count_ * grouping_.cell_rows);
   }
 
   // From the source's cells to the target's sorted order.
@@ -73,7 +65,7 @@ class OwnerReducer final : public Reducer {
     const ValueId received = builder_.AddExchange(cells, cell_count_);
     const ValueId placed = builder_.AddRows(
         {{.count = grouping_.first_received_row}, {received, builder_.GetShape(received).row_count}});
-    return grouping_.target.Sort(AppendZeros(builder_, placed, grouping_.target.GetShape().row_count));
+    return grouping_.target.Sort(PadRows(builder_, placed, grouping_.target.GetShape().row_count));
   }
 
   ValueId Truncate(ValueId value) const {

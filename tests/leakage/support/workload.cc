@@ -71,19 +71,28 @@ const QueryText kJoinQuery{
     "GROUP BY segment HAVING count(*) > 1 ORDER BY segment"};
 
 std::vector<QueryText> ListWorkloadQueries() {
-  return {kSelectiveQuery,
-          kCastQuery,
-          kTopQuery,
-          kJoinQuery,
-          {"window",
-           "SELECT max(gap) AS largest_gap FROM (SELECT total - lag(total) OVER (ORDER BY total) AS gap "
-           "FROM (SELECT sum(amount) AS total FROM sales GROUP BY customer_id))"},
-          {"secret_key",
-           "SELECT sale_count, count(*) AS customer_count FROM (SELECT count(*) AS sale_count FROM sales "
-           "GROUP BY customer_id) GROUP BY sale_count ORDER BY sale_count"},
-          {"ratio",
-           "SELECT round(sum(amount) FILTER (region = 'EU') / sum(amount), 2) AS eu_share, "
-           "sum(quantity) AS total_quantity FROM sales"}};
+  return {
+      kSelectiveQuery,
+      kCastQuery,
+      kTopQuery,
+      kJoinQuery,
+      {"window",
+       "SELECT max(gap) AS largest_gap FROM (SELECT total - lag(total) OVER (ORDER BY total) AS gap "
+       "FROM (SELECT sum(amount) AS total FROM sales GROUP BY customer_id))"},
+      {"secret_key",
+       "SELECT sale_count, count(*) AS customer_count FROM (SELECT count(*) AS sale_count FROM sales "
+       "GROUP BY customer_id) GROUP BY sale_count ORDER BY sale_count"},
+      {"owner_groups",
+       "SELECT lower(segment) || right(customer_id, 1) AS label, count(*) AS customer_count FROM customers "
+       "WHERE customer_id IN (SELECT customer_id FROM sales WHERE amount > 300) GROUP BY label ORDER BY "
+       "label"},
+      {"known_groups",
+       "SELECT max(total) AS largest FROM (SELECT sum(amount) AS total FROM sales s LEFT JOIN "
+       "(SELECT customer_id, left(customer_id, 1) || segment AS label FROM customers) c USING (customer_id) "
+       "GROUP BY coalesce(c.label, s.customer_id))"},
+      {"ratio",
+       "SELECT round(sum(amount) FILTER (region = 'EU') / sum(amount), 2) AS eu_share, "
+       "sum(quantity) AS total_quantity FROM sales"}};
 }
 
 }  // namespace tercet

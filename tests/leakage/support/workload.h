@@ -46,7 +46,8 @@ extern const QueryText kSelectiveQuery;
 extern const QueryText kCastQuery;
 extern const QueryText kTopQuery;
 extern const QueryText kJoinQuery;
-// The queries above, and queries with a window, a secret key, a ratio and ROUND.
+// The queries above, and queries with a window, a secret key, groups that one organization knows, a ratio and
+// ROUND.
 std::vector<QueryText> ListWorkloadQueries();
 
 }  // namespace tercet

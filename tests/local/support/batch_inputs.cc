@@ -55,6 +55,7 @@ ClearColumn BatchInputs::GetInput(size_t input_id, size_t partition, size_t bit_
   const InputSource& source = plan_.inputs.at(input_id);
   if (const auto* input = std::get_if<IndexInput>(&source)) {
     const ClearIndex& index = indexes_.at(input->index).at(partition);
+    if (input->kind == IndexInput::Kind::kKey) return index.keys.at(input->part).at(input->column);
     if (input->kind == IndexInput::Kind::kSort) return index.sort;
     return input->kind == IndexInput::Kind::kIsGroupEnd ? index.is_group_end : index.compaction;
   }

@@ -1,0 +1,14 @@
+// The keys of a hybrid index, as inputs of the organization that has received them in cleartext.
+#pragma once
+
+#include "compiler/lowering/input_registry.h"
+#include "secure/key_index.h"
+
+namespace tercet {
+
+// `table` is the shares of a local plan. If a computing party builds its index in cleartext, that party
+// supplies the Boolean form of the other owners' key columns. This costs half the bytes, and lets it compute
+// in cleartext what depends on them. Nobody learns anything.
+void UseHybridKeys(InputRegistry& registry, const Federation& federation, SecretTable& table);
+
+}  // namespace tercet
