@@ -32,12 +32,13 @@ struct LocalRelation {
 
 // The rows in which an owner shares values. Each row of the relation `keys`, which has only key
 // columns and no duplicates, goes to the partition given by a seeded hash of the key; equal keys of equal
-// types get the same partition at every owner. A partition lists its keys in an order that depends only
-// on their values, then padding. A key of no columns has at most one row.
+// types get the same partition at every owner. A partition lists its keys in ascending order, NULL
+// first, then padding. A key of no columns has at most one row.
 struct RowLayout {
   std::string owner;
   size_t keys = 0;  // index in BatchPlan::relations
   Shape shape;
+  size_t hashed_key_count = 0;  // if not 0, only this many leading key columns determine the partition
 };
 
 // For each row of `layout`: `value`, encoded by `bounds`, of the one row of `relation` that has an equal
@@ -63,6 +64,7 @@ struct HybridIndex {
   struct Part {
     size_t layout = 0;
     // Encodings of the unfiltered key, read from the layout's `keys` relation. Equal in width across parts.
+    // The owner sends each distinct row of these columns once, then padding.
     std::vector<ColumnInput> key_columns;
     std::vector<size_t> bit_widths;
   };

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "compiler/lowering/key_prefix.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 
@@ -12,6 +13,9 @@ namespace {
 
 // The cells of an exchange grow with the square of this number.
 constexpr uint64_t kMaxPartitionCount = 16'384;
+
+// Partitions by a prefix of the key need more padding, which larger partitions reduce.
+constexpr uint64_t kPrefixPartitionFactor = 4;
 
 using KeyLists = std::map<std::string, PlanPtr>;  // by fingerprint
 
@@ -55,14 +59,16 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
     uint64_t key_count = 0;
     for (const auto& [fingerprint, key_list] : group.key_lists)
       key_count = AddBounds(key_count, CountListedKeys(analyzer, key_list));
-    for (PlannedIndex* index : group.indexes)
-      index->partition_count = ChoosePartitionCount(key_count, partition_rows);
+    for (PlannedIndex* index : group.indexes) {
+      const uint64_t factor = FindVisiblePrefix(analyzer, index->relations) ? kPrefixPartitionFactor : 1;
+      index->partition_count = ChoosePartitionCount(key_count / factor, partition_rows);
+    }
   }
 }
 
 void ShareObliviousSorts(PlanAnalyzer& analyzer, std::vector<PlannedIndex*> indexes) {
   std::erase_if(indexes, [&](const PlannedIndex* index) {
-    return FindIndexBuilder(analyzer, index->relations).has_value();
+    return FindIndexBuilder(analyzer, index->relations) || FindVisiblePrefix(analyzer, index->relations);
   });
   for (const RelatedIndexes& group : GroupRelatedIndexes(indexes)) {
     for (PlannedIndex* index : group.indexes) {

@@ -4,12 +4,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/error.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/owner_blocks.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_formatter.h"
+#include "secure/composite_grouping.h"
 #include "secure/partition_capacity.h"
 
 namespace tercet {
@@ -49,7 +51,7 @@ SecretTable LocalTables::ShareRelation(const PlanPtr& plan) {
 }
 
 std::vector<size_t> LocalTables::AddLayouts(
-    const PlanPtr& key_list, const std::set<std::string>& owners, size_t partition_count,
+    const PlanPtr& key_list, const std::set<std::string>& owners, const Partitioning& partitioning,
     const std::function<uint64_t(const std::string&)>& get_key_bound) {
   const Federation& federation = analyzer_.GetCatalog().federation;
   const size_t keys = registry_.AddRelation(key_list, key_list->columns.size());
@@ -64,25 +66,24 @@ std::vector<size_t> LocalTables::AddLayouts(
                       owner, key_bound, federation.limits.max_shared_rows,
                       FormatPlan(key_list, InferColumnNames(key_list, federation))));
     }
-    layouts.push_back(registry_.AddLayout(
-        {owner, keys, {partition_count, GetPartitionCapacity(key_bound, partition_count)}}));
+    const auto& [partition_count, prefix] = partitioning;
+    const size_t capacity = GetPartitionCapacity(key_bound, partition_count, prefix.max_keys_per_value);
+    layouts.push_back(registry_.AddLayout({owner, keys, {partition_count, capacity}, prefix.column_count}));
     layouts_.insert(layouts.back());
   }
   return layouts;
 }
 
-std::vector<size_t> LocalTables::AddIndexLayouts(const PlanPtr& key_list, size_t partition_count) {
-  return AddLayouts(key_list, analyzer_.GetProperties(key_list).owners, partition_count,
-                    [&](const std::string& owner) { return analyzer_.GetRowBound(key_list, owner); });
+std::vector<size_t> LocalTables::AddIndexLayouts(const PlanPtr& key_list, const Partitioning& partitioning) {
+  return AddLayouts(key_list, analyzer_.GetProperties(key_list).owners, partitioning, [&](const std::string& owner) { return analyzer_.GetRowBound(key_list, owner); });
 }
 
-LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_lists,
-                                               size_t partition_count) {
+LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_lists, const Partitioning& partitioning) {
   // Sorted parts make equal indexes of different queries the same operations.
   std::set<size_t> layouts;
   SharedKeys keys;
   for (const PlanPtr& key_list : key_lists) {
-    std::ranges::copy(AddIndexLayouts(key_list, partition_count), std::inserter(layouts, layouts.end()));
+    std::ranges::copy(AddIndexLayouts(key_list, partitioning), std::inserter(layouts, layouts.end()));
     for (size_t position = 0; position < key_list->columns.size(); ++position) {
       Check(key_list->columns[position].type == key_lists.front()->columns.at(position).type,
             "the key lists of an index differ in type, so equal keys may get different partitions");
@@ -109,26 +110,35 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
   if (const auto found = built_indexes_.find(&planned); found != built_indexes_.end()) return found->second;
   std::vector<PlanPtr> key_lists;
   std::ranges::transform(planned.relations, std::back_inserter(key_lists), &KeyedRelation::key_list);
-  const SharedKeys keys = ShareKeys(key_lists, planned.partition_count);
+  const std::optional<KeyPrefix> prefix = FindVisiblePrefix(analyzer_, planned.relations);
+  const Partitioning partitioning{planned.partition_count, prefix.value_or(KeyPrefix())};
+  const SharedKeys keys = ShareKeys(key_lists, partitioning);
 
   const Federation& federation = analyzer_.GetCatalog().federation;
   const std::optional<std::string> organization = FindIndexBuilder(analyzer_, planned.relations);
   const KeyedRelation& first = planned.relations.front();
-  const std::string name = fmt::format("{} key index of {}", organization ? "hybrid" : "oblivious",
+  const std::string name = fmt::format("{} key index of {}", organization || prefix ? "hybrid" : "oblivious",
                                        FormatColumns(first.plan, first.key, federation));
-  if (organization) {
-    context_.AddStep(fmt::format("hybrid: {} sorts {} padded keys in cleartext and shares the {}",
-                                 *organization, CountRows(keys.parts), name));
-  } else {
+  const auto build_grouping = [&] {
+    if (organization) {
+      context_.AddStep(fmt::format("hybrid: {} sorts {} padded keys in cleartext and shares the {}",
+                                   *organization, CountRows(keys.parts), name));
+      return RequestHybridGrouping(*organization, keys.layouts, keys.bounds);
+    }
+    if (prefix) {
+      const std::vector<ColumnId> columns(first.key.begin(), first.key.begin() + static_cast<ptrdiff_t>(prefix->column_count));
+      context_.AddStep(fmt::format(
+          "hybrid: {} sorts the distinct values of {} in cleartext; the parties extend that order to {} padded keys of the {}",
+          prefix->organization, FormatColumns(first.plan, columns, federation), CountRows(keys.parts), name));
+      return ExtendHybridGrouping(keys, *prefix);
+    }
     context_.AddStep(fmt::format("secret: sort {} padded keys into the {}", CountRows(keys.parts), name));
-  }
-  std::ranges::copy(planned.other_key_lists, std::back_inserter(key_lists));
-  const Grouping grouping = organization
-                                ? RequestHybridGrouping(*organization, keys.layouts, keys.bounds)
-                                : SortKeys(ShareKeys(key_lists, planned.partition_count), keys.layouts);
+    std::ranges::copy(planned.other_key_lists, std::back_inserter(key_lists));
+    return SortKeys(planned.other_key_lists.empty() ? keys : ShareKeys(key_lists, partitioning), keys.layouts);
+  };
   return built_indexes_[&planned] = {
-             std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, grouping, name),
-             keys.layouts};
+             std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, build_grouping(), name),
+             keys.layouts, partitioning};
 }
 
 // Sorts all `keys`, and groups the rows of the parts of `layouts`.
@@ -147,6 +157,29 @@ Grouping LocalTables::SortKeys(const SharedKeys& keys, const std::vector<size_t>
                                  : index->GetGrouping().SelectRows(segments, layouts.size());
 }
 
+Grouping LocalTables::ExtendHybridGrouping(const SharedKeys& keys, const KeyPrefix& prefix) {
+  std::vector<ValueId> is_prefix_end;
+  for (const size_t layout : keys.layouts) {
+    const PlanPtr key_list = registry_.GetPlan().relations[registry_.GetPlan().layouts[layout].keys].plan;
+    const PlanPtr ranks = RankKeysInReverse(key_list, prefix.column_count);
+    const ColumnInput input{
+        .layout = layout,
+        .relation = registry_.AddRelation(ranks, key_list->columns.size()),
+        .selector = MakePredicate("=", {MakeColumn(ranks->columns.back()), MakeConstant(BigInt(1), kBigintType)})};
+    is_prefix_end.push_back(*ShareColumn(context_, registry_, MakePresenceInput(input)).bits);
+    RecordOwnerErrors(context_, registry_, {layout, {input.relation}});
+  }
+  ProgramBuilder& builder = context_.GetBuilder();
+  const Block all_keys = ConcatenateBlocks(builder, keys.parts);
+  std::vector<ColumnId> suffix_columns(keys.bounds.size() - 1 - prefix.column_count);
+  std::iota(suffix_columns.begin(), suffix_columns.end(), prefix.column_count);
+  std::vector<ValueBounds> prefix_bounds = keys.bounds;
+  prefix_bounds.resize(prefix.column_count);
+  prefix_bounds.push_back(keys.bounds.back());
+  return GroupByCompositeKey(builder, RequestHybridGrouping(prefix.organization, keys.layouts, prefix_bounds),
+                             is_prefix_end, BuildEqualityKey(context_, all_keys, suffix_columns));
+}
+
 Grouping LocalTables::RequestHybridGrouping(const std::string& organization,
                                             const std::vector<size_t>& layouts,
                                             const std::vector<ValueBounds>& key_bounds) {
@@ -157,7 +190,8 @@ Grouping LocalTables::RequestHybridGrouping(const std::string& organization,
     shape.row_count += plan.layouts[layout].shape.row_count;
     HybridIndex::Part& part = index.parts.emplace_back(HybridIndex::Part{.layout = layout});
     for (size_t position = 0; position < key_bounds.size(); ++position) {
-      part.key_columns.push_back(MakeKeyInput(plan, layout, position, key_bounds[position]));
+      const size_t column = position + 1 < key_bounds.size() ? position : plan.relations[plan.layouts[layout].keys].key_count;
+      part.key_columns.push_back(MakeKeyInput(plan, layout, column, key_bounds[position]));
       if (key_bounds[position].is_nullable)
         part.key_columns.push_back(MakeNotNullInput(part.key_columns.back()));
     }
@@ -177,7 +211,7 @@ SecretTable LocalTables::ShareByIndex(const KeyedRelation& relation, const Plann
   SecretTable table{.index = built.index};
   for (const ColumnId column : relation.key) table.key_columns.push_back({column});
   const OwnerBlockBuilder block_builder(context_, registry_, relation, relation.plan);
-  for (const size_t layout : AddIndexLayouts(relation.key_list, planned.partition_count)) {
+  for (const size_t layout : AddIndexLayouts(relation.key_list, built.partitioning)) {
     if (!analyzer_.GetProperties(relation.plan).owners.contains(registry_.GetPlan().layouts[layout].owner))
       continue;
     for (Block& block : block_builder.BuildBlocks(layout)) {
@@ -197,8 +231,7 @@ SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
   const OwnerBlockBuilder block_builder(context_, registry_, relation, plan);
   SecretTable table;
   for (const size_t layout :
-       AddLayouts(relation.key_list, analyzer_.GetProperties(plan).owners, partition_count,
-                  [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); })) {
+       AddLayouts(relation.key_list, analyzer_.GetProperties(plan).owners, {partition_count}, [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); })) {
     std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(table.blocks));
   }
   return table;

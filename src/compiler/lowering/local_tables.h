@@ -12,6 +12,7 @@
 
 #include "compiler/lowering/input_registry.h"
 #include "compiler/lowering/key_planner.h"
+#include "compiler/lowering/key_prefix.h"
 #include "secure/key_index.h"
 
 namespace tercet {
@@ -32,6 +33,10 @@ class LocalTables {
   const std::set<size_t>& GetLayouts() const { return layouts_; }
 
  private:
+    struct Partitioning {
+    size_t partition_count = 1;
+    KeyPrefix prefix;  // of no columns if the whole key determines the partition
+  };
   struct SharedKeys {
     std::vector<size_t> layouts;      // ascending
     std::vector<Block> parts;         // parallel to `layouts`
@@ -40,16 +45,18 @@ class LocalTables {
   struct BuiltIndex {
     std::shared_ptr<const KeyIndex> index;
     std::vector<size_t> layouts;  // by part
+    Partitioning partitioning;
   };
 
   // One layout for each owner of `key_list`.
-  std::vector<size_t> AddLayouts(const PlanPtr& key_list, const std::set<std::string>& owners,
-                                 size_t partition_count,
+  std::vector<size_t> AddLayouts(const PlanPtr& key_list, const std::set<std::string>& owners, const Partitioning& partitioning,
                                  const std::function<uint64_t(const std::string&)>& get_key_bound);
-  std::vector<size_t> AddIndexLayouts(const PlanPtr& key_list, size_t partition_count);
-  SharedKeys ShareKeys(const std::vector<PlanPtr>& key_lists, size_t partition_count);
+  std::vector<size_t> AddIndexLayouts(const PlanPtr& key_list, const Partitioning& partitioning);
+  SharedKeys ShareKeys(const std::vector<PlanPtr>& key_lists, const Partitioning& partitioning);
   Grouping SortKeys(const SharedKeys& keys, const std::vector<size_t>& layouts);
   const BuiltIndex& GetIndex(const PlannedIndex& planned);
+  Grouping ExtendHybridGrouping(const SharedKeys& keys, const KeyPrefix& prefix);
+  // Groups by the key columns that `key_bounds` describes, the last of which is the presence of the key.
   Grouping RequestHybridGrouping(const std::string& organization, const std::vector<size_t>& layouts,
                                  const std::vector<ValueBounds>& key_bounds);
 

@@ -12,12 +12,6 @@ const ValueBounds& GetBitBounds() {
   return kBounds;
 }
 
-ColumnInput MakePresenceInput(ColumnInput input) {
-  input.value = MakeBoolean(true);
-  input.bounds = GetBitBounds();
-  return input;
-}
-
 // Owners share both forms at a lower cost than a conversion.
 SecretValue ShareValue(ProgramBuilder& builder, InputRegistry& registry, const ColumnInput& input) {
   SecretValue value{.type = input.value->type,
@@ -31,6 +25,12 @@ SecretValue ShareValue(ProgramBuilder& builder, InputRegistry& registry, const C
 }
 
 }  // namespace
+
+ColumnInput MakePresenceInput(ColumnInput input) {
+  input.value = MakeBoolean(true);
+  input.bounds = GetBitBounds();
+  return input;
+}
 
 ColumnInput MakeKeyInput(const BatchPlan& plan, size_t layout, size_t position, const ValueBounds& bounds) {
   ColumnInput input{.layout = layout,
@@ -56,6 +56,14 @@ SecretValue ShareColumn(SecureContext& context, InputRegistry& registry, const C
     value.zero_unless = value.not_null;
   }
   return value;
+}
+
+void RecordOwnerErrors(SecureContext& context, InputRegistry& registry, const ErrorInput& input) {
+  const ValueId error_word = registry.AddErrorWord(input);
+  const Shape shape = context.GetBuilder().GetShape(error_word);
+  for (size_t plane = 0; plane < kErrorClassCount; ++plane) {
+    context.AddError({static_cast<ErrorClass>(plane), shape, {.terms = {context.GetRows(shape).SliceBits(error_word, plane, 1)}}});
+  }
 }
 
 OwnerBlockBuilder::OwnerBlockBuilder(SecureContext& context, InputRegistry& registry,
@@ -95,13 +103,7 @@ std::vector<Block> OwnerBlockBuilder::BuildBlocks(size_t layout) const {
 
   std::set<size_t> relations = {row_relation_};
   for (const auto& [column, source] : sources_) relations.insert(source.relation);
-  const ValueId error_word = registry_.AddErrorWord({layout, {relations.begin(), relations.end()}});
-  const Shape shape = context_.GetBuilder().GetShape(error_word);
-  for (size_t plane = 0; plane < kErrorClassCount; ++plane) {
-    context_.AddError({static_cast<ErrorClass>(plane),
-                       shape,
-                       {.terms = {context_.GetRows(shape).SliceBits(error_word, plane, 1)}}});
-  }
+  RecordOwnerErrors(context_, registry_, {layout, {relations.begin(), relations.end()}});
   return blocks;
 }
 

@@ -12,11 +12,16 @@ namespace tercet {
 // Key column `position` of the layout's key list, or TRUE for each listed key if `position` is the number
 // of key columns.
 ColumnInput MakeKeyInput(const BatchPlan& plan, size_t layout, size_t position, const ValueBounds& bounds);
+// TRUE where `input` selects a row.
+ColumnInput MakePresenceInput(ColumnInput input);
 // TRUE where `input` has a value that is not NULL.
 ColumnInput MakeNotNullInput(ColumnInput input);
 
 // Registers `input` in every form. The program keeps the forms that it uses.
 SecretValue ShareColumn(SecureContext& context, InputRegistry& registry, const ColumnInput& input);
+
+// Makes the errors of `input` errors of the query.
+void RecordOwnerErrors(SecureContext& context, InputRegistry& registry, const ErrorInput& input);
 
 // Splits a KeyedRelation into one canonical relation per column, so that queries share equal columns.
 class OwnerBlockBuilder {

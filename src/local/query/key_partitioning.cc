@@ -23,9 +23,14 @@ size_t ScaleHash(uint64_t hash, size_t partition_count) {
 
 }  // namespace
 
+size_t CountHashedColumns(const BatchPlan& plan, size_t layout) {
+  const RowLayout& definition = plan.layouts.at(layout);
+  return definition.hashed_key_count > 0 ? definition.hashed_key_count : plan.relations.at(definition.keys).key_count;
+}
+
 bool UsesClusteringHash(const BatchPlan& plan, size_t layout) {
   const LocalRelation& keys = plan.relations.at(plan.layouts.at(layout).keys);
-  if (IsReplacementSeed(plan.hash_seed) || keys.key_count != 1) return false;
+  if (IsReplacementSeed(plan.hash_seed) || CountHashedColumns(plan, layout) != 1) return false;
   const SqlType& type = keys.plan->columns[0].type;
   return type.kind == TypeKind::kVarchar || IsExactType(type);
 }

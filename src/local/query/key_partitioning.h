@@ -9,9 +9,11 @@
 
 namespace tercet {
 
+// The number of leading key columns that determine the partition.
+size_t CountHashedColumns(const BatchPlan& plan, size_t layout);
+
 // True if the layout's keys are partitioned by GetClusteredPartition, and false if by GetSeededPartition. It
-// depends only on the seed and the key's types. A composite key is never partitioned by one of its columns,
-// whose values may repeat without bound.
+// depends only on the seed and the types of the hashed columns.
 bool UsesClusteringHash(const BatchPlan& plan, size_t layout);
 
 // `clustering_hash` is the value of FormatClusteringHash for the key.

@@ -56,8 +56,11 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
     Check(position == i, "a relation has a key column twice");
   }
   // AddKeys finds the clustering hash after the key.
-  if (definition.key_count == 1)
-    select_list.AddSql(FormatClusteringHash({GetSqlColumnName(definition.plan->columns[0].id)}));
+  const auto uses_clustering_hash = [&](const auto& entry) {
+    const auto& [layout, columns] = entry;
+    return UsesClusteringHash(plan_.batch, layout) && GetLayoutRelations(plan_.batch.layouts[layout], columns).contains(relation);
+  };
+  if (std::ranges::any_of(plan_.layout_columns, uses_clustering_hash)) select_list.AddSql(FormatClusteringHash({GetSqlColumnName(definition.plan->columns[0].id)}));
   std::map<size_t, std::vector<ColumnTarget>> targets;  // by layout
   for (const auto& [layout, columns] : plan_.layout_columns) {
     if (plan_.batch.layouts[layout].keys == relation) targets.try_emplace(layout);
@@ -105,7 +108,8 @@ std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, si
   const RowLayout& definition = plan_.batch.layouts[layout];
   const size_t partition_count = definition.shape.partition_count;
   const size_t key_count = plan_.batch.relations[relation].key_count;
-  const bool uses_clustering_hash = UsesClusteringHash(plan_.batch, layout);
+  const size_t hashed_count = CountHashedColumns(plan_.batch, layout);
+const bool uses_clustering_hash = UsesClusteringHash(plan_.batch, layout);
   Check(!uses_clustering_hash || plan_.batch.relations[relation].plan->columns[0].type ==
                                      plan_.batch.relations[definition.keys].plan->columns[0].type,
         "the key of a relation differs in type from that of its layout");
@@ -114,14 +118,16 @@ std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, si
   std::string key;
   for (size_t row = 0; row < positions.size(); ++row) {
     key.clear();
-    for (size_t i = 0; i < key_count; ++i) AppendKeyValue(key, batch.GetColumn(i), row);
+    for (size_t i = 0; i < hashed_count; ++i) AppendKeyValue(key, batch.GetColumn(i), row);
+    const size_t hashed_size = key.size();
+    for (size_t i = hashed_count; i < key_count; ++i) AppendKeyValue(key, batch.GetColumn(i), row);
     const uint32_t index = rows.keys.InsertKey(key);
     if (index == rows.positions.size()) {
       AddNewKey(layout, rows,
                 uses_clustering_hash
-                    ? GetClusteredPartition(static_cast<uint64_t>(batch.GetColumn(1).GetInteger(row)),
+                    ? GetClusteredPartition(static_cast<uint64_t>(batch.GetColumn(key_count).GetInteger(row)),
                                             partition_count)
-                    : GetSeededPartition(key, plan_.batch.hash_seed, partition_count));
+                    : GetSeededPartition({key.data(), hashed_size}, plan_.batch.hash_seed, partition_count));
     }
     rows.positions[index].is_listed |= relation == definition.keys;
     positions[row] = rows.positions[index];

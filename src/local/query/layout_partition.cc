@@ -1,5 +1,8 @@
 #include "local/query/layout_partition.h"
 
+#include <algorithm>
+#include <span>
+
 #include "common/error.h"
 #include "local/query/grouping_partition.h"
 #include "local/query/layout_columns.h"
@@ -8,6 +11,29 @@
 #include "local/query/value_encoder.h"
 
 namespace tercet {
+namespace {
+
+// Keeps the first of each run of equal rows, and pads with zeros. How many keys share their leading columns must
+// not leave the owner (I3).
+std::vector<ClearColumn> RemoveRepeatedRows(const std::vector<ClearColumn>& columns) {
+  const auto get_row = [](const ClearColumn& column, size_t row) {
+    return std::span(column.limbs).subspan(row * column.GetLimbCount(), column.GetLimbCount());
+  };
+  std::vector<ClearColumn> results = columns;
+  for (ClearColumn& result : results) result.limbs.clear();
+  for (size_t row = 0; row < columns.front().row_count; ++row) {
+    const auto is_repeated = [&](const ClearColumn& column) {
+      return std::ranges::equal(get_row(column, row), get_row(column, row - 1));
+    };
+    if (row > 0 && std::ranges::all_of(columns, is_repeated)) continue;
+    for (size_t i = 0; i < columns.size(); ++i)
+      std::ranges::copy(get_row(columns[i], row), std::back_inserter(results[i].limbs));
+  }
+  for (ClearColumn& result : results) result.limbs.resize(result.row_count * result.GetLimbCount());
+  return results;
+}
+
+}  // namespace
 
 struct LayoutPartition::State {
   const BatchPlan& plan;
@@ -60,7 +86,7 @@ std::vector<ClearColumn> LayoutPartition::GetKeyColumns(size_t index, size_t par
     columns.push_back(state_->ExpandColumn(definition.key_columns[i], definition.layout,
                                            GetKeyColumnSection(index, part, i), definition.bit_widths.at(i)));
   }
-  return columns;
+  return RemoveRepeatedRows(columns);
 }
 
 }  // namespace tercet

@@ -144,6 +144,13 @@ class Aggregator {
     result.blocks = ReduceEachClass(table.blocks, [&](const std::vector<Block>& blocks) {
       return Reduce(blocks, *MakeIndexReducer(context_, {blocks, table.index, table.key_columns}), true);
     });
+    for (const Block& block : result.blocks) {
+      for (const Measure& measure : measures_) {
+        const SecretValue& value = block.columns.at(measure.column.id);
+        if (measure.kind != MeasureKind::kCombining && value.arithmetic)
+          table.index->DeclareZeroUnless(*value.arithmetic, Conjoin(block.is_valid, value.not_null));
+      }
+    }
     return result;
   }
 
