@@ -14,7 +14,7 @@ enum class Encoding { kNeutral, kSeed, kExplicit };
 Encoding GetEncoding(const Operation& input, size_t partition, int component) {
   const auto& [input_id, supplier] = std::get<operation::Input>(input.parameters);
   if (supplier && !IsInPair(*supplier, component)) return Encoding::kNeutral;
-  const size_t turn = input_id + partition;
+  const size_t turn = input_id + partition + input.GetRoleShift(partition);
   int explicit_component =
       static_cast<int>(supplier ? *supplier + turn % 2 : turn % kPartyCount) % kPartyCount;
   if (input.kind == ShareKind::kPermutation)
@@ -138,6 +138,15 @@ uint64_t GetInputMessageSize(const Operation& input, size_t partition, int party
     if (encoding == Encoding::kExplicit) size += GetPackedSize(input.shape.row_count, input.bit_width);
   }
   return size;
+}
+
+ProtocolCost DeclareInput(const Operation& input, size_t partition) {
+  const std::optional<int> supplier = std::get<operation::Input>(input.parameters).supplier_party;
+  ProtocolCost cost;
+  for (int party = 0; supplier && party < kPartyCount; ++party) {
+    if (party != supplier) cost.AddMessage(*supplier, party, GetInputMessageSize(input, partition, party));
+  }
+  return cost;
 }
 
 }  // namespace tercet

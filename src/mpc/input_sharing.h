@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 
+#include "mpc/protocols/roles.h"
 #include "mpc/clear_column.h"
 #include "mpc/operation.h"
 #include "mpc/shares.h"
@@ -24,5 +25,8 @@ std::array<ShareMessage, kPartyCount> ShareInput(const Operation& input, size_t 
 Shares ReceiveInput(const Operation& input, size_t partition, int party, const ShareMessage& message);
 
 uint64_t GetInputMessageSize(const Operation& input, size_t partition, int party);
+
+// The traffic of `input` on the links among the computing parties: none unless one of them supplies it.
+ProtocolCost DeclareInput(const Operation& input, size_t partition);
 
 }  // namespace tercet

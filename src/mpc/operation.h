@@ -155,6 +155,10 @@ struct Operation {
   Sharing sharing;
   // A permutation is a product of two or three factors, each known to one pair, in order of application.
   std::vector<PairRotation> factor_pairs;
+  // Turn::shift for each partition, modulo the period.
+  std::array<uint8_t, PairRotation::kPeriod> role_shifts{};
+
+  size_t GetRoleShift(size_t partition) const { return role_shifts[partition % PairRotation::kPeriod]; }
 
   template <typename Parameters>
   bool Is() const {

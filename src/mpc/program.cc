@@ -23,11 +23,11 @@ void AddStageTraffic(const Program& program, const Stage& stage, size_t partitio
     if (input.source != StageInput::Source::kSupplier) continue;
     const Operation& definition = program.operations[input.value];
     const std::optional<int> supplier = std::get<operation::Input>(definition.parameters).supplier_party;
+    links.AddCost(DeclareInput(definition, partition), count);
     for (int party = 0; party < kPartyCount; ++party) {
-      if (party == supplier) continue;
-      const uint64_t size = count * GetInputMessageSize(definition, partition, party);
+      const uint64_t size = party == supplier ? 0 : count * GetInputMessageSize(definition, partition, party);
       input_bytes += size;
-      (supplier ? links.link_bytes[*supplier][party] : external_bytes) += size;
+      external_bytes += supplier ? 0 : size;
     }
   }
   for (size_t i = 0; i < stage.operations.size(); ++i) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "mpc/circuit_schedule.h"
+#include "mpc/planning/converted_bits.h"
 #include "mpc/protocols/conversion.h"
 #include "mpc/task_scheduler.h"
 
@@ -33,32 +34,6 @@ OperationGraph ExtractGraph(std::span<const Operation> operations, const std::ve
     graph.outputs.push_back(new_ids[output]);
   }
   return graph;
-}
-
-// A converted bit costs three words per row for any number of products; a BitProduct costs two for one.
-// Returns whether a conversion became unused.
-bool FuseBitProducts(std::vector<Operation>& operations) {
-  std::vector<uint32_t> use_counts(operations.size());
-  for (const Operation& operation : operations) {
-    for (const ValueId operand : operation.operands) ++use_counts[operand];
-  }
-  const auto is_single_use_bit = [&](ValueId value) {
-    const auto* conversion = std::get_if<operation::ToArithmetic>(&operations[value].parameters);
-    return conversion != nullptr && !conversion->is_signed && use_counts[value] == 1 &&
-           operations[operations[value].operands[0]].bit_width == 1;
-  };
-  bool has_fused = false;
-  for (Operation& operation : operations) {
-    if (!operation.Is<operation::Products>() || operation.operands.size() != 2 ||
-        operation.sharing.IsOneParty())
-      continue;
-    if (is_single_use_bit(operation.operands[1])) std::swap(operation.operands[0], operation.operands[1]);
-    if (!is_single_use_bit(operation.operands[0])) continue;
-    operation.parameters = operation::BitProduct{};
-    operation.operands[0] = operations[operation.operands[0]].operands[0];
-    has_fused = true;
-  }
-  return has_fused;
 }
 
 // Re-randomizes each output (I5).
@@ -121,10 +96,15 @@ std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
 
 Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs) {
   OperationGraph graph = ExtractGraph(operations, outputs);
-  if (ComposePermutationChains(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);
+  const auto rewrite = [&](bool (*pass)(std::vector<Operation>&)) {
+    if (pass(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);
+  };
+  rewrite(ComposePermutationChains);
+  rewrite(MergeNestedMasks);
   if (const std::optional<OperationGraph> isolated = IsolateKnownValues(graph))
     graph = ExtractGraph(isolated->operations, isolated->outputs);
-  if (FuseBitProducts(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);
+  rewrite(CountBitsByAdders);
+rewrite(FuseBitProducts);
   ReshareOutputs(graph);
   AssignRingWidths(graph.operations);
   AssignFactorPairs(graph.operations);

@@ -47,7 +47,7 @@ OperationGraph AssignSharings(OperationGraph graph);
 // stages. Sets no estimates.
 Program CutStages(OperationGraph graph);
 
-// Greedily moves the conversions of an estimated stage to the least loaded links. Rotation alone leaves an
+// Greedily gives the operations and inputs of an estimated stage the roles that use the least loaded links. Rotation alone leaves an
 // imbalance: a computing party's permutations load only the links between the other two.
 void BalanceLinks(Program& program, const Stage& stage);
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/integer_circuits.h"
 
 namespace tercet {
@@ -42,6 +43,23 @@ std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_
     const Word value = builder.AddInput(value_width);
     const Word mask = builder.AddInput(ring_width);
     return AddWords(builder, ResizeWord(value, ring_width, is_signed), mask);
+  });
+}
+
+std::shared_ptr<const CircuitSchedule> GetMultipleAdder(size_t word_count, size_t bit_width) {
+  const std::string name = std::format("sum {} {}", word_count, bit_width);
+  return GetCachedCircuit(name, CircuitForm::kRipple, [&](CircuitBuilder& builder) {
+    const Word inputs = builder.AddInput(word_count * bit_width);
+    BitHeap heap(builder, GetBitLength((GetPowerOfTwo(bit_width) - 1) * word_count));
+    for (size_t word = 0; word < word_count; ++word) heap.AddWord(SliceWord(inputs, word * bit_width, bit_width));
+    return heap.ComputeSum();
+  });
+}
+
+std::shared_ptr<const CircuitSchedule> GetConjunction() {
+  return GetCachedCircuit("and", CircuitForm::kRipple, [](CircuitBuilder& builder) {
+    const Word inputs = builder.AddInput(2);
+    return Word{builder.And(inputs[0], inputs[1])};
   });
 }
 

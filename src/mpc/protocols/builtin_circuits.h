@@ -16,4 +16,10 @@ std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, size_t bl
 std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_signed, size_t ring_width,
                                                     CircuitForm form);
 
+// Inputs: `word_count` unsigned words of `bit_width` bits. Output: their sum, in as many bits as it needs.
+std::shared_ptr<const CircuitSchedule> GetMultipleAdder(size_t word_count, size_t bit_width);
+
+// The AND of two bits.
+std::shared_ptr<const CircuitSchedule> GetConjunction();
+
 }  // namespace tercet

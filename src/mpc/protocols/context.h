@@ -24,12 +24,11 @@ struct RoundBuffers {
 // One per running operation. All three parties make the same sequence of DrawStream and AwaitRound calls.
 class ProtocolContext {
  public:
-  ProtocolContext(const TaskDefinition& task, RoundBuffers& buffers, ValueId operation)
-      : task_(task), buffers_(buffers), operation_(operation) {}
+  ProtocolContext(const TaskDefinition& task, RoundBuffers& buffers, ValueId operation, size_t role_shift) : task_(task), buffers_(buffers), operation_(operation), role_shift_(role_shift) {}
 
   int GetParty() const { return task_.party; }
   size_t GetPartition() const { return task_.partition; }
-  Turn GetTurn() const { return {operation_, task_.partition}; }
+  Turn GetTurn() const { return {operation_, task_.partition, role_shift_}; }
 
   // A new stream under the key of `pair`, or nothing at the party outside the pair.
   std::optional<RandomStream> DrawStream(int pair) {
@@ -80,6 +79,7 @@ class ProtocolContext {
   const TaskDefinition& task_;
   RoundBuffers& buffers_;
   ValueId operation_;
+  size_t role_shift_;
   uint32_t step_count_ = 0;
   std::coroutine_handle<> suspended_;
 };

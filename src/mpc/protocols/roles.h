@@ -24,14 +24,13 @@ auto& SelectComponent(Components& shares, int party, int pair) {
 struct Turn {
   ValueId operation = 0;
   size_t partition = 0;
+  size_t shift = 0;  // chosen by BalanceLinks
 
-  int ChoosePair() const { return static_cast<int>((operation + partition) % kPartyCount); }
+  int ChoosePair() const { return static_cast<int>((operation + partition + shift) % kPartyCount); }
   // The neighbor to which `sender` sends. `offset` alternates the direction within one operation.
   int ChooseReceiver(int sender, size_t offset = 0) const {
-    return (operation + partition + offset) % 2 == 0 ? GetNextParty(sender) : GetPreviousParty(sender);
+    return (operation + partition + shift + offset) % 2 == 0 ? GetNextParty(sender) : GetPreviousParty(sender);
   }
-  // The neighbor that sends to `receiver` if every party sends to ChooseReceiver.
-  int ChooseSender(int receiver, size_t offset = 0) const { return ChooseReceiver(receiver, offset + 1); }
 };
 
 // The traffic, summed over all links, for which a choice between protocols accepts one more round. A round

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "plan/expression_traits.h"
+#include "secure/operators/grouping_cost.h"
 #include "secure/operators/measure.h"
 #include "secure/operators/reducers.h"
 #include "secure/operators/row_operators.h"
@@ -119,8 +120,9 @@ class Aggregator {
   bool CanUseIndicators(const std::vector<Block>& blocks) const {
     if (secret_columns_.empty()) return true;
     if (std::ranges::count(measures_, MeasureKind::kCombining, &Measure::kind) > 0) return false;
-    return CountDenseGroups(blocks, secret_columns_) <=
-           (CountRows(blocks) <= kSmallInputRows ? kMaxDenseGroupsOfSmallInput : kMaxDenseGroups);
+    const size_t group_count = CountDenseGroups(blocks, secret_columns_);
+    if (CountRows(blocks) <= kSmallInputRows) return group_count <= kMaxDenseGroupsOfSmallInput;
+    return group_count <= kMaxDenseGroups && !IsSortCheaper(context_, blocks, secret_columns_, measures_);
   }
 
   // Calls `reduce` on each set of blocks that agree on the constant grouping columns.
@@ -265,7 +267,8 @@ class Aggregator {
     Block result = reducer.GetGroups();
     Summation summation{.output_shape = result.shape,
                         .max_row_count = reducer.GetMaxGroupSize(),
-                        .is_row_by_row = reducer.IsRowByRow(),
+                        .has_one_row_per_input = reducer.HasOneRowPerBlock(),
+.is_row_by_row = reducer.IsRowByRow(),
                         .sum = [&](const std::vector<ValueId>& values) { return reducer.Sum(values); }};
     std::vector<std::tuple<Alignment, size_t, Condition>> alignments;
     for (size_t index = 0; index < blocks.size(); ++index) {

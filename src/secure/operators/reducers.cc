@@ -177,6 +177,7 @@ class IndexReducer final : public Reducer {
 
   Block GetGroups() const override { return groups_; }
   size_t GetMaxGroupSize() const override { return spaces_.size(); }
+  bool HasOneRowPerBlock() const override { return true; }
 
   ValueId Sum(const std::vector<ValueId>& values) const override { return index_->SumByKey(values, spaces_); }
 

@@ -17,6 +17,8 @@ class Reducer {
   virtual Block GetGroups() const = 0;
   // Bounds the number of valid rows in one group.
   virtual size_t GetMaxGroupSize() const = 0;
+  // True if no block has two valid rows in one group.
+  virtual bool HasOneRowPerBlock() const { return IsRowByRow(); }
   // True if output row i combines row i of each block.
   virtual bool IsRowByRow() const { return false; }
   // The terms of a block's validity that Sum applies by itself, so that the caller need not mask by them.

@@ -1,0 +1,152 @@
+#include "mpc/planning/converted_bits.h"
+
+#include <algorithm>
+
+#include "mpc/circuit_schedule.h"
+#include "mpc/protocols/builtin_circuits.h"
+
+namespace tercet {
+namespace {
+
+// Adders save about 20 bits per row, and add about 12 rounds.
+constexpr size_t kMinimumCountedRows = size_t{1} << 20;
+constexpr size_t kAddendCount = 7;
+constexpr size_t kAdderLevelCount = 2;
+
+class BitRewriter {
+ public:
+  explicit BitRewriter(std::vector<Operation>& operations)
+      : operations_(operations), use_counts_(operations.size()) {
+    for (const Operation& operation : operations) {
+      for (const ValueId operand : operation.operands) ++use_counts_[operand];
+    }
+  }
+
+  // Calls `rewrite` on each of the original operations.
+  bool RewriteEach(bool (BitRewriter::*rewrite)(ValueId)) {
+    bool has_changed = false;
+    for (ValueId value = 0; value < use_counts_.size(); ++value) has_changed |= (this->*rewrite)(value);
+    return has_changed;
+  }
+
+  bool MergeMasks(ValueId value) {
+    const std::optional<Mask> outer = MatchMask(value);
+    if (!outer || !HasOneUse(outer->value)) return false;
+    Operation sum = operations_[outer->value];
+    if (!sum.Is<operation::Linear>()) sum = {operation::Linear{{1}, 0}, {outer->value}, sum.kind, sum.shape};
+    const auto term = std::ranges::find_if(sum.operands, [&](ValueId operand) {
+      return HasOneUse(operand) && MatchMask(operand) && operations_[operations_[operand].operands[0]].shape == sum.shape;
+    });
+    if (term == sum.operands.end()) return false;
+    const Mask inner = MatchMask(*term).value();
+    auto& [coefficients, constant] = std::get<operation::Linear>(sum.parameters);
+    const auto coefficient = coefficients.begin() + (term - sum.operands.begin());
+
+    const ValueId both = Append({operation::EvaluateCircuit{GetConjunction()},
+                                 {GetBit(outer->conversion), GetBit(inner.conversion)}, ShareKind::kBoolean, sum.shape, 1});
+    const ValueId conversion = Append({operation::ToArithmetic{}, {both}, sum.kind, sum.shape});
+    const Shape shape = operations_[value].shape;
+    Operation result{operation::Linear{{*coefficient}, 0}, {Append({operation::Products{}, {conversion, inner.value}, sum.kind, shape})}, sum.kind, shape};
+    coefficients.erase(coefficient);
+    sum.operands.erase(term);
+    if (!sum.operands.empty() || constant != 0) {
+      if (sum.operands.empty()) sum.parameters = operation::Constant{std::make_shared<std::vector<BigInt>>(1, constant)};
+      const ValueId rest = Append(std::move(sum));
+      result.operands.push_back(Append({operation::Products{}, {outer->conversion, rest}, result.kind, shape}));
+      std::get<operation::Linear>(result.parameters).coefficients.emplace_back(1);
+    }
+    operations_[value] = std::move(result);
+    return true;
+  }
+
+  // A conversion with two other uses is replicated anyway, and its sum is then free.
+  bool CountByAdders(ValueId value) {
+    if (!operations_[value].Is<operation::RowSum>() || operations_[value].shape.row_count != 1) return false;
+    const ValueId conversion = operations_[value].operands[0];
+    if (!IsConvertedBit(conversion) || use_counts_[conversion] > 2 ||
+        operations_[conversion].shape.GetTotalRowCount() < kMinimumCountedRows)
+      return false;
+    ValueId counts = GetBit(conversion);
+    for (size_t level = 0; level < kAdderLevelCount; ++level) counts = AddSlices(counts);
+    const ValueId converted = Append({operation::ToArithmetic{}, {counts}, ShareKind::kArithmetic, operations_[counts].shape});
+    operations_[value].operands = {converted};
+    return true;
+  }
+
+  bool FuseProduct(ValueId value) {
+    Operation& product = operations_[value];
+    if (!IsProductOfTwo(product)) return false;
+    const auto is_single_use_bit = [&](ValueId operand) { return IsConvertedBit(operand) && HasOneUse(operand); };
+    if (is_single_use_bit(product.operands[1])) std::swap(product.operands[0], product.operands[1]);
+    if (!is_single_use_bit(product.operands[0])) return false;
+    product.parameters = operation::BitProduct{};
+    product.operands[0] = GetBit(product.operands[0]);
+    return true;
+  }
+
+ private:
+  struct Mask {
+    ValueId conversion = 0;
+    ValueId value = 0;
+  };
+
+  static bool IsProductOfTwo(const Operation& operation) {
+    return operation.Is<operation::Products>() && operation.operands.size() == 2 && !operation.sharing.IsOneParty();
+  }
+
+  bool HasOneUse(ValueId value) const { return value < use_counts_.size() && use_counts_[value] == 1; }
+  ValueId GetBit(ValueId conversion) const { return operations_[conversion].operands[0]; }
+
+  bool IsConvertedBit(ValueId value) const {
+    const auto* conversion = std::get_if<operation::ToArithmetic>(&operations_[value].parameters);
+    return conversion != nullptr && !conversion->is_signed && operations_[GetBit(value)].bit_width == 1 &&
+           !operations_[value].sharing.IsOneParty();
+  }
+
+  std::optional<Mask> MatchMask(ValueId value) const {
+    if (!IsProductOfTwo(operations_[value])) return std::nullopt;
+    const std::vector<ValueId>& factors = operations_[value].operands;
+    if (IsConvertedBit(factors[0])) return Mask{factors[0], factors[1]};
+    return IsConvertedBit(factors[1]) ? std::optional(Mask{factors[1], factors[0]}) : std::nullopt;
+  }
+
+  ValueId Append(Operation operation) {
+    operations_.push_back(std::move(operation));
+    return operations_.size() - 1;
+  }
+
+  // Cuts the unsigned Boolean `value` into kAddendCount slices, padded with zeros, and adds them.
+  ValueId AddSlices(ValueId value) {
+    const size_t row_count = operations_[value].shape.row_count;
+    const size_t bit_width = operations_[value].bit_width;
+    const Shape shape{operations_[value].shape.partition_count, (row_count - 1) / kAddendCount + 1};
+    std::vector<ValueId> slices;
+    for (size_t start = 0; start < row_count; start += shape.row_count) {
+      const size_t count = std::min(shape.row_count, row_count - start);
+      operation::Rows rows{{{.source = 0, .count = count, .start = start}}};
+      if (count < shape.row_count) rows.segments.push_back({.count = shape.row_count - count});
+      slices.push_back(Append({std::move(rows), {value}, ShareKind::kBoolean, shape, bit_width}));
+    }
+    const std::shared_ptr<const CircuitSchedule> adder = GetMultipleAdder(slices.size(), bit_width);
+    return Append({operation::EvaluateCircuit{adder}, slices, ShareKind::kBoolean, shape, adder->GetCircuit().outputs.size()});
+  }
+
+  std::vector<Operation>& operations_;
+  std::vector<uint32_t> use_counts_;  // of the original operations
+};
+
+}  // namespace
+
+bool MergeNestedMasks(std::vector<Operation>& operations) {
+  return BitRewriter(operations).RewriteEach(&BitRewriter::MergeMasks);
+}
+
+bool CountBitsByAdders(std::vector<Operation>& operations) {
+  return BitRewriter(operations).RewriteEach(&BitRewriter::CountByAdders);
+}
+
+bool FuseBitProducts(std::vector<Operation>& operations) {
+  return BitRewriter(operations).RewriteEach(&BitRewriter::FuseProduct);
+}
+
+}  // namespace tercet

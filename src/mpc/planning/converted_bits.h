@@ -1,0 +1,22 @@
+// Rewrites of the operations that read a bit in arithmetic form. Converting a bit costs one word per row, and
+// replicating the result two more. Each function may append operations, which leaves `operations` out of
+// topological order and some unused, and returns whether it changed any.
+#pragma once
+
+#include <vector>
+
+#include "mpc/operation.h"
+
+namespace tercet {
+
+// Masks a masked value once, by the AND of both bits, if nothing else reads it. The same for a sum that has such a
+// term. Saves the three words that replicate the inner product.
+bool MergeNestedMasks(std::vector<Operation>& operations);
+
+// Counts many bits with adders across rows, and converts only the partial counts: about 5 bits per row.
+bool CountBitsByAdders(std::vector<Operation>& operations);
+
+// Replaces the one product that reads a converted bit by a BitProduct, which costs two words.
+bool FuseBitProducts(std::vector<Operation>& operations);
+
+}  // namespace tercet
