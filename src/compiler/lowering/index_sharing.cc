@@ -14,6 +14,9 @@ namespace {
 // The cells of an exchange grow with the square of this number.
 constexpr uint64_t kMaxPartitionCount = 16'384;
 
+// This many tasks keep all links and workers busy. Beyond it partitions grow, which reduces their padding.
+constexpr uint64_t kAmplePartitionCount = 96;
+constexpr uint64_t kMaxPartitionGrowth = 4;
 // Partitions by a prefix of the key need more padding, which larger partitions reduce.
 constexpr uint64_t kPrefixPartitionFactor = 4;
 
@@ -50,7 +53,8 @@ std::vector<RelatedIndexes> GroupRelatedIndexes(const std::vector<PlannedIndex*>
 }  // namespace
 
 size_t ChoosePartitionCount(uint64_t row_count, uint64_t partition_rows) {
-  return std::min(row_count == 0 ? 1 : (row_count - 1) / partition_rows + 1, kMaxPartitionCount);
+  const uint64_t count = row_count == 0 ? 1 : (row_count - 1) / partition_rows + 1;
+  return std::min({count, std::max(kAmplePartitionCount, count / kMaxPartitionGrowth), kMaxPartitionCount});
 }
 
 void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedIndex*>& indexes,

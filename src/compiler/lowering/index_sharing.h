@@ -9,7 +9,8 @@
 
 namespace tercet {
 
-// The partition count that gives about `partition_rows` rows per partition.
+// The partition count that gives about `partition_rows` rows per partition, or up to four times as many if
+// there are many partitions.
 size_t ChoosePartitionCount(uint64_t row_count, uint64_t partition_rows);
 
 // Gives related indexes one partition count, chosen for all their key lists together.

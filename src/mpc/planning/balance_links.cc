@@ -1,6 +1,8 @@
 #include <algorithm>
+#include <functional>
 #include <map>
 
+#include "mpc/input_sharing.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/protocols/dispatch.h"
 
@@ -9,6 +11,8 @@ namespace {
 
 // The links of a stage with less traffic are not its bottleneck.
 constexpr uint64_t kMinimumStageBytes = uint64_t{4} << 20;
+// An operation with less than this fraction of a task's traffic keeps its roles.
+constexpr uint64_t kMinimumShare = 4096;
 
 // Each conversion whose only consumer replicates it, with that consumer. Its pairs affect nothing else.
 std::map<ValueId, ValueId> FindFreeConversions(const Program& program, const Stage& stage) {
@@ -41,42 +45,70 @@ void VisitLinks(LinkBytes& loads, const ProtocolCost& cost, Visit visit) {
   }
 }
 
-// Gives the conversion, in the partitions with the roles of `partition`, the pair with the least loaded
-// links.
-void ReassignPair(Program& program, ValueId conversion, ValueId reshare, size_t partition, LinkBytes& loads) {
-  Operation& operation = program.operations[conversion];
-  uint8_t& pair = operation.sharing.rotation.pairs[partition];
-  const uint8_t old_pair = pair;
-  std::array<ProtocolCost, kPartyCount> costs;
-  for (pair = 0; pair < kPartyCount; ++pair) {
-    for (const ValueId value : {conversion, reshare}) {
-      costs[pair].AddCost(DeclareOperation(program.operations, {value, partition}),
-                          PairRotation::CountEqualRoles(partition, operation.shape.partition_count));
+class LinkBalancer {
+ public:
+  LinkBalancer(Program& program, const Stage& stage)
+      : program_(program), stage_(stage), loads_(ComputeStageCost(program, stage).link_bytes) {}
+
+  // Chooses, for each class of partitions, the role shift of `value`, and its pair if it has a `reshare`.
+  void ReassignRoles(ValueId value, std::optional<ValueId> reshare) {
+    if (Declare(value, 0).GetTotalBytes() * kMinimumShare < stage_.task_bytes) return;
+    Operation& operation = program_.operations[value];
+    for (size_t partition = 0; partition < std::min(stage_.partition_count, PairRotation::kPeriod); ++partition) {
+      const auto declare = [&] {
+        const uint64_t count = PairRotation::CountEqualRoles(partition, stage_.partition_count);
+        ProtocolCost cost;
+        cost.AddCost(Declare(value, partition), count);
+        if (reshare) cost.AddCost(Declare(*reshare, partition), count);
+        return cost;
+      };
+      VisitLinks(loads_, declare(), [](uint64_t& load, uint64_t bytes) { load -= bytes; });
+      if (reshare) ChooseOption(operation.sharing.rotation.pairs[partition], kPartyCount, declare);
+      ChooseOption(operation.role_shifts[partition], PairRotation::kPeriod, declare);
+      VisitLinks(loads_, declare(), [](uint64_t& load, uint64_t bytes) { load += bytes; });
     }
   }
-  VisitLinks(loads, costs[old_pair], [](uint64_t& load, uint64_t bytes) { load -= bytes; });
-  // The three costs have equal totals, so the least overlap with the loads gives the least sum of squares.
-  const auto compute_overlap = [&](const ProtocolCost& cost) {
-    unsigned __int128 overlap = 0;
-    VisitLinks(loads, cost, [&](uint64_t load, uint64_t bytes) {
-      overlap += static_cast<unsigned __int128>(load) * bytes;
-    });
-    return overlap;
-  };
-  pair = std::ranges::min_element(costs, {}, compute_overlap) - costs.begin();
-  VisitLinks(loads, costs[pair], [](uint64_t& load, uint64_t bytes) { load += bytes; });
-}
+
+ private:
+  ProtocolCost Declare(ValueId value, size_t partition) const {
+    const Operation& operation = program_.operations[value];
+    return operation.Is<operation::Input>() ? DeclareInput(operation, partition)
+                                            : DeclareOperation(program_.operations, {value, partition});
+  }
+
+  // All options have equal totals, so the least overlap with the loads gives the least sum of squares.
+  void ChooseOption(uint8_t& option, size_t option_count, const std::function<ProtocolCost()>& declare) {
+    std::vector<unsigned __int128> overlaps(option_count);
+    for (option = 0; option < option_count; ++option) {
+      VisitLinks(loads_, declare(), [&](uint64_t load, uint64_t bytes) {
+        overlaps[option] += static_cast<unsigned __int128>(load) * bytes;
+      });
+    }
+    option = std::ranges::min_element(overlaps) - overlaps.begin();
+  }
+
+  Program& program_;
+  const Stage& stage_;
+  LinkBytes loads_;
+};
 
 }  // namespace
 
 void BalanceLinks(Program& program, const Stage& stage) {
   if (stage.task_bytes * stage.partition_count < kMinimumStageBytes) return;
-  LinkBytes loads = ComputeStageCost(program, stage).link_bytes;
-  for (const auto& [conversion, reshare] : FindFreeConversions(program, stage)) {
-    for (size_t partition = 0; partition < std::min(stage.partition_count, PairRotation::kPeriod);
-         ++partition) {
-      ReassignPair(program, conversion, reshare, partition, loads);
-    }
+  LinkBalancer balancer(program, stage);
+  const std::map<ValueId, ValueId> reshares = FindFreeConversions(program, stage);
+  std::vector<bool> is_computed_elsewhere(stage.operations.size());
+  for (const StageInput& input : stage.inputs)
+    is_computed_elsewhere[FindOperationIndex(stage, input.value)] = input.source != StageInput::Source::kSupplier;
+  for (size_t index = 0; index < stage.operations.size(); ++index) {
+    const ValueId value = stage.operations[index];
+    const Operation& operation = program.operations[value];
+    // Circuits and sorts load all links evenly.
+    if (is_computed_elsewhere[index] || operation.Is<operation::EvaluateCircuit>() || operation.Is<operation::Sort>())
+      continue;
+    const auto reshare = reshares.find(value);
+    balancer.ReassignRoles(value, reshare == reshares.end() ? std::nullopt : std::optional(reshare->second));
   }
 }
 
