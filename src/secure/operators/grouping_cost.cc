@@ -54,7 +54,7 @@ uint64_t mask_bits = 0;
   const auto saves_enough = [&](uint64_t indicator_words) {
     return sort_bits + kMinimumSavedBits < mask_bits + indicator_words * indicator_bits;
   };
-  const auto is_known = [&](ValueId value) { return value == 0; };
+  const auto is_known = [&](ValueId value) { return context.GetBuilder().FindKnowingParty(value).has_value(); };
   return saves_enough(kIndicatorWords) &&
          (saves_enough(kKnownIndicatorWords) || !std::ranges::all_of(*keys_with_indicators.begin(), is_known));
 }
