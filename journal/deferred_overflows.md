@@ -26,4 +26,8 @@ another input than the unguarded sum of another report, so the two no longer sha
 The exception keeps the nightly plans as they were, and is a remaining deviation from I9 that `docs/sql.md` states. Removing it needs a failure
 measure that stays one bit wide through pivots and through `subtract_same_owner_pairs`.
 
-`TRY` was hidden from DuckDB's common subexpression elimination in a lambda. A `CASE` on a condition that always holds hides it too, and builds no list.
+## What failed
+
+The printer hides each `TRY` from DuckDB's common subexpression elimination in a lambda. A `CASE` on a condition that always holds hides it too, and
+builds no list. The differential tester found a wrong sum after 4,800 queries: inside a `CASE` branch that only some rows take, the `TRY` of DuckDB 1.5.1
+returns the values of other rows. The lambda stays, and the corpus has the case as `guard_in_some_rows`.

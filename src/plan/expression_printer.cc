@@ -45,17 +45,12 @@ std::optional<std::string> PrintPredicate(const std::string& function,
                      fmt::join(arguments.begin() + 1, arguments.end(), ", "));
 }
 
-// DuckDB's common subexpression elimination would move a part of `argument` out of TRY, but it does not enter
-// a CASE. The condition always holds, and must not be a constant, which DuckDB would fold first.
-std::string PrintTry(const Expression& call, const std::string& argument) {
-  const ColumnSet columns = GetColumns(call.arguments.front());
-  if (columns.empty()) return std::format("TRY({})", argument);
-  return std::format("(CASE WHEN ({} IS NULL) IS NOT NULL THEN TRY({}) END)",
-                     QuoteIdentifier(GetSqlColumnName(*columns.begin())), argument);
-}
-
 std::string PrintFunction(const Expression& call, const std::vector<std::string>& arguments) {
-  if (call.function == "try") return PrintTry(call, arguments.at(0));
+  // The lambda hides the argument from DuckDB's common subexpression elimination, which would move it out of
+  // TRY. It also copies the selected rows: inside a CASE branch, the TRY of DuckDB 1.5.1 returns values of
+  // other rows.
+  if (call.function == "try")
+    return std::format("list_transform([0], lambda unused: TRY({}))[1]", arguments.at(0));
   if (std::optional<std::string> predicate = PrintPredicate(call.function, arguments)) return *predicate;
   std::string text;
   if (call.function == "exact_add" || call.function == "exact_multiply") {

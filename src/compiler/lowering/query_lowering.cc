@@ -19,13 +19,6 @@ namespace {
 // A public table of at most this many rows becomes one block of constants per row.
 constexpr size_t kMaxConstantRows = 32;
 
-std::vector<ExpressionPtr> MakeColumns(const PlanPtr& plan) {
-  std::vector<ExpressionPtr> columns;
-  columns.reserve(plan->columns.size());
-  for (const PlanColumn& column : plan->columns) columns.push_back(MakeColumn(column));
-  return columns;
-}
-
 }  // namespace
 
 SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std::string>& column_names) {
@@ -108,7 +101,7 @@ std::optional<SecondaryKey> QueryLowering::LowerSecondaryKey(const PlanPtr& plan
   for (const ColumnId column : planned->columns)
     columns.push_back(FindColumn(plan->inputs[planned->input], column));
   const SecretTable key_lists =
-      ProjectTable(context_, Lower(planned->keys), MakeColumns(planned->keys), columns);
+      ProjectTable(context_, Lower(planned->keys), MakeColumns(planned->keys->columns), columns);
   return owner_groupings_.FindSecondaryKey(Lower(plan->inputs[planned->input]),
                                            {planned->input, planned->columns, key_lists});
 }
@@ -149,7 +142,7 @@ SecretTable QueryLowering::LowerUnion(const PlanPtr& plan) {
   std::vector<SecretTable> inputs;
   inputs.reserve(plan->inputs.size());
   for (const PlanPtr& input : plan->inputs)
-    inputs.push_back(ProjectTable(context_, Lower(input), MakeColumns(input), plan->columns));
+    inputs.push_back(ProjectTable(context_, Lower(input), MakeColumns(input->columns), plan->columns));
   return UniteTables(inputs);
 }
 
@@ -157,7 +150,7 @@ SecretTable QueryLowering::LowerSort(const PlanPtr& plan) {
   const PlanPtr& input = plan->inputs.front();
   Sort sort = *plan->GetIf<Sort>();
   if (!sort.limit && sort.offset == 0) return Lower(input);
-  sort.keys = BreakTies(context_.GetAnalyzer(), input, sort.keys, MakeColumns(input));
+  sort.keys = BreakTies(context_.GetAnalyzer(), input, sort.keys, MakeColumns(input->columns));
   return {.blocks = {ApplySort(
               CompactBlocks(context_, Lower(input), context_.GetAnalyzer().GetRowBound(input)), sort)}};
 }

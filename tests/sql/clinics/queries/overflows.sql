@@ -40,3 +40,7 @@ SELECT region, sum((v.patient_id * 10)::TINYINT) FROM visits v JOIN patients USI
 -- query: failed_row_in_group_that_limit_removes
 -- expect error
 SELECT region FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1 ORDER BY sum(v.patient_id * 100000000) DESC LIMIT 1;
+
+-- query: guard_in_some_rows
+SELECT sum(v.patient_id * 100000000) FILTER (days % 3 > 0), sum(2 * least(2, v.patient_id)) FILTER (days / 7 > 0.2)
+FROM visits v JOIN patients USING (patient_id);
