@@ -98,6 +98,7 @@ std::optional<SecondaryKey> QueryLowering::LowerSecondaryKey(const PlanPtr& plan
   const PlannedSecondaryKey* planned = FindPlannedSecondaryKey(local_tables_.GetPlannedIndexes(), plan);
   if (planned == nullptr) return std::nullopt;
   std::vector<PlanColumn> columns;
+  columns.reserve(planned->columns.size());
   for (const ColumnId column : planned->columns)
     columns.push_back(FindColumn(plan->inputs[planned->input], column));
   const SecretTable key_lists =

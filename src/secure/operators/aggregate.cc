@@ -5,6 +5,7 @@
 
 #include "plan/expression_traits.h"
 #include "secure/operators/grouping_cost.h"
+#include "secure/operators/in_place_reducer.h"
 #include "secure/operators/measure.h"
 #include "secure/operators/reducers.h"
 #include "secure/operators/row_operators.h"
@@ -19,6 +20,8 @@ constexpr size_t kMaxDenseGroupsOfSmallInput = 128;
 constexpr size_t kSmallInputRows = 4096;
 // The most blocks into which a block is split to keep an aggregate on its key index.
 constexpr size_t kMaxSplitCount = 16;
+// An aggregate in place keeps its input's blocks, each of which costs a later join a lookup.
+constexpr size_t kMaxInPlaceBlocks = 8;
 
 class Aggregator {
  public:
@@ -44,6 +47,7 @@ class Aggregator {
     ClassifyGroupColumns(table.blocks);
     const bool is_keyed = table.IsKeyedWithin({secret_columns_.begin(), secret_columns_.end()});
     CarryDependentColumns(is_keyed ? table.key_columns : std::vector<ColumnSet>{});
+    if (is_keyed && PrefersSortInPlace(table)) return AggregateInPlace(table);
     if (is_keyed && SplitNonKeyColumns(table)) return AggregateByIndex(table);
     if (is_keyed) return AggregateByPermutations(table.blocks, true);
     if (CanUseIndicators(table.blocks)) return AggregateByIndicators(table.blocks);
@@ -103,12 +107,26 @@ class Aggregator {
     });
   }
 
-  // Makes every secret grouping column outside the index key constant, if they have few possible values.
-  bool SplitNonKeyColumns(SecretTable& table) {
+  std::vector<ColumnId> ListNonKeyColumns(const SecretTable& table) const {
     std::vector<ColumnId> columns = secret_columns_;
     for (const ColumnSet& aliases : table.key_columns) {
       std::erase_if(columns, [&](ColumnId column) { return aliases.contains(column); });
     }
+    return columns;
+  }
+
+  // Splitting gives each value of the non-key columns a block with all rows of the index.
+  bool PrefersSortInPlace(const SecretTable& table) const {
+    const size_t split_count = CountDenseGroups(table.blocks, ListNonKeyColumns(table));
+    if (split_count == 1 || table.blocks.size() > kMaxInPlaceBlocks) return false;
+    const size_t index_rows = table.index->GetShape(table.index->GetGroupSpace()).GetTotalRowCount();
+    return split_count > kMaxSplitCount ||
+           split_count * index_rows > kMaxSplitCount * CountRows(table.blocks);
+  }
+
+  // Makes every secret grouping column outside the index key constant, if they have few possible values.
+  bool SplitNonKeyColumns(SecretTable& table) {
+    const std::vector<ColumnId> columns = ListNonKeyColumns(table);
     if (CountDenseGroups(table.blocks, columns) > kMaxSplitCount) return false;
     for (const ColumnId column : columns) {
       table.blocks = SplitByValue(context_, table.blocks, column);
@@ -175,6 +193,30 @@ class Aggregator {
       const std::vector<Block> merged = MergeAlignedBlocks(blocks);
       return Reduce(merged, *MakeSecondaryKeyReducer(context_, key, merged, columns), true);
     });
+    return table;
+  }
+
+  // Keeps the blocks of `table`, and so its index. Each has at most one valid row of a group.
+  SecretTable AggregateInPlace(SecretTable table) {
+    ProgramBuilder& builder = context_.GetBuilder();
+    context_.AddStep(std::format("secret: aggregate {} rows by an oblivious sort of each partition",
+                                 CountRows(table.blocks)));
+    for (const std::vector<size_t>& indexes : GroupByConstants(table.blocks, constant_columns_)) {
+      std::vector<Block> members;
+      members.reserve(indexes.size());
+      for (const size_t index : indexes) members.push_back(table.blocks[index]);
+      const Block rows = ConcatenateBlocks(builder, members);
+      const Block groups =
+          Reduce({rows}, *MakeInPlaceReducer(context_, rows, secret_columns_, members.size()), false);
+      size_t start = 0;
+      for (const size_t index : indexes) {
+        Block& block = table.blocks[index];
+        const Block results = SelectRows(builder, groups, {.count = block.shape.row_count, .start = start});
+        start += block.shape.row_count;
+        block.is_valid = Conjoin(block.is_valid, results.is_valid);
+        for (const auto& [column, value] : results.columns) block.columns[column] = value;
+      }
+    }
     return table;
   }
 
@@ -268,7 +310,7 @@ class Aggregator {
     Summation summation{.output_shape = result.shape,
                         .max_row_count = reducer.GetMaxGroupSize(),
                         .has_one_row_per_input = reducer.HasOneRowPerBlock(),
-.is_row_by_row = reducer.IsRowByRow(),
+                        .is_row_by_row = reducer.IsRowByRow(),
                         .sum = [&](const std::vector<ValueId>& values) { return reducer.Sum(values); }};
     std::vector<std::tuple<Alignment, size_t, Condition>> alignments;
     for (size_t index = 0; index < blocks.size(); ++index) {
