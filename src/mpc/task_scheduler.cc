@@ -5,6 +5,7 @@
 
 #include "mpc/circuit_schedule.h"
 #include "mpc/protocols/dispatch.h"
+#include "mpc/protocols/sort_plan.h"
 
 namespace tercet {
 namespace {
@@ -42,8 +43,8 @@ uint64_t EstimateTemporaryBytes(const Program& program, const Operation& operati
     return 2 * GetPlaneBytes(row_count, schedule->GetCircuit().input_count + 2 * widest_level);
   }
   if (operation.Is<operation::Sort>()) {
-    const uint64_t key_bytes =
-        GetPlaneBytes(row_count, program.operations[operation.operands[0]].bit_width + operation.bit_width);
+    const SortPlan plan(program.operations[operation.operands[0]].bit_width + operation.bit_width, operation);
+    const uint64_t key_bytes = GetPlaneBytes(row_count, plan.GetComparedWidth());
     return 16 * key_bytes + 64 * row_count + 16 * cost.GetTotalBytes() / cost.round_count;
   }
   return GetComponentBytes(operation);

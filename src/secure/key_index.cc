@@ -6,6 +6,7 @@
 
 #include "common/crypto.h"
 #include "mpc/circuits/circuit_builder.h"
+#include "secure/equality_grouping.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -148,8 +149,8 @@ std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context
   std::vector<ColumnId> columns;
   columns.reserve(all_keys.columns.size());
   for (const auto& [column, value] : all_keys.columns) columns.push_back(column);
-  const Grouping grouping = Grouping::SortByKey(builder, BuildEqualityKey(context, all_keys, columns, scope),
-                                                max_group_size, scope);
+  const Grouping grouping = GroupByEquality(builder, BuildEqualityKey(context, all_keys, columns, scope),
+                                            {context.GetHashSeed(), scope, max_group_size});
   return std::make_shared<const KeyIndex>(builder, keys, grouping, std::move(name));
 }
 

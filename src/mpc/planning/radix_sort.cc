@@ -32,8 +32,9 @@ ValueId AddIndicator(ProgramBuilder& builder, ValueId digit, size_t value) {
   return builder.AddArithmetic(is_equal, false);
 }
 
-// The position of each row in the stable order by `digit`.
-ValueId AddDestinations(ProgramBuilder& builder, ValueId digit) {
+}  // namespace
+
+ValueId AddDigitDestinations(ProgramBuilder& builder, ValueId digit) {
   const size_t row_count = builder.GetShape(digit).row_count;
   std::vector<RowSegment> segments(size_t{1} << builder.GetBitWidth(digit), {.count = row_count});
   std::vector<std::pair<BigInt, ValueId>> other_indicators;
@@ -48,8 +49,6 @@ ValueId AddDestinations(ProgramBuilder& builder, ValueId digit) {
   return builder.AddLinear({{1, ranks}}, -1);
 }
 
-}  // namespace
-
 bool IsRadixSortCheaper(size_t key_width, Operation sort) {
   if (key_width == 0) return false;
   sort.factor_pairs = {PairRotation{{0}}, PairRotation{{1}}, PairRotation{{2}}};
@@ -62,10 +61,10 @@ bool IsRadixSortCheaper(size_t key_width, Operation sort) {
 }
 
 ValueId AddRadixSort(ProgramBuilder& builder, ValueId key) {
-  ValueId permutation = builder.AddPlacement(AddDestinations(builder, AddDigit(builder, key, 0)));
+  ValueId permutation = builder.AddPlacement(AddDigitDestinations(builder, AddDigit(builder, key, 0)));
   for (size_t bit = kDigitWidth; bit < builder.GetBitWidth(key); bit += kDigitWidth) {
     const ValueId destinations =
-        AddDestinations(builder, builder.AddPermute(permutation, AddDigit(builder, key, bit)));
+        AddDigitDestinations(builder, builder.AddPermute(permutation, AddDigit(builder, key, bit)));
     permutation = builder.AddPlacement(builder.AddPermute(permutation, destinations, true));
   }
   return permutation;

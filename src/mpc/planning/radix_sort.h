@@ -12,6 +12,10 @@ namespace tercet {
 // Whether the radix sort is cheaper, in bytes and rounds together, than the operation::Sort `sort`.
 bool IsRadixSortCheaper(size_t key_width, Operation sort);
 
+// The position of each row in the stable order by the Boolean `digit`. The cost is linear in its number of
+// possible values.
+ValueId AddDigitDestinations(ProgramBuilder& builder, ValueId digit);
+
 // The permutation that sorts stably by the Boolean `key`.
 ValueId AddRadixSort(ProgramBuilder& builder, ValueId key);
 

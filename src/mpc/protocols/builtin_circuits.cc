@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "mpc/circuits/bit_heap.h"
+#include "mpc/circuits/digit_comparison.h"
 #include "mpc/circuits/integer_circuits.h"
 
 namespace tercet {
@@ -36,6 +37,21 @@ std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, size_t bl
                           });
 }
 
+std::shared_ptr<const CircuitSchedule> GetDigitEncoder(size_t bit_width) {
+  return GetCachedCircuit(
+      std::format("digits {}", bit_width), CircuitForm::kRipple,
+      [&](CircuitBuilder& builder) { return EncodeDigits(builder, builder.AddInput(bit_width)); });
+}
+
+std::shared_ptr<const CircuitSchedule> GetDigitComparator(size_t bit_width, size_t block_digit_count) {
+  const std::string name = std::format("less digits {} {}", bit_width, block_digit_count);
+  return GetCachedCircuit(name, CircuitForm::kRipple, [&](CircuitBuilder& builder) {
+    const Word left = builder.AddInput(GetEncodedDigitsWidth(bit_width));
+    const Word right = builder.AddInput(GetEncodedDigitsWidth(bit_width));
+    return Word{CompareEncodedDigits(builder, left, right, block_digit_count)};
+  });
+}
+
 std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_signed, size_t ring_width,
                                                     CircuitForm form) {
   const std::string name = std::format("add {} {} {}", value_width, is_signed, ring_width);
@@ -51,7 +67,8 @@ std::shared_ptr<const CircuitSchedule> GetMultipleAdder(size_t word_count, size_
   return GetCachedCircuit(name, CircuitForm::kRipple, [&](CircuitBuilder& builder) {
     const Word inputs = builder.AddInput(word_count * bit_width);
     BitHeap heap(builder, GetBitLength((GetPowerOfTwo(bit_width) - 1) * word_count));
-    for (size_t word = 0; word < word_count; ++word) heap.AddWord(SliceWord(inputs, word * bit_width, bit_width));
+    for (size_t word = 0; word < word_count; ++word)
+      heap.AddWord(SliceWord(inputs, word * bit_width, bit_width));
     return heap.ComputeSum();
   });
 }

@@ -12,6 +12,10 @@ namespace tercet {
 // See ComputeCarryOut for `block_width`.
 std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, size_t block_width);
 
+// The circuits of EncodeDigits and CompareEncodedDigits, for words of `bit_width` bits before the encoding.
+std::shared_ptr<const CircuitSchedule> GetDigitEncoder(size_t bit_width);
+std::shared_ptr<const CircuitSchedule> GetDigitComparator(size_t bit_width, size_t block_digit_count);
+
 // Inputs: a word of `value_width` bits and a mask of `ring_width` bits. Output: their sum in the ring.
 std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_signed, size_t ring_width,
                                                     CircuitForm form);

@@ -1,47 +1,14 @@
 #include "mpc/protocols/sort.h"
 
-#include "mpc/protocols/builtin_circuits.h"
 #include "mpc/protocols/circuit_evaluation.h"
 #include "mpc/protocols/permute.h"
 #include "mpc/protocols/reshare.h"
-#include "mpc/protocols/sample_sorter.h"
+#include "mpc/protocols/sort_plan.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kGatherChunkSize = 32768;
-
-constexpr size_t kMinimumBlockWidth = 2;
-// With this many tasks in flight the links stay busy during a round, so a deeper comparator costs little
-// time.
-constexpr size_t kManyPartitionCount = 64;
-
-// Longer blocks send fewer bits in more rounds. Their length is limited because a sort's passes are
-// dependent.
-const CircuitSchedule& ChooseComparator(size_t bit_width, size_t comparison_count, size_t partition_count) {
-  const auto weigh_cost = [&](const CircuitSchedule& comparator) {
-    return kPartyCount * comparator.GetMessageBytes(comparison_count) * partition_count +
-           comparator.GetSumCounts().size() * kBytesPerRound;
-  };
-  const size_t maximum_block_width = partition_count >= kManyPartitionCount ? 8 : 4;
-  const CircuitSchedule* best = GetComparator(bit_width, kMinimumBlockWidth).get();
-  for (size_t block_width = 2 * kMinimumBlockWidth; block_width <= maximum_block_width; block_width *= 2) {
-    const CircuitSchedule* comparator = GetComparator(bit_width, block_width).get();
-    if (weigh_cost(*comparator) < weigh_cost(*best)) best = comparator;
-  }
-  return *best;
-}
-
-// A pass may spend as many bytes as its rounds are worth. The last passes of a large sort, in which few rows
-// are unfinished, may keep half the size of the first.
-SortParameters ChooseSortParameters(size_t bit_width, const Operation& sort) {
-  const CircuitSchedule& comparator = *GetComparator(bit_width, kMinimumBlockWidth);
-  const auto [limit, tolerance] = std::get<operation::Sort>(sort.parameters);
-  const uint64_t pass_bits = 8 * kBytesPerRound * (comparator.GetSumCounts().size() + 1);
-  const uint64_t comparison_bits = kPartyCount * (comparator.GetMessageBytes(8) + 1);
-  return {sort.shape.row_count, limit,
-          std::max<size_t>(pass_bits / comparison_bits / sort.shape.partition_count, limit / 2), tolerance};
-}
 
 // This party's addend of the keys, with the row index as the least significant planes.
 BitPlanes AttachRowIndexes(const ProtocolContext& context, const BooleanShares& key,
@@ -78,12 +45,12 @@ BooleanShares GatherOperands(const ProtocolContext& context, const PartyShares<R
 
 // Evaluates `comparisons` and opens the results to all parties.
 Protocol<BitPlanes> CompareRows(ProtocolContext& context, const PartyShares<RingVector>& keys,
-                                const Comparisons& comparisons, size_t partition_count) {
+                                const Comparisons& comparisons, const SortPlan& plan) {
   const size_t count = comparisons.left_rows.size();
   const BooleanShares operands = GatherOperands(context, keys, comparisons);
   const std::array<const BooleanShares*, 1> inputs = {&operands};
-  BooleanShares is_less = co_await EvaluateSharedCircuit(
-      context, ChooseComparator(keys.first.bit_width, count, partition_count), inputs, count);
+  BooleanShares is_less =
+      co_await EvaluateSharedCircuit(context, plan.ChooseComparator(count), inputs, count);
   const int party = context.GetParty();
   const int receiver = context.GetTurn().ChooseReceiver(party, 1);
   context.SendVector(receiver, receiver == GetNextParty(party) ? is_less.first : is_less.second);
@@ -93,10 +60,16 @@ Protocol<BitPlanes> CompareRows(ProtocolContext& context, const PartyShares<Ring
   co_return std::move(is_less.first);
 }
 
+// The shuffled keys, row-major, in the encoding that the comparators of `plan` expect.
 Protocol<PartyShares<RingVector>> ShuffleKeys(ProtocolContext& context, const PermutationShares& shuffle,
-                                              const std::vector<int>& pairs, BitPlanes addend) {
+                                              const std::vector<int>& pairs, BitPlanes addend,
+                                              const SortPlan& plan) {
   BitPlanes shuffled = co_await ApplyPermutation(context, shuffle, pairs, false, std::move(addend));
-  const BooleanShares keys = co_await ReplicateFromPair(context, pairs.back(), std::move(shuffled));
+  BooleanShares keys = co_await ReplicateFromPair(context, pairs.back(), std::move(shuffled));
+  if (plan.GetEncoder() != nullptr) {
+    const std::array<const BooleanShares*, 1> inputs = {&keys};
+    keys = co_await EvaluateSharedCircuit(context, *plan.GetEncoder(), inputs, keys.first.row_count);
+  }
   co_return PartyShares<RingVector>{TransposeToRows(keys.first), TransposeToRows(keys.second)};
 }
 
@@ -105,13 +78,14 @@ Protocol<PartyShares<RingVector>> ShuffleKeys(ProtocolContext& context, const Pe
 Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanShares& key,
                                       const Operation& sort) {
   const std::vector<int> pairs = ListFactorPairs(sort, context.GetPartition());
+  const SortPlan plan(key.first.bit_width + GetIndexBitWidth(sort.shape.row_count), sort);
   PermutationShares factors = DrawShuffle(context, sort.shape.row_count);
   const PartyShares<RingVector> keys = co_await ShuffleKeys(
-      context, factors, pairs, AttachRowIndexes(context, key, sort.factor_pairs.front()));
-  SampleSorter sorter(ChooseSortParameters(keys.first.bit_width, sort));
+      context, factors, pairs, AttachRowIndexes(context, key, sort.factor_pairs.front()), plan);
+  SampleSorter sorter(plan.GetParameters());
   while (!sorter.IsDone()) {
     const Comparisons comparisons = sorter.PlanPass();
-    const BitPlanes is_less = co_await CompareRows(context, keys, comparisons, sort.shape.partition_count);
+    const BitPlanes is_less = co_await CompareRows(context, keys, comparisons, plan);
     sorter.ApplyPass(is_less.GetPlane(0));
   }
   if (IsInPair(context.GetParty(), pairs.back())) {
@@ -126,8 +100,11 @@ ProtocolCost DeclareSortByKey(Turn turn, size_t key_width, const Operation& sort
   const std::vector<int> pairs = ListFactorPairs(sort, turn.partition);
   ProtocolCost cost = DeclareApplyPermutation(pairs, GetPackedSize(sort.shape.row_count, bit_width));
   cost.AddCost(DeclareReplicateFromPair(pairs.back(), GetPackedSize(sort.shape.row_count, bit_width)));
-  for (const size_t count : EstimateSortPasses(ChooseSortParameters(bit_width, sort))) {
-    cost.AddCost(DeclareCircuit(turn, ChooseComparator(bit_width, count, sort.shape.partition_count), count));
+  const SortPlan plan(bit_width, sort);
+  if (plan.GetEncoder() != nullptr)
+    cost.AddCost(DeclareCircuit(turn, *plan.GetEncoder(), sort.shape.row_count));
+  for (const size_t count : EstimateSortPasses(plan.GetParameters())) {
+    cost.AddCost(DeclareCircuit(turn, plan.ChooseComparator(count), count));
     ++cost.round_count;
     for (int party = 0; party < kPartyCount; ++party) {
       cost.AddMessage(party, turn.ChooseReceiver(party, 1), GetPackedSize(count, 1));

@@ -6,7 +6,7 @@
 //
 // Cost: four words per row for the shuffle, then about 1.2 log2(row_count) comparisons per row in as many
 // passes; a pass takes the comparator's rounds plus one. With a small limit, two to three comparisons per
-// row.
+// row. SortPlan chooses the comparator, and whether keys are encoded for it.
 #pragma once
 
 #include "mpc/protocols/context.h"

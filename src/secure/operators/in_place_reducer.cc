@@ -1,5 +1,7 @@
 #include "secure/operators/in_place_reducer.h"
 
+#include "secure/equality_grouping.h"
+
 namespace tercet {
 namespace {
 
@@ -9,10 +11,10 @@ class InPlaceReducer final : public Reducer {
                  size_t max_group_size)
       : builder_(context.GetBuilder()),
         rows_(context.GetRows(block.shape)),
-        grouping_(Grouping::SortByKey(
+        grouping_(GroupByEquality(
             builder_,
             rows_.ConcatenateBits({BuildEqualityKey(context, block, columns), rows_.GetBit(block.is_valid)}),
-            max_group_size)),
+            {.hash_seed = context.GetHashSeed(), .max_group_size = max_group_size})),
         is_valid_(block.is_valid),
         max_group_size_(max_group_size) {}
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "common/error.h"
+#include "secure/equality_grouping.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -211,7 +212,9 @@ class SortReducer final : public Reducer {
   SortReducer(const SecureContext& context, const Block& block, const std::vector<ColumnId>& columns,
               uint64_t group_bound, RowScope scope)
       : builder_(context.GetBuilder()),
-        grouping_(Grouping::SortByKey(builder_, BuildKey(context, block, columns, scope), {}, scope)),
+        grouping_(
+            GroupByEquality(builder_, BuildKey(context, block, columns, scope),
+                            {.hash_seed = context.GetHashSeed(), .scope = scope, .ordered_plane_count = 1})),
         shape_{block.shape.partition_count, std::clamp<uint64_t>(group_bound, 1, block.shape.row_count)},
         is_valid_(block.is_valid) {
     Block keys{.shape = block.shape, .is_valid = block.is_valid};

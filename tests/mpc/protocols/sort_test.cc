@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "mpc/protocols/sample_sorter.h"
+#include "mpc/protocols/sort_plan.h"
 #include "tests/mpc/support/checked_program.h"
 
 namespace tercet {
@@ -30,14 +30,30 @@ TEST(SortTest, SortsStably) {
   }
 }
 
-TEST(SortTest, SortsManyPartitionsWithTheDeeperComparator) {
+TEST(SortTest, SortsManyPartitionsOfEncodedKeys) {
   CheckedProgram program(1);
   AddSortedPayload(program, {64, 1500}, 250, std::nullopt);
   program.ExpectCorrectRun();
 }
 
+TEST(SortPlanTest, EncodesKeysOnlyForManyComparisonsPerRowAndBoundedMemory) {
+  const auto has_encoder = [](Shape shape, size_t limit) {
+    return SortPlan(110, {.parameters = operation::Sort{limit, 1}, .shape = shape}).GetEncoder() != nullptr;
+  };
+  EXPECT_TRUE(has_encoder({1, 20000}, 20000));
+  EXPECT_TRUE(has_encoder({64, 1500}, 1500));
+  EXPECT_FALSE(has_encoder({64, 100000}, 10));
+  EXPECT_FALSE(has_encoder({1, 4000000}, 4000000));
+}
+
+TEST(SortPlanTest, ChoosesDeepComparatorsOnlyForLargePasses) {
+  const SortPlan plan(73, {.parameters = operation::Sort{140000, 1}, .shape = {400, 140000}});
+  EXPECT_EQ(plan.ChooseComparator(140000).GetSumCounts().size(), 19);
+  EXPECT_LE(plan.ChooseComparator(10000).GetSumCounts().size(), 10);
+}
+
 TEST(SortTest, ChoosesRadixSortForShortKeysOnly) {
-  for (const size_t key_width : {9, 90}) {
+  for (const size_t key_width : {5, 90}) {
     CheckedProgram program(key_width);
     AddSortedPayload(program, {1, 10000}, key_width, std::nullopt);
     EXPECT_EQ(HasComparisonSort(program), key_width == 90);
