@@ -247,7 +247,11 @@ class Aggregator {
   std::optional<Block> ReduceAtOwner(const std::vector<Block>& blocks, size_t max_group_rows) const {
     std::optional<SharedOwnerGrouping> grouping = owner_groupings_(blocks, secret_columns_, max_group_rows);
     if (!grouping) return std::nullopt;
-    return Reduce(blocks, *MakeOwnerReducer(context_, std::move(*grouping)), true);
+    Block groups = Reduce(blocks, *MakeOwnerReducer(context_, std::move(*grouping)), true);
+    // The result may be concatenated with blocks that were not reduced.
+    for (const ColumnId column : constant_columns_)
+      groups.columns[column] = blocks.front().columns.at(column);
+    return groups;
   }
 
   Block ReduceBySort(std::vector<Block> blocks, bool is_partitioned_by_groups) {

@@ -34,3 +34,9 @@ JOIN (SELECT s.quantity::INTEGER AS product, sum((s.revenue + r.family) % 5) AS 
 SELECT count(*), count(g.origin), sum(g.total * g.total), sum(g.largest * p.shelf) FROM products p
 JOIN (SELECT product, origin, sum(duty) AS total, max(duty) AS largest
       FROM (FROM imports UNION ALL SELECT product, brand, shelf FROM products) GROUP BY ALL) g USING (product);
+
+-- query: constant_group_column_with_one_block_that_its_owner_groups
+SELECT store, k, count(*) FROM (
+    SELECT s.store, (s.quantity + p.family)::BIGINT AS k FROM sales s JOIN products p USING (product)
+    UNION ALL
+    SELECT 'NORTH', is_food::BIGINT FROM products WHERE product IN (SELECT product FROM sales)) GROUP BY ALL;
