@@ -40,6 +40,56 @@ Measured with the in-process harness, one run each, including one use of the per
 | 30,000 | 10, radix | | 147 (147) | 45 (45) |
 | 30,000 | 30, radix | | 450 (450) | 135 (135) |
 
+## Short keys and one-hot digits
+
+Under the strict policy, sorts were 149 of the nightly batch's 398 GB (cost model, 2.4 billion rows). The two oblivious indexes alone
+took 105 GB: about 20 comparisons per row of a 93-bit fingerprint and an 18-bit row index, at 1.1 bits per key bit and party.
+
+**Short keys** (`secure/equality_grouping.h`). A grouping needs equal keys to be adjacent, not a total order. With 54 bits, pairs of
+keys collide in about one full-scale index in 4,000, but triples with probability below 2^-50. A run of two keys is separated by one
+stable sort by a parity bit. Neighbors are compared on the high bits before that sort and on the short key after it, so the equality
+tests cost what they did before. The bound on triples needs a fully random matrix; the fingerprint's Toeplitz matrix bounds only pairs.
+
+**One-hot digits** (`mpc/circuits/digit_comparison.h`). A key takes part in about 20 comparisons, so work per key is cheap. If each
+d-bit digit is encoded one-hot, for 2^d - d - 1 bits, "equal" and "less" of two digits are sums of products. A ripple over the digits
+then sends 2 bits per digit. With the encoding spread over 20 comparisons, d = 3, 4 and 5 send 0.73, 0.64 and 0.66 bits per key bit
+(arithmetic), so d is 4.
+
+Measured on one partition of 140,000 rows with 93-bit keys, including the group ends; three runs on a loaded machine, and CPU time for
+all three parties:
+
+| | Bytes per row (declared) | Rounds | CPU seconds |
+| --- | --- | --- | --- |
+| Neither | 1,087 (1,213) | 262 | 0.9 to 1.3 |
+| Short keys alone | 754 (830) | 274 | 0.7 to 1.0 |
+| One-hot digits alone | 799 (868) | 241 | 3.1 to 3.3 |
+| Both | 562 (604) | 230 | 2.1 |
+
+One partition uses blocks of digits. The full-scale indexes use the ripple, and are declared at about 400 bytes per row for the sort.
+In the cost model, the strict batch fell from 398 to 318 GB, its busiest link from 62.5 to 49.1 GB, and its rounds rose from 1,691 to
+1,819. The hybrid batch, which sorts little, fell from 184.5 to 183.6 GB.
+
+The digits cost CPU time, because four times as many planes are gathered and transposed for each pass. Reading each row's limbs at
+once, with prefetching, reduced "both" from between 2.5 and 3.0 s. At full scale the two indexes take about 500 core-seconds per party
+instead of 270 (extrapolated), and about 80 s less on the links. Small sorts gain nothing from that trade, and do not encode. Nor do
+partitions whose encoded keys would exceed 128 MiB.
+
+Tried or estimated, and rejected:
+
+- The ripple in every sort of 64 or more partitions saved 0.8 GB more, but took the strict batch to 1,988 rounds and the hybrid batch
+  from 1,337 to 1,442. A round beyond the blocked comparator's must now save 8 MiB.
+- Other partition sizes, in the model with all else equal: a quarter, a half and twice the default gave 352, 332 and 320 GB against
+  325, and the last 2,018 rounds. Padding outweighs the logarithm.
+- Fewer comparisons. The sorter makes 18.5 per row at 140,000 rows, 1.08 log2(n), against a bound of 15.7. A quarter of the pass budget
+  saves 0.1 and adds two passes. The cost model declares 20.9, so it overstates large sorts by about 10%.
+- A tie-breaker of (part, rank among the part's rows with that short key) would save about 14 of 72 bits (estimate). But two keys of
+  one part can collide, so the rank has no small bound that holds for all data, and a tie would make the opened order non-uniform (I4).
+- Up to four keys per run would shorten the key by 12 bits, but each further key needs a copy of the run's first key and another
+  equality test, which cost as much as about 23 key bits (estimate).
+- Deriving a composite index from the oblivious index of its prefix (`secure/composite_grouping.h`) would replace an 18 GB sort by
+  about 9 GB of placements, a derived index and the larger padding of partitions by a prefix. The estimated gain is at most 6 GB.
+  It was not built.
+
 ## What went wrong
 
 - The radix sort was expected to win up to about 10 key bits. With 2-bit digits and two-party shares between its steps it won at 64

@@ -1,6 +1,5 @@
 #include "secure/equality_grouping.h"
 
-#include <bit>
 #include <format>
 
 #include "common/crypto.h"
@@ -39,10 +38,8 @@ Circuit BuildShortKeyCircuit(uint64_t seed, size_t key_width, size_t short_key_w
 }  // namespace
 
 size_t GetShortKeyWidth(Shape shape) {
-  // There are fewer than total_row_count * row_count^2 / 4 triples.
-  const size_t triple_bits =
-      std::bit_width(shape.GetTotalRowCount()) + 2 * std::bit_width(shape.row_count) - 2;
-  return (kSecurityBits + triple_bits + 1) / 2;
+  const BigInt triple_bound = BigInt(shape.GetTotalRowCount()) * shape.row_count * shape.row_count / 6 + 1;
+  return (kSecurityBits + GetBitLength(triple_bound) + 1) / 2;
 }
 
 Grouping GroupByShortKey(ProgramBuilder& builder, ValueId key, size_t short_key_width,

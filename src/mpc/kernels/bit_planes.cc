@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "common/error.h"
 #include "mpc/kernels/multiversion.h"
@@ -13,7 +14,13 @@ namespace {
 // transposition is then one vector instruction, and a plane's eight words are one cache line.
 constexpr size_t kLaneCount = 8;
 constexpr size_t kTileRowCount = 64 * kLaneCount;
+constexpr size_t kPrefetchDistance = 32;  // in rows
 using Tile = std::array<std::array<uint64_t, kLaneCount>, 64>;
+// A Tile has 4 KiB, so without padding the tiles of one row's limbs would compete for one cache set.
+struct alignas(64) PaddedTile {
+  Tile tile;
+  std::array<uint64_t, kLaneCount> padding;
+};
 
 TERCET_MULTIVERSION void TransposeTile(Tile& tile) {
   uint64_t mask = UINT32_MAX;
@@ -31,19 +38,35 @@ TERCET_MULTIVERSION void TransposeTile(Tile& tile) {
   }
 }
 
+// A copy of constant length is inlined.
+void StoreLanes(const std::array<uint64_t, kLaneCount>& lanes, size_t row_count, uint64_t* words) {
+  if (row_count == kTileRowCount) {
+    std::memcpy(words, lanes.data(), sizeof(lanes));
+  } else {
+    std::copy_n(lanes.data(), (row_count + 63) / 64, words);
+  }
+}
+
 // Writes the low `bit_width` bits of get_row(0) to get_row(row_count - 1) into `target`.
 template <typename GetRow>
 void TransposeRows(BitPlanes& target, size_t first_plane, size_t first_row, size_t row_count,
                    size_t bit_width, GetRow get_row) {
-  alignas(64) Tile tile{};
+  if (bit_width == 0) return;
+  std::vector<PaddedTile> tiles((bit_width + 63) / 64);
   for (size_t start = 0; start < row_count; start += kTileRowCount) {
     const size_t length = std::min(kTileRowCount, row_count - start);
+    for (size_t i = 0; i < length; ++i) {
+      const uint64_t* const later_limbs = get_row(std::min(start + i + kPrefetchDistance, row_count - 1));
+      __builtin_prefetch(later_limbs);
+      __builtin_prefetch(later_limbs + (bit_width - 1) / 64);
+      const uint64_t* const limbs = get_row(start + i);
+      for (size_t limb = 0; limb < tiles.size(); ++limb) tiles[limb].tile[i % 64][i / 64] = limbs[limb];
+    }
     for (size_t bit = 0; bit < bit_width; bit += 64) {
-      for (size_t i = 0; i < length; ++i) tile[i % 64][i / 64] = get_row(start + i)[bit / 64];
+      Tile& tile = tiles[bit / 64].tile;
       TransposeTile(tile);
       for (size_t i = 0; i < std::min<size_t>(64, bit_width - bit); ++i) {
-        std::copy_n(tile[i].data(), (length + 63) / 64,
-                    target.GetPlane(first_plane + bit + i) + (first_row + start) / 64);
+        StoreLanes(tile[i], length, target.GetPlane(first_plane + bit + i) + (first_row + start) / 64);
       }
     }
   }

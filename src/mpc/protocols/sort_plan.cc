@@ -13,8 +13,10 @@ constexpr size_t kMaximumBlockDigitCount = 16;
 // A sort's passes are dependent, so a deep comparator lengthens the critical path of the whole batch. Each of
 // its rounds beyond those of a blocked comparator must save this much (journal/oblivious_sort.md).
 constexpr uint64_t kBytesPerExtraRound = uint64_t{8} << 20;
-// Bounds the memory of a task: a pass holds about 12 copies of the encoded keys.
-constexpr size_t kMaximumEncodedBitCount = size_t{1} << 29;
+// Encoded keys take more than twice the CPU time, which a small sort's bytes are not worth.
+constexpr size_t kMinimumEncodedRowCount = size_t{1} << 16;
+// Bounds the memory of a task to about 1.5 GiB: a pass holds about 12 copies of the encoded keys.
+constexpr size_t kMaximumEncodedBitCount = size_t{1} << 30;
 
 size_t GetDepth(const CircuitSchedule& circuit) { return circuit.GetSumCounts().size(); }
 
@@ -48,7 +50,10 @@ SortPlan::SortPlan(size_t bit_width, const Operation& sort)
       blocked_depth_(GetDepth(*GetComparator(bit_width, 4))),
       parameters_(ChooseSortParameters(bit_width, sort)),
       comparators_(ListComparators(bit_width)) {
-  if (GetEncodedDigitsWidth(bit_width) * sort.shape.row_count > kMaximumEncodedBitCount) return;
+  if (sort.shape.GetTotalRowCount() < kMinimumEncodedRowCount ||
+      GetEncodedDigitsWidth(bit_width) * sort.shape.row_count > kMaximumEncodedBitCount) {
+    return;
+  }
   SortPlan encoded = *this;
   encoded.encoder_ = GetDigitEncoder(bit_width).get();
   encoded.comparators_ = ListDigitComparators(bit_width);

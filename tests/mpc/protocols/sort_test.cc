@@ -36,11 +36,12 @@ TEST(SortTest, SortsManyPartitionsOfEncodedKeys) {
   program.ExpectCorrectRun();
 }
 
-TEST(SortPlanTest, EncodesKeysOnlyForManyComparisonsPerRowAndBoundedMemory) {
+TEST(SortPlanTest, EncodesKeysOnlyInLargeFullSortsThatFitInMemory) {
   const auto has_encoder = [](Shape shape, size_t limit) {
     return SortPlan(110, {.parameters = operation::Sort{limit, 1}, .shape = shape}).GetEncoder() != nullptr;
   };
-  EXPECT_TRUE(has_encoder({1, 20000}, 20000));
+  EXPECT_FALSE(has_encoder({1, 20000}, 20000));
+  EXPECT_TRUE(has_encoder({1, 200000}, 200000));
   EXPECT_TRUE(has_encoder({64, 1500}, 1500));
   EXPECT_FALSE(has_encoder({64, 100000}, 10));
   EXPECT_FALSE(has_encoder({1, 4000000}, 4000000));
@@ -53,7 +54,7 @@ TEST(SortPlanTest, ChoosesDeepComparatorsOnlyForLargePasses) {
 }
 
 TEST(SortTest, ChoosesRadixSortForShortKeysOnly) {
-  for (const size_t key_width : {5, 90}) {
+  for (const size_t key_width : {9, 90}) {
     CheckedProgram program(key_width);
     AddSortedPayload(program, {1, 10000}, key_width, std::nullopt);
     EXPECT_EQ(HasComparisonSort(program), key_width == 90);
