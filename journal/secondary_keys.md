@@ -58,11 +58,22 @@ Q3 and Q18, but saves only 8% of the batch, because the dearest queries are boun
 | `join_group_by`, sorting all rows | 118 GB, 998 rounds | 170 GB, 1,300 rounds |
 | `join_group_by`, with a secondary key | 21 GB, 135 rounds | 80 GB, 440 rounds |
 
+Later changes to the protocols brought the three queries to 7.7, 12 and 18 GB (hybrid) and 39, 44 and 63 GB (strict), and the TPC-H batch to
+183 and 200 GB. The next figures include those changes.
+
 Measured bytes per row and party, strict, with 64-bit columns. Tercet's are those of all links, with padding, input sharing, TLS and a final
 filter and sum. ORQ's (commit `c808b15`) are those of its operators alone.
 
 | Query | ORQ, 2^20 rows | Tercet, 2^20 rows | Tercet, 2^22 rows |
 | --- | --- | --- | --- |
-| `group_by` | 6,555 | 344 | 324 |
-| `join_sum` | 7,782 | 381 | 362 |
-| `join_group_by` | 10,420 | 484 | 475 |
+| `group_by` | 6,555 | 246 | 245 |
+| `join_sum` | 7,782 | 283 | 282 |
+| `join_group_by` | 10,420 | 380 | 392 |
+
+Times of `group_by` at 2^20 rows are single runs on a machine of 32 cores with a load of 13 to 20, so they are only indicative. Tercet's seven
+organizations shared 12 cores. ORQ had 12 threads: two workers and two communication threads per party, all of which poll.
+
+| Links | ORQ | Tercet |
+| --- | --- | --- |
+| Unshaped | 40 s | 4.6 s |
+| 30 ms each way, 1 Gbit/s | 111 s | 11.9 s, of which 252 rounds take 7.6 s |
