@@ -219,7 +219,9 @@ def parse_arguments() -> argparse.Namespace:
 
     add_command("load", load_snapshots, "on each coordinator: add the snapshots", "deployment", "host")
     add_command("approve", approve_queries, "on each coordinator: approve", "deployment", "host", "queries")
-    add_command("clear-cache", clear_host_cache, "on each host: make the next batch cold", "deployment", "host")
+    add_command(
+        "clear-cache", clear_host_cache, "on each host: make the next batch cold", "deployment", "host"
+    )
 
     command = add_command(
         "run", run_batch, "at the recipient: time and check a batch", "deployment", "queries"

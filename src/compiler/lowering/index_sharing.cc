@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "compiler/lowering/index_cache.h"
 #include "compiler/lowering/key_prefix.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
@@ -63,6 +64,9 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
     uint64_t key_count = 0;
     for (const auto& [fingerprint, key_list] : group.key_lists)
       key_count = AddBounds(key_count, CountListedKeys(analyzer, key_list));
+    const std::vector<KeyedRelation>& relations = group.indexes.front()->relations;
+    if (!FindIndexBuilder(analyzer, relations) && !FindVisiblePrefix(analyzer, relations))
+      key_count = ChooseStableKeyCount(analyzer.GetCatalog(), relations.front().key_list, key_count);
     for (PlannedIndex* index : group.indexes) {
       const uint64_t factor = FindVisiblePrefix(analyzer, index->relations) ? kPrefixPartitionFactor : 1;
       index->partition_count = ChoosePartitionCount(key_count / factor, partition_rows);

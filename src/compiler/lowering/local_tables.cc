@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "common/error.h"
+#include "compiler/lowering/index_cache.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/owner_blocks.h"
 #include "plan/canonical_plan.h"
@@ -75,15 +77,17 @@ std::vector<size_t> LocalTables::AddLayouts(
 }
 
 std::vector<size_t> LocalTables::AddIndexLayouts(const PlanPtr& key_list, const Partitioning& partitioning) {
-  return AddLayouts(key_list, analyzer_.GetProperties(key_list).owners, partitioning, [&](const std::string& owner) { return analyzer_.GetRowBound(key_list, owner); });
+  return AddLayouts(key_list, analyzer_.GetProperties(key_list).owners, partitioning,
+                    [&](const std::string& owner) { return analyzer_.GetRowBound(key_list, owner); });
 }
 
-LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_lists, const Partitioning& partitioning) {
-  // Sorted parts make equal indexes of different queries the same operations.
-  std::set<size_t> layouts;
+LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_lists,
+                                               const Partitioning& partitioning) {
+  // Parts in the order of their fingerprints make equal indexes the same, in every query and batch.
+  std::map<std::string, std::vector<size_t>> layouts;
   SharedKeys keys;
   for (const PlanPtr& key_list : key_lists) {
-    std::ranges::copy(AddIndexLayouts(key_list, partitioning), std::inserter(layouts, layouts.end()));
+    layouts[GetFingerprint(key_list)] = AddIndexLayouts(key_list, partitioning);
     for (size_t position = 0; position < key_list->columns.size(); ++position) {
       Check(key_list->columns[position].type == key_lists.front()->columns.at(position).type,
             "the key lists of an index differ in type, so equal keys may get different partitions");
@@ -95,7 +99,7 @@ LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_l
   }
   // A last key column tells listed keys from padding, so a listed key has at most one row per part.
   keys.bounds.push_back({.is_nullable = false});
-  for (const size_t layout : layouts) {
+  for (const size_t layout : layouts | std::views::values | std::views::join) {
     keys.layouts.push_back(layout);
     Block& part = keys.parts.emplace_back(Block{.shape = registry_.GetPlan().layouts[layout].shape});
     for (size_t position = 0; position < keys.bounds.size(); ++position) {
@@ -126,15 +130,18 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
       return RequestHybridGrouping(*organization, keys.layouts, keys.bounds);
     }
     if (prefix) {
-      const std::vector<ColumnId> columns(first.key.begin(), first.key.begin() + static_cast<ptrdiff_t>(prefix->column_count));
+      const std::vector<ColumnId> columns(first.key.begin(),
+                                          first.key.begin() + static_cast<ptrdiff_t>(prefix->column_count));
       context_.AddStep(fmt::format(
-          "hybrid: {} sorts the distinct values of {} in cleartext; the parties extend that order to {} padded keys of the {}",
+          "hybrid: {} sorts the distinct values of {} in cleartext; the parties extend that order to {} "
+          "padded keys of the {}",
           prefix->organization, FormatColumns(first.plan, columns, federation), CountRows(keys.parts), name));
       return ExtendHybridGrouping(keys, *prefix);
     }
     context_.AddStep(fmt::format("secret: sort {} padded keys into the {}", CountRows(keys.parts), name));
     std::ranges::copy(planned.other_key_lists, std::back_inserter(key_lists));
-    return SortKeys(planned.other_key_lists.empty() ? keys : ShareKeys(key_lists, partitioning), keys.layouts);
+    return SortKeys(planned.other_key_lists.empty() ? keys : ShareKeys(key_lists, partitioning),
+                    keys.layouts);
   };
   return built_indexes_[&planned] = {
              std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, build_grouping(), name),
@@ -143,18 +150,22 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
 
 // Sorts all `keys`, and groups the rows of the parts of `layouts`.
 Grouping LocalTables::SortKeys(const SharedKeys& keys, const std::vector<size_t>& layouts) {
-  const std::shared_ptr<const KeyIndex> index =
-      BuildObliviousIndex(context_, keys.parts, keys.parts.size(), "");
+  // An index of one partition is too cheap to be worth a stage of its own.
+  const auto cache = [&](const Grouping& grouping, const std::vector<size_t>& parts) {
+    if (grouping.GetShape().partition_count == 1) return grouping;
+    return grouping.Cache(MakeIndexCacheKey(analyzer_.GetCatalog().federation, registry_.GetPlan(), parts));
+  };
+  const Grouping grouping =
+      cache(BuildObliviousIndex(context_, keys.parts, keys.parts.size(), "")->GetGrouping(), keys.layouts);
   std::vector<RowSegment> segments;
   size_t start = 0;
   for (size_t part = 0; part < keys.parts.size(); ++part) {
     const size_t row_count = keys.parts[part].shape.row_count;
-    if (std::ranges::binary_search(layouts, keys.layouts[part]))
+    if (std::ranges::count(layouts, keys.layouts[part]) > 0)
       segments.push_back({.count = row_count, .start = start});
     start += row_count;
   }
-  return layouts == keys.layouts ? index->GetGrouping()
-                                 : index->GetGrouping().SelectRows(segments, layouts.size());
+  return layouts == keys.layouts ? grouping : cache(grouping.SelectRows(segments, layouts.size()), layouts);
 }
 
 Grouping LocalTables::ExtendHybridGrouping(const SharedKeys& keys, const KeyPrefix& prefix) {
@@ -162,10 +173,10 @@ Grouping LocalTables::ExtendHybridGrouping(const SharedKeys& keys, const KeyPref
   for (const size_t layout : keys.layouts) {
     const PlanPtr key_list = registry_.GetPlan().relations[registry_.GetPlan().layouts[layout].keys].plan;
     const PlanPtr ranks = RankKeysInReverse(key_list, prefix.column_count);
-    const ColumnInput input{
-        .layout = layout,
-        .relation = registry_.AddRelation(ranks, key_list->columns.size()),
-        .selector = MakePredicate("=", {MakeColumn(ranks->columns.back()), MakeConstant(BigInt(1), kBigintType)})};
+    const ColumnInput input{.layout = layout,
+                            .relation = registry_.AddRelation(ranks, key_list->columns.size()),
+                            .selector = MakePredicate("=", {MakeColumn(ranks->columns.back()),
+                                                            MakeConstant(BigInt(1), kBigintType)})};
     is_prefix_end.push_back(*ShareColumn(context_, registry_, MakePresenceInput(input)).bits);
     RecordOwnerErrors(context_, registry_, {layout, {input.relation}});
   }
@@ -190,7 +201,8 @@ Grouping LocalTables::RequestHybridGrouping(const std::string& organization,
     shape.row_count += plan.layouts[layout].shape.row_count;
     HybridIndex::Part& part = index.parts.emplace_back(HybridIndex::Part{.layout = layout});
     for (size_t position = 0; position < key_bounds.size(); ++position) {
-      const size_t column = position + 1 < key_bounds.size() ? position : plan.relations[plan.layouts[layout].keys].key_count;
+      const size_t column =
+          position + 1 < key_bounds.size() ? position : plan.relations[plan.layouts[layout].keys].key_count;
       part.key_columns.push_back(MakeKeyInput(plan, layout, column, key_bounds[position]));
       if (key_bounds[position].is_nullable)
         part.key_columns.push_back(MakeNotNullInput(part.key_columns.back()));
@@ -231,7 +243,8 @@ SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
   const OwnerBlockBuilder block_builder(context_, registry_, relation, plan);
   SecretTable table;
   for (const size_t layout :
-       AddLayouts(relation.key_list, analyzer_.GetProperties(plan).owners, {partition_count}, [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); })) {
+       AddLayouts(relation.key_list, analyzer_.GetProperties(plan).owners, {partition_count},
+                  [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); })) {
     std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(table.blocks));
   }
   return table;

@@ -33,12 +33,12 @@ class LocalTables {
   const std::set<size_t>& GetLayouts() const { return layouts_; }
 
  private:
-    struct Partitioning {
+  struct Partitioning {
     size_t partition_count = 1;
     KeyPrefix prefix;  // of no columns if the whole key determines the partition
   };
   struct SharedKeys {
-    std::vector<size_t> layouts;      // ascending
+    std::vector<size_t> layouts;      // by key list, then owner
     std::vector<Block> parts;         // parallel to `layouts`
     std::vector<ValueBounds> bounds;  // by key column
   };
@@ -49,7 +49,8 @@ class LocalTables {
   };
 
   // One layout for each owner of `key_list`.
-  std::vector<size_t> AddLayouts(const PlanPtr& key_list, const std::set<std::string>& owners, const Partitioning& partitioning,
+  std::vector<size_t> AddLayouts(const PlanPtr& key_list, const std::set<std::string>& owners,
+                                 const Partitioning& partitioning,
                                  const std::function<uint64_t(const std::string&)>& get_key_bound);
   std::vector<size_t> AddIndexLayouts(const PlanPtr& key_list, const Partitioning& partitioning);
   SharedKeys ShareKeys(const std::vector<PlanPtr>& key_lists, const Partitioning& partitioning);

@@ -150,6 +150,7 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   VerifyPlan(batch, *plan);
   BatchSpec spec{batch.batch_id, MakeCatalog(context_.federation, input.catalog), input.queries,
                  input.options};
+  spec.versions = batch.versions;
   for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, batch, ListPlannedQueries(batch))) {
     spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
     if (nlohmann::json(spec.snapshots[table].manifest) !=

@@ -1,0 +1,43 @@
+# Keeping six links full
+
+Setting, unless stated: 16 virtual machines (4 with 8 cores per computing party), 60 ms round trip, 1 Gbit/s per pair of organizations, hybrid
+policy, 60 million rows with 2.4 million counterparties, the reports without single-task sorts, commit `b0024c6`. One run each, all answers exact.
+
+## Runs stayed in step
+
+Admission counted each run with its average bytes per round. A task of the largest stage sends most of its 138 MB in its first rounds, and
+then spends 200 light rounds on selections. About 200 runs started together, shared the links equally, and so reached their light rounds
+together. Single links alternated between 52% and 100%.
+
+| Option | Result |
+| --- | --- |
+| Average bytes per round, tickets in the order of readiness | 163.9 s |
+| **Unsent bytes, and tickets in the order of the critical path** | 153.4 s, with the four busiest links steady at 92%. The two changes were measured together |
+| Pacing by a configured bandwidth | Not built: unsent bytes give the same pace without knowing the bandwidth |
+| A send window with priority for old runs | Not built: it cannot keep the network's own queue short |
+
+The limit on unsent bytes per round, for 22 reports whose busiest link needs 55.9 s:
+
+| Limit, MiB | Busiest links in the large stage | Round, ms | Task, s | Batch, s |
+| --- | --- | --- | --- | --- |
+| 32 | 74% | 42 | 15.0 | 110.0 |
+| 48 | 85% | 52 | 18.6 | 97.4 |
+| 48, with CUBIC instead of BBR | | | | 99.3 |
+| 100 | 96% | 92 | 33.0 | 90.8 |
+
+We expected 48 MiB, twice the links' capacity, to suffice. It does not: each link is the sum of 16 pairs of workers, and is full only while
+nearly all have a queue. The limit is now 96 MiB. Its price is slower rounds, and more work lost in a crash: killing `bank2` for 5 s in the
+large stage made the batch 136.1 s, 40 s beyond the downtime, of which 30 s repeated the interrupted runs.
+
+## The tail started last
+
+One stage held the traffic of nearly all reports, so the 600 rounds that follow it in q26 ran on idle links: 33 s of 153 s. The planner now
+moves operations with short tails to a later stage, by Jackson's rule for one machine with delivery times. What both parts read stays in
+checkpoints for most of the batch, so a cut may cross at most 12 GiB per party. No cut is made where an independent stage already covers the tail.
+
+## Other conditions
+
+| Condition | Result |
+| --- | --- |
+| 200 Mbit/s and 0.1% loss among the computing parties, 3 reports, MTU 60,000 | 84.3 s against 62.1 s at line rate; the busiest links were full for the first 40 s, and no run was abandoned |
+| Unshaped links among the computing parties, 23 reports, 2 and 4 workers per party | 99.4 s and 46.3 s, of which 12 s are the local stage. More than twice as fast, so the machines' speed must have varied |

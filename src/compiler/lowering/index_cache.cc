@@ -1,0 +1,58 @@
+#include "compiler/lowering/index_cache.h"
+
+#include <algorithm>
+#include <format>
+#include <ranges>
+#include <set>
+
+#include "common/crypto.h"
+#include "compiler/disclosures.h"
+#include "plan/canonical_plan.h"
+#include "plan/hash_seed.h"
+
+namespace tercet {
+namespace {
+
+// Smaller partitions have more padding, and larger ones need more memory.
+constexpr uint64_t kMaxShrinkFactor = 8;
+constexpr uint64_t kMaxGrowthFactor = 2;
+
+uint64_t CountDeclaredKeys(const Catalog& catalog, const PlanPtr& key_list) {
+  uint64_t key_count = 0;
+  for (const auto& [name, manifests] : catalog.manifests) {
+    const TableDefinition& table = catalog.federation.tables.at(name);
+    const auto get_type = [&](size_t column) { return table.columns[column].type; };
+    for (size_t key = 0; key < table.keys.size(); ++key) {
+      if (!std::ranges::equal(table.keys[key], key_list->columns, {}, get_type, &PlanColumn::type)) continue;
+      for (const Manifest& manifest : std::views::values(manifests)) key_count += manifest.key_bounds[key];
+    }
+  }
+  return key_count;
+}
+
+}  // namespace
+
+uint64_t ChooseStableKeyCount(const Catalog& catalog, const PlanPtr& key_list, uint64_t key_count) {
+  const uint64_t declared_count = CountDeclaredKeys(catalog, key_list);
+  const bool is_similar =
+      declared_count / kMaxShrinkFactor <= key_count && key_count / kMaxGrowthFactor <= declared_count;
+  return is_similar ? declared_count : key_count;
+}
+
+CacheKey MakeIndexCacheKey(const Federation& federation, const BatchPlan& plan,
+                           const std::vector<size_t>& layouts) {
+  std::string text = std::format("key index {} {} {} {}\n", TERCET_VERSION, kPartitioningVersion,
+                                 federation.policy_hash, plan.hash_seed);
+  std::set<std::string> tables;
+  for (const size_t index : layouts) {
+    const RowLayout& layout = plan.layouts[index];
+    const PlanPtr& key_list = plan.relations[layout.keys].plan;
+    text += std::format("{} {} {} {} {}\n", GetFingerprint(key_list), layout.owner, layout.hashed_key_count,
+                        layout.shape.partition_count, layout.shape.row_count);
+    std::ranges::copy(DescribeExposure(federation, {.root = key_list}, plan.recipient).tables,
+                      std::inserter(tables, tables.end()));
+  }
+  return {ComputeSha256Hex(text), {tables.begin(), tables.end()}};
+}
+
+}  // namespace tercet
