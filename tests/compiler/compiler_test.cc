@@ -127,8 +127,13 @@ TEST(CompilerTest, StrictBatchSortsRelatedKeysOnce) {
   const BatchPlan plan = Compile(catalog, queries);
   uint64_t separate_bytes = 0;
   for (const QueryPlan& query : plan.queries) separate_bytes += query.cost.bytes;
-  // The three queries sort 10, 10 and 6 lists' worth of keys alone, and 16 together.
-  EXPECT_LT(plan.cost.bytes, 0.8 * separate_bytes);
+  // The three queries sort 10, 10 and 6 lists' worth of keys alone, and 16 together. Their other sorts order
+  // a few result rows.
+  const auto is_large_sort = [](const Operation& operation) {
+    return operation.Is<operation::Sort>() && operation.shape.GetTotalRowCount() > 1000;
+  };
+  EXPECT_EQ(std::ranges::count_if(plan.program.operations, is_large_sort), 1);
+  EXPECT_LT(plan.cost.bytes, separate_bytes);
 }
 
 TEST(CompilerTest, PlanSizeDoesNotDependOnTheRowCount) {
