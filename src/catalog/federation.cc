@@ -108,6 +108,13 @@ void ReadRoles(const TomlEntry& root, Federation& federation) {
   if (federation.recipients.empty()) recipients.Fail("expected at least one organization");
 }
 
+Federation ReadOrganizations(const TomlEntry& root, const std::filesystem::path& directory) {
+  Federation federation;
+  for (const TomlEntry& entry : root.GetMember("organizations").GetMembers())
+    federation.organizations[entry.GetName()] = ReadOrganization(entry, directory);
+  return federation;
+}
+
 void ReadSchema(const TomlEntry& entry, const std::filesystem::path& directory, Federation& federation) {
   federation.schema_sql = ReadReferencedFile(entry, directory);
   try {
@@ -167,14 +174,16 @@ std::filesystem::path GetMemberFilePath(const std::filesystem::path& directory,
   return directory / "members" / (organization + ".toml");
 }
 
+Federation LoadOrganizations(const std::filesystem::path& path) {
+  const toml::table document = ParseToml(ReadUserFile(path), path.string());
+  return ReadOrganizations(TomlEntry(document, path.string()), path.parent_path());
+}
+
 Federation LoadFederation(const std::filesystem::path& path) {
   const toml::table document = ParseToml(ReadUserFile(path), path.string());
   const TomlEntry root(document, path.string());
   root.CheckKeys({"schema", "computing_parties", "recipients", "organizations", "tables", "limits"});
-  Federation federation;
-  for (const TomlEntry& entry : root.GetMember("organizations").GetMembers()) {
-    federation.organizations[entry.GetName()] = ReadOrganization(entry, path.parent_path());
-  }
+  Federation federation = ReadOrganizations(root, path.parent_path());
   ReadRoles(root, federation);
   ReadSchema(root.GetMember("schema"), path.parent_path(), federation);
   ReadTableDeclarations(root.GetMember("tables"), federation);

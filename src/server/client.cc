@@ -1,6 +1,7 @@
 #include "server/client.h"
 
 #include <format>
+#include <mutex>
 #include <thread>
 
 #include "common/crypto.h"
@@ -31,10 +32,15 @@ Manifest MakePinnedManifest(const TableDefinition& table, const AddSnapshotReque
 
 struct Client::State {
   State(const ClientConfig& config, std::chrono::milliseconds timeout)
-      : federation(LoadFederation(config.federation_file)),
+      : federation_file(config.federation_file),
         coordinator{config.organization, config.coordinator_address},
         timeout(timeout),
-        transport(MakeTransportOptions(config, federation)) {}
+        transport(MakeTransportOptions(config, LoadOrganizations(federation_file))) {}
+
+  const Federation& GetFederation() {
+    std::call_once(federation_flag, [this] { federation = LoadFederation(federation_file); });
+    return federation;
+  }
 
   // Repeats `function` while it throws EnvironmentError, until `deadline`; by default, until `timeout` after
   // the first failure.
@@ -62,7 +68,9 @@ struct Client::State {
         Clock::now() + timeout);
   }
 
-  const Federation federation;
+  const std::filesystem::path federation_file;
+  std::once_flag federation_flag;
+  Federation federation;
   const Endpoint coordinator;
   const std::chrono::milliseconds timeout;
   Transport transport;
@@ -73,7 +81,7 @@ Client::Client(const std::filesystem::path& config_path, std::chrono::millisecon
 
 Client::~Client() = default;
 
-const Federation& Client::GetFederation() const { return state_->federation; }
+const Federation& Client::GetFederation() const { return state_->GetFederation(); }
 
 const std::string& Client::GetOrganization() const { return state_->coordinator.organization; }
 
@@ -90,7 +98,7 @@ void Client::WaitUntilReady(size_t worker_count) {
 AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) {
   const std::string request_id = EncodeHex(GenerateRandomBytes(16));
   const TableDefinition& table =
-      GetTableToPublish(state_->federation, request.table, state_->coordinator.organization);
+      GetTableToPublish(state_->GetFederation(), request.table, state_->coordinator.organization);
   return state_->RetryCall([&] {
     std::vector<WorkerAddress> workers = state_->CallCoordinator(kListLiveWorkers, nullptr);
     if (workers.empty())
@@ -120,8 +128,8 @@ std::vector<SnapshotInfo> Client::ListSnapshots(bool includes_dropped) {
 void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnapshot, version); }
 
 Catalog Client::GetCatalog(const SnapshotVersions& versions) {
-  return MakeCatalog(state_->federation,
-                     state_->CallCoordinator(kGetCatalog, {state_->federation.policy_hash, versions}));
+  return MakeCatalog(state_->GetFederation(),
+                     state_->CallCoordinator(kGetCatalog, {state_->GetFederation().policy_hash, versions}));
 }
 
 std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
@@ -148,7 +156,9 @@ BatchStatus Client::GetStatus(const std::string& batch_id) {
 
 std::vector<BatchStatus> Client::ListBatches() { return state_->CallCoordinator(kListBatches, nullptr); }
 
-std::vector<QueryText> Client::ListQueryTexts(const std::string& batch_id) { return state_->CallCoordinator(kListQueryTexts, batch_id); }
+std::vector<QueryText> Client::ListQueryTexts(const std::string& batch_id) {
+  return state_->CallCoordinator(kListQueryTexts, batch_id);
+}
 
 BatchStatus Client::WaitForBatch(const std::string& batch_id,
                                  const std::function<void(const BatchStatus&)>& report_progress) {
@@ -178,7 +188,7 @@ RowSet Client::Fetch(const std::string& batch_id, const std::string& query_name)
 AuditReport Client::Audit() { return state_->CallCoordinator(kAudit, nullptr); }
 
 std::vector<Diagnosis> Client::Diagnose() {
-  return CallMethod(state_->transport, state_->coordinator, kDiagnose, state_->federation.policy_hash,
+  return CallMethod(state_->transport, state_->coordinator, kDiagnose, state_->GetFederation().policy_hash,
                     {.timeout = state_->timeout});
 }
 
