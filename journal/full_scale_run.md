@@ -28,10 +28,21 @@ although a round took them 0.3 to 1.6 s. While they ran, only 32 partitioned tas
 nearly idle links. Such tasks no longer count; that change has not been measured at full scale. Also, q18 and the sector totals of q26 share
 a stage with q27's sort, because they read a common value at the same level, and so wait for it.
 
+## Third attempt (`075d591`): 339.6 s, 30 of 30 exact
+
+186 GB, 1,392 rounds. The busiest link carried 28.8 GB, or 230 s at line rate, so the run took 1.48 times its roofline. From 130 s on, the
+owners outside the computing parties also added another federation's snapshots, at the lowest CPU priority.
+
+| Seconds | What ran | Bound by |
+| --- | --- | --- |
+| 0 to 20 | Compilation and the first partitions' scans | `bank1`'s cores |
+| 20 to 260 | The partitioned stages | The links, at 62% to 100% each; the busiest one varies with the stage |
+| 260 to 340 | The rest of q27 | Its two single-task sorts of 1.1 and 1.4 GB, which took 72 s beside other traffic and 33 s on idle links |
+
+The largest process had 6.4 GiB, and the fullest state disk 6.2 GiB. `snapshot add` of `bank1` took 308 s.
+
 ## Next, by expected gain
 
-1. Spread or avoid the single-task sorts (`blocks_and_key_index.md`): about 500 s of tail, and 76 GB.
-2. q30 (100 GB): sort by the hybrid index's group number and the currency instead of a 91-bit fingerprint, and choose between indicators
-   and a short-key sort by cost.
-3. q20 (60 GB) permutes about 120 columns. Owners could apply one factor of the office's permutation themselves.
-4. q16, q19 and q26 compare 165-bit IDs only to break ties. Rows in the order of a hybrid index already are in ID order.
+1. Spread q27's two sorts over several tasks: up to 80 s.
+2. Admit tasks by the load of each link instead of the total, so that stages with opposite loads run together (`link_utilization.md`).
+3. Cut the large stage after its heavy rounds. Its tasks last 63 s, which is what a crash can lose.

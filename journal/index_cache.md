@@ -32,3 +32,15 @@ sharing of the keys where a query also reads them.
 A worker imports its cache as checkpoints of the new batch, with their attempt IDs. The leader's rule for its own restart then applies
 unchanged: three equal attempts count, two repair the third, and anything else runs again. The cache needs no protocol, no sync and no log
 entry. Reading an index again opens nothing that a retry of its consumer would not open.
+
+## Measured
+
+2.4 billion rows on 152 machines, one run each, exact answers, the local stage included.
+
+| Policy | Report | Index | Seconds | Traffic |
+| --- | --- | --- | --- | --- |
+| strict | q18 | sorted | 68.1 | 33.0 GB |
+| strict | q12, in the next batch | q18's, from the cache | 34.5 | 12.1 GB |
+| hybrid | q17, q18 | built again | 17.9, 29.9 | |
+
+Reuse after the whole strict batch, where the index is derived from a larger sort, is tested only at small scale.

@@ -29,11 +29,20 @@ We expected 48 MiB, twice the links' capacity, to suffice. It does not: each lin
 nearly all have a queue. The limit is now 96 MiB. Its price is slower rounds, and more work lost in a crash: killing `bank2` for 5 s in the
 large stage made the batch 136.1 s, 40 s beyond the downtime, of which 30 s repeated the interrupted runs.
 
-## The tail started last
+## The tail starts last, and a cut did not help
 
-One stage held the traffic of nearly all reports, so the 600 rounds that follow it in q26 ran on idle links: 33 s of 153 s. The planner now
-moves operations with short tails to a later stage, by Jackson's rule for one machine with delivery times. What both parts read stays in
-checkpoints for most of the batch, so a cut may cross at most 12 GiB per party. No cut is made where an independent stage already covers the tail.
+One stage holds the traffic of nearly all reports, so the longest chain of rounds after it runs on idle links. We built a planner pass
+(`a425752`) that moved operations with short tails to a later stage, by Jackson's rule for one machine with delivery times. At 2.4 billion rows
+(`full_scale_run.md`), one run each:
+
+| Plan | Batch, s | q27's first large sort starts, s | Busiest link, GB |
+| --- | --- | --- | --- |
+| One stage | 339.6 | 199 | 28.8 |
+| 37 of its 79 GB deferred (the pass with 128 MiB per round; its committed 44 MiB made no cut) | 346.1 | 155 | 29.4 |
+
+The chain started 45 s earlier, but the cut separated traffic that loads different links. For 50 s only the two links between `bank2` and `bank3` were
+full, and for the next 40 s only the office's two. The pass also kept up to 6.5 GiB of checkpoints on a worker, so it was removed. It would need a
+scheduler that counts each link's load separately, and runs such stages together.
 
 ## Other conditions
 

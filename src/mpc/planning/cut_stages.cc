@@ -8,7 +8,6 @@
 
 #include "mpc/planning/assign_phases.h"
 #include "mpc/planning/cached_values.h"
-#include "mpc/planning/defer_operations.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/protocols/dispatch.h"
 
@@ -71,17 +70,6 @@ bool AddPhases(const Program& program, std::vector<uint32_t>& levels) {
     }
   }
   return has_phases;
-}
-
-// Refines each level into an early and a deferred one. Returns whether any operation is deferred.
-bool AddDeferrals(const Program& program, std::vector<uint32_t>& levels) {
-  for (uint32_t& level : levels) level *= 2;
-  std::vector<std::vector<ValueId>> stage_values;
-  stage_values.reserve(program.stages.size());
-  for (const Stage& stage : program.stages) stage_values.push_back(ListOwnValues(program, stage));
-  const std::vector<ValueId> deferred_values = SelectDeferredOperations(program, stage_values);
-  for (const ValueId value : deferred_values) ++levels[value];
-  return !deferred_values.empty();
 }
 
 class StageCutter {
@@ -237,16 +225,14 @@ class StageCutter {
 
 }  // namespace
 
-// Each refinement of the levels looks at the stages of the previous cut.
+// Cuts twice: the phases of the first cut's stages refine the levels of the second.
 Program CutStages(OperationGraph graph) {
   std::vector<uint32_t> levels = ComputeLevels(graph.operations);
   SeparateCachedLevels(graph.operations, levels);
   const std::vector<ValueId> outputs = graph.outputs;
   Program program = StageCutter(std::move(graph), levels).Cut();
-  for (const auto refine_levels : {AddDeferrals, AddPhases}) {
-    if (refine_levels(program, levels))
-      program = StageCutter({std::move(program.operations), outputs}, levels).Cut();
-  }
+  if (AddPhases(program, levels))
+    program = StageCutter({std::move(program.operations), outputs}, std::move(levels)).Cut();
   AssignCacheKeys(program);
   return program;
 }

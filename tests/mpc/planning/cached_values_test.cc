@@ -13,6 +13,7 @@ Program PlanCachedSort(const std::string& name, size_t other_input_count) {
   ProgramBuilder builder;
   const Shape shape{3, 50};
   std::vector<ValueId> outputs;
+  outputs.reserve(other_input_count + 1);
   for (size_t input = 0; input < other_input_count; ++input)
     outputs.push_back(builder.AddExchange(builder.AddInput(input + 1, {}, ShareKind::kBoolean, shape, 8), 1));
   const ValueId key = builder.AddInput(0, {}, ShareKind::kBoolean, shape, 40);
