@@ -7,9 +7,9 @@
 #include <array>
 #include <cstdint>
 
-#include "mpc/protocols/roles.h"
 #include "mpc/clear_column.h"
 #include "mpc/operation.h"
+#include "mpc/protocols/roles.h"
 #include "mpc/shares.h"
 
 namespace tercet {

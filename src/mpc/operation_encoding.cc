@@ -11,7 +11,8 @@ class OperationEncoder {
   void Encode(const Operation& operation) {
     EncodeAll(operation.parameters.index(), operation.operands, operation.kind,
               operation.shape.partition_count, operation.shape.row_count, operation.bit_width,
-              operation.sharing.form, operation.sharing.rotation, operation.factor_pairs, PairRotation{operation.role_shifts});
+              operation.sharing.form, operation.sharing.rotation, operation.factor_pairs,
+              PairRotation{operation.role_shifts});
     std::visit([this](const auto& parameters) { this->Encode(parameters); }, operation.parameters);
   }
 

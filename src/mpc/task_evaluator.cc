@@ -111,7 +111,9 @@ class TaskEvaluator::State {
     for (const uint32_t operand : scheduler_.GetOperands(index))
       operands.push_back({&GetDefinition(operand), &values_[operand]});
     RunningOperation& operation =
-        running_.emplace_back(index, ProtocolContext(task_, buffers_, stage_.operations[index], GetDefinition(index).GetRoleShift(task_.partition)),
+        running_.emplace_back(index,
+                              ProtocolContext(task_, buffers_, stage_.operations[index],
+                                              GetDefinition(index).GetRoleShift(task_.partition)),
                               GetDefinition(index), std::move(operands));
     operation.protocol.GetHandle().resume();
     if (CollectResult(operation)) running_.pop_back();

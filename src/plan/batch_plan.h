@@ -30,10 +30,10 @@ struct LocalRelation {
   size_t key_count = 0;
 };
 
-// The rows in which an owner shares values. Each row of the relation `keys`, which has only key
-// columns and no duplicates, goes to the partition given by a seeded hash of the key; equal keys of equal
-// types get the same partition at every owner. A partition lists its keys in ascending order, NULL
-// first, then padding. A key of no columns has at most one row.
+// The rows in which an owner shares values. Each row of the relation `keys`, which has only key columns and
+// no duplicates, goes to the partition given by a hash of the key (see local/query/key_partitioning.h); equal
+// keys of equal types get the same partition at every owner. A partition lists its keys in ascending order,
+// NULL first, then padding. A key of no columns has at most one row.
 struct RowLayout {
   std::string owner;
   size_t keys = 0;  // index in BatchPlan::relations
@@ -52,8 +52,8 @@ struct ColumnInput {
   ValueBounds bounds;
 };
 
-// One row per partition of `layout`: the error word of the layout's keys and of the ColumnInputs that
-// read `relations` in that layout. The inputs of a failed relation are zero.
+// One row per partition of `layout`: the error word of the layout's keys and of the ColumnInputs that read
+// `relations` in it. The inputs of a failed relation are zero only in the partitions that report the error.
 struct ErrorInput {
   size_t layout = 0;
   std::vector<size_t> relations;

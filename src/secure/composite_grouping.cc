@@ -51,8 +51,9 @@ ValueId PlaceByPrefix(ProgramBuilder& builder, const Grouping& prefixes, const s
 ValueId NumberPrefixes(ProgramBuilder& builder, const Grouping& prefixes, const std::vector<Grouping>& runs) {
   const Shape shape = prefixes.GetShape();
   const ValueId earlier_ends = ShiftRows(builder, builder.AddArithmetic(prefixes.GetGroupEnds(), false), -1);
-  const ValueId numbers = RowOperations(builder, shape).GetBits(MakeArithmeticValue(
-      builder.AddPrefixSum(earlier_ends), kBigintType, {0, shape.row_count - 1}));
+  const ValueId numbers = RowOperations(builder, shape)
+                              .GetBits(MakeArithmeticValue(builder.AddPrefixSum(earlier_ends), kBigintType,
+                                                           {0, shape.row_count - 1}));
   return MapParts(builder, runs, prefixes.Unsort(numbers), &Grouping::SpreadGroups);
 }
 
@@ -69,8 +70,8 @@ Grouping GroupByCompositeKey(ProgramBuilder& builder, const Grouping& prefixes,
   const ValueId sort = builder.AddPlacement(
       builder.AddPermute(by_prefix, builder.AddPermute(by_suffix, positions, true), true));
 
-  const ValueId key =
-      RowOperations(builder, prefixes.GetShape()).ConcatenateBits({NumberPrefixes(builder, prefixes, runs), suffix});
+  const ValueId key = RowOperations(builder, prefixes.GetShape())
+                          .ConcatenateBits({NumberPrefixes(builder, prefixes, runs), suffix});
   const ValueId is_group_end = Grouping::FindRuns(builder, builder.AddPermute(sort, key)).GetGroupEnds();
   return {builder, sort, is_group_end, BuildCompaction(builder, is_group_end), runs.size()};
 }

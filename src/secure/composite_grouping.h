@@ -1,9 +1,9 @@
 // Groups rows by a composite key without a comparison sort, given the grouping of the key's leading columns.
 //
-// Each part lists its rows in the order of the leading columns, the prefix. The grouping of the parts' distinct
-// prefixes gives every row its position in the order of prefixes, and a stable sort by the remaining columns, which
-// are narrow, finishes the order. Costs about 90 row indexes per row for 4 remaining bits. The number of rows per
-// prefix stays secret, and only the shuffled destinations of placements are opened.
+// Each part lists its rows in the order of the leading columns, the prefix. The grouping of the parts'
+// distinct prefixes gives every row its position in the order of prefixes, and a stable sort by the remaining
+// columns, which are narrow, finishes the order. Costs about 90 row indexes per row for 4 remaining bits. The
+// number of rows per prefix stays secret, and only the shuffled destinations of placements are opened.
 #pragma once
 
 #include <vector>
@@ -13,8 +13,8 @@
 namespace tercet {
 
 // `is_prefix_end[p]` has one plane, which is 1 in the last row of each prefix of part p, and 0 in the padding
-// that follows the rows. `prefixes` has RowScope::kPartition and parts of the same shapes: row k of a part is its
-// k-th prefix, and padding forms the first group. The Boolean `suffix` holds the remaining columns of the
+// that follows the rows. `prefixes` has RowScope::kPartition and parts of the same shapes: row k of a part is
+// its k-th prefix, and padding forms the first group. The Boolean `suffix` holds the remaining columns of the
 // concatenated parts. Inconsistent arguments give a meaningless grouping, but still only permutations.
 Grouping GroupByCompositeKey(ProgramBuilder& builder, const Grouping& prefixes,
                              const std::vector<ValueId>& is_prefix_end, ValueId suffix);

@@ -65,7 +65,8 @@ std::string FormatJsonValue(const SqlValue& value, const SqlType& type) {
   }
   if (type.kind == TypeKind::kDecimal) return FormatScaledInteger(std::get<BigInt>(value), type.scale);
   std::string text = FormatValue(value, type);
-  return IsNumericType(type) || type.kind == TypeKind::kBoolean ? text : nlohmann::json(std::move(text)).dump();
+  return IsNumericType(type) || type.kind == TypeKind::kBoolean ? text
+                                                                : nlohmann::json(std::move(text)).dump();
 }
 
 std::string FormatJsonArray(const RowSet& answer) {
@@ -98,7 +99,8 @@ std::string PrintCsvQuery(const RowSet& answer, const std::string& csv, const st
       "SELECT {0} FROM read_csv({1}, columns = {{{2}}}, auto_detect = false, header = true, delim = ',', "
       "quote = '\"', escape = '\"', new_line = '\\n', allow_quoted_nulls = false, hive_partitioning = false, "
       "max_line_size = {3}, buffer_size = {3})",
-      fmt::join(outputs, ", "), QuoteString(path.string()), fmt::join(definitions, ", "), csv.size() + kMinBufferBytes);
+      fmt::join(outputs, ", "), QuoteString(path.string()), fmt::join(definitions, ", "),
+      csv.size() + kMinBufferBytes);
 }
 
 std::string FormatParquet(const RowSet& answer, const std::string& provenance) {
@@ -109,9 +111,10 @@ std::string FormatParquet(const RowSet& answer, const std::string& provenance) {
   GetSystemFileSystem().OpenForWriting(csv_path, WriteMode::kTruncateOwnerOnly)->Append(csv);
   try {
     DuckDbConnection(DuckDbDatabase({.enable_external_access = true}))
-        .Execute(std::format("COPY ({}) TO {} (FORMAT parquet{})", PrintCsvQuery(answer, csv, csv_path),
-                             QuoteString(parquet_path.string()),
-                             provenance.empty() ? "" : ", KV_METADATA {tercet_provenance: " + QuoteString(provenance) + "}"));
+        .Execute(std::format(
+            "COPY ({}) TO {} (FORMAT parquet{})", PrintCsvQuery(answer, csv, csv_path),
+            QuoteString(parquet_path.string()),
+            provenance.empty() ? "" : ", KV_METADATA {tercet_provenance: " + QuoteString(provenance) + "}"));
   } catch (const DuckDbError& error) {
     if (error.GetKind() != DuckDbErrorKind::kData) throw EnvironmentError(error.what());
     throw UserError(std::format("the answer does not fit this format; fetch it as CSV ({})", error.what()));
@@ -136,7 +139,8 @@ std::string FormatAnswer(const RowSet& answer, AnswerFormat format, const std::s
   FailCheck("unknown AnswerFormat");
 }
 
-void WriteAnswer(const RowSet& answer, AnswerFormat format, const std::filesystem::path& path, const std::string& provenance) {
+void WriteAnswer(const RowSet& answer, AnswerFormat format, const std::filesystem::path& path,
+                 const std::string& provenance) {
   WriteFileAtomically(std::filesystem::absolute(path), FormatAnswer(answer, format, provenance));
 }
 

@@ -38,7 +38,8 @@ SqlValue ReadValue(BinaryReader& reader) {
   if (word == kNull) return {};
   if (word == kDouble) return std::bit_cast<double>(reader.ReadInteger());
   if (word == kString) return std::string(reader.ReadString());
-  if (BigInt exact; word == kLargeInteger && exact.set_str(std::string(reader.ReadString()), 10) == 0) return exact;
+  if (BigInt exact; word == kLargeInteger && exact.set_str(std::string(reader.ReadString()), 10) == 0)
+    return exact;
   throw EnvironmentError("an answer has a malformed value");
 }
 

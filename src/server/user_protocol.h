@@ -103,7 +103,8 @@ inline constexpr Method<BatchRequest, BatchStatus> kSubmit{MakeUserMessageType("
 inline constexpr Method<StatusRequest, BatchStatus> kGetStatus{MakeUserMessageType("user.get_status")};
 inline constexpr Method<NoBody, std::vector<BatchStatus>> kListBatches{
     MakeUserMessageType("user.list_batches")};
-inline constexpr Method<std::string, std::vector<QueryText>> kListQueryTexts{MakeUserMessageType("user.list_query_texts")};
+inline constexpr Method<std::string, std::vector<QueryText>> kListQueryTexts{
+    MakeUserMessageType("user.list_query_texts")};
 inline constexpr Method<CancelRequest, BatchStatus> kCancel{MakeUserMessageType("user.cancel")};
 inline constexpr Method<FetchRequest, RowSet> kFetch{MakeUserMessageType("user.fetch")};
 inline constexpr Method<NoBody, AuditReport> kAudit{MakeOwnerMessageType("user.audit")};

@@ -13,8 +13,10 @@ using testing::HasSubstr;
 
 const std::vector<std::string> kQueries = {
     "SELECT hour, count(*), sum(total * total), max(longest) FROM (SELECT hour, sum(seconds) AS total, "
-    "max(seconds) AS longest FROM calls GROUP BY subscriber, hour HAVING sum(seconds) > 50) GROUP BY ALL ORDER BY ALL",
-    "SELECT subscriber, hour, is_roaming, sum(seconds) AS total FROM calls WHERE seconds % 3 > 0 GROUP BY ALL "
+    "max(seconds) AS longest FROM calls GROUP BY subscriber, hour HAVING sum(seconds) > 50) GROUP BY ALL "
+    "ORDER BY ALL",
+    "SELECT subscriber, hour, is_roaming, sum(seconds) AS total FROM calls WHERE seconds % 3 > 0 GROUP BY "
+    "ALL "
     "HAVING count(*) > 1 ORDER BY ALL"};
 
 const SqlDataSet& GetDataSet() {
@@ -37,8 +39,9 @@ TEST_P(CompositeKeyTest, MatchesTheReference) {
   DuckDbConnection reference(GetDataSet().reference);
   for (size_t index = 0; index < kQueries.size(); ++index) {
     SCOPED_TRACE(kQueries[index]);
-    EXPECT_THAT(CompileBatch(federation.GetCatalog(), {{"query", kQueries[index]}}, options_).queries[0].steps,
-                Contains(HasSubstr("the parties extend that order")));
+    EXPECT_THAT(
+        CompileBatch(federation.GetCatalog(), {{"query", kQueries[index]}}, options_).queries[0].steps,
+        Contains(HasSubstr("the parties extend that order")));
     ASSERT_EQ(results[index].answer.error, std::nullopt);
     EXPECT_TRUE(CompareRows(results[index].answer.rows, reference.QueryRows(kQueries[index]), true));
   }
@@ -50,7 +53,8 @@ TEST_P(CompositeKeyTest, HidesHowManyKeysShareTheFirstColumn) {
   AddSnapshots(GetDataSet(), federation);
   const BatchPlan plan = CompileBatch(federation.GetCatalog(), {{"query", kQueries[0]}}, options_);
   const auto compute_index = [&](const std::string& hour) {
-    federation.AddQuery("calls", "east", "SELECT 1, 'n' || i // 8, " + hour + ", true, 1 FROM range(400) t(i)");
+    federation.AddQuery("calls", "east",
+                        "SELECT 1, 'n' || i // 8, " + hour + ", true, 1 FROM range(400) t(i)");
     const BatchInputs inputs(federation, plan);
     std::vector<std::vector<uint64_t>> columns;
     for (const size_t input_id : GetInputIds(plan.program)) {

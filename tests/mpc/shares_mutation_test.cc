@@ -14,7 +14,8 @@ std::string SerializeToString(const Shares& shares) {
 
 TEST(SharesMutationTest, EveryMessageIsDecodedOrRejected) {
   const auto make_arithmetic = [](size_t row_count, size_t bit_width) {
-    return ArithmeticShares{RingVector::MakeZeros(row_count, bit_width), RingVector::MakeZeros(row_count, bit_width)};
+    return ArithmeticShares{RingVector::MakeZeros(row_count, bit_width),
+                            RingVector::MakeZeros(row_count, bit_width)};
   };
   const std::vector<std::string> messages = {
       SerializeToString(make_arithmetic(5, 13)), SerializeToString(make_arithmetic(1, 130)),

@@ -14,10 +14,13 @@ using std::chrono::days;
 class AccessTokenTest : public testing::Test {
  protected:
   static std::string CreateToken(const Credentials& authority, Role role, days lifetime = days(1)) {
-    return CreateAccessToken(Identity(IssueCredentials(authority, role, "ada")), std::chrono::system_clock::now() + lifetime);
+    return CreateAccessToken(Identity(IssueCredentials(authority, role, "ada")),
+                             std::chrono::system_clock::now() + lifetime);
   }
 
-  Peer VerifyToken(const std::string& token) const { return VerifyAccessToken(trust_store_, "office", token); }
+  Peer VerifyToken(const std::string& token) const {
+    return VerifyAccessToken(trust_store_, "office", token);
+  }
 
   const Credentials office_ = CreateCertificateAuthority("office");
   const Credentials bank_ = CreateCertificateAuthority("bank");

@@ -11,7 +11,8 @@ namespace {
 constexpr MessageType kPing{.name = "ping", .sender_roles = {Role::kWorker}};
 
 std::string SerializeFrame(const OutgoingFrame& frame) {
-  return std::string(reinterpret_cast<const char*>(&frame.prefix), sizeof(frame.prefix)) + frame.name_and_header;
+  return std::string(reinterpret_cast<const char*>(&frame.prefix), sizeof(frame.prefix)) +
+         frame.name_and_header;
 }
 
 // As a connection does, with the end of `bytes` in place of a closed socket.
@@ -29,9 +30,10 @@ TEST(FrameMutationTest, EveryFrameIsDecodedOrRejected) {
   const nlohmann::json header = {{"tasks", {1, -2, 3.5, nullptr, uint64_t{1} << 40}},
                                  {"bytes", nlohmann::json::binary({1, 2, 3})},
                                  {"nested", {{"text", std::string(40, 'x')}}}};
-  RunMutationTest({SerializeFrame(EncodeFrame(FrameKind::kRequest, kPing, {.header = header})),
-                   SerializeFrame(EncodeErrorFrame(kPing, std::make_exception_ptr(UserError("cause")), false))},
-                  [](const std::string& bytes) { return IsAccepted<EnvironmentError>([&] { ParseFrame(bytes); }); });
+  RunMutationTest(
+      {SerializeFrame(EncodeFrame(FrameKind::kRequest, kPing, {.header = header})),
+       SerializeFrame(EncodeErrorFrame(kPing, std::make_exception_ptr(UserError("cause")), false))},
+      [](const std::string& bytes) { return IsAccepted<EnvironmentError>([&] { ParseFrame(bytes); }); });
 }
 
 }  // namespace

@@ -160,7 +160,8 @@ void AddRunCommand(CLI::App& app) {
       "The default batch ID is random. Ctrl-C leaves the batch running.\nExits with 1 unless every query is "
       "released.");
   AddSubmissionOptions(command, options);
-  command.add_flag("--approve", options.approves, "As an owner, first approve the queries for this organization");
+  command.add_flag("--approve", options.approves,
+                   "As an owner, first approve the queries for this organization");
   AddAnswerOptions(command, options.answers);
 }
 

@@ -79,15 +79,21 @@ std::string FormatProvenanceLine(const BatchStatus& status) {
 // The status, with the text of each query.
 nlohmann::json MakeProvenance(const BatchStatus& status, const std::vector<QueryText>& texts) {
   nlohmann::json provenance = status;
-  for (size_t index = 0; index < texts.size(); ++index) provenance.at("queries").at(index)["sql"] = texts[index].sql;
+  for (size_t index = 0; index < texts.size(); ++index)
+    provenance.at("queries").at(index)["sql"] = texts[index].sql;
   return provenance;
 }
 
 // Empty if the batch has no query `name`.
-std::string FormatQueryProvenance(const BatchStatus& status, const std::vector<QueryText>& texts, const std::string& name) {
+std::string FormatQueryProvenance(const BatchStatus& status, const std::vector<QueryText>& texts,
+                                  const std::string& name) {
   const auto text = std::ranges::find(texts, name, &QueryText::name);
   if (text == texts.end()) return "";
-  return FormatJson({{"batch_id", status.batch_id}, {"log_index", status.log_index}, {"versions", status.versions}, {"query", name}, {"sql", text->sql}});
+  return FormatJson({{"batch_id", status.batch_id},
+                     {"log_index", status.log_index},
+                     {"versions", status.versions},
+                     {"query", name},
+                     {"sql", text->sql}});
 }
 
 std::string GetFormatName(const AnswerOptions& options) {
@@ -95,8 +101,8 @@ std::string GetFormatName(const AnswerOptions& options) {
   return options.output_directory.empty() ? "table" : "csv";
 }
 
-void WriteOneAnswer(const RowSet& answer, const std::string& name, const std::string& provenance, const AnswerOptions& options,
-                    bool has_heading) {
+void WriteOneAnswer(const RowSet& answer, const std::string& name, const std::string& provenance,
+                    const AnswerOptions& options, bool has_heading) {
   static const std::map<std::string, AnswerFormat> kFormats = {{"table", AnswerFormat::kTable},
                                                                {"csv", AnswerFormat::kCsv},
                                                                {"json", AnswerFormat::kJson},
@@ -122,7 +128,8 @@ std::string FormatBatchStatus(const BatchStatus& status) {
   std::string text = std::format("batch {} (log entry {}, recipient {}): {}\n", status.batch_id,
                                  status.log_index, status.recipient, SummarizeStates(status));
   if (status.task_count > 0)
-    text += std::format("{} of {} tasks finished; {}\n", status.finished_task_count, status.task_count, FormatProgress(status));
+    text += std::format("{} of {} tasks finished; {}\n", status.finished_task_count, status.task_count,
+                        FormatProgress(status));
   TextTable table{{{"query"}, {"status"}, {"shared rows", true}, {"rounds", true}}};
   std::string errors;
   for (const QueryStatus& query : status.queries) {
@@ -185,7 +192,8 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   size_t answer_count = 0;
   for (const std::string& name : query_names) {
     try {
-      WriteOneAnswer(client.Fetch(status.batch_id, name), name, FormatQueryProvenance(status, texts, name), options, query_names.size() > 1);
+      WriteOneAnswer(client.Fetch(status.batch_id, name), name, FormatQueryProvenance(status, texts, name),
+                     options, query_names.size() > 1);
       ++answer_count;
     } catch (const UserError& error) {
       std::cerr << "error: " << EscapeControlCharacters(error.what(), "\n") << '\n';

@@ -1,5 +1,5 @@
-// Composite keys whose leading columns an organization may see, and whose other columns have few values. Their
-// index extends a hybrid index of the leading columns (secure/composite_grouping.h).
+// Composite keys whose leading columns an organization may see, and whose other columns have few values.
+// Their index extends a hybrid index of the leading columns (secure/composite_grouping.h).
 #pragma once
 
 #include <optional>
@@ -17,10 +17,11 @@ struct KeyPrefix {
 };
 
 // Nothing if `relations` have no such prefix, or if an organization may see their whole key.
-std::optional<KeyPrefix> FindVisiblePrefix(PlanAnalyzer& analyzer, const std::vector<KeyedRelation>& relations);
+std::optional<KeyPrefix> FindVisiblePrefix(PlanAnalyzer& analyzer,
+                                           const std::vector<KeyedRelation>& relations);
 
-// Canonical: `key_list` and a BIGINT column that is 1 in the last key of each value of its first `column_count`
-// columns, in the order of a RowLayout.
+// Canonical: `key_list` and a BIGINT column that is 1 in the last key of each value of its first
+// `column_count` columns, in the order of a RowLayout.
 PlanPtr RankKeysInReverse(const PlanPtr& key_list, size_t column_count);
 
 }  // namespace tercet

@@ -62,7 +62,9 @@ void RecordOwnerErrors(SecureContext& context, InputRegistry& registry, const Er
   const ValueId error_word = registry.AddErrorWord(input);
   const Shape shape = context.GetBuilder().GetShape(error_word);
   for (size_t plane = 0; plane < kErrorClassCount; ++plane) {
-    context.AddError({static_cast<ErrorClass>(plane), shape, {.terms = {context.GetRows(shape).SliceBits(error_word, plane, 1)}}});
+    context.AddError({static_cast<ErrorClass>(plane),
+                      shape,
+                      {.terms = {context.GetRows(shape).SliceBits(error_word, plane, 1)}}});
   }
 }
 

@@ -49,7 +49,7 @@ void WritePermutation(Bundle& bundle, Kind kind, const Permutation& permutation)
 }
 
 Bundle WriteRouting(const GroupRouting& routing) {
-  if (routing.has_overflow) spdlog::warn("the groups of a cell or target partition exceed its capacity");
+  if (routing.has_overflow) spdlog::warn("event=grouping_overflow");
   Bundle bundle;
   RelationErrors().WriteSection(bundle);
   WritePermutation(bundle, Kind::kSort, routing.sort);

@@ -25,7 +25,8 @@ size_t ScaleHash(uint64_t hash, size_t partition_count) {
 
 size_t CountHashedColumns(const BatchPlan& plan, size_t layout) {
   const RowLayout& definition = plan.layouts.at(layout);
-  return definition.hashed_key_count > 0 ? definition.hashed_key_count : plan.relations.at(definition.keys).key_count;
+  return definition.hashed_key_count > 0 ? definition.hashed_key_count
+                                         : plan.relations.at(definition.keys).key_count;
 }
 
 bool UsesClusteringHash(const BatchPlan& plan, size_t layout) {

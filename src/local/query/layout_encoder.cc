@@ -58,9 +58,11 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
   // AddKeys finds the clustering hash after the key.
   const auto uses_clustering_hash = [&](const auto& entry) {
     const auto& [layout, columns] = entry;
-    return UsesClusteringHash(plan_.batch, layout) && GetLayoutRelations(plan_.batch.layouts[layout], columns).contains(relation);
+    return UsesClusteringHash(plan_.batch, layout) &&
+           GetLayoutRelations(plan_.batch.layouts[layout], columns).contains(relation);
   };
-  if (std::ranges::any_of(plan_.layout_columns, uses_clustering_hash)) select_list.AddSql(FormatClusteringHash({GetSqlColumnName(definition.plan->columns[0].id)}));
+  if (std::ranges::any_of(plan_.layout_columns, uses_clustering_hash))
+    select_list.AddSql(FormatClusteringHash({GetSqlColumnName(definition.plan->columns[0].id)}));
   std::map<size_t, std::vector<ColumnTarget>> targets;  // by layout
   for (const auto& [layout, columns] : plan_.layout_columns) {
     if (plan_.batch.layouts[layout].keys == relation) targets.try_emplace(layout);
@@ -109,7 +111,7 @@ std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, si
   const size_t partition_count = definition.shape.partition_count;
   const size_t key_count = plan_.batch.relations[relation].key_count;
   const size_t hashed_count = CountHashedColumns(plan_.batch, layout);
-const bool uses_clustering_hash = UsesClusteringHash(plan_.batch, layout);
+  const bool uses_clustering_hash = UsesClusteringHash(plan_.batch, layout);
   Check(!uses_clustering_hash || plan_.batch.relations[relation].plan->columns[0].type ==
                                      plan_.batch.relations[definition.keys].plan->columns[0].type,
         "the key of a relation differs in type from that of its layout");

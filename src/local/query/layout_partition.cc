@@ -13,8 +13,8 @@
 namespace tercet {
 namespace {
 
-// Keeps the first of each run of equal rows, and pads with zeros. How many keys share their leading columns must
-// not leave the owner (I3).
+// Keeps the first of each run of equal rows, and pads with zeros. How many keys share their leading columns
+// must not leave the owner (I3).
 std::vector<ClearColumn> RemoveRepeatedRows(const std::vector<ClearColumn>& columns) {
   const auto get_row = [](const ClearColumn& column, size_t row) {
     return std::span(column.limbs).subspan(row * column.GetLimbCount(), column.GetLimbCount());

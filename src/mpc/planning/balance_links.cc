@@ -54,7 +54,8 @@ class LinkBalancer {
   void ReassignRoles(ValueId value, std::optional<ValueId> reshare) {
     if (Declare(value, 0).GetTotalBytes() * kMinimumShare < stage_.task_bytes) return;
     Operation& operation = program_.operations[value];
-    for (size_t partition = 0; partition < std::min(stage_.partition_count, PairRotation::kPeriod); ++partition) {
+    for (size_t partition = 0; partition < std::min(stage_.partition_count, PairRotation::kPeriod);
+         ++partition) {
       const auto declare = [&] {
         const uint64_t count = PairRotation::CountEqualRoles(partition, stage_.partition_count);
         ProtocolCost cost;
@@ -100,12 +101,14 @@ void BalanceLinks(Program& program, const Stage& stage) {
   const std::map<ValueId, ValueId> reshares = FindFreeConversions(program, stage);
   std::vector<bool> is_computed_elsewhere(stage.operations.size());
   for (const StageInput& input : stage.inputs)
-    is_computed_elsewhere[FindOperationIndex(stage, input.value)] = input.source != StageInput::Source::kSupplier;
+    is_computed_elsewhere[FindOperationIndex(stage, input.value)] =
+        input.source != StageInput::Source::kSupplier;
   for (size_t index = 0; index < stage.operations.size(); ++index) {
     const ValueId value = stage.operations[index];
     const Operation& operation = program.operations[value];
     // Circuits and sorts load all links evenly.
-    if (is_computed_elsewhere[index] || operation.Is<operation::EvaluateCircuit>() || operation.Is<operation::Sort>())
+    if (is_computed_elsewhere[index] || operation.Is<operation::EvaluateCircuit>() ||
+        operation.Is<operation::Sort>())
       continue;
     const auto reshare = reshares.find(value);
     balancer.ReassignRoles(value, reshare == reshares.end() ? std::nullopt : std::optional(reshare->second));

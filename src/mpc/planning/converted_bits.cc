@@ -35,7 +35,8 @@ class BitRewriter {
     Operation sum = operations_[outer->value];
     if (!sum.Is<operation::Linear>()) sum = {operation::Linear{{1}, 0}, {outer->value}, sum.kind, sum.shape};
     const auto term = std::ranges::find_if(sum.operands, [&](ValueId operand) {
-      return HasOneUse(operand) && MatchMask(operand) && operations_[operations_[operand].operands[0]].shape == sum.shape;
+      return HasOneUse(operand) && MatchMask(operand) &&
+             operations_[operations_[operand].operands[0]].shape == sum.shape;
     });
     if (term == sum.operands.end()) return false;
     const Mask inner = MatchMask(*term).value();
@@ -43,16 +44,24 @@ class BitRewriter {
     const auto coefficient = coefficients.begin() + (term - sum.operands.begin());
 
     const ValueId both = Append({operation::EvaluateCircuit{GetConjunction()},
-                                 {GetBit(outer->conversion), GetBit(inner.conversion)}, ShareKind::kBoolean, sum.shape, 1});
+                                 {GetBit(outer->conversion), GetBit(inner.conversion)},
+                                 ShareKind::kBoolean,
+                                 sum.shape,
+                                 1});
     const ValueId conversion = Append({operation::ToArithmetic{}, {both}, sum.kind, sum.shape});
     const Shape shape = operations_[value].shape;
-    Operation result{operation::Linear{{*coefficient}, 0}, {Append({operation::Products{}, {conversion, inner.value}, sum.kind, shape})}, sum.kind, shape};
+    Operation result{operation::Linear{{*coefficient}, 0},
+                     {Append({operation::Products{}, {conversion, inner.value}, sum.kind, shape})},
+                     sum.kind,
+                     shape};
     coefficients.erase(coefficient);
     sum.operands.erase(term);
     if (!sum.operands.empty() || constant != 0) {
-      if (sum.operands.empty()) sum.parameters = operation::Constant{std::make_shared<std::vector<BigInt>>(1, constant)};
+      if (sum.operands.empty())
+        sum.parameters = operation::Constant{std::make_shared<std::vector<BigInt>>(1, constant)};
       const ValueId rest = Append(std::move(sum));
-      result.operands.push_back(Append({operation::Products{}, {outer->conversion, rest}, result.kind, shape}));
+      result.operands.push_back(
+          Append({operation::Products{}, {outer->conversion, rest}, result.kind, shape}));
       std::get<operation::Linear>(result.parameters).coefficients.emplace_back(1);
     }
     operations_[value] = std::move(result);
@@ -68,7 +77,8 @@ class BitRewriter {
       return false;
     ValueId counts = GetBit(conversion);
     for (size_t level = 0; level < kAdderLevelCount; ++level) counts = AddSlices(counts);
-    const ValueId converted = Append({operation::ToArithmetic{}, {counts}, ShareKind::kArithmetic, operations_[counts].shape});
+    const ValueId converted =
+        Append({operation::ToArithmetic{}, {counts}, ShareKind::kArithmetic, operations_[counts].shape});
     operations_[value].operands = {converted};
     return true;
   }
@@ -76,7 +86,9 @@ class BitRewriter {
   bool FuseProduct(ValueId value) {
     Operation& product = operations_[value];
     if (!IsProductOfTwo(product)) return false;
-    const auto is_single_use_bit = [&](ValueId operand) { return IsConvertedBit(operand) && HasOneUse(operand); };
+    const auto is_single_use_bit = [&](ValueId operand) {
+      return IsConvertedBit(operand) && HasOneUse(operand);
+    };
     if (is_single_use_bit(product.operands[1])) std::swap(product.operands[0], product.operands[1]);
     if (!is_single_use_bit(product.operands[0])) return false;
     product.parameters = operation::BitProduct{};
@@ -91,7 +103,8 @@ class BitRewriter {
   };
 
   static bool IsProductOfTwo(const Operation& operation) {
-    return operation.Is<operation::Products>() && operation.operands.size() == 2 && !operation.sharing.IsOneParty();
+    return operation.Is<operation::Products>() && operation.operands.size() == 2 &&
+           !operation.sharing.IsOneParty();
   }
 
   bool HasOneUse(ValueId value) const { return value < use_counts_.size() && use_counts_[value] == 1; }
@@ -128,7 +141,8 @@ class BitRewriter {
       slices.push_back(Append({std::move(rows), {value}, ShareKind::kBoolean, shape, bit_width}));
     }
     const std::shared_ptr<const CircuitSchedule> adder = GetMultipleAdder(slices.size(), bit_width);
-    return Append({operation::EvaluateCircuit{adder}, slices, ShareKind::kBoolean, shape, adder->GetCircuit().outputs.size()});
+    return Append({operation::EvaluateCircuit{adder}, slices, ShareKind::kBoolean, shape,
+                   adder->GetCircuit().outputs.size()});
   }
 
   std::vector<Operation>& operations_;

@@ -9,8 +9,8 @@
 
 namespace tercet {
 
-// Masks a masked value once, by the AND of both bits, if nothing else reads it. The same for a sum that has such a
-// term. Saves the three words that replicate the inner product.
+// Masks a masked value once, by the AND of both bits, if nothing else reads it. The same for a sum that has
+// such a term. Saves the three words that replicate the inner product.
 bool MergeNestedMasks(std::vector<Operation>& operations);
 
 // Counts many bits with adders across rows, and converts only the partial counts: about 5 bits per row.

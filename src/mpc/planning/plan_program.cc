@@ -104,7 +104,7 @@ Program PlanProgram(std::span<const Operation> operations, const std::vector<Val
   if (const std::optional<OperationGraph> isolated = IsolateKnownValues(graph))
     graph = ExtractGraph(isolated->operations, isolated->outputs);
   rewrite(CountBitsByAdders);
-rewrite(FuseBitProducts);
+  rewrite(FuseBitProducts);
   ReshareOutputs(graph);
   AssignRingWidths(graph.operations);
   AssignFactorPairs(graph.operations);

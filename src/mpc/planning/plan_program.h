@@ -47,8 +47,9 @@ OperationGraph AssignSharings(OperationGraph graph);
 // stages. Sets no estimates.
 Program CutStages(OperationGraph graph);
 
-// Greedily gives the operations and inputs of an estimated stage the roles that use the least loaded links. Rotation alone leaves an
-// imbalance: a computing party's permutations load only the links between the other two.
+// Greedily gives the operations and inputs of an estimated stage the roles that use the least loaded links.
+// Rotation alone leaves an imbalance: a computing party's permutations load only the links between the other
+// two.
 void BalanceLinks(Program& program, const Stage& stage);
 
 }  // namespace tercet

@@ -24,7 +24,8 @@ struct RoundBuffers {
 // One per running operation. All three parties make the same sequence of DrawStream and AwaitRound calls.
 class ProtocolContext {
  public:
-  ProtocolContext(const TaskDefinition& task, RoundBuffers& buffers, ValueId operation, size_t role_shift) : task_(task), buffers_(buffers), operation_(operation), role_shift_(role_shift) {}
+  ProtocolContext(const TaskDefinition& task, RoundBuffers& buffers, ValueId operation, size_t role_shift)
+      : task_(task), buffers_(buffers), operation_(operation), role_shift_(role_shift) {}
 
   int GetParty() const { return task_.party; }
   size_t GetPartition() const { return task_.partition; }

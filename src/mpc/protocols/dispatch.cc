@@ -100,7 +100,7 @@ Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& op
 
 ProtocolCost DeclareOperation(std::span<const Operation> operations, Turn turn) {
   const Operation& operation = operations[turn.operation];
-turn.shift = operation.GetRoleShift(turn.partition);
+  turn.shift = operation.GetRoleShift(turn.partition);
   if (operation.operands.empty() || operation.sharing.IsOneParty()) return {};
   const Operation& operand = operations[operation.operands[0]];
   if (operand.sharing.IsOneParty())

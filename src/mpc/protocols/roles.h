@@ -29,7 +29,8 @@ struct Turn {
   int ChoosePair() const { return static_cast<int>((operation + partition + shift) % kPartyCount); }
   // The neighbor to which `sender` sends. `offset` alternates the direction within one operation.
   int ChooseReceiver(int sender, size_t offset = 0) const {
-    return (operation + partition + shift + offset) % 2 == 0 ? GetNextParty(sender) : GetPreviousParty(sender);
+    return (operation + partition + shift + offset) % 2 == 0 ? GetNextParty(sender)
+                                                             : GetPreviousParty(sender);
   }
 };
 

@@ -27,7 +27,7 @@ bool IsSortCheaper(const SecureContext& context, const std::vector<Block>& block
   const size_t group_count = CountDenseGroups(blocks, columns);
   std::set<std::vector<ValueId>> keys_with_indicators;
   uint64_t indicator_bits = 0;  // of one word per indicator
-uint64_t mask_bits = 0;
+  uint64_t mask_bits = 0;
   uint64_t sort_bits = 0;
   for (const Block& block : blocks) {
     std::vector<ValueId> key;
@@ -54,9 +54,11 @@ uint64_t mask_bits = 0;
   const auto saves_enough = [&](uint64_t indicator_words) {
     return sort_bits + kMinimumSavedBits < mask_bits + indicator_words * indicator_bits;
   };
-  const auto is_known = [&](ValueId value) { return context.GetBuilder().FindKnowingParty(value).has_value(); };
-  return saves_enough(kIndicatorWords) &&
-         (saves_enough(kKnownIndicatorWords) || !std::ranges::all_of(*keys_with_indicators.begin(), is_known));
+  const auto is_known = [&](ValueId value) {
+    return context.GetBuilder().FindKnowingParty(value).has_value();
+  };
+  return saves_enough(kIndicatorWords) && (saves_enough(kKnownIndicatorWords) ||
+                                           !std::ranges::all_of(*keys_with_indicators.begin(), is_known));
 }
 
 }  // namespace tercet

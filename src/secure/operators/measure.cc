@@ -8,8 +8,8 @@
 namespace tercet {
 namespace {
 
-// RestartRing costs about 8 words per output row and 10 rounds, and often saves a fifth of a word per operation
-// on the input rows.
+// RestartRing costs about 8 words per output row and 10 rounds, and often saves a fifth of a word per
+// operation on the input rows.
 constexpr size_t kMinimumRestartRows = size_t{1} << 22;
 constexpr size_t kMinimumReduction = 1024;
 
@@ -42,10 +42,12 @@ SecretValue KeepBits(const RowOperations& rows, SecretValue value) {
 bool HasFewOutputRows(const Summation& summation) {
   size_t row_count = 0;
   for (const Summation::Input& input : summation.inputs) row_count += input.shape.GetTotalRowCount();
-  return row_count >= kMinimumRestartRows && summation.output_shape.GetTotalRowCount() <= row_count / kMinimumReduction;
+  return row_count >= kMinimumRestartRows &&
+         summation.output_shape.GetTotalRowCount() <= row_count / kMinimumReduction;
 }
 
-// Derives the arithmetic form from the planes, so that a later product does not widen the ring of the summands.
+// Derives the arithmetic form from the planes, so that a later product does not widen the ring of the
+// summands.
 SecretValue RestartRing(const RowOperations& rows, const SecretValue& value) {
   SecretValue result = KeepBits(rows, value);
   result.arithmetic = rows.GetArithmetic(result);
@@ -116,7 +118,8 @@ Condition Summation::TestAny(const SecureContext& context, const std::vector<Con
     const Shape shape = inputs[index].shape;
     indicators.push_back(context.GetIndicator(shape, context.GetRows(shape).Disjoin(alternatives[index])));
   }
-  const size_t max_count = has_one_row_per_input
+  const size_t max_count =
+      has_one_row_per_input
           ? std::ranges::count_if(alternatives, [](const auto& members) { return !members.empty(); })
           : max_row_count;
   return context.GetRows(output_shape).TestNonzero(sum(indicators), {0, max_count});

@@ -45,9 +45,9 @@ struct Summation {
 
   std::vector<Input> inputs;
   Shape output_shape;
-  size_t max_row_count = 0;    // that count toward one sum
+  size_t max_row_count = 0;            // that count toward one sum
   bool has_one_row_per_input = false;  // at most one row of each input counts toward one sum
-  bool is_row_by_row = false;  // output row i sums row i of all inputs
+  bool is_row_by_row = false;          // output row i sums row i of all inputs
   RowMap sum;
 
   // Holds where some row that counts satisfies its input's entry of `conditions`.

@@ -63,7 +63,9 @@ BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
     status.rounds = std::max(status.rounds, status.queries.back().rounds);
   }
   if (status.IsFinished()) {
- status.finished_fraction = 1; return status; }
+    status.finished_fraction = 1;
+    return status;
+  }
   BatchProgress progress = executor_.GetProgress(record.batch_id);
   status.finished_task_count = progress.finished_task_count;
   status.task_count = progress.task_count;

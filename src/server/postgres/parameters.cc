@@ -136,7 +136,8 @@ template <typename Integer>
 std::string ReadTemporalValue(FieldReader& reader, const SqlType& type, int64_t epoch_offset) {
   using Limits = std::numeric_limits<Integer>;
   const auto value = reader.ReadInteger<Integer>();
-  if (value == Limits::min() || value == Limits::max()) return type.name + (value < 0 ? " '-infinity'" : " 'infinity'");
+  if (value == Limits::min() || value == Limits::max())
+    return type.name + (value < 0 ? " '-infinity'" : " 'infinity'");
   if (value >= Limits::max() - epoch_offset) FailValue("a date in the range of its type");
   return type.name + " " + QuoteString(FormatValue(BigInt(value + epoch_offset), type));
 }
@@ -160,7 +161,8 @@ std::string ReadBinaryValue(TypeOid type, FieldReader& reader) {
     case kDate:
       return ReadTemporalValue<int32_t>(reader, ParseType("DATE"), kEpochOffsetDays);
     case kTimestamp:
-      return ReadTemporalValue<int64_t>(reader, ParseType("TIMESTAMP"), kEpochOffsetDays * kMicrosecondsPerDay);
+      return ReadTemporalValue<int64_t>(reader, ParseType("TIMESTAMP"),
+                                        kEpochOffsetDays * kMicrosecondsPerDay);
     default:
       FailType(type);
   }

@@ -21,7 +21,8 @@ std::string FormatText(const SqlValue& value, const SqlType& type) {
   }
   const auto& exact = std::get<BigInt>(value);
   if (type.kind == TypeKind::kBoolean) return exact == 0 ? "f" : "t";
-  if (type.kind != TypeKind::kDate && type.kind != TypeKind::kTimestamp) return FormatScaledInteger(exact, type.scale);
+  if (type.kind != TypeKind::kDate && type.kind != TypeKind::kTimestamp)
+    return FormatScaledInteger(exact, type.scale);
   constexpr std::string_view kDuckDbEra = " (BC)";
   std::string text = FormatValue(value, type);
   const size_t era_offset = text.find(kDuckDbEra);
@@ -31,7 +32,8 @@ std::string FormatText(const SqlValue& value, const SqlType& type) {
 template <typename Integer>
 void AppendTemporalValue(std::string& bytes, int64_t value, int64_t epoch_offset) {
   using Limits = std::numeric_limits<Integer>;
-  if (std::abs(value) == Limits::max()) return AppendInteger(bytes, value < 0 ? Limits::min() : Limits::max());
+  if (std::abs(value) == Limits::max())
+    return AppendInteger(bytes, value < 0 ? Limits::min() : Limits::max());
   if (value <= Limits::min() + epoch_offset)
     throw PostgresError(sqlstate::kDataException, "a date is too early for the binary format; request text");
   AppendInteger(bytes, static_cast<Integer>(value - epoch_offset));

@@ -37,7 +37,8 @@ TEST(CheckpointMutationTest, AListOfSectionsIsSplitOrRejected) {
   RunMutationTest({list}, [](const std::string& bytes) {
     return IsAccepted<EnvironmentError>([&] {
       std::string joined;
-      for (const Payload& element : SplitByteList(Payload(bytes))) AppendToByteList(element.GetBytes(), joined);
+      for (const Payload& element : SplitByteList(Payload(bytes)))
+        AppendToByteList(element.GetBytes(), joined);
       EXPECT_EQ(joined, bytes);
     });
   });

@@ -80,20 +80,22 @@ Transcript RunSession(const std::string& input) {
 
 TEST(SessionTest, OnlyExecuteRunsAStatementAndOnlyOnce) {
   EXPECT_EQ(RunSession(kParse + kBind + kDescribe + kSync + kTerminate).execution_count, 0);
-  const Transcript transcript =
-      RunSession(kParse + kBind + kDescribe + kExecuteTwoRows + kExecuteTwoRows + kExecuteTwoRows + kSync + kTerminate);
+  const Transcript transcript = RunSession(kParse + kBind + kDescribe + kExecuteTwoRows + kExecuteTwoRows +
+                                           kExecuteTwoRows + kSync + kTerminate);
   EXPECT_EQ(transcript.types, "12tTTDDsDCCZ");
   EXPECT_EQ(transcript.execution_count, 1);
 }
 
 TEST(SessionTest, APortalOutlivesSyncOnlyInATransaction) {
-  const std::string messages = kParse + kBind + kExecuteTwoRows + kSync + kExecuteTwoRows + kSync + kTerminate;
+  const std::string messages =
+      kParse + kBind + kExecuteTwoRows + kSync + kExecuteTwoRows + kSync + kTerminate;
   EXPECT_EQ(RunSession(messages).types, "12DDsZEZ");
   EXPECT_EQ(RunSession(EncodeQuery("BEGIN") + messages).types, "CZ12DDsZDCZ");
 }
 
 TEST(SessionTest, AnErrorSkipsMessagesUntilSync) {
-  const Transcript transcript = RunSession(kParse + kParse + kBind + kExecuteTwoRows + kSync + kBind + kSync + kTerminate);
+  const Transcript transcript =
+      RunSession(kParse + kParse + kBind + kExecuteTwoRows + kSync + kBind + kSync + kTerminate);
   EXPECT_EQ(transcript.types, "1EZ2Z");
   EXPECT_EQ(transcript.execution_count, 0);
 }
@@ -107,19 +109,23 @@ TEST(SessionTest, LimitsPreparedStatements) {
   std::string messages;
   for (size_t index = 0; index <= kMaxPreparedStatementCount; ++index)
     messages += EncodeMessage('P', std::to_string(index) + "\0SELECT 1\0\0\0"s);
-  EXPECT_EQ(RunSession(messages + kSync + kTerminate).types, std::string(kMaxPreparedStatementCount, '1') + "EZ");
+  EXPECT_EQ(RunSession(messages + kSync + kTerminate).types,
+            std::string(kMaxPreparedStatementCount, '1') + "EZ");
 }
 
 TEST(SessionTest, EveryMutatedConversationEndsWithoutAnInternalError) {
-  const std::string statements = EncodeQuery("SET a.b TO 'c', d; EXPLAIN (FORMAT JSON) SELECT 1; DEALLOCATE s") +
-                                 EncodeQuery("SELECT * FROM tercet.answer('a'::text, 'b'); DISCARD ALL");
-  RunMutationTest({kParse + kBind + kDescribe + kExecuteTwoRows + EncodeMessage('C', "Pp\0"s) + kSync + kTerminate,
-                   statements + kTerminate},
-                  [](const std::string& input) {
-                    bool is_complete = false;
-                    IsAccepted<ConnectionClosed>([&] { is_complete = IsAccepted<PostgresError>([&] { RunSession(input); }); });
-                    return is_complete;
-                  });
+  const std::string statements =
+      EncodeQuery("SET a.b TO 'c', d; EXPLAIN (FORMAT JSON) SELECT 1; DEALLOCATE s") +
+      EncodeQuery("SELECT * FROM tercet.answer('a'::text, 'b'); DISCARD ALL");
+  RunMutationTest(
+      {kParse + kBind + kDescribe + kExecuteTwoRows + EncodeMessage('C', "Pp\0"s) + kSync + kTerminate,
+       statements + kTerminate},
+      [](const std::string& input) {
+        bool is_complete = false;
+        IsAccepted<ConnectionClosed>(
+            [&] { is_complete = IsAccepted<PostgresError>([&] { RunSession(input); }); });
+        return is_complete;
+      });
 }
 
 TEST(StartupTest, EveryMutatedMessageIsParsedOrRejected) {
@@ -129,7 +135,8 @@ TEST(StartupTest, EveryMutatedMessageIsParsedOrRejected) {
   RunMutationTest(bodies, [](const std::string& body) {
     return IsAccepted<UserError>([&] {
       const StartupMessage message = ParseStartupMessage(body);
-      if (const auto* request = std::get_if<SessionRequest>(&message)) Settings(request->parameters).GetSnapshotVersions();
+      if (const auto* request = std::get_if<SessionRequest>(&message))
+        Settings(request->parameters).GetSnapshotVersions();
     });
   });
 }
