@@ -15,6 +15,8 @@ dependencies:
   - libsqlite=3.54
   - gmp=6.3
   - xxhash=0.8
+  - zlib=1.3
+  - zstd=1.5
   - nlohmann_json=3.12
   - cli11=2.7
   - spdlog=1.17

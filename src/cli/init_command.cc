@@ -2,6 +2,7 @@
 #include <format>
 #include <iostream>
 #include <regex>
+#include <set>
 
 #include "cli/commands.h"
 #include "cli/organization_directory.h"
@@ -25,7 +26,7 @@ struct InitOptions {
   std::string coordinator_address;
   std::vector<std::string> worker_addresses;
   std::vector<std::string> analysts;
-  std::vector<std::string> revoked_names;
+  std::set<std::string> revoked_names;
   fs::path policy_file;
   std::optional<uint16_t> postgres_port;
   std::optional<uint16_t> web_port;
@@ -54,6 +55,30 @@ void ValidateOptions(const InitOptions& options) {
     if (ParseAddress(address).port == 0)
       throw UserError(std::format("the address {} needs a fixed port", address));
   }
+}
+
+// Throws UserError if the options conflict with the files of an earlier `init`.
+void ValidateExistingFiles(const InitOptions& options) {
+  const auto check_credentials = [&](Role role, const std::string& name) {
+    if (!options.revoked_names.contains(name))
+      CheckExistingCredentials(options.directory, {options.organization, role, name});
+  };
+  const auto check_node = [&](Role role, const std::string& name, const std::string& address) {
+    check_credentials(role, name);
+    const fs::path path = GetConfigPath(options.directory, name);
+    if (!fs::exists(path)) return;
+    if (const std::string existing = LoadNodeConfig(path).advertised_address; existing != address) {
+      throw UserError(
+          std::format("{} has the address {}, not {}; list the existing nodes first, or edit that file",
+                      path.string(), existing, address));
+    }
+  };
+  for (const std::string& name : options.revoked_names) CheckRevocable(options.directory, name);
+  check_node(Role::kCoordinator, std::string(kCoordinatorName), options.coordinator_address);
+  for (size_t index = 0; index < options.worker_addresses.size(); ++index)
+    check_node(Role::kWorker, GetWorkerName(index), options.worker_addresses[index]);
+  check_credentials(Role::kOwner, std::string(kOwnerUserName));
+  for (const std::string& name : options.analysts) check_credentials(Role::kAnalyst, name);
 }
 
 // All interfaces, since a machine's public name need not be one of its own addresses.
@@ -95,13 +120,7 @@ NodeConfig MakeNodeConfig(const InitOptions& options, Role role, const std::stri
 void AddNode(const InitOptions& options, const OrganizationDirectory& directory, Role role,
              const std::string& name, const std::string& address) {
   const fs::path path = GetConfigPath(options.directory, name);
-  if (!fs::exists(path)) {
-    directory.WriteNode(MakeNodeConfig(options, role, name, address));
-  } else if (const std::string existing = LoadNodeConfig(path).advertised_address; existing != address) {
-    throw UserError(
-        std::format("{} has the address {}, not {}; list the existing nodes first, or edit that file",
-                    path.string(), existing, address));
-  }
+  if (!fs::exists(path)) directory.WriteNode(MakeNodeConfig(options, role, name, address));
   directory.IssueMissingCredentials(role, name);
   std::cerr << std::format("on {}: tercet node --config {}\n", ParseAddress(address).host, path.string());
 }
@@ -116,8 +135,9 @@ void AddUser(const InitOptions& options, const OrganizationDirectory& directory,
     std::cerr << std::format("  or: psql '{}'\n", *url);
 }
 
-void CopyPolicy(const InitOptions& options) {
-  const Federation federation = LoadFederation(options.policy_file);
+std::optional<Federation> LoadPolicy(const InitOptions& options) {
+  if (options.policy_file.empty()) return std::nullopt;
+  Federation federation = LoadFederation(options.policy_file);
   if (!federation.organizations.contains(options.organization)) {
     throw UserError(std::format("invalid --organization '{0}': {1} has no [organizations.{0}]",
                                 options.organization, options.policy_file.string()));
@@ -128,17 +148,20 @@ void CopyPolicy(const InitOptions& options) {
     throw UserError(
         std::format("invalid --policy: keep the original outside {}", options.directory.string()));
   }
-  CopyFederationFile(options.policy_file, federation, options.directory);
+  return federation;
 }
 
+// Validates everything before the first write, so that a refused command changes nothing.
 void InitializeOrganization(InitOptions options) {
   ValidateOptions(options);
   if (options.directory.empty()) options.directory = options.organization;
-  if (!options.policy_file.empty()) CopyPolicy(options);
+  const std::optional<Federation> policy = LoadPolicy(options);
+  ValidateExistingFiles(options);
   const fs::path federation_file =
       options.federation_file.empty() ? fs::path(kFederationFileName) : fs::absolute(options.federation_file);
   const OrganizationDirectory directory(options.directory, options.organization, options.coordinator_address,
                                         federation_file);
+  if (policy) CopyFederationFile(options.policy_file, *policy, options.directory);
   for (const std::string& name : options.revoked_names) directory.RevokeCredentials(name);
   const std::string member_lines = directory.WriteMemberFile();
   AddNode(options, directory, Role::kCoordinator, std::string(kCoordinatorName), options.coordinator_address);

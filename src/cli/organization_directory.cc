@@ -42,6 +42,10 @@ toml::table FormatSection(const Organization& organization) {
   return section;
 }
 
+CredentialFiles GetCredentialFiles(const fs::path& directory, const std::string& name) {
+  return {.certificate = directory / (name + ".crt"), .private_key = directory / (name + ".key")};
+}
+
 }  // namespace
 
 std::string GetWorkerName(size_t worker_index) { return std::format("worker{}", worker_index + 1); }
@@ -93,13 +97,31 @@ void CopyFederationFile(const fs::path& source, const Federation& federation, co
   WriteFileAtomically(directory / kFederationFileName, text.view());
 }
 
+void CheckExistingCredentials(const fs::path& directory, const Peer& expected_peer) {
+  const CredentialFiles files = GetCredentialFiles(directory, expected_peer.name);
+  if (!fs::exists(files.certificate)) return;
+  if (const Identity identity(LoadCredentials(files)); identity.GetPeer() != expected_peer) {
+    throw UserError(std::format("{} already identifies {}", files.certificate.string(),
+                                DescribePeer(identity.GetPeer())));
+  }
+}
+
+void CheckRevocable(const fs::path& directory, const std::string& name) {
+  const fs::path path = GetCredentialFiles(directory, name).certificate;
+  if (name == "ca" || !fs::exists(path)) {
+    throw UserError(std::format("invalid --revoke '{}': {} is not the certificate of a node or user", name,
+                                path.string()));
+  }
+  ComputeCertificateFingerprint(ReadFile(path));  // throws if the certificate is malformed
+}
+
 OrganizationDirectory::OrganizationDirectory(fs::path directory, std::string organization,
                                              std::string coordinator_address, fs::path federation_file)
     : directory_(std::move(directory)),
       organization_(std::move(organization)),
       coordinator_address_(std::move(coordinator_address)),
       federation_file_(std::move(federation_file)) {
-  const CredentialFiles files = GetCredentialFiles("ca");
+  const CredentialFiles files = GetCredentialFiles(directory_, "ca");
   if (!fs::exists(files.certificate)) SaveCredentials(CreateCertificateAuthority(organization_), files);
   authority_ = LoadCredentials(files);
   if (const std::string owner = GetCertificateOrganization(authority_.certificate); owner != organization_) {
@@ -126,24 +148,17 @@ void OrganizationDirectory::WriteUser(Role role, const std::string& name) const 
 }
 
 CredentialFiles OrganizationDirectory::IssueMissingCredentials(Role role, const std::string& name) const {
-  const CredentialFiles files = GetCredentialFiles(name);
+  const CredentialFiles files = GetCredentialFiles(directory_, name);
   if (!fs::exists(files.certificate)) {
     const std::string host = role == Role::kCoordinator ? ParseAddress(coordinator_address_).host : "";
     SaveCredentials(IssueCredentials(authority_, role, name, host), files);
-  } else if (const Identity identity(LoadCredentials(files));
-             identity.GetPeer() != Peer{organization_, role, name}) {
-    throw UserError(std::format("{} already identifies {}", files.certificate.string(),
-                                DescribePeer(identity.GetPeer())));
   }
+  CheckExistingCredentials(directory_, {organization_, role, name});
   return {.certificate = files.certificate.filename(), .private_key = files.private_key.filename()};
 }
 
 void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
-  const CredentialFiles files = GetCredentialFiles(name);
-  if (name == "ca" || !fs::exists(files.certificate)) {
-    throw UserError(std::format("invalid --revoke '{}': {} is not the certificate of a node or user", name,
-                                files.certificate.string()));
-  }
+  const CredentialFiles files = GetCredentialFiles(directory_, name);
   const std::string certificate = ReadFile(files.certificate);
   WriteFileAtomically(directory_ / "revoked" / (ComputeCertificateFingerprint(certificate) + ".crt"),
                       certificate);
@@ -163,10 +178,6 @@ std::string OrganizationDirectory::WriteMemberFile() const {
   if (!fingerprints.empty()) text += std::format("revoked_certificates = [\n{}]\n", fingerprints);
   WriteFileAtomically(GetMemberFilePath(directory_, organization_), text);
   return text;
-}
-
-CredentialFiles OrganizationDirectory::GetCredentialFiles(const std::string& name) const {
-  return {.certificate = directory_ / (name + ".crt"), .private_key = directory_ / (name + ".key")};
 }
 
 }  // namespace tercet

@@ -39,6 +39,12 @@ NodeSpecification DescribeNodeProcess(const std::filesystem::path& directory, co
 void CopyFederationFile(const std::filesystem::path& source, const Federation& federation,
                         const std::filesystem::path& directory);
 
+// Throws UserError if `directory` has credentials under the name of `expected_peer` that identify another
+// peer.
+void CheckExistingCredentials(const std::filesystem::path& directory, const Peer& expected_peer);
+// Throws UserError unless `directory` has the certificate of a node or user `name`.
+void CheckRevocable(const std::filesystem::path& directory, const std::string& name);
+
 // Existing keys are never replaced. Methods throw UserError if one belongs to another organization or role.
 class OrganizationDirectory {
  public:
@@ -55,14 +61,12 @@ class OrganizationDirectory {
   void WriteUser(Role role, const std::string& name) const;
   // Returns paths relative to the directory.
   CredentialFiles IssueMissingCredentials(Role role, const std::string& name) const;
-  // Moves the certificate to revoked/, and deletes its key. Throws UserError if there is none.
+  // Moves the certificate to revoked/, and deletes its key. `name` must have passed CheckRevocable.
   void RevokeCredentials(const std::string& name) const;
   // Writes this organization's member file, and returns its content.
   std::string WriteMemberFile() const;
 
  private:
-  CredentialFiles GetCredentialFiles(const std::string& name) const;
-
   std::filesystem::path directory_;
   std::string organization_;
   std::string coordinator_address_;

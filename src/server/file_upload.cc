@@ -7,6 +7,7 @@
 
 #include "common/crypto.h"
 #include "common/threads.h"
+#include "local/snapshot/source_integrity.h"
 
 namespace tercet {
 namespace {
@@ -54,6 +55,7 @@ std::vector<SourceLocation> FileUpload::UploadFiles(const std::vector<std::strin
 
 SourceLocation FileUpload::UploadFile(const std::string& path, size_t file_index) {
   SourceLocation location{.worker = workers_[file_index % workers_.size()], .display_name = path};
+  const std::string version = GetFileVersion(path);
   std::ifstream file(path, std::ios::binary);
   UploadChunk chunk{upload_id_, file_index, std::filesystem::path(path).filename().string()};
   while (!file.eof()) {
@@ -67,6 +69,7 @@ SourceLocation FileUpload::UploadFile(const std::string& path, size_t file_index
         transport_.Call(GetEndpoint(location.worker), kUploadChunk, std::move(message), {.timeout = timeout_})
             .header);
   }
+  CheckFileUnchanged(path, version);
   return location;
 }
 

@@ -18,7 +18,7 @@ constexpr MessageType MakeWorkerMessageType(std::string_view name) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format,
-                                   hot_key_row_counts)
+                                   hot_key_row_counts, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerFile, address, name)
 

@@ -202,3 +202,23 @@ def test_invalid_init_writes_nothing(tercet, tmp_path, options, cause):
         in tercet.run("init", "--coordinator=127.0.0.1:1", *options.split(), expected_exit_code=1).stderr
     )
     assert list(tmp_path.iterdir()) == [tercet.temporary_directory]
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ("--organization=north --coordinator=c:9 --worker=w:2 --revoke=user", "has the address c:1, not c:9"),
+        ("--organization=north --coordinator=c:1 --worker=w:9,w:2", "has the address w:2, not w:9"),
+        ("--organization=north --coordinator=c:1 --worker=w:2 --revoke=user,zoe", "invalid --revoke 'zoe'"),
+        ("--organization=south --coordinator=c:1 --worker=w:2", "already identifies"),
+    ],
+)
+def test_refused_repeated_init_changes_nothing(tercet, federation, tmp_path, options, cause):
+    def read_files():
+        return {path: path.read_bytes() for path in (tmp_path / "north").rglob("*.*")}
+
+    tercet.run("init", "--organization=north", "--coordinator=c:1", "--worker=w:2")
+    expected_files = read_files()
+    arguments = ["--directory=north", f"--policy={federation.federation_file}", *options.split()]
+    assert cause in tercet.run("init", *arguments, expected_exit_code=1).stderr
+    assert read_files() == expected_files

@@ -1,6 +1,18 @@
 """`tercet snapshot add` with a stated CSV format, and retention."""
 
+import gzip
 import json
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from harness import wait_until
+
+
+def has_open_file(process_id, path):
+    with suppress(FileNotFoundError):
+        return any(link.readlink() == path for link in Path(f"/proc/{process_id}/fd").iterdir())
+    return False
 
 
 def list_versions(tercet, owner):
@@ -44,3 +56,24 @@ def test_retention_keeps_the_newest_and_the_pinned_snapshots(tercet, running_fed
     assert list_versions(tercet, "north")[:-1] == [approved, running, newest]
     assert len(list_versions(tercet, "south")) == 1
     tercet.run("snapshot", "prune", "--as=north", expected_exit_code=2)
+
+
+def test_incomplete_files_are_refused(tercet, running_federation, tmp_path):
+    content = b"sale_id,customer,region,amount\n" + b"".join(b"%d,C,EU,1\n" % row for row in range(1000))
+    versions = list_versions(tercet, "north")
+    truncated_path = tmp_path / "truncated.csv.gz"
+    truncated_path.write_bytes(gzip.compress(content)[:-100])
+    error = tercet.run("snapshot", "add", "--as=north", "sales", truncated_path, expected_exit_code=1).stderr
+    assert f"{truncated_path}: the compressed file is truncated or corrupt" in error
+
+    # The paused workers hold the upload at its first chunk, after the client has opened the file.
+    growing_path = tmp_path / "growing.csv"
+    growing_path.write_bytes(content)
+    workers = ["north/worker1", "north/worker2"]
+    tercet.run("dev", "pause", *workers)
+    with tercet.start("snapshot", "add", "--as=north", "sales", growing_path, stderr=subprocess.PIPE) as process:
+        wait_until(lambda: has_open_file(process.pid, growing_path))
+        growing_path.write_bytes(content + b"1000,C,EU,1\n")
+        tercet.run("dev", "resume", *workers)
+        assert f"{growing_path}: the file changed while it was read" in process.communicate()[1]
+    assert list_versions(tercet, "north") == versions

@@ -24,7 +24,9 @@ void PrintAccessToken(const TokenOptions& options) {
 void AddTokenCommand(CLI::App& app) {
   auto [command, options] = AddClientCommand(
       app, "token", "Print a password for PostgreSQL clients and the web page", PrintAccessToken);
-  command.footer("The token is signed with the user's key, and cannot be revoked before it expires.");
+  command.footer(
+      "The token is signed with the user's key. `tercet init --revoke USER` invalidates all of that user's "
+      "tokens.");
   command.remove_option(command.get_option("--timeout"));
   command.add_option("--hours", options.hours, "How long it is valid")
       ->check(CLI::Range(int64_t{1}, std::chrono::hours(kMaxAccessTokenLifetime).count()))

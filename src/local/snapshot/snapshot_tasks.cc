@@ -7,6 +7,7 @@
 #include "local/exchange.h"
 #include "local/snapshot/segment_store.h"
 #include "local/snapshot/segment_summary.h"
+#include "local/snapshot/source_integrity.h"
 #include "local/snapshot/table_columns.h"
 
 namespace tercet {
@@ -114,7 +115,7 @@ Segment WriteSegment(TaskDatabase& database, const SnapshotSpecification& specif
 void RunSplitTask(TaskDatabase& database, const SnapshotSpecification& specification, size_t file_index,
                   RowRange rows, const LocalTaskFiles& files) {
   const std::filesystem::path path = specification.files[file_index].path;
-  const auto modification_time = std::filesystem::last_write_time(path);
+  CheckFileUnchanged(path, specification.files[file_index].version);
   std::string source;
   ReportReadErrors(path, [&] {
     source = ValidateSourceRows(database, specification.rules, specification.files[file_index], rows);
@@ -128,9 +129,7 @@ void RunSplitTask(TaskDatabase& database, const SnapshotSpecification& specifica
         path, [&] { database.GetConnection().Execute("SELECT bit_xor(hash(*COLUMNS(*))) FROM " + source); });
     throw;
   }
-  if (std::filesystem::last_write_time(path) != modification_time) {
-    throw UserError(std::format("{}: the file changed while it was read", path.string()));
-  }
+  CheckFileUnchanged(path, specification.files[file_index].version);
   for (size_t i = 0; i < specification.bucket_count; ++i) {
     WriteBundle(GetOutputPath(files.output_directory, i), writer.BuildBundle(i));
   }

@@ -9,6 +9,7 @@
 #include "local/snapshot/snapshot_job.h"
 #include "local/snapshot/source_csv_reader.h"
 #include "local/snapshot/source_csv_spelling.h"
+#include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_reader.h"
 #include "local/snapshot/table_columns.h"
 
@@ -66,7 +67,9 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
   if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
     throw UserError(std::format("{}: {}", path.string(), error ? error.message() : "not a regular file"));
   }
-  SourceFile file{.path = std::filesystem::absolute(path), .csv_format = csv_format};
+  SourceFile file{
+      .path = std::filesystem::absolute(path), .csv_format = csv_format, .version = GetFileVersion(path)};
+  if (IsCsvFile(path)) VerifyCompressedFile(path);
   RunWithDatabase(std::filesystem::temp_directory_path(), {}, [&](TaskDatabase& database) {
     ReportReadErrors(path, [&] {
       const std::string source = IsCsvFile(path) ? CsvReader(database, table, file).FormatTextRows()

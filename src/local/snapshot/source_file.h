@@ -22,6 +22,7 @@ struct SourceFile {
   // By clustering hash: the estimated rows of the most frequent values of that key. It affects only
   // scheduling.
   std::map<uint64_t, uint64_t> hot_key_row_counts;
+  std::string version;  // GetFileVersion before the inspection
 };
 
 // Checks that `path` is readable and has every column of `table` in a type that converts without loss.

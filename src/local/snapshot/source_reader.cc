@@ -73,6 +73,13 @@ std::string DescribeCsvError(const std::string& message) {
   return cause;
 }
 
+// DuckDB's message goes on to quote the SQL that read the file.
+std::string DescribeParquetError(const std::string& message, const std::filesystem::path& path) {
+  std::string cause = message.substr(0, message.find('\n'));
+  if (ToLowerCase(path.extension()) == ".parquet") return cause;
+  return cause + "\nA CSV file's name must end in .csv, .tsv or .txt, optionally followed by .gz or .zst";
+}
+
 }  // namespace
 
 bool IsCsvFile(const std::filesystem::path& path) {
@@ -116,7 +123,7 @@ void ReportReadErrors(const std::filesystem::path& path, const std::function<voi
     if (kind == DuckDbErrorKind::kInterrupted || kind == DuckDbErrorKind::kOutOfMemory) throw;
     throw UserError(std::format("{}: the file is truncated, corrupt or not {}", path.string(),
                                 IsCsvFile(path) ? "CSV: " + DescribeCsvError(error.what())
-                                                : std::string("Parquet: ") + error.what()));
+                                                : "Parquet: " + DescribeParquetError(error.what(), path)));
   }
 }
 

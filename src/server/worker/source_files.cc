@@ -1,11 +1,11 @@
 #include "server/worker/source_files.h"
 
 #include <glob.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <format>
 
+#include "local/snapshot/source_integrity.h"
 #include "server/checksummed_store.h"
 
 namespace tercet {
@@ -87,11 +87,9 @@ std::vector<MatchedFile> SourceFileService::MatchFiles(const std::string& patter
                                 import_directory_.string()));
   }
   for (const std::string& path : ExpandGlob(absolute_pattern)) {
-    struct stat status{};
-    if (stat(path.c_str(), &status) != 0) throw UserError("cannot read " + path);
-    if (S_ISDIR(status.st_mode)) continue;
-    files.push_back({path, std::format("{} {} {} {}.{}", fs::path(path).filename().string(), status.st_ino,
-                                       status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec)});
+    const std::string version = GetFileVersion(path);
+    if (version.empty()) throw UserError("cannot read " + path);
+    if (!fs::is_directory(path)) files.push_back({path, fs::path(path).filename().string() + " " + version});
   }
   return files;
 }

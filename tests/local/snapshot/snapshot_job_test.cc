@@ -8,6 +8,7 @@
 #include "common/duckdb.h"
 #include "common/error.h"
 #include "local/exchange.h"
+#include "local/job_runner.h"
 #include "local/snapshot/table_columns.h"
 #include "tests/local/support/example_federation.h"
 #include "tests/local/support/test_federation.h"
@@ -221,6 +222,23 @@ TEST_F(SnapshotJobTest, RefusesUnreadableFiles) {
   ExpectRefusal({WriteText("corrupt.parquet", bytes.replace(4, bytes.size() / 2, bytes.size() / 2, '\xff'))},
                 "corrupt");
   ExpectRefusal({directory_.GetPath() / "missing.parquet"}, "No such file");
+}
+
+TEST_F(SnapshotJobTest, SuggestsTheExtensionOfACsvFileWithoutQuotingSql) {
+  EXPECT_THAT([&] { AddLoans({WriteText("export.dat", kCsvHeader)}); },
+              ThrowsMessage<UserError>(
+                  AllOf(HasSubstr("must end in .csv"), testing::Not(HasSubstr("read_parquet")))));
+}
+
+TEST_F(SnapshotJobTest, RefusesAFileThatChangesAfterItsInspection) {
+  const Catalog& catalog = federation_.GetCatalog();
+  const auto path = WriteParquet("0.parquet", SelectLoans(0, 10));
+  const SnapshotJob job(catalog,
+                        {"loans", "a", {InspectSourceFile(catalog.federation.tables.at("loans"), path)}});
+  WriteParquet("0.parquet", SelectLoans(0, 20));
+  const TemporaryDirectory job_directory;
+  EXPECT_THAT([&] { RunJob(job, nullptr, job_directory.GetPath()); },
+              ThrowsMessage<UserError>(HasSubstr("0.parquet: the file changed")));
 }
 
 TEST_F(SnapshotJobTest, ReadsCsvAsExported) {

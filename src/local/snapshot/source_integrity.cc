@@ -1,0 +1,97 @@
+#include "local/snapshot/source_integrity.h"
+
+#include <sys/stat.h>
+#define ZLIB_CONST
+#include <zlib.h>
+#include <zstd.h>
+
+#include <format>
+#include <fstream>
+#include <memory>
+#include <vector>
+
+#include "common/error.h"
+#include "local/snapshot/table_columns.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kBufferBytes = size_t{256} << 10;
+
+[[noreturn]] void FailVerification(const std::filesystem::path& path, std::string_view cause) {
+  throw UserError(std::format("{}: the compressed file is truncated or corrupt ({}); export or copy it again",
+                              path.string(), cause));
+}
+
+// `decompress` consumes a prefix of its input, and returns true if a member ends there. Both formats
+// consume a member's last byte only after they have produced all of its output.
+template <typename Function>
+void ReadMembers(const std::filesystem::path& path, const Function& decompress) {
+  std::ifstream file(path, std::ios::binary);
+  std::vector<char> buffer(kBufferBytes);
+  bool is_at_member_end = false;
+  while (!file.eof()) {
+    if (!file.read(buffer.data(), kBufferBytes) && !file.eof())
+      throw UserError("cannot read " + path.string());
+    for (std::string_view input(buffer.data(), file.gcount()); !input.empty();)
+      is_at_member_end = decompress(input);
+  }
+  if (!is_at_member_end) FailVerification(path, "unexpected end of file");
+}
+
+void VerifyGzipFile(const std::filesystem::path& path) {
+  constexpr int kGzipWindowBits = MAX_WBITS + 16;  // 16 selects the gzip header and trailer
+  z_stream stream{};
+  if (inflateInit2(&stream, kGzipWindowBits) != Z_OK) throw EnvironmentError("cannot initialize zlib");
+  const std::unique_ptr<z_stream, decltype(&inflateEnd)> stream_owner(&stream, inflateEnd);
+  std::vector<Bytef> output(kBufferBytes);
+  ReadMembers(path, [&](std::string_view& input) {
+    stream.next_in = reinterpret_cast<const Bytef*>(input.data());
+    stream.avail_in = input.size();
+    stream.next_out = output.data();
+    stream.avail_out = output.size();
+    const int result = inflate(&stream, Z_NO_FLUSH);
+    if (result != Z_OK && result != Z_STREAM_END)
+      FailVerification(path, stream.msg != nullptr ? stream.msg : zError(result));
+    input.remove_prefix(input.size() - stream.avail_in);
+    if (result == Z_STREAM_END) inflateReset(&stream);
+    return result == Z_STREAM_END;
+  });
+}
+
+void VerifyZstdFile(const std::filesystem::path& path) {
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  if (!context) throw EnvironmentError("cannot initialize zstd");
+  std::vector<char> output(kBufferBytes);
+  ReadMembers(path, [&](std::string_view& input) {
+    ZSTD_inBuffer source{input.data(), input.size(), 0};
+    ZSTD_outBuffer target{output.data(), output.size(), 0};
+    const size_t result = ZSTD_decompressStream(context.get(), &target, &source);
+    if (ZSTD_isError(result) != 0) FailVerification(path, ZSTD_getErrorName(result));
+    input.remove_prefix(source.pos);
+    return result == 0;
+  });
+}
+
+}  // namespace
+
+void VerifyCompressedFile(const std::filesystem::path& path) {
+  const std::string extension = ToLowerCase(path.extension());
+  if (extension == ".gz") VerifyGzipFile(path);
+  if (extension == ".zst") VerifyZstdFile(path);
+}
+
+std::string GetFileVersion(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return "";
+  return std::format("{} {} {}.{}", status.st_ino, status.st_size, status.st_mtim.tv_sec,
+                     status.st_mtim.tv_nsec);
+}
+
+void CheckFileUnchanged(const std::filesystem::path& path, const std::string& expected_version) {
+  if (GetFileVersion(path) == expected_version) return;
+  throw UserError(
+      std::format("{}: the file changed while it was read; add it once it is complete", path.string()));
+}
+
+}  // namespace tercet
