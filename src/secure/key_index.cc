@@ -38,8 +38,12 @@ Circuit BuildFingerprintCircuit(uint64_t seed, size_t input_width, size_t output
 }  // namespace
 
 KeyIndex::KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, const Grouping& grouping,
-                   std::string name)
-    : builder_(&builder), grouping_(grouping), name_(std::move(name)), spaces_(keys) {
+                   std::string name, uint64_t keys_per_hash)
+    : builder_(&builder),
+      grouping_(grouping),
+      name_(std::move(name)),
+      keys_per_hash_(keys_per_hash),
+      spaces_(keys) {
   spaces_.push_back(MapRows(builder, keys, grouping_.GetShape(), [&](const std::vector<ValueId>& values) {
     return grouping_.TakeLast(grouping_.Sort(ConcatenateRows(builder, values)));
   }));

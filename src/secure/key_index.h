@@ -15,12 +15,14 @@ namespace tercet {
 // the group order, numbered GetGroupSpace(). Operators do not depend on how the grouping was built.
 class KeyIndex {
  public:
-  // `keys` has one block per part, with equal partition counts. Key column i has the ColumnId i.
+  // `keys` has one block per part, with equal partition counts. Key column i has the ColumnId i. Up to
+  // `keys_per_hash` keys of a part have the same input to the hash that selects their partition.
   KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, const Grouping& grouping,
-           std::string name);
+           std::string name, uint64_t keys_per_hash = 1);
 
   const Grouping& GetGrouping() const { return grouping_; }
   const std::string& GetName() const { return name_; }
+  uint64_t GetKeysPerHash() const { return keys_per_hash_; }
   size_t GetGroupSpace() const { return spaces_.size() - 1; }
   Shape GetShape(size_t space) const { return spaces_.at(space).shape; }
   const SecretValue& GetKey(size_t space, size_t key_position) const {
@@ -51,6 +53,7 @@ class KeyIndex {
   ProgramBuilder* builder_;
   Grouping grouping_;
   std::string name_;
+  uint64_t keys_per_hash_;
   std::vector<Block> spaces_;  // the keys in each space
   mutable std::map<ValueId, PartSum> part_sums_;
   mutable std::map<std::array<std::set<size_t>, 2>, KeyTransfer> transfers_;

@@ -13,20 +13,6 @@ namespace {
 using testing::HasSubstr;
 using testing::Optional;
 
-const PerParty<std::string> kPartyNames = {"office", "north", "south"};
-
-// Differs from kVariedData in everything that `observer` may not see.
-DataSet MakeOtherData(Policy policy, const std::string& observer) {
-  DataSet data_set = kTiedData;
-  if (policy == Policy::kStrict || observer != "office") {
-    data_set["office"] = kSparseData.at("office");
-    data_set["south"] = kSparseData.at("south");
-    data_set["west"] = "k9,EU,-1,0,z\n";
-  }
-  data_set[observer] = kVariedData.at(observer);
-  return data_set;
-}
-
 // `data_policy` selects the data set that is compared with kVariedData.
 std::optional<std::string> CompareViews(const BatchPlan& plan, Policy data_policy,
                                         const ViewOptions& options) {

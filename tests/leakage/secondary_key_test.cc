@@ -6,10 +6,6 @@
 namespace tercet {
 namespace {
 
-const QueryText kRowLevelJoin = {
-    "row_level_join",
-    "SELECT count(*) FROM sales JOIN customers USING (customer_id) WHERE (amount + length(segment)) % 2 = 0"};
-
 // What the builder of each hybrid index learns determines the values that it supplies.
 std::vector<std::vector<uint64_t>> ListIndexValues(const BatchPlan& plan, const DataSet& data_set) {
   const InputProvider provide = ComputeInputs(plan, data_set);

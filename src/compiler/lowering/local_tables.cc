@@ -144,7 +144,8 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
                     keys.layouts);
   };
   return built_indexes_[&planned] = {
-             std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, build_grouping(), name),
+             std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, build_grouping(), name,
+                                              partitioning.prefix.max_keys_per_value),
              keys.layouts, partitioning};
 }
 

@@ -24,7 +24,7 @@ struct SampleRank {
 struct SelectionInput {
   Shape shape;
   size_t group_count = 1;
-  size_t rows_per_key = 1;
+  size_t rows_per_key = 1;  // the most rows with one input to the hash
 };
 
 struct RankBrackets {

@@ -34,7 +34,7 @@ class RankSelector {
         builder_(context.GetBuilder()),
         block_(ConcatenateBlocks(builder_, input.blocks)),
         next_column_(GetUnusedColumnId(node)),
-        rows_per_key_(input.blocks.size()),
+        rows_per_key_(input.blocks.size() * (input.index ? input.index->GetKeysPerHash() : 1)),
         is_hash_partitioned_(IsHashPartitioned(context.GetAnalyzer(), node->inputs.front(), input)) {
     const Window& window = *node->GetIf<Window>();
     for (const ExpressionPtr& partition : window.partitions) {

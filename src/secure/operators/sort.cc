@@ -74,8 +74,9 @@ std::vector<Block> CompactBlocks(SecureContext& context, const SecretTable& tabl
   std::vector<Block> blocks = table.blocks;
   for (Block& block : blocks) {
     // The valid rows of an indexed block have distinct keys, which the hash spreads evenly.
-    const size_t partition_count = table.index ? block.shape.partition_count : 1;
-    const size_t block_capacity = GetPartitionCapacity(row_bound, partition_count);
+    const size_t block_capacity = table.index ? GetPartitionCapacity(row_bound, block.shape.partition_count,
+                                                                     table.index->GetKeysPerHash())
+                                              : GetPartitionCapacity(row_bound, 1);
     if (block_capacity < block.shape.row_count / 2)
       block = CompactPartitions(context, block, block_capacity, error_class);
   }

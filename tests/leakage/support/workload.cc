@@ -55,6 +55,17 @@ const DataSet kTiedData = {
 const DataSet kSparseData = {
     {"office", "k7,TRADE\n"}, {"north", "k9,EU,-5,-1,0\n"}, {"south", "k9,US,-7,-2,0\n"}, {"west", ""}};
 
+DataSet MakeOtherData(Policy policy, const std::string& observer) {
+  DataSet data_set = kTiedData;
+  if (policy == Policy::kStrict || observer != "office") {
+    data_set["office"] = kSparseData.at("office");
+    data_set["south"] = kSparseData.at("south");
+    data_set["west"] = "k9,EU,-1,0,z\n";
+  }
+  data_set[observer] = kVariedData.at(observer);
+  return data_set;
+}
+
 const QueryText kSelectiveQuery{
     "selective",
     "SELECT count(*) AS customer_count FROM (SELECT customer_id FROM sales WHERE amount > 100 "
@@ -69,6 +80,9 @@ const QueryText kJoinQuery{
     "join",
     "SELECT segment, sum(amount) AS total FROM sales JOIN customers USING (customer_id) "
     "GROUP BY segment HAVING count(*) > 1 ORDER BY segment"};
+const QueryText kRowLevelJoin{
+    "row_level_join",
+    "SELECT count(*) FROM sales JOIN customers USING (customer_id) WHERE (amount + length(segment)) % 2 = 0"};
 
 std::vector<QueryText> ListWorkloadQueries() {
   return {

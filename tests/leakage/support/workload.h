@@ -4,6 +4,7 @@
 // `customers` to office. Answers go to office, or to auditor, which neither computes nor owns data.
 #pragma once
 
+#include <array>
 #include <map>
 #include <ostream>
 #include <string>
@@ -19,6 +20,8 @@ enum class Policy {
 };
 // Names a parameterized test.
 std::ostream& operator<<(std::ostream& stream, Policy policy);
+
+inline const std::array<std::string, 3> kPartyNames = {"office", "north", "south"};
 
 extern const std::string kLeakageSchema;
 // The federation file without its organizations.
@@ -41,13 +44,17 @@ extern const DataSet kVariedData;
 extern const DataSet kTiedData;
 // One row or none per owner, with other customers.
 extern const DataSet kSparseData;
+// Differs from kVariedData in everything that `observer` may not see.
+DataSet MakeOtherData(Policy policy, const std::string& observer);
 
 extern const QueryText kSelectiveQuery;
 extern const QueryText kCastQuery;
 extern const QueryText kTopQuery;
 extern const QueryText kJoinQuery;
-// The queries above, and queries with a window, a secret key, groups that one organization knows, a ratio and
-// ROUND.
+// The four queries above, and queries with a window, a secret key, groups that one organization knows, a
+// ratio and ROUND.
 std::vector<QueryText> ListWorkloadQueries();
+// A join by a secondary key.
+extern const QueryText kRowLevelJoin;
 
 }  // namespace tercet
