@@ -12,11 +12,6 @@ namespace {
 
 constexpr uint64_t kMaxFullyGuardedRows = 65'536;
 
-bool IsErrorGuard(const ExpressionPtr& expression) {
-  return expression->kind == ExpressionKind::kCase && expression->arguments.size() == 3 &&
-         IsCallOf(expression->arguments[1], {"error"});
-}
-
 ExpressionPtr RemoveGuards(const ExpressionPtr& expression) {
   return IsErrorGuard(expression) ? RemoveGuards(expression->arguments[2])
                                   : MapArguments(expression, RemoveGuards);
@@ -67,6 +62,11 @@ ExpressionPtr FindCountColumn(const ExpressionPtr& guard) {
 }
 
 }  // namespace
+
+bool IsErrorGuard(const ExpressionPtr& expression) {
+  return expression->kind == ExpressionKind::kCase && expression->arguments.size() == 3 &&
+         IsCallOf(expression->arguments[1], {"error"});
+}
 
 bool NeedsOverflowGuard(const ExpressionPtr& expression, const PlanPtr& input, PassContext& context) {
   PlanAnalyzer& analyzer = context.analyzer;

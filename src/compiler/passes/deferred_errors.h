@@ -6,6 +6,9 @@
 
 namespace tercet {
 
+// True if `expression` has the form of a result of MakeErrorGuard.
+bool IsErrorGuard(const ExpressionPtr& expression);
+
 // True if an overflow of `expression` on the rows of `input` is possible, and is to be deferred.
 //
 // Over a table of more than 65,536 rows, an overflow of a type of 18 or more digits is not deferred: it fails

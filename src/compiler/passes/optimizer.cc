@@ -11,6 +11,7 @@
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/join_partition_totals.h"
 #include "compiler/passes/limit_ranked_rows.h"
+#include "compiler/passes/merge_aggregates.h"
 #include "compiler/passes/preaggregate.h"
 #include "compiler/passes/push_expressions.h"
 #include "compiler/passes/push_filters.h"
@@ -55,6 +56,8 @@ constexpr std::array kPasses = {
     kPushFilters,
     kInline,
     Pass{"join_partition_totals", JoinPartitionTotals},
+    Pass{"merge_aggregates", MergeAggregates},
+    Pass{"remove_unique_aggregates", RemoveUniquePublicAggregates},
     kInline,
     kSimplify,
     kPrune,

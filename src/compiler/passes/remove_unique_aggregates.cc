@@ -26,4 +26,11 @@ PlanPtr RemoveUniqueAggregates(const PlanPtr& plan, PassContext& context) {
   return context.RewriteSecretNodes<Aggregate>(plan, RemoveIfUnique);
 }
 
+PlanPtr RemoveUniquePublicAggregates(const PlanPtr& plan, PassContext& context) {
+  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    const auto* aggregate = node->GetIf<Aggregate>();
+    return aggregate != nullptr && context.IsPublic(node) ? RemoveIfUnique(node, *aggregate, context) : node;
+  });
+}
+
 }  // namespace tercet

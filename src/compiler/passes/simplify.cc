@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/passes/deferred_errors.h"
 #include "plan/analysis/expression_bounds.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
@@ -28,6 +29,20 @@ ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& c
   if (!std::ranges::all_of(arguments, is_never_null)) return call;
   if (arguments.size() == 1) return MakeBoolean(call->function == "is_not_null");
   return MakePredicate(call->function == "is_distinct_from" ? "<>" : "=", arguments);
+}
+
+// True if the error guard `guard` tests `column > constant`, of integers, and the column's range excludes it.
+bool IsGuardUnreachable(const ExpressionPtr& guard, const BoundsByColumn& columns, PublicDatabase& database) {
+  const ExpressionPtr& test = guard->arguments.front();
+  const auto is_integer = [](const ExpressionPtr& operand) {
+    return operand->type.kind == TypeKind::kInteger;
+  };
+  if (!IsCallOf(test, {">"}) || !std::ranges::all_of(test->arguments, is_integer)) return false;
+  if (!IsColumn(test->arguments[0]) || !IsConstant(test->arguments[1])) return false;
+  const auto compute_range = [&](const ExpressionPtr& operand) {
+    return ComputeExpressionBounds(operand, columns, /*is_cleartext=*/false, database).range;
+  };
+  return compute_range(test->arguments[0]).maximum <= compute_range(test->arguments[1]).minimum;
 }
 
 PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& context) {
@@ -66,6 +81,7 @@ ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsBy
   if (result != call && TestsNulls(call)) return simplify(result);
   PublicDatabase& database = context.analyzer.GetDatabase();
   if (TestsNulls(result)) return ResolveNullTest(result, columns, database);
+  if (IsErrorGuard(result) && IsGuardUnreachable(result, columns, database)) return result->arguments.back();
   if (result->arguments.empty() || !std::ranges::all_of(result->arguments, [](const ExpressionPtr& argument) {
         return IsConstant(argument);
       })) {

@@ -1,5 +1,6 @@
 // Simplifies expressions, folds constants, resolves NULL tests of values that cannot be NULL, and removes
-// filters that are always TRUE and sorts whose order nothing observes.
+// error guards that no value can trigger, filters that are always TRUE and sorts whose order nothing
+// observes.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -22,6 +22,11 @@ TEST(SimplifyTest, KeepsNullTestOfPaddedColumn) {
   EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Filter(LeftJoin([Aggregate(visits)], [patients])))");
 }
 
+TEST(SimplifyTest, RemovesRowCountGuardOfLookupByUniqueKey) {
+  const std::string sql = "SELECT (SELECT severity FROM diagnoses WHERE code = diagnosis) FROM visits";
+  EXPECT_EQ(OptimizeToOutline(sql), "[LeftJoin(visits, diagnoses)]");
+}
+
 TEST(SimplifyTest, FactorsJoinKeyOutOfDisjunction) {
   const std::string sql =
       "SELECT count(*) FROM visits v, patients p WHERE (v.patient_id = p.patient_id AND days = 0 "

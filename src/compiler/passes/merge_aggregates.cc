@@ -1,0 +1,64 @@
+#include "compiler/passes/merge_aggregates.h"
+
+#include "compiler/passes/aggregate_algebra.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+// The groups of `outer` over the input of the Aggregate `inner_plan`, if they may replace its groups.
+std::optional<std::vector<ExpressionPtr>> MergeGroups(const Aggregate& outer, const PlanPtr& inner_plan) {
+  const Substitution definitions = GetDefinitions(inner_plan);
+  const ColumnSet kept_columns = GetPlainColumns(outer.groups);
+  ColumnSet group_columns;
+  for (const auto& [column, definition] : definitions) {
+    if (!IsColumn(definition) && !kept_columns.contains(column)) return std::nullopt;
+    group_columns.insert(column);
+  }
+  std::vector<ExpressionPtr> groups;
+  for (const ExpressionPtr& group : outer.groups) {
+    if (!ReadsOnly(group, group_columns)) return std::nullopt;
+    groups.push_back(Substitute(group, definitions));
+  }
+  return groups;
+}
+
+// The measure of the Aggregate `inner_plan` whose results `call` combines, if there is one.
+std::optional<DecomposableCall> FindContinuedMeasure(const AggregateCall& call, const PlanPtr& inner_plan) {
+  if (!ToMeasure(call) || call.filter || call.arguments.empty() || !IsColumn(call.arguments.front()))
+    return std::nullopt;
+  const std::vector<AggregateCall>& inner_calls = inner_plan->GetIf<Aggregate>()->calls;
+  for (size_t index = 0; index < inner_calls.size(); ++index) {
+    if (GetCallColumn(inner_plan, index).id != call.arguments.front()->column) continue;
+    const std::optional<DecomposableCall> measure = ToMeasure(inner_calls[index]);
+    if (measure && measure->function == call.function) return measure;
+  }
+  return std::nullopt;
+}
+
+PlanPtr MergeWithInput(const PlanPtr& plan, const Aggregate& outer, PassContext& context) {
+  const PlanPtr& inner_plan = plan->inputs.front();
+  const auto* inner = inner_plan->GetIf<Aggregate>();
+  // An aggregate without groups outputs a row for an empty input.
+  if (inner == nullptr || inner->groups.empty() || inner->is_per_owner) return plan;
+  const std::optional<std::vector<ExpressionPtr>> groups = MergeGroups(outer, inner_plan);
+  if (!groups) return plan;
+  AggregateBuilder builder(context);
+  builder.AddGroupsOf(plan, *groups);
+  Substitution results;
+  for (size_t index = 0; index < outer.calls.size(); ++index) {
+    const std::optional<DecomposableCall> measure = FindContinuedMeasure(outer.calls[index], inner_plan);
+    if (!measure) return plan;
+    const PlanColumn& column = GetCallColumn(plan, index);
+    results[column.id] = FinishCall(outer.calls[index], builder.AddMeasure(*measure), column.type);
+  }
+  return MakeProjection(builder.Build(inner_plan->inputs.front()), plan->columns, results);
+}
+
+}  // namespace
+
+PlanPtr MergeAggregates(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Aggregate>(plan, MergeWithInput);
+}
+
+}  // namespace tercet

@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include <format>
+
+#include "tests/compiler/support/plan_outline.h"
+
+namespace tercet {
+namespace {
+
+std::string MakeRollup(std::string_view outer_call, std::string_view inner_call,
+                       std::string_view dropped_group = "patient_id") {
+  return std::format(
+      "SELECT diagnosis, {} FROM (SELECT diagnosis, {} AS part FROM visits GROUP BY diagnosis, {}) GROUP BY "
+      "ALL",
+      outer_call, inner_call, dropped_group);
+}
+
+constexpr std::string_view kMergedOutline = "Aggregate([Aggregate(visits)])";
+constexpr std::string_view kNestedOutline = "Aggregate(Aggregate([Aggregate(visits)]))";
+
+TEST(MergeAggregatesTest, MergesCallsThatContinueTheInnerCall) {
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part)", "sum(cost)")), kMergedOutline);
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part)", "count(cost)")), kMergedOutline);
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("min(part)", "min(cost) FILTER (days > 1)")), kMergedOutline);
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part)", "sum(cost)"), {"merge_aggregates"}), kNestedOutline);
+}
+
+TEST(MergeAggregatesTest, SkipsCallsThatDependOnTheInnerGroups) {
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("max(part)", "sum(cost)")), kNestedOutline);
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part), count(*)", "sum(cost)")), kNestedOutline);
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part) FILTER (part > 9)", "sum(cost)")), kNestedOutline);
+}
+
+TEST(MergeAggregatesTest, KeepsComputedInnerGroup) {
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part)", "sum(cost)", "patient_id % 7")), kNestedOutline);
+}
+
+}  // namespace
+}  // namespace tercet
