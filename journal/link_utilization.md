@@ -50,3 +50,10 @@ scheduler that counts each link's load separately, and runs such stages together
 | --- | --- |
 | 200 Mbit/s and 0.1% loss among the computing parties, 3 reports, MTU 60,000 | 84.3 s against 62.1 s at line rate; the busiest links were full for the first 40 s, and no run was abandoned |
 | Unshaped links among the computing parties, 23 reports, 2 and 4 workers per party | 99.4 s and 46.3 s, of which 12 s are the local stage. More than twice as fast, so the machines' speed must have varied |
+
+## Long queries get their own stage
+
+The cut above moved too much. The chain needs only the 4 GB that q26 and q27 send before their first exchange. A batch whose traffic lasts at least
+twice as long as its longest chain now plans the queries with over three quarters of the most rounds on a private copy of the shared operations.
+That needs no checkpoint between the two stages, and a cached index stays shared. In the cost model the hybrid batch grows from 177.7 to 181.1 GB.
+Spreading the two sorts by columnsort instead would add about 500 rounds to the same chain (estimate), so it was not built.

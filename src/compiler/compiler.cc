@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "compiler/disclosures.h"
 #include "compiler/import/importer.h"
+#include "compiler/long_queries.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/query_lowering.h"
 #include "compiler/passes/optimizer.h"
@@ -88,7 +89,7 @@ class BatchCompiler {
       outputs.push_back(query.lowered.output.value);
       layouts.merge(query.lowered.layouts);
     }
-    plan_.program = builder_.Finish(outputs);
+    plan_.program = FinishBatch(builder_, outputs, plan_.queries, options_.bytes_per_round);
     plan_.cost = ComputeCost(plan_.program, layouts);
     plan_.hash = ComputeHash();
     return std::move(plan_);

@@ -437,10 +437,11 @@ std::vector<ValueId> ProgramBuilder::AddCachedValues(const CacheKey& key,
   return group->second;
 }
 
-Program ProgramBuilder::Finish(const std::vector<ValueId>& outputs) const {
+Program ProgramBuilder::Finish(const std::vector<ValueId>& outputs,
+                               const std::vector<size_t>& separate_outputs) const {
   for (const ValueId output : outputs)
     state_->CheckOperand(output, ShareKind::kBoolean, {1, GetShape(output).row_count});
-  return PlanProgram(state_->operations, outputs);
+  return PlanProgram(state_->operations, outputs, separate_outputs);
 }
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include "mpc/planning/cached_values.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "common/crypto.h"
@@ -9,27 +10,6 @@
 
 namespace tercet {
 namespace {
-
-// Copies `values` and what they depend on, up to the Load operations of other groups. Returns the copies.
-std::vector<ValueId> CopyDependencies(std::vector<Operation>& operations, std::vector<ValueId> values) {
-  std::map<ValueId, ValueId> copies;
-  for (std::vector<ValueId> pending = values; !pending.empty();) {
-    const ValueId value = pending.back();
-    pending.pop_back();
-    if (copies.emplace(value, value).second && !operations[value].Is<operation::Load>())
-      std::ranges::copy(operations[value].operands, std::back_inserter(pending));
-  }
-  for (auto& [value, copy] : copies) {
-    Operation operation = operations[value];
-    if (operation.Is<operation::Load>()) continue;
-    Check(!operation.IsCrossPartition(), "a cached value depends on another partition");
-    for (ValueId& operand : operation.operands) operand = copies.at(operand);
-    copy = operations.size();
-    operations.push_back(std::move(operation));
-  }
-  for (ValueId& value : values) value = copies.at(value);
-  return values;
-}
 
 // Appends one operation per source. Each depends on all sources, so that a group is kept or removed whole.
 template <typename MakeParameters>
@@ -60,12 +40,35 @@ std::string HashStores(const Program& program, const std::vector<ValueId>& store
 
 }  // namespace
 
+std::vector<ValueId> CopyDependencies(std::vector<Operation>& operations, std::vector<ValueId> values) {
+  std::map<ValueId, ValueId> copies;
+  for (std::vector<ValueId> pending = values; !pending.empty();) {
+    const ValueId value = pending.back();
+    pending.pop_back();
+    if (copies.emplace(value, value).second && !operations[value].Is<operation::Store>())
+      std::ranges::copy(operations[value].operands, std::back_inserter(pending));
+  }
+  for (auto& [value, copy] : copies) {
+    Operation operation = operations[value];
+    if (operation.Is<operation::Store>()) continue;
+    for (ValueId& operand : operation.operands) operand = copies.at(operand);
+    copy = operations.size();
+    operations.push_back(std::move(operation));
+  }
+  for (ValueId& value : values) value = copies.at(value);
+  return values;
+}
+
 std::vector<ValueId> AppendCachedGroup(std::vector<Operation>& operations, const CacheKey& key,
                                        const std::vector<ValueId>& values) {
   const auto shared_key = std::make_shared<const CacheKey>(key);
-  const std::vector<ValueId> stores =
-      AppendSelections(operations, CopyDependencies(operations, values),
-                       [&](size_t position) { return operation::Store{position, shared_key}; });
+  const auto first_copy = std::ssize(operations);
+  const std::vector<ValueId> copies = CopyDependencies(operations, values);
+  Check(std::none_of(operations.begin() + first_copy, operations.end(),
+                     std::mem_fn(&Operation::IsCrossPartition)),
+        "a cached value depends on another partition");
+  const std::vector<ValueId> stores = AppendSelections(
+      operations, copies, [&](size_t position) { return operation::Store{position, shared_key}; });
   return AppendSelections(operations, stores, [](size_t position) { return operation::Load{position}; });
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "mpc/circuit_schedule.h"
+#include "mpc/planning/cached_values.h"
 #include "mpc/planning/converted_bits.h"
 #include "mpc/protocols/conversion.h"
 #include "mpc/task_scheduler.h"
@@ -34,6 +35,16 @@ OperationGraph ExtractGraph(std::span<const Operation> operations, const std::ve
     graph.outputs.push_back(new_ids[output]);
   }
   return graph;
+}
+
+OperationGraph SeparateOutputs(OperationGraph graph, const std::vector<size_t>& indexes) {
+  std::vector<ValueId> values;
+  values.reserve(indexes.size());
+  for (const size_t index : indexes) values.push_back(graph.outputs.at(index));
+  values = CopyDependencies(graph.operations, std::move(values));
+  for (size_t position = 0; position < indexes.size(); ++position)
+    graph.outputs[indexes[position]] = values[position];
+  return ExtractGraph(graph.operations, graph.outputs);
 }
 
 // Re-randomizes each output (I5).
@@ -94,8 +105,10 @@ std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
   return levels;
 }
 
-Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs) {
+Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs,
+                    const std::vector<size_t>& separate_outputs) {
   OperationGraph graph = ExtractGraph(operations, outputs);
+  if (!separate_outputs.empty()) graph = SeparateOutputs(std::move(graph), separate_outputs);
   const auto rewrite = [&](bool (*pass)(std::vector<Operation>&)) {
     if (pass(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);
   };

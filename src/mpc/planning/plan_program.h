@@ -15,7 +15,8 @@ struct OperationGraph {
   std::vector<ValueId> outputs;
 };
 
-Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs);
+Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs,
+                    const std::vector<size_t>& separate_outputs);
 
 // The ring width that `operation` needs of its arithmetic operands.
 size_t GetOperandRingWidth(const Operation& operation);

@@ -13,11 +13,13 @@
 namespace tercet {
 namespace {
 
-// An indicator costs about 3 words per row and group, and a sort about as much as 32 indicators. For few
-// rows bytes do not matter, and indicators save the sort's rounds.
+// Up to this many groups, IsSortCheaper decides. For few rows bytes do not matter, and indicators save the
+// sort's rounds.
 constexpr size_t kMaxDenseGroups = 32;
 constexpr size_t kMaxDenseGroupsOfSmallInput = 128;
 constexpr size_t kSmallInputRows = 4096;
+// With fewer groups than rows by this factor, most groups have rows in every partition.
+constexpr size_t kFewGroupsFactor = 1024;
 // The most blocks into which a block is split to keep an aggregate on its key index.
 constexpr size_t kMaxSplitCount = 16;
 // An aggregate in place keeps its input's blocks, each of which costs a later join a lookup.
@@ -236,12 +238,22 @@ class Aggregator {
     return {.blocks = ReduceEachClass(input, [&](const std::vector<Block>& blocks) {
               std::vector<Block> merged = MergeAlignedBlocks(blocks);
               if (is_partitioned_by_groups) return ReduceBySort(merged, true);
-              if (std::optional<Block> groups = ReduceAtOwner(merged, SIZE_MAX)) return std::move(*groups);
+              // A sort leaves few groups in few rows; a grouping by known keys keeps all rows.
+              const size_t row_count = CountRows(merged);
+              const bool has_few_groups =
+                  row_count > kSmallInputRows && GetGroupBound() < row_count / kFewGroupsFactor;
+              if (std::optional<Block> groups =
+                      ReduceAtOwner(merged, has_few_groups ? row_count / 2 : SIZE_MAX))
+                return std::move(*groups);
               // Several owners may have rows of one group, so a sort combines their results.
               for (Block& block : merged)
                 block = ReduceAtOwner({block}, block.shape.GetTotalRowCount() / 2).value_or(block);
               return ReduceBySort(merged, false);
             })};
+  }
+
+  uint64_t GetGroupBound() const {
+    return context_.GetAnalyzer().GetDistinctBound(node_, {secret_columns_.begin(), secret_columns_.end()});
   }
 
   std::optional<Block> ReduceAtOwner(const std::vector<Block>& blocks, size_t max_group_rows) const {
@@ -256,8 +268,7 @@ class Aggregator {
 
   Block ReduceBySort(std::vector<Block> blocks, bool is_partitioned_by_groups) {
     ProgramBuilder& builder = context_.GetBuilder();
-    const uint64_t group_bound =
-        context_.GetAnalyzer().GetDistinctBound(node_, {secret_columns_.begin(), secret_columns_.end()});
+    const uint64_t group_bound = GetGroupBound();
     const auto reduce = [&](const std::vector<Block>& parts, RowScope scope) {
       const Block block = ConcatenateBlocks(builder, parts);
       return Reduce({block}, *MakeSortReducer(context_, block, secret_columns_, group_bound, scope), false);
