@@ -2,8 +2,9 @@
 
 BIN := .env/bin
 CONDA ?= $(shell command -v micromamba || command -v mamba || command -v conda)
-# One job per core, but at most one per 2 GiB of memory.
-JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 / 2097152); \
+# One job per core, but at most one per 2 GiB of MEMORY_PERCENT of the memory.
+MEMORY_PERCENT ?= 100
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 * $(MEMORY_PERCENT) / 100 / 2097152); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 CPP_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
 # A regular expression: `make tidy TIDY_FILES=src/net/` runs clang-tidy on that directory only.
@@ -43,9 +44,10 @@ check-python: environment
 	$(BIN)/ruff check
 	$(BIN)/mypy
 
-tidy: build/release/build.ninja
-	$(BIN)/cmake --build build/release --target build.ninja
-	$(BIN)/python $(BIN)/run-clang-tidy -quiet -hide-progress -j $(JOBS) -p build/release \
+# Its own build directory lets it run concurrently with a build.
+tidy: build/tidy/build.ninja
+	$(BIN)/cmake --build build/tidy --target build.ninja
+	$(BIN)/python $(BIN)/run-clang-tidy -quiet -hide-progress -j $(JOBS) -p build/tidy \
 	  -clang-tidy-binary $(BIN)/clang-tidy -extra-arg=-Wno-unknown-warning-option \
 	  "-extra-arg=--gcc-toolchain=$(CURDIR)/.env" -extra-arg=--target=x86_64-conda-linux-gnu \
 	  "-extra-arg=--sysroot=$(CURDIR)/.env/x86_64-conda-linux-gnu/sysroot" '$(TIDY_FILES)'

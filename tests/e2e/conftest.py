@@ -24,6 +24,7 @@ def running_federation(tercet: Tercet, federation: SmallFederation) -> Iterator[
     tercet.environment["TERCET_CONFIG"] = str(tercet.directory / ".tercet" / "office" / "user.toml")
     yield federation
     tercet.run("dev", "down", expected_exit_code=None)
+    tercet.check_sanitizer_reports()
 
 
 @pytest.fixture(scope="module")

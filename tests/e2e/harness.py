@@ -1,6 +1,7 @@
 """Runs the executable as a user would, on a three-organization federation that is quick to compute."""
 
 import json
+import re
 import socket
 import subprocess
 import time
@@ -12,6 +13,7 @@ from typing import Any
 import duckdb
 
 TIMEOUT_SECONDS = 900
+SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|:\d+: runtime error: ")
 OWNERS = ["north", "south"]
 SCHEMA = (
     "CREATE TABLE sales (sale_id BIGINT NOT NULL, customer VARCHAR, region VARCHAR, amount DECIMAL(9,2));"
@@ -62,6 +64,12 @@ class Tercet:
     def get_nodes(self) -> dict[str, dict[str, Any]]:
         status = json.loads(self.run("dev", "status", "--format=json").stdout)
         return {node["name"]: node for node in status["nodes"]}
+
+    def check_sanitizer_reports(self) -> None:
+        """A node that a sanitizer aborts is restarted, so only its log may show the error."""
+        for path in self.directory.glob(".tercet/*/*.log"):
+            log = path.read_text(errors="replace")
+            assert not SANITIZER_REPORT.search(log), f"{path}:\n{log}"
 
 
 class SmallFederation:

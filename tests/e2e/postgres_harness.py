@@ -60,3 +60,4 @@ def start_postgres_federation(executable: Path, directory: Path) -> Iterator[Pos
         yield PostgresFederation(tercet, data, tercet.environment["TERCET_POSTGRES_URL"])
     finally:
         tercet.run("dev", "down", expected_exit_code=None)
+    tercet.check_sanitizer_reports()

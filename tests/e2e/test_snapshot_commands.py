@@ -71,7 +71,9 @@ def test_incomplete_files_are_refused(tercet, running_federation, tmp_path):
     growing_path.write_bytes(content)
     workers = ["north/worker1", "north/worker2"]
     tercet.run("dev", "pause", *workers)
-    with tercet.start("snapshot", "add", "--as=north", "sales", growing_path, stderr=subprocess.PIPE) as process:
+    with tercet.start(
+        "snapshot", "add", "--as=north", "sales", growing_path, stderr=subprocess.PIPE
+    ) as process:
         wait_until(lambda: has_open_file(process.pid, growing_path))
         growing_path.write_bytes(content + b"1000,C,EU,1\n")
         tercet.run("dev", "resume", *workers)

@@ -26,7 +26,8 @@ BROWSER_FLAGS = [
 def browser(tmp_path):
     browser_path, driver_path = shutil.which("chromium"), shutil.which("chromedriver")
     if not (browser_path and driver_path):
-        pytest.skip("chromium and chromedriver are not on PATH")
+        end_test = pytest.fail if os.environ.get("CI") else pytest.skip
+        end_test("chromium and chromedriver are not on PATH")
     options = webdriver.ChromeOptions()
     options.binary_location = browser_path
     options.accept_insecure_certs = True  # the page's certificate is self-signed
