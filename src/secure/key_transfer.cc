@@ -28,6 +28,7 @@ ValueId KeyTransfer::BuildPlacement(const Grouping& grouping) const {
   // In sorted order: the number of rows of `parts` up to and including each row.
   const auto rank_rows = [&](const std::set<size_t>& parts) {
     std::vector<RowSegment> indicator;
+    indicator.reserve(part_row_counts_.size());
     for (size_t part = 0; part < part_row_counts_.size(); ++part)
       indicator.push_back(
           {parts.contains(part) ? std::optional(ones) : std::nullopt, part_row_counts_[part]});

@@ -55,6 +55,7 @@ def check_coordinator_is_unharmed(server: PostgresFederation) -> None:
     assert server.tercet.get_nodes()["office/coordinator"]["restarts"] == 0
 
 
+@pytest.mark.smoke
 def test_a_token_replaces_the_certificate(server: PostgresFederation) -> None:
     token = server.tercet.run("token").stdout.strip()
     with connect_without_certificate(server, password=token) as connection:
@@ -78,6 +79,7 @@ def test_only_the_organizations_users_connect(
         psycopg.connect(server.url, user=name, sslcert=f"{stem}.crt", sslkey=f"{stem}.key")
 
 
+@pytest.mark.smoke
 @pytest.mark.parametrize("length", [0, 3, 2**20 + 1, 2**32 - 1])
 def test_an_invalid_length_ends_the_connection(server: PostgresFederation, length: int) -> None:
     connection = open_socket(server, "postgres_listen_address")
@@ -92,6 +94,7 @@ def test_an_invalid_length_ends_the_connection(server: PostgresFederation, lengt
     assert b"expected 4 to 1048576" in read_until_closed(connection)
 
 
+@pytest.mark.smoke
 def test_random_bytes_harm_neither_port(server: PostgresFederation) -> None:
     generator = random.Random(1)
     for address_key, prefix in [

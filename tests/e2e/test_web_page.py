@@ -52,6 +52,7 @@ def sign_in(browser, token):
     browser.find_element(By.CSS_SELECTOR, "#sign-in button").click()
 
 
+@pytest.mark.smoke
 def test_page_follows_a_batch(tercet, running_federation, browser):
     federation = running_federation
     browser.get(re.search(r"https://\S+", tercet.run("doctor", "--as=north").stdout).group())
