@@ -14,8 +14,8 @@ and the bounds multiply them by the largest rate.
 | No guard | 501.5 GB (cost model) | Violates I9 |
 | A failure bit as a key of the partial aggregate, as for casts before | Twice the blocks (estimate) | Replaced |
 | Widen the arithmetic to 38 digits | 21 more bits on 92, and 128-bit products at the owners (estimate) | Still overflows beyond 38 digits |
-| Count the failed rows as one more measure, and test the count in each row that reaches the last aggregate | 625.5 GB, 30,039 operations instead of 20,108 (cost model) | Chosen, with one exception |
-| The same, except for types of 18 or more digits over tables of more than 65,536 rows | 501.5 GB, the same program (cost model) | The exception |
+| Count the failed rows as one more measure, and test the count in each row that reaches the last aggregate | 625.5 GB, 30,039 operations instead of 20,108 (cost model) | Kept for a single kind of failure |
+| The same, except for types of 18 or more digits over tables of more than 65,536 rows | 501.5 GB, the same program (cost model) | The first choice; removed, because it violates I9 |
 
 Where the join feeds the last aggregate directly, the guard is one bit per row: 0.6% for q08, 0.4% for q12 and 2.9% for q11. Where the count has to
 pass pivots or a second aggregate, it is a wide sum: 68% for q15 and 156% for q20, which are 117 of the 124 GB. A guarded sum is also
@@ -23,8 +23,18 @@ another input than the unguarded sum of another report, so the two no longer sha
 
 ## Choice
 
-The exception keeps the nightly plans as they were, and is a remaining deviation from I9 that `docs/sql.md` states. Removing it needs a failure
-measure that stays one bit wide through pivots and through `subtract_same_owner_pairs`.
+The two dear reports had something in common: their failure condition read both sides of a join, so pre-aggregation made the failure bit a key, and
+doubled the blocks. An aggregate with few groups now tests each kind of failure in a separate `bool_or`, which stays one bit wide through joins and
+pivots. These figures are for a later, cheaper batch:
+
+| Guards | Batch, GB | Busiest link, GB | q15, GB | q20, GB |
+| --- | --- | --- | --- | --- |
+| With the exception | 181.1 | 28.4 | 8.9 | 29.4 |
+| All, by one count | 236.9 | 41.8 | 17.2 | 72.8 |
+| All, by separate tests | 193.8 | 31.9 | 8.9 | 38.2 |
+| The same, and a failed row takes any value of the range, not only 0, instead of NULL | 185.4 | 29.2 | 8.9 | 29.9 |
+
+The last row is the choice: I9 costs 3% of the busiest link.
 
 ## What failed
 

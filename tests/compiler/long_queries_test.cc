@@ -23,7 +23,7 @@ class LongQueriesTest : public testing::Test {
     batch_bytes_ = ComputeProgramCost(builder_.Finish(outputs_)).total_bytes;
   }
 
-  size_t CountPartitionedStages(const Program& program) const {
+  static size_t CountPartitionedStages(const Program& program) {
     return std::ranges::count(program.stages, kShape.partition_count, &Stage::partition_count);
   }
 

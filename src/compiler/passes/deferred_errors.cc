@@ -4,13 +4,16 @@
 
 #include "compiler/passes/aggregate_algebra.h"
 #include "plan/analysis/overflow.h"
+#include "plan/canonical_plan.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
 
-constexpr uint64_t kMaxFullyGuardedRows = 65'536;
+// A larger aggregate would have to wait for a separate test, in a later stage.
+constexpr uint64_t kMaxSeparatelyTestedGroups = 65'536;
 
 ExpressionPtr RemoveGuards(const ExpressionPtr& expression) {
   return IsErrorGuard(expression) ? RemoveGuards(expression->arguments[2])
@@ -61,6 +64,45 @@ ExpressionPtr FindCountColumn(const ExpressionPtr& guard) {
   return IsColumn(count) ? count : nullptr;
 }
 
+void ListDisjuncts(const ExpressionPtr& expression, std::vector<ExpressionPtr>& disjuncts) {
+  if (IsCallOf(expression, {"or"})) {
+    for (const ExpressionPtr& argument : expression->arguments) ListDisjuncts(argument, disjuncts);
+  } else if (std::ranges::none_of(disjuncts,
+                                  [&](const ExpressionPtr& other) { return AreEqual(other, expression); })) {
+    disjuncts.push_back(expression);
+  }
+}
+
+// True if `failure` is a CASE that can hold only where another of `failures` holds.
+bool IsRedundant(const ExpressionPtr& failure, const std::vector<ExpressionPtr>& failures) {
+  if (failure->kind != ExpressionKind::kCase) return false;
+  const std::vector<ExpressionPtr>& arguments = failure->arguments;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const bool is_condition = index % 2 == 0 && index + 1 < arguments.size();
+    const auto is_result = [&](const ExpressionPtr& other) { return AreEqual(other, arguments[index]); };
+    if (!is_condition && !IsConstant(arguments[index], 0) && std::ranges::none_of(failures, is_result))
+      return false;
+  }
+  return true;
+}
+
+// The rows of `plan`, or an error if one of `failures` holds in a row of its input. Each test is an OR, which
+// stays one bit wide through joins, and which does not make the failure a key of the partial sums of `plan`.
+PlanPtr TestFailuresSeparately(const PlanPtr& plan, const std::vector<ExpressionPtr>& failures,
+                               PassContext& context) {
+  PlanPtr result = plan;
+  for (const ExpressionPtr& failure : failures) {
+    if (IsRedundant(failure, failures)) continue;
+    const Aggregate any{.calls = {{.function = "bool_or", .arguments = {failure}}}};
+    const PlanPtr shared = MakeNode(any, plan->inputs, {context.MakeFreshColumn(kBooleanType)});
+    const PlanPtr test =
+        CopyWithFreshIds(PruneColumns(shared, GetColumnIds(shared->columns)), context.next_column_id);
+    result = MakeFilter(MakeJoin(JoinType::kInner, result, test, MakeBoolean(true)),
+                        MakeErrorGuard(MakeColumn(test->columns.front()), MakeBoolean(true)));
+  }
+  return result;
+}
+
 }  // namespace
 
 bool IsErrorGuard(const ExpressionPtr& expression) {
@@ -70,11 +112,7 @@ bool IsErrorGuard(const ExpressionPtr& expression) {
 
 bool NeedsOverflowGuard(const ExpressionPtr& expression, const PlanPtr& input, PassContext& context) {
   PlanAnalyzer& analyzer = context.analyzer;
-  const bool reads_large_table = std::ranges::any_of(ListNodes(input), [&](const PlanPtr& node) {
-    return node->GetIf<Scan>() != nullptr && analyzer.GetRowBound(node) > kMaxFullyGuardedRows;
-  });
-  return CanOverflow(expression, analyzer.GetColumnBounds(input), analyzer.GetDatabase(),
-                     reads_large_table ? OverflowTypes::kNarrow : OverflowTypes::kAll);
+  return CanOverflow(expression, analyzer.GetColumnBounds(input), analyzer.GetDatabase());
 }
 
 PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context) {
@@ -83,6 +121,12 @@ PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context) {
   const ExpressionPtr has_failed = SimplifyOperation(MakePredicate("or", std::move(failures)));
   if (IsConstant(has_failed, 0)) return plan;
   auto aggregate = std::get<Aggregate>(MapExpressions(plan->op, RemoveGuards));
+  std::vector<ExpressionPtr> disjuncts;
+  ListDisjuncts(has_failed, disjuncts);
+  if (disjuncts.size() > 1 && !DependsOnTies(plan) &&
+      context.analyzer.GetRowBound(plan) <= kMaxSeparatelyTestedGroups)
+    return TestFailuresSeparately(MakeNode(std::move(aggregate), plan->inputs, plan->columns), disjuncts,
+                                  context);
   aggregate.calls.push_back({.function = "count_star", .filter = has_failed});
   std::vector<PlanColumn> columns = plan->columns;
   const ExpressionPtr count = MakeColumn(columns.emplace_back(context.MakeFreshColumn(kBigintType)));

@@ -10,14 +10,11 @@ namespace tercet {
 bool IsErrorGuard(const ExpressionPtr& expression);
 
 // True if an overflow of `expression` on the rows of `input` is possible, and is to be deferred.
-//
-// Over a table of more than 65,536 rows, an overflow of a type of 18 or more digits is not deferred: it fails
-// the query even in a row that a join removes. Deferring it adds a quarter to the bytes of the nightly batch,
-// whose amounts have no declared range (journal/deferred_overflows.md).
 bool NeedsOverflowGuard(const ExpressionPtr& expression, const PlanPtr& input, PassContext& context);
 
 // Replaces the guards in the expressions of the Aggregate `plan` by one count of the failed rows, which is
-// pre-aggregated like any other. Returns `plan` if it has no guard.
+// pre-aggregated like any other. Returns `plan` if it has no guard. With several kinds of failed rows and few
+// groups, a separate aggregate tests each kind instead.
 //
 //   Aggregate(SUM(guard(failed, x)))  ->  Filter(guard(n > 0, TRUE))
 //                                           Aggregate(SUM(x), COUNT(*) FILTER (WHERE failed) AS n)

@@ -170,8 +170,10 @@ class ExpressionPusher {
     ExpressionPtr value = make_try(expression);
     // Any value serves in a row that fails, and NULL would cost a bit in every row.
     if (const ValueBounds bounds = context_.analyzer.GetBounds(plan, expression);
-        !bounds.is_nullable && IsExactType(value->type) && bounds.range.Contains({0, 0}))
-      value = MakeFunction("coalesce", {value, MakeConstant(BigInt(0), value->type)}, value->type);
+        !bounds.is_nullable && IsExactType(value->type)) {
+      const BigInt substitute = std::max(bounds.range.minimum, std::min(BigInt(0), bounds.range.maximum));
+      value = MakeFunction("coalesce", {value, MakeConstant(substitute, value->type)}, value->type);
+    }
     value = PushInto(plan, value, scope);
     if (!value) return nullptr;
     // A hash is never NULL, not even that of NULL.

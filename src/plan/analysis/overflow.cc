@@ -9,8 +9,6 @@
 namespace tercet {
 namespace {
 
-constexpr int kWideDigitCount = 18;
-
 bool IsCheckedOperation(const ExpressionPtr& call) {
   // A constant number of days overflows only a date that lies about five million years away.
   if (call->type.kind == TypeKind::kDate) {
@@ -24,16 +22,15 @@ bool IsCheckedOperation(const ExpressionPtr& call) {
 
 }  // namespace
 
-bool CanOverflow(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database,
-                 OverflowTypes types) {
+bool CanOverflow(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database) {
   if (IsCallOf(expression, {"try"})) return false;
   const auto can_overflow = [&](const ExpressionPtr& argument) {
-    return CanOverflow(argument, columns, database, types);
+    return CanOverflow(argument, columns, database);
   };
   if (std::ranges::any_of(expression->arguments, can_overflow)) return true;
   if (!IsCheckedOperation(expression)) return false;
   const Range limits = GetTypeRange(expression->type);
-  if (types == OverflowTypes::kNarrow && limits.maximum + 1 >= GetPowerOfTen(kWideDigitCount)) return false;
+
   std::vector<ValueBounds> arguments;
   arguments.reserve(expression->arguments.size());
   for (const ExpressionPtr& argument : expression->arguments)

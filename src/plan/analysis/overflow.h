@@ -5,14 +5,8 @@
 
 namespace tercet {
 
-enum class OverflowTypes {
-  kAll,
-  kNarrow,  // of fewer than 18 digits
-};
-
 // True unless `columns`, which covers each column of `expression`, proves that every integer and DECIMAL
-// operation of one of `types` stays within its type. Operations under TRY do not count.
-bool CanOverflow(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database,
-                 OverflowTypes types = OverflowTypes::kAll);
+// operation  stays within its type. Operations under TRY do not count.
+bool CanOverflow(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database);
 
 }  // namespace tercet

@@ -44,3 +44,18 @@ SELECT region FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1 ORD
 -- query: guard_in_some_rows
 SELECT sum(v.patient_id * 100000000) FILTER (days % 3 > 0), sum(2 * least(2, v.patient_id)) FILTER (days / 7 > 0.2)
 FROM visits v JOIN patients USING (patient_id);
+
+-- query: second_kind_of_failure_in_surviving_row
+-- expect error
+SELECT region, sum(birth_year * 2), sum((v.days % 2 * 10)::TINYINT), sum(v.patient_id * 100000000)
+FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1 HAVING count(*) < 0;
+
+-- query: failure_under_a_case_and_outside_it
+-- expect error
+SELECT sum(CASE WHEN name IS NOT NULL THEN v.patient_id * 100000000 END), max(v.patient_id * 100000000)
+FROM visits v LEFT JOIN patients USING (patient_id);
+
+-- query: failures_of_two_cases
+SELECT region, sum(CASE WHEN name IS NOT NULL THEN v.patient_id * 100000000 END),
+       sum(CASE WHEN birth_year > 1970 THEN v.patient_id * 200000000 END)
+FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1;
