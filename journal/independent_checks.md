@@ -40,8 +40,10 @@ can hold what the query hides, such as a total whose rounded value is the sort k
 | --- | --- | --- | --- | --- |
 | Insurers | `28fa080` | 33 of 40 | 7 | 0 |
 | Brokers | `67b8d8a` | 37 of 40 | 3 | 0 |
+| Energy suppliers | `f822f72` | 38 of 40 | 2 | 0 |
 
 The counts are the same with and without an annotation. Row values, `RANGE` offsets, `ASOF` joins and functions of group keys were added between the
-two sets. Still refused: `string_agg`, a list as a result, `generate_series`, and a many-to-many self-join with an interval and a further inequality.
-In both sets, and in TPC-H, the annotation saved under 1% of the bytes: row-level relations with several keys are not laid out by the
+first two sets, and `string_agg`, lists, `generate_series` and interval joins with further conditions before the third. A model wrote each set.
+Both refusals of the third set were many-to-many self-joins whose aggregates read both sides ([the fix](ranked_joins.md)).
+In the first two sets, and in TPC-H, the annotation saved under 1% of the bytes: row-level relations with several keys are not laid out by the
 visible key, and fall back to oblivious sorts.

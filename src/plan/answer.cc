@@ -10,9 +10,9 @@ constexpr std::array<const char*, kErrorClassCount> kErrorMessages = {
     "a value is out of range or cannot be converted; cast to a wider type, or use TRY_CAST",
     "the answer has more rows than limits.max_result_rows; add a LIMIT or a filter, or raise the limit",
     "a padded partition overflowed; submit the query again, with a new hash seed",
-    "a value exceeds the bound that the plan assumes: a computed string is too long, or a group of "
-    "string_agg or list has more than 64 values; "
-    "shorten the string with left(), or keep fewer rows per group with row_number()",
+    "a value exceeds the bound that the plan assumes: a computed string is too long, a group of "
+    "string_agg or list has more than 64 values, or a key of a many-to-many join has more than 32 rows; "
+    "shorten the string with left(), keep fewer rows per group with row_number(), or join on more columns",
 };
 
 // Removes and returns the lowest `bit_count` bits.

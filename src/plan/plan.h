@@ -80,10 +80,19 @@ struct WindowFrame {
   // Offsets from the current row, negative for PRECEDING; std::nullopt is UNBOUNDED.
   std::optional<int64_t> start;
   std::optional<int64_t> end = 0;
+  // Only for an aggregate over a ROWS frame that spans offset 0.
+  bool excludes_current_row = false;
+
+  bool operator==(const WindowFrame&) const = default;
+  bool ContainsCurrentRow() const {
+    return !excludes_current_row && start.value_or(0) <= 0 && end.value_or(0) >= 0;
+  }
 };
 
 struct WindowCall {
-  AggregateCall call;  // an aggregate, or row_number, rank, lag, ...
+  // An aggregate, or row_number, rank, lag, ... IGNORE NULLS is a first_value or last_value whose filter is
+  // `argument IS NOT NULL`.
+  AggregateCall call;
   WindowFrame frame;
 };
 

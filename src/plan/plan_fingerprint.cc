@@ -33,8 +33,9 @@ std::string FormatBound(const std::optional<Integer>& bound) {
 }
 
 std::string FormatWindowCall(const WindowCall& call) {
-  return std::format("{} {} {} to {}", GetFingerprint(call.call), call.frame.is_range ? "range" : "rows",
-                     FormatBound(call.frame.start), FormatBound(call.frame.end));
+  return std::format("{} {} {} to {}{}", GetFingerprint(call.call), call.frame.is_range ? "range" : "rows",
+                     FormatBound(call.frame.start), FormatBound(call.frame.end),
+                     call.frame.excludes_current_row ? " exclude" : "");
 }
 
 struct OperatorFormatter {

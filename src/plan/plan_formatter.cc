@@ -90,8 +90,9 @@ std::string FormatWindowCall(const WindowCall& call, const ColumnNames& names) {
   };
   const WindowFrame& frame = call.frame;
   if (frame.is_range && !frame.start && frame.end == 0) return FormatCall(call.call, names);
-  return std::format("{} {} [{}..{}]", FormatCall(call.call, names), frame.is_range ? "RANGE" : "ROWS",
-                     format_bound(frame.start), format_bound(frame.end));
+  return std::format("{} {} [{}..{}]{}", FormatCall(call.call, names), frame.is_range ? "RANGE" : "ROWS",
+                     format_bound(frame.start), format_bound(frame.end),
+                     frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : "");
 }
 
 // " KEYWORD item, item", or an empty string for no items.

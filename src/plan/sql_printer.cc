@@ -58,6 +58,8 @@ std::string PrintOrder(const std::vector<SortKey>& keys) {
 }
 
 std::string PrintCall(AggregateCall call) {
+  if (call.filter && (call.function == "first_value" || call.function == "last_value"))
+    return std::format("{}({} IGNORE NULLS)", call.function, PrintExpression(call.arguments.front()));
   const std::string order = PrintOrder(DetachOrder(call));
   std::string text =
       call.function == "count_star"
@@ -180,10 +182,11 @@ class PlanPrinter {
                                   : "PARTITION BY " + JoinWithCommas(PrintExpressions(window.partitions));
     Strings items = PrintColumns(node.inputs[0]->columns);
     for (const auto& [call, frame] : window.calls) {
-      items.push_back(std::format("{} OVER ({}{} {} BETWEEN {} AND {})", PrintCall(call), partitions,
+      items.push_back(std::format("{} OVER ({}{} {} BETWEEN {} AND {}{})", PrintCall(call), partitions,
                                   PrintOrder(window.order), frame.is_range ? "RANGE" : "ROWS",
                                   PrintFrameBound(frame.start, "UNBOUNDED PRECEDING"),
-                                  PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING")));
+                                  PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING"),
+                                  frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : ""));
     }
     return std::format("{} FROM {}", PrintSelectList(items, node.columns), inputs[0]);
   }

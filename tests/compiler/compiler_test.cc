@@ -226,18 +226,18 @@ TEST(CompilerTest, RefusalNamesTheOwnerWithoutASnapshot) {
               HasSubstr("table loans has no snapshot of bank4"));
 }
 
-TEST(CompilerTest, RefusesAManyToManyJoinThatCannotBeAggregatedEarly) {
+TEST(CompilerTest, RefusesALargeJoinWithoutAnEquality) {
   EXPECT_THAT(GetRefusal(MakeNightlyCatalog(),
-                         "SELECT COUNT(*) FROM loans l JOIN trades t USING (counterparty_id) "
-                         "WHERE l.outstanding_amount * t.notional_amount > t.mark_to_market"),
-              HasSubstr("many-to-many"));
+                         "SELECT COUNT(*) FROM loans l JOIN trades t "
+                         "ON l.outstanding_amount * t.notional_amount > t.mark_to_market"),
+              HasSubstr("has no equality"));
 }
 
 TEST(CompilerTest, NamesTheSidesOfARefusedSelfJoin) {
   EXPECT_THAT(GetRefusal(MakeNightlyCatalog(),
-                         "SELECT COUNT(*) FROM trades a JOIN trades b USING (counterparty_id) "
-                         "WHERE a.notional_amount * b.notional_amount > b.mark_to_market"),
-              HasSubstr("left.trades.counterparty_id = right.trades.counterparty_id"));
+                         "SELECT COUNT(*) FROM trades a JOIN trades b "
+                         "ON a.notional_amount * b.notional_amount > b.mark_to_market"),
+              HasSubstr("left.trades.notional_amount"));
 }
 
 // Each broadcast of `largest` multiplies the blocks of a join's output by 30.

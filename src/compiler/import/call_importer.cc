@@ -1,5 +1,7 @@
 #include "compiler/import/call_importer.h"
 
+#include <algorithm>
+#include <array>
 #include <map>
 
 #include "compiler/import/function_allow_list.h"
@@ -51,19 +53,44 @@ std::optional<int64_t> ImportFrameBound(const Json& json, const std::string& sid
   const std::string& bound = GetString(json, side);
   if (bound == (side == "start" ? "UNBOUNDED_PRECEDING" : "UNBOUNDED_FOLLOWING")) return std::nullopt;
   if (bound.starts_with("CURRENT_ROW_") || HasRangeOffset(json, side)) return 0;
-  if (bound == "EXPR_PRECEDING_ROWS") return -ImportRowOffset(json.at(side + "_expr"), importer);
-  if (bound == "EXPR_FOLLOWING_ROWS") return ImportRowOffset(json.at(side + "_expr"), importer);
-  RefuseConstruct("a GROUPS frame with an offset", "use a RANGE frame over dense_rank()");
+  if (!bound.starts_with("EXPR_")) RefuseUnknown(bound);
+  const int64_t offset = ImportRowOffset(json.at(side + "_expr"), importer);
+  return bound.starts_with("EXPR_PRECEDING") ? -offset : offset;
 }
 
 WindowFrame ImportFrame(const Json& json, const ExpressionImporter& importer) {
-  if (GetString(json, "exclude_clause") != "NO_OTHER") {
-    RefuseConstruct("EXCLUDE in a window frame", "subtract the current row's value from the aggregate");
-  }
-  return {
+  WindowFrame frame{
       .is_range = !GetString(json, "start").ends_with("_ROWS") && !GetString(json, "end").ends_with("_ROWS"),
       .start = ImportFrameBound(json, "start", importer),
       .end = ImportFrameBound(json, "end", importer)};
+  const std::string& exclusion = GetString(json, "exclude_clause");
+  if (exclusion == "NO_OTHER") return frame;
+  if (exclusion != "CURRENT_ROW" || json.at("type") != "WINDOW_AGGREGATE" ||
+      (frame.is_range && (frame.start || frame.end))) {
+    RefuseConstruct("EXCLUDE other than EXCLUDE CURRENT ROW in the ROWS frame of an aggregate",
+                    "use a ROWS frame, or subtract the excluded rows from a sum or a count");
+  }
+  frame.is_range = false;
+  frame.excludes_current_row = frame.ContainsCurrentRow();
+  return frame;
+}
+
+// lag and lead by one row are the nearest value before or after the current row.
+void ApplyIgnoreNulls(WindowCall& window_call) {
+  AggregateCall& call = window_call.call;
+  if ((call.function == "lag" || call.function == "lead") && IsConstant(call.arguments[1], 1) &&
+      IsNullConstant(call.arguments[2])) {
+    window_call = call.function == "lag"
+                      ? WindowCall{{"last_value", {call.arguments[0]}}, {.is_range = false, .end = -1}}
+                      : WindowCall{{"first_value", {call.arguments[0]}},
+                                   {.is_range = false, .start = 1, .end = std::nullopt}};
+  }
+  if (call.function != "first_value" && call.function != "last_value") {
+    RefuseConstruct(
+        "IGNORE NULLS in this call of " + call.function,
+        "use first_value, last_value, or lag or lead with one argument; apply coalesce for a default");
+  }
+  call.filter = MakePredicate("is_not_null", {call.arguments[0]});
 }
 
 AggregateCall ImportWindowFunction(const Json& json, const ExpressionImporter& importer) {
@@ -129,19 +156,25 @@ AggregateCall ImportAggregateFunction(const Json& json, const ExpressionImporter
 }
 
 Window ImportWindowCall(const Json& json, const ExpressionImporter& importer) {
-  if (HasValue(json, "ignore_nulls"))
-    RefuseConstruct("IGNORE NULLS", "filter out the NULL values in a subquery");
   if (HasValue(json, "arg_orders"))
     RefuseConstruct("ORDER BY among the arguments of a window function", "move it into OVER (...)");
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "partitions", "orders", "filters", "start", "end", "start_expr",
-                   "end_expr", "offset_expr", "default_expr", "exclude_clause", "distinct"});
+                   "end_expr", "offset_expr", "default_expr", "exclude_clause", "distinct", "ignore_nulls"});
   AggregateCall call = ImportWindowFunction(json, importer);
   call.is_distinct = HasValue(json, "distinct");
   if (HasValue(json, "filters")) call.filter = importer.ImportExpression(json.at("filters"));
+  WindowCall window_call{std::move(call), ImportFrame(json, importer)};
+  if (HasValue(json, "ignore_nulls")) ApplyIgnoreNulls(window_call);
   return {importer.ImportExpressions(json.at("partitions")),
           importer.ImportOrder(json.at("orders")),
-          {{std::move(call), ImportFrame(json, importer)}}};
+          {std::move(window_call)}};
+}
+
+bool HasGroupsOffset(const Json& json) {
+  return std::ranges::any_of(std::array{"start", "end"}, [&](const char* side) {
+    return GetString(json, side).starts_with("EXPR_") && GetString(json, side).ends_with("_GROUPS");
+  });
 }
 
 std::optional<RangeBounds> ImportRangeBounds(const Json& json, const ExpressionImporter& importer) {

@@ -16,6 +16,10 @@ AggregateCall ImportAggregateFunction(const Json& json, const ExpressionImporter
 // A Window with one call. lag and lead always get three arguments: value, offset and default.
 Window ImportWindowCall(const Json& json, const ExpressionImporter& importer);
 
+// True for a GROUPS frame with an offset. ImportWindowCall returns such offsets in a RANGE frame, which only
+// BuildGroupsWindow accepts.
+bool HasGroupsOffset(const Json& json);
+
 // The bounds of a RANGE frame with an offset, which replace the frame that ImportWindowCall returns.
 // std::nullopt for any other frame.
 std::optional<RangeBounds> ImportRangeBounds(const Json& json, const ExpressionImporter& importer);

@@ -7,6 +7,7 @@
 #include "compiler/import/row_values.h"
 #include "compiler/import/table_functions.h"
 #include "plan/expression_traits.h"
+#include "plan/refusal_context.h"
 
 namespace tercet::importer {
 namespace {
@@ -112,7 +113,9 @@ ExpressionPtr ExpressionImporter::ImportOutput(const Json& json) const {
 
 std::vector<ExpressionPtr> ExpressionImporter::ImportOutputs(const Json& array) const {
   std::vector<ExpressionPtr> expressions;
-  for (const Json& element : array) expressions.push_back(ImportOutput(element));
+  for (const Json& element : array)
+    expressions.push_back(
+        ComputeNamedColumn(element.value("alias", ""), [&] { return ImportOutput(element); }));
   return expressions;
 }
 

@@ -294,6 +294,7 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   struct WindowGroup {
     Window window;
     std::optional<RangeBounds> bounds;
+    bool counts_groups = false;
     std::vector<SqlType> types;
     std::vector<size_t> output_indexes;
   };
@@ -305,12 +306,17 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
       RefuseConstruct("a window function that relies on the ORDER BY of a subquery",
                       "repeat the ORDER BY inside OVER (...)");
     }
+    const WindowFrame& frame = window.calls.front().frame;
+    const bool counts_groups = frame.is_range && HasGroupsOffset(call);
     auto group = std::ranges::find_if(groups, [&](const WindowGroup& other) {
-      return HaveEqualWindows(window, other.window) && HaveEqualBounds(bounds, other.bounds);
+      const WindowFrame& other_frame = other.window.calls.front().frame;
+      return counts_groups == other.counts_groups && (!counts_groups || frame == other_frame) &&
+             HaveEqualWindows(window, other.window) && HaveEqualBounds(bounds, other.bounds);
     });
     if (group == groups.end())
-      group =
-          groups.insert(group, WindowGroup{.window = {window.partitions, window.order}, .bounds = bounds});
+      group = groups.insert(group, WindowGroup{.window = {window.partitions, window.order},
+                                               .bounds = bounds,
+                                               .counts_groups = counts_groups});
     group->window.calls.push_back(window.calls.front());
     group->types.push_back(ImportType(call.at("return_type")));
     group->output_indexes.push_back(result.columns.size());
@@ -319,8 +325,9 @@ Relation OperatorImporter::ImportWindow(const Json& json) {
   result.plan = RemoveOrder(result.plan);
   for (const WindowGroup& group : groups) {
     const Relation outputs =
-        group.bounds ? BuildRangeWindow(builder_, result.plan, group.window, *group.bounds, group.types)
-                     : MakeRelation(builder_.AddWindow(result.plan, group.window, group.types));
+        group.counts_groups ? BuildGroupsWindow(builder_, result.plan, group.window, group.types)
+        : group.bounds ? BuildRangeWindow(builder_, result.plan, group.window, *group.bounds, group.types)
+                       : MakeRelation(builder_.AddWindow(result.plan, group.window, group.types));
     result.plan = outputs.plan;
     size_t column = outputs.columns.size() - group.types.size();
     for (const size_t index : group.output_indexes) result.columns[index] = outputs.columns[column++];

@@ -63,6 +63,14 @@ PlanPtr PlanBuilder::AddJoin(JoinType type, PlanPtr left, PlanPtr right, Express
 
 PlanPtr PlanBuilder::AddAggregate(PlanPtr input, std::vector<ExpressionPtr> groups,
                                   const std::vector<TypedCall>& calls) {
+  // PIVOT and long expressions make more calls than a select list has columns.
+  constexpr size_t kMaxCallCount = 1'000;
+  if (calls.size() > kMaxCallCount) {
+    throw UserError(
+        std::format("the query has more than {} aggregate calls in one SELECT; output rows instead of "
+                    "columns, or split it",
+                    kMaxCallCount));
+  }
   std::vector<PlanColumn> columns = CreateOutputs(groups);
   Aggregate aggregate{.groups = std::move(groups)};
   for (const auto& [call, type] : calls) {

@@ -1,12 +1,16 @@
 #include "compiler/import/range_frames.h"
 
+#include <algorithm>
 #include <cstdint>
 
 #include "compiler/import/bound_json.h"
+#include "compiler/import/frame_buckets.h"
 #include "compiler/passes/aggregate_algebra.h"
 
 namespace tercet::importer {
 namespace {
+
+constexpr WindowFrame kWholePartition{.end = std::nullopt};
 
 // In the order in which rows with equal sort keys are summed, which makes both bounds inclusive.
 enum class RowKind : uint8_t { kStartProbe, kData, kEndProbe };
@@ -19,6 +23,17 @@ ExpressionPtr MakeKindTest(const ExpressionPtr& kind_column, RowKind kind) {
 
 bool IsCount(const AggregateCall& call) { return call.function == "count" || call.function == "count_star"; }
 
+// The function that combines two results of `call`, or null if `call` is no extreme.
+const char* FindExtremeCombiner(const AggregateCall& call) {
+  if (call.function == "min" || call.function == "bool_and") return "least";
+  return call.function == "max" || call.function == "bool_or" ? "greatest" : nullptr;
+}
+
+AggregateCall RestrictToData(AggregateCall call, const ExpressionPtr& is_data) {
+  call.filter = call.filter != nullptr ? MakeConjunction({is_data, call.filter}) : is_data;
+  return call;
+}
+
 // A difference of running DOUBLE sums would lose the small values that follow a large one.
 void CheckCall(const AggregateCall& call) {
   const bool is_exact_sum = (call.function == "sum" || call.function == "avg") &&
@@ -26,18 +41,19 @@ void CheckCall(const AggregateCall& call) {
                              call.arguments[0]->type.kind == TypeKind::kDecimal);
   if (call.is_distinct || !(IsCount(call) || is_exact_sum)) {
     RefuseConstruct(
-        "this call of " + call.function + " over a RANGE frame with an offset",
-        "use count, or sum or avg of an integer or DECIMAL, without DISTINCT; or use a ROWS frame");
+        "this call of " + call.function + " over a RANGE frame or GROUPS frame with an offset",
+        "use count, min, max, or sum or avg of an integer or DECIMAL, without DISTINCT; or use a ROWS frame");
   }
 }
 
-// For each call of `window`: the count of its values, then their sum unless the call is a count.
+// For each call of `window` that is no extreme: the count of its values, then their sum unless the call is a
+// count.
 std::vector<TypedCall> ListTotals(const Window& window, const ExpressionPtr& is_data) {
   std::vector<TypedCall> totals;
   for (const WindowCall& window_call : window.calls) {
-    AggregateCall call = window_call.call;
-    CheckCall(call);
-    call.filter = call.filter != nullptr ? MakeConjunction({is_data, call.filter}) : is_data;
+    if (FindExtremeCombiner(window_call.call) != nullptr) continue;
+    CheckCall(window_call.call);
+    AggregateCall call = RestrictToData(window_call.call, is_data);
     if (IsCount(call)) {
       totals.push_back({call, kBigintType});
       continue;
@@ -70,51 +86,107 @@ PlanPtr AddProbes(PlanBuilder& builder, const PlanPtr& input, const ExpressionPt
   return builder.AddProject(rows, std::move(columns));
 }
 
-// Appends `call` to `window`, and its result type to `types`.
-void AppendCall(Window& window, std::vector<SqlType>& types, WindowCall call, const SqlType& type) {
-  window.calls.push_back(std::move(call));
-  types.push_back(type);
-}
+// Evaluates running aggregates at the probes, and copies the results to the probes' rows.
+class ProbeReader {
+ public:
+  // `rows` is the result of AddProbes.
+  ProbeReader(PlanBuilder& builder, PlanPtr rows, const Window& window)
+      : builder_(builder),
+        plan_(std::move(rows)),
+        window_(window),
+        kind_key_{MakeColumn(plan_->columns[plan_->columns.size() - 2])},
+        sort_value_(MakeColumn(plan_->columns.back())) {}
 
-// The value of each of `totals` over `bounds`, where `rows` is the result of AddProbes. A count is zero or
-// negative for an empty frame.
-Relation SumFrames(PlanBuilder& builder, const PlanPtr& rows, const Window& window, const RangeBounds& bounds,
-                   const std::vector<TypedCall>& totals) {
-  constexpr WindowFrame kWholePartition{.end = std::nullopt};
-  const SortKey kind_key{MakeColumn(rows->columns[rows->columns.size() - 2])};
-  Window running{window.partitions, {window.order.front(), kind_key}};
-  running.order.front().expression = MakeColumn(rows->columns.back());
-  std::vector<SqlType> types;
-  for (const auto& [call, type] : totals) {
-    AppendCall(running, types, {call, bounds.end != nullptr ? WindowFrame{} : kWholePartition}, type);
-    if (bounds.start != nullptr) AppendCall(running, types, {call}, type);
+  const PlanPtr& GetPlan() const { return plan_; }
+  const ExpressionPtr& GetSortValue() const { return sort_value_; }
+
+  // Queues `call` over `frame`, as seen from the probe of the kind `probe`.
+  void AddCall(const TypedCall& call, const WindowFrame& frame, RowKind probe) {
+    calls_.push_back({call.call, frame});
+    types_.push_back(call.type);
+    probes_.push_back(probe);
   }
-  const PlanPtr summed = builder.AddWindow(rows, std::move(running), types);
 
-  // Peers have equal frames, so each row may read the probes of any peer.
-  Window copying{window.partitions, {kind_key}};
-  copying.partitions.push_back(window.order.front().expression);
-  size_t index = rows->columns.size();
-  const auto copy_from_probe = [&](const char* function) {
-    copying.calls.push_back({{function, {MakeColumn(summed->columns[index++])}}, kWholePartition});
-  };
-  while (index < summed->columns.size()) {
-    copy_from_probe("last_value");
-    if (bounds.start != nullptr) copy_from_probe("first_value");
+  // Returns the results of the queued calls, and empties the queue. A non-null `bucket` divides the
+  // partitions.
+  std::vector<ExpressionPtr> EvaluateCalls(const ExpressionPtr& bucket) {
+    if (calls_.empty()) return {};
+    const std::vector<SqlType> types = std::exchange(types_, {});
+    Window running{window_.partitions, {window_.order.front(), kind_key_}, std::exchange(calls_, {})};
+    running.order.front().expression = sort_value_;
+    if (bucket != nullptr) running.partitions.push_back(bucket);
+    size_t index = plan_->columns.size();
+    plan_ = builder_.AddWindow(plan_, std::move(running), types);
+
+    // Peers have equal frames, so each row may read the probes of any peer.
+    Window copying{window_.partitions, {kind_key_}};
+    copying.partitions.push_back(window_.order.front().expression);
+    for (const RowKind probe : std::exchange(probes_, {})) {
+      copying.calls.push_back({{probe == RowKind::kStartProbe ? "first_value" : "last_value",
+                                {MakeColumn(plan_->columns[index++])}},
+                               kWholePartition});
+    }
+    plan_ = builder_.AddWindow(plan_, std::move(copying), types);
+    return MakeColumns({plan_->columns.end() - std::ssize(types), plan_->columns.end()});
   }
-  Relation result{builder.AddWindow(summed, std::move(copying), types)};
 
+ private:
+  PlanBuilder& builder_;
+  PlanPtr plan_;
+  const Window& window_;
+  SortKey kind_key_;
+  ExpressionPtr sort_value_;
+  // The queue: parallel vectors.
+  std::vector<WindowCall> calls_;
+  std::vector<SqlType> types_;
+  std::vector<RowKind> probes_;
+};
+
+// The value of each of `totals` over `bounds`. A count is zero or negative for an empty frame.
+std::vector<ExpressionPtr> SumFrames(ProbeReader& reader, const RangeBounds& bounds,
+                                     const std::vector<TypedCall>& totals) {
+  for (const TypedCall& total : totals) {
+    reader.AddCall(total, bounds.end != nullptr ? WindowFrame{} : kWholePartition, RowKind::kEndProbe);
+    if (bounds.start != nullptr) reader.AddCall(total, {}, RowKind::kStartProbe);
+  }
+  const std::vector<ExpressionPtr> sums = reader.EvaluateCalls(nullptr);
+  auto next_sum = sums.begin();
   const auto read_next_sum = [&] {
-    const PlanColumn& column = result.plan->columns[index++];
-    return MakeFunction("coalesce", {MakeColumn(column), MakeConstant(BigInt(0), column.type)}, column.type);
+    const ExpressionPtr& sum = *next_sum++;
+    return MakeFunction("coalesce", {sum, MakeConstant(BigInt(0), sum->type)}, sum->type);
   };
+  std::vector<ExpressionPtr> results;
   for (const TypedCall& total : totals) {
     const ExpressionPtr through_end = read_next_sum();
-    result.columns.push_back(bounds.start != nullptr
-                                 ? MakeFunction("-", {through_end, read_next_sum()}, total.type)
-                                 : through_end);
+    results.push_back(bounds.start != nullptr ? MakeFunction("-", {through_end, read_next_sum()}, total.type)
+                                              : through_end);
   }
-  return result;
+  return results;
+}
+
+// The value over `bounds` of each call of `window` that is an extreme.
+std::vector<ExpressionPtr> FindExtremes(ProbeReader& reader, const Window& window, const RangeBounds& bounds,
+                                        const ExpressionPtr& is_data) {
+  std::vector<const char*> combiners;
+  for (const auto& [call, frame] : window.calls) {
+    const char* combiner = FindExtremeCombiner(call);
+    if (combiner == nullptr) continue;
+    combiners.push_back(combiner);
+    const TypedCall extreme{RestrictToData(call, is_data), call.arguments.front()->type};
+    if (bounds.end != nullptr) reader.AddCall(extreme, {}, RowKind::kEndProbe);
+    if (bounds.start != nullptr)
+      reader.AddCall(extreme, {.start = 0, .end = std::nullopt}, RowKind::kStartProbe);
+  }
+  if (combiners.empty() || bounds.start == nullptr || bounds.end == nullptr)
+    return reader.EvaluateCalls(nullptr);
+  const std::vector<ExpressionPtr> parts =
+      reader.EvaluateCalls(MakeFrameBucket(window.order.front(), bounds, reader.GetSortValue()));
+  std::vector<ExpressionPtr> results;
+  results.reserve(combiners.size());
+  for (size_t index = 0; index < combiners.size(); ++index)
+    results.push_back(
+        MakeFunction(combiners[index], {parts[2 * index], parts[2 * index + 1]}, parts[2 * index]->type));
+  return results;
 }
 
 }  // namespace
@@ -124,12 +196,19 @@ Relation BuildRangeWindow(PlanBuilder& builder, const PlanPtr& input, const Wind
   const PlanPtr rows = AddProbes(builder, input, window.order.front().expression, bounds);
   const ExpressionPtr is_data =
       MakeKindTest(MakeColumn(rows->columns[input->columns.size()]), RowKind::kData);
-  const Relation totals = SumFrames(builder, rows, window, bounds, ListTotals(window, is_data));
-  Relation result{MakeFilter(totals.plan, is_data)};
+  ProbeReader reader(builder, rows, window);
+  const std::vector<ExpressionPtr> totals = SumFrames(reader, bounds, ListTotals(window, is_data));
+  const std::vector<ExpressionPtr> extremes = FindExtremes(reader, window, bounds, is_data);
+  Relation result{MakeFilter(reader.GetPlan(), is_data)};
   const ExpressionPtr zero = MakeConstant(BigInt(0), kBigintType);
-  auto next_total = totals.columns.begin();
+  auto next_total = totals.begin();
+  auto next_extreme = extremes.begin();
   for (size_t index = 0; index < window.calls.size(); ++index) {
     const AggregateCall& call = window.calls[index].call;
+    if (FindExtremeCombiner(call) != nullptr) {
+      result.columns.push_back(*next_extreme++);
+      continue;
+    }
     const ExpressionPtr count = MakeFunction("greatest", {*next_total++, zero}, kBigintType);
     if (IsCount(call)) {
       result.columns.push_back(count);
@@ -145,6 +224,24 @@ Relation BuildRangeWindow(PlanBuilder& builder, const PlanPtr& input, const Wind
                                                 call_types[index]));
   }
   return result;
+}
+
+Relation BuildGroupsWindow(PlanBuilder& builder, const PlanPtr& input, Window window,
+                           const std::vector<SqlType>& call_types) {
+  // Above any row count, and too small to overflow a sum with a rank.
+  constexpr int64_t kMaxOffset = int64_t{1} << 48;
+  const PlanPtr ranked =
+      builder.AddWindow(input, {window.partitions, window.order, {{.call = {"dense_rank"}}}}, {kBigintType});
+  const ExpressionPtr rank = MakeColumn(ranked->columns.back());
+  const auto make_bound = [&](std::optional<int64_t> offset) -> ExpressionPtr {
+    if (!offset) return nullptr;
+    if (*offset == 0) return rank;
+    return MakeFunction("+", {rank, MakeInteger(std::clamp(*offset, -kMaxOffset, kMaxOffset))}, kBigintType);
+  };
+  const WindowFrame& frame = window.calls.front().frame;
+  window.order = {{rank}};
+  return BuildRangeWindow(builder, ranked, window, {make_bound(frame.start), make_bound(frame.end)},
+                          call_types);
 }
 
 }  // namespace tercet::importer

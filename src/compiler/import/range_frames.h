@@ -2,6 +2,11 @@
 //
 // Each row is joined with one probe row for each bound of its frame. One window sorts the rows and the probes
 // together and computes running sums. A second one copies the sums from the probes to their rows.
+//
+// An extreme has no inverse. For it the key is divided into buckets as wide as the frame, so that a frame is
+// a suffix of one bucket and a prefix of the next (van Herk, "A Fast Algorithm for Local Minimum and Maximum
+// Filters on Rectangular and Octagonal Kernels", 1992). A third window computes the running extremes within
+// each bucket.
 #pragma once
 
 #include <vector>
@@ -18,8 +23,13 @@ struct RangeBounds {
 
 // Evaluates the calls of `window`, which has one sort key, over `bounds` instead of their own frames. The
 // plan of the result has the rows and columns of `input`; its Relation::columns are the calls' results, of
-// `call_types`. Throws UserError for a call other than count, or sum or avg of integers or decimals.
+// `call_types`. Throws UserError for a call other than count, an extreme,
+// or sum or avg of integers or decimals.
 Relation BuildRangeWindow(PlanBuilder& builder, const PlanPtr& input, const Window& window,
                           const RangeBounds& bounds, const std::vector<SqlType>& call_types);
+
+// Likewise for calls whose common frame counts peer groups: a RANGE frame over dense_rank().
+Relation BuildGroupsWindow(PlanBuilder& builder, const PlanPtr& input, Window window,
+                           const std::vector<SqlType>& call_types);
 
 }  // namespace tercet::importer

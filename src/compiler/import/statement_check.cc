@@ -52,6 +52,17 @@ void CheckConstruct(const Json& node, std::string_view type) {
   if (HasValue(node, "sample")) RefuseConstruct("sampling", "filter on a column instead");
 }
 
+// Compilation time grows faster than these counts. Each limit keeps it to a few seconds.
+constexpr size_t kMaxSelectedColumnCount = 500;
+constexpr size_t kMaxJoinCount = 64;
+constexpr size_t kMaxWindowCallCount = 200;
+constexpr size_t kMaxGroupingSetCount = 256;
+constexpr size_t kMaxSelectDepth = 64;
+
+void CheckCount(size_t count, size_t limit, std::string_view unit, std::string_view remedy) {
+  if (count > limit) throw UserError(std::format("the query has more than {} {}; {}", limit, unit, remedy));
+}
+
 class SyntaxTreeChecker {
  public:
   // Returns an estimate of the expression nodes that the binder makes of `node`.
@@ -62,10 +73,7 @@ class SyntaxTreeChecker {
     if (has_type) {
       CheckConstruct(node, type);
       if (++depth > kMaxNestingDepth) RefuseNesting();
-      if ((type == "BASE_TABLE" || type == "SUBQUERY") && ++relation_count_ > kMaxRelationCount) {
-        throw UserError(std::format("the query has more than {} table references and subqueries; split it",
-                                    kMaxRelationCount));
-      }
+      CountConstruct(node, type);
     }
     // Aliases are defined in the select list and used in the other clauses.
     const auto outer_alias_sizes =
@@ -74,7 +82,10 @@ class SyntaxTreeChecker {
     for (const auto& [key, child] : node.items()) {
       if (key != "select_list") size += CheckNode(child, depth);
     }
-    if (outer_alias_sizes) alias_sizes_ = *outer_alias_sizes;
+    if (outer_alias_sizes) {
+      alias_sizes_ = *outer_alias_sizes;
+      --select_depth_;
+    }
     if (has_type && node.contains("class")) size = ExpandExpression(node, type, size + 1);
     if (size > kMaxExpressionCount) {
       throw UserError(
@@ -86,6 +97,20 @@ class SyntaxTreeChecker {
   }
 
  private:
+  void CountConstruct(const Json& node, std::string_view type) {
+    if (type == "BASE_TABLE" || type == "SUBQUERY")
+      CheckCount(++relation_count_, kMaxRelationCount, "table references and subqueries", "split it");
+    if (type == "JOIN") CheckCount(++join_count_, kMaxJoinCount, "joins", "split it");
+    if (type.starts_with("WINDOW_"))
+      CheckCount(++window_call_count_, kMaxWindowCallCount, "window function calls", "split it");
+    if (type != "SELECT_NODE") return;
+    CheckCount(++select_depth_, kMaxSelectDepth, "levels of nested SELECT", "merge subqueries, or split it");
+    CheckCount(node.at("select_list").size(), kMaxSelectedColumnCount, "expressions in one select list",
+               "output rows instead of columns, or split it");
+    CheckCount(node.at("group_sets").size(), kMaxGroupingSetCount, "grouping sets in one GROUP BY",
+               "replace CUBE by the GROUPING SETS that the report needs");
+  }
+
   // The binder copies the definition of an alias for each use, and the first operand of BETWEEN and NULLIF.
   size_t ExpandExpression(const Json& node, std::string_view type, size_t size) {
     if (type == "COLUMN_REF") {
@@ -99,6 +124,9 @@ class SyntaxTreeChecker {
   }
 
   size_t relation_count_ = 0;
+  size_t join_count_ = 0;
+  size_t window_call_count_ = 0;
+  size_t select_depth_ = 0;
   std::map<std::string, size_t> alias_sizes_;
 };
 

@@ -7,6 +7,7 @@
 #include "compiler/lowering/hybrid_keys.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/public_database.h"
+#include "plan/refusal_context.h"
 #include "secure/operators/aggregate.h"
 #include "secure/operators/join.h"
 #include "secure/operators/row_operators.h"
@@ -34,19 +35,23 @@ SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std
         std::min(analyzer.GetRowBound(result.rows), AddBounds(max_result_rows, result.sort.offset));
     blocks = {CompactRows(context_, table, row_bound)};
   }
-  MaterializeSortKeys(result, blocks);
+  MaterializeSortKeys(result, column_names, blocks);
   return BuildOutput(context_, ApplySort(blocks, result.sort), result.outputs, column_names);
 }
 
 // Computes each sort key once, also where it is an output.
-void QueryLowering::MaterializeSortKeys(ResultPlan& result, std::vector<Block>& blocks) {
+void QueryLowering::MaterializeSortKeys(ResultPlan& result, const std::vector<std::string>& column_names,
+                                        std::vector<Block>& blocks) {
   ColumnId next_id = GetUnusedColumnId(result.rows);
   for (SortKey& key : result.sort.keys) {
-    for (Block& block : blocks) block.columns[next_id] = context_.Evaluate(block, key.expression);
+    const auto is_key = [&](const ExpressionPtr& output) { return AreEqual(output, key.expression); };
+    const size_t index = std::ranges::find_if(result.outputs, is_key) - result.outputs.begin();
+    const std::string name = index < column_names.size() ? column_names[index] : "";
+    for (Block& block : blocks)
+      block.columns[next_id] =
+          ComputeNamedColumn(name, [&] { return context_.Evaluate(block, key.expression); });
     const ExpressionPtr column = MakeColumn(next_id++, key.expression->type);
-    std::ranges::replace_if(
-        result.outputs, [&](const ExpressionPtr& output) { return AreEqual(output, key.expression); },
-        column);
+    std::ranges::replace_if(result.outputs, is_key, column);
     key.expression = column;
   }
 }

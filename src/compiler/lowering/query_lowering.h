@@ -34,7 +34,8 @@ class QueryLowering {
   SecretTable LowerUnion(const PlanPtr& plan);
   SecretTable LowerSort(const PlanPtr& plan);
   Block ApplySort(const std::vector<Block>& blocks, const Sort& sort);
-  void MaterializeSortKeys(ResultPlan& result, std::vector<Block>& blocks);
+  void MaterializeSortKeys(ResultPlan& result, const std::vector<std::string>& column_names,
+                           std::vector<Block>& blocks);
 
   SecureContext& context_;
   LocalTables& local_tables_;

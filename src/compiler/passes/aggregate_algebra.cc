@@ -109,9 +109,11 @@ void AggregateBuilder::AddGroupsOf(const PlanPtr& original, const std::vector<Ex
 }
 
 ExpressionPtr AggregateBuilder::AddCall(AggregateCall call, const SqlType& type) {
-  const std::string fingerprint = GetFingerprint(call);
   for (size_t index = 0; index < aggregate_.calls.size(); ++index) {
-    if (GetFingerprint(aggregate_.calls[index]) == fingerprint) return MakeColumn(call_columns_[index]);
+    const AggregateCall& other = aggregate_.calls[index];
+    if (other.function == call.function && other.is_distinct == call.is_distinct &&
+        AreEqual(other.filter, call.filter) && std::ranges::equal(other.arguments, call.arguments, AreEqual))
+      return MakeColumn(call_columns_[index]);
   }
   aggregate_.calls.push_back(std::move(call));
   return MakeColumn(call_columns_.emplace_back(context_.MakeFreshColumn(type)));

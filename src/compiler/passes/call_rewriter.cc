@@ -17,7 +17,25 @@ CallRewriter::CallRewriter(PlanPtr plan, PassContext& context)
     : plan_(std::move(plan)), context_(context), input_(plan_->inputs.front()), aggregate_(context) {}
 
 bool CallRewriter::CoversPartition() const {
-  return !frame_.start && (!frame_.end || (frame_.is_range && window_.order.empty()));
+  return !frame_.excludes_current_row && !frame_.start &&
+         (!frame_.end || (frame_.is_range && window_.order.empty()));
+}
+
+bool CallRewriter::HasSmallFrame() const {
+  if (frame_.is_range || !frame_.start || !frame_.end) return false;
+  const BigInt row_count = BigInt(*frame_.end) - *frame_.start + (frame_.excludes_current_row ? 0 : 1);
+  return row_count >= 1 && row_count <= kMaxListedFrameRows && *frame_.end < INT64_MAX;
+}
+
+std::vector<ExpressionPtr> CallRewriter::ListFrameValues(const ExpressionPtr& value) {
+  std::vector<ExpressionPtr> values;
+  for (int64_t offset = frame_.start.value(); offset <= frame_.end.value(); ++offset) {
+    if (offset == 0 && frame_.excludes_current_row) continue;
+    window_.calls.push_back({{offset < 0 ? "lag" : "lead",
+                              {value, MakeInteger(std::abs(offset)), MakeConstant({}, value->type)}}});
+    values.push_back(MakeColumn(window_outputs_.emplace_back(context_.MakeFreshColumn(value->type))));
+  }
+  return values;
 }
 
 uint64_t CallRewriter::GetPartitionSizeBound() const {

@@ -12,6 +12,9 @@ namespace tercet {
 
 inline const WindowFrame kWholePartition{.is_range = false, .end = std::nullopt};
 
+// A quantile compares all pairs of rows of a moving frame.
+inline constexpr int64_t kMaxListedFrameRows = 32;
+
 // For an Aggregate, each group counts as a partition, and as the frame of its calls.
 class CallRewriter {
  public:
@@ -28,6 +31,8 @@ class CallRewriter {
   const WindowFrame& GetFrame() const { return frame_; }
   const std::vector<SortKey>& GetOrder() const { return window_.order; }
   bool CoversPartition() const;
+  // True for a ROWS frame of 1 to kMaxListedFrameRows rows.
+  bool HasSmallFrame() const;
 
   // Of an expression over the operator's input.
   ValueBounds GetBounds(const ExpressionPtr& expression) const {
@@ -37,6 +42,9 @@ class CallRewriter {
 
   // Adds `call` over the current frame, and returns its output.
   ExpressionPtr AddCall(AggregateCall call, const SqlType& type);
+  // `value` in each row of the current frame, and NULL for a row outside the partition. Requires
+  // HasSmallFrame().
+  std::vector<ExpressionPtr> ListFrameValues(const ExpressionPtr& value);
   // Adds a Window below the operator, within its partitions and `subpartitions`, and returns the outputs of
   // `calls`. Equal requests share one Window.
   std::vector<ExpressionPtr> AddInputWindow(const std::vector<ExpressionPtr>& subpartitions,

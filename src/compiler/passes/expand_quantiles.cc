@@ -53,8 +53,9 @@ class QuantileExpander {
   ExpressionPtr ExpandCall(const AggregateCall& call, const SqlType& type) {
     const Fraction fraction(call);
     const ExpressionPtr value = ApplyFilter(call.arguments.front(), call.filter);
-    const Ordering ordering =
-        call.arguments.size() == 3 ? GetWeightedOrdering(value, call.arguments.back()) : GetOrdering(value);
+    const Ordering ordering = !rewriter_.CoversPartition() ? GetFrameOrdering(value)
+                              : call.arguments.size() == 3 ? GetWeightedOrdering(value, call.arguments.back())
+                                                           : GetOrdering(value);
     return call.function == "quantile_cont"
                ? ExpandContinuous(ordering, fraction, type)
                : MakeCast(PickValue(ordering.value, TestDiscretePosition(ordering, fraction)), type);
@@ -79,10 +80,36 @@ class QuantileExpander {
             ConvertUnscaled(outputs[1], kBigintType)};
   }
 
+  // In a moving frame, a value's position is one more than the number of values before it. The result has
+  // placeholder columns, which each element of frame_rows_ defines for one row of the frame.
+  Ordering GetFrameOrdering(const ExpressionPtr& value) {
+    Ordering ordering{MakeColumn(context_.MakeFreshColumn(value->type)), MakeInteger(1),
+                      MakeColumn(context_.MakeFreshColumn(kBigintType)),
+                      rewriter_.AddCall({"count", {value}}, kBigintType)};
+    const std::vector<ExpressionPtr> values = rewriter_.ListFrameValues(value);
+    for (size_t row = 0; row < values.size(); ++row) {
+      ExpressionPtr position = MakeInteger(1);
+      for (size_t other = 0; other < values.size(); ++other) {
+        if (other == row) continue;
+        const ExpressionPtr is_before = MakePredicate(other < row ? "<=" : "<", {values[other], values[row]});
+        position = MakeSum(position, MakeCase({is_before, MakeInteger(1), MakeInteger(0)}), kBigintType);
+      }
+      frame_rows_.push_back({{ordering.value->column, values[row]}, {ordering.position->column, position}});
+    }
+    return ordering;
+  }
+
   // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than
   // MAX.
   ExpressionPtr PickValue(const ExpressionPtr& value, const ExpressionPtr& is_selected) {
     const SqlType& type = value->type;
+    if (!frame_rows_.empty()) {
+      std::vector<ExpressionPtr> candidates;
+      candidates.reserve(frame_rows_.size());
+      for (const Substitution& row : frame_rows_)
+        candidates.push_back(Substitute(ApplyFilter(value, is_selected), row));
+      return MakeFunction("coalesce", std::move(candidates), type);
+    }
     if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal)
       return rewriter_.AddCall({"max", {value}, false, is_selected}, type);
     return MakeCast(rewriter_.AddCall({"sum", {value}, false, is_selected}, GetSumType(type)), type);
@@ -140,7 +167,8 @@ class QuantileExpander {
     };
     const ExpressionPtr low = PickValue(ordering.value, test_position("floor"));
     const ExpressionPtr high = PickValue(ordering.value, test_position("ceil"));
-    const ExpressionPtr offset = make_offset(PickValue(ordering.count, test_position("floor")));
+    const ExpressionPtr offset =
+        make_offset(frame_rows_.empty() ? PickValue(ordering.count, test_position("floor")) : ordering.count);
     const ExpressionPtr weight = MakeRealFunction("-", {offset, MakeRealFunction("floor", {offset})});
     return MakeCase({MakePredicate("=", {weight, MakeReal(0)}), MakeCast(low, type),
                      Interpolate(low, high, weight, type)});
@@ -173,6 +201,7 @@ class QuantileExpander {
 
   CallRewriter& rewriter_;
   PassContext& context_;
+  std::vector<Substitution> frame_rows_;  // empty unless the frame moves
 };
 
 // Lets the owners count equal values, if they are few. The counts become each call's third argument.
@@ -229,7 +258,7 @@ PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context) {
   return CallRewriter::RewriteCalls(
       context.RewriteSecretNodes<Aggregate>(plan, CountEqualValues), context,
       [&](const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
-        return IsPlainQuantile(call) && rewriter.CoversPartition()
+        return IsPlainQuantile(call) && (rewriter.CoversPartition() || rewriter.HasSmallFrame())
                    ? QuantileExpander(rewriter, context).ExpandCall(call, type)
                    : nullptr;
       });

@@ -15,8 +15,8 @@ bool IsPartitionTotal(const WindowCall& call, const Window& window) {
   const auto covers_all_rows = [&](const std::optional<int64_t>& bound) {
     return !bound || (call.frame.is_range && window.order.empty());
   };
-  return covers_all_rows(call.frame.start) && covers_all_rows(call.frame.end) &&
-         !kSortingFunctions.contains(call.call.function);
+  return !call.frame.excludes_current_row && covers_all_rows(call.frame.start) &&
+         covers_all_rows(call.frame.end) && !kSortingFunctions.contains(call.call.function);
 }
 
 PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& context) {

@@ -1,6 +1,7 @@
 #include "compiler/passes/moments.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 namespace tercet {
@@ -46,16 +47,15 @@ class Moments {
 
   // NULL unless there are more than `lost_degrees` rows.
   ExpressionPtr ComputeCovariance(size_t left_index, size_t right_index, int lost_degrees = 0) const {
-    const ExpressionPtr left = GetShiftedOperand(left_index);
-    const ExpressionPtr right = GetShiftedOperand(right_index);
-    const ExpressionPtr left_sum = AddSum(left);
-    const ExpressionPtr right_sum = AddSum(right);
-    const ExpressionPtr product_sum = AddSum(MakeProduct(left, right, type_));
+    const auto [left_sum, right_sum, product_sum] = type_ != kDoubleType || rewriter_.CoversPartition()
+                                                        ? SumOperands(left_index, right_index)
+                                                        : SumFrameOperands(left_index, right_index);
     const ExpressionPtr co_moment = MakeSum(MakeProduct(count_, product_sum, type_),
                                             MakeNegation(MakeProduct(left_sum, right_sum, type_)), type_);
     const ExpressionPtr degrees =
         lost_degrees == 0 ? count_ : MakeSum(count_, MakeInteger(-lost_degrees), kBigintType);
-    const ExpressionPtr unit = MakeReal(GetPowerOfTen(left->type.scale + right->type.scale).get_d());
+    const ExpressionPtr unit = MakeReal(
+        GetPowerOfTen(arguments_[left_index]->type.scale + arguments_[right_index]->type.scale).get_d());
     return ApplyFilter(
         Divide(co_moment, MakeRealFunction("*", {MakeProduct(count_, degrees, kHugeintType), unit})),
         MakePredicate(">", {degrees, MakeInteger(0)}));
@@ -64,6 +64,35 @@ class Moments {
  private:
   ExpressionPtr AddSum(const ExpressionPtr& value) const {
     return rewriter_.AddCall({"sum", {value}, false, filter_}, GetSumType(value->type));
+  }
+
+  // The sums of the left operand, of the right operand, and of their product.
+  std::array<ExpressionPtr, 3> SumOperands(size_t left_index, size_t right_index) const {
+    const ExpressionPtr left = GetShiftedOperand(left_index);
+    const ExpressionPtr right = GetShiftedOperand(right_index);
+    return {AddSum(left), AddSum(right), AddSum(MakeProduct(left, right, type_))};
+  }
+
+  // Likewise in a moving frame. Each frame has its own shift, so its rows are summed one by one.
+  std::array<ExpressionPtr, 3> SumFrameOperands(size_t left_index, size_t right_index) const {
+    const std::vector<ExpressionPtr> left = ListShiftedFrameValues(arguments_[left_index]);
+    const std::vector<ExpressionPtr> right =
+        left_index == right_index ? left : ListShiftedFrameValues(arguments_[right_index]);
+    std::array sums = {left[0], right[0], MakeProduct(left[0], right[0], type_)};
+    for (size_t row = 1; row < left.size(); ++row) {
+      sums = {MakeSum(sums[0], left[row], type_), MakeSum(sums[1], right[row], type_),
+              MakeSum(sums[2], MakeProduct(left[row], right[row], type_), type_)};
+    }
+    return sums;
+  }
+
+  // Zero for a row that does not count.
+  std::vector<ExpressionPtr> ListShiftedFrameValues(const ExpressionPtr& argument) const {
+    const ExpressionPtr minimum = rewriter_.AddCall({"min", {argument}, false, filter_}, kDoubleType);
+    std::vector<ExpressionPtr> values = rewriter_.ListFrameValues(ApplyFilter(argument, filter_));
+    for (ExpressionPtr& value : values)
+      value = MakeRealFunction("coalesce", {MakeRealFunction("-", {value, minimum}), MakeReal(0)});
+    return values;
   }
 
   ExpressionPtr GetShiftedOperand(size_t index) const {
@@ -156,7 +185,7 @@ bool IsMoment(const AggregateCall& call) {
 ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter) {
   const std::string& function = call.function;
   if (function == "skewness" || function == "kurtosis") return DecomposeShape(call, rewriter);
-  if (!HasExactOperands(call) && !rewriter.CoversPartition()) return nullptr;
+  if (!HasExactOperands(call) && !rewriter.CoversPartition() && !rewriter.HasSmallFrame()) return nullptr;
   const Moments moments(call, rewriter);
   if (function == "regr_count") return moments.GetCount();
   if (function == "corr" || function.starts_with("regr_")) return DecomposeRegression(function, moments);

@@ -12,7 +12,7 @@ namespace tercet {
 
 bool IsMoment(const AggregateCall& call);
 
-// `call` must not be DISTINCT. Null for a DOUBLE argument in a frame smaller than the partition.
+// `call` must not be DISTINCT. Null for a DOUBLE argument in a frame that is neither the partition nor small.
 ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter);
 
 }  // namespace tercet

@@ -116,9 +116,9 @@ class BoundsDeriver {
     const BigInt partition_size = GetGroupSize(window.partitions, window.is_per_owner);
     size_t index = plan_->inputs.front()->columns.size();
     for (const auto& [call, frame] : window.calls) {
-      const bool has_current_row = frame.start.value_or(0) <= 0 && frame.end.value_or(0) >= 0;
       const PlanColumn& column = plan_->columns[index++];
-      columns[column.id] = GetCallBounds(call, column.type, {has_current_row ? 1 : 0, partition_size});
+      columns[column.id] =
+          GetCallBounds(call, column.type, {frame.ContainsCurrentRow() ? 1 : 0, partition_size});
     }
     return columns;
   }

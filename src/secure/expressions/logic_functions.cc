@@ -14,7 +14,7 @@ SecretValue CombineBooleans(const RowOperations& rows, const std::vector<SecretV
   Condition all_known;
   std::vector<Condition> decisions;
   for (const SecretValue& argument : arguments) {
-    all_true = Conjoin(all_true, rows.TestTrue(argument));
+    if (is_and) all_true = Conjoin(all_true, rows.TestTrue(argument));
     all_known = Conjoin(all_known, argument.not_null);
     decisions.push_back(is_and ? TestFalse(rows, argument) : rows.TestTrue(argument));
   }

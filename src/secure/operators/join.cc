@@ -53,11 +53,10 @@ Matches MatchAllPairs(SecureContext& context, const PlanPtr& node, const Block& 
   const size_t build_row_count = join.nested_build->shape.row_count;
   if (probe_row_count > kMaxNestedLoopPairs / build_row_count) {
     throw UserError(
-        std::format("the join on {} is many-to-many and would pair {} shared rows with {}; aggregate one "
-                    "side by the join "
-                    "columns first, or declare them `unique` in the federation file",
+        std::format("the join on {} has no equality between its sides and would pair {} shared rows with {}, "
+                    "above the limit of {} pairs; add an equality, or aggregate one side to fewer rows first",
                     FormatJoinCondition(node, context.GetAnalyzer().GetCatalog().federation),
-                    probe.shape.GetTotalRowCount(), build_row_count));
+                    probe.shape.GetTotalRowCount(), build_row_count, kMaxNestedLoopPairs));
   }
   ProgramBuilder& builder = context.GetBuilder();
   const size_t pair_count = probe_row_count * build_row_count;

@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_formatter.h"
+#include "secure/operators/ranked_build.h"
 #include "secure/operators/reducers.h"
 #include "secure/operators/row_operators.h"
 #include "secure/vectors.h"
@@ -169,13 +170,27 @@ JoinCandidates JoinMethod::FindCandidates() const {
       result.method = std::format("by a broadcast of {} rows", CountRows(build_.blocks));
       break;
     case Kind::kSort:
-      result.blocks = LookUpBySort();
+      result.blocks = LookUpBySort(build_.blocks, [&](const std::vector<Block>& blocks) {
+        return FormSlots(blocks, key_, IsBuildUniquePerOwner()).value();
+      });
       result.method = std::format("by an oblivious sort of {} and {} rows", CountRows(probe_.blocks),
                                   CountRows(build_.blocks));
+      break;
+    case Kind::kRankedSort:
+      result.blocks = LookUpByRank();
+      result.method = std::format(
+          "by an oblivious sort of {} and {} rows; fails if a matched key has more than {} of the latter",
+          CountRows(probe_.blocks), CountRows(build_.blocks), kMaxRankedRowCount);
       break;
     case Kind::kNestedLoop: {
       ProgramBuilder& builder = context_.GetBuilder();
       const Block probe = ConcatenateBlocks(builder, probe_.blocks);
+      if (!equalities_.empty() && probe.shape.row_count > kMaxNestedLoopPairs / CountRows(build_.blocks)) {
+        JoinMethod ranked = *this;
+        ranked.kind_ = Kind::kRankedSort;
+        ranked.key_ = equalities_;
+        return ranked.FindCandidates();
+      }
       result.blocks = {{.probe = probe}};
       result.nested_build =
           BroadcastRows(builder, ConcatenateBlocks(builder, build_.blocks), probe.shape.partition_count);
@@ -294,17 +309,18 @@ std::vector<ProbeBlock> JoinMethod::LookUp(const KeyIndex& index, const std::vec
 }
 
 // Builds a key index for this join alone, in which each block of either side is one part.
-std::vector<ProbeBlock> JoinMethod::LookUpBySort() const {
+std::vector<ProbeBlock> JoinMethod::LookUpBySort(const std::vector<Block>& build_blocks,
+                                                 const SlotSplitter& split) const {
   ProgramBuilder& builder = context_.GetBuilder();
   const Shape first_shape = probe_.blocks.front().shape;
   const bool keeps_partitions =
       std::ranges::all_of(
           probe_.blocks,
           [&](const Block& block) { return block.shape.partition_count == first_shape.partition_count; }) &&
-      CountRows(build_.blocks) * first_shape.partition_count <= CountRows(probe_.blocks) &&
+      CountRows(build_blocks) * first_shape.partition_count <= CountRows(probe_.blocks) &&
       CountRows(probe_.blocks) / first_shape.partition_count <= context_.GetMaxTaskRows();
   std::vector<Block> blocks = probe_.blocks;
-  for (const Block& block : build_.blocks)
+  for (const Block& block : build_blocks)
     blocks.push_back(keeps_partitions ? BroadcastRows(builder, block, first_shape.partition_count) : block);
   if (!keeps_partitions) blocks = DistributeForSort(context_, std::move(blocks));
   std::vector<Block> keys;
@@ -319,8 +335,23 @@ std::vector<ProbeBlock> JoinMethod::LookUpBySort() const {
   const auto first_build_block = blocks.begin() + std::ssize(probe_.blocks);
   const RowScope scope = keeps_partitions ? RowScope::kPartition : RowScope::kTable;
   return LookUp(*BuildObliviousIndex(context_, keys, std::nullopt, "", scope),
-                {blocks.begin(), first_build_block},
-                FormSlots({first_build_block, blocks.end()}, key_, IsBuildUniquePerOwner()).value());
+                {blocks.begin(), first_build_block}, split({first_build_block, blocks.end()}));
+}
+
+std::vector<ProbeBlock> JoinMethod::LookUpByRank() const {
+  std::vector<ExpressionPtr> keys;
+  std::ranges::transform(key_, std::back_inserter(keys), &KeyPair::build);
+  std::vector<ProbeBlock> result =
+      LookUpBySort({RankRowsByKey(context_, build_.blocks, std::move(keys))},
+                   [&](const std::vector<Block>& blocks) { return SplitByRank(context_, blocks.front()); });
+  for (auto& [probe, candidates] : result) {
+    // The slots have equal constants, so a probe block has a candidate from each slot or from none.
+    if (candidates.empty()) continue;
+    context_.AddError(
+        {ErrorClass::kBoundExceeded, probe.shape, Conjoin(probe.is_valid, candidates.back().is_valid)});
+    candidates.pop_back();
+  }
+  return result;
 }
 
 std::vector<ProbeBlock> JoinMethod::Broadcast() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -45,7 +46,8 @@ std::string FormatJoinCondition(const PlanPtr& node, const Federation& federatio
 void CheckJoinBlockCount(const SecureContext& context, const PlanPtr& node, size_t block_count, size_t limit);
 
 // Chooses the cheapest method for the Join `node` with input `probe_side` (0 or 1) as the probe side:
-// the inputs' common key index, a broadcast of a few rows, an oblivious sort, or a nested loop.
+// the inputs' common key index, a broadcast of a few rows, an oblivious sort, or a nested loop. An equi-join
+// with too many pairs for a nested loop ranks its build rows (ranked_build.h).
 class JoinMethod {
  public:
   // `context` and `inputs` must outlive the object.
@@ -58,7 +60,7 @@ class JoinMethod {
   JoinCandidates FindCandidates() const;
 
  private:
-  enum class Kind { kKeyIndex, kBroadcast, kSort, kNestedLoop };
+  enum class Kind { kKeyIndex, kBroadcast, kSort, kNestedLoop, kRankedSort };
   // Build blocks among which each key has at most one valid row.
   using Slot = std::vector<Block>;
   struct KeyPair {
@@ -76,7 +78,10 @@ class JoinMethod {
   bool IsBuildUniquePerOwner() const;
   std::vector<ProbeBlock> LookUp(const KeyIndex& index, const std::vector<Block>& probe_blocks,
                                  std::vector<Slot> slots) const;
-  std::vector<ProbeBlock> LookUpBySort() const;
+  using SlotSplitter = std::function<std::vector<Slot>(const std::vector<Block>&)>;
+  std::vector<ProbeBlock> LookUpBySort(const std::vector<Block>& build_blocks,
+                                       const SlotSplitter& split) const;
+  std::vector<ProbeBlock> LookUpByRank() const;
   std::vector<ProbeBlock> Broadcast() const;
 
   SecureContext& context_;

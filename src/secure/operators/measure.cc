@@ -19,6 +19,7 @@ MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
   if (!call.is_distinct) {
     if (function == "count" || function == "count_star") return MeasureKind::kCount;
     if (function == "sum") return IsExactType(type) ? MeasureKind::kSum : MeasureKind::kCombining;
+    if (function == "product") return MeasureKind::kCombining;
     if (function == "bool_or" || function == "max" || function == "any_value")
       return is_boolean ? MeasureKind::kAny : MeasureKind::kCombining;
     if (function == "bool_and" || function == "min")
@@ -27,7 +28,8 @@ MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
   throw UserError(std::format(
       "the aggregate {}{} is not supported on the rows of several owners, or not over this window frame; "
       "compute it per owner "
-      "(group by the owner column), or use an aggregate and a frame that docs/sql.md lists for shares",
+      "(group by the owner column), or use an aggregate that docs/sql.md lists for shares, over the whole "
+      "partition or a ROWS frame of at most 32 rows",
       function, call.is_distinct ? "(DISTINCT ...)" : ""));
 }
 
@@ -81,6 +83,8 @@ Combiner MakeCombiner(SecureContext& context, const Measure& measure) {
   const std::vector<ExpressionPtr> operands = {MakeColumn(0, type), MakeColumn(1, type)};
   std::vector<ExpressionPtr> arguments = operands;
   if (measure.function == "sum") arguments.insert(arguments.begin(), MakeFunction("+", operands, type));
+  if (measure.function == "product") arguments.insert(arguments.begin(), MakeFunction("*", operands, type));
+  if (measure.function == "last_value") std::swap(arguments[0], arguments[1]);
   const char* function = measure.function == "min"   ? "least"
                          : measure.function == "max" ? "greatest"
                                                      : "coalesce";

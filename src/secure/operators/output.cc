@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/refusal_context.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -71,8 +72,10 @@ SecretOutput BuildOutput(SecureContext& context, const Block& block,
   ProgramBuilder& builder = context.GetBuilder();
   std::vector<SecretValue> values;
   values.reserve(expressions.size());
-  for (const ExpressionPtr& expression : expressions) {
-    values.push_back(EnforceTypeRange(context, block, context.Evaluate(block, expression)));
+  for (size_t index = 0; index < expressions.size(); ++index) {
+    const SecretValue value =
+        ComputeNamedColumn(names[index], [&] { return context.Evaluate(block, expressions[index]); });
+    values.push_back(EnforceTypeRange(context, block, value));
   }
 
   const RowOperations one_row = context.GetRows({});

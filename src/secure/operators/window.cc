@@ -50,6 +50,8 @@ class WindowEvaluator {
     if (function == "dense_rank" || function == "rank_dense") return MakePosition(frames_.GetDenseRank());
     if (function == "percent_rank" || function == "cume_dist" || function == "ntile")
       return EvaluateDistribution(call);
+    if (call.filter && (function == "first_value" || function == "last_value"))
+      return EvaluateAggregate(window_call, {MeasureKind::kCombining, function, column, bounds});
     if (function == "first_value") return frames_.GetFirstValue(get_argument(0), window_call.frame);
     if (function == "last_value") return frames_.GetLastValue(get_argument(0), window_call.frame);
     if (function == "lag" || function == "lead") {
@@ -78,8 +80,7 @@ class WindowEvaluator {
                               .sum = [&](const std::vector<ValueId>& values) {
                                 return frames_.SumFrames(values.front(), call.frame);
                               }};
-    const bool includes_current_row = call.frame.start.value_or(0) <= 0 && call.frame.end.value_or(0) >= 0;
-    return SumMeasure(context_, measure, {contribution}, summation, includes_current_row);
+    return SumMeasure(context_, measure, {contribution}, summation, call.frame.ContainsCurrentRow());
   }
 
   // Functions of a row's position and its partition's size.

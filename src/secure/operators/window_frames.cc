@@ -60,6 +60,8 @@ ValueId WindowFrames::GetPrefixAt(ValueId prefix, int64_t offset) const {
 
 ValueId WindowFrames::SumFrames(ValueId value, const WindowFrame& frame) const {
   if (IsEmpty(frame)) return SubtractVectors(builder_, value, value);
+  if (frame.excludes_current_row)
+    return SubtractVectors(builder_, SumFrames(value, {frame.is_range, frame.start, frame.end}), value);
   const ValueId prefix = GetPrefixes(value);
   const auto get_through_end = [&] {
     if (!frame.end) return CopyFromLastRow(partitions_, prefix);
@@ -148,6 +150,12 @@ SecretValue WindowFrames::CombineFollowing(const SecretValue& value, uint64_t ro
 SecretValue WindowFrames::CombineFrames(const SecretValue& value, const WindowFrame& frame,
                                         const Combiner& combine) const {
   if (IsEmpty(frame)) return MakeConstantValue({}, value.type);
+  if (frame.excludes_current_row) {
+    const SecretValue earlier =
+        CombineFrames(value, {.is_range = false, .start = frame.start, .end = -1}, combine);
+    return combine(GetShape(), earlier,
+                   CombineFrames(value, {.is_range = false, .start = 1, .end = frame.end}, combine));
+  }
   const SecretValue running = partitions_.ScanGroups(value, combine);
   if (!frame.start) return GetLastValue(running, frame);
   if (frame.is_range && frame.end) return GetLastValue(peers_.ScanGroups(value, combine), frame);

@@ -141,6 +141,16 @@ TEST_F(ImporterTest, RefusesOversizedQueries) {
   ExpectRefusal("SELECT 1" + RepeatText(" + 1", 50'000), "nested more than 200 levels");
   ExpectRefusal("SELECT " + std::string(50'000, '(') + "1" + std::string(50'000, ')'),
                 "nested more than 200 levels");
+  ExpectRefusal("SELECT 1" + RepeatText(", 1", 500), "more than 500 expressions in one select list");
+  ExpectRefusal("FROM visits" + RepeatText(", visits", 65), "more than 64 joins");
+  ExpectRefusal("SELECT 1" + RepeatText(", rank() OVER ()", 201), "more than 200 window function calls");
+  ExpectRefusal(RepeatText("FROM (", 64) + "FROM visits" + RepeatText(")", 64),
+                "more than 64 levels of nested SELECT");
+  ExpectRefusal("SELECT 1 FROM visits GROUP BY CUBE (days" + RepeatText(", days", 8) + ")",
+                "more than 256 grouping sets");
+  std::string sums = "SELECT greatest(0";
+  for (int index = 0; index <= 1000; ++index) sums += std::format(", sum(days + {})", index);
+  ExpectRefusal(sums + ") FROM visits", "more than 1000 aggregate calls");
   ExpectRefusal("SELECT 1" + RepeatText(", (SELECT 1)", 301),
                 "more than 300 table references and subqueries");
   ExpectRefusal("SELECT " + RepeatText("nullif(", 40) + "days" + RepeatText(", 1)", 40) + " FROM visits",

@@ -99,9 +99,20 @@ const std::vector<CallPattern> kInexactAggregates = {
     {"quantile_cont(<i>, 0.3)", 'x'}};
 const std::vector<CallPattern> kPeerFunctions = {
     {"rank()", 'i'}, {"dense_rank()", 'i'}, {"percent_rank()", 'r'}, {"cume_dist()", 'r'}};
-const std::vector<CallPattern> kPositionFunctions = {
-    {"row_number()", 'i'},     {"ntile(3)", 'i'},        {"lag(<a>)", 'a'},         {"lead(<a>, 2)", 'a'},
-    {"first_value(<a>)", 'a'}, {"last_value(<a>)", 'a'}, {"nth_value(<a>, 2)", 'a'}};
+const std::vector<CallPattern> kPositionFunctions = {{"row_number()", 'i'},
+                                                     {"ntile(3)", 'i'},
+                                                     {"lag(<a>)", 'a'},
+                                                     {"lead(<a>, 2)", 'a'},
+                                                     {"first_value(<a>)", 'a'},
+                                                     {"last_value(<a>)", 'a'},
+                                                     {"nth_value(<a>, 2)", 'a'},
+                                                     {"lag(<a> IGNORE NULLS)", 'a'},
+                                                     {"lead(<a> IGNORE NULLS)", 'a'},
+                                                     {"last_value(<a> IGNORE NULLS)", 'a'}};
+const std::vector<CallPattern> kSmallFrameAggregates = {{"quantile_disc(<a>, 0.5)", 'a'},
+                                                        {"median(<d>)", 'd'}};
+const std::vector<CallPattern> kOffsetFrameAggregates = {
+    {"count(<a>)", 'i'}, {"sum(<d>)", 'd'}, {"min(<a>)", 'a'}, {"max(<a>)", 'a'}};
 
 }  // namespace
 
@@ -158,20 +169,30 @@ TypedSql ExpressionGenerator::GenerateWindowCall(const std::string& total_order)
   std::string specification = random_.DrawPercent(75) ? "PARTITION BY " + DrawColumn(50).sql : "";
   std::string order = " ORDER BY " + DrawColumn().sql;
   order += random_.DrawOption<std::string>({"", " DESC", " NULLS FIRST"});
-  const size_t choice = random_.DrawBelow(6);
+  const size_t choice = random_.DrawBelow(8);
   const CallPattern call = random_.DrawOption(choice == 0   ? kPeerFunctions
+                                              : choice == 6 ? kSmallFrameAggregates
+                                              : choice == 7 ? kOffsetFrameAggregates
                                               : choice == 1 ? kPositionFunctions
                                               : choice == 5 ? kOtherAggregates
                                                             : kSimpleAggregates);
   if (choice != 2 && (choice != 5 || call.pattern.find("DISTINCT") != std::string::npos))
     specification += order;
-  if (choice == 1 || choice == 3) specification += ", " + total_order;
+  if (choice == 1 || choice == 3 || choice == 6) specification += ", " + total_order;
   if (choice == 3) {
     specification +=
         " ROWS BETWEEN " +
         random_.DrawOption<std::string>({"UNBOUNDED PRECEDING AND CURRENT ROW", "2 PRECEDING AND CURRENT ROW",
                                          "1 PRECEDING AND 1 FOLLOWING", "1 FOLLOWING AND UNBOUNDED FOLLOWING",
                                          "3 PRECEDING AND 1 PRECEDING"});
+  }
+  if (choice == 6) specification += " ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING";
+  if ((choice == 3 || choice == 6) && random_.DrawPercent(25)) specification += " EXCLUDE CURRENT ROW";
+  if (choice == 7) {
+    specification +=
+        " GROUPS BETWEEN " + random_.DrawOption<std::string>(
+                                 {"2 PRECEDING AND CURRENT ROW", "1 PRECEDING AND 1 FOLLOWING",
+                                  "UNBOUNDED PRECEDING AND 1 PRECEDING", "1 FOLLOWING AND 3 FOLLOWING"});
   }
   TypedSql result = ExpandPattern(call.pattern, call.result_kind, 0);
   result.sql += " OVER (" + specification + ")";

@@ -52,10 +52,6 @@ FROM patients p;
 -- query: empty_input
 SELECT count(*), max(total) FROM (SELECT sum(amount) OVER (ORDER BY patient_id RANGE 1 PRECEDING) AS total FROM recalls);
 
--- query: maximum
--- expect import refusal: max over a RANGE frame
-SELECT max(cost) OVER (ORDER BY days RANGE 2 PRECEDING) FROM visits;
-
 -- query: double_sum
 -- expect import refusal: sum over a RANGE frame
 SELECT sum(weight) OVER (ORDER BY birth_year RANGE 2 PRECEDING) FROM patients;

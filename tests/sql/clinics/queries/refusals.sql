@@ -103,15 +103,15 @@ SELECT days FROM visits LIMIT 10%;
 
 -- query: groups_offset
 -- expect import refusal: GROUPS frame
-SELECT sum(cost) OVER (ORDER BY days GROUPS 2 PRECEDING) FROM visits;
+SELECT median(cost) OVER (ORDER BY days GROUPS 2 PRECEDING) FROM visits;
 
 -- query: frame_exclusion
 -- expect import refusal: EXCLUDE
-SELECT sum(cost) OVER (ORDER BY days ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM visits;
+SELECT sum(cost) OVER (ORDER BY days ROWS 2 PRECEDING EXCLUDE TIES) FROM visits;
 
 -- query: ignore_nulls
 -- expect import refusal: IGNORE NULLS
-SELECT lag(cost IGNORE NULLS) OVER (ORDER BY days) FROM visits;
+SELECT lag(cost, 2 IGNORE NULLS) OVER (ORDER BY days) FROM visits;
 
 -- query: window_on_subquery_order
 -- expect import refusal: repeat the ORDER BY
@@ -132,3 +132,11 @@ SELECT sum(try(days * 1000000000)) FROM visits;
 -- query: error_function
 -- expect import refusal: function error
 SELECT error('failed') FROM visits;
+
+-- query: alias_of_expression
+-- expect import refusal: (in the column "noise")
+SELECT days + random() AS noise FROM visits;
+
+-- query: alias_of_secret_output
+-- expect plan refusal: (in the column "digest")
+SELECT days, md5(sum(cost)::VARCHAR) AS digest FROM visits GROUP BY days;

@@ -58,7 +58,6 @@ SELECT days, count(DISTINCT diagnosis) FILTER (is_urgent) OVER (ORDER BY days) F
 SELECT site, visit_id, var_samp(days) OVER (ORDER BY site, visit_id ROWS 2 PRECEDING) FROM visits;
 
 -- query: moving_quantile
--- expect plan refusal: quantile_disc is not supported
 SELECT quantile_disc(days, 0.5) OVER (ORDER BY site, visit_id ROWS 2 PRECEDING) FROM visits;
 
 -- query: qualify
