@@ -42,6 +42,16 @@ Ten reports were written in 42 phrasings, and five of those cost more than twice
 | `register LEFT JOIN loans` | 12.6 against 6.0 GB | Sum the right side across owners first |
 | `ROW_NUMBER() <= 5` instead of `LIMIT 5` | 39 against 17 GB | A limit below the window |
 
+When values that one party knows became cheaper, the plain phrasing of lending by sector fell, and two others then exceeded twice its
+bytes in the test. The table has modeled bytes at 2.4 billion rows under the hybrid policy, where the plain phrasing costs 2.29 GB.
+
+| Phrasing | Cause | Fix | Before | After |
+| --- | --- | --- | --- | --- |
+| The exchange rate as a scalar subquery | Its guard against several rows kept the product from the owners, who shared one block per rate | A public aggregate on a unique key becomes a projection, and the guard on its constant count is removed | 6.91 GB | 2.36 GB |
+| A sum of sums by finer groups | Owners shared one block per product type | `merge_aggregates` | 3.97 GB | 2.29 GB |
+
+Together they change the nightly batch by less than 0.1%.
+
 ## Wrong guesses
 
 - Treating `COUNT(DISTINCT x)` only as two levels of aggregation drags every sum of the query through the key index once per
