@@ -235,8 +235,9 @@ Relation BuildGroupsWindow(PlanBuilder& builder, const PlanPtr& input, Window wi
   const ExpressionPtr rank = MakeColumn(ranked->columns.back());
   const auto make_bound = [&](std::optional<int64_t> offset) -> ExpressionPtr {
     if (!offset) return nullptr;
-    if (*offset == 0) return rank;
-    return MakeFunction("+", {rank, MakeInteger(std::clamp(*offset, -kMaxOffset, kMaxOffset))}, kBigintType);
+    return *offset == 0 ? rank
+                        : MakeFunction("+", {rank, MakeInteger(std::clamp(*offset, -kMaxOffset, kMaxOffset))},
+                                       kBigintType);
   };
   const WindowFrame& frame = window.calls.front().frame;
   window.order = {{rank}};

@@ -281,6 +281,7 @@ std::vector<ProbeBlock> JoinMethod::LookUp(const KeyIndex& index, const std::vec
     }
   }
   std::vector<ProbeBlock> result;
+  result.reserve(probe_blocks.size());
   for (const Block& probe : probe_blocks) result.push_back({probe});
   const std::vector<ExpressionPtr> conjuncts = SplitConjunction(node_->GetIf<Join>()->condition);
   for (const Slot& slot : slots) {

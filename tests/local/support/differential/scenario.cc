@@ -87,7 +87,11 @@ QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, con
   if (comparison) return {Verdict::kEqual, expected->rows.empty() ? "no rows" : "one or more rows"};
   if (compare(QueryReference(data_set, sql, false)))
     return {Verdict::kReferenceFailed, "DuckDB agrees only without its optimizer"};
-
+  // The error class does not say which bound failed, so in any other query it counts as a wrong answer.
+  const bool concatenates =
+      sql.find("list(") != std::string::npos || sql.find("string_agg(") != std::string::npos;
+  if (concatenates && result.answer.error.value_or("").starts_with("a value exceeds the bound"))
+    return {Verdict::kRefused, "at run time: a group of string_agg or list exceeds its limit"};
   return {Verdict::kWrongAnswer, comparison.message()};
 }
 

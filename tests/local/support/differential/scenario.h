@@ -30,7 +30,7 @@ void WriteScenario(const Scenario& scenario, const std::filesystem::path& direct
 
 enum class Verdict {
   kEqual,            // the same answer, or an error in both
-  kRefused,          // by a UserError of the compiler
+  kRefused,          // by a UserError of the compiler, or by the limit of string_agg and list
   kReferenceFailed,  // DuckDB rejects the query, fails on the data, or contradicts itself without its
                      // optimizer
 
