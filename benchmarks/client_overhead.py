@@ -6,6 +6,7 @@ start, TLS, admission, status, and the transfer and formatting of the stored ans
 
 import argparse
 import os
+import resource
 import shlex
 import statistics
 import subprocess
@@ -68,25 +69,37 @@ def list_interfaces(
         "fetch, JSON": lambda: run_command(executable, "fetch", name, "--format=json"),
         "fetch, Parquet": lambda: run_command(executable, "fetch", name, "--format=parquet", "-o", "answers"),
         "psql, CSV": lambda: run_command(PSQL, "-X", "--csv", url, "-f", f"{name}.sql"),
+        "psycopg, no decoding": lambda: connection.execute(sql),
         "psycopg, text": lambda: connection.execute(sql).fetchall(),
         "psycopg, binary": lambda: connection.execute(sql, binary=True).fetchall(),
     }
 
 
-def measure_milliseconds(function: Callable[[], object]) -> float:
-    start_time = time.perf_counter()
+def get_cpu_seconds() -> float:
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return time.process_time() + children.ru_utime + children.ru_stime
+
+
+def measure_milliseconds(function: Callable[[], object]) -> tuple[float, float]:
+    """The elapsed time, and the CPU time of the client: this process and the commands that it runs."""
+    start_time, start_cpu_time = time.perf_counter(), get_cpu_seconds()
     function()
-    return (time.perf_counter() - start_time) * 1000
+    return (time.perf_counter() - start_time) * 1000, (get_cpu_seconds() - start_cpu_time) * 1000
 
 
 def report_times(executable: Path, name: str, repeat_count: int) -> None:
     with psycopg.connect(os.environ["TERCET_POSTGRES_URL"], autocommit=True) as connection:
         interfaces = list_interfaces(executable, connection, name)
-        print(f"{name} answer: the first run took {measure_milliseconds(interfaces['run, CSV']):.0f} ms")
+        first_time, _ = measure_milliseconds(interfaces["run, CSV"])
+        print(f"{name} answer: the first run took {first_time:.0f} ms; load average {os.getloadavg()[0]:.0f}")
         for interface, function in interfaces.items():
-            times = [measure_milliseconds(function) for _ in range(repeat_count)]
-            median = statistics.median(times)
-            print(f"  {interface:16} median {median:5.0f} ms, from {min(times):.0f} to {max(times):.0f}")
+            times, cpu_times = zip(
+                *(measure_milliseconds(function) for _ in range(repeat_count)), strict=True
+            )
+            print(
+                f"  {interface:20} median {statistics.median(times):5.0f} ms, from {min(times):.0f} to "
+                f"{max(times):.0f}; client CPU {statistics.median(cpu_times):.0f} ms"
+            )
 
 
 def main() -> None:

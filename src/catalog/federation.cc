@@ -176,7 +176,10 @@ std::filesystem::path GetMemberFilePath(const std::filesystem::path& directory,
 
 Federation LoadOrganizations(const std::filesystem::path& path) {
   const toml::table document = ParseToml(ReadUserFile(path), path.string());
-  return ReadOrganizations(TomlEntry(document, path.string()), path.parent_path());
+  const TomlEntry root(document, path.string());
+  Federation federation = ReadOrganizations(root, path.parent_path());
+  ReadRoles(root, federation);
+  return federation;
 }
 
 Federation LoadFederation(const std::filesystem::path& path) {

@@ -84,8 +84,7 @@ std::optional<std::string> FindOrganizationNameError(const std::string& name);
 
 // Throws UserError naming the file and key of any unknown, missing or inconsistent entry.
 Federation LoadFederation(const std::filesystem::path& path);
-// Reads only Federation::organizations, which a connection needs. It does not start DuckDB to parse the
-// schema.
+// Reads only the organizations and their roles. It does not start DuckDB to parse the schema.
 Federation LoadOrganizations(const std::filesystem::path& path);
 
 // The optional file that supplies the keys of [organizations.NAME] to a federation file in `directory`.

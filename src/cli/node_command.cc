@@ -6,6 +6,7 @@
 #include <format>
 
 #include "cli/commands.h"
+#include "cli/log_format.h"
 #include "server/node.h"
 
 namespace tercet {
@@ -23,9 +24,7 @@ void RunNode(const std::filesystem::path& config_path) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   const NodeConfig config = LoadNodeConfig(config_path);
-  spdlog::set_pattern(
-      std::format("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l node={}/{} %v", config.organization, config.name),
-      spdlog::pattern_time_type::utc);
+  SetLogfmtPattern(std::format("{}/{}", config.organization, config.name));
   const std::unique_ptr<Node> node = StartNode(config);
   int signal_number = 0;
   sigwait(&signals, &signal_number);

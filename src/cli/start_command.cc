@@ -2,11 +2,11 @@
 
 #include <CLI/CLI.hpp>
 #include <format>
-#include <iostream>
 
 #include "cli/commands.h"
 #include "cli/dev/process_lifetime.h"
 #include "cli/dev/supervisor.h"
+#include "cli/log_format.h"
 #include "cli/organization_directory.h"
 #include "common/error.h"
 #include "net/transport.h"
@@ -39,12 +39,13 @@ void RunNodes(const StartOptions& options) {
     throw UserError(
         std::format("{} holds no node's configuration; see `tercet init`", options.directory.string()));
   }
+  SetLogfmtPattern("supervisor");
   for (const NodeSpecification& node : nodes) {
-    std::cerr << std::format("starting {} on {}; its log is {}\n", node.name, node.address,
-                             node.log_file.string());
+    spdlog::info("event=node_starting name={} address={} log_file={:?}", node.name, node.address,
+                 node.log_file.string());
   }
   Supervisor supervisor(std::move(nodes), [&](const std::string& failure) {
-    std::cerr << "error: " << failure << '\n';
+    spdlog::error("event=node_failed cause={:?}", failure);
     exit_handler.RequestExit(kExitEnvironmentError);
   });
   const ExitHandler::Scope nodes_scope(exit_handler, [&] { supervisor.Stop(); });

@@ -24,6 +24,11 @@ DuckDbConnection CreateDatabase(const Catalog& catalog) {
       connection.InsertRows(name, columns.column_types, rows->second);
     }
   }
+  // PostgreSQL clients see the tables in this schema. A plan refers to a table by its name alone.
+  connection.Execute("CREATE SCHEMA public; USE public");
+  for (const auto& [name, table] : catalog.federation.tables)
+    connection.CreateTable(name, MakeEmptyRowSet(table));
+  connection.Execute("USE main");
   return connection;
 }
 

@@ -52,6 +52,7 @@ struct StageProgress {
   uint64_t task_count = 0;
   uint64_t finished_task_count = 0;
   uint64_t running_task_count = 0;
+  std::vector<uint64_t> running_rounds;  // that the running tasks are in; known only at a computing party
 };
 
 // Public metadata only, but for `local_run_count`.

@@ -15,19 +15,21 @@
 namespace tercet {
 namespace {
 
+constexpr int kMaxNarrowDigits = 18;  // of a DECIMAL that DuckDB stores in 64 bits
+
 bool IsNumericType(const SqlType& type) {
   return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal || type.kind == TypeKind::kDouble;
 }
 
-std::string FormatTable(const RowSet& answer) {
+std::string FormatTable(const PackedRows& answer) {
   TextTable table;
   for (size_t column = 0; column < answer.column_names.size(); ++column)
     table.columns.push_back({answer.column_names[column], IsNumericType(answer.column_types[column])});
-  for (const SqlRow& row : answer.rows) {
+  answer.VisitRows([&](const SqlRow& row) {
     std::vector<std::string>& cells = table.rows.emplace_back(row.size());
     for (size_t column = 0; column < row.size(); ++column)
       cells[column] = IsNull(row[column]) ? "NULL" : FormatValue(row[column], answer.column_types[column]);
-  }
+  });
   return FormatTextTable(std::move(table));
 }
 
@@ -39,20 +41,20 @@ void AppendCsvField(std::string& csv, const std::string& text) {
   csv += text.empty() || std::ranges::any_of(text, is_special) ? QuoteIdentifier(text) : text;
 }
 
-std::string FormatCsv(const RowSet& answer) {
+std::string FormatCsv(const PackedRows& answer) {
   std::string csv;
   for (const std::string& name : answer.column_names) {
     AppendCsvField(csv, name);
     csv += ',';
   }
   csv.back() = '\n';
-  for (const SqlRow& row : answer.rows) {
+  answer.VisitRows([&](const SqlRow& row) {
     for (size_t column = 0; column < row.size(); ++column) {
       if (!IsNull(row[column])) AppendCsvField(csv, FormatValue(row[column], answer.column_types[column]));
       csv += ',';
     }
     csv.back() = '\n';
-  }
+  });
   return csv;
 }
 
@@ -69,30 +71,58 @@ std::string FormatJsonValue(const SqlValue& value, const SqlType& type) {
                                                                 : nlohmann::json(std::move(text)).dump();
 }
 
-std::string FormatJsonArray(const RowSet& answer) {
+std::string FormatJsonArray(const PackedRows& answer) {
   std::vector<std::string> prefixes;
   prefixes.reserve(answer.column_names.size());
   for (const std::string& name : answer.column_names)
     prefixes.push_back((prefixes.empty() ? "\n\t{" : ",") + nlohmann::json(name).dump() + ":");
   std::string json = "[";
-  for (const SqlRow& row : answer.rows) {
+  answer.VisitRows([&](const SqlRow& row) {
     for (size_t column = 0; column < row.size(); ++column)
       json.append(prefixes[column]).append(FormatJsonValue(row[column], answer.column_types[column]));
-    json += &row == &answer.rows.back() ? "}" : "},";
-  }
+    json += "},";
+  });
+  if (json.ends_with(',')) json.pop_back();
   return json + "\n]\n";
 }
 
+// By column: whether it has an exact type of more than 18 digits, of which no value needs more than 18.
+std::vector<bool> FindNarrowColumns(const PackedRows& answer) {
+  std::vector<bool> is_narrow;
+  is_narrow.reserve(answer.column_types.size());
+  for (const SqlType& type : answer.column_types) {
+    is_narrow.push_back(type.name.ends_with("HUGEINT") ||
+                        (type.kind == TypeKind::kDecimal && type.precision > kMaxNarrowDigits &&
+                         type.scale <= kMaxNarrowDigits));
+  }
+  const BigInt limit = GetPowerOfTen(kMaxNarrowDigits);
+  answer.VisitRows([&](const SqlRow& row) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      const auto* exact = std::get_if<BigInt>(&row[column]);
+      if (exact != nullptr && mpz_cmpabs(exact->get_mpz_t(), limit.get_mpz_t()) >= 0)
+        is_narrow[column] = false;
+    }
+  });
+  return is_narrow;
+}
+
 // The query that reads `path`, which holds `csv`, the result of FormatCsv(answer).
-std::string PrintCsvQuery(const RowSet& answer, const std::string& csv, const std::filesystem::path& path) {
+std::string PrintCsvQuery(const PackedRows& answer, const std::string& csv,
+                          const std::filesystem::path& path) {
   constexpr size_t kMinBufferBytes = size_t{1} << 20;
   std::vector<std::string> definitions;
   std::vector<std::string> outputs;
+  const std::vector<bool> is_narrow = FindNarrowColumns(answer);
   for (size_t column = 0; column < answer.column_names.size(); ++column) {
     const std::string& type = answer.column_types[column].name;
     definitions.push_back(std::format("c{}: 'VARCHAR'", column));
+    // DuckDB's cast from text to 128 bits divides for each digit, and takes 10 microseconds per value.
+    const std::string narrow_cast = is_narrow[column] ? std::format("::DECIMAL({},{})", kMaxNarrowDigits,
+                                                                    answer.column_types[column].scale)
+                                                      : "";
     // DuckDB would write a HUGEINT to Parquet as a DOUBLE, and lose digits.
-    outputs.push_back(std::format("c{}::{} AS {}", column, type.ends_with("HUGEINT") ? "DECIMAL(38,0)" : type,
+    outputs.push_back(std::format("c{}{}::{} AS {}", column, narrow_cast,
+                                  type.ends_with("HUGEINT") ? "DECIMAL(38,0)" : type,
                                   QuoteIdentifier(answer.column_names[column])));
   }
   return fmt::format(
@@ -103,7 +133,7 @@ std::string PrintCsvQuery(const RowSet& answer, const std::string& csv, const st
       csv.size() + kMinBufferBytes);
 }
 
-std::string FormatParquet(const RowSet& answer, const std::string& provenance) {
+std::string FormatParquet(const PackedRows& answer, const std::string& provenance) {
   const TemporaryDirectory directory;
   const std::filesystem::path csv_path = directory.GetPath() / "answer.csv";
   const std::filesystem::path parquet_path = directory.GetPath() / "answer.parquet";
@@ -124,7 +154,7 @@ std::string FormatParquet(const RowSet& answer, const std::string& provenance) {
 
 }  // namespace
 
-std::string FormatAnswer(const RowSet& answer, AnswerFormat format, const std::string& provenance) {
+std::string FormatAnswer(const PackedRows& answer, AnswerFormat format, const std::string& provenance) {
   Check(!answer.column_names.empty(), "the answer has no columns");
   switch (format) {
     case AnswerFormat::kTable:
@@ -139,7 +169,7 @@ std::string FormatAnswer(const RowSet& answer, AnswerFormat format, const std::s
   FailCheck("unknown AnswerFormat");
 }
 
-void WriteAnswer(const RowSet& answer, AnswerFormat format, const std::filesystem::path& path,
+void WriteAnswer(const PackedRows& answer, AnswerFormat format, const std::filesystem::path& path,
                  const std::string& provenance) {
   WriteFileAtomically(std::filesystem::absolute(path), FormatAnswer(answer, format, provenance));
 }

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "common/sql_type.h"
+#include "server/packed_rows.h"
 
 namespace tercet {
 
@@ -13,9 +13,9 @@ enum class AnswerFormat { kTable, kCsv, kJson, kParquet };
 // The bytes of a file that holds `answer`. kCsv equals the output of DuckDB's `COPY ... (HEADER)`.
 // The column names must be distinct, as the compiler makes them.
 // A Parquet file stores `provenance` under the metadata key tercet_provenance.
-std::string FormatAnswer(const RowSet& answer, AnswerFormat format, const std::string& provenance = "");
+std::string FormatAnswer(const PackedRows& answer, AnswerFormat format, const std::string& provenance = "");
 // Replaces `path` atomically.
-void WriteAnswer(const RowSet& answer, AnswerFormat format, const std::filesystem::path& path,
+void WriteAnswer(const PackedRows& answer, AnswerFormat format, const std::filesystem::path& path,
                  const std::string& provenance = "");
 
 }  // namespace tercet

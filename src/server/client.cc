@@ -33,9 +33,10 @@ Manifest MakePinnedManifest(const TableDefinition& table, const AddSnapshotReque
 struct Client::State {
   State(const ClientConfig& config, std::chrono::milliseconds timeout)
       : federation_file(config.federation_file),
+        organizations(LoadOrganizations(federation_file)),
         coordinator{config.organization, config.coordinator_address},
         timeout(timeout),
-        transport(MakeTransportOptions(config, LoadOrganizations(federation_file))) {}
+        transport(MakeTransportOptions(config, organizations)) {}
 
   const Federation& GetFederation() {
     std::call_once(federation_flag, [this] { federation = LoadFederation(federation_file); });
@@ -69,6 +70,7 @@ struct Client::State {
   }
 
   const std::filesystem::path federation_file;
+  const Federation organizations;  // without tables
   std::once_flag federation_flag;
   Federation federation;
   const Endpoint coordinator;
@@ -84,6 +86,10 @@ Client::~Client() = default;
 const Federation& Client::GetFederation() const { return state_->GetFederation(); }
 
 const std::string& Client::GetOrganization() const { return state_->coordinator.organization; }
+
+std::string Client::ResolveRecipient(const std::string& recipient) const {
+  return tercet::ResolveRecipient(state_->organizations, recipient);
+}
 
 void Client::WaitUntilReady(size_t worker_count) {
   state_->RetryCall([&] {
@@ -181,7 +187,7 @@ BatchStatus Client::Cancel(const std::string& batch_id, const std::vector<std::s
   return state_->CallCoordinator(kCancel, {batch_id, query_names});
 }
 
-RowSet Client::Fetch(const std::string& batch_id, const std::string& query_name) {
+PackedRows Client::Fetch(const std::string& batch_id, const std::string& query_name) {
   return state_->CallCoordinator(kFetch, {batch_id, query_name});
 }
 

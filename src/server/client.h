@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "server/api.h"
+#include "server/packed_rows.h"
 
 namespace tercet {
 
@@ -55,7 +56,7 @@ class Client {
   // Cancels the named queries, or all if `query_names` is empty. A query that has an outcome keeps it.
   BatchStatus Cancel(const std::string& batch_id, const std::vector<std::string>& query_names);
   // The answer of a released query. Only users of the recipient may fetch it.
-  RowSet Fetch(const std::string& batch_id, const std::string& query_name);
+  PackedRows Fetch(const std::string& batch_id, const std::string& query_name);
 
   // Verifies the coordinator's copy of the log, and collects the egress ledgers of the organization's nodes.
   AuditReport Audit();
@@ -64,6 +65,8 @@ class Client {
 
   const Federation& GetFederation() const;
   const std::string& GetOrganization() const;
+  // As the function of request_validation.h, without loading the schema.
+  std::string ResolveRecipient(const std::string& recipient) const;
 
  private:
   struct State;

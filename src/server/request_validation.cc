@@ -23,18 +23,29 @@ bool CanPublish(const TableDefinition& table, const std::string& organization) {
                          : std::ranges::count(table.owners, organization) > 0;
 }
 
-const TableDefinition& GetTableToPublish(const Federation& federation, const std::string& table,
-                                         const std::string& organization) {
+const TableDefinition& GetTable(const Federation& federation, const std::string& table) {
   const auto definition = federation.tables.find(table);
   if (definition == federation.tables.end()) {
     throw UserError(fmt::format("the federation has no table {}; its tables are {}", table,
                                 fmt::join(std::views::keys(federation.tables), ", ")));
   }
-  if (!CanPublish(definition->second, organization)) {
-    throw UserError(std::format("{} is not {} of table {}", organization,
-                                definition->second.is_public ? "the publisher" : "an owner", table));
-  }
   return definition->second;
+}
+
+const TableDefinition& GetTableToPublish(const Federation& federation, const std::string& table,
+                                         const std::string& organization) {
+  const TableDefinition& definition = GetTable(federation, table);
+  if (!CanPublish(definition, organization)) {
+    throw UserError(std::format("{} is not {} of table {}", organization,
+                                definition.is_public ? "the publisher" : "an owner", table));
+  }
+  return definition;
+}
+
+void ValidateFetchingOrganization(const std::string& organization, const std::string& recipient,
+                                  const std::string& batch_id) {
+  if (organization != recipient)
+    throw UserError(std::format("only users of {} may fetch the answers of batch {}", recipient, batch_id));
 }
 
 std::string ResolveRecipient(const Federation& federation, const std::string& recipient) {

@@ -29,4 +29,10 @@ void ValidateQueryName(const std::string& name);
 void ValidateQueries(const std::vector<QueryText>& queries);
 bool IsValidUtf8(const std::string& text);
 
+// Throws UserError listing the federation's tables if `table` is none of them.
+const TableDefinition& GetTable(const Federation& federation, const std::string& table);
+// Throws UserError unless `organization` is the batch's `recipient`.
+void ValidateFetchingOrganization(const std::string& organization, const std::string& recipient,
+                                  const std::string& batch_id);
+
 }  // namespace tercet

@@ -106,7 +106,7 @@ inline constexpr Method<NoBody, std::vector<BatchStatus>> kListBatches{
 inline constexpr Method<std::string, std::vector<QueryText>> kListQueryTexts{
     MakeUserMessageType("user.list_query_texts")};
 inline constexpr Method<CancelRequest, BatchStatus> kCancel{MakeUserMessageType("user.cancel")};
-inline constexpr Method<FetchRequest, RowSet> kFetch{MakeUserMessageType("user.fetch")};
+inline constexpr Method<FetchRequest, PackedRows> kFetch{MakeUserMessageType("user.fetch")};
 inline constexpr Method<NoBody, AuditReport> kAudit{MakeOwnerMessageType("user.audit")};
 // The request is the client's policy hash.
 inline constexpr Method<std::string, std::vector<Diagnosis>> kDiagnose{MakeUserMessageType("user.diagnose")};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "server/api.h"
+#include "server/packed_rows.h"
 
 namespace tercet {
 
@@ -21,7 +22,7 @@ struct UserServices {
   std::function<BatchStatus(const std::string& batch_id, bool is_long_poll)> get_status;
   std::function<std::vector<BatchStatus>()> list_batches;
   std::function<BatchStatus(const std::string& batch_id)> cancel_batch;
-  std::function<RowSet(const std::string& batch_id, const std::string& query_name)> fetch_answer;
+  std::function<PackedRows(const std::string& batch_id, const std::string& query_name)> fetch_answer;
   std::function<std::vector<SnapshotInfo>()> list_snapshots;
   std::function<Catalog(const SnapshotVersions&)> load_catalog;
   // The text to submit for `query`, whose layout a client may have altered: see SelectApprovedText.

@@ -1,5 +1,6 @@
 """A deployment as docs/deployment.md describes it."""
 
+import re
 import shutil
 import subprocess
 import tarfile
@@ -140,6 +141,28 @@ def test_worker_is_added_and_replaced(tercet, federation, tmp_path):
         deployment.start_nodes("north", "worker2")
         wait_until(lambda: deployment.run_doctor("north").returncode == 0)
         check_answer(tercet, federation)
+
+
+def test_doctor_names_a_snapshot_whose_only_worker_is_lost(tercet, federation, tmp_path):
+    with Deployment(tercet, federation) as deployment:
+        deployment.start_all()
+        add_and_approve(tercet, federation)
+        deployment.processes["north"].terminate()
+        deployment.processes["north"].wait()
+        shutil.rmtree(tmp_path / "north/state/worker1")
+        deployment.start_nodes("north")
+        expected = "snapshot 1 of sales has lost a segment: add its files again"
+        wait_until(lambda: expected in deployment.run_doctor("north").stdout)
+
+
+def test_start_logs_in_logfmt(tercet, federation):
+    with Deployment(tercet, federation) as deployment:
+        for name in OWNERS:
+            deployment.send_member_file(name)
+        with tercet.start("start", "office", stderr=subprocess.PIPE) as process:
+            line = process.stderr.readline()
+            process.terminate()
+    assert re.match(r"time=\S+Z level=info node=supervisor event=node_starting ", line)
 
 
 def test_revoked_keys_open_no_connection(tercet, federation, tmp_path):

@@ -73,6 +73,17 @@ def test_psql_lists_and_describes_tables(server: PostgresFederation) -> None:
         assert "amount|numeric(9,2)|||" in description
 
 
+def test_psql_lists_databases_roles_and_functions(server: PostgresFederation) -> None:
+    assert run_psql(server, "-tc", r"\l").startswith("tercet|tercet|UTF8|")
+    assert run_psql(server, "-tc", r"\du") == "tercet|Cannot login\n"
+    assert run_psql(server, "-tc", r"\df") == ""
+
+
+def test_a_table_name_may_have_its_schema(server: PostgresFederation) -> None:
+    path = server.approve_query("qualified", "SELECT max(public.sales.sale_id) FROM public.sales")
+    assert run_psql(server, "-tf", path) == "499\n"
+
+
 def test_psql_runs_an_approved_file_whose_layout_it_alters(server: PostgresFederation) -> None:
     path = server.approve_query("script", SCRIPT)
     assert run_psql(server, "--csv", "-f", path) == server.data.compute_expected_csv(path)
@@ -226,8 +237,9 @@ def test_pandas_reads_through_sqlalchemy(server: PostgresFederation) -> None:
     table = sqlalchemy.Table("sales", sqlalchemy.MetaData(), autoload_with=engine)
     assert [str(column.type) for column in table.columns] == ["BIGINT", "TEXT", "TEXT", "NUMERIC(9, 2)"]
 
-    sql = server.data.customers_query.read_text()
-    frame = pandas.read_sql(sql, engine, coerce_float=False)
+    sql = "SELECT region, sum(amount) FROM sales WHERE region LIKE 'E%' AND sale_id % 2 = 0 GROUP BY 1"
+    server.approve_query("percent", sql)
+    frame = pandas.read_sql(sqlalchemy.text(sql), engine, coerce_float=False)
     assert list(frame.itertuples(index=False, name=None)) == server.compute_expected_rows(sql)
     columns = pandas.read_sql(
         "SELECT column_name FROM information_schema.columns ORDER BY ordinal_position", engine

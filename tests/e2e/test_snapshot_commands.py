@@ -79,3 +79,13 @@ def test_incomplete_files_are_refused(tercet, running_federation, tmp_path):
         tercet.run("dev", "resume", *workers)
         assert f"{growing_path}: the file changed while it was read" in process.communicate()[1]
     assert list_versions(tercet, "north") == versions
+
+
+def test_unknown_table_and_wrong_recipient_are_reported_once(tercet, running_federation):
+    error = tercet.run("snapshot", "list", "nope", expected_exit_code=1).stderr
+    assert error == "error: the federation has no table nope; its tables are sales\n"
+    tercet.run(
+        "submit", "--batch-id=both", running_federation.totals_query, running_federation.customers_query
+    )
+    error = tercet.run("fetch", "--as=north", "both", expected_exit_code=1).stderr
+    assert error == "error: only users of office may fetch the answers of batch both\n"

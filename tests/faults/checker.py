@@ -265,7 +265,7 @@ class Checker:
                 yield Violation("crash", f"`{event.operation}` exited with {event.exit_code}: {event.error}")
         # The supervisor logs only the exits that it did not cause.
         for node_exit in re.findall(
-            r"\S+ (?:was killed by|exited with) [^;,\n]+", self.select_events("end")[0].output
+            r'[^\s"]+ (?:was killed by|exited with) [^",\n]+', self.select_events("end")[0].output
         ):
             yield Violation("crash", node_exit)
 

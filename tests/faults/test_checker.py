@@ -139,5 +139,5 @@ def test_marker_at_another_organization_is_a_leak(events):
 def test_node_crash_is_detected(events):
     find_last_event(
         events, "end", ""
-    ).output = "north/worker1 was killed by signal 11 (Segmentation fault); restarting it"
+    ).output = 'event=node_restarting cause="north/worker1 was killed by signal 11 (Segmentation fault)"'
     assert find_violation_kinds(events) == {"crash"}

@@ -95,5 +95,18 @@ TEST_F(AnswerWriterTest, ATableAlignsNumbersAndEscapesControlCharacters) {
             "\\x1b[2J    NULL\n");
 }
 
+TEST(ParquetAnswerTest, KeepsWideTypesWhateverTheirValues) {
+  DuckDbConnection connection{DuckDbDatabase({.enable_external_access = true})};
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "answer.parquet";
+  const RowSet expected = connection.QueryRows(
+      "SELECT '-9999999999999999.99'::DECIMAL(38,2) AS narrow, '-10000000000000000'::DECIMAL(38,2) AS wide, "
+      "'0.5'::DECIMAL(38,18) AS fraction, '0'::DECIMAL(38,30) AS tiny");
+  WriteAnswer(expected, AnswerFormat::kParquet, path);
+  const RowSet actual = connection.QueryRows("FROM " + QuoteString(path.string()));
+  EXPECT_EQ(actual.rows, expected.rows);
+  EXPECT_EQ(actual.column_types, expected.column_types);
+}
+
 }  // namespace
 }  // namespace tercet

@@ -178,7 +178,7 @@ void Supervisor::HandleExit(Node& node, int wait_status) {
   if (is_crash) ++node.crash_count;
   const std::string event = std::format("{} {}", node.specification.name, DescribeWaitStatus(wait_status));
   if (node.crash_count < kMaxCrashCount) {
-    spdlog::warn("{}; restarting it", event);
+    spdlog::warn("event=node_restarting cause={:?}", event);
     return node.EndProcess(Node::State::kRunning);
   }
   node.EndProcess(Node::State::kFailed);

@@ -79,7 +79,7 @@ void RunFetch(const BatchOptions& options) {
 void RunBatch(const BatchOptions& options) {
   ValidateAnswerOptions(options.answers, options.query_paths.size());
   const std::unique_ptr<Client> client = options.client.MakeClient();
-  const std::string recipient = ResolveRecipient(client->GetFederation(), options.recipient);
+  const std::string recipient = client->ResolveRecipient(options.recipient);
   if (recipient != client->GetOrganization()) {
     throw UserError(
         std::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));

@@ -101,7 +101,7 @@ std::string GetFormatName(const AnswerOptions& options) {
   return options.output_directory.empty() ? "table" : "csv";
 }
 
-void WriteOneAnswer(const RowSet& answer, const std::string& name, const std::string& provenance,
+void WriteOneAnswer(const PackedRows& answer, const std::string& name, const std::string& provenance,
                     const AnswerOptions& options, bool has_heading) {
   static const std::map<std::string, AnswerFormat> kFormats = {{"table", AnswerFormat::kTable},
                                                                {"csv", AnswerFormat::kCsv},
@@ -113,7 +113,7 @@ void WriteOneAnswer(const RowSet& answer, const std::string& name, const std::st
     const std::filesystem::path path =
         options.output_directory / (name + "." + (format == "table" ? "txt" : format));
     WriteAnswer(answer, kFormats.at(format), path, provenance);
-    std::cout << std::format("{}: {} rows\n", path.string(), answer.rows.size());
+    std::cout << std::format("{}: {} rows\n", path.string(), answer.CountRows());
   } else if (has_heading) {
     std::cout << std::format("== {} ==\n{}\n", EscapeControlCharacters(name),
                              FormatAnswer(answer, kFormats.at(format)));
@@ -184,6 +184,7 @@ void ValidateAnswerOptions(const AnswerOptions& options, size_t query_count) {
 
 bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<std::string> query_names,
                        const AnswerOptions& options) {
+  ValidateFetchingOrganization(client.GetOrganization(), status.recipient, status.batch_id);
   if (query_names.empty()) {
     for (const QueryStatus& query : status.queries) query_names.push_back(query.name);
   }

@@ -130,9 +130,11 @@ void RunPrune(const PruneOptions& options) {
 }
 
 void RunList(const ListOptions& options) {
-  std::vector<SnapshotInfo> snapshots = options.client.MakeClient()->ListSnapshots();
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  std::vector<SnapshotInfo> snapshots = client->ListSnapshots();
   if (!options.table.empty()) {
     std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) { return snapshot.table != options.table; });
+    if (snapshots.empty()) GetTable(client->GetFederation(), options.table);  // throws if the name is unknown
   }
   if (options.format == "json") {
     std::cout << FormatJson(snapshots);

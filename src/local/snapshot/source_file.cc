@@ -10,6 +10,7 @@
 #include "local/snapshot/source_csv_reader.h"
 #include "local/snapshot/source_csv_spelling.h"
 #include "local/snapshot/source_integrity.h"
+#include "local/snapshot/source_parquet_checksums.h"
 #include "local/snapshot/source_reader.h"
 #include "local/snapshot/table_columns.h"
 
@@ -74,6 +75,7 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
     ReportReadErrors(path, [&] {
       const std::string source = IsCsvFile(path) ? CsvReader(database, table, file).FormatTextRows()
                                                  : FormatSourceRows(database, table, file);
+      if (!IsCsvFile(path)) VerifyPageChecksums(database, file.path);
       const RowSet count = database.GetConnection().QueryRows("SELECT count(*) FROM " + source);
       file.row_count = std::get<BigInt>(count.rows[0][0]).get_ui();
       file.is_clusterable = !table.keys.empty() && IsClusterable(database, table.keys[0], source);

@@ -153,6 +153,12 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
     worker->AddSecretRun(EstimateLoad(task, run.assignment.run, run.round));
 }
 
+std::optional<uint64_t> BatchDispatcher::FindRound(TaskIndex task) const {
+  const StartedRun* run = FindValue(started_runs_, task);
+  if (run == nullptr || party_ == kNoParty) return std::nullopt;
+  return run->round;
+}
+
 std::map<uint64_t, TaskIndex> BatchDispatcher::ListProposals() const {
   std::map<uint64_t, TaskIndex> proposals;
   if (schedule_ == nullptr || party_ == kNoParty) return proposals;

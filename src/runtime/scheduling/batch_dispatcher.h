@@ -39,6 +39,8 @@ class BatchDispatcher {
 
   // The checkpoint of the task's completed attempt, as of the last pass.
   std::optional<CheckpointSource> FindCompletedCheckpoint(TaskIndex task) const;
+  // The round of the task's run, if this computing party has started it.
+  std::optional<uint64_t> FindRound(TaskIndex task) const;
 
  private:
   struct HeldCheckpoint {

@@ -54,6 +54,8 @@ std::optional<BatchProgress> BatchSet::GetProgress(const std::string& batch_id,
       StageProgress& stage = progress.stages[batch->graph->GetStageIndex(task)];
       if (directive.IsOutstanding()) {
         stage.running_task_count += directive.run.IsStarted() ? 1 : 0;
+        if (const auto round = batch->dispatcher ? batch->dispatcher->FindRound(task) : std::nullopt)
+          stage.running_rounds.push_back(*round);
       } else {
         ++stage.finished_task_count;
         ++progress.finished_task_count;

@@ -9,6 +9,7 @@
 #include "common/threads.h"
 #include "mpc/shares.h"
 #include "server/coordinator/release_protocol.h"
+#include "server/request_validation.h"
 
 namespace tercet {
 
@@ -61,10 +62,12 @@ void Answers::OpenCommittedOutputs() {
   stall_reason_.clear();
 }
 
-Answer Answers::LoadAnswer(const LoggedBatch& batch, size_t query) {
+PackedAnswer Answers::LoadAnswer(const LoggedBatch& batch, size_t query) {
   const std::string key = std::format("{}-{}", batch.log_index, query);
-  if (auto bytes = store_.ReadValue(key)) return ConvertBody<Answer>(DecodeBody(Payload(std::move(*bytes))));
-  Answer answer = OpenOutput(batch, query);
+  if (auto bytes = store_.ReadValue(key))
+    return ConvertBody<PackedAnswer>(DecodeBody(Payload(std::move(*bytes))));
+  const Answer opened = OpenOutput(batch, query);
+  PackedAnswer answer{opened.error, opened.rows};
   store_.WriteValue(key, EncodeBody(answer).payload.GetBytes());
   spdlog::info("event=answer_stored batch={} query={}", batch.record->batch_id, query);
   return answer;
@@ -118,12 +121,9 @@ void Answers::WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock
   });
 }
 
-RowSet Answers::FetchAnswer(const FetchRequest& request) {
+PackedRows Answers::FetchAnswer(const FetchRequest& request) {
   const LoggedBatch batch = context_.GetBatch(request.batch_id);
-  if (batch.record->recipient != context_.organization) {
-    throw UserError(std::format("only users of {} may fetch the answers of batch {}", batch.record->recipient,
-                                request.batch_id));
-  }
+  ValidateFetchingOrganization(context_.organization, batch.record->recipient, request.batch_id);
   const size_t query = GetQueryIndex(*batch.record, request.query_name);
   const QueryOutcome& outcome = batch.outcomes[query];
   if (outcome.kind == QueryOutcome::Kind::kPending) {
@@ -133,7 +133,7 @@ RowSet Answers::FetchAnswer(const FetchRequest& request) {
   if (outcome.kind != QueryOutcome::Kind::kCommitted) {
     throw UserError(std::format("{} has no answer: {}", request.query_name, outcome.message));
   }
-  Answer answer = LoadAnswer(batch, query);
+  PackedAnswer answer = LoadAnswer(batch, query);
   if (answer.error) throw UserError(std::format("{} has no answer: {}", request.query_name, *answer.error));
   return std::move(answer.rows);
 }

@@ -16,6 +16,13 @@ namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Answer, error, rows)
 
+// An Answer, with the same serialization.
+struct PackedAnswer {
+  std::optional<std::string> error;
+  PackedRows rows;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PackedAnswer, error, rows)
+
 // Thread-safe.
 class Answers {
  public:
@@ -32,11 +39,11 @@ class Answers {
   void WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock::time_point deadline) const;
 
   // Throws UserError unless the query is released and this organization is its recipient.
-  RowSet FetchAnswer(const FetchRequest& request);
+  PackedRows FetchAnswer(const FetchRequest& request);
 
  private:
   bool IsOpened(const LoggedBatch& batch, size_t query) const;  // requires mutex_
-  Answer LoadAnswer(const LoggedBatch& batch, size_t query);
+  PackedAnswer LoadAnswer(const LoggedBatch& batch, size_t query);
   Answer OpenOutput(const LoggedBatch& batch, size_t query) const;
 
   const CoordinatorContext& context_;

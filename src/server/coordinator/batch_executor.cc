@@ -160,13 +160,11 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
     }
   }
   egress_attribution_.RecordPlan(logged_batch, *plan);
-  std::vector<uint64_t> task_bytes;
-  std::ranges::transform(plan->program.stages, std::back_inserter(task_bytes), &Stage::task_bytes);
   // The lock delays the runtime's first callback until the batch is registered.
   const std::scoped_lock lock(mutex_);
   context_.runtime.StartBatch(std::move(spec), plan);
   running_batches_[batch.batch_id] = {plan, ListPlannedQueries(batch),
-                                      FinishEstimator(std::move(task_bytes))};
+                                      FinishEstimator(ComputeRemainingWork(plan->program.stages, {}))};
   spdlog::info("event=batch_started batch={} plan_hash={}", batch.batch_id, plan->hash);
 }
 
@@ -194,8 +192,10 @@ FinishEstimate BatchExecutor::EstimateFinish(const std::string& batch_id,
                                              const BatchProgress& progress) const {
   const std::scoped_lock lock(mutex_);
   const auto batch = running_batches_.find(batch_id);
-  if (batch == running_batches_.end()) return {};
-  return batch->second.finish_estimator.AddSample(progress.stages, FinishEstimator::Clock::now());
+  if (batch == running_batches_.end() || progress.stages.empty()) return {};
+  return batch->second.finish_estimator.AddSample(
+      ComputeRemainingWork(batch->second.plan->program.stages, progress.stages),
+      FinishEstimator::Clock::now());
 }
 
 void BatchExecutor::HandleOutput(const QueryOutput& output) {

@@ -1,5 +1,6 @@
 #include "server/coordinator/diagnostics.h"
 
+#include <spdlog/fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -33,9 +34,8 @@ std::string DescribeLink(const CoordinatorContext& context, const Endpoint& endp
                      transfer_seconds * 1e3);
 }
 
-Diagnosis DiagnoseFullDisk(const std::string& subject) {
-  return {subject, false,
-          std::format("its state_directory has less than {} MiB free", kMinFreeDiskBytes >> 20)};
+std::string DescribeFullDisk() {
+  return std::format("its state_directory has less than {} MiB free", kMinFreeDiskBytes >> 20);
 }
 
 Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& subject,
@@ -43,17 +43,8 @@ Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& sub
   try {
     const NodeDescription node =
         CallMethod(context.transport, endpoint, kDescribeNode, "", {kProbeTimeout, context.stop_token});
-    if (node.program_version != TERCET_VERSION) {
-      return {subject, false, std::format("runs version {}, not {}", node.program_version, TERCET_VERSION)};
-    }
-    if (node.policy_hash != context.federation.policy_hash) {
-      return {subject, false,
-              std::format("has another federation file or schema (policy hash {})", node.policy_hash)};
-    }
-    if (const int64_t skew = node.unix_time - std::time(nullptr); std::abs(skew) > kMaxClockSkewSeconds) {
-      return {subject, false, std::format("its clock differs by {} s from this coordinator's", skew)};
-    }
-    if (node.is_disk_almost_full) return DiagnoseFullDisk(subject);
+    if (const auto problem = FindNodeProblem(node, context.federation.policy_hash, std::time(nullptr)))
+      return {subject, false, *problem};
     return {
         subject, true,
         endpoint.organization == context.organization ? endpoint.address : DescribeLink(context, endpoint)};
@@ -77,17 +68,52 @@ Diagnosis RunCheck(const std::string& subject, const std::function<std::string()
   }
 }
 
-std::string VerifySnapshots(SnapshotReplicas& replicas, size_t worker_count) {
+std::string DescribeMissingReplicas(const LoggedSnapshot& snapshot, uint64_t version,
+                                    const ReplicaHealth& health, size_t expected_count) {
+  const std::string& snapshot_id = snapshot.record->snapshot_id;
+  const std::string name = std::format("snapshot {} of {}", version, snapshot.record->table);
+  if (health.lost_snapshot_ids.contains(snapshot_id)) {
+    return std::format("{} has lost a segment: add its files again, then run `tercet snapshot drop {}`", name,
+                       version);
+  }
+  return std::format(
+      "{} has a segment with {} of {} replicas: start the missing workers, or their replacements", name,
+      health.replica_counts.at(snapshot_id), expected_count);
+}
+
+std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                            size_t worker_count) {
   const ReplicaHealth health = replicas.VerifyReplicas();
   if (!health.min_replica_count) return "none stored";
   const size_t expected_count = std::min(std::max(worker_count, health.max_worker_count), kReplicaCount);
-  std::string detail = std::format("every segment has at least {} of {} verified replicas",
-                                   *health.min_replica_count, expected_count);
-  if (*health.min_replica_count < expected_count) throw EnvironmentError(detail);
-  return detail;
+  if (*health.min_replica_count >= expected_count) {
+    return std::format("every segment has at least {} of {} verified replicas", *health.min_replica_count,
+                       expected_count);
+  }
+  throw EnvironmentError(context.log.ReadState([&](const LogState& state) {
+    std::vector<std::string> problems;
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      const auto count = health.replica_counts.find(snapshot.record->snapshot_id);
+      if (count != health.replica_counts.end() && count->second < expected_count)
+        problems.push_back(DescribeMissingReplicas(snapshot, version, health, expected_count));
+    }
+    return fmt::format("{}", fmt::join(problems, "; "));
+  }));
 }
 
 }  // namespace
+
+std::optional<std::string> FindNodeProblem(const NodeDescription& node, const std::string& policy_hash,
+                                           int64_t unix_time) {
+  if (node.program_version != TERCET_VERSION)
+    return std::format("runs version {}, not {}", node.program_version, TERCET_VERSION);
+  if (node.policy_hash != policy_hash)
+    return std::format("has another federation file or schema (policy hash {})", node.policy_hash);
+  if (const int64_t skew = node.unix_time - unix_time; std::abs(skew) > kMaxClockSkewSeconds)
+    return std::format("its clock differs by {} s from this coordinator's", skew);
+  if (node.is_disk_almost_full) return DescribeFullDisk();
+  return std::nullopt;
+}
 
 AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& attribution,
                           const std::optional<std::string>& batch_id, std::chrono::milliseconds timeout) {
@@ -132,7 +158,7 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
                                             const std::string& client_policy_hash) {
   const std::string& policy_hash = context.federation.policy_hash;
   std::vector<Diagnosis> diagnoses = {
-      IsDiskAlmostFull(context.state_directory) ? DiagnoseFullDisk("coordinator")
+      IsDiskAlmostFull(context.state_directory) ? Diagnosis{"coordinator", false, DescribeFullDisk()}
                                                 : Diagnosis{"coordinator", true, "version " TERCET_VERSION},
       {"policy", client_policy_hash == policy_hash,
        client_policy_hash == policy_hash
@@ -159,7 +185,8 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   if (!context.log.IsReady()) return diagnoses;
   diagnoses.push_back(RunCheck(
       "stored log", [&] { return std::format("verified {} entries", context.log.AuditLog().index); }));
-  diagnoses.push_back(RunCheck("snapshots", [&] { return VerifySnapshots(replicas, workers.size()); }));
+  diagnoses.push_back(
+      RunCheck("snapshots", [&] { return VerifySnapshots(context, replicas, workers.size()); }));
   if (context.FindParty(context.organization)) {
     diagnoses.push_back(RunCheck(
         "output shares", [&] { return std::format("verified {} outputs", output_shares.VerifyOutputs()); }));

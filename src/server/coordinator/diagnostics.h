@@ -10,6 +10,9 @@
 
 namespace tercet {
 
+// Why `doctor` reports `node` as unhealthy, given this coordinator's `policy_hash` and `unix_time`.
+std::optional<std::string> FindNodeProblem(const NodeDescription& node, const std::string& policy_hash,
+                                           int64_t unix_time);
 // The ledgers of the organization's nodes: all rows, or those of one batch. Sets no field about the log. A
 // worker that is silent, or does not respond within `timeout`, is listed as unreachable.
 AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& attribution,

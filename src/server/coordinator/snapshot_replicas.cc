@@ -145,6 +145,8 @@ void SnapshotReplicas::AssessSnapshot(const std::string& snapshot_id, const Stor
       return inventory.items.segment_ids.contains(segment.id);
     });
     health.min_replica_count = std::min(health.min_replica_count.value_or(replica_count), replica_count);
+    size_t& snapshot_count = health.replica_counts.try_emplace(snapshot_id, replica_count).first->second;
+    snapshot_count = std::min(snapshot_count, replica_count);
     if (replica_count == 0 && absent_names.empty()) health.lost_snapshot_ids.insert(snapshot_id);
   }
 }

@@ -2,6 +2,7 @@
 // coordinator and on every worker. Nothing records the placement: the workers' inventories are the truth.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -25,7 +26,8 @@ std::vector<size_t> PlaceSegment(size_t rank, size_t worker_count);
 
 struct ReplicaHealth {
   std::optional<size_t> min_replica_count;  // over all segments, on running workers; std::nullopt if none
-  size_t max_worker_count = 0;              // over all snapshots, when they were added
+  std::map<std::string, size_t> replica_counts;  // likewise, by snapshot ID
+  size_t max_worker_count = 0;                   // over all snapshots, when they were added
   // Snapshots with a segment that no worker has, although every worker that could have it is running.
   std::set<std::string> lost_snapshot_ids;
 };

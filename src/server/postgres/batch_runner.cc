@@ -53,7 +53,7 @@ auto BatchRunner::RetryCall(const Function& function) {
   }
 }
 
-RowSet BatchRunner::RunQuery(const std::string& sql) {
+PackedRows BatchRunner::RunQuery(const std::string& sql) {
   if (!IsRecipient()) {
     throw PostgresError(
         sqlstate::kInsufficientPrivilege,
@@ -75,7 +75,7 @@ RowSet BatchRunner::RunQuery(const std::string& sql) {
   return FetchOutcome(WaitForOutcome(status, 0, /*cancels_batch=*/true), 0);
 }
 
-RowSet BatchRunner::FetchAnswer(const std::string& batch_id, const std::string& query_name) {
+PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::string& query_name) {
   const BatchStatus status =
       RetryCall([&] { return services_.get_status(batch_id, /*is_long_poll=*/false); });
   const size_t query_index = FindQuery(status, query_name);
@@ -126,7 +126,7 @@ BatchStatus BatchRunner::WaitForOutcome(BatchStatus status, size_t query_index, 
   return status;
 }
 
-RowSet BatchRunner::FetchOutcome(const BatchStatus& status, size_t query_index) {
+PackedRows BatchRunner::FetchOutcome(const BatchStatus& status, size_t query_index) {
   const QueryStatus& query = status.queries.at(query_index);
   if (query.state != QueryState::kReleased) {
     throw PostgresError(

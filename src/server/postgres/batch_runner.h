@@ -18,10 +18,10 @@ class BatchRunner {
 
   // Submits `sql` under kBatchIdSetting or a random ID, and waits for its answer. A CancelRequest cancels the
   // batch; a closed connection leaves it running.
-  RowSet RunQuery(const std::string& sql);
+  PackedRows RunQuery(const std::string& sql);
   // Waits for the answer of an earlier batch. An empty `query_name` means its only query. A CancelRequest
   // ends only the wait.
-  RowSet FetchAnswer(const std::string& batch_id, const std::string& query_name);
+  PackedRows FetchAnswer(const std::string& batch_id, const std::string& query_name);
   std::string ExplainQuery(const std::string& sql, bool is_json);
   // One row for each query of the batch, or of all batches.
   RowSet ListQueries(const std::optional<std::string>& batch_id);
@@ -31,7 +31,7 @@ class BatchRunner {
   auto RetryCall(const Function& function);
   // Returns once query `query_index` has an outcome.
   BatchStatus WaitForOutcome(BatchStatus status, size_t query_index, bool cancels_batch);
-  RowSet FetchOutcome(const BatchStatus& status, size_t query_index);
+  PackedRows FetchOutcome(const BatchStatus& status, size_t query_index);
   SnapshotVersions ResolvePinnedVersions();
   bool IsRecipient() const;
 

@@ -41,6 +41,11 @@ CREATE TABLE pg_attribute AS SELECT *, false AS attisdropped, false AS atthasdef
   FROM pg_tercet_column;
 CREATE TABLE pg_description AS SELECT oid AS objoid, 1259 AS classoid, 0 AS objsubid,
   description FROM pg_tercet_table;
+CREATE TABLE pg_database AS SELECT 1 AS oid, 'tercet' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
+  'C' AS datctype, NULL::TEXT[] AS datacl;
+CREATE TABLE pg_roles AS SELECT 10 AS oid, 'tercet' AS rolname, false AS rolsuper, true AS rolinherit,
+  false AS rolcreaterole, false AS rolcreatedb, false AS rolcanlogin, -1 AS rolconnlimit,
+  NULL::TIMESTAMP AS rolvaliduntil, false AS rolreplication, false AS rolbypassrls;
 CREATE VIEW pg_tables AS SELECT 'public' AS schemaname, relname AS tablename, 'tercet' AS tableowner FROM pg_class;
 
 CREATE SCHEMA pg_information_schema;
@@ -72,7 +77,7 @@ CREATE TABLE pg_policy (polname TEXT, polrelid INTEGER, polcmd TEXT, polpermissi
   polqual TEXT, polwithcheck TEXT);
 CREATE TABLE pg_publication (oid INTEGER, pubname TEXT, puballtables BOOLEAN);
 CREATE TABLE pg_publication_rel (prpubid INTEGER, prrelid INTEGER);
-CREATE TABLE pg_roles (oid INTEGER, rolname TEXT);
+CREATE TABLE pg_proc (oid INTEGER, proname TEXT, pronamespace INTEGER, prokind TEXT);
 CREATE TABLE pg_sequence (seqrelid INTEGER, seqstart BIGINT, seqincrement BIGINT, seqmax BIGINT, seqmin BIGINT,
   seqcache BIGINT, seqcycle BOOLEAN);
 CREATE TABLE pg_tablespace (oid INTEGER, spcname TEXT);
@@ -97,6 +102,9 @@ CREATE MACRO obj_description(object_oid, catalog_name) AS
 CREATE MACRO json_build_object(k1, v1, k2, v2) AS NULL::TEXT,
   (k1, v1, k2, v2, k3, v3, k4, v4, k5, v5, k6, v6, k7, v7) AS NULL::TEXT;
 CREATE MACRO col_description(table_oid, column_number) AS NULL::TEXT;
+CREATE MACRO pg_encoding_to_char(encoding_id) AS 'UTF8';
+CREATE MACRO pg_get_function_result(function_oid) AS NULL::TEXT;
+CREATE MACRO pg_get_function_arguments(function_oid) AS NULL::TEXT;
 CREATE MACRO pg_get_userbyid(role_oid) AS 'tercet';
 CREATE MACRO pg_get_constraintdef(object_oid, is_pretty) AS NULL::TEXT;
 CREATE MACRO pg_partition_ancestors(table_oid) AS table_oid::INTEGER;

@@ -5,11 +5,12 @@
 #include <string>
 
 #include "common/sql_type.h"
+#include "server/packed_rows.h"
 
 namespace tercet::postgres {
 
 struct StatementResult {
-  std::optional<RowSet> rows;
+  std::optional<PackedRows> rows;
   std::string command_tag = "SELECT";  // a SELECT's gets its row count appended
 };
 

@@ -71,7 +71,7 @@ std::pair<bool, std::string> ReadTarget(FieldReader& reader) {
   return {kind == 'S', std::move(name)};
 }
 
-std::vector<ResultColumn> MakeColumns(const RowSet& rows, const std::vector<bool>& binary_flags) {
+std::vector<ResultColumn> MakeColumns(const PackedRows& rows, const std::vector<bool>& binary_flags) {
   const std::vector<bool> flags = ExpandBinaryFlags(binary_flags, rows.column_types.size());
   std::vector<ResultColumn> columns;
   for (size_t index = 0; index < flags.size(); ++index) {
@@ -81,7 +81,7 @@ std::vector<ResultColumn> MakeColumns(const RowSet& rows, const std::vector<bool
   return columns;
 }
 
-std::vector<TypeOid> ListTypes(const RowSet& rows) {
+std::vector<TypeOid> ListTypes(const PackedRows& rows) {
   std::vector<TypeOid> types;
   types.reserve(rows.column_types.size());
   for (const SqlType& type : rows.column_types) types.push_back(GetResultType(type).oid);
@@ -259,9 +259,10 @@ void Session::SendResult(Portal& portal, size_t max_row_count) {
   size_t row_count = 0;
   if (result.rows) {
     const std::vector<ResultColumn> columns = MakeColumns(*result.rows, portal.binary_flags);
-    for (; portal.sent_row_count < result.rows->rows.size(); ++portal.sent_row_count, ++row_count) {
+    for (SqlRow row; portal.next_row_offset < result.rows->bytes.size(); ++row_count) {
       if (max_row_count > 0 && row_count == max_row_count) return stream_.SendMessage('s');
-      stream_.SendMessage('D', EncodeDataRow(columns, result.rows->rows[portal.sent_row_count]));
+      Check(result.rows->ReadRow(portal.next_row_offset, row), "a result has rows but no columns");
+      stream_.SendMessage('D', EncodeDataRow(columns, row));
     }
   }
   std::string body;

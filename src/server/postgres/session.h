@@ -37,7 +37,7 @@ class Session {
     std::vector<bool> binary_flags;  // of the columns: none for text, one for all, or one for each
     std::optional<std::vector<TypeOid>> described_types;
     std::optional<StatementResult> result;
-    size_t sent_row_count = 0;
+    size_t next_row_offset = 0;  // in PackedRows::bytes
   };
 
   void HandleMessage(char type, FieldReader reader);

@@ -13,12 +13,13 @@ std::optional<RowSet> StatementExecutor::DescribeStatement(const std::string& sq
   client_.TakeCancelRequest();  // one that arrived between statements has no effect
   const Statement statement = ParseStatement(sql);
   if (std::holds_alternative<SetStatement>(statement)) return std::nullopt;
-  if (const auto* show = std::get_if<ShowStatement>(&statement)) return Execute(*show).rows;
+  if (const auto* show = std::get_if<ShowStatement>(&statement)) return Execute(*show).rows->UnpackRows();
   if (std::holds_alternative<ExplainStatement>(statement)) return MakeEmptyPlan();
   if (std::holds_alternative<StatusStatement>(statement)) return MakeEmptyQueryList();
   // Both results are immutable, and reading them has no effect.
   const auto* answer = std::get_if<AnswerStatement>(&statement);
-  described_rows_ = answer != nullptr ? Execute(*answer).rows : catalog_.RunLocalQuery(sql, user_name_);
+  described_rows_ = answer != nullptr ? Execute(*answer).rows
+                                      : std::optional<PackedRows>(catalog_.RunLocalQuery(sql, user_name_));
   described_sql_ = sql;
   if (!described_rows_) return catalog_.DescribeFederationQuery(sql);
   return RowSet{described_rows_->column_names, described_rows_->column_types};
@@ -67,8 +68,8 @@ StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
 }
 
 StatementResult StatementExecutor::Execute(const QueryStatement& statement) {
-  std::optional<RowSet> rows = catalog_.RunLocalQuery(statement.sql, user_name_);
-  return {rows ? std::move(*rows) : batch_runner_.RunQuery(statement.sql)};
+  if (const std::optional<RowSet> rows = catalog_.RunLocalQuery(statement.sql, user_name_)) return {*rows};
+  return {batch_runner_.RunQuery(statement.sql)};
 }
 
 }  // namespace tercet::postgres

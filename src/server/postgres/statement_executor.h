@@ -40,7 +40,7 @@ class StatementExecutor : public Executor {
   BatchRunner batch_runner_;
   // Clients describe a statement just before they execute it. These hold the rows that describing it gave.
   std::string described_sql_;
-  std::optional<RowSet> described_rows_;
+  std::optional<PackedRows> described_rows_;
 };
 
 }  // namespace tercet::postgres

@@ -47,6 +47,7 @@ bool IsAllowedFunction(const std::string& name) {
                                                "like_escape",
                                                "list_value",
                                                "not_like_escape",
+                                               "pg_encoding_to_char",
                                                "pg_partition_ancestors",
                                                "pg_relation_is_publishable",
                                                "pg_size_pretty",
