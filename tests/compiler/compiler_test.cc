@@ -140,7 +140,8 @@ TEST(CompilerTest, PlanSizeDoesNotDependOnTheRowCount) {
   const auto count_operations = [](uint64_t key_count) {
     return Compile(MakeNightlyCatalog(400'000'000, key_count), ListReports("q08")).program.operations.size();
   };
-  EXPECT_EQ(count_operations(250'000), count_operations(2'500'000));
+  // Both exceed the row counts from which sums use protocols with more operations, such as RestartRing.
+  EXPECT_EQ(count_operations(2'500'000), count_operations(25'000'000));
 }
 
 TEST(CompilerTest, AnnotationSelectsTheHybridIndex) {

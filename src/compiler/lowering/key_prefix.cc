@@ -14,7 +14,8 @@ constexpr uint64_t kMaxKeysPerValue = 64;
 uint64_t CountSuffixValues(PlanAnalyzer& analyzer, const PlanPtr& key_list, size_t first_column) {
   uint64_t value_count = 1;
   for (size_t position = first_column; position < key_list->columns.size(); ++position) {
-    const ValueBounds& bounds = analyzer.GetProperties(key_list).columns.at(key_list->columns[position].id).bounds;
+    const ValueBounds& bounds =
+        analyzer.GetProperties(key_list).columns.at(key_list->columns[position].id).bounds;
     if (!HasFewValues(bounds) || value_count > kMaxKeysPerValue) return UINT64_MAX;
     value_count *= ListPossibleValues(bounds).size();
   }
@@ -23,7 +24,8 @@ uint64_t CountSuffixValues(PlanAnalyzer& analyzer, const PlanPtr& key_list, size
 
 }  // namespace
 
-std::optional<KeyPrefix> FindVisiblePrefix(PlanAnalyzer& analyzer, const std::vector<KeyedRelation>& relations) {
+std::optional<KeyPrefix> FindVisiblePrefix(PlanAnalyzer& analyzer,
+                                           const std::vector<KeyedRelation>& relations) {
   if (FindIndexBuilder(analyzer, relations)) return std::nullopt;
   for (size_t column_count = relations.front().key.size(); column_count-- > 1;) {
     KeyPrefix prefix{.column_count = column_count};
