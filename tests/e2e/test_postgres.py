@@ -64,6 +64,7 @@ def pause_worker(server: PostgresFederation) -> Iterator[None]:
         server.tercet.run("dev", "resume", "south/worker1")
 
 
+@pytest.mark.smoke
 def test_psql_lists_and_describes_tables(server: PostgresFederation) -> None:
     assert "public|sales|table|tercet" in run_psql(server, "-c", r"\dt")
     assert "private, from north, south" in run_psql(server, "-c", r"\dt+ sal*")
@@ -117,6 +118,7 @@ def test_answers_keep_their_types(
     )
 
 
+@pytest.mark.smoke
 @pytest.mark.parametrize("placeholder", ["%t", "%b"])
 @pytest.mark.parametrize("is_binary", [False, True])
 def test_parameters_round_trip(
@@ -178,6 +180,7 @@ def test_a_reconnect_releases_no_second_answer(server: PostgresFederation) -> No
     assert server.count_batches() == batch_count + 1
 
 
+@pytest.mark.smoke
 def test_answers_are_fetched_by_id(server: PostgresFederation, connection: psycopg.Connection[Any]) -> None:
     sql = server.data.totals_query.read_text()
     notices: list[str] = []
@@ -210,6 +213,7 @@ def test_psql_cancels_on_interrupt(server: PostgresFederation) -> None:
     assert get_states(server, "interrupted") == ["cancelled"]
 
 
+@pytest.mark.smoke
 def test_psycopg_cancels_and_continues(
     server: PostgresFederation, connection: psycopg.Connection[Any]
 ) -> None:
