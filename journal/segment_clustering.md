@@ -39,7 +39,8 @@ extrapolates to 210 s for 1.7 billion rows on 40 cores, without the network. Wit
 
 ## Details that matter
 
-- The bucket is `hash(hash(key)) % n`. DuckDB's hash tables index by the bits of `hash(key)`, which must not be constant within a segment.
+- The bucket was `hash(hash(key)) % n`. That failed for strings, because differences in the last bytes of their 8-byte words cancel: a million IDs of three 8-digit fields had
+  62,960 hashes, and overflowed one of 32 partitions (32,930 keys for 32,807 rows; measured). The hash now includes a copy of each string that is shifted by 4 bytes. DuckDB's hash tables index by the bits of `hash(key)`, which must not be constant within a segment.
 - A key with few values would leave most rows in one segment. A sample of each file decides whether to cluster at all.
 - Tables with different segment counts are not coarsened to a common count, since the coarser stage would repeat the larger table's scan. Their
   partial aggregates are exchanged instead.

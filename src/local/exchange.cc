@@ -24,8 +24,16 @@ size_t ChooseBucketCount(uint64_t row_count, size_t worker_count) {
 }
 
 std::string FormatClusteringHash(const std::vector<std::string>& expressions) {
+  // DuckDB hashes a string in 8-byte words, and differences in their last bytes often cancel. A copy that is
+  // shifted by 4 bytes tells such strings apart (journal/segment_clustering.md).
+  std::vector<std::string> shifted_strings;
+  shifted_strings.reserve(expressions.size());
+  for (const std::string& expression : expressions) {
+    shifted_strings.push_back(
+        std::format("CASE WHEN typeof({0}) = 'VARCHAR' THEN '____' || ({0})::VARCHAR END", expression));
+  }
   // DuckDB's hash tables use the bits of hash(key), which must not be constant within a bucket.
-  return std::format("hash(hash({}))", JoinSql(expressions));
+  return std::format("hash(hash({}, {}))", JoinSql(expressions), JoinSql(shifted_strings));
 }
 
 std::string FormatHashBucket(const std::vector<std::string>& expressions, size_t bucket_count) {

@@ -12,7 +12,7 @@ namespace tercet {
 
 // Names the functions that assign keys to partitions. It is part of the plan's hash, so that neither owners
 // nor checkpoints with different functions can meet in one batch.
-inline constexpr int kPartitioningVersion = 2;
+inline constexpr int kPartitioningVersion = 3;
 
 inline constexpr uint64_t kReplacementSeedMask = uint64_t{0xFFFF} << 48;
 

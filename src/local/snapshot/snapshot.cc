@@ -10,7 +10,9 @@
 namespace tercet {
 namespace {
 
-constexpr int kSnapshotVersion = 1;
+constexpr int kSnapshotVersion = 2;
+// Differs only in the clustering hash.
+constexpr int kFirstSnapshotVersion = 1;
 
 }  // namespace
 
@@ -32,12 +34,14 @@ std::string SerializeSnapshot(const Snapshot& snapshot) {
 Snapshot ParseSnapshot(std::string_view text) {
   try {
     const auto json = nlohmann::json::parse(text);
-    if (json.at("version") != kSnapshotVersion) {
+    const bool has_old_hash = json.at("version") == kFirstSnapshotVersion;
+    if (json.at("version") != kSnapshotVersion && !has_old_hash) {
       throw EnvironmentError(
           std::format("the snapshot has format version {}, but this build reads version {}",
                       json.at("version").dump(), kSnapshotVersion));
     }
     auto snapshot = json.get<Snapshot>();
+    if (has_old_hash) snapshot.cluster_columns.clear();
     if (!std::has_single_bit(snapshot.segments.size())) {
       throw EnvironmentError("the snapshot's segment count is not a power of two");
     }

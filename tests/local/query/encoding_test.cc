@@ -97,6 +97,15 @@ TEST(KeyEncodingTest, SpreadsClusteredKeysEvenlyWithinThePartitionsOfTheirBucket
   }
 }
 
+// DuckDB's hash() maps these strings to 16,360 values.
+TEST(KeyEncodingTest, SeparatesStringsThatDifferAtTheEndsOfTheirWords) {
+  DuckDbConnection connection{DuckDbDatabase()};
+  const RowSet counts = connection.QueryRows(
+      std::format("SELECT count(DISTINCT {}) FROM range(64000) AS t(i)",
+                  FormatClusteringHash({"printf('%08d%08d%08d', i % 40, i // 40 % 40, i // 1600)"})));
+  EXPECT_EQ(std::get<BigInt>(counts.rows[0][0]), 64'000);
+}
+
 TEST(ValueEncoderTest, MatchesEncodeValue) {
   const BigInt huge = GetPowerOfTwo(200);
   ExpectReferenceEncoding("[-129, -128, -1, 0, 255, 256]", {.range = {-128, 255}});

@@ -135,7 +135,7 @@ TEST_F(SnapshotJobTest, ClusteringHashIsUnchanged) {
   const std::string sql =
       "SELECT " +
       FormatHashBucket({"'a key of some length'", "7::BIGINT", "DATE '2026-01-01'", "1.5"}, 1 << 30);
-  EXPECT_EQ(std::get<BigInt>(connection_.QueryRows(sql).rows[0][0]), 682506484);
+  EXPECT_EQ(std::get<BigInt>(connection_.QueryRows(sql).rows[0][0]), 558532010);
 }
 
 TEST_F(SnapshotJobTest, SpreadsRowsEvenlyIfTheFirstKeyHasFewValues) {
@@ -275,6 +275,13 @@ TEST_F(SnapshotJobTest, RefusesAnotherOwnerAndAMissingDomainTable) {
               ThrowsMessage<UserError>(HasSubstr("add a snapshot of that table first")));
 }
 
+TEST_F(SnapshotJobTest, ReadsVersion1AsNotClustered) {
+  std::string text = SerializeSnapshot({.segments = {{}}, .cluster_columns = {0}});
+  EXPECT_EQ(ParseSnapshot(text).cluster_columns.size(), 1);
+  text.replace(text.find("\"version\":2"), 11, "\"version\":1");
+  EXPECT_TRUE(ParseSnapshot(text).cluster_columns.empty());
+}
+
 TEST_F(SnapshotJobTest, SerializesTheSnapshot) {
   const Snapshot snapshot = AddLoans({WriteParquet("0.parquet", SelectLoans(0, 9000))});
   std::string text = SerializeSnapshot(snapshot);
@@ -282,7 +289,7 @@ TEST_F(SnapshotJobTest, SerializesTheSnapshot) {
   EXPECT_EQ(parsed.segments, snapshot.segments);
   EXPECT_EQ(SerializeSnapshot(parsed), text);
   EXPECT_THROW(ParseSnapshot(text.substr(1)), EnvironmentError);
-  EXPECT_THROW(ParseSnapshot(text.replace(text.find("\"version\":1"), 11, "\"version\":2")),
+  EXPECT_THROW(ParseSnapshot(text.replace(text.find("\"version\":2"), 11, "\"version\":3")),
                EnvironmentError);
 }
 
