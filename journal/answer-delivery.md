@@ -16,24 +16,49 @@ Every value was a JSON node three times (stored, sent, received), and the rows t
 | `fetch` as Parquet, 100,000 rows (both) | 3,759 | 1,331 |
 | `fetch` as CSV, 1 row | 140 | 129 |
 
-The machine was shared and the runs were not alternated; another run of the new version, at a load average of 69, was up to 2.9 times slower. The target is missed
-for large answers, and by the command line for small ones: 30 to 40 ms of that is the start of the process, and it still starts DuckDB to read the schema.
+Those runs were not alternated. Profiles then showed three more costs:
+
+3. **`run` started DuckDB** to parse the schema, only to resolve the recipient. It now reads the roles from the TOML alone.
+4. **A `RowSet` allocates for each value**, and a fetch built one at the coordinator and one at the client. `PackedRows` keeps the stored bytes, and decodes one row at a time into one buffer.
+5. **DuckDB's cast from text to a 128-bit DECIMAL** was most of the Parquet time. A column whose values fit 18 digits is now cast through 64 bits. Larger values are still slow.
+
+| Measured medians of 5, ms, in this order | After (load average 55) | Before (50) | After (40) |
+| --- | --- | --- | --- |
+| `run`, 1 row (change 3) | 59 | 137 | 41 |
+| psycopg without decoding, 100,000 rows (change 4) | 79 | 136 | 74 |
+| `fetch` as CSV, 100,000 rows (change 4) | 136 | 262 | 180 |
+| `fetch` as Parquet, 100,000 rows (changes 4 and 5) | 245 | 1,093 | 231 |
+
+The command line still misses the target for 100,000 rows. About 40 ms is the start of the process, mostly the dynamic linking of DuckDB. The rest is formatting,
+page faults on copies of the bytes, and a MessagePack reader that copies a binary value byte by byte.
 
 ## The finish time
 
-The first estimate extrapolated the count of finished tasks from the client's own start. Tasks differ too much: in the nightly batch at 2.4 million rows and
-30 Mbit/s, 47 of 84 tasks held under 1% of the bytes. It was also wrong for a client that attached late. The coordinator now weights each task by its planned
-bytes, and measures the rate from the first finished work. In that run, which took about 57 s:
+Counting finished tasks fails because tasks differ too much: in the nightly batch at 2.4 million rows, 47 of 84 tasks held under 1% of the bytes.
+Weighting finished tasks by their bytes was no better (31 s estimated with 12 s left), since a few large tasks run side by side and count only when they end.
+Workers already report the round of each run, so a computing party's coordinator knows the unsent bytes and the longest remaining chain of rounds. Three models
+were replayed on traces of the nightly batch at 2.4 million rows and 30 ms each way:
 
-| Second | Tasks finished | Estimate by count (computed from this trace) | Estimate by bytes | Actual |
+| Mbit/s | Seconds left | Bytes alone | Bytes plus rounds | The longer of the two |
 | --- | --- | --- | --- | --- |
-| 20 | 47 | 16 s | none | 37 s |
-| 38 | 53 | 22 s | 31 s | 19 s |
-| 45 | 70 | 9 s | 31 s | 12 s |
-| 52 | 79 | 3 s | 20 s | 5 s |
+| 30 | 26 | 33 | 55 | 33 |
+| 30 | 11 | 6 | 17 | 13 |
+| 1,000 | 15 | 7 | 16 | 12 |
+| 1,000 | 5 | 0 | 4 | 4 |
 
-So at this size it is not more accurate: a few large tasks run side by side and count only when they end, which makes the estimate late and too long, where the count
-was too short at first. It should improve with the many equal partitions of a large batch, which was not measured. Counting the bytes of running tasks would fix the small case.
+Bytes alone miss the last 200 rounds, which are nearly empty. The sum counts twice what overlaps. The first rounds all wait for bytes, and taking their pace gave 150 s
+with 22 s left, so a round counts for at most 50 ms; on links of longer delay, the estimate of the last rounds is therefore too short.
+
+The last model was chosen, and replayed on three new runs (estimated / actual seconds left):
+
+| Run | Early | Middle | Late |
+| --- | --- | --- | --- |
+| 30 reports, 60 Mbit/s, 32 s | 29 / 24 | 14 / 14 | 4.4 / 5.1 |
+| 10 reports, 15 Mbit/s, 40 s | 44 / 31 | 22 / 19 | 7.1 / 7.5 |
+| 9 reports, 1,000 Mbit/s, 17 s | 29 / 9 | 7.0 / 5.2 | 2.3 / 2.7 |
+
+The first estimates are too long while the rate is still rising. An organization that is not a computing party sees only finished tasks, so its estimate is coarser.
+Neither that case nor a full-scale batch was measured.
 
 ## Mutation tests
 
