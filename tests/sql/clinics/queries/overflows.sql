@@ -48,7 +48,7 @@ FROM visits v JOIN patients USING (patient_id);
 -- query: second_kind_of_failure_in_surviving_row
 -- expect error
 SELECT region, sum(birth_year * 2), sum((v.days % 2 * 10)::TINYINT), sum(v.patient_id * 100000000)
-FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1 HAVING count(*) < 0;
+FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1;
 
 -- query: failure_under_a_case_and_outside_it
 -- expect error
