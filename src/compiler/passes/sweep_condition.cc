@@ -66,7 +66,8 @@ bool AddInequality(const ExpressionPtr& conjunct, const PlanPtr& probe, const Pl
   }
   const ExpressionPtr inequality =
       ReadsOnly(conjunct->arguments[0], build_columns) ? conjunct : MirrorComparison(conjunct);
-  if (!ReadsOnly(inequality->arguments[0], build_columns) ||
+  // Simplification moves a constant to the right, where it would be taken for the probe value.
+  if (GetColumns(inequality->arguments[0]).empty() || !ReadsOnly(inequality->arguments[0], build_columns) ||
       !ReadsOnly(inequality->arguments[1], GetColumns(probe)))
     return false;
   std::vector<ExpressionPtr>& inequalities = condition.inequalities;

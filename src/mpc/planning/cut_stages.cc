@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "common/error.h"
 #include "mpc/planning/assign_phases.h"
 #include "mpc/planning/cached_values.h"
 #include "mpc/planning/plan_program.h"
@@ -62,7 +63,13 @@ bool AddPhases(const Program& program, std::vector<uint32_t>& levels) {
   for (uint32_t& level : levels) level *= kMaxPhaseCount;
   bool has_phases = false;
   for (const Stage& stage : program.stages) {
-    const std::vector<ValueId> values = ListOwnValues(program, stage);
+    std::vector<ValueId> values = ListOwnValues(program, stage);
+    // A one-party value of an earlier level takes its phase from the stage of that level.
+    uint32_t stage_level = 0;
+    for (const ValueId value : values) stage_level = std::max(stage_level, levels[value] / kMaxPhaseCount);
+    std::erase_if(values, [&](ValueId value) {
+      return program.operations[value].sharing.IsOneParty() && levels[value] / kMaxPhaseCount < stage_level;
+    });
     const std::vector<uint32_t> phases = AssignPhases(program.operations, values);
     for (size_t index = 0; index < values.size(); ++index) {
       levels[values[index]] += phases[index];
@@ -169,6 +176,8 @@ class StageCutter {
   }
 
   size_t ExportValue(ValueId value) {
+    Check(program_.operations[value].sharing.IsReplicated(),
+          "a value that is not replicated would leave its task");
     std::vector<ValueId>& exports = program_.stages[homes_[value]].exports;
     if (export_indexes_[value] == kNone) {
       export_indexes_[value] = exports.size();
@@ -181,6 +190,8 @@ class StageCutter {
   std::optional<StageInput> DescribeInput(uint32_t stage, ValueId value) {
     using Source = StageInput::Source;
     const Operation& operation = program_.operations[value];
+    // A party's cleartext never enters a checkpoint. A later stage derives it again from the shares.
+    if (operation.sharing.IsOneParty()) return std::nullopt;
     if (is_pinned_[value] && homes_[value] != stage)
       return StageInput{value, Source::kSamePartition, 0, homes_[value], ExportValue(value)};
     if (const auto* input = std::get_if<operation::Input>(&operation.parameters)) {

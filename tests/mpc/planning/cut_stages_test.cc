@@ -60,5 +60,13 @@ TEST(CutStagesTest, OnlyLargeComponentsGetTheirOwnTasks) {
   EXPECT_EQ(ListPartitionCounts(builder.Finish(outputs)), (std::vector<size_t>{8, 8, 1, 1, 1, 1}));
 }
 
+TEST(CutStagesTest, DerivesACleartextAgainAfterAnExchangeThatStaysKnown) {
+  CheckedProgram program(1);
+  const ValueId input = program.AddRandomInput(ShareKind::kArithmetic, {2, 4096}, 20, 1);
+  const ValueId square = program.AddProducts({{input, input}});
+  program.AddOutput(program.AddProducts({{square, program.AddExchange(square, 2, true)}}), 90);
+  program.ExpectCorrectRun();
+}
+
 }  // namespace
 }  // namespace tercet

@@ -17,3 +17,7 @@ SELECT site, count(*) FROM visits v WHERE EXISTS (
 -- query: date_diff
 SELECT drug, count(*) FROM visits v JOIN prescriptions p
 ON p.patient_id = v.patient_id AND date_diff('day', v.admitted, p.issued) BETWEEN 0 AND 20 GROUP BY 1;
+
+-- query: interval_around_a_constant
+SELECT count(*) FROM visits v
+WHERE NOT EXISTS (FROM prescriptions p WHERE p.patient_id = v.patient_id AND 5 BETWEEN v.days AND v.days + 3);
