@@ -73,12 +73,18 @@ void CheckBatch(const std::vector<SqlTestCase>& tests, const Configuration& conf
 class SqlBatchTest : public ::testing::TestWithParam<std::string> {};
 
 TEST_P(SqlBatchTest, MatchesDuckDbInEveryConfiguration) {
+  // A batch runs on one thread, and all queries of the largest data set take over 8 minutes under sanitizers.
+  constexpr size_t kMaxBatchSize = 128;
   std::vector<std::future<void>> runs;
   for (const Configuration& configuration : kConfigurations) {
     std::vector<SqlTestCase> tests = ListSqlTests(GetParam());
     std::erase_if(tests,
                   [&](const SqlTestCase& test) { return configuration.skipped_tests.contains(test.name); });
-    runs.push_back(std::async(std::launch::async, CheckBatch, std::move(tests), configuration));
+    for (size_t start = 0; start < tests.size(); start += kMaxBatchSize) {
+      const size_t end = std::min(start + kMaxBatchSize, tests.size());
+      std::vector<SqlTestCase> batch(tests.begin() + start, tests.begin() + end);
+      runs.push_back(std::async(std::launch::async, CheckBatch, std::move(batch), configuration));
+    }
   }
   for (std::future<void>& run : runs) run.get();
 }
