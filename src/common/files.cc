@@ -158,7 +158,10 @@ class SystemFileSystem : public FileSystem {
 
   void Remove(const fs::path& path) override {
     std::error_code error;
-    fs::remove_all(path, error);
+    // remove_all stops at an entry that another thread has just removed.
+    do {
+      fs::remove_all(path, error);
+    } while (error == std::errc::no_such_file_or_directory);
     if (error) FailOperation("remove", path, error);
   }
 
