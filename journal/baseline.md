@@ -18,3 +18,27 @@ The baseline met the limit of 3 minutes, but not that of 2 GiB per process: q20 
 Snapshots did not get faster.
 
 On 14 separate machines with 32 cores in all, two per organization, the package of `935f535` ran the same size (seed 77) in 57.9 s.
+
+## Commit `821faba`, under both policies
+
+The method is the same, with seed 5151 and no warm-up run. Each policy ran on a new virtual machine, and each commit was built with `make build`.
+All 30 answers of all 12 runs equalled DuckDB's byte for byte, and no node restarted.
+
+```sh
+.env/bin/python benchmarks/nightly.py --rows 24000000 --seed 5151 --delay-ms 30 --bandwidth-mbit 1000 --policy hybrid  # or strict
+```
+
+Times are in run order. Traffic, busiest link and largest process are the maximum of the three runs.
+
+| Policy | Commit | Batch, s | Snapshots, s | Rounds | Traffic | Busiest link | Largest process |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| hybrid | `c95de92` | 73.2, 68.4, 70.1 | 10.5, 10.8, 10.8 | 1,311 | 13.55 GB | 2.48 GB | 2,915 MiB |
+| hybrid | `821faba` | 36.2, 37.2, 36.4 | 11.9, 12.4, 11.8 | 821 to 822 | 3.02 GB | 0.47 GB | 718 MiB |
+| strict | `c95de92` | 83.4, 81.4, 83.8 | 9.3, 10.1, 12.4 | 1,701 to 1,720 | 15.76 GB | 2.88 GB | 3,056 MiB |
+| strict | `821faba` | 45.1, 45.5, 44.9 | 10.8, 11.4, 11.4 | 1,027 to 1,041 | 4.34 GB | 0.69 GB | 738 MiB |
+
+The ratio of the median batch times is 0.52 under the hybrid policy and 0.54 under the strict policy. The host was contended during the second
+hybrid run of `821faba`: its virtual CPUs waited 20.5 s in total, against at most 4.1 s in the other runs.
+
+Snapshots, which the batch time excludes, took about 1 s longer than the baseline's: a median of 11.6 s against 10.7 s over six runs each,
+with overlapping ranges. The cause was not investigated.
