@@ -36,6 +36,25 @@ pivots. These figures are for a later, cheaper batch:
 
 The last row is the choice: I9 costs 3% of the busiest link.
 
+## Correlated subqueries and implied filters
+
+Decorrelation pulled the correlated predicates above aggregates, windows and projections, which then evaluated inner rows that match no outer
+row (differential seed 20513). Now an expression that can overflow, by the bounds of the scanned columns, is treated like one that can fail: a
+projection moves above the join, and an aggregate or window takes the general dependent join, where the guards above apply.
+
+| Correlated `SUM(amount * rate)`, hybrid, full scale (cost model) | Join phrasing | Dependent join |
+| --- | --- | --- |
+| Per counterparty, summed by country | 2.97 GB | 2.98 GB |
+| As a filter on trades | 2.85 GB | 3.75 GB |
+
+A `TRY` around the arguments, with a guard on the pulled output, did not fix the seed, and has no form on shares. Widening fails beyond 38 digits.
+
+`push_filters` had the same defect in the filters that it derives: the copy of a filter for the other side of an equi-join, and the filter that a
+disjunction implies for one input. It now omits those that can overflow.
+
+One case remains. The dependent join takes its domain from the outer rows before the `WHERE` clause that contains the subquery. DuckDB
+first applies the other conjuncts of that clause, so it evaluates the subquery for fewer values.
+
 ## What failed
 
 The printer hides each `TRY` from DuckDB's common subexpression elimination in a lambda. A `CASE` on a condition that always holds hides it too, and

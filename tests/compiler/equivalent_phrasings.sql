@@ -93,6 +93,14 @@ FROM counterparties c GROUP BY country HAVING total IS NOT NULL;
 SELECT DISTINCT country, SUM(outstanding_amount) OVER (PARTITION BY country)
 FROM loans JOIN counterparties USING (counterparty_id);
 
+-- report: converted_lending_by_country
+SELECT country, SUM(outstanding_amount * eur_rate)
+FROM loans JOIN fx_rates USING (currency) JOIN counterparties USING (counterparty_id) GROUP BY ALL;
+SELECT country, SUM((
+    SELECT SUM(outstanding_amount * eur_rate) FROM loans l JOIN fx_rates USING (currency)
+    WHERE l.counterparty_id = c.counterparty_id)) total
+FROM counterparties c GROUP BY country HAVING total IS NOT NULL;
+
 -- report: largest_debts
 SELECT counterparty_id, SUM(outstanding_amount) debt FROM loans GROUP BY ALL ORDER BY debt DESC, counterparty_id LIMIT 5;
 SELECT counterparty_id, debt FROM (SELECT counterparty_id, SUM(outstanding_amount) debt FROM loans GROUP BY ALL)

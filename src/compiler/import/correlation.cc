@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "compiler/import/set_operations.h"
+#include "plan/analysis/expression_bounds.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 
 namespace tercet::importer {
@@ -33,6 +35,26 @@ bool ReadsOuter(const Operator& op, const PlanPtr& inner) {
   return std::ranges::any_of(GetExpressions(op), [&](const auto& expression) {
     return GetColumnUse(expression, inner).reads_outer;
   });
+}
+
+// Gives each column of `expression` that `bounds` lacks the bounds of its type.
+void AddTypeBounds(const ExpressionPtr& expression, BoundsByColumn& bounds) {
+  if (IsColumn(expression)) bounds.try_emplace(expression->column, GetTypeBounds(expression->type));
+  for (const ExpressionPtr& argument : expression->arguments) AddTypeBounds(argument, bounds);
+}
+
+// True if `expression` can fail or overflow on a row of `input`. Only the scans of `input` are analyzed,
+// because it may contain the placeholders of enclosing subqueries.
+bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
+  if (CanFail(expression)) return true;
+  if (IsColumn(expression)) return false;
+  BoundsByColumn bounds;
+  for (const PlanPtr& node : ListNodes(input)) {
+    const auto* scan = node->GetIf<Scan>();
+    if (scan != nullptr && !scan->table.empty()) bounds.merge(BoundsByColumn(analyzer.GetColumnBounds(node)));
+  }
+  AddTypeBounds(expression, bounds);
+  return CanOverflow(expression, bounds, analyzer.GetDatabase());
 }
 
 // True for `row_number <= 1`, which is how DuckDB flattens LIMIT 1.
@@ -114,14 +136,19 @@ class PredicatePuller {
       return PullProject(*project, *node, *std::move(input));
     const std::optional<KeyPredicates> keys = SplitKeyPredicates(*input);
     if (!keys || input->plan == nullptr) return std::nullopt;
-    // Below the pulled predicates, `op` would also evaluate rows that match no outer row.
-    if (!input->predicates.empty() && std::ranges::any_of(GetExpressions(op), CanFail)) return std::nullopt;
+    const auto adds_errors = [&](const ExpressionPtr& expression) { return AddsErrors(expression, *input); };
+    if (std::ranges::any_of(GetExpressions(op), adds_errors)) return std::nullopt;
     if (const auto* window = std::get_if<Window>(&op))
       return PullWindow(*window, *node, *std::move(input), *keys);
     return PullAggregate(std::get<Aggregate>(op), *node, input->plan, *keys);
   }
 
  private:
+  // Below the pulled predicates, `expression` is also evaluated on rows that match no outer row (I9).
+  bool AddsErrors(const ExpressionPtr& expression, const PulledSubquery& input) const {
+    return !input.predicates.empty() && CanRaiseError(expression, input.plan, builder_.GetAnalyzer());
+  }
+
   PulledSubquery PullPlaceholder(const PlanNode& node) const {
     PulledSubquery result{.has_at_most_one_row = true};
     for (size_t index = 0; index < node.columns.size(); ++index)
@@ -130,13 +157,12 @@ class PredicatePuller {
   }
 
   // Passes every input column through, because the pulled predicates may read any of them.
-  static PulledSubquery PullProject(const Project& project, const PlanNode& node, PulledSubquery input) {
+  PulledSubquery PullProject(const Project& project, const PlanNode& node, PulledSubquery input) const {
     std::vector<PlanColumn> columns = input.plan != nullptr ? input.plan->columns : std::vector<PlanColumn>();
     Project inner{MakeColumns(columns)};
     for (size_t index = 0; index < project.expressions.size(); ++index) {
       const ExpressionPtr& expression = project.expressions[index];
-      const bool adds_errors = !input.predicates.empty() && CanFail(expression);
-      if (input.plan == nullptr || IsColumn(expression) || adds_errors ||
+      if (input.plan == nullptr || IsColumn(expression) || AddsErrors(expression, input) ||
           GetColumnUse(expression, input.plan).reads_outer) {
         input.computed[node.columns[index].id] = expression;
       } else {

@@ -9,7 +9,8 @@
 //   Join(outer, Aggregate[d](Filter[t.k = d](t x domain)), outer.k = d)
 //     => Join(outer, Aggregate[t.k](t), outer.k = t.k)
 //
-// Any predicate passes filters, projections and inner joins, and equalities pass aggregates and windows.
+// Any predicate passes filters, projections and inner joins, and equalities pass aggregates and windows
+// whose expressions can neither fail nor overflow.
 #pragma once
 
 #include <optional>

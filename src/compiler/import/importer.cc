@@ -4,6 +4,7 @@
 #include "compiler/import/aggregate_importer.h"
 #include "compiler/import/operator_importer.h"
 #include "compiler/import/statement_check.h"
+#include "plan/properties.h"
 
 namespace tercet {
 
@@ -13,8 +14,9 @@ Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::s
     importer::CheckStatement(database, sql);
     importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
     importer::RestoreListOrders(document.at("plans").at(0));
-    query.root =
-        importer::OperatorImporter(database, catalog.federation).ImportPlan(document.at("plans").at(0));
+    PlanAnalyzer analyzer(catalog, database);
+    query.root = importer::OperatorImporter(database, catalog.federation, analyzer)
+                     .ImportPlan(document.at("plans").at(0));
   } catch (const importer::Json::exception& error) {
     importer::RefuseUnknown(std::string("a plan of an unexpected shape (") + error.what() + ")");
   }

@@ -13,8 +13,8 @@ namespace tercet::importer {
 // join_importer.cc defines.
 class OperatorImporter {
  public:
-  OperatorImporter(PublicDatabase& database, const Federation& federation)
-      : database_(database), federation_(federation) {}
+  OperatorImporter(PublicDatabase& database, const Federation& federation, PlanAnalyzer& analyzer)
+      : database_(database), federation_(federation), builder_(analyzer) {}
 
   // Throws UserError for a construct outside the allow-list.
   PlanPtr ImportPlan(const Json& json);

@@ -7,6 +7,10 @@
 #include "plan/plan.h"
 #include "plan/plan_rewriting.h"
 
+namespace tercet {
+class PlanAnalyzer;
+}  // namespace tercet
+
 namespace tercet::importer {
 
 // Inlined CTEs and decorrelated subqueries count once per copy.
@@ -35,6 +39,10 @@ bool HasAtMostOneRow(const PlanPtr& plan);
 // group that is a column keeps its ColumnId where it first occurs.
 class PlanBuilder {
  public:
+  // `analyzer` must outlive the builder.
+  explicit PlanBuilder(PlanAnalyzer& analyzer) : analyzer_(analyzer) {}
+
+  PlanAnalyzer& GetAnalyzer() const { return analyzer_; }
   // A Scan or Values.
   PlanPtr AddLeaf(Operator op, const std::vector<SqlType>& types);
   PlanPtr AddProject(PlanPtr input, std::vector<ExpressionPtr> expressions);
@@ -55,6 +63,7 @@ class PlanBuilder {
   PlanPtr AddNode(Operator op, std::vector<PlanPtr> inputs, std::vector<PlanColumn> columns);
   std::vector<PlanColumn> CreateOutputs(const std::vector<ExpressionPtr>& expressions);
 
+  PlanAnalyzer& analyzer_;
   ColumnId next_column_ = 0;
   size_t operator_count_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "compiler/passes/deferred_errors.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 
@@ -54,15 +55,22 @@ Conjuncts TransferConjuncts(const Conjuncts& sources, const Conjuncts& source_ke
   return transferred;
 }
 
+// Removes the implied conjuncts that can overflow on `input`: the query does not evaluate them on all of its
+// rows (I9).
+Conjuncts RemoveOverflowing(Conjuncts implied, const PlanPtr& input, PassContext& context) {
+  std::erase_if(implied, [&](const auto& conjunct) { return NeedsOverflowGuard(conjunct, input, context); });
+  return implied;
+}
+
 // The filters on `input` that the disjunctions in `conjuncts` imply: (a1 AND b1) OR (a2 AND b2) implies a1 OR
 // a2.
-Conjuncts WeakenDisjunctions(const Conjuncts& conjuncts, const PlanPtr& input) {
+Conjuncts WeakenDisjunctions(const Conjuncts& conjuncts, const PlanPtr& input, PassContext& context) {
   Conjuncts implied;
   for (const ExpressionPtr& conjunct : conjuncts) {
     if (!IsCallOf(conjunct, {"or"}) || !CanRelocate(conjunct)) continue;
     const ExpressionPtr weakened = MapArguments(conjunct, [&](const ExpressionPtr& disjunct) {
       Conjuncts terms = SplitConjunction(disjunct);
-      return MakeConjunction(ExtractReadingOnly(terms, input));
+      return MakeConjunction(RemoveOverflowing(ExtractReadingOnly(terms, input), input, context));
     });
     AppendConjuncts(implied, SplitConjunction(SimplifyOperation(weakened)));
   }
@@ -172,18 +180,20 @@ class FilterPusher {
     const bool drops_unmatched_left = join.type == JoinType::kInner || join.type == JoinType::kSemi;
     if (drops_unmatched_left) {
       to_left = ExtractReadingOnly(condition, left);
-      AppendConjuncts(to_left, WeakenDisjunctions(condition, left));
+      AppendConjuncts(to_left, WeakenDisjunctions(condition, left, context_));
     }
     if (join.type != JoinType::kFull) {
       AppendConjuncts(to_left, ExtractReadingOnly(above, left));
       to_right = ExtractReadingOnly(condition, right);
-      AppendConjuncts(to_right, WeakenDisjunctions(condition, right));
+      AppendConjuncts(to_right, WeakenDisjunctions(condition, right, context_));
       // A copied filter saves nothing on a public input, and would keep queries from sharing its scan.
       const EquiJoinKeys keys = GetEquiJoinKeys(MakeConjunction(condition), left, right);
       if (!context_.IsPublic(right))
-        AppendConjuncts(to_right, TransferConjuncts(to_left, keys.left, keys.right));
+        AppendConjuncts(
+            to_right, RemoveOverflowing(TransferConjuncts(to_left, keys.left, keys.right), right, context_));
       if (drops_unmatched_left && !context_.IsPublic(left))
-        AppendConjuncts(to_left, TransferConjuncts(to_right, keys.right, keys.left));
+        AppendConjuncts(
+            to_left, RemoveOverflowing(TransferConjuncts(to_right, keys.right, keys.left), left, context_));
     }
     std::vector<PlanPtr> inputs = {Push(left, std::move(to_left)), Push(right, std::move(to_right))};
     return MakeFilter(

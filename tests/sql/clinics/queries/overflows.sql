@@ -59,3 +59,44 @@ FROM visits v LEFT JOIN patients USING (patient_id);
 SELECT region, sum(CASE WHEN name IS NOT NULL THEN v.patient_id * 100000000 END),
        sum(CASE WHEN birth_year > 1970 THEN v.patient_id * 200000000 END)
 FROM visits v LEFT JOIN patients USING (patient_id) GROUP BY 1;
+
+-- query: correlated_sum
+-- DuckDB restricts a subquery to the values of the outer rows only if these rows are filtered.
+SELECT name, (SELECT sum(v.patient_id * 100000000) FROM visits v WHERE v.patient_id IS NOT DISTINCT FROM p.patient_id)
+FROM patients p WHERE birth_year > 1945;
+
+-- query: correlated_sum_in_matching_row
+-- expect error
+SELECT drug, (SELECT sum(v.patient_id * 2000000000) FROM visits v WHERE v.patient_id IS NOT DISTINCT FROM p.patient_id)
+FROM prescriptions p WHERE dose > 0;
+
+-- query: correlated_group_key
+SELECT name FROM patients p WHERE EXISTS (
+    SELECT 1 FROM visits v WHERE v.patient_id IS NOT DISTINCT FROM p.patient_id
+    GROUP BY v.patient_id * 100000000 HAVING count(*) > 1);
+
+-- query: correlated_window
+SELECT name, total FROM (FROM patients WHERE birth_year > 1945) p, LATERAL (
+    SELECT sum(v.patient_id * 100000000) OVER () total FROM visits v WHERE v.patient_id IS NOT DISTINCT FROM p.patient_id);
+
+-- query: correlated_projection
+SELECT name, scaled FROM (FROM patients WHERE birth_year > 1945) p LEFT JOIN LATERAL (
+    SELECT v.patient_id * 100000000 scaled FROM visits v WHERE v.patient_id IS NOT DISTINCT FROM p.patient_id) ON true;
+
+-- query: correlated_sum_of_public_table
+-- Only the row 'unseen', which no visit matches, overflows.
+SELECT site, visit_id, (
+    SELECT sum(severity * 20000000000000000::DECIMAL(17,0)) FROM diagnoses WHERE code IS NOT DISTINCT FROM diagnosis)
+FROM visits WHERE days > 0;
+
+-- query: correlated_maximum_of_one_owner
+-- Only the patient born in 2010, who has no visit, overflows.
+SELECT site, visit_id, (SELECT max(birth_year * 1070000) FROM patients p WHERE p.patient_id IS NOT DISTINCT FROM v.patient_id)
+FROM visits v WHERE days > 0;
+
+-- query: filter_implied_by_join_key
+SELECT count(*) FROM visits v JOIN patients p ON v.patient_id = p.patient_id WHERE p.patient_id * p.patient_id * 10000000 > 5;
+
+-- query: filter_implied_by_disjunction
+SELECT count(*) FROM visits v JOIN patients USING (patient_id)
+WHERE (v.patient_id * 100000000 > 5 AND birth_year > 1960) OR (days > 3 AND birth_year < 1960);
