@@ -31,3 +31,22 @@ The next 10,000 queries found:
 
 A later run found a wrong answer on a public table alone, with `CUBE`, `avg` and a filtered `sum`. The printed SQL was right, and DuckDB 1.5.1 returned
 uninitialized memory for it. Disabling `common_subplan`, `common_aggregate` or `statistics_propagation` each gave the right answer; the first is now off.
+
+## 20,000 queries
+
+Seeds 20000 to 20999 at `bee927d` gave two crashes and one error that DuckDB does not raise:
+
+- A value that one party holds in cleartext was read after an exchange, so its stage tried to export it. A later stage now derives it again.
+- An interval around a constant took the constant for the other side's value, and the verifier rejected the plan.
+- A decorrelated aggregate overflowed in a row that no outer row matches (`deferred_overflows.md`).
+
+The same seeds at `6fc7118` gave no wrong answer and no crash. 19,138 answers equalled DuckDB's, 29 could not be compared, and 833 queries (4.2%) were refused:
+
+| Cause | Queries |
+| --- | --- |
+| More bytes than the tester's own low `limits.max_bytes` | 744 |
+| A large join without an equality, or with too many blocks | 36 |
+| A function or cast that has no form on shares | 30 |
+| `list` or `string_agg` that relies on a subquery's order, or exceeds 64 values | 12 |
+| An overflow or failed cast in public data | 8 |
+| More gates or operations than a query may have | 3 |
