@@ -1,4 +1,4 @@
-# The first runs at 2.4 billion rows
+# The runs at 2.4 billion rows
 
 Setting: 152 virtual machines with 276 cores, 60 ms round trip, 1 Gbit/s per pair of organizations, hybrid policy, 70% of the rows at
 `bank1`. `docs/performance.md` has the layout and the result.
@@ -41,8 +41,33 @@ owners outside the computing parties also added another federation's snapshots, 
 
 The largest process had 6.4 GiB, and the fullest state disk 6.2 GiB. `snapshot add` of `bank1` took 308 s.
 
+## Fourth attempt (`821faba`): 292.1 s hybrid, 514.8 s strict
+
+Both had 30 of 30 exact. q27's chain now starts first, in its own stage (`link_utilization.md`). Its largest sort ran from 63 to 175 s beside the other
+traffic, and the tail fell from 80 to 22 s. The busiest link's bytes did not change. `docs/performance.md` has all runs and timelines.
+
+| Miss | Cause |
+| --- | --- |
+| Strict batch, 515 s against a goal of 420 s | The roofline alone is 400 s, so the goal needs fewer bytes. One task of 5.5 GB ran from 360 to 505 s, and the links were at most half full after 440 s |
+| Party killed, 45 s against 20 s | The tasks of the largest stage take 66 s, and all that were running were repeated: 21 s more on the busiest link. The links were also under 50% for about 20 s, of which 8 s were the downtime |
+| One new strict report, 34 s against 20 s | 5 s of local stage, 17 s of bytes, and then 10 s of rounds on idle links |
+| 1,122 and 1,866 rounds against 1,000 | Not analyzed. They take 34 and 56 s, mostly beside other traffic |
+| `snapshot add`, 278 s or more against 180 s | After 160 s most of `bank1`'s machines were idle. The coordinator's machine, which has 2 cores and also runs a worker, finished its split tasks last, and then took 96 s for one merge task |
+
+The fault runs are compared with one run without a fault. That run was the first after the strict batch, and its links filled about 8 s later than in the
+next two runs, so the cost of each fault may be up to 8 s higher than stated.
+
+A first strict batch, on `8078617`, was cancelled after 80 s to change the build, and the index cache was cleared.
+
+### Measuring mistakes
+
+To save time we added the snapshots of five federations concurrently on the same machines. `bank1`'s two full-size additions then took 376 and 548 s. On its
+coordinator's machine, a split task took 13 s with one addition running and 50 to 67 s with five federations' nodes, and 13 to 20 s again after we stopped
+four of them. These times therefore say little about `snapshot add` alone. During the timed batches only the measured federation's nodes ran.
+
 ## Next, by expected gain
 
-1. Spread q27's two sorts over several tasks: up to 80 s.
-2. Admit tasks by the load of each link instead of the total, so that stages with opposite loads run together (`link_utilization.md`).
-3. Cut the large stage after its heavy rounds. Its tasks last 63 s, which is what a crash can lose.
+1. Fewer bytes under the strict policy, and several tasks for its last large one: the tail is 75 s.
+2. Cut the large stage after its heavy rounds, so that a crash loses less.
+3. Admit tasks by the load of each link instead of the total (`link_utilization.md`). The office's four links were at 80% while the other two were full.
+4. Time `snapshot add` with the coordinator on a machine of its own.
