@@ -29,7 +29,7 @@ class LongQueriesTest : public testing::Test {
 
   ProgramBuilder builder_;
   std::vector<ValueId> outputs_;
-  std::vector<QueryPlan> queries_ = {{.output = 0, .cost = {.rounds = 10}},
+  std::vector<QueryPlan> queries_ = {{.output = 0, .cost = {.bytes = 1 << 30, .rounds = 10}},
                                      {.output = 1, .cost = {.rounds = 100}}};
   uint64_t batch_bytes_ = 0;
 };
