@@ -43,8 +43,8 @@ The largest process had 6.4 GiB, and the fullest state disk 6.2 GiB. `snapshot a
 
 ## Fourth attempt (`821faba`): 292.1 s hybrid, 514.8 s strict
 
-Both had 30 of 30 exact. q27's chain now starts first, in its own stage (`link_utilization.md`). Its largest sort ran from 63 to 175 s beside the other
-traffic, and the tail fell from 80 to 22 s. The busiest link's bytes did not change. `docs/performance.md` has all runs and timelines.
+Both had 30 of 30 exact. q27's chain now starts first, in its own stage (`link_utilization.md`). The single-task sorts that follow that stage began at 63 s,
+beside the other traffic, and the tail fell from 80 to 22 s. The busiest link's bytes did not change. `docs/performance.md` has all runs and timelines.
 
 | Miss | Cause |
 | --- | --- |
@@ -55,9 +55,12 @@ traffic, and the tail fell from 80 to 22 s. The busiest link's bytes did not cha
 | `snapshot add`, 278 s or more against 180 s | After 160 s most of `bank1`'s machines were idle. The coordinator's machine, which has 2 cores and also runs a worker, finished its split tasks last, and then took 96 s for one merge task |
 
 The fault runs are compared with one run without a fault. That run was the first after the strict batch, and its links filled about 8 s later than in the
-next two runs, so the cost of each fault may be up to 8 s higher than stated.
+next two runs, so the killed party and the slow machine may cost up to 8 s more than stated. The run with a destroyed machine also followed a restart of all nodes.
 
-A first strict batch, on `8078617`, was cancelled after 80 s to change the build, and the index cache was cleared.
+A first strict batch, on `8078617`, was cancelled after 85 s to change the build, and the index cache was cleared.
+
+Twice during `snapshot add` at `3cb2c84`, a worker logged `runtime_pass_failed` because a directory below `runtime/runs/` disappeared while it was being removed. The cause
+has not been analyzed. One of these additions succeeded, and we had interrupted the other for an unrelated reason.
 
 ### Measuring mistakes
 
