@@ -18,6 +18,7 @@ void AddInitCommand(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
 void AddStartCommand(CLI::App& app);
 void AddSnapshotCommands(CLI::App& app);
+void AddExplainCommand(CLI::App& app);
 void AddReviewCommands(CLI::App& app);      // explain, approve, revoke
 void AddBatchCommands(CLI::App& app);       // submit, status, cancel, fetch, run
 void AddInspectionCommands(CLI::App& app);  // audit, doctor

@@ -21,6 +21,7 @@ void AddCommands(CLI::App& app) {
   AddNodeCommand(app);
   AddStartCommand(app);
   AddSnapshotCommands(app);
+  AddExplainCommand(app);
   AddReviewCommands(app);
   AddBatchCommands(app);
   AddInspectionCommands(app);

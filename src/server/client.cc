@@ -133,9 +133,12 @@ std::vector<SnapshotInfo> Client::ListSnapshots(bool includes_dropped) {
 
 void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnapshot, version); }
 
+CatalogContent Client::GetCatalogContent(const SnapshotVersions& versions) {
+  return state_->CallCoordinator(kGetCatalog, {state_->GetFederation().policy_hash, versions});
+}
+
 Catalog Client::GetCatalog(const SnapshotVersions& versions) {
-  return MakeCatalog(state_->GetFederation(),
-                     state_->CallCoordinator(kGetCatalog, {state_->GetFederation().policy_hash, versions}));
+  return MakeCatalog(state_->GetFederation(), GetCatalogContent(versions));
 }
 
 std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {

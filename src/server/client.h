@@ -13,6 +13,8 @@
 
 namespace tercet {
 
+struct CatalogContent;
+
 // Thread-safe. Methods throw UserError if the coordinator refuses the request, and EnvironmentError if it
 // stays unreachable or the log cannot commit within the timeout. Until then they retry: every request is
 // idempotent.
@@ -34,6 +36,7 @@ class Client {
 
   // The public metadata that a batch with these version overrides would be compiled against.
   Catalog GetCatalog(const SnapshotVersions& versions = {});
+  CatalogContent GetCatalogContent(const SnapshotVersions& versions = {});
 
   // Logs this organization's approval of each query that needs it and can run. A refused query is
   // reported, and does not affect the others.

@@ -8,12 +8,12 @@
 namespace tercet {
 
 Explanation ExplainQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
-                           const std::string& recipient, bool is_json) {
+                           const std::string& recipient, bool is_json, bool includes_advice) {
   ValidateQueries(queries);
   const CompileOptions options{.recipient = ResolveRecipient(catalog.federation, recipient)};
   const BatchPlan plan = CompileBatch(catalog, queries, options);
   AdviceByQuery advice;
-  for (size_t index = 0; index < queries.size(); ++index)
+  for (size_t index = 0; includes_advice && index < queries.size(); ++index)
     advice[queries[index].name] = AdviseDeclarations(catalog, queries[index], plan.queries[index], options);
   return {
       (is_json ? FormatPlanJson : FormatPlanText)(catalog, plan, advice),

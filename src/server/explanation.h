@@ -15,6 +15,6 @@ struct Explanation {
 
 // Compiles `queries` as one batch. An empty `recipient` is the federation's default. Throws UserError.
 Explanation ExplainQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
-                           const std::string& recipient, bool is_json);
+                           const std::string& recipient, bool is_json, bool includes_advice = true);
 
 }  // namespace tercet

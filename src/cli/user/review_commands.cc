@@ -1,4 +1,4 @@
-// explain, approve and revoke.
+// approve and revoke.
 #include <algorithm>
 #include <format>
 #include <iostream>
@@ -7,7 +7,6 @@
 #include "cli/user/client_options.h"
 #include "common/text_table.h"
 #include "server/api_json.h"
-#include "server/explanation.h"
 
 namespace tercet {
 namespace {
@@ -17,20 +16,9 @@ struct ReviewOptions {
   std::vector<std::filesystem::path> query_paths;
   std::string recipient;
   std::string format;
-  std::vector<uint64_t> versions;
   bool pins_inputs = false;
   bool is_dry_run = false;
 };
-
-void RunExplain(const ReviewOptions& options) {
-  const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
-  const std::unique_ptr<Client> client = options.client.MakeClient();
-  const Catalog catalog = client->GetCatalog(ResolveVersions(*client, options.versions));
-  const Explanation explanation =
-      ExplainQueries(catalog, queries, options.recipient, options.format == "json");
-  std::cout << explanation.text;
-  if (explanation.has_refusal) throw CLI::RuntimeError(kExitFailure);
-}
 
 std::string FormatApprovalReport(const ApprovalReport& report, bool is_dry_run) {
   if (report.refusal) return std::format("{}: refused: {}\n", report.name, *report.refusal);
@@ -88,14 +76,6 @@ std::pair<CLI::App&, ReviewOptions&> AddReviewCommand(CLI::App& app, const std::
   return {command, options};
 }
 
-void AddExplainCommand(CLI::App& app) {
-  auto [command, options] = AddReviewCommand(
-      app, "explain", "Show the stages, methods and cost of queries, and who learns what", RunExplain);
-  command.footer("Runs nothing and needs no approval. Exits with 1 if a query would be refused.");
-  AddSnapshotOption(command, options.versions);
-  AddReportFormatOption(command, options.format);
-}
-
 void AddApproveCommand(CLI::App& app) {
   auto [command, options] = AddReviewCommand(
       app, "approve", "Show what queries disclose, and approve them for this organization", RunApprove);
@@ -111,7 +91,6 @@ void AddApproveCommand(CLI::App& app) {
 }  // namespace
 
 void AddReviewCommands(CLI::App& app) {
-  AddExplainCommand(app);
   AddApproveCommand(app);
   AddReviewCommand(app, "revoke", "Withdraw this organization's approval of queries", RunRevoke)
       .first.footer("Batches that are already accepted still run. Exits with 1 if a query had no approval.");

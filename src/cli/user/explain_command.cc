@@ -1,0 +1,74 @@
+#include <iostream>
+
+#include "cli/commands.h"
+#include "cli/user/client_options.h"
+#include "server/explanation.h"
+#include "server/manifest_file.h"
+
+namespace tercet {
+namespace {
+
+struct ExplainOptions {
+  ClientOptions client;
+  std::vector<std::filesystem::path> query_paths;
+  std::string recipient;
+  std::string format;
+  std::vector<uint64_t> versions;
+  std::filesystem::path federation_path;
+  std::filesystem::path manifest_path;
+  std::filesystem::path saved_manifest_path;
+  bool omits_advice = false;
+};
+
+Catalog LoadCatalog(const ExplainOptions& options) {
+  if (!options.manifest_path.empty()) {
+    const Federation federation = LoadFederation(options.federation_path);
+    return MakeCatalog(federation, ReadManifestFile(options.manifest_path, federation));
+  }
+  if (options.client.config_path.empty()) throw CLI::RequiredError("--config or --manifests");
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  const SnapshotVersions versions = ResolveVersions(*client, options.versions);
+  if (!options.saved_manifest_path.empty()) {
+    WriteManifestFile(options.saved_manifest_path, client->GetCatalogContent(versions));
+  }
+  return client->GetCatalog(versions);
+}
+
+void RunExplain(const ExplainOptions& options) {
+  const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
+  const Explanation explanation = ExplainQueries(LoadCatalog(options), queries, options.recipient,
+                                                 options.format == "json", !options.omits_advice);
+  std::cout << explanation.text;
+  if (explanation.has_refusal) throw CLI::RuntimeError(kExitFailure);
+}
+
+}  // namespace
+
+void AddExplainCommand(CLI::App& app) {
+  auto [command, options] = AddClientCommand(
+      app, "explain", "Show the stages, methods and cost of queries, and who learns what", RunExplain);
+  command.footer("Runs nothing and needs no approval. Exits with 1 if a query would be refused.");
+  command.get_option("--config")->required(false);
+  AddQueryFilesArgument(command, options.query_paths);
+  AddRecipientOption(command, options.recipient);
+  AddSnapshotOption(command, options.versions);
+  AddReportFormatOption(command, options.format);
+  command.add_flag("--no-advice", options.omits_advice, "Do not search for declarations that lower the cost");
+  command
+      .add_option("--save-manifests", options.saved_manifest_path,
+                  "Also write the public metadata that the plan depends on")
+      ->type_name("FILE");
+  CLI::Option* federation =
+      command.add_option("--federation", options.federation_path, "The federation file for --manifests")
+          ->type_name("FILE");
+  CLI::Option* manifests =
+      command
+          .add_option("--manifests", options.manifest_path, "Plan from this file, with no running federation")
+          ->type_name("FILE")
+          ->check(CLI::ExistingFile.description(""))
+          ->needs(federation)
+          ->excludes("--snapshot", "--save-manifests");
+  federation->needs(manifests);
+}
+
+}  // namespace tercet
