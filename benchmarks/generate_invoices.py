@@ -85,6 +85,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     with duckdb.connect() as connection:
+        connection.execute("PRAGMA disable_optimizer")
         (write_answers if arguments.answers else write_tables)(connection, arguments)
 
 

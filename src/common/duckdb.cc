@@ -83,9 +83,6 @@ std::vector<std::pair<std::string, std::string>> ListSettings(const DuckDbOption
       {"autoload_known_extensions", "false"},
       {"arrow_lossless_conversion", "true"},
       {"arrow_large_buffer_size", "true"},
-      // In DuckDB 1.5.1 the rewrite of row_number() <= 1 can return wrong rows (journal/sql-import.md), and
-      // the sharing of equal subplans wrong columns (journal/differential-testing.md).
-      {"disabled_optimizers", "top_n_window_elimination,common_subplan"},
       {"threads", std::to_string(options.thread_count)},
       {"temp_directory", options.temp_directory.string()},
       {"enable_external_access", options.enable_external_access ? "true" : "false"}};
@@ -109,7 +106,19 @@ RowSet ReadAllRows(ResultStream stream) {
   return result;
 }
 
+std::vector<std::string> ListOptimizers(DuckDbConnection& connection) {
+  std::vector<std::string> names;
+  for (const SqlRow& row : connection.QueryRows("SELECT name FROM duckdb_optimizers()").rows)
+    names.push_back(std::get<std::string>(row[0]));
+  return names;
+}
+
 }  // namespace
+
+std::vector<std::string> ListAllowedOptimizers() {
+  return {"unused_columns",  "column_lifetime",       "expression_rewriter",
+          "filter_pushdown", "build_side_probe_side", "top_n"};
+}
 
 DuckDbError::DuckDbError(const std::string& message)
     : std::runtime_error(message), kind_(ClassifyError(message)) {}
@@ -122,6 +131,12 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
     CallAdbc(GetDriver().DatabaseSetOption, &state_->handle, name.c_str(), value.c_str());
   }
   CallAdbc(GetDriver().DatabaseInit, &state_->handle);
+  DuckDbConnection connection(*this);
+  static const std::vector<std::string> kOptimizers = ListOptimizers(connection);
+  std::vector<std::string> disabled_optimizers = kOptimizers;
+  for (const std::string& name : options.optimizers)
+    Check(std::erase(disabled_optimizers, name) == 1, "options.optimizers has an unknown name");
+  connection.Execute(fmt::format("SET disabled_optimizers = '{}'", fmt::join(disabled_optimizers, ",")));
 }
 
 struct ResultStream::State {

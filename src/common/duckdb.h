@@ -35,11 +35,18 @@ class DuckDbError : public std::runtime_error {
   DuckDbErrorKind kind_;
 };
 
+// The optimizers for the SQL that Tercet generates from its own, already optimized plans. Each has a measured
+// gain. The others gain nothing, or return wrong rows in DuckDB 1.5.1 (journal/duckdb_optimizers.md).
+std::vector<std::string> ListAllowedOptimizers();
+
 struct DuckDbOptions {
   size_t thread_count = 1;
   std::optional<uint64_t> memory_limit_bytes;  // default: 80% of the machine's memory
   std::filesystem::path temp_directory;        // empty: never spill to disk
   bool enable_external_access = false;         // whether SQL may read and write files
+  // The only optimizers that run, by their names in duckdb_optimizers(). Without any, DuckDB evaluates a
+  // query as written, which defines the reference answer.
+  std::vector<std::string> optimizers;
 };
 
 // An in-memory database that never installs or loads an extension. Thread-safe.

@@ -19,7 +19,8 @@ TaskDatabase::TaskDatabase(const std::filesystem::path& parent_directory, const 
       connection_(DuckDbDatabase({.thread_count = 1,
                                   .memory_limit_bytes = memory_bytes,
                                   .temp_directory = directory_.GetPath() / "spill",
-                                  .enable_external_access = true})),
+                                  .enable_external_access = true,
+                                  .optimizers = ListAllowedOptimizers()})),
       stop_token_(stop_token),
       stop_callback_(stop_token, [this] { connection_.Cancel(); }) {
   // An exchange writes all of its buckets at once. The file cache would only evict hash tables.

@@ -16,7 +16,8 @@ constexpr uint64_t kMemoryLimitBytes = uint64_t{2} << 30;
 // Private tables exist, so that queries bind, but are empty.
 DuckDbConnection CreateDatabase(const Catalog& catalog) {
   // One thread makes row order and floating-point sums the same at every organization.
-  DuckDbConnection connection{DuckDbDatabase({.thread_count = 1, .memory_limit_bytes = kMemoryLimitBytes})};
+  DuckDbConnection connection{DuckDbDatabase(
+      {.thread_count = 1, .memory_limit_bytes = kMemoryLimitBytes, .optimizers = ListAllowedOptimizers()})};
   for (const auto& [name, table] : catalog.federation.tables) {
     const RowSet columns = MakeEmptyRowSet(table);
     connection.CreateTable(name, columns);

@@ -110,6 +110,7 @@ class SmallFederation:
     def compute_expected_csv(self, query: Path) -> str:
         path = self.directory / "expected.csv"
         with duckdb.connect() as connection:
+            connection.execute("PRAGMA disable_optimizer")
             connection.read_parquet([str(self.get_sales_path(owner)) for owner in OWNERS]).create_view(
                 "sales"
             )

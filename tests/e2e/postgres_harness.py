@@ -43,6 +43,7 @@ class PostgresFederation:
 
     def compute_expected_rows(self, sql: str) -> list[tuple[Any, ...]]:
         with duckdb.connect() as connection:
+            connection.execute("PRAGMA disable_optimizer")
             paths = [str(self.data.get_sales_path(owner)) for owner in OWNERS]
             connection.read_parquet(paths).create_view("sales")
             return connection.sql(sql).fetchall()

@@ -16,6 +16,7 @@ def test_answers_equal_duckdb(tercet, tmp_path, name):
     tercet.run("dev", "run", *options, "--output-directory=answers", *queries)
 
     with duckdb.connect() as reference:
+        reference.execute("PRAGMA disable_optimizer")
         reference.execute((directory / "schema.sql").read_text())
         for path in directory.glob("data/*/*/*.csv"):
             reference.execute(f"COPY {path.parent.name} FROM ? (HEADER)", [str(path)])

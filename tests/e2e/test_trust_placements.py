@@ -68,6 +68,7 @@ def write_federation(directory, placement):
         *(f"organizations.{name} = {{}}" for name in placement.list_organizations()),
     ]
     with duckdb.connect() as connection:
+        connection.execute("PRAGMA disable_optimizer")
         for table, visible_to in placement.get_annotations().items():
             lines += [f"[tables.{table}]", f"owners = {placement.owners}", 'keys = [["customer"]]']
             lines += [f"visible_to.customer = {visible_to}"] if visible_to else []

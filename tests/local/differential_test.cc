@@ -11,7 +11,7 @@ namespace {
 class DifferentialTest : public ::testing::TestWithParam<uint64_t> {};
 
 TEST_P(DifferentialTest, MatchesDuckDb) {
-  const Scenario scenario = GenerateScenario(GetParam());
+  const Scenario scenario = GenerateScenario(GetParam(), GetDefaultKind(GetParam()));
   const std::vector<QueryOutcome> outcomes = RunScenario(scenario);
   for (size_t index = 0; index < outcomes.size(); ++index) {
     const auto& [verdict, detail] = outcomes[index];

@@ -23,6 +23,7 @@ struct Options {
   uint64_t seed_count = 1;
   size_t job_count = 1;
   unsigned timeout_seconds = 300;
+  std::optional<ScenarioKind> kind;
   std::optional<size_t> query_index;
   std::filesystem::path output_directory;
 };
@@ -56,7 +57,7 @@ class Tester {
 
  private:
   Scenario MakeScenario(uint64_t seed) const {
-    Scenario scenario = GenerateScenario(seed);
+    Scenario scenario = GenerateScenario(seed, options_.kind.value_or(GetDefaultKind(seed)));
     if (options_.query_index) scenario.queries = {scenario.queries.at(*options_.query_index)};
     return scenario;
   }
@@ -150,6 +151,11 @@ int main(int argc, char** argv) {
   app.add_option("--seed-count", options.seed_count);
   app.add_option("--jobs", options.job_count, "Seeds to run at once")->check(CLI::PositiveNumber);
   app.add_option("--timeout-seconds", options.timeout_seconds, "Per seed");
+  using enum tercet::ScenarioKind;
+  const std::map<std::string, tercet::ScenarioKind> kinds = {
+      {"secret", kSecret}, {"one-owner", kOneOwner}, {"large", kLarge}};
+  app.add_option("--kind", options.kind, "Of every seed; by default, 8 of 10 seeds are secret")
+      ->transform(CLI::CheckedTransformer(kinds));
   app.add_option("--query", options.query_index, "Run only the query with this index")
       ->check(CLI::Range(size_t{0}, tercet::kScenarioQueryCount - 1));
   app.add_option("--output-directory", options.output_directory,

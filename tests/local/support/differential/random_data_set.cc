@@ -10,6 +10,8 @@ namespace {
 
 using Strings = std::vector<std::string>;
 
+constexpr size_t kLargeLookupRows = 1000;
+
 // A column type and the values to draw from, as text that is valid inside both SQL and TOML quotes.
 struct ValuePool {
   std::string type;
@@ -57,10 +59,11 @@ std::string FormatArray(const Strings& values) {
 
 class DataSetGenerator {
  public:
-  DataSetGenerator(RandomSource& random, size_t max_part_rows)
+  DataSetGenerator(RandomSource& random, const DataSetOptions& options)
       : random_(random),
-        max_part_rows_(max_part_rows),
-        keys_(GenerateKeyPool(random, random.DrawBetween(4, 4 + max_part_rows))) {}
+        options_(options),
+        keys_(GenerateKeyPool(random, random.DrawBetween(options.IsLarge() ? options.max_part_rows / 2 : 4,
+                                                         4 + options.max_part_rows))) {}
 
   RandomDataSet Generate() {
     const size_t organization_count = random_.DrawBetween(3, 5);
@@ -77,7 +80,8 @@ class DataSetGenerator {
     AddTable("lookup", {});
     for (size_t index = random_.DrawBetween(2, 3); index > 0; --index) {
       const size_t owner_count = random_.DrawOption<size_t>({1, 2, 2, 3, 3});
-      AddTable(fmt::format("t{}", index), DrawSubset(organizations_, owner_count));
+      AddTable(fmt::format("t{}", index), options_.has_one_owner ? Strings{organizations_.front()}
+                                                                 : DrawSubset(organizations_, owner_count));
     }
     return result_;
   }
@@ -109,7 +113,7 @@ class DataSetGenerator {
     return columns;
   }
 
-  // A table without owners is public, and has every key once.
+  // A table without owners is public, and has every key once unless the data set is large.
   void AddTable(const std::string& name, const Strings& owners) {
     const std::vector<Column> columns = GenerateColumns();
     const bool has_unique_key = owners.empty() || random_.DrawPercent(40);
@@ -126,7 +130,11 @@ class DataSetGenerator {
     if (has_unique_key && random_.DrawPercent(85)) toml += "unique = [['k']]\n";
     if (owners.empty()) {
       toml += "public = true\n";
-      AddRows(name, "public", columns, DrawSubset(keys_.values, keys_.values.size()), "");
+      if (options_.IsLarge()) {
+        AddComputedRows(name, "public", columns, kLargeLookupRows, true, "");
+      } else {
+        AddRows(name, "public", columns, DrawSubset(keys_.values, keys_.values.size()), "");
+      }
     } else {
       toml += fmt::format("owners = {}\nallow_row_level_release = true\n", FormatArray(owners));
       AddDeclarations(columns);
@@ -134,7 +142,13 @@ class DataSetGenerator {
     Strings owner_values;
     for (const std::string& owner : owners) {
       owner_values.push_back(fmt::format("{} = {}", owner, owner.substr(1)));
-      AddRows(name, owner, columns, DrawKeys(has_unique_key), has_owner_column ? ", " + owner.substr(1) : "");
+      const std::string row_suffix = has_owner_column ? ", " + owner.substr(1) : "";
+      if (options_.IsLarge()) {
+        const size_t row_count = options_.max_part_rows / random_.DrawOption<size_t>({1, 1, 2, 20});
+        AddComputedRows(name, owner, columns, row_count, has_unique_key, row_suffix);
+      } else {
+        AddRows(name, owner, columns, DrawKeys(has_unique_key), row_suffix);
+      }
     }
     if (has_owner_column) {
       table.columns.push_back({"site", ValueKind::kInteger});
@@ -155,7 +169,7 @@ class DataSetGenerator {
         toml += fmt::format("visible_to.{} = {}\n", name, FormatArray(key_viewers_));
       }
       if (pool.kind == ValueKind::kDyadic) continue;
-      if (random_.DrawPercent(description.is_key ? 15 : 40)) {
+      if (random_.DrawPercent(description.is_key ? 15 : 40) && !(description.is_key && options_.IsLarge())) {
         toml += fmt::format("domains.{} = {}\n", name,
                             description.is_key ? "'lookup.k'" : FormatArray(pool.values));
       }
@@ -166,7 +180,7 @@ class DataSetGenerator {
   }
 
   Strings DrawKeys(bool are_unique) {
-    const size_t row_count = random_.DrawPercent(10) ? 0 : random_.DrawBetween(1, max_part_rows_);
+    const size_t row_count = random_.DrawPercent(10) ? 0 : random_.DrawBetween(1, options_.max_part_rows);
     if (are_unique) return DrawSubset(keys_.values, std::min(row_count, keys_.values.size()));
     Strings keys;
     while (keys.size() < row_count)
@@ -193,8 +207,33 @@ class DataSetGenerator {
         fmt::format("-- owner: {}\nINSERT INTO {} VALUES {};\n", owner, table, fmt::join(rows, ", "));
   }
 
+  // Computes the rows from their indexes, because a VALUES list of that size takes seconds to parse. Some
+  // columns ascend, so that the statistics of row groups differ.
+  void AddComputedRows(const std::string& table, const std::string& owner, const std::vector<Column>& columns,
+                       size_t row_count, bool has_unique_key, const std::string& row_suffix) {
+    Strings items;
+    for (const auto& [description, pool, is_nullable] : columns) {
+      const bool is_unique = has_unique_key && items.empty();
+      const std::string hash = fmt::format("hash(range + {})", random_.DrawBelow(UINT32_MAX));
+      std::string index = random_.DrawPercent(30)
+                              ? fmt::format("range * {} // {}", pool.values.size(), row_count)
+                              : fmt::format("({} % {})::BIGINT", hash, pool.values.size());
+      if (is_unique) index = "range";
+      std::string value =
+          fmt::format("{}[1 + {}]", FormatArray(description.is_key ? Strings{} : pool.values), index);
+      if (description.is_key)
+        value =
+            pool.kind == ValueKind::kString ? fmt::format("'{}' || ({})", pool.values.front(), index) : index;
+      const std::string is_null = is_unique ? "range = 7" : hash + " // 65536 % 8 = 0";
+      items.push_back(is_nullable && owner != "public" ? fmt::format("if({}, NULL, {})", is_null, value)
+                                                       : value);
+    }
+    result_.data_sql += fmt::format("-- owner: {}\nINSERT INTO {} SELECT {}{} FROM range({});\n", owner,
+                                    table, fmt::join(items, ", "), row_suffix, row_count);
+  }
+
   RandomSource& random_;
-  size_t max_part_rows_;
+  DataSetOptions options_;
   ValuePool keys_;
   Strings organizations_;
   Strings key_viewers_;
@@ -203,8 +242,8 @@ class DataSetGenerator {
 
 }  // namespace
 
-RandomDataSet GenerateDataSet(RandomSource& random, size_t max_part_rows) {
-  return DataSetGenerator(random, max_part_rows).Generate();
+RandomDataSet GenerateDataSet(RandomSource& random, const DataSetOptions& options) {
+  return DataSetGenerator(random, options).Generate();
 }
 
 }  // namespace tercet

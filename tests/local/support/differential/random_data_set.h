@@ -38,7 +38,15 @@ struct RandomDataSet {
   std::string data_sql;
 };
 
-// Parts have up to `max_part_rows` rows, with NULLs, duplicates and skew; some are empty.
-RandomDataSet GenerateDataSet(RandomSource& random, size_t max_part_rows);
+struct DataSetOptions {
+  size_t max_part_rows = 0;
+  bool has_one_owner = false;  // of all private tables, so that each query is one local subplan
+
+  // Whether a join that compares all pairs of rows would be too slow.
+  bool IsLarge() const { return max_part_rows > 1000; }
+};
+
+// Parts have NULLs, duplicates and skew; some are empty.
+RandomDataSet GenerateDataSet(RandomSource& random, const DataSetOptions& options);
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "tests/local/support/differential/random_expression.h"
 
@@ -25,6 +26,8 @@ Values ListColumns(const Select& select) {
   return values;
 }
 
+bool HasKey(const Select& select) { return std::ranges::any_of(select.columns, &RandomColumn::is_key); }
+
 std::string JoinValues(const Values& values) {
   Strings items;
   std::ranges::transform(values, std::back_inserter(items), &TypedSql::sql);
@@ -34,8 +37,8 @@ std::string JoinValues(const Values& values) {
 // Each draw is a statement of its own, because the order in which C++ evaluates arguments is unspecified.
 class SelectGenerator {
  public:
-  SelectGenerator(RandomSource& random, const std::vector<RandomTable>& tables)
-      : random_(random), tables_(tables) {}
+  SelectGenerator(RandomSource& random, const std::vector<RandomTable>& tables, bool are_tables_large)
+      : random_(random), tables_(tables), are_tables_large_(are_tables_large) {}
 
   std::string GenerateQuery() {
     const size_t depth = random_.DrawOption<size_t>({1, 2, 2, 2, 3, 3, 4});
@@ -45,6 +48,13 @@ class SelectGenerator {
     return is_exact && random_.DrawPercent(40)
                ? fmt::format("FROM ({}) ORDER BY {}", select.sql, GenerateTotalOrder(select))
                : select.sql;
+  }
+
+  std::string GenerateChecksumQuery() {
+    const Select select = random_.DrawPercent(33) ? GenerateAggregate(GenerateScan(), false)
+                                                  : GenerateRelation(random_.DrawBetween(1, 3));
+    return fmt::format("SELECT count(*), sum(hash({}) % 1000003) FROM ({})", JoinValues(ListColumns(select)),
+                       select.sql);
   }
 
  private:
@@ -58,6 +68,12 @@ class SelectGenerator {
     if (choice < 78) return GenerateSubquery(input, GenerateRelation(random_.DrawBelow(depth)));
     if (choice < 86) return GenerateSetOperation(input, GenerateRelation(random_.DrawBelow(depth)));
     if (choice < 95) return GenerateWindow(input);
+    if (choice < 99) return GenerateLimit(input);
+    return {fmt::format("FROM ({}) ORDER BY {} OFFSET 2", input.sql, GenerateTotalOrder(input)),
+            input.columns};
+  }
+
+  Select GenerateLimit(const Select& input) {
     const std::string order = GenerateTotalOrder(input);
     const size_t limit = random_.DrawBetween(1, 8);
     return {fmt::format("FROM ({}) ORDER BY {} LIMIT {} OFFSET {}", input.sql, order, limit,
@@ -125,7 +141,10 @@ class SelectGenerator {
 
   std::string GenerateCondition(const Select& left, const Select& right) {
     std::string condition =
-        GenerateComparison(left, right, 85, {"=", "=", "=", "=", "=", "=", "=", "IS NOT DISTINCT FROM", "<"});
+        are_tables_large_ && HasKey(left) && HasKey(right)
+            ? GenerateComparison(left, right, 100, {"="})
+            : GenerateComparison(left, right, 85,
+                                 {"=", "=", "=", "=", "=", "=", "=", "IS NOT DISTINCT FROM", "<"});
     if (random_.DrawPercent(25))
       condition += " AND " + GenerateComparison(left, right, 0, {"=", "<>", "<", ">="});
     if (random_.DrawPercent(10)) {
@@ -140,12 +159,14 @@ class SelectGenerator {
     return condition;
   }
 
-  Select GenerateJoin(const Select& left, const Select& right) {
+  Select GenerateJoin(const Select& left, Select right) {
+    if (are_tables_large_ && !(HasKey(left) && HasKey(right))) right = GenerateLimit(right);
     const auto type = random_.DrawOption<std::string>(
-        {"INNER", "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"});
+        {"INNER", "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"});
     const std::string condition = GenerateCondition(left, right);
     Values outputs;
-    for (const Select* side : {&left, &right}) {
+    for (const Select* side : {&left, &std::as_const(right)}) {
+      if (side == &right && (type == "SEMI" || type == "ANTI")) continue;
       outputs.push_back(MakeGenerator(*side).DrawColumn(100));
       for (const TypedSql& column : ListColumns(*side)) {
         if (!column.is_key && random_.DrawPercent(60)) outputs.push_back(column);
@@ -175,7 +196,8 @@ class SelectGenerator {
     return MakeSelect(outputs, fmt::format("FROM ({}){} GROUP BY {}", input.sql, filter, grouping));
   }
 
-  Select GenerateSubquery(const Select& outer, const Select& inner) {
+  Select GenerateSubquery(const Select& outer, Select inner) {
+    if (are_tables_large_) inner = GenerateLimit(inner);
     const size_t choice = random_.DrawBelow(3);
     std::string source = fmt::format("FROM ({})", inner.sql);
     if (choice == 0 || random_.DrawPercent(45)) source += " WHERE " + GenerateCondition(outer, inner);
@@ -211,6 +233,7 @@ class SelectGenerator {
       right_outputs.push_back(left_outputs.back().is_key && key.kind == kind
                                   ? key
                                   : TypedSql{MakeGenerator(right).GenerateExpression(kind, 0)});
+      if (are_tables_large_) left_outputs.back().is_key &= right_outputs.back().is_key;
     }
     const auto keyword =
         random_.DrawOption<std::string>({"UNION ALL", "UNION ALL", "UNION ALL", "UNION", "INTERSECT",
@@ -227,13 +250,18 @@ class SelectGenerator {
 
   RandomSource& random_;
   const std::vector<RandomTable>& tables_;  // the first is public
+  bool are_tables_large_;
   size_t column_count_ = 0;
 };
 
 }  // namespace
 
 std::string GenerateSelect(RandomSource& random, const std::vector<RandomTable>& tables) {
-  return SelectGenerator(random, tables).GenerateQuery();
+  return SelectGenerator(random, tables, false).GenerateQuery();
+}
+
+std::string GenerateChecksumSelect(RandomSource& random, const std::vector<RandomTable>& tables) {
+  return SelectGenerator(random, tables, true).GenerateChecksumQuery();
 }
 
 }  // namespace tercet

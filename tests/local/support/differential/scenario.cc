@@ -51,21 +51,21 @@ void AddOptimizerQueries(RandomSource& random, Scenario& scenario) {
   AddQueries(random, [&] { return GenerateRandomQuery(random.DrawBelow(UINT32_MAX)); }, scenario);
 }
 
-void AddSchemaQueries(RandomSource& random, size_t max_part_rows, Scenario& scenario) {
-  const RandomDataSet data_set = GenerateDataSet(random, max_part_rows);
+void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scenario& scenario) {
+  const RandomDataSet data_set = GenerateDataSet(random, options);
   scenario.schema_sql = data_set.schema_sql;
   scenario.federation_toml = data_set.federation_toml;
   scenario.data_sql = data_set.data_sql;
-  AddQueries(random, [&] { return GenerateSelect(random, data_set.tables); }, scenario);
+  if (!options.IsLarge())
+    AddQueries(random, [&] { return GenerateSelect(random, data_set.tables); }, scenario);
+  while (scenario.queries.size() < kScenarioQueryCount)
+    scenario.queries.push_back(GenerateChecksumSelect(random, data_set.tables));
 }
 
 // std::nullopt if DuckDB fails for any reason.
-std::optional<RowSet> QueryReference(const SqlDataSet& data_set, const std::string& sql,
-                                     bool uses_optimizer) {
+std::optional<RowSet> QueryReference(const SqlDataSet& data_set, const std::string& sql) {
   try {
-    DuckDbConnection connection(data_set.reference);
-    if (!uses_optimizer) connection.Execute("PRAGMA disable_optimizer");
-    return connection.QueryRows(sql);
+    return DuckDbConnection(data_set.reference).QueryRows(sql);
   } catch (const DuckDbError&) {
     return std::nullopt;
   }
@@ -75,18 +75,12 @@ QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, con
   if (result.refusal)
     return {result.refusal->starts_with("the compiler failed") ? Verdict::kCrash : Verdict::kRefused,
             *result.refusal};
-  const std::optional<RowSet> expected = QueryReference(data_set, sql, true);
+  const std::optional<RowSet> expected = QueryReference(data_set, sql);
   if (!expected) return {result.answer.error ? Verdict::kEqual : Verdict::kReferenceFailed, "DuckDB fails"};
-  const auto compare = [&](const std::optional<RowSet>& reference) {
-    if (!result.answer.error)
-      return reference ? CompareRows(result.answer.rows, *reference, HasOrderBy(data_set, sql))
-                       : ::testing::AssertionFailure();
-    return ::testing::AssertionResult(!reference) << "unexpected error: " << *result.answer.error;
-  };
-  const ::testing::AssertionResult comparison = compare(expected);
+  const ::testing::AssertionResult comparison =
+      result.answer.error ? ::testing::AssertionFailure() << "unexpected error: " << *result.answer.error
+                          : CompareRows(result.answer.rows, *expected, HasOrderBy(data_set, sql));
   if (comparison) return {Verdict::kEqual, expected->rows.empty() ? "no rows" : "one or more rows"};
-  if (compare(QueryReference(data_set, sql, false)))
-    return {Verdict::kReferenceFailed, "DuckDB agrees only without its optimizer"};
   // The error class does not say which bound failed, so in any other query it counts as a wrong answer.
   const bool concatenates =
       sql.find("list(") != std::string::npos || sql.find("string_agg(") != std::string::npos;
@@ -100,7 +94,7 @@ class ScenarioRunner {
   ScenarioRunner(const Scenario& scenario, const std::filesystem::path& directory)
       : options_(scenario.options),
         data_set_(LoadSqlDataSet(directory / "federation.toml", directory / "data.sql")),
-        federation_(data_set_.catalog.federation) {
+        federation_(data_set_.catalog.federation, scenario.worker_count) {
     AddSnapshots(data_set_, federation_);
     catalog_ = federation_.GetCatalog();
     catalog_.federation.limits.max_bytes = kMaxQueryBytes;
@@ -144,13 +138,25 @@ class ScenarioRunner {
 
 }  // namespace
 
-Scenario GenerateScenario(uint64_t seed) {
+ScenarioKind GetDefaultKind(uint64_t seed) {
+  if (seed % 10 == 4) return ScenarioKind::kOneOwner;
+  return seed % 10 == 5 ? ScenarioKind::kLarge : ScenarioKind::kSecret;
+}
+
+Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
   RandomSource random(seed);
   Scenario scenario{.options = {.hash_seed = seed}, .has_exact_bounds = random.DrawPercent(90)};
-  if (random.DrawPercent(15)) {
+  if (kind == ScenarioKind::kLarge) {
+    // A row group has 122,880 rows.
+    const bool has_row_groups = random.DrawPercent(20);
+    scenario.worker_count = has_row_groups ? 1 : random.DrawOption<size_t>({2, 4, 8});
+    AddSchemaQueries(random, {has_row_groups ? 140'000U : 17'000U, true}, scenario);
+  } else if (random.DrawPercent(15) && kind == ScenarioKind::kSecret) {
     AddOptimizerQueries(random, scenario);
   } else {
-    AddSchemaQueries(random, random.DrawOption<size_t>({3, 8, 8, 12, 12, 50}), scenario);
+    AddSchemaQueries(random,
+                     {random.DrawOption<size_t>({3, 8, 8, 12, 12, 50}), kind == ScenarioKind::kOneOwner},
+                     scenario);
   }
   if (random.DrawPercent(50))
     scenario.options.partition_rows = scenario.has_exact_bounds ? random.DrawBetween(8, 40) : 256;

@@ -1,4 +1,4 @@
-// One seeded batch of the differential tester, run on shares and compared with plain DuckDB.
+// One seeded batch of the differential tester, run on shares and compared with DuckDB without its optimizer.
 #pragma once
 
 #include <filesystem>
@@ -22,20 +22,27 @@ struct Scenario {
   // underestimates, and keeps joins that compare all pairs small.
   bool has_exact_bounds = false;
   uint64_t max_task_rows = Limits().max_task_rows;
+  size_t worker_count = 1;  // of each owner
 };
 
-Scenario GenerateScenario(uint64_t seed);
+enum class ScenarioKind {
+  kSecret,    // up to 50 rows per part, at several owners
+  kOneOwner,  // as few rows, all at one owner
+  kLarge,     // one owner's tables, in several segments or row groups
+};
+
+// Of ten consecutive seeds, eight are kSecret.
+ScenarioKind GetDefaultKind(uint64_t seed);
+Scenario GenerateScenario(uint64_t seed, ScenarioKind kind);
 // Writes a data set in the format of tests/sql/.
 void WriteScenario(const Scenario& scenario, const std::filesystem::path& directory);
 
 enum class Verdict {
   kEqual,            // the same answer, or an error in both
   kRefused,          // by a UserError of the compiler, or by the limit of string_agg and list
-  kReferenceFailed,  // DuckDB rejects the query, fails on the data, or contradicts itself without its
-                     // optimizer
-
-  kWrongAnswer,  // including an error that DuckDB does not raise
-  kCrash,        // an exception, a broken invariant or a signal
+  kReferenceFailed,  // DuckDB rejects the query or fails on the data
+  kWrongAnswer,      // including an error that DuckDB does not raise
+  kCrash,            // an exception, a broken invariant or a signal
 };
 
 struct QueryOutcome {
