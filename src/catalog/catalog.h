@@ -29,11 +29,15 @@ struct Manifest {
 // Rounds `count` up to 4 significant bits, and to at least 256.
 uint64_t RoundCountBound(uint64_t count);
 
+// Bounds that owners have published for approved queries: by SizeStatistic::id, then owner.
+using SizeBounds = std::map<std::string, std::map<std::string, uint64_t>>;
+
 // A federation with one pinned snapshot of each table part that a batch reads.
 struct Catalog {
   Federation federation;
   std::map<std::string, std::map<std::string, Manifest>> manifests;  // by table, then owner
   std::map<std::string, std::vector<SqlRow>> public_rows;            // by table
+  SizeBounds size_bounds;  // measured on the snapshots of `manifests`
 
   // The declared non-NULL values of a column, sorted and distinct.
   std::optional<std::vector<SqlValue>> GetDomain(const ColumnReference& column) const;

@@ -138,6 +138,14 @@ Limits ReadLimits(const TomlEntry& entry) {
   return limits;
 }
 
+SizeDisclosure ReadSizeDisclosure(const TomlEntry& entry) {
+  const std::string value = entry.GetString();
+  if (value == "approved_queries") return SizeDisclosure::kApprovedQueries;
+  if (value != "tables")
+    entry.Fail(std::format(R"(expected "tables" or "approved_queries", not "{}")", value));
+  return SizeDisclosure::kTables;
+}
+
 // Hashes parsed content, so that comments, key order and line endings make no difference.
 std::string ComputePolicyHash(toml::table document, const Federation& federation) {
   toml::table schema;
@@ -185,11 +193,14 @@ Federation LoadOrganizations(const std::filesystem::path& path) {
 Federation LoadFederation(const std::filesystem::path& path) {
   const toml::table document = ParseToml(ReadUserFile(path), path.string());
   const TomlEntry root(document, path.string());
-  root.CheckKeys({"schema", "computing_parties", "recipients", "organizations", "tables", "limits"});
+  root.CheckKeys(
+      {"schema", "computing_parties", "recipients", "organizations", "tables", "size_disclosure", "limits"});
   Federation federation = ReadOrganizations(root, path.parent_path());
   ReadRoles(root, federation);
   ReadSchema(root.GetMember("schema"), path.parent_path(), federation);
   ReadTableDeclarations(root.GetMember("tables"), federation);
+  if (const auto entry = root.FindMember("size_disclosure"))
+    federation.size_disclosure = ReadSizeDisclosure(*entry);
   if (const auto limits = root.FindMember("limits")) federation.limits = ReadLimits(*limits);
   federation.policy_hash = ComputePolicyHash(document, federation);
   return federation;

@@ -68,6 +68,12 @@ struct Limits {
   uint64_t max_task_rows = 4'500'000;
 };
 
+// What the sizes of shared relations may depend on (I2).
+enum class SizeDisclosure {
+  kTables,           // manifests only
+  kApprovedQueries,  // also the bounds that owners publish for the queries that they approve
+};
+
 struct Federation {
   std::string schema_sql;
   std::map<std::string, Organization> organizations;
@@ -75,6 +81,7 @@ struct Federation {
   std::vector<std::string> recipients;  // the first is the default
   std::map<std::string, TableDefinition> tables;
   Limits limits;
+  SizeDisclosure size_disclosure = SizeDisclosure::kTables;
   // SHA-256, in hexadecimal, of the schema and every declaration; addresses and certificates excluded.
   std::string policy_hash;
 };

@@ -8,6 +8,8 @@
 #include "plan/analysis/expression_bounds.h"
 #include "plan/analysis/lineage.h"
 #include "plan/analysis/placement.h"
+#include "plan/analysis/published_bounds.h"
+#include "plan/analysis/relation_signature.h"
 
 namespace tercet {
 namespace {
@@ -31,7 +33,9 @@ struct PlanAnalyzer::State {
       std::vector<DependencyGraph> inputs;
       inputs.reserve(plan->inputs.size());
       for (const PlanPtr& input : plan->inputs) inputs.push_back(GetGraph(input));
-      return DeriveDependencies(plan, std::move(inputs), analyzer);
+      DependencyGraph graph = DeriveDependencies(plan, std::move(inputs), analyzer);
+      AddPublishedBounds(plan, analyzer, graph);
+      return graph;
     });
   }
 
@@ -76,6 +80,8 @@ struct PlanAnalyzer::State {
   std::unordered_map<PlanPtr, DependencyGraph> graphs;
   std::unordered_map<PlanPtr, Visibility> visibilities;
   std::unordered_map<PlanPtr, PlanProperties> properties;
+  std::unordered_map<PlanPtr, RelationSignature> signatures;
+  std::map<std::string, std::string> table_signatures;
   std::map<std::tuple<PlanPtr, Variables, Variables, OwnerName>, uint64_t> combination_counts;
 };
 
@@ -146,6 +152,11 @@ bool PlanAnalyzer::IsUniquePerOwner(const PlanPtr& plan, const ColumnSet& column
   Variables known = graph.GetVariables(columns);
   if (GetPlacement(plan).placement == Placement::kLocal) known.push_back(graph.owner);
   return graph.Determines(known, {graph.row});
+}
+
+const RelationSignature& PlanAnalyzer::GetSignature(const PlanPtr& plan) {
+  return GetOrCompute(state_->signatures, plan,
+                      [&] { return ComputeSignature(plan, *this, state_->table_signatures); });
 }
 
 std::vector<KeyOrigin> PlanAnalyzer::TraceOrigins(const PlanPtr& plan, const std::vector<ColumnId>& columns) {

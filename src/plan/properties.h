@@ -15,6 +15,7 @@
 namespace tercet {
 
 class PublicDatabase;
+struct RelationSignature;
 
 enum class Placement {
   kPublic,  // reads no private table
@@ -87,6 +88,9 @@ class PlanAnalyzer {
   // kLocal only: private tables such that each row's values of `columns` occur, unchanged and together, in
   // a row of the same owner's part of one of them. Sorted and distinct. Empty if there are no such tables.
   std::vector<KeyOrigin> TraceOrigins(const PlanPtr& plan, const std::vector<ColumnId>& columns);
+  // kLocal and kPublic only: the names by which Catalog::size_bounds refers to the rows and columns of
+  // `plan`.
+  const RelationSignature& GetSignature(const PlanPtr& plan);
 
  private:
   struct State;

@@ -12,11 +12,12 @@ namespace tercet {
 struct CatalogContent {
   std::map<std::string, std::map<std::string, Manifest>> manifests;
   std::map<std::string, std::vector<SqlRow>> public_rows;
+  SizeBounds size_bounds;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogContent, manifests, public_rows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogContent, manifests, public_rows, size_bounds)
 
 inline Catalog MakeCatalog(const Federation& federation, const CatalogContent& content) {
-  return {federation, content.manifests, content.public_rows};
+  return {federation, content.manifests, content.public_rows, content.size_bounds};
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, partition_rows, disabled_passes)

@@ -16,6 +16,7 @@
 #include "compiler/passes/push_expressions.h"
 #include "compiler/passes/push_filters.h"
 #include "compiler/passes/reduce_existence_joins.h"
+#include "compiler/passes/reject_null_keys.h"
 #include "compiler/passes/remove_distinct.h"
 #include "compiler/passes/remove_unique_aggregates.h"
 #include "compiler/passes/reorder_joins.h"
@@ -95,6 +96,7 @@ constexpr std::array kPasses = {
     Pass{"limit_ranked_rows", LimitRankedRows},
     // Leave to the owners what else they can compute, and share nothing more than is used.
     Pass{"push_expressions", PushExpressions},
+    Pass{"reject_null_keys", RejectNullKeys, false},
     kPrune,
 };
 

@@ -46,7 +46,8 @@ class Worker : public Node {
     };
     runtime_options.compile_batch = [this](const Catalog& catalog, const std::vector<QueryText>& queries,
                                            const CompileOptions& compile_options) {
-      return *plan_cache_.CompilePlan({{catalog.manifests, catalog.public_rows}, queries, compile_options});
+      return *plan_cache_.CompilePlan(
+          {{catalog.manifests, catalog.public_rows, catalog.size_bounds}, queries, compile_options});
     };
     return runtime_options;
   }

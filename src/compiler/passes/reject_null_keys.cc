@@ -1,0 +1,37 @@
+#include "compiler/passes/reject_null_keys.h"
+
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+PlanPtr FilterJoinInput(const PlanPtr& node, const Join& join, size_t side, PlanAnalyzer& analyzer) {
+  const PlanPtr& input = node->inputs[side];
+  const bool needs_match = side == 1 ? join.type != JoinType::kFull
+                                     : join.type == JoinType::kInner || join.type == JoinType::kSemi;
+  if (!needs_match || analyzer.GetPlacement(input).placement != Placement::kLocal) return input;
+  const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, input, node->inputs[1 - side]);
+  std::vector<ExpressionPtr> tests;
+  for (size_t index = 0; index < keys.left.size(); ++index) {
+    const ExpressionPtr key = StripLosslessCasts(keys.left[index]);
+    if (IsCallOf(keys.conjuncts[index], {"="}) && IsColumn(key) && analyzer.GetBounds(input, key).is_nullable)
+      FindOrAppend(tests, MakePredicate("is_not_null", {key}));
+  }
+  return MakeFilter(input, MakeConjunction(std::move(tests)));
+}
+
+}  // namespace
+
+PlanPtr RejectNullKeys(const PlanPtr& plan, PassContext& context) {
+  PlanAnalyzer& analyzer = context.analyzer;
+  if (analyzer.GetCatalog().federation.size_disclosure != SizeDisclosure::kApprovedQueries) return plan;
+  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    const auto* join = node->GetIf<Join>();
+    if (join == nullptr || analyzer.GetPlacement(node).placement != Placement::kSecret) return node;
+    return ReplaceInputs(
+        node, {FilterJoinInput(node, *join, 0, analyzer), FilterJoinInput(node, *join, 1, analyzer)});
+  });
+}
+
+}  // namespace tercet
