@@ -1,6 +1,7 @@
 #include "compiler/size_statistics.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/error.h"
 #include "compiler/import/importer.h"
@@ -203,6 +204,34 @@ class StatisticLister {
     });
   }
 
+  bool ReadsPublicTable(const PlanPtr& node) const {
+    return std::ranges::any_of(ListScannedColumns(node), [&](const auto& table) {
+      return analyzer_.GetCatalog().federation.tables.at(table.first).is_public;
+    });
+  }
+
+  // A signature must identify the table's rows. A join must not repeat a private row, which would let the
+  // table's publisher lift one row above the floor.
+  bool CanMeasureWithPublicTable(const PlanPtr& node) const {
+    if (const auto* scan = node->GetIf<Scan>())
+      return analyzer_.GetCatalog().public_rows.contains(scan->table);
+    if (node->GetIf<Join>() == nullptr || CountRowSources(node) == 1 ||
+        analyzer_.GetPlacement(node).placement == Placement::kPublic)
+      return true;
+    return std::ranges::all_of(std::array<size_t, 2>{0, 1}, [&](size_t side) {
+      return analyzer_.GetPlacement(node->inputs[side]).placement != Placement::kPublic ||
+             analyzer_.IsUnique(node->inputs[side], GetPlainColumns(GetOperatorKey(node, side)));
+    });
+  }
+
+  // True if `node` removes rows by anything but a lookup without a match.
+  static bool IsSelective(const PlanPtr& node) {
+    const auto* join = node->GetIf<Join>();
+    if (join == nullptr) return node->GetIf<Filter>() != nullptr;
+    return CountRowSources(node) == 1 ||
+           SplitConjunction(join->condition).size() > GetOperatorKey(node, 0).size();
+  }
+
   // Returns false if the statistic can be missing when a batch runs, so that the inputs need their own.
   bool AddStatistic(SizeKind kind, const PlanPtr& node, const Key& key) {
     const ColumnSet columns = ListKeyColumns(key);
@@ -210,13 +239,17 @@ class StatisticLister {
         MakeSizeStatistic(kind, PruneColumns(node, {columns.begin(), columns.end()}), key, analyzer_);
     if (!ExceedsAtSomeOwner(statistic, kind == SizeKind::kMaxGroupSize ? kGroupSizeBoundFloor : floor_))
       return true;
-    if (!std::ranges::all_of(ListNodes(statistic.relation),
-                             [&](const PlanPtr& part) { return IsDeterministic(part); }))
-      return false;
-    const bool reads_public_table =
-        std::ranges::any_of(ListScannedColumns(statistic.relation), [&](const auto& table) {
-          return analyzer_.GetCatalog().federation.tables.at(table.first).is_public;
-        });
+    bool reads_public_table = false;
+    bool is_selective = false;
+    for (const PlanPtr& part : ListNodes(statistic.relation)) {
+      if (!IsDeterministic(part)) return false;
+      if (!ReadsPublicTable(part)) continue;
+      if (!CanMeasureWithPublicTable(part)) return false;
+      reads_public_table = true;
+      is_selective |= IsSelective(part);
+    }
+    // A mere lookup has the bounds of its private input.
+    if (reads_public_table && !is_selective) return false;
     if (ids_.insert(statistic.id).second) statistics_.push_back(std::move(statistic));
     return !reads_public_table;
   }

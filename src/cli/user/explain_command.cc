@@ -2,6 +2,9 @@
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
+#include "compiler/size_statistics.h"
+#include "plan/public_database.h"
+#include "plan/sql_printer.h"
 #include "server/explanation.h"
 #include "server/manifest_file.h"
 
@@ -18,6 +21,7 @@ struct ExplainOptions {
   std::filesystem::path manifest_path;
   std::filesystem::path saved_manifest_path;
   bool omits_advice = false;
+  bool lists_size_statistics = false;
 };
 
 Catalog LoadCatalog(const ExplainOptions& options) {
@@ -34,8 +38,30 @@ Catalog LoadCatalog(const ExplainOptions& options) {
   return client->GetCatalog(versions);
 }
 
+nlohmann::json DescribeSizeStatistics(Catalog catalog, const std::vector<QueryText>& queries) {
+  SizeBounds bounds = std::exchange(catalog.size_bounds, {});
+  PublicDatabase database(catalog);
+  PlanAnalyzer analyzer(catalog, database);
+  nlohmann::json statistics = nlohmann::json::array();
+  for (const QueryText& query : queries) {
+    for (const SizeStatistic& statistic : ListSizeStatistics(analyzer, query.sql)) {
+      statistics.push_back({{"query", query.name},
+                            {"id", statistic.id},
+                            {"description", DescribeSizeStatistic(statistic, catalog.federation)},
+                            {"owners", analyzer.GetPlacement(statistic.relation).owners},
+                            {"sql", PrintPlan(BuildMeasurementPlan(statistic))},
+                            {"bounds", bounds[statistic.id]}});
+    }
+  }
+  return statistics;
+}
+
 void RunExplain(const ExplainOptions& options) {
   const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
+  if (options.lists_size_statistics) {
+    std::cout << FormatJson(DescribeSizeStatistics(LoadCatalog(options), queries));
+    return;
+  }
   const Explanation explanation = ExplainQueries(LoadCatalog(options), queries, options.recipient,
                                                  options.format == "json", !options.omits_advice);
   std::cout << explanation.text;
@@ -53,6 +79,8 @@ void AddExplainCommand(CLI::App& app) {
   AddRecipientOption(command, options.recipient);
   AddSnapshotOption(command, options.versions);
   AddReportFormatOption(command, options.format);
+  command.add_flag("--size-statistics", options.lists_size_statistics,
+                   "Instead, list as JSON the counts that owners bound when they approve");
   command.add_flag("--no-advice", options.omits_advice, "Do not search for declarations that lower the cost");
   command
       .add_option("--save-manifests", options.saved_manifest_path,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/lowering/key_list_choice.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -101,9 +102,11 @@ class KeyPlanner {
       for (const std::vector<KeyColumn>& key : keys) AddOption(node, key, std::nullopt, options);
       if (options.empty()) AddSecondaryKeyOptions(node, ListCandidateKeys(node), options);
       if (options.empty()) continue;
-      AddIndex(std::ranges::min(options, {},
-                                [&](const PlannedIndex& option) { return EstimateCost(option.relations); }));
+      AddIndex(std::ranges::min(options, {}, [&](const PlannedIndex& option) {
+        return EstimateCost(ChooseKeyLists(analyzer_, option.relations));
+      }));
     }
+    for (PlannedIndex& index : indexes_) index.relations = ChooseKeyLists(analyzer_, index.relations);
     return std::move(indexes_);
   }
 

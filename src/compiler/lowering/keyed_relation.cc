@@ -108,11 +108,14 @@ std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& 
   const PlanPtr own_keys = PruneColumns(plan, key);
   // If the keys come from a public table alone, their list has no owner to share it.
   if (analyzer.GetPlacement(own_keys).placement == Placement::kPublic) return std::nullopt;
-  relation.key_list = Canonicalize(relation.pivots.empty() ? own_keys : SelectDistinct(own_keys));
+  relation.own_key_list = Canonicalize(relation.pivots.empty() ? own_keys : SelectDistinct(own_keys));
+  relation.key_list = relation.own_key_list;
   if (std::vector<KeyOrigin> origins = analyzer.TraceOrigins(plan, key); !origins.empty()) {
     const PlanPtr unfiltered_keys = ListUnfilteredKeys(analyzer.GetCatalog().federation, origins);
-    if (CountListedKeys(analyzer, unfiltered_keys) / kMaxUnfilteredKeyRatio <=
-        CountListedKeys(analyzer, relation.key_list)) {
+    // With published bounds, ChooseKeyLists decides for the whole index.
+    if (!analyzer.GetCatalog().size_bounds.empty() ||
+        CountListedKeys(analyzer, unfiltered_keys) / kMaxUnfilteredKeyRatio <=
+            CountListedKeys(analyzer, relation.key_list)) {
       relation.key_list = unfiltered_keys;
       relation.origins = std::move(origins);
     }

@@ -22,6 +22,7 @@ struct KeyedRelation {
   PlanPtr key_list;
   // If not empty, `key_list` is the unfiltered keys of these tables, and so independent of the query.
   std::vector<KeyOrigin> origins;
+  PlanPtr own_key_list;  // canonical: exactly the keys that `plan` has
 };
 
 bool HasFewValues(const ValueBounds& bounds);
