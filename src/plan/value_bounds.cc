@@ -37,6 +37,7 @@ std::string DecodeString(const BigInt& bits, const ValueBounds& bounds) {
 
 ValueBounds GetConstantBounds(const SqlValue& value) {
   ValueBounds bounds{.is_nullable = IsNull(value)};
+  if (const auto* real = std::get_if<double>(&value)) bounds.real = GetDoubleBounds(*real);
   // DOUBLE has no domain: NaN and the two zeros do not sort as SqlValue compares them.
   if (std::holds_alternative<double>(value)) return bounds;
   bounds.domain = std::make_shared<const std::vector<SqlValue>>(IsNull(value) ? 0 : 1, value);
@@ -50,6 +51,7 @@ ValueBounds UniteBounds(const ValueBounds& left, const ValueBounds& right) {
   united.is_nullable = left.is_nullable || right.is_nullable;
   if (HasNoValues(left) || HasNoValues(right)) return united;
   united.range = UniteRanges(left.range, right.range);
+  united.real = UniteDoubleBounds(left.real, right.real);
   united.max_length = std::max(left.max_length, right.max_length);
   if (!left.domain || !right.domain) {
     united.domain = nullptr;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/sql_type.h"
+#include "plan/double_bounds.h"
 
 namespace tercet {
 
@@ -16,6 +17,7 @@ struct ValueBounds {
   Range range;            // exact types
   size_t max_length = 0;  // VARCHAR, in bytes
   Domain domain;          // every possible non-NULL value, if they are few and public; else null
+  DoubleBounds real;      // DOUBLE
 };
 
 ValueBounds GetConstantBounds(const SqlValue& value);

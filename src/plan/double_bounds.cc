@@ -1,0 +1,122 @@
+#include "plan/double_bounds.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tercet {
+namespace {
+
+constexpr int kFractionBitCount = 52;
+
+// `bounds` holds for the exact result. Adds the effects of underflow and overflow.
+DoubleBounds ClampExponents(DoubleBounds bounds) {
+  bounds.may_be_zero |= bounds.min_exponent < DoubleBounds::kMinExponent;
+  bounds.may_be_nonfinite |= bounds.max_exponent > DoubleBounds::kMaxExponent;
+  bounds.may_have_nan_payload = bounds.may_be_nonfinite;
+  for (int* exponent : {&bounds.min_exponent, &bounds.max_exponent})
+    *exponent = std::clamp(*exponent, DoubleBounds::kMinExponent, DoubleBounds::kMaxExponent);
+  return bounds;
+}
+
+// A nonzero sum is at least half a unit in the last place of each nonzero operand.
+DoubleBounds AddDoubleBounds(const DoubleBounds& left, const DoubleBounds& right) {
+  DoubleBounds sum = UniteDoubleBounds(left, right);
+  ++sum.max_exponent;
+  for (const DoubleBounds* operand : {&left, &right}) {
+    if (!operand->may_be_zero) sum.min_exponent = std::max(sum.min_exponent, operand->min_exponent);
+  }
+  if (sum.may_be_negative) sum.min_exponent -= kFractionBitCount + 1;
+  sum.may_be_zero = sum.may_be_negative || (left.may_be_zero && right.may_be_zero);
+  return ClampExponents(sum);
+}
+
+DoubleBounds MultiplyDoubleBounds(const DoubleBounds& left, const DoubleBounds& right) {
+  DoubleBounds product = UniteDoubleBounds(left, right);
+  product.min_exponent = left.min_exponent + right.min_exponent;
+  product.max_exponent = left.max_exponent + right.max_exponent + 1;
+  return ClampExponents(product);
+}
+
+DoubleBounds DivideDoubleBounds(const DoubleBounds& dividend, const DoubleBounds& divisor) {
+  DoubleBounds quotient = UniteDoubleBounds(dividend, divisor);
+  quotient.min_exponent = dividend.min_exponent - divisor.max_exponent - 1;
+  quotient.max_exponent = dividend.max_exponent - divisor.min_exponent;
+  quotient.may_be_zero = dividend.may_be_zero || divisor.may_be_nonfinite;
+  quotient.may_be_nonfinite |= divisor.may_be_zero;
+  return ClampExponents(quotient);
+}
+
+DoubleBounds ComputeUnaryBounds(const std::string& function, DoubleBounds bounds) {
+  if (function == "-" || function == "abs") {
+    bounds.may_be_negative = function == "-";
+  } else if (function == "sqrt") {
+    bounds.min_exponent >>= 1;
+    bounds.max_exponent >>= 1;
+  } else if (function == "round" || function == "trunc" || function == "floor" || function == "ceil") {
+    bounds.may_be_zero |= bounds.min_exponent < 0;
+    bounds.min_exponent = std::max(bounds.min_exponent, 0);
+    bounds.max_exponent = std::max(bounds.max_exponent + 1, 0);
+  } else if (function == "ln" || function == "log" || function == "log10" || function == "log2") {
+    // The extremes are log10(1 - 2^-53) and log2(2^-1074).
+    bounds = {.min_exponent = -55, .max_exponent = 10, .may_be_nonfinite = bounds.may_be_nonfinite};
+  } else if (function != "+") {
+    return {};
+  }
+  return ClampExponents(bounds);
+}
+
+}  // namespace
+
+int DoubleBounds::GetFractionWidth() const {
+  return std::clamp(kFractionBitCount - min_exponent, 0, -kMinExponent);
+}
+
+int DoubleBounds::GetFixedPointWidth() const { return std::max(max_exponent + 1 + GetFractionWidth(), 1); }
+
+DoubleBounds GetDoubleBounds(double value) {
+  const bool is_regular = std::isfinite(value) && value != 0;
+  return {.min_exponent = is_regular ? std::ilogb(value) : DoubleBounds::kMaxExponent,
+          .max_exponent = is_regular ? std::ilogb(value) : DoubleBounds::kMinExponent,
+          .may_be_negative = std::signbit(value),
+          .may_be_zero = value == 0,
+          .may_be_nonfinite = !std::isfinite(value),
+          .may_have_nan_payload = std::isnan(value)};
+}
+
+DoubleBounds GetCastBounds(const Range& range, int scale) {
+  const auto get_length = [](const BigInt& value) { return static_cast<int>(GetBitLength(value)); };
+  const int unit_length = get_length(GetPowerOfTen(scale));
+  const BigInt least_magnitude = std::max<BigInt>({range.minimum, -range.maximum, 1});
+  return ClampExponents({.min_exponent = get_length(least_magnitude) - unit_length - 1,
+                         .max_exponent = get_length(range.GetMagnitude()) - unit_length + 1,
+                         .may_be_negative = range.IsSigned(),
+                         .may_be_zero = range.Contains({0, 0}),
+                         .may_be_nonfinite = false});
+}
+
+DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& right) {
+  return {.min_exponent = std::min(left.min_exponent, right.min_exponent),
+          .max_exponent = std::max(left.max_exponent, right.max_exponent),
+          .may_be_negative = left.may_be_negative || right.may_be_negative,
+          .may_be_zero = left.may_be_zero || right.may_be_zero,
+          .may_be_nonfinite = left.may_be_nonfinite || right.may_be_nonfinite,
+          .may_have_nan_payload = left.may_have_nan_payload || right.may_have_nan_payload};
+}
+
+DoubleBounds ComputeDoubleBounds(const std::string& function, const std::vector<DoubleBounds>& arguments) {
+  if (arguments.size() == 1) return ComputeUnaryBounds(function, arguments[0]);
+  if (arguments.size() != 2) return {};
+  if (function == "+" || function == "-")
+    return AddDoubleBounds(arguments[0], ComputeUnaryBounds(function, arguments[1]));
+  if (function == "*") return MultiplyDoubleBounds(arguments[0], arguments[1]);
+  if (function == "/" || function == "//") return DivideDoubleBounds(arguments[0], arguments[1]);
+  return {};
+}
+
+DoubleBounds GetDoubleSumBounds(const DoubleBounds& summand, const BigInt& row_count) {
+  DoubleBounds sum = AddDoubleBounds(summand, summand);
+  sum.max_exponent += static_cast<int>(GetBitLength(row_count));
+  return ClampExponents(sum);
+}
+
+}  // namespace tercet

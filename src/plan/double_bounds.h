@@ -1,0 +1,45 @@
+// What is publicly known about a DOUBLE. A narrow exponent range removes the gates for subnormal numbers and
+// overflow from its circuits, and lets its sums be computed in fixed point.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/big_int.h"
+
+namespace tercet {
+
+// The default admits every binary64 word.
+struct DoubleBounds {
+  static constexpr int kMinExponent = -1074;
+  static constexpr int kMinNormalExponent = -1022;
+  static constexpr int kMaxExponent = 1023;
+
+  // Bounds of floor(log2 |x|) for finite x other than zero. Without such values, the minimum may be greater.
+  int min_exponent = kMinExponent;
+  int max_exponent = kMaxExponent;
+  bool may_be_negative = true;  // -0 included
+  bool may_be_zero = true;
+  bool may_be_nonfinite = true;
+  bool may_have_nan_payload = true;  // a NaN may differ from the word 0x7ff8000000000000
+
+  bool operator==(const DoubleBounds&) const = default;
+  bool MayBeSubnormal() const { return min_exponent < kMinNormalExponent; }
+  // Every finite value is an integer of GetFixedPointWidth() bits, apart from its sign, divided by
+  // 2^GetFractionWidth().
+  int GetFractionWidth() const;
+  int GetFixedPointWidth() const;
+};
+
+DoubleBounds GetDoubleBounds(double value);
+// Of the DOUBLE nearest to an unscaled integer of `range` divided by 10^scale, or any within 2^-40 relative.
+DoubleBounds GetCastBounds(const Range& range, int scale);
+DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& right);
+// Of the SQL `function` of DOUBLE `arguments`. The default for an unknown function. Arithmetic in cleartext
+// can produce a NaN with a payload; on shares it cannot.
+DoubleBounds ComputeDoubleBounds(const std::string& function, const std::vector<DoubleBounds>& arguments);
+// Of a sum of 1 to `row_count` values, in any order.
+DoubleBounds GetDoubleSumBounds(const DoubleBounds& summand, const BigInt& row_count);
+
+}  // namespace tercet
