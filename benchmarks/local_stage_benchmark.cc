@@ -59,7 +59,7 @@ void RunQueryJob(benchmark::State& state) {
   const auto snapshots = federation.GetSnapshots(kOwner);
   uint64_t row_count = 0;
   for (const auto& [table, snapshot] : snapshots) {
-    for (const Segment& segment : snapshot.segments) row_count += segment.row_count;
+    for (const Segment& segment : ListSegments(snapshot)) row_count += segment.row_count;
   }
   const QueryJob job(plan, GetInputIds(plan.program), federation.GetCatalog(), kOwner, snapshots,
                      {.use_clustering = state.range(0) != 0, .share_scans = state.range(1) != 0});

@@ -12,18 +12,30 @@ uint64_t RoundCountBound(uint64_t count) {
   return count > UINT64_MAX - low_bits ? UINT64_MAX : (count + low_bits) & ~low_bits;
 }
 
+uint64_t Catalog::CountPublicRows(const std::string& table) const {
+  const auto rows = public_rows.find(table);
+  return rows != public_rows.end() ? rows->second.size() : public_statistics.at(table).row_count;
+}
+
 std::optional<std::vector<SqlValue>> Catalog::GetDomain(const ColumnReference& column) const {
   const ColumnDefinition& definition = federation.tables.at(column.table).columns.at(column.column);
   if (!definition.domain_source) return definition.domain_values;
-  const auto source = public_rows.find(definition.domain_source->table);
-  if (source == public_rows.end()) return std::nullopt;
+  const auto& [source_table, source_column] = *definition.domain_source;
   std::set<SqlValue> values;
-  for (const SqlRow& row : source->second) {
-    const SqlValue& value = row.at(definition.domain_source->column);
+  const auto add_value = [&](const SqlValue& value) {
     // The source column may have a wider integer type.
     const auto* exact = std::get_if<BigInt>(&value);
-    if (exact != nullptr && !GetTypeRange(definition.type).Contains({*exact, *exact})) continue;
+    if (exact != nullptr && !GetTypeRange(definition.type).Contains({*exact, *exact})) return;
     if (!IsNull(value)) values.insert(value);
+  };
+  if (const auto rows = public_rows.find(source_table); rows != public_rows.end()) {
+    for (const SqlRow& row : rows->second) add_value(row.at(source_column));
+  } else {
+    const auto statistics = public_statistics.find(source_table);
+    if (statistics == public_statistics.end()) return std::nullopt;
+    const auto& source_values = statistics->second.columns.at(source_column).values;
+    if (!source_values) return std::nullopt;
+    for (const SqlValue& value : *source_values) add_value(value);
   }
   return std::vector(values.begin(), values.end());
 }

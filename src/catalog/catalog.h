@@ -32,14 +32,37 @@ uint64_t RoundCountBound(uint64_t count);
 // Bounds that owners have published for approved queries: by SizeStatistic::id, then owner.
 using SizeBounds = std::map<std::string, std::map<std::string, uint64_t>>;
 
+// The log and the catalog hold the rows of a public table up to this count. A larger one is stored in
+// segments.
+inline constexpr uint64_t kMaxSmallPublicRows = 4'096;
+
+// Exact, and of the non-NULL values.
+struct PublicColumnStatistics {
+  bool has_nulls = false;
+  uint64_t distinct_count = 0;
+  SqlValue minimum;  // exact types only; NULL if there are no values
+  SqlValue maximum;
+  uint64_t max_length = 0;                      // bytes; VARCHAR only
+  std::optional<std::vector<SqlValue>> values;  // distinct, if they are few
+};
+
+struct PublicTableStatistics {
+  uint64_t row_count = 0;
+  std::vector<PublicColumnStatistics> columns;  // parallel to TableDefinition::columns
+};
+
 // A federation with one pinned snapshot of each table part that a batch reads.
 struct Catalog {
   Federation federation;
   std::map<std::string, std::map<std::string, Manifest>> manifests;  // by table, then owner
-  std::map<std::string, std::vector<SqlRow>> public_rows;            // by table
-  SizeBounds size_bounds;  // measured on the snapshots of `manifests`
+  std::map<std::string, std::vector<SqlRow>> public_rows;            // by small public table
+  SizeBounds size_bounds;                                          // measured on the snapshots of `manifests`
+  std::map<std::string, PublicTableStatistics> public_statistics;  // by large public table
 
-  // The declared non-NULL values of a column, sorted and distinct.
+  // Requires a snapshot of the public `table`, small or large.
+  uint64_t CountPublicRows(const std::string& table) const;
+  // The declared non-NULL values of a column, sorted and distinct. std::nullopt also if they are those of a
+  // large public table's column, and too many for its statistics.
   std::optional<std::vector<SqlValue>> GetDomain(const ColumnReference& column) const;
 };
 

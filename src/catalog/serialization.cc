@@ -28,6 +28,30 @@ void from_json(const nlohmann::json& json, Manifest& manifest) {
   json.at("columns").get_to(manifest.columns);
 }
 
+void to_json(nlohmann::json& json, const PublicTableStatistics& statistics) {
+  json = {{"row_count", statistics.row_count}, {"columns", nlohmann::json::array()}};
+  for (const PublicColumnStatistics& column : statistics.columns) {
+    json["columns"].push_back({{"has_nulls", column.has_nulls},
+                               {"distinct_count", column.distinct_count},
+                               {"minimum", SerializeValue(column.minimum)},
+                               {"maximum", SerializeValue(column.maximum)},
+                               {"max_length", column.max_length}});
+    if (column.values) json["columns"].back()["values"] = SerializeRows({*column.values}).front();
+  }
+}
+
+void from_json(const nlohmann::json& json, PublicTableStatistics& statistics) {
+  statistics = {.row_count = json.at("row_count")};
+  for (const nlohmann::json& entry : json.at("columns")) {
+    PublicColumnStatistics column{entry.at("has_nulls"), entry.at("distinct_count"),
+                                  DeserializeValue(entry.at("minimum")),
+                                  DeserializeValue(entry.at("maximum")), entry.at("max_length")};
+    if (entry.contains("values"))
+      column.values = DeserializeRows(nlohmann::json::array({entry.at("values")})).front();
+    statistics.columns.push_back(std::move(column));
+  }
+}
+
 nlohmann::json SerializeValue(const SqlValue& value) {
   if (const auto* exact = std::get_if<BigInt>(&value)) return {{"integer", exact->get_str()}};
   if (const auto* real = std::get_if<double>(&value)) return {{"double", std::format("{}", *real)}};

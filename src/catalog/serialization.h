@@ -13,6 +13,8 @@ void to_json(nlohmann::json& json, const ColumnBounds& bounds);
 void from_json(const nlohmann::json& json, ColumnBounds& bounds);
 void to_json(nlohmann::json& json, const Manifest& manifest);
 void from_json(const nlohmann::json& json, Manifest& manifest);
+void to_json(nlohmann::json& json, const PublicTableStatistics& statistics);
+void from_json(const nlohmann::json& json, PublicTableStatistics& statistics);
 
 // Lossless: null, a string, {"integer": "-12"}, or {"double": "0.1"} (which covers infinities and NaN).
 nlohmann::json SerializeValue(const SqlValue& value);

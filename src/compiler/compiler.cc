@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "catalog/publisher_copy.h"
 #include "common/crypto.h"
 #include "common/error.h"
 #include "compiler/disclosures.h"
@@ -29,7 +30,9 @@ constexpr uint64_t kMaxQueryGates = 15'000'000;
 void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
   const TableDefinition& table = catalog.federation.tables.at(table_name);
   std::vector<std::string> missing = table.owners;
-  if (table.is_public && !catalog.public_rows.contains(table_name)) missing = {table.publisher};
+  if (table.is_public && !catalog.public_rows.contains(table_name) &&
+      !catalog.public_statistics.contains(table_name))
+    missing = {table.publisher};
   if (const auto manifests = catalog.manifests.find(table_name);
       !table.is_public && manifests != catalog.manifests.end()) {
     std::erase_if(missing, [&](const std::string& owner) { return manifests->second.contains(owner); });
@@ -192,7 +195,7 @@ class BatchCompiler {
 
 BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& queries,
                        const CompileOptions& options) {
-  return BatchCompiler(catalog, options).Compile(queries);
+  return BatchCompiler(AddPublisherCopies(catalog), options).Compile(queries);
 }
 
 }  // namespace tercet

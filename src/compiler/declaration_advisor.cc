@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "compiler/import/importer.h"
 #include "compiler/passes/optimizer.h"
@@ -139,7 +140,7 @@ bool HasSnapshots(const Catalog& catalog, const PlanPtr& plan) {
   return std::ranges::all_of(ListNodes(plan), [&](const PlanPtr& node) {
     const auto* scan = node->GetIf<Scan>();
     return scan == nullptr || catalog.manifests.contains(scan->table) ||
-           catalog.public_rows.contains(scan->table);
+           catalog.public_rows.contains(scan->table) || catalog.public_statistics.contains(scan->table);
   });
 }
 
@@ -149,7 +150,8 @@ std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const 
                                                   const QueryPlan& plan, const CompileOptions& options) {
   if (!plan.refusal && plan.cost.bytes < kMinAdvisedBytes) return {};
   PublicDatabase database(catalog);
-  PlanAnalyzer analyzer(catalog, database);
+  const Catalog catalog_with_copies = AddPublisherCopies(catalog);
+  PlanAnalyzer analyzer(catalog_with_copies, database);
   CandidateFinder finder(analyzer);
   try {
     const Query imported = ImportQuery(database, catalog, query.sql);
@@ -160,6 +162,7 @@ std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const 
   }
   std::vector<DeclarationAdvice> advice;
   for (const Candidate& candidate : finder.candidates | std::views::take(kMaxCandidateCount)) {
+    if (!catalog.federation.tables.contains(candidate.table)) continue;  // a publisher's copy
     Catalog declared = catalog;
     DeclarationAdvice entry = Declare(candidate, finder.strings, declared);
     const QueryPlan result = CompileBatch(declared, {query}, options).queries.front();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -74,20 +75,49 @@ const std::optional<std::string>& LogState::GetRejection(const std::string& stat
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, SnapshotRecord record) {
-  const SnapshotKey key{entry.statement.author, record.snapshot_id};
-  if (dropped_snapshots_.contains(key))
-    throw UserError("the snapshot was dropped or abandoned; add it again");
-  if (snapshot_versions_.contains(key)) return;
-  for (auto later = snapshots_.upper_bound(record.base_index); later != snapshots_.end(); ++later) {
-    if (later->second.owner == entry.statement.author && later->second.record->table == record.table) {
+  DeliveryRecord delivery;
+  delivery.snapshots.push_back(std::move(record));
+  ApplyRecord(entry, std::move(delivery));
+}
+
+void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
+  const std::string& owner = entry.statement.author;
+  std::set<std::string> tables;
+  for (const SnapshotRecord& snapshot : record.snapshots) {
+    if (IsSnapshotDropped(owner, snapshot.snapshot_id))
+      throw UserError("the snapshot was dropped or abandoned; add it again");
+    if (FindSnapshotVersion(owner, snapshot.snapshot_id)) return;
+    if (!tables.insert(snapshot.table).second)
+      throw UserError("the delivery has two snapshots of table " + snapshot.table);
+    for (const auto& [version, later] : std::views::reverse(snapshots_)) {
+      if (later.log_index <= snapshot.base_index) break;
+      if (later.owner != owner || later.record->table != snapshot.table) continue;
       throw UserError(
           std::format("snapshot {} of table {} was added at the same time; add this one again if it is newer",
-                      later->first, record.table));
+                      version, snapshot.table));
     }
   }
-  snapshot_versions_[key] = entry.position.index;
-  snapshots_[entry.position.index] = {entry.statement.author, entry.unix_time,
-                                      std::make_shared<const SnapshotRecord>(std::move(record))};
+  for (SnapshotRecord& snapshot : record.snapshots) {
+    const uint64_t version =
+        std::max<uint64_t>(entry.position.index, snapshots_.empty() ? 0 : snapshots_.rbegin()->first + 1);
+    snapshot_versions_[{owner, snapshot.snapshot_id}] = version;
+    const auto shared_record = std::make_shared<const SnapshotRecord>(std::move(snapshot));
+    snapshots_[version] = {.owner = owner,
+                           .unix_time = entry.unix_time,
+                           .record = shared_record,
+                           .log_index = entry.position.index,
+                           .list_id = shared_record->snapshot_id};
+  }
+}
+
+// All attempts of a batch must read the rows in one order (I11), so a pinned snapshot keeps its segments.
+void LogState::ApplyRecord(const LogEntry& entry, const CompactionRecord& record) {
+  const std::optional<uint64_t> version = FindSnapshotVersion(entry.statement.author, record.snapshot_id);
+  if (!version || IsSnapshotDropped(entry.statement.author, record.list_id))
+    throw UserError("the compaction was abandoned");
+  if (const auto batch_id = FindPinningBatch(*version))
+    throw UserError(std::format("snapshot {} is pinned by the unfinished batch {}", *version, *batch_id));
+  snapshots_.at(*version).list_id = record.list_id;
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
@@ -264,7 +294,7 @@ std::set<std::string> LogState::ListMissingApprovals(const BatchRecord& batch,
   for (const std::string& table : query.tables) {
     if (!batch.versions.contains(table)) throw UserError(std::format("table {} has no snapshot", table));
     for (const auto& [owner, version] : batch.versions.at(table)) {
-      const bool is_public = snapshots_.at(version).record->public_rows.has_value();
+      const bool is_public = snapshots_.at(version).record->IsPublic();
       if (!is_public && !IsApprovedBy(owner, batch, sql_hash)) owners.insert(owner);
     }
   }

@@ -24,6 +24,8 @@ struct LoggedSnapshot {
   int64_t unix_time = 0;
   std::shared_ptr<const SnapshotRecord> record;
   bool is_dropped = false;
+  uint64_t log_index = 0;  // equal for the snapshots of one delivery
+  std::string list_id;     // names its segment list at the owner: the snapshot ID, until a compaction
 };
 
 // A query's one outcome (I12), or kPending.
@@ -100,6 +102,8 @@ class LogState {
 
   // Each throws UserError before its first change if the record breaks a rule.
   void ApplyRecord(const LogEntry& entry, SnapshotRecord record);
+  void ApplyRecord(const LogEntry& entry, DeliveryRecord record);
+  void ApplyRecord(const LogEntry& entry, const CompactionRecord& record);
   void ApplyRecord(const LogEntry& entry, const DropRecord& record);
   void ApplyRecord(const LogEntry& entry, const ApprovalRecord& record);
   void ApplyRecord(const LogEntry& entry, const RevocationRecord& record);

@@ -28,8 +28,13 @@ struct nlohmann::adl_serializer<std::optional<Value>> {
 
 namespace tercet {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRecord, snapshot_id, policy_hash, table, manifest, public_rows,
-                                   base_index, column_names, key_names)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublicSegments, segment_list, statistics)
+// With defaults, because older records lack the later fields.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnapshotRecord, snapshot_id, policy_hash, table, manifest,
+                                                public_rows, base_index, column_names, key_names,
+                                                public_segments, business_date)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRecord, snapshots)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompactionRecord, snapshot_id, list_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DropRecord, snapshot_id, is_abandonment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovedQuery, name, sql_hash, required_versions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRecord, policy_hash, recipient, queries, base_index)

@@ -18,8 +18,14 @@
 namespace tercet {
 
 // Snapshot versions by table, then owner (the publisher, for a public table). A version is the index of
-// the snapshot's log entry.
+// the snapshot's log entry, or the preceding version plus one if that is larger.
 using SnapshotVersions = std::map<std::string, std::map<std::string, uint64_t>>;
+
+// The rows of a large public table are in segments, which the publisher's workers serve.
+struct PublicSegments {
+  std::string segment_list;  // SerializeSnapshot, which has the hash of each segment
+  PublicTableStatistics statistics;
+};
 
 // A new version of the author's part of a table.
 struct SnapshotRecord {
@@ -27,11 +33,26 @@ struct SnapshotRecord {
   std::string policy_hash;  // of the declarations against which the data was validated
   std::string table;
   Manifest manifest;
-  std::optional<std::vector<SqlRow>> public_rows;  // for a public table
+  std::optional<std::vector<SqlRow>> public_rows;  // of a small public table
   uint64_t base_index = 0;
   // Parallel to the manifest's columns and keys, so that its bounds carry over to a changed policy.
   std::vector<std::string> column_names;
   std::vector<std::vector<std::string>> key_names;
+  std::optional<PublicSegments> public_segments;  // of a large public table
+  std::string business_date;                      // YYYY-MM-DD, or empty
+
+  bool IsPublic() const { return public_rows || public_segments; }
+};
+
+// Snapshots of distinct tables. Either all of them are added, or none.
+struct DeliveryRecord {
+  std::vector<SnapshotRecord> snapshots;
+};
+
+// The author has rewritten the rows of one of its snapshots into the segments of another segment list.
+struct CompactionRecord {
+  std::string snapshot_id;
+  std::string list_id;  // random; a DropRecord abandons it as it does a snapshot ID
 };
 
 // Drops one of the author's snapshots. If it has not been added yet, it never can be.
@@ -105,8 +126,9 @@ struct OverflowRecord {
   std::string batch_id;
 };
 
-using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord,
-                            OutputRecord, TerminationRecord, OverflowRecord>;
+using Record =
+    std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord, OutputRecord,
+                 TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord>;
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);

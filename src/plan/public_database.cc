@@ -1,11 +1,14 @@
 #include "plan/public_database.h"
 
+#include <algorithm>
 #include <format>
 #include <unordered_map>
 
+#include "catalog/publisher_copy.h"
 #include "catalog/schema.h"
 #include "common/duckdb.h"
 #include "common/error.h"
+#include "plan/plan_rewriting.h"
 #include "plan/sql_printer.h"
 
 namespace tercet {
@@ -13,12 +16,13 @@ namespace {
 
 constexpr uint64_t kMemoryLimitBytes = uint64_t{2} << 30;
 
-// Private tables exist, so that queries bind, but are empty.
+// Private and large public tables exist, so that queries bind, but are empty.
 DuckDbConnection CreateDatabase(const Catalog& catalog) {
   // One thread makes row order and floating-point sums the same at every organization.
   DuckDbConnection connection{DuckDbDatabase(
       {.thread_count = 1, .memory_limit_bytes = kMemoryLimitBytes, .optimizers = ListAllowedOptimizers()})};
   for (const auto& [name, table] : catalog.federation.tables) {
+    if (name != GetSchemaTableName(name)) continue;
     const RowSet columns = MakeEmptyRowSet(table);
     connection.CreateTable(name, columns);
     if (const auto rows = catalog.public_rows.find(name); rows != catalog.public_rows.end()) {
@@ -27,13 +31,20 @@ DuckDbConnection CreateDatabase(const Catalog& catalog) {
   }
   // PostgreSQL clients see the tables in this schema. A plan refers to a table by its name alone.
   connection.Execute("CREATE SCHEMA public; USE public");
-  for (const auto& [name, table] : catalog.federation.tables)
-    connection.CreateTable(name, MakeEmptyRowSet(table));
+  for (const auto& [name, table] : catalog.federation.tables) {
+    if (name == GetSchemaTableName(name)) connection.CreateTable(name, MakeEmptyRowSet(table));
+  }
   connection.Execute("USE main");
   return connection;
 }
 
 }  // namespace
+
+bool ReadsLargePublicTable(const PlanPtr& plan, const Catalog& catalog) {
+  return std::ranges::any_of(ListScannedColumns(plan), [&](const auto& table) {
+    return catalog.public_statistics.contains(table.first);
+  });
+}
 
 struct PublicDatabase::State {
   // Throws UserError if the statement or the data is at fault.
@@ -53,11 +64,14 @@ struct PublicDatabase::State {
   }
 
   DuckDbConnection connection;
+  std::set<std::string> large_tables;
   std::unordered_map<std::string, std::vector<SqlRow>> plan_results;                         // by SQL text
   std::unordered_map<std::string, std::optional<std::vector<SqlValue>>> expression_results;  // by SQL text
 };
 
-PublicDatabase::PublicDatabase(const Catalog& catalog) : state_(new State{CreateDatabase(catalog)}) {}
+PublicDatabase::PublicDatabase(const Catalog& catalog) : state_(new State{CreateDatabase(catalog)}) {
+  for (const auto& [table, statistics] : catalog.public_statistics) state_->large_tables.insert(table);
+}
 
 PublicDatabase::~PublicDatabase() = default;
 
@@ -79,6 +93,8 @@ std::string PublicDatabase::SerializePlan(const std::string& sql) {
 }
 
 const std::vector<SqlRow>& PublicDatabase::EvaluatePlan(const PlanPtr& plan) {
+  for (const auto& [table, columns] : ListScannedColumns(plan))
+    Check(!state_->large_tables.contains(table), "the compiler has no rows of a large public table");
   std::string sql = PrintPlan(plan);
   if (!IsOrdered(plan)) sql = std::format("SELECT * FROM ({}) ORDER BY ALL NULLS FIRST", sql);
   if (const auto cached = state_->plan_results.find(sql); cached != state_->plan_results.end()) {

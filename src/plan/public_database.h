@@ -11,6 +11,9 @@
 
 namespace tercet {
 
+// If so, PublicDatabase::EvaluatePlan cannot evaluate `plan`, although it may be public.
+bool ReadsLargePublicTable(const PlanPtr& plan, const Catalog& catalog);
+
 // Has no access to files or extensions. Caches results. Not thread-safe.
 class PublicDatabase {
  public:

@@ -2,6 +2,7 @@
 
 #include <format>
 
+#include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "plan/plan_rewriting.h"
 
@@ -14,6 +15,14 @@ bool IsPerOwner(const PlanPtr& plan) {
   return (aggregate != nullptr && aggregate->is_per_owner) || (window != nullptr && window->is_per_owner);
 }
 
+// A publisher's copy counts as its public table.
+ScannedColumns ListSchemaColumns(const PlanPtr& plan) {
+  ScannedColumns schema_columns;
+  for (auto& [name, columns] : ListScannedColumns(plan))
+    schema_columns[GetSchemaTableName(name)].merge(columns);
+  return schema_columns;
+}
+
 }  // namespace
 
 void VerifyVisibility(const PlanPtr& original, const PlanPtr& rewritten, PlanAnalyzer& analyzer,
@@ -21,8 +30,8 @@ void VerifyVisibility(const PlanPtr& original, const PlanPtr& rewritten, PlanAna
   const auto fail = [&](const std::string& problem) {
     FailCheck(std::format("invalid plan after {}: {}", producer, problem));
   };
-  const ScannedColumns approved = ListScannedColumns(original);
-  for (const auto& [name, columns] : ListScannedColumns(rewritten)) {
+  const ScannedColumns approved = ListSchemaColumns(original);
+  for (const auto& [name, columns] : ListSchemaColumns(rewritten)) {
     if (!approved.contains(name)) fail("it reads the further table " + name);
     const TableDefinition& table = analyzer.GetCatalog().federation.tables.at(name);
     for (const size_t column : columns) {

@@ -13,6 +13,7 @@ std::string SerializeBatchSpec(const BatchSpec& spec) {
   json["batch_id"] = spec.batch_id;
   json["manifests"] = spec.catalog.manifests;
   json["size_bounds"] = spec.catalog.size_bounds;
+  json["public_statistics"] = spec.catalog.public_statistics;
   json["options"] = spec.options;
   json["versions"] = spec.versions;
   for (const auto& [table, rows] : spec.catalog.public_rows) json["public_rows"][table] = SerializeRows(rows);
@@ -31,6 +32,7 @@ BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation)
   json.at("batch_id").get_to(spec.batch_id);
   json.at("manifests").get_to(spec.catalog.manifests);
   json.at("size_bounds").get_to(spec.catalog.size_bounds);
+  json.at("public_statistics").get_to(spec.catalog.public_statistics);
   json.at("options").get_to(spec.options);
   json.at("versions").get_to(spec.versions);
   for (const auto& [table, rows] : json["public_rows"].items()) {

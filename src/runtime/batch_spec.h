@@ -17,7 +17,7 @@ struct BatchSpec {
   Catalog catalog;
   std::vector<QueryText> queries;
   CompileOptions options;
-  // By table: this organization's pinned snapshots. They never leave the organization.
+  // By table: this organization's pinned snapshots, which never leave it, and those of large public tables.
   std::map<std::string, Snapshot> snapshots;
   // Of all organizations' pinned snapshots, by table and owner. They identify cached stages across batches.
   std::map<std::string, std::map<std::string, uint64_t>> versions;

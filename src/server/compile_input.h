@@ -13,11 +13,13 @@ struct CatalogContent {
   std::map<std::string, std::map<std::string, Manifest>> manifests;
   std::map<std::string, std::vector<SqlRow>> public_rows;
   SizeBounds size_bounds;
+  std::map<std::string, PublicTableStatistics> public_statistics;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogContent, manifests, public_rows, size_bounds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CatalogContent, manifests, public_rows, size_bounds,
+                                                public_statistics)
 
 inline Catalog MakeCatalog(const Federation& federation, const CatalogContent& content) {
-  return {federation, content.manifests, content.public_rows, content.size_bounds};
+  return {federation, content.manifests, content.public_rows, content.size_bounds, content.public_statistics};
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, partition_rows, disabled_passes)

@@ -58,7 +58,7 @@ TEST(StoredFormatsTest, TheSharesOpenToTheStoredAnswer) {
 TEST(StoredFormatsTest, TheSegmentListNamesItsSegmentsAndWorkers) {
   const nlohmann::json list = nlohmann::json::parse(ReadOnlyValue("segment_lists"));
   EXPECT_EQ(list.at("workers"), nlohmann::json({"worker1", "worker2"}));
-  EXPECT_EQ(ParseSnapshot(list.at("snapshot").get<std::string>()).segments.at(0).row_count, 2);
+  EXPECT_EQ(ListSegments(ParseSnapshot(list.at("snapshot").get<std::string>())).at(0).row_count, 2);
 }
 
 }  // namespace

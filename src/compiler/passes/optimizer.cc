@@ -15,6 +15,7 @@
 #include "compiler/passes/preaggregate.h"
 #include "compiler/passes/push_expressions.h"
 #include "compiler/passes/push_filters.h"
+#include "compiler/passes/read_publisher_copies.h"
 #include "compiler/passes/reduce_existence_joins.h"
 #include "compiler/passes/reject_null_keys.h"
 #include "compiler/passes/remove_distinct.h"
@@ -47,6 +48,7 @@ constexpr Pass kPrune{"prune_columns", PruneUnusedColumns};
 constexpr Pass kInline{"inline_projections", MergeProjections};
 constexpr Pass kSimplify{"simplify", SimplifyPlan};
 constexpr Pass kPushFilters{"push_filters", PushFilters};
+constexpr Pass kReadPublisherCopies{"read_publisher_copies", ReadPublisherCopies, false};
 constexpr Pass kPreaggregate{"preaggregate", Preaggregate};
 
 constexpr std::array kPasses = {
@@ -66,6 +68,7 @@ constexpr std::array kPasses = {
     kInline,
     // Place. From here on it is settled which operators are secret.
     Pass{"reorder_joins", ReorderJoins},
+    kReadPublisherCopies,
     Pass{"decompose_calls", DecomposeCalls, false},
     Pass{"push_failing_expressions", PushFailingExpressions, false},
     kInline,
@@ -94,6 +97,7 @@ constexpr std::array kPasses = {
     // Shrink the sorts that remain.
     Pass{"defer_lookups", DeferLookups},
     Pass{"limit_ranked_rows", LimitRankedRows},
+    kReadPublisherCopies,
     // Leave to the owners what else they can compute, and share nothing more than is used.
     Pass{"push_expressions", PushExpressions},
     Pass{"reject_null_keys", RejectNullKeys, false},

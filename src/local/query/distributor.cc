@@ -128,7 +128,7 @@ Fragment Distributor::DistributeScan(const PlanPtr& plan) const {
   const auto* scan = plan->GetIf<Scan>();
   const auto snapshot = scan ? data_.snapshots.find(scan->table) : data_.snapshots.end();
   if (snapshot == data_.snapshots.end()) return {.plan = plan, .is_replicated = true};
-  Fragment fragment{.plan = plan, .task_count = snapshot->second.segments.size()};
+  Fragment fragment{.plan = plan, .task_count = snapshot->second.buckets.size()};
   for (const size_t column : snapshot->second.cluster_columns) {
     const auto found = std::ranges::find(scan->column_indexes, column);
     if (!use_clustering_ || found == scan->column_indexes.end())

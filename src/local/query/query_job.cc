@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "local/query/assembly_task.h"
 #include "local/query/grouping_tasks.h"
@@ -33,6 +34,22 @@ void CheckSnapshots(const BatchPlan& plan, const LayoutColumns& layouts, const O
   }
 }
 
+// Each organization has a replica of a large public table, and reads it as it does a table of its own. Adds
+// the snapshots of the publisher's copies to `snapshots`.
+std::unique_ptr<const Catalog> AdoptLargePublicTables(const Catalog& catalog, const std::string& owner,
+                                                      std::map<std::string, Snapshot>& snapshots) {
+  auto owner_catalog = std::make_unique<Catalog>(AddPublisherCopies(catalog));
+  for (const auto& [name, statistics] : catalog.public_statistics) {
+    TableDefinition& table = owner_catalog->federation.tables.at(name);
+    table = owner_catalog->federation.tables.at(GetPublisherCopyName(name));
+    if (table.publisher == owner && snapshots.contains(name)) snapshots[table.name] = snapshots.at(name);
+    owner_catalog->manifests[name][owner] = owner_catalog->manifests.at(table.name).at(table.publisher);
+    table.name = name;
+    table.owners = {owner};
+  }
+  return owner_catalog;
+}
+
 }  // namespace
 
 struct QueryJob::State {
@@ -55,7 +72,8 @@ struct QueryJob::State {
 QueryJob::QueryJob(const BatchPlan& plan, const std::vector<size_t>& input_ids, const Catalog& catalog,
                    const std::string& owner, std::map<std::string, Snapshot> snapshots,
                    const QueryJobOptions& options) {
-  OwnerData data{catalog, std::move(snapshots)};
+  catalog_ = AdoptLargePublicTables(catalog, owner, snapshots);
+  OwnerData data{*catalog_, std::move(snapshots)};
   LayoutColumns layouts = FindLayoutColumns(plan, input_ids, owner);
   CheckSnapshots(plan, layouts, data, owner);
   auto state = std::make_unique<State>(PlanStages(plan, std::move(data), std::move(layouts), options));

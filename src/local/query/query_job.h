@@ -29,8 +29,8 @@ class QueryJob : public LocalJob {
  public:
   // Computes those of the inputs `input_ids` that are a ColumnInput or ErrorInput of `owner`, and the key
   // columns of the owner's parts of each HybridIndex that an IndexInput among them refers to. `snapshots`
-  // has, by table, the pinned snapshot of each table of `owner` that these read. `plan` and `catalog` must
-  // outlive the job.
+  // has, by table, the pinned snapshot of each table of `owner` and of each large public table that these
+  // read. `plan` must outlive the job.
   QueryJob(const BatchPlan& plan, const std::vector<size_t>& input_ids, const Catalog& catalog,
            const std::string& owner, std::map<std::string, Snapshot> snapshots,
            const QueryJobOptions& options = {});
@@ -47,6 +47,7 @@ class QueryJob : public LocalJob {
 
  private:
   struct State;
+  std::unique_ptr<const Catalog> catalog_;
   std::unique_ptr<const State> state_;
 };
 

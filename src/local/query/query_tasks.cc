@@ -20,7 +20,7 @@ constexpr uint64_t kHotBucketFactor = 3;
 uint64_t CountBucketRows(const StagePlan& plan, const LocalStage& stage, size_t bucket) {
   uint64_t row_count = 0;
   for (const std::string& table : stage.segment_tables)
-    row_count += plan.data.snapshots.at(table).segments[bucket].row_count;
+    row_count += CountStoredRows(plan.data.snapshots.at(table).buckets[bucket]);
   return row_count;
 }
 
@@ -101,7 +101,8 @@ class TaskLister {
     LocalTask task{.name = std::format("{} {}.{}", stage.layouts.empty() ? "sql" : "assemble", position.stage,
                                        position.task)};
     for (const std::string& table : ListSegmentTables(plan_, position)) {
-      task.segments.push_back(plan_.data.snapshots.at(table).segments[position.task].id);
+      for (const Segment& segment : plan_.data.snapshots.at(table).buckets[position.task])
+        task.segments.push_back(segment.id);
     }
     if (position.slice) {
       const size_t table_index =

@@ -9,8 +9,8 @@ namespace tercet {
 namespace {
 
 size_t CountSlices(const Snapshot& snapshot, size_t bucket, const QueryJobOptions& options) {
-  const size_t bucket_count = snapshot.segments.size();
-  const uint64_t row_count = snapshot.segments[bucket].row_count;
+  const size_t bucket_count = snapshot.buckets.size();
+  const uint64_t row_count = CountStoredRows(snapshot.buckets[bucket]);
   const uint64_t mean_row_count = std::max<uint64_t>(CountSnapshotRows(snapshot) / bucket_count, 1);
   // The first buckets occupy all workers, one per replica, instead of sharing them with later buckets.
   const bool is_leading =
@@ -44,7 +44,7 @@ std::vector<ScanSlice> ListSlices(const StagePlan& plan, const LocalStage& stage
   for (const std::string& table : stage.segment_tables) {
     if (ListSlicedMaterializations(stage, table).empty()) continue;
     const Snapshot& snapshot = plan.data.snapshots.at(table);
-    const uint64_t row_count = snapshot.segments[bucket].row_count;
+    const uint64_t row_count = CountStoredRows(snapshot.buckets[bucket]);
     const size_t slice_count = CountSlices(snapshot, bucket, plan.options);
     is_divided |= slice_count > 1;
     for (size_t i = 0; i < slice_count; ++i) {

@@ -74,11 +74,14 @@ class SqlTask {
 
   std::string GetTableSource(const std::string& table, std::optional<IndexRange> rows = std::nullopt) const {
     if (GetTable(table).is_public) return QuoteIdentifier(GetPublicTableName(table));
-    std::vector<std::filesystem::path> segments;
-    for (size_t i = 0; i < segment_tables_.size(); ++i) {
-      if (segment_tables_[i] == table) segments.push_back(files_.segments[i]);
+    auto paths = files_.segments.begin();
+    for (const std::string& segment_table : segment_tables_) {
+      const Bucket& bucket = plan_.data.snapshots.at(segment_table).buckets[position_.task];
+      const auto end = paths + std::ssize(bucket);
+      if (segment_table == table) return FormatBucketSource(GetTable(table), bucket, {paths, end}, rows);
+      paths = end;
     }
-    return FormatParquetSource(segments, GetSegmentColumns(GetTable(table)), rows);
+    return FormatBucketSource(GetTable(table), {}, {});
   }
 
   std::optional<std::string> GetReplacement(const PlanPtr& node) const {

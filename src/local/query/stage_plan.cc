@@ -92,8 +92,8 @@ class SqlStageBuilder {
     if (plan_.data.catalog.federation.tables.at(table).is_public) {
       stage.public_tables.insert(table);
     } else if (plan_.data.snapshots.contains(table) && std::ranges::count(stage.segment_tables, table) == 0) {
-      Check(plan_.data.snapshots.at(table).segments.size() == stage.task_count,
-            "a stage needs one task per segment");
+      Check(plan_.data.snapshots.at(table).buckets.size() == stage.task_count,
+            "a stage needs one task per bucket");
       stage.segment_tables.push_back(table);
     }
   }
@@ -196,8 +196,6 @@ std::vector<ChangedDomain> FindChangedDomains(const OwnerData& data,
   }
   std::vector<ChangedDomain> changed_domains;
   for (const auto& [column, column_readers] : readers) {
-    const auto& source = data.catalog.federation.tables.at(column.table).columns[column.column].domain_source;
-    if (source && !data.catalog.public_rows.contains(source->table)) continue;
     auto domain = data.catalog.GetDomain(column);
     if (!domain || IsValidatedDomain(data.snapshots.at(column.table), column.column, *domain)) continue;
     changed_domains.push_back({column, std::move(*domain), column_readers});

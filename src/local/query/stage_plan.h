@@ -43,7 +43,7 @@ struct LocalStage {
   std::set<size_t> sending_stages;
 
   // A SQL stage:
-  std::vector<std::string> segment_tables;  // parallel to LocalTask::segments
+  std::vector<std::string> segment_tables;  // in the order of LocalTask::segments
   std::set<std::string> public_tables;
   std::vector<Materialization> materializations;  // inputs first
   std::vector<Send> sends;

@@ -10,7 +10,7 @@
 
 namespace tercet {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnSummary, max_length, values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnValues, max_length, values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentSummary, segment.id, segment.row_count, segment.byte_count,
                                    key_counts, columns)
 
@@ -44,7 +44,7 @@ ColumnBounds GetColumnBounds(const TableDefinition& table, size_t column,
   uint64_t max_length = 0;
   std::set<std::string> values;
   for (const SegmentSummary& summary : summaries) {
-    const ColumnSummary& column_summary = summary.columns.at(column);
+    const ColumnValues& column_summary = summary.columns.at(column);
     max_length = std::max(max_length, column_summary.max_length);
     values.insert(column_summary.values.begin(), column_summary.values.end());
   }
@@ -55,11 +55,11 @@ ColumnBounds GetColumnBounds(const TableDefinition& table, size_t column,
 
 }  // namespace
 
-std::vector<ColumnSummary> SummarizeColumns(TaskDatabase& database, const TableDefinition& table,
-                                            const std::string& source) {
-  std::vector<ColumnSummary> summaries;
+std::vector<ColumnValues> SummarizeColumns(TaskDatabase& database, const TableDefinition& table,
+                                           const std::string& source) {
+  std::vector<ColumnValues> summaries;
   for (const NamedColumn& column : GetPositionalColumns(table, GetAllColumnIndexes(table))) {
-    ColumnSummary& summary = summaries.emplace_back();
+    ColumnValues& summary = summaries.emplace_back();
     summary.values =
         ListDistinctValues(database, column, std::format("(FROM {} LIMIT {})", source, kSampleRows));
     if (summary.values.size() <= kFewValuesBound)

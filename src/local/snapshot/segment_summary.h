@@ -11,7 +11,7 @@
 
 namespace tercet {
 
-struct ColumnSummary {
+struct ColumnValues {
   uint64_t max_length = 0;
   // The distinct values as SQL literals. It stops at kFewValuesBound + 1 of them.
   std::set<std::string> values;
@@ -21,12 +21,12 @@ struct SegmentSummary {
   Segment segment;
   std::vector<uint64_t>
       key_counts;  // of the keys that hash to this bucket; parallel to TableDefinition::keys
-  std::vector<ColumnSummary> columns;
+  std::vector<ColumnValues> columns;
 };
 
 // `source` is a FROM item with the columns of `table` under their positional names.
-std::vector<ColumnSummary> SummarizeColumns(TaskDatabase& database, const TableDefinition& table,
-                                            const std::string& source);
+std::vector<ColumnValues> SummarizeColumns(TaskDatabase& database, const TableDefinition& table,
+                                           const std::string& source);
 
 std::string SerializeSummary(const SegmentSummary& summary);
 // Throws EnvironmentError if `text` is malformed.

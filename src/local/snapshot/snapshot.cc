@@ -1,28 +1,83 @@
 #include "local/snapshot/snapshot.h"
 
+#include <algorithm>
 #include <bit>
 #include <format>
-#include <nlohmann/json.hpp>
 
-#include "catalog/serialization.h"
 #include "common/error.h"
+#include "local/snapshot/snapshot_json.h"
+#include "local/snapshot/table_columns.h"
 
 namespace tercet {
 namespace {
 
-constexpr int kSnapshotVersion = 2;
-// Differs only in the clustering hash.
-constexpr int kFirstSnapshotVersion = 1;
+constexpr int kSnapshotVersion = 3;
+
+// Versions 1 and 2 have one segment per bucket. Version 1 used another clustering hash.
+void UpgradeSnapshot(nlohmann::json& json) {
+  for (const nlohmann::json& segment : nlohmann::json(json.at("segments")))
+    json["buckets"].push_back(nlohmann::json::array({segment}));
+  if (json.at("version") == 1) json.erase("cluster_columns");
+}
+
+std::string FormatSegmentQuery(const TableDefinition& table, const Segment& segment,
+                               const std::vector<std::filesystem::path>& paths,
+                               std::optional<IndexRange> rows) {
+  std::string query = "FROM " + FormatParquetSource(paths, GetSegmentColumns(table), rows);
+  std::vector<std::string> conditions;
+  for (const auto& [column, dates] : segment.deleted_dates) {
+    for (const int64_t date : dates) {
+      conditions.push_back(std::format("{} IS DISTINCT FROM {}",
+                                       QuoteIdentifier(table.columns.at(column).name),
+                                       FormatLiteral(BigInt(date), table.columns[column].type)));
+    }
+  }
+  return conditions.empty() ? query : query + " WHERE " + JoinSql(conditions, " AND ");
+}
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Segment, id, row_count, byte_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Snapshot, table, manifest, segments, cluster_columns, domain_hashes)
+std::vector<Segment> ListSegments(const Snapshot& snapshot) {
+  std::vector<Segment> segments;
+  for (const Bucket& bucket : snapshot.buckets) segments.insert(segments.end(), bucket.begin(), bucket.end());
+  return segments;
+}
+
+uint64_t CountStoredRows(const Bucket& bucket) {
+  uint64_t row_count = 0;
+  for (const Segment& segment : bucket) row_count += segment.row_count;
+  return row_count;
+}
 
 uint64_t CountSnapshotRows(const Snapshot& snapshot) {
   uint64_t row_count = 0;
-  for (const Segment& segment : snapshot.segments) row_count += segment.row_count;
+  for (const Bucket& bucket : snapshot.buckets) {
+    for (const Segment& segment : bucket) row_count += segment.row_count - segment.deleted_row_count;
+  }
   return row_count;
+}
+
+std::string FormatBucketSource(const TableDefinition& table, const Bucket& bucket,
+                               const std::vector<std::filesystem::path>& paths,
+                               std::optional<IndexRange> rows) {
+  Check(paths.size() == bucket.size(), "paths is not parallel to the bucket's segments");
+  const auto is_complete = [](const Segment& segment) { return segment.deleted_dates.empty(); };
+  if ((!rows || bucket.size() == 1) && std::ranges::all_of(bucket, is_complete))
+    return FormatParquetSource(paths, GetSegmentColumns(table), rows);
+  std::vector<std::string> queries;
+  size_t first_row = 0;
+  for (size_t index = 0; index < bucket.size(); first_row += bucket[index++].row_count) {
+    std::optional<IndexRange> file_rows;
+    if (rows) {
+      const size_t begin = std::max(rows->first, first_row);
+      const size_t end = std::min(rows->first + rows->count, first_row + bucket[index].row_count);
+      if (begin >= end) continue;
+      file_rows = {begin - first_row, end - begin};
+    }
+    queries.push_back(FormatSegmentQuery(table, bucket[index], {paths[index]}, file_rows));
+  }
+  if (queries.empty()) return FormatParquetSource({}, GetSegmentColumns(table));
+  return "(" + JoinSql(queries, " UNION ALL ") + ")";
 }
 
 std::string SerializeSnapshot(const Snapshot& snapshot) {
@@ -33,17 +88,17 @@ std::string SerializeSnapshot(const Snapshot& snapshot) {
 
 Snapshot ParseSnapshot(std::string_view text) {
   try {
-    const auto json = nlohmann::json::parse(text);
-    const bool has_old_hash = json.at("version") == kFirstSnapshotVersion;
-    if (json.at("version") != kSnapshotVersion && !has_old_hash) {
+    auto json = nlohmann::json::parse(text);
+    const int version = json.at("version");
+    if (version < 1 || version > kSnapshotVersion) {
       throw EnvironmentError(
-          std::format("the snapshot has format version {}, but this build reads version {}",
-                      json.at("version").dump(), kSnapshotVersion));
+          std::format("the snapshot has format version {}, but this build reads up to version {}", version,
+                      kSnapshotVersion));
     }
+    if (version < kSnapshotVersion) UpgradeSnapshot(json);
     auto snapshot = json.get<Snapshot>();
-    if (has_old_hash) snapshot.cluster_columns.clear();
-    if (!std::has_single_bit(snapshot.segments.size())) {
-      throw EnvironmentError("the snapshot's segment count is not a power of two");
+    if (!std::has_single_bit(snapshot.buckets.size())) {
+      throw EnvironmentError("the snapshot's bucket count is not a power of two");
     }
     return snapshot;
   } catch (const nlohmann::json::exception& error) {

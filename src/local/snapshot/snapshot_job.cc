@@ -167,8 +167,8 @@ Snapshot SnapshotJob::BuildSnapshot(const std::vector<std::string>& summaries,
   uint64_t row_count = 0;
   for (const std::string& text : summaries) {
     parsed_summaries.push_back(ParseSummary(text));
-    snapshot.segments.push_back(parsed_summaries.back().segment);
-    row_count += snapshot.segments.back().row_count;
+    snapshot.buckets.push_back({parsed_summaries.back().segment});
+    row_count += CountStoredRows(snapshot.buckets.back());
   }
   if (row_count != CountSourceRows(specification.files)) {
     throw UserError(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/publisher_copy.h"
 #include "plan/analysis/expression_bounds.h"
 #include "plan/analysis/magnitude_sum.h"
 #include "plan/expression_traits.h"
@@ -16,8 +17,21 @@ ValueBounds GetBoundsOfRows(const std::vector<SqlRow>& rows, size_t column_index
   return GetBoundsOfValues(std::move(values), type);
 }
 
+ValueBounds GetBoundsOfStatistics(const PublicColumnStatistics& statistics, const SqlType& type) {
+  ValueBounds bounds =
+      GetBoundsOfValues(statistics.values.value_or(SqlRow{statistics.minimum, statistics.maximum}), type);
+  if (!statistics.values) bounds.domain = nullptr;
+  bounds.is_nullable = statistics.has_nulls;
+  bounds.max_length = statistics.max_length;
+  return bounds;
+}
+
 ValueBounds GetTableColumnBounds(const TableDefinition& table, size_t column_index, const Catalog& catalog) {
   const ColumnDefinition& column = table.columns[column_index];
+  if (const auto statistics = catalog.public_statistics.find(GetSchemaTableName(table.name));
+      statistics != catalog.public_statistics.end()) {
+    return GetBoundsOfStatistics(statistics->second.columns.at(column_index), column.type);
+  }
   if (table.is_public) return GetBoundsOfRows(catalog.public_rows.at(table.name), column_index, column.type);
   if (table.owner_column && table.owner_column->column == column_index) {
     std::vector<SqlValue> values;

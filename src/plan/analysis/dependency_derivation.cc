@@ -156,7 +156,7 @@ class DependencyDeriver {
       std::ranges::copy(variables, std::back_inserter(result));
       return result;
     };
-    StartGraph(table.columns.size(), table.is_public ? ValueCount{catalog.public_rows.at(scan.table).size()}
+    StartGraph(table.columns.size(), table.is_public ? ValueCount{catalog.CountPublicRows(scan.table)}
                                                      : sum_manifests(&Manifest::row_bound));
     for (size_t index = 0; index < plan_->columns.size(); ++index)
       graph_.columns[plan_->columns[index].id] = scan.column_indexes[index];

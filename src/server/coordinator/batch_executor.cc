@@ -28,7 +28,8 @@ void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
   }
 }
 
-// The IDs of the private snapshots of this organization that `queries` read, by table.
+// The segment list IDs of this organization's snapshots and of the large public tables that `queries` read,
+// by table.
 std::map<std::string, std::string> ListOwnSnapshots(const CoordinatorContext& context,
                                                     const BatchRecord& batch,
                                                     const std::vector<size_t>& queries) {
@@ -36,10 +37,12 @@ std::map<std::string, std::string> ListOwnSnapshots(const CoordinatorContext& co
     std::map<std::string, std::string> snapshot_ids;
     for (const size_t query : queries) {
       for (const std::string& table : batch.queries[query].tables) {
-        const std::map<std::string, uint64_t>& parts = batch.versions.at(table);
-        if (!parts.contains(context.organization)) continue;
-        const SnapshotRecord& snapshot = *state.GetSnapshots().at(parts.at(context.organization)).record;
-        if (!snapshot.public_rows) snapshot_ids[table] = snapshot.snapshot_id;
+        for (const auto& [owner, version] : batch.versions.at(table)) {
+          const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
+          if (snapshot.record->public_segments ||
+              (owner == context.organization && !snapshot.record->IsPublic()))
+            snapshot_ids[table] = snapshot.list_id;
+        }
       }
     }
     return snapshot_ids;
@@ -136,9 +139,10 @@ void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
     }
   }
   for (const auto& [table, queries] : queries_by_table) {
-    const std::string failure =
-        std::format("snapshot {} of table {} has lost all replicas of a segment; add it again",
-                    batch.record->versions.at(table).at(context_.organization), table);
+    const std::map<std::string, uint64_t>& parts = batch.record->versions.at(table);
+    const uint64_t version = parts.size() == 1 ? parts.begin()->second : parts.at(context_.organization);
+    const std::string failure = std::format(
+        "snapshot {} of table {} has lost all replicas of a segment; add it again", version, table);
     context_.log.CommitRecord(TerminationRecord{batch.record->batch_id, queries, failure}, kLogTimeout);
   }
 }
@@ -153,6 +157,7 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   spec.versions = batch.versions;
   for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, batch, ListPlannedQueries(batch))) {
     spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
+    if (input.catalog.public_statistics.contains(table)) continue;
     if (nlohmann::json(spec.snapshots[table].manifest) !=
         nlohmann::json(input.catalog.manifests.at(table).at(context_.organization))) {
       throw UserError(

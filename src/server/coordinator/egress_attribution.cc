@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "catalog/publisher_copy.h"
 #include "compiler/explain.h"
 #include "plan/plan_rewriting.h"
 #include "runtime/execution/loaded_batch.h"
@@ -40,7 +41,8 @@ std::set<std::string> ListIndexColumns(const Federation& federation, const Batch
       const auto* scan = std::get_if<Scan>(&node->op);
       if (scan == nullptr) continue;
       for (const size_t column_index : scan->column_indexes) {
-        const ColumnDefinition& column = federation.tables.at(scan->table).columns[column_index];
+        const ColumnDefinition& column =
+            federation.tables.at(GetSchemaTableName(scan->table)).columns[column_index];
         if (column.visible_to.contains(index.organization)) columns.insert(scan->table + "." + column.name);
       }
     }

@@ -13,11 +13,13 @@ bool IsValidSnapshot(const Federation& federation, const LoggedSnapshot& snapsho
   if (found == federation.tables.end() || !CanPublish(found->second, snapshot.owner)) return false;
   const TableDefinition& table = found->second;
   if (table.is_public) {
+    if (record.public_segments)
+      return !record.public_rows && record.public_segments->statistics.columns.size() == table.columns.size();
     return record.public_rows && std::ranges::all_of(*record.public_rows, [&](const SqlRow& row) {
              return row.size() == table.columns.size();
            });
   }
-  return !record.public_rows && record.manifest.key_bounds.size() == table.keys.size() &&
+  return !record.IsPublic() && record.manifest.key_bounds.size() == table.keys.size() &&
          record.manifest.columns.size() == table.columns.size();
 }
 
@@ -53,6 +55,8 @@ CatalogContent LoadCatalogContent(const CoordinatorContext& context, const Snaps
         const SnapshotRecord& record = *snapshot->second.record;
         if (record.public_rows) {
           content.public_rows[table] = *record.public_rows;
+        } else if (record.public_segments) {
+          content.public_statistics[table] = record.public_segments->statistics;
         } else {
           content.manifests[table][owner] = record.manifest;
         }

@@ -139,7 +139,7 @@ class SnapshotImporter {
     record_.manifest = snapshot.manifest;
     if (!request_.is_dry_run) replicas.StoreSnapshot(record_, snapshot, files);
     uint64_t row_count = 0;
-    for (const Segment& segment : snapshot.segments) row_count += segment.row_count;
+    for (const Segment& segment : ListSegments(snapshot)) row_count += segment.row_count;
     return row_count;
   }
 

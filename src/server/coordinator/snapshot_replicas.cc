@@ -67,7 +67,7 @@ void SnapshotReplicas::StoreSnapshot(SnapshotRecord record, const Snapshot& snap
       [&](size_t segment) {
         for (const size_t worker : PlaceSegment(GetBucketRank(segment, sources.size()), workers.size())) {
           context_.CallWorker(workers[worker], kStoreSegment,
-                              {snapshot.segments.at(segment).id, sources[segment]}, kBulkCallTimeout);
+                              {ListSegments(snapshot).at(segment).id, sources[segment]}, kBulkCallTimeout);
         }
       },
       workers.size() * kCopiesPerWorker);
@@ -109,7 +109,7 @@ void SnapshotReplicas::RepairReplicas() {
   for (const std::string& snapshot_id : live.snapshot_ids) {
     try {
       const StoredList list = LoadList(snapshot_id);
-      for (const Segment& segment : list.snapshot.segments) live.segment_ids.insert(segment.id);
+      for (const Segment& segment : ListSegments(list.snapshot)) live.segment_ids.insert(segment.id);
       AssessSnapshot(snapshot_id, list, inventories, health);
       for (const WorkerInventory& inventory : inventories) {
         if (inventory.items.snapshot_ids.contains(snapshot_id)) continue;
@@ -140,7 +140,7 @@ void SnapshotReplicas::AssessSnapshot(const std::string& snapshot_id, const Stor
   std::set<std::string> absent_names = list.worker_names;
   for (const WorkerStatus& worker : context_.runtime.ListWorkers()) absent_names.insert(worker.name);
   for (const WorkerInventory& inventory : inventories) absent_names.erase(inventory.worker.name);
-  for (const Segment& segment : list.snapshot.segments) {
+  for (const Segment& segment : ListSegments(list.snapshot)) {
     const size_t replica_count = std::ranges::count_if(inventories, [&](const WorkerInventory& inventory) {
       return inventory.items.segment_ids.contains(segment.id);
     });
@@ -234,7 +234,8 @@ void SnapshotReplicas::CollectGarbage() {
   }
   StorageInventory live{.snapshot_ids = ListLiveSnapshotIds()};
   for (const std::string& snapshot_id : live.snapshot_ids) {
-    for (const Segment& segment : LoadSnapshot(snapshot_id).segments) live.segment_ids.insert(segment.id);
+    for (const Segment& segment : ListSegments(LoadSnapshot(snapshot_id)))
+      live.segment_ids.insert(segment.id);
   }
   for (const auto& [worker, items] : inventories) {
     const StorageInventory garbage{SubtractIds(items.snapshot_ids, live.snapshot_ids),

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "catalog/publisher_copy.h"
 #include "compiler/explain.h"
 #include "plan/plan_rewriting.h"
 
@@ -84,7 +85,8 @@ class DiagramBuilder {
       std::set<std::string> tables;
       for (const PlanPtr& node : ListNodes(plan_.relations[plan_.layouts[layout].keys].plan)) {
         const auto* scan = node->GetIf<Scan>();
-        if (scan != nullptr && !federation_.tables.at(scan->table).is_public) tables.insert(scan->table);
+        if (scan != nullptr && !federation_.tables.at(GetSchemaTableName(scan->table)).is_public)
+          tables.insert(scan->table);
       }
       owners_by_tables[tables].insert(plan_.layouts[layout].owner);
     }

@@ -47,7 +47,9 @@ class Worker : public Node {
     runtime_options.compile_batch = [this](const Catalog& catalog, const std::vector<QueryText>& queries,
                                            const CompileOptions& compile_options) {
       return *plan_cache_.CompilePlan(
-          {{catalog.manifests, catalog.public_rows, catalog.size_bounds}, queries, compile_options});
+          {{catalog.manifests, catalog.public_rows, catalog.size_bounds, catalog.public_statistics},
+           queries,
+           compile_options});
     };
     return runtime_options;
   }

@@ -87,7 +87,7 @@ class SnapshotJobTest : public ::testing::Test {
   }
 
   void ExpectRows(const Snapshot& snapshot, const std::string& expected_query) {
-    EXPECT_EQ(connection_.QueryRows("FROM " + FormatSegments(snapshot.segments) + " ORDER BY ALL").rows,
+    EXPECT_EQ(connection_.QueryRows("FROM " + FormatSegments(ListSegments(snapshot)) + " ORDER BY ALL").rows,
               connection_.QueryRows("FROM (" + expected_query + ") ORDER BY ALL").rows);
   }
 
@@ -106,12 +106,12 @@ TEST_F(SnapshotJobTest, StoresAllRowsClusteredByTheFirstKey) {
   const Snapshot snapshot = AddLoans(
       {WriteParquet("0.parquet", SelectLoans(0, 6000)), WriteParquet("1.parquet", SelectLoans(6000, 9000))});
   ExpectRows(snapshot, SelectLoans(0, 9000));
-  ASSERT_THAT(snapshot.segments, SizeIs(kWorkerCount));
+  ASSERT_THAT(ListSegments(snapshot), SizeIs(kWorkerCount));
   EXPECT_THAT(snapshot.cluster_columns, ElementsAre(2));
   for (size_t i = 0; i < kWorkerCount; ++i) {
     const std::string sql =
         std::format("SELECT DISTINCT {} FROM {}", FormatHashBucket({"customer"}, kWorkerCount),
-                    FormatSegments({snapshot.segments[i]}));
+                    FormatSegments({ListSegments(snapshot)[i]}));
     EXPECT_THAT(connection_.QueryRows(sql).rows, ElementsAre(SqlRow{BigInt(i)}));
   }
 }
@@ -125,8 +125,8 @@ TEST_F(SnapshotJobTest, MergesTheSegmentOfAHotKeyFirst) {
       {"loans", "a", {InspectSourceFile(catalog.federation.tables.at("loans"), path)}, kWorkerCount});
   const Snapshot snapshot = AddLoans({path});
   ExpectRows(snapshot, hot_rows);
-  const auto hot_segment = std::ranges::max_element(snapshot.segments, {}, &Segment::row_count);
-  EXPECT_EQ(job.GetSegmentOutputs().at(hot_segment - snapshot.segments.begin()).task,
+  const auto hot_segment = std::ranges::max_element(snapshot.buckets, {}, CountStoredRows);
+  EXPECT_EQ(job.GetSegmentOutputs().at(hot_segment - snapshot.buckets.begin()).task,
             1);  // after the split task
 }
 
@@ -142,7 +142,7 @@ TEST_F(SnapshotJobTest, SpreadsRowsEvenlyIfTheFirstKeyHasFewValues) {
   const Snapshot snapshot =
       AddLoans({WriteParquet("0.parquet", SelectLoans(0, 8000, "REPLACE ('x' AS customer)"))});
   EXPECT_THAT(snapshot.cluster_columns, IsEmpty());
-  for (const Segment& segment : snapshot.segments) EXPECT_EQ(segment.row_count, 2000);
+  for (const Segment& segment : ListSegments(snapshot)) EXPECT_EQ(segment.row_count, 2000);
   EXPECT_THAT(snapshot.manifest.key_bounds, ElementsAre(256, 256, 320));
 }
 
@@ -276,7 +276,7 @@ TEST_F(SnapshotJobTest, RefusesAnotherOwnerAndAMissingDomainTable) {
 }
 
 TEST_F(SnapshotJobTest, ReadsVersion1AsNotClustered) {
-  std::string text = SerializeSnapshot({.segments = {{}}, .cluster_columns = {0}});
+  std::string text = R"({"version":2,"segments":[{"id":"a"}],"cluster_columns":[0]})";
   EXPECT_EQ(ParseSnapshot(text).cluster_columns.size(), 1);
   text.replace(text.find("\"version\":2"), 11, "\"version\":1");
   EXPECT_TRUE(ParseSnapshot(text).cluster_columns.empty());
@@ -286,10 +286,10 @@ TEST_F(SnapshotJobTest, SerializesTheSnapshot) {
   const Snapshot snapshot = AddLoans({WriteParquet("0.parquet", SelectLoans(0, 9000))});
   std::string text = SerializeSnapshot(snapshot);
   const Snapshot parsed = ParseSnapshot(text);
-  EXPECT_EQ(parsed.segments, snapshot.segments);
+  EXPECT_EQ(ListSegments(parsed), ListSegments(snapshot));
   EXPECT_EQ(SerializeSnapshot(parsed), text);
   EXPECT_THROW(ParseSnapshot(text.substr(1)), EnvironmentError);
-  EXPECT_THROW(ParseSnapshot(text.replace(text.find("\"version\":2"), 11, "\"version\":3")),
+  EXPECT_THROW(ParseSnapshot(text.replace(text.find("\"version\":3"), 11, "\"version\":4")),
                EnvironmentError);
 }
 

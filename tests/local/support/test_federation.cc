@@ -67,7 +67,7 @@ void TestFederation::AddFiles(const std::string& table, const std::string& owner
   const Snapshot snapshot = job.BuildSnapshot(summaries, floors);
   const std::vector<LocalOutput> outputs = job.GetSegmentOutputs();
   for (size_t i = 0; i < outputs.size(); ++i) {
-    store_.AddSegment(snapshot.segments[i].id, GetJobOutputPath(job_directory.GetPath(), outputs[i]));
+    store_.AddSegment(ListSegments(snapshot)[i].id, GetJobOutputPath(job_directory.GetPath(), outputs[i]));
   }
   catalog_.manifests[table][owner] = snapshot.manifest;
   snapshots_[owner][table] = snapshot;

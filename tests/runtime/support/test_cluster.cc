@@ -109,7 +109,7 @@ void TestCluster::StartWorker(const NodeId& id) {
       .memory_budget_bytes = options_.memory_budget_bytes};
   node.segments = std::make_unique<SegmentStore>(config.state_directory / "segments");
   for (const auto& [table, snapshot] : data_.GetSnapshots(id.organization)) {
-    for (const Segment& segment : snapshot.segments) {
+    for (const Segment& segment : ListSegments(snapshot)) {
       const std::filesystem::path copy = config.state_directory / "upload";
       std::filesystem::copy_file(data_.GetStore().GetSegmentPath(segment.id), copy);
       node.segments->AddSegment(segment.id, copy);

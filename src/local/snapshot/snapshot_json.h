@@ -1,0 +1,17 @@
+// The JSON form of a snapshot. Field names are part of the stored format, and older versions lack some.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "catalog/serialization.h"
+#include "local/snapshot/snapshot.h"
+
+namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Segment, id, row_count, byte_count, deleted_dates,
+                                                deleted_row_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnSummary, max_length, value_hashes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Snapshot, table, manifest, buckets, cluster_columns,
+                                                domain_hashes, key_counts, columns, append_count)
+
+}  // namespace tercet
