@@ -138,6 +138,21 @@ Limits ReadLimits(const TomlEntry& entry) {
   return limits;
 }
 
+Network ReadNetwork(const TomlEntry& entry) {
+  constexpr uint64_t kMaxValue = 10'000'000;
+  entry.CheckKeys({"bandwidth_mbit", "delay_ms"});
+  Network network;
+  const auto read_value = [&](std::string_view key, uint64_t& value) {
+    const auto member = entry.FindMember(key);
+    if (!member) return;
+    value = member->GetPositiveInteger();
+    if (value > kMaxValue) member->Fail(std::format("expected at most {}, not {}", kMaxValue, value));
+  };
+  read_value("bandwidth_mbit", network.bandwidth_mbit);
+  read_value("delay_ms", network.delay_ms);
+  return network;
+}
+
 SizeDisclosure ReadSizeDisclosure(const TomlEntry& entry) {
   const std::string value = entry.GetString();
   if (value == "approved_queries") return SizeDisclosure::kApprovedQueries;
@@ -202,6 +217,7 @@ Federation LoadFederation(const std::filesystem::path& path) {
   if (const auto entry = root.FindMember("size_disclosure"))
     federation.size_disclosure = ReadSizeDisclosure(*entry);
   if (const auto limits = root.FindMember("limits")) federation.limits = ReadLimits(*limits);
+  if (const auto network = root.FindMember("network")) federation.network = ReadNetwork(*network);
   federation.policy_hash = ComputePolicyHash(document, federation);
   return federation;
 }

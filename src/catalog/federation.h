@@ -68,6 +68,15 @@ struct Limits {
   uint64_t max_task_rows = 4'500'000;
 };
 
+// Each direction of each link between two computing parties. The planner trades rounds for bytes by it.
+struct Network {
+  // What the six links carry during one delay.
+  uint64_t GetBytesPerRound() const { return 6 * bandwidth_mbit * delay_ms * 1000 / 8; }
+
+  uint64_t bandwidth_mbit = 1000;
+  uint64_t delay_ms = 30;
+};
+
 // What the sizes of shared relations may depend on (I2).
 enum class SizeDisclosure {
   kTables,           // manifests only
@@ -81,6 +90,7 @@ struct Federation {
   std::vector<std::string> recipients;  // the first is the default
   std::map<std::string, TableDefinition> tables;
   Limits limits;
+  Network network;
   SizeDisclosure size_disclosure = SizeDisclosure::kTables;
   // SHA-256, in hexadecimal, of the schema and every declaration; addresses and certificates excluded.
   std::string policy_hash;

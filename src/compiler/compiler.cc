@@ -92,7 +92,8 @@ class BatchCompiler {
       outputs.push_back(query.lowered.output.value);
       layouts.merge(query.lowered.layouts);
     }
-    plan_.program = FinishBatch(builder_, outputs, plan_.queries, options_.bytes_per_round);
+    plan_.program =
+        FinishBatch(builder_, outputs, plan_.queries, catalog_.federation.network.GetBytesPerRound());
     plan_.cost = ComputeCost(plan_.program, layouts);
     plan_.hash = ComputeHash();
     return std::move(plan_);
@@ -148,6 +149,7 @@ class BatchCompiler {
 
   LoweredQuery Lower(const CompiledQuery& query) {
     SecureContext context(builder_, analyzer_, options_.hash_seed);
+    context.ForceMethod(options_.forced_method);
     LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
     SecretOutput output = QueryLowering(context, local_tables).LowerResult(query.result, query.column_names);
     return {std::move(output), local_tables.GetLayouts(), context.GetSteps()};

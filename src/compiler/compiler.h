@@ -20,9 +20,8 @@ struct CompileOptions {
   uint64_t hash_seed = 0;
   // The rows of a key index per partition that the compiler aims for.
   uint64_t partition_rows = 32'768;
-  // What six links of 1 Gbit/s carry in a round of 30 ms.
-  uint64_t bytes_per_round = 22'500'000;
   std::set<std::string> disabled_passes;  // for tests
+  std::string forced_method;              // for tests: wins wherever it applies
 };
 
 // A query that is unsupported, forbidden, over the limits, or reads a table part without a snapshot gets

@@ -240,18 +240,27 @@ Block BroadcastRows(ProgramBuilder& builder, const Block& block, size_t partitio
                  });
 }
 
-Block ConcatenateBlocks(ProgramBuilder& builder, std::vector<Block> blocks) {
-  Check(!blocks.empty(), "ConcatenateBlocks needs a block");
-  if (blocks.size() == 1) return blocks.front();
-  Shape shape{blocks.front().shape.partition_count, 0};
-  if (std::ranges::any_of(
-          blocks, [&](const Block& block) { return block.shape.partition_count != shape.partition_count; })) {
-    for (const Block& block : blocks)
-      shape.partition_count = std::max(shape.partition_count, block.shape.partition_count);
-    if (CountRows(blocks) <= kMaxCollectedRows) shape.partition_count = 1;
-    for (Block& block : blocks) block = RepartitionRows(builder, block, shape.partition_count);
+Shape GetConcatenatedShape(const std::vector<Block>& blocks) {
+  Check(!blocks.empty(), "a concatenation needs a block");
+  const auto [fewest, most] =
+      std::ranges::minmax_element(blocks, {}, [](const Block& block) { return block.shape.partition_count; });
+  Shape shape{most->shape.partition_count, 0};
+  if (fewest->shape.partition_count < shape.partition_count && CountRows(blocks) <= kMaxCollectedRows)
+    shape.partition_count = 1;
+  for (const Block& block : blocks) {
+    const auto [partition_count, row_count] = block.shape;
+    shape.row_count +=
+        partition_count == shape.partition_count
+            ? row_count
+            : RoundUpToMultiple(row_count, shape.partition_count) / shape.partition_count * partition_count;
   }
-  for (const Block& block : blocks) shape.row_count += block.shape.row_count;
+  return shape;
+}
+
+Block ConcatenateBlocks(ProgramBuilder& builder, std::vector<Block> blocks) {
+  if (blocks.size() == 1) return blocks.front();
+  const Shape shape = GetConcatenatedShape(blocks);
+  for (Block& block : blocks) block = RepartitionRows(builder, block, shape.partition_count);
   return MapRows(builder, blocks, shape,
                  [&](const std::vector<ValueId>& values) { return ConcatenateRows(builder, values); });
 }

@@ -61,5 +61,7 @@ Block BroadcastRows(ProgramBuilder& builder, const Block& block, size_t partitio
 // One block with the rows of `blocks`, which is not empty. Blocks that differ in their partition counts are
 // collected in one partition if they have few rows, and otherwise repartitioned.
 Block ConcatenateBlocks(ProgramBuilder& builder, std::vector<Block> blocks);
+// The shape of the result of ConcatenateBlocks.
+Shape GetConcatenatedShape(const std::vector<Block>& blocks);
 
 }  // namespace tercet

@@ -26,6 +26,14 @@ Condition SecureContext::TestConjuncts(const Block& block, std::vector<Expressio
   return condition;
 }
 
+size_t SecureContext::ChooseMethod(const std::vector<MethodOption>& options) {
+  const auto get_rank = [&](const MethodOption& option) {
+    const uint64_t bytes = ConvertToBytes(option.cost, analyzer_.GetCatalog().federation.network);
+    return std::pair(option.name != forced_method_ || bytes == kUnaffordableCost.bytes, bytes);
+  };
+  return std::ranges::min_element(options, {}, get_rank) - options.begin();
+}
+
 ValueId SecureContext::GetIndicator(Shape shape, const Condition& condition) const {
   if (condition.terms.empty() || condition.is_false) {
     return builder_.AddConstant(ShareKind::kArithmetic, shape, {condition.is_false ? 0 : 1});

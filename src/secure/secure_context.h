@@ -4,13 +4,20 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "plan/properties.h"
 #include "secure/block.h"
+#include "secure/cost_model.h"
 #include "secure/value_operations.h"
 
 namespace tercet {
+
+struct MethodOption {
+  std::string_view name;
+  Cost cost;
+};
 
 // `builder` and `analyzer` must outlive the context. Several contexts may share them.
 class SecureContext {
@@ -34,6 +41,10 @@ class SecureContext {
   // The arithmetic value that is 1 where `condition` holds, and 0 elsewhere.
   ValueId GetIndicator(Shape shape, const Condition& condition) const;
 
+  // The index of the first cheapest of `options`, among those of the forced method if one is affordable.
+  size_t ChooseMethod(const std::vector<MethodOption>& options);
+  void ForceMethod(std::string name) { forced_method_ = std::move(name); }
+
   void AddError(RowError error) { errors_.push_back(std::move(error)); }
   const std::vector<RowError>& GetErrors() const { return errors_; }
 
@@ -45,6 +56,7 @@ class SecureContext {
   ProgramBuilder& builder_;
   PlanAnalyzer& analyzer_;
   uint64_t hash_seed_;
+  std::string forced_method_;
   std::map<ValueId, ValueId> consequences_;
   std::vector<RowError> errors_;
   std::vector<std::string> steps_;

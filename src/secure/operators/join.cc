@@ -1,13 +1,19 @@
 #include "secure/operators/join.h"
 
+#include <deque>
 #include <format>
 
 #include "common/error.h"
-#include "secure/operators/join_methods.h"
+#include "secure/method_choice.h"
 #include "secure/vectors.h"
 
 namespace tercet {
 namespace {
+
+// What the operators above a join are assumed to need: bytes per row, and a key to sort by if the rows have
+// moved.
+constexpr uint64_t kConsumerBytesPerRow = 256;
+constexpr uint64_t kConsumerKeyBitWidth = 54;
 
 // The matches of the rows of one probe block.
 struct Matches {
@@ -133,10 +139,34 @@ SecretTable MatchSide(SecureContext& context, JoinType type, const PlanPtr& node
   return result;
 }
 
-SecretTable ProbeSide(SecureContext& context, JoinType type, const PlanPtr& node,
-                      const std::array<SecretTable, 2>& inputs, size_t probe_side) {
-  return MatchSide(context, type, node, inputs, probe_side,
-                   JoinMethod(context, node, inputs, probe_side).FindCandidates());
+// What later operators pay for the rows and the order that a method leaves.
+Cost EstimateConsumerCost(const JoinRequest& request, const JoinEstimate& estimate) {
+  const Cost row_cost = estimate.pair_count * Cost{.bytes = kConsumerBytesPerRow};
+  const std::optional<size_t> needed_side = request.options.preferred_probe_side;
+  const bool loses_layout = needed_side ? *needed_side != request.probe_side || !estimate.keeps_probe_index
+                                        : !estimate.keeps_probe_index;
+  return loses_layout ? row_cost + EstimateSort(estimate.pair_count, kConsumerKeyBitWidth) : row_cost;
+}
+
+// Evaluates the part `type` of the join `node`, with the best of `probe_sides` as its probe side.
+SecretTable JoinByCheapestMethod(SecureContext& context, JoinType type, const PlanPtr& node,
+                                 const std::array<SecretTable, 2>& inputs, const JoinOptions& options,
+                                 const std::vector<size_t>& probe_sides) {
+  std::deque<JoinRequest> requests;
+  MethodChoice<std::pair<std::unique_ptr<JoinMethod>, size_t>> choice(context);
+  for (const size_t side : probe_sides)
+    requests.emplace_back(context, node, inputs[side], inputs[1 - side], side, options);
+  for (const auto& [name, plan_method] : kJoinMethods) {
+    for (const JoinRequest& request : requests) {
+      std::unique_ptr<JoinMethod> method = plan_method(request);
+      if (!method) continue;
+      const JoinEstimate estimate = method->EstimateCost();
+      choice.AddOption(name, estimate.cost + EstimateConsumerCost(request, estimate),
+                       {std::move(method), request.probe_side});
+    }
+  }
+  const auto [method, probe_side] = choice.TakeBest();
+  return MatchSide(context, type, node, inputs, probe_side, method->FindCandidates());
 }
 
 // A full join as one block, if each input is one block, and corresponding valid rows always match.
@@ -146,9 +176,12 @@ std::optional<Block> MergeAlignedInputs(SecureContext& context, const PlanPtr& n
   if (left.blocks.size() != 1 || right.blocks.size() != 1 || left.index == nullptr ||
       left.index != right.index || left.blocks[0].space != right.blocks[0].space)
     return std::nullopt;
-  const JoinCandidates join = JoinMethod(context, node, inputs, 0).FindCandidates();
-  if (join.build_key_columns.empty() || !join.residuals.empty() ||
-      join.blocks[0].candidates.at(0).is_valid != right.blocks[0].is_valid)
+  const JoinOptions options;
+  const JoinRequest request(context, node, left, right, 0, options);
+  const std::unique_ptr<JoinMethod> method = PlanIndexJoin(request);
+  if (!method) return std::nullopt;
+  const JoinCandidates join = method->FindCandidates();
+  if (!join.residuals.empty() || join.blocks[0].candidates.at(0).is_valid != right.blocks[0].is_valid)
     return std::nullopt;
   context.AddStep("secret: join " + join.method);
   const RowOperations rows = context.GetRows(left.blocks[0].shape);
@@ -168,21 +201,14 @@ SecretTable JoinTables(SecureContext& context, const PlanPtr& node, const std::a
   const JoinType type = node->GetIf<Join>()->type;
   if (type == JoinType::kFull) {
     if (std::optional<Block> merged = MergeAlignedInputs(context, node, inputs)) return {.blocks = {*merged}};
-    SecretTable result{.blocks = ProbeSide(context, JoinType::kLeft, node, inputs, 0).blocks};
-    std::ranges::move(ProbeSide(context, JoinType::kFull, node, inputs, 1).blocks,
+    SecretTable result{.blocks =
+                           JoinByCheapestMethod(context, JoinType::kLeft, node, inputs, {}, {0}).blocks};
+    std::ranges::move(JoinByCheapestMethod(context, JoinType::kFull, node, inputs, {}, {1}).blocks,
                       std::back_inserter(result.blocks));
     return result;
   }
-  if (const std::optional<SecondaryKey>& key = options.secondary_key) {
-    if (const std::optional<JoinCandidates> join = LookUpBySecondaryKey(context, node, inputs, *key))
-      return MatchSide(context, type, node, inputs, key->input, *join);
-  }
-  if (const std::optional<size_t> side = options.preferred_probe_side;
-      side && JoinMethod(context, node, inputs, *side).UsesKeyIndex())
-    return ProbeSide(context, type, node, inputs, *side);
-  const bool is_swapped = type == JoinType::kInner && JoinMethod(context, node, inputs, 1).EstimateCost() <
-                                                          JoinMethod(context, node, inputs, 0).EstimateCost();
-  return ProbeSide(context, type, node, inputs, is_swapped ? 1 : 0);
+  return JoinByCheapestMethod(context, type, node, inputs, options,
+                              type == JoinType::kInner ? std::vector<size_t>{0, 1} : std::vector<size_t>{0});
 }
 
 }  // namespace tercet

@@ -3,18 +3,12 @@
 
 #include <array>
 
-#include "secure/operators/secondary_key.h"
+#include "secure/joins/join_method.h"
 
 namespace tercet {
 
-struct JoinOptions {
-  std::optional<SecondaryKey> secondary_key;
-  // The input of an inner join whose rows a later operator needs where they are.
-  std::optional<size_t> preferred_probe_side;
-};
-
-// Evaluates the Join `node` on `inputs`. Throws UserError if only a nested loop can evaluate it and that
-// loop is too large.
+// Evaluates the Join `node` on `inputs` by the cheapest method and probe side. Throws UserError if every
+// method exceeds its limits.
 SecretTable JoinTables(SecureContext& context, const PlanPtr& node, const std::array<SecretTable, 2>& inputs,
                        const JoinOptions& options);
 

@@ -6,13 +6,11 @@
 // the organization that builds a hybrid index sees only the key lists, not how many rows have a key (I3).
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "secure/operators/join_methods.h"
 #include "secure/operators/owner_reducer.h"
 
 namespace tercet {
@@ -36,10 +34,9 @@ struct SecondaryKey {
       share_routes;
 };
 
-// Probes with the input key.input of the Join `node`. std::nullopt if the other input lacks the key's index.
-std::optional<JoinCandidates> LookUpBySecondaryKey(SecureContext& context, const PlanPtr& node,
-                                                   const std::array<SecretTable, 2>& inputs,
-                                                   const SecondaryKey& key);
+// Copies each group's row of `group_value` to the group's rows in the part `part` of `grouping`.
+ValueId SpreadValidGroups(const SecureContext& context, const SharedOwnerGrouping& grouping,
+                          ValueId group_value, size_t part);
 
 // Groups `blocks` by `columns`, which hold the key. The groups lie in a space of the key's index.
 std::unique_ptr<Reducer> MakeSecondaryKeyReducer(const SecureContext& context, const SecondaryKey& key,

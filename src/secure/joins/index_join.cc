@@ -1,0 +1,71 @@
+// Joins two inputs that lie in the spaces of one key index, by that key.
+
+#include <algorithm>
+
+#include "plan/expression_traits.h"
+#include "secure/joins/slot_lookup.h"
+
+namespace tercet {
+namespace {
+
+bool IsColumnIn(const ExpressionPtr& expression, const ColumnSet& columns) {
+  return IsColumn(expression) && columns.contains(expression->column);
+}
+
+std::optional<std::vector<KeyPair>> FindIndexKey(const JoinRequest& request) {
+  if (request.probe.index == nullptr || request.probe.index != request.build.index) return std::nullopt;
+  std::vector<KeyPair> key;
+  for (size_t position = 0; position < request.probe.key_columns.size(); ++position) {
+    const auto pair = std::ranges::find_if(request.equalities, [&](const KeyPair& equality) {
+      return IsColumnIn(equality.probe, request.probe.key_columns[position]) &&
+             IsColumnIn(equality.build, request.build.key_columns[position]);
+    });
+    if (pair == request.equalities.end()) return std::nullopt;
+    key.push_back(*pair);
+  }
+  return key;
+}
+
+class IndexJoin final : public JoinMethod {
+ public:
+  IndexJoin(const JoinRequest& request, std::vector<KeyPair> key)
+      : request_(request), key_(std::move(key)), slots_(PlanSlots(request, key_, true).value()) {}
+
+  JoinEstimate EstimateCost() const override {
+    const KeyIndex& index = *request_.probe.index;
+    const auto is_in_first_space = [&](const Block& block) {
+      return block.space == request_.probe.blocks.front().space;
+    };
+    const bool is_aligned = std::ranges::all_of(request_.probe.blocks, is_in_first_space) &&
+                            std::ranges::all_of(request_.build.blocks, is_in_first_space);
+    const Cost lookup =
+        EstimateSlotLookup(request_, index.GetShape(index.GetGroupSpace()).GetTotalRowCount());
+    return {.cost = (is_aligned ? 0 : slots_.slot_count) * lookup,
+            .pair_count = request_.CountPairs(slots_.slot_count),
+            .keeps_probe_index = true};
+  }
+
+  JoinCandidates FindCandidates() const override {
+    const KeyIndex& index = *request_.probe.index;
+    JoinCandidates result = request_.MakeCandidates(key_, "on the " + index.GetName());
+    result.blocks = LookUpSlots(request_, key_, index, request_.probe.blocks,
+                                slots_.FormSlots(request_.context, request_.build.blocks));
+    result.keeps_probe_index = true;
+    result.build_key_columns = request_.build.key_columns;
+    return result;
+  }
+
+ private:
+  const JoinRequest& request_;
+  std::vector<KeyPair> key_;
+  SlotPlan slots_;
+};
+
+}  // namespace
+
+std::unique_ptr<JoinMethod> PlanIndexJoin(const JoinRequest& request) {
+  std::optional<std::vector<KeyPair>> key = FindIndexKey(request);
+  return key ? std::make_unique<IndexJoin>(request, std::move(*key)) : nullptr;
+}
+
+}  // namespace tercet

@@ -1,0 +1,140 @@
+// The methods by which a join finds, for each row of its probe side, the candidate rows of its build side.
+// None opens a value that depends on the data, and none reveals how many rows match.
+//
+// A method is one file of this directory with a subclass of JoinMethod, and one entry of kJoinMethods.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "secure/cost_model.h"
+#include "secure/operators/secondary_key.h"
+
+namespace tercet {
+
+// The pairs of one partition must fit in the memory of one task.
+inline constexpr size_t kMaxNestedLoopPairs = size_t{1} << 23;
+// Every later operator emits its operations once per block.
+inline constexpr size_t kMaxJoinOutputBlocks = size_t{1} << 13;
+// The most pairs of a probe block and a candidate, including those that constants rule out.
+inline constexpr size_t kMaxCandidateBlocks = size_t{1} << 17;
+
+struct ProbeBlock {
+  Block probe;
+  // Build-side columns in the rows of `probe`: each row has at most one candidate per block.
+  std::vector<Block> candidates;
+};
+
+struct JoinCandidates {
+  std::vector<ProbeBlock> blocks;
+  // For a nested loop, instead of ProbeBlock::candidates: the whole build side in each partition.
+  std::optional<Block> nested_build;
+  // What a probe row and a candidate must still satisfy to match.
+  std::vector<ExpressionPtr> residuals;
+  bool has_one_match_at_most = false;
+  // The probe blocks lie in the spaces of the probe side's index, if it has one.
+  bool keeps_probe_index = false;
+  // If the key index was used: the build side's aliases of its key columns.
+  std::vector<ColumnSet> build_key_columns;
+  std::string method;
+};
+
+// The condition of the join `node`. A column name that both inputs have is prefixed with its side.
+std::string FormatJoinCondition(const PlanPtr& node, const Federation& federation);
+
+// Throws UserError if the Join `node` needs a `block_count` above `limit`. Each join multiplies the block
+// counts of its inputs, and compilation takes time and memory in proportion to them.
+void CheckJoinBlockCount(const SecureContext& context, const PlanPtr& node, size_t block_count, size_t limit);
+
+// A conjunct of a join's condition that equates an expression of each side.
+struct KeyPair {
+  ExpressionPtr conjunct;
+  ExpressionPtr probe;
+  ExpressionPtr build;
+  bool matches_nulls = false;
+};
+
+// The build expressions of `key` that are columns.
+ColumnSet GetBuildColumns(const std::vector<KeyPair>& key);
+
+// What key planning has prepared for a join.
+struct JoinOptions {
+  std::optional<SecondaryKey> secondary_key;
+  // The input of an inner join whose rows a later operator needs where they are.
+  std::optional<size_t> preferred_probe_side;
+};
+
+// The Join `node` with input `probe_side` as its probe side. The constructor's arguments must outlive it.
+struct JoinRequest {
+  JoinRequest(SecureContext& context, const PlanPtr& node, const SecretTable& probe, const SecretTable& build,
+              size_t probe_side, const JoinOptions& options);
+
+  // True if no two build rows agree on the build columns of `key` and on `extra_columns`.
+  bool IsBuildUnique(const std::vector<KeyPair>& key, const std::vector<ColumnId>& extra_columns = {}) const;
+  // The planes of the build expressions of `equalities`.
+  uint64_t GetKeyBitWidth() const;
+  // The planes of a build row, apart from the key columns, which a lookup need not move.
+  uint64_t GetPayloadBitWidth() const;
+  // JoinEstimate::pair_count for `candidate_count` candidate blocks per probe block.
+  uint64_t CountPairs(uint64_t candidate_count) const;
+  // True if no partition has more than kMaxNestedLoopPairs pairs of a probe row and a build row.
+  bool FitsNestedLoop() const;
+  // The result, without blocks, of a method that enforces the equalities `key`.
+  JoinCandidates MakeCandidates(const std::vector<KeyPair>& key, std::string method) const;
+
+  SecureContext& context;
+  const PlanPtr& node;
+  size_t probe_side;
+  const JoinOptions& options;
+  const PlanPtr& probe_plan;
+  const PlanPtr& build_plan;
+  const SecretTable& probe;
+  const SecretTable& build;
+  std::vector<KeyPair> equalities;
+};
+
+struct JoinEstimate {
+  Cost cost;
+  // The pairs of a probe row and a candidate, padding included. Later operators pay for each.
+  uint64_t pair_count = 0;
+  bool keeps_probe_index = false;  // as in JoinCandidates
+};
+
+// One method, planned for one JoinRequest, which must outlive it.
+class JoinMethod {
+ public:
+  virtual ~JoinMethod() = default;
+
+  // Emits no operation.
+  virtual JoinEstimate EstimateCost() const = 0;
+  virtual JoinCandidates FindCandidates() const = 0;
+};
+
+// Each returns null if its method does not apply, and emits no operation.
+std::unique_ptr<JoinMethod> PlanIndexJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanSecondaryKeyJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanBroadcastJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanSortJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanRankedJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanNestedLoopJoin(const JoinRequest& request);
+
+struct JoinMethodEntry {
+  std::string_view name;  // for CompileOptions::forced_method
+  std::unique_ptr<JoinMethod> (*plan)(const JoinRequest& request);
+};
+
+// The cheapest method wins, and of equally cheap ones the first.
+inline constexpr std::array kJoinMethods = {
+    JoinMethodEntry{"index_join", PlanIndexJoin},
+    JoinMethodEntry{"secondary_key_join", PlanSecondaryKeyJoin},
+    JoinMethodEntry{"broadcast_join", PlanBroadcastJoin},
+    JoinMethodEntry{"sort_join", PlanSortJoin},
+    JoinMethodEntry{"ranked_join", PlanRankedJoin},
+    JoinMethodEntry{"nested_loop_join", PlanNestedLoopJoin},
+};
+
+}  // namespace tercet

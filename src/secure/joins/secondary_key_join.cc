@@ -1,0 +1,118 @@
+// Joins each owner's distinct keys through a key index, and copies the matches to that owner's probe rows by
+// permutations that it supplies (secure/operators/secondary_key.h).
+
+#include <algorithm>
+
+#include "secure/joins/join_method.h"
+
+namespace tercet {
+namespace {
+
+// Copying a value from a key list to rows takes three permutations, an exchange and two masks.
+constexpr uint64_t kRouteWords = 16;
+constexpr uint64_t kRouteRounds = 12;
+
+// Copies each row of `list_rows`, which lies in the route's key list, to the rows of `part` with its key.
+Block CopyFromList(const SecureContext& context, const KeyRoute& route, const Block& list_rows, size_t part) {
+  const std::unique_ptr<Reducer> list_reducer = MakeOwnerReducer(context, route.list);
+  const RowMap copy = [&](const std::vector<ValueId>& values) {
+    return SpreadValidGroups(context, route.rows, list_reducer->Sum(values), part);
+  };
+  return SumExclusiveRows(context.GetBuilder(), {list_rows}, route.rows.parts[part].shape, copy, true);
+}
+
+// Blocks that have the same keys in the same rows, such as the pivots of one layout, need one lookup.
+struct DistinctKeys {
+  std::vector<Block> blocks;    // valid where any of its blocks may be
+  std::vector<size_t> indexes;  // for each original block, in `blocks`
+};
+
+DistinctKeys MergeEqualKeys(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) {
+  DistinctKeys result;
+  for (const Block& block : blocks) {
+    const auto equal_block = std::ranges::find_if(result.blocks, [&](const Block& other) {
+      return std::ranges::all_of(columns, [&](ColumnId column) {
+        return other.columns.at(column).bits == block.columns.at(column).bits;
+      });
+    });
+    result.indexes.push_back(equal_block - result.blocks.begin());
+    if (equal_block == result.blocks.end()) {
+      result.blocks.push_back(block);
+    } else {
+      equal_block->is_valid = GetCommonTerms(equal_block->is_valid, block.is_valid);
+    }
+  }
+  return result;
+}
+
+class SecondaryKeyJoin final : public JoinMethod {
+ public:
+  SecondaryKeyJoin(const JoinRequest& request, const SecondaryKey& key)
+      : request_(request),
+        key_(key),
+        list_request_(request.context, request.node, key.key_lists, request.build, request.probe_side,
+                      request.options),
+        list_join_(PlanIndexJoin(list_request_)) {}
+
+  bool HasIndex() const { return list_join_ != nullptr; }
+
+  JoinEstimate EstimateCost() const override {
+    const JoinEstimate list_estimate = list_join_->EstimateCost();
+    const uint64_t list_row_count = CountRows(key_.key_lists.blocks);
+    const uint64_t slot_count = list_estimate.pair_count / list_row_count;
+    const uint64_t routed_row_count = CountRows(MergeEqualKeys(request_.probe.blocks, key_.columns).blocks);
+    const Cost route = EstimateTransfer(std::max(list_row_count, routed_row_count),
+                                        kRouteWords * request_.GetPayloadBitWidth(), kRouteRounds);
+    return {.cost = list_estimate.cost + slot_count * route,
+            .pair_count = request_.CountPairs(slot_count),
+            .keeps_probe_index = true};
+  }
+
+  JoinCandidates FindCandidates() const override {
+    JoinCandidates join = list_join_->FindCandidates();
+    const std::vector<Block>& probe_blocks = request_.probe.blocks;
+    const DistinctKeys keys = MergeEqualKeys(probe_blocks, key_.columns);
+    std::vector<std::vector<Block>> candidates(keys.blocks.size());
+    for (const KeyRoute& route : key_.share_routes(keys.blocks, key_.columns)) {
+      for (size_t part = 0; part < route.block_indexes.size(); ++part) {
+        for (const Block& list_rows : join.blocks[route.list_index].candidates)
+          candidates[route.block_indexes[part]].push_back(
+              CopyFromList(request_.context, route, list_rows, part));
+      }
+    }
+    CheckJoinBlockCount(request_.context, request_.node, probe_blocks.size() * candidates.front().size(),
+                        kMaxCandidateBlocks);
+    join.blocks.clear();
+    for (size_t index = 0; index < probe_blocks.size(); ++index) {
+      ProbeBlock& block =
+          join.blocks.emplace_back(ProbeBlock{probe_blocks[index], candidates[keys.indexes[index]]});
+      // A matching row's key equals the probe row's, so the key need not move.
+      for (Block& candidate : block.candidates) {
+        for (size_t position = 0; position < key_.columns.size(); ++position) {
+          for (const ColumnId column : join.build_key_columns[position])
+            candidate.columns[column] = block.probe.columns.at(key_.columns[position]);
+        }
+      }
+    }
+    join.build_key_columns.clear();
+    join.method += ", through permutations that the owners supply";
+    return join;
+  }
+
+ private:
+  const JoinRequest& request_;
+  const SecondaryKey& key_;
+  JoinRequest list_request_;
+  std::unique_ptr<JoinMethod> list_join_;
+};
+
+}  // namespace
+
+std::unique_ptr<JoinMethod> PlanSecondaryKeyJoin(const JoinRequest& request) {
+  const std::optional<SecondaryKey>& key = request.options.secondary_key;
+  if (!key || key->input != request.probe_side) return nullptr;
+  auto method = std::make_unique<SecondaryKeyJoin>(request, *key);
+  return method->HasIndex() ? std::move(method) : nullptr;
+}
+
+}  // namespace tercet

@@ -1,0 +1,46 @@
+// Joins by an oblivious sort of both inputs, if few slots hold the build rows of each key.
+
+#include <format>
+
+#include "secure/joins/slot_lookup.h"
+
+namespace tercet {
+namespace {
+
+// A block of a local relation holds rows of one owner only.
+bool IsBuildUniquePerOwner(const JoinRequest& request) {
+  PlanAnalyzer& analyzer = request.context.GetAnalyzer();
+  return analyzer.GetPlacement(request.build_plan).placement == Placement::kLocal &&
+         analyzer.IsUniquePerOwner(request.build_plan, GetBuildColumns(request.equalities));
+}
+
+class SortJoin final : public JoinMethod {
+ public:
+  SortJoin(const JoinRequest& request, SlotPlan slots) : request_(request), slots_(std::move(slots)) {}
+
+  JoinEstimate EstimateCost() const override { return EstimateLookupBySort(request_, slots_.slot_count); }
+
+  JoinCandidates FindCandidates() const override {
+    JoinCandidates result = request_.MakeCandidates(
+        request_.equalities, std::format("by an oblivious sort of {} and {} rows",
+                                         CountRows(request_.probe.blocks), CountRows(request_.build.blocks)));
+    result.blocks = LookUpBySort(request_, request_.build.blocks, [&](const std::vector<Block>& blocks) {
+      return slots_.FormSlots(request_.context, blocks);
+    });
+    return result;
+  }
+
+ private:
+  const JoinRequest& request_;
+  SlotPlan slots_;
+};
+
+}  // namespace
+
+std::unique_ptr<JoinMethod> PlanSortJoin(const JoinRequest& request) {
+  if (request.equalities.empty()) return nullptr;
+  std::optional<SlotPlan> slots = PlanSlots(request, request.equalities, IsBuildUniquePerOwner(request));
+  return slots ? std::make_unique<SortJoin>(request, std::move(*slots)) : nullptr;
+}
+
+}  // namespace tercet
