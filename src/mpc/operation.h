@@ -91,6 +91,7 @@ struct BitProduct {};
 struct DivideAddends {
   size_t ring_width = 0;
   uint64_t divisor = 1;
+  int exponent = 0;
 };
 struct RowSum {};
 struct PrefixSum {};

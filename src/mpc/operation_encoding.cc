@@ -58,7 +58,9 @@ class OperationEncoder {
     EncodeAll(conversion.is_signed, conversion.adder);
   }
   void Encode(const operation::Rows& rows) { Encode(rows.segments); }
-  void Encode(const operation::DivideAddends& division) { EncodeAll(division.ring_width, division.divisor); }
+  void Encode(const operation::DivideAddends& division) {
+    EncodeAll(division.ring_width, division.divisor, static_cast<uint32_t>(division.exponent));
+  }
   void Encode(const operation::Store& store) {
     EncodeAll(store.position, store.key->name.size());
     output_ += store.key->name;

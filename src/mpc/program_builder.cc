@@ -296,11 +296,12 @@ ValueId ProgramBuilder::AddAddends(ValueId value, size_t bit_width) {
       {operation::Addends{}, {value}, ShareKind::kBoolean, GetShape(value), 2 * bit_width});
 }
 
-AddendDivision ProgramBuilder::AddAddendDivision(ValueId value, size_t ring_width, uint64_t divisor) {
+AddendDivision ProgramBuilder::AddAddendDivision(ValueId value, size_t ring_width, uint64_t divisor,
+                                                 int exponent, size_t remainder_width) {
   state_->CheckKind(value, ShareKind::kArithmetic);
   Check(ring_width > 0 && divisor > 0, "ring_width or divisor is 0");
-  const operation::DivideAddends division{ring_width, divisor};
-  const size_t plane_count = 2 * (GetBitLength(divisor) + 1);
+  const operation::DivideAddends division{ring_width, divisor, exponent};
+  const size_t plane_count = 2 * (remainder_width + 1);
   return {state_->InternOperation(state_->DeriveOperation(division, {value})),
           state_->InternOperation({division, {value}, ShareKind::kBoolean, GetShape(value), plane_count})};
 }

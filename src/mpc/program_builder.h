@@ -49,10 +49,11 @@ struct RowSegment {
   size_t period = SIZE_MAX;
 };
 
-// For two addends a and b in [0, 2^ring_width), whose sum is a value modulo 2^ring_width.
+// For two addends a and b in [0, 2^ring_width), whose sum is a value modulo 2^ring_width. Each is first
+// multiplied by 2^exponent and rounded down.
 struct AddendDivision {
   ValueId quotient_sum = 0;  // arithmetic: a / divisor + b / divisor
-  // Boolean: for a, then for b, the remainder in GetBitLength(divisor) planes and then the addend's top bit.
+  // Boolean: for a, then for b, the remainder in `remainder_width` planes and then the addend's top bit.
   ValueId remainders = 0;
 };
 
@@ -117,7 +118,8 @@ class ProgramBuilder {
   ValueId AddAddends(ValueId value, size_t bit_width);
   // Divides each addend of a two-party sharing of `value`, which is local. One task computes both results,
   // from the same addends. See AddQuotient.
-  AddendDivision AddAddendDivision(ValueId value, size_t ring_width, uint64_t divisor);
+  AddendDivision AddAddendDivision(ValueId value, size_t ring_width, uint64_t divisor, int exponent,
+                                   size_t remainder_width);
   // The integer that the planes of `value` represent.
   ValueId AddArithmetic(ValueId value, bool is_signed);
   // Makes AddArithmetic(boolean, ...) return `arithmetic`, which holds the same integers.

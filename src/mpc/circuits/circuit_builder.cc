@@ -14,6 +14,7 @@ namespace {
 
 // One level lasts as long as 30 million gate bits on a link (journal/circuit_forms.md).
 constexpr size_t kMinRippleRowCount = size_t{1} << 22;
+constexpr size_t kMinCarrySkipRowCount = size_t{1} << 17;
 constexpr size_t kMinBlockedRowCount = size_t{1} << 13;
 constexpr size_t kMaxNodeCount = size_t{1} << 30;
 
@@ -23,14 +24,15 @@ CircuitForm ChooseCircuitForm(size_t total_row_count) {
   if (total_row_count >= kMinRippleRowCount) {
     return CircuitForm::kRipple;
   }
+  if (total_row_count >= kMinCarrySkipRowCount) {
+    return CircuitForm::kCarrySkip;
+  }
   return total_row_count >= kMinBlockedRowCount ? CircuitForm::kBlocked : CircuitForm::kShallow;
 }
 
 std::string GetFormName(CircuitForm form) {
-  if (form == CircuitForm::kRipple) {
-    return "ripple";
-  }
-  return form == CircuitForm::kBlocked ? "blocked" : "shallow";
+  constexpr std::array kNames = {"ripple", "carry_skip", "blocked", "shallow"};
+  return kNames.at(static_cast<size_t>(form));
 }
 
 CircuitBuilder::CircuitBuilder(CircuitForm form) : form_(form), nodes_(1) {}

@@ -19,11 +19,13 @@ inline constexpr Wire kTrueWire = 1;
 // An integer, least significant bit first.
 using Word = std::vector<Wire>;
 
-// The trade-off between AND gates (bytes) and AND levels (rounds). The figures are for a w-bit comparison.
+// The trade-off between AND gates (bytes) and AND levels (rounds). The figures are for a w-bit adder, then
+// for a comparison.
 enum class CircuitForm {
-  kRipple,   // w bits sent, w levels
-  kBlocked,  // 1.25 w bits sent, log2(w) + 2 levels
-  kShallow,  // 1.5 w bits sent, log2(w) + 1 levels
+  kRipple,     // w bits sent in w levels; w bits in sqrt(2 w) levels
+  kCarrySkip,  // under 2 w bits in 2 sqrt(w) levels; as kRipple
+  kBlocked,    // about 3 w bits in log2(w) + 3 levels; 1.25 w bits in log2(w) + 2 levels
+  kShallow,    // about w log2(w) bits in log2(w) + 1 levels; 1.5 w bits in as many levels
 };
 
 // The cheapest form for a circuit that is evaluated on `total_row_count` rows over all partitions.

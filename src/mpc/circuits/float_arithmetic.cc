@@ -26,17 +26,6 @@ Word GetGuardedSignificand(CircuitBuilder& builder, const Float& value) {
                            MaskWord(builder, CircuitBuilder::Not(value.is_zero), value.significand)});
 }
 
-// The sign and flags of a product.
-Float ClassifyProduct(CircuitBuilder& builder, const Float& left, const Float& right) {
-  const Wire has_zero = builder.Or(left.is_zero, right.is_zero);
-  const Wire has_infinity = builder.Or(left.is_infinite, right.is_infinite);
-  const Wire is_nan = builder.OrAll(Word{left.is_nan, right.is_nan, builder.And(has_zero, has_infinity)});
-  return {.sign = builder.Xor(left.sign, right.sign),
-          .is_zero = builder.And(has_zero, CircuitBuilder::Not(is_nan)),
-          .is_infinite = builder.And(has_infinity, CircuitBuilder::Not(is_nan)),
-          .is_nan = is_nan};
-}
-
 // The sign and flags of a sum whose operand of greater finite magnitude has `larger_sign`.
 Float ClassifySum(CircuitBuilder& builder, const Float& left, const Float& right, Wire larger_sign) {
   const Wire is_subtraction = builder.Xor(left.sign, right.sign);
@@ -80,6 +69,24 @@ Word ReduceScaledWord(CircuitBuilder& builder, const Word& factor, const Word& e
 
 }  // namespace
 
+Float ClassifyProduct(CircuitBuilder& builder, const Float& left, const Float& right) {
+  const Wire has_zero = builder.Or(left.is_zero, right.is_zero);
+  const Wire has_infinity = builder.Or(left.is_infinite, right.is_infinite);
+  const Wire is_nan = builder.OrAll(Word{left.is_nan, right.is_nan, builder.And(has_zero, has_infinity)});
+  return {.sign = builder.Xor(left.sign, right.sign),
+          .is_zero = builder.And(has_zero, CircuitBuilder::Not(is_nan)),
+          .is_infinite = builder.And(has_infinity, CircuitBuilder::Not(is_nan)),
+          .is_nan = is_nan};
+}
+
+Float ClassifyQuotient(CircuitBuilder& builder, const Float& dividend, const Float& divisor) {
+  return ClassifyProduct(builder, dividend,
+                         {.sign = divisor.sign,
+                          .is_zero = divisor.is_infinite,
+                          .is_infinite = divisor.is_zero,
+                          .is_nan = divisor.is_nan});
+}
+
 Float NegateFloat(Float value) {
   value.sign = CircuitBuilder::Not(value.sign);
   return value;
@@ -122,13 +129,9 @@ Float MultiplyFloats(CircuitBuilder& builder, const Float& left, const Float& ri
 
 Float DivideFloats(CircuitBuilder& builder, const Float& dividend, const Float& divisor) {
   const size_t precision = dividend.significand.size();
-  const Float reciprocal_class = {.sign = divisor.sign,
-                                  .is_zero = divisor.is_infinite,
-                                  .is_infinite = divisor.is_zero,
-                                  .is_nan = divisor.is_nan};
   const FlooredWord digits =
       DivideNormalized(builder, dividend.significand, divisor.significand, precision + 1);
-  Float quotient = ClassifyProduct(builder, dividend, reciprocal_class);
+  Float quotient = ClassifyQuotient(builder, dividend, divisor);
   quotient.significand = ConcatenateWords({{digits.is_inexact}, digits.value});
   quotient.exponent = SubtractWords(builder, dividend.exponent, divisor.exponent);
   quotient.min_exponent = dividend.min_exponent - divisor.max_exponent;

@@ -5,6 +5,10 @@
 
 namespace tercet {
 
+// The sign and the flags of the exact result.
+Float ClassifyProduct(CircuitBuilder& builder, const Float& left, const Float& right);
+Float ClassifyQuotient(CircuitBuilder& builder, const Float& dividend, const Float& divisor);
+
 Float NegateFloat(Float value);
 Float AddFloats(CircuitBuilder& builder, const Float& left, const Float& right);
 // Cheaper with a constant as `right`.

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
+#include <limits>
 
 #include "common/error.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -45,11 +46,12 @@ Wire DecideRoundUp(CircuitBuilder& builder, const Word& word, const Word& is_dro
 Float RoundSignificand(CircuitBuilder& builder, const Float& value, size_t precision, int lowest_exponent,
                        Rounding rounding) {
   const size_t bit_width = value.significand.size();
-  Word is_dropped(bit_width + 1, kTrueWire);
-  for (size_t bit = bit_width - precision; bit <= bit_width; ++bit) {
-    is_dropped[bit] =
-        TestExponentBelow(builder, value, lowest_exponent + static_cast<int>(bit_width - bit) - 1);
-  }
+  const int integral_exponent = lowest_exponent + static_cast<int>(precision) - 1;
+  const Word deficit = SubtractWords(builder, MakeExponent(integral_exponent), value.exponent);
+  const Word is_kept =
+      ShiftLeft(builder, Word(precision + 1, kTrueWire),
+                MaskWord(builder, TestExponentBelow(builder, value, integral_exponent), deficit));
+  const Word is_dropped = ConcatenateWords({Word(bit_width - precision, kTrueWire), InvertWord(is_kept)});
   const Word rounded = RoundWord(builder, value.significand, is_dropped, rounding, value.sign);
   const Wire carry = rounded.back();
   const Wire is_all_dropped = is_dropped[bit_width - 1];
@@ -120,24 +122,27 @@ Float MakeConstantFloat(double value) {
   return constant;
 }
 
-Float UnpackDouble(CircuitBuilder& builder, const Word& bits) {
+Float UnpackDouble(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal,
+                   bool may_have_nan_payload) {
   const Word fraction = SliceWord(bits, 0, kFractionWidth);
   Word biased = SliceWord(bits, kFractionWidth, kBiasedExponentWidth);
   const Wire has_fraction = builder.OrAll(fraction);
   const Wire has_hidden_bit = builder.OrAll(biased);
   const Wire is_nonfinite = builder.AndAll(biased);
+  const Wire is_nonzero = may_be_subnormal ? builder.Or(has_fraction, has_hidden_bit) : has_hidden_bit;
+  const Wire is_nan = builder.And(is_nonfinite, may_have_nan_payload ? has_fraction : fraction.back());
   // A subnormal number has the scale of the biased exponent 1.
-  biased.front() = builder.Xor(biased.front(), CircuitBuilder::Not(has_hidden_bit));
+  if (may_be_subnormal) biased.front() = builder.Xor(biased.front(), CircuitBuilder::Not(has_hidden_bit));
   return NormalizeFloat(builder,
                         {.sign = bits.back(),
-                         .is_zero = CircuitBuilder::Not(builder.Or(has_fraction, has_hidden_bit)),
-                         .is_infinite = builder.And(is_nonfinite, CircuitBuilder::Not(has_fraction)),
-                         .is_nan = builder.And(is_nonfinite, has_fraction),
+                         .is_zero = CircuitBuilder::Not(is_nonzero),
+                         .is_infinite = builder.Xor(is_nonfinite, is_nan),
+                         .is_nan = is_nan,
                          .exponent = AddWords(builder, biased, MakeExponent(-kMaxExponent)),
                          .significand = ConcatenateWords({fraction, {has_hidden_bit}}),
                          .min_exponent = kMinNormalExponent,
                          .max_exponent = kMaxExponent},
-                        kFractionWidth);
+                        may_be_subnormal ? kFractionWidth : 0);
 }
 
 Word PackDouble(CircuitBuilder& builder, const Float& value) {
@@ -160,18 +165,22 @@ Word PackDouble(CircuitBuilder& builder, const Float& value) {
                            {builder.And(value.sign, CircuitBuilder::Not(value.is_nan))}});
 }
 
-Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits) {
-  const Float value = UnpackDouble(builder, bits);
-  const Wire is_negative = builder.And(value.sign, CircuitBuilder::Not(value.is_zero));
+Word CanonicalizeNan(CircuitBuilder& builder, const Word& bits) {
+  const Word quiet_nan = PackDouble(builder, MakeConstantFloat(std::numeric_limits<double>::quiet_NaN()));
+  return SelectWord(builder, UnpackDouble(builder, bits).is_nan, quiet_nan, bits);
+}
+
+Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal) {
+  const Wire is_negative =
+      builder.And(bits.back(), CircuitBuilder::Not(UnpackDouble(builder, bits, may_be_subnormal).is_zero));
   const Word magnitude = SliceWord(bits, 0, bits.size() - 1);
-  const Word key = ConcatenateWords({XorWords(builder, magnitude, Word(magnitude.size(), is_negative)),
-                                     {CircuitBuilder::Not(is_negative)}});
-  return SelectWord(builder, value.is_nan, Word(key.size(), kTrueWire), key);
+  return ConcatenateWords({XorWords(builder, magnitude, Word(magnitude.size(), is_negative)),
+                           {CircuitBuilder::Not(is_negative)}});
 }
 
 Float NormalizeFloat(CircuitBuilder& builder, Float value, size_t max_shift) {
-  const Word shift = CountLeadingZeros(builder, value.significand, max_shift);
-  value.significand = ShiftLeft(builder, value.significand, shift);
+  const auto [significand, shift, is_zero] = NormalizeWord(builder, value.significand, max_shift);
+  value.significand = significand;
   value.significand.back() = kTrueWire;
   value.exponent = max_shift == 1
                        ? SelectWord(builder, shift.front(),
@@ -206,9 +215,12 @@ Word RoundWord(CircuitBuilder& builder, const Word& word, const Word& is_dropped
   for (size_t bit = 0; bit < word.size(); ++bit) {
     filled[bit] = builder.Or(word[bit], is_dropped[bit]);
   }
-  const Word truncated = XorWords(builder, filled, ResizeWord(is_dropped, word.size()));
-  return SelectWord(builder, DecideRoundUp(builder, word, is_dropped, rounding, sign),
-                    AddWithCarry(builder, filled, {}, kTrueWire), truncated);
+  const Wire rounds_up = DecideRoundUp(builder, word, is_dropped, rounding, sign);
+  Word rounded = IncrementWordIf(builder, rounds_up, filled);
+  for (size_t bit = 0; bit < word.size(); ++bit) {
+    rounded[bit] = builder.Xor(rounded[bit], builder.And(is_dropped[bit], CircuitBuilder::Not(rounds_up)));
+  }
+  return rounded;
 }
 
 }  // namespace tercet

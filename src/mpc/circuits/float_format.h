@@ -42,11 +42,16 @@ Float InvalidateFloat(CircuitBuilder& builder, Wire condition, Float value);
 Float SelectFloat(CircuitBuilder& builder, Wire condition, const Float& if_true, const Float& if_false);
 
 Float MakeConstantFloat(double value);
-Float UnpackDouble(CircuitBuilder& builder, const Word& bits);
+// Without `may_have_nan_payload`, every NaN must be that of PackDouble.
+Float UnpackDouble(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal = true,
+                   bool may_have_nan_payload = true);
 // `value` has kDoublePrecision. Every NaN becomes the same quiet NaN.
 Word PackDouble(CircuitBuilder& builder, const Float& value);
-// An unsigned word that orders binary64 words as SQL does: -0 equals 0, and all NaNs are equal and greatest.
-Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits);
+// Replaces each NaN by that of PackDouble.
+Word CanonicalizeNan(CircuitBuilder& builder, const Word& bits);
+// An unsigned word that orders binary64 words as SQL does: -0 equals 0, and NaN, which must be canonical, is
+// greatest.
+Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal = true);
 
 // Removes at most `max_shift` leading zeros of the significand, and lowers the exponent accordingly.
 Float NormalizeFloat(CircuitBuilder& builder, Float value, size_t max_shift);

@@ -37,8 +37,47 @@ size_t GetBlockWidth(CircuitForm form, size_t bit_width) {
   return form == CircuitForm::kBlocked ? 4 : 1;
 }
 
+// The highest position that does not propagate decides the carry, which equals both of its bits. That makes
+// `generate` one sum of products, so the block costs one bit per position.
+CarrySpan ComputeBlockSpan(CircuitBuilder& builder, std::span<const Wire> left, std::span<const Wire> right) {
+  CarrySpan span;
+  for (size_t bit = left.size(); bit-- > 0;) {
+    const Wire propagate = builder.And(span.propagate, builder.Xor(left[bit], right[bit]));
+    const Wire value = std::min(left[bit], right[bit]);  // a constant, if either is one
+    span = {builder.Xor(span.generate, builder.And(builder.Xor(span.propagate, propagate), value)),
+            propagate};
+  }
+  return span;
+}
+
+// The carry out of each bit position. One sum of products passes a carry through a block. Each block is one
+// bit wider than the one before, so that its span is ready when its carry-in arrives. With `needs_all`,
+// blocks shrink again toward the top, so that their inner carries finish with the last one.
+Word ComputeSkippedCarries(CircuitBuilder& builder, const Word& left, const Word& right, Wire carry,
+                           bool needs_all) {
+  Word carries;
+  for (size_t block = 1; carries.size() < left.size(); ++block) {
+    const size_t start = carries.size();
+    size_t count = std::min(block, left.size() - start);
+    while (needs_all && count * (count - 1) / 2 >= left.size() - start) --count;
+    Wire inner_carry = carry;
+    for (size_t bit = start; bit + 1 < start + count; ++bit) {
+      inner_carry = builder.Majority(left[bit], right[bit], inner_carry);
+      carries.push_back(inner_carry);
+    }
+    const CarrySpan span = ComputeBlockSpan(builder, std::span(left).subspan(start, count),
+                                            std::span(right).subspan(start, count));
+    carry = builder.Xor(span.generate, builder.And(span.propagate, carry));
+    carries.push_back(carry);
+  }
+  return carries;
+}
+
 // The carry out of each bit position. Carries ripple within a block, and a prefix tree joins the blocks.
 Word ComputeCarries(CircuitBuilder& builder, const Word& left, const Word& right, Wire carry) {
+  if (builder.GetForm() == CircuitForm::kCarrySkip) {
+    return ComputeSkippedCarries(builder, left, right, carry, true);
+  }
   const size_t bit_width = left.size();
   const size_t block_width = GetBlockWidth(builder.GetForm(), bit_width);
   std::vector<CarrySpan> block_prefixes;
@@ -66,19 +105,6 @@ Word ComputeCarries(CircuitBuilder& builder, const Word& left, const Word& right
   return carries;
 }
 
-// The highest position that does not propagate decides the carry, which equals both of its bits. That makes
-// `generate` one sum of products, so the block costs one bit per position.
-CarrySpan ComputeBlockSpan(CircuitBuilder& builder, std::span<const Wire> left, std::span<const Wire> right) {
-  CarrySpan span;
-  for (size_t bit = left.size(); bit-- > 0;) {
-    const Wire propagate = builder.And(span.propagate, builder.Xor(left[bit], right[bit]));
-    const Wire value = std::min(left[bit], right[bit]);  // a constant, if either is one
-    span = {builder.Xor(span.generate, builder.And(builder.Xor(span.propagate, propagate), value)),
-            propagate};
-  }
-  return span;
-}
-
 }  // namespace
 
 Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& right) {
@@ -86,8 +112,8 @@ Wire ComputeCarryOut(CircuitBuilder& builder, const Word& left, const Word& righ
   if (left.empty()) {
     return kFalseWire;
   }
-  if (builder.GetForm() == CircuitForm::kRipple) {
-    return ComputeCarries(builder, left, right, kFalseWire).back();
+  if (builder.GetForm() <= CircuitForm::kCarrySkip) {
+    return ComputeSkippedCarries(builder, left, right, kFalseWire, false).back();
   }
   return ComputeCarryOut(builder, left, right, builder.GetForm() == CircuitForm::kBlocked ? 4 : 2);
 }

@@ -1,44 +1,105 @@
 #include "mpc/circuits/shift_circuits.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "mpc/circuits/integer_circuits.h"
+#include "mpc/circuits/lookup_circuit.h"
 
 namespace tercet {
 namespace {
 
-// `amount`, with the bits that each shift everything out of a `bit_width`-bit word merged into one.
-Word SaturateAmount(CircuitBuilder& builder, const Word& amount, size_t bit_width) {
-  const size_t stage_count = std::bit_width(std::max<size_t>(bit_width, 1) - 1);
-  return ConcatenateWords(
-      {SliceWord(amount, 0, stage_count), {builder.OrAll(SliceWord(amount, stage_count, amount.size()))}});
+// Shifts by i * step where choices[i] holds. At most one holds; without one, all bits are shifted out.
+struct ShiftStage {
+  size_t step = 1;
+  Word choices;
+};
+
+// The fine and the coarse stage of a shift of a `bit_width`-bit word.
+std::array<ShiftStage, 2> DecodeAmount(CircuitBuilder& builder, const Word& amount, size_t bit_width) {
+  const size_t amount_width =
+      std::min<size_t>(std::bit_width(std::max<size_t>(bit_width, 1) - 1), amount.size());
+  const size_t fine_width = amount_width / 2;
+  const Wire fits = CircuitBuilder::Not(builder.OrAll(SliceWord(amount, amount_width, amount.size())));
+  const Word fine = DecodeWord(builder, SliceWord(amount, 0, fine_width));
+  const Word coarse = DecodeWord(builder, SliceWord(amount, fine_width, amount_width - fine_width));
+  return {ShiftStage{1, fine}, ShiftStage{fine.size(), MaskWord(builder, fits, coarse)}};
+}
+
+Word ApplyLeftShift(CircuitBuilder& builder, const Word& word, const ShiftStage& stage) {
+  Word result(word.size(), kFalseWire);
+  for (size_t index = 0; index < stage.choices.size(); ++index) {
+    for (size_t bit = index * stage.step; bit < word.size(); ++bit) {
+      result[bit] =
+          builder.Xor(result[bit], builder.And(stage.choices[index], word[bit - index * stage.step]));
+    }
+  }
+  return result;
+}
+
+// Bit i is the OR of the lowest i * step bits of `word`, for i up to `block_count`.
+Word ScanBlocks(CircuitBuilder& builder, const Word& word, size_t step, size_t block_count) {
+  Word has_one = {kFalseWire};
+  for (size_t block = 0; block < block_count; ++block) {
+    has_one.push_back(builder.OrAll(SliceWord(word, block * step, step)));
+  }
+  return ScanOr(builder, has_one);
 }
 
 }  // namespace
 
 Word ShiftLeft(CircuitBuilder& builder, const Word& word, const Word& amount) {
-  const Word stages = SaturateAmount(builder, amount, word.size());
-  Word result = word;
-  // Large steps come first, so that a caller who keeps only the top bits pays for few of the small steps.
-  for (size_t stage = stages.size(); stage-- > 0;) {
-    const Word shifted = ConcatenateWords({Word(size_t{1} << stage, kFalseWire), result});
-    result = SelectWord(builder, stages[stage], ResizeWord(shifted, word.size()), result);
-  }
-  return result;
+  // The fine stage comes first, because it is cheap for a word that was extended.
+  const auto [fine, coarse] = DecodeAmount(builder, amount, word.size());
+  return ApplyLeftShift(builder, ApplyLeftShift(builder, word, fine), coarse);
 }
 
 Word ShiftRightSticky(CircuitBuilder& builder, const Word& word, const Word& amount) {
-  const Word stages = SaturateAmount(builder, amount, word.size());
   Word result = word;
   Word lost_bits;
-  for (size_t stage = stages.size(); stage-- > 0;) {
-    const size_t step = size_t{1} << stage;
-    lost_bits.push_back(builder.And(stages[stage], builder.OrAll(SliceWord(result, 0, step))));
-    result = SelectWord(builder, stages[stage], SliceWord(result, step, word.size()), result);
+  for (const ShiftStage& stage : DecodeAmount(builder, amount, word.size())) {
+    const Word has_one = ScanBlocks(builder, result, stage.step, stage.choices.size());
+    const Wire has_higher_one =
+        builder.OrAll(SliceWord(result, stage.choices.size() * stage.step, word.size()));
+    const Wire is_nonzero = builder.Or(has_one.back(), has_higher_one);
+    // The fine stage always has a choice.
+    Wire is_lost = lost_bits.empty()
+                       ? kFalseWire
+                       : builder.And(CircuitBuilder::Not(builder.XorAll(stage.choices)), is_nonzero);
+    for (size_t index = 0; index < stage.choices.size(); ++index) {
+      is_lost = builder.Xor(is_lost, builder.And(stage.choices[index], has_one[index]));
+    }
+    lost_bits.push_back(is_lost);
+    result = ReverseWord(ApplyLeftShift(builder, ReverseWord(result), stage));
   }
   lost_bits.push_back(result.front());
   result.front() = builder.OrAll(lost_bits);
+  return result;
+}
+
+NormalizedWord NormalizeWord(CircuitBuilder& builder, const Word& word, size_t max_shift) {
+  const size_t shift_width = std::bit_width(max_shift);
+  const size_t coarse_step = size_t{1} << (shift_width / 2);
+  NormalizedWord result{word, Word(shift_width, kFalseWire)};
+  // Returns whether the top `position_count` bits contain a 1.
+  const auto apply_stage = [&](size_t step, size_t position_count) {
+    const size_t choice_count = (position_count - 1) / step + 1;
+    const Word has_one =
+        ScanBlocks(builder, SliceWord(ReverseWord(result.value), 0, position_count), step, choice_count);
+    ShiftStage stage{step};
+    for (size_t index = 0; index < choice_count; ++index) {
+      const Wire is_chosen =
+          builder.Xor(has_one[index], index + 1 == choice_count ? kTrueWire : has_one[index + 1]);
+      stage.choices.push_back(is_chosen);
+      result.shift = XorWords(builder, result.shift,
+                              MaskWord(builder, is_chosen, MakeConstantWord(index * step, shift_width)));
+    }
+    result.value = ApplyLeftShift(builder, result.value, stage);
+    return has_one.back();
+  };
+  result.is_zero = CircuitBuilder::Not(apply_stage(coarse_step, max_shift + 1));
+  apply_stage(1, coarse_step);
   return result;
 }
 

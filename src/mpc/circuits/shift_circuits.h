@@ -1,4 +1,5 @@
-// Shifts by secret amounts. A w-bit shift costs w gates and one level per bit of the amount.
+// Shifts by secret amounts. A shift by a one-hot amount is one sum of products per bit. A w-bit shift has a
+// coarse and a fine stage of that kind, and so sends about 2 w bits.
 #pragma once
 
 #include <cstddef>
@@ -14,5 +15,14 @@ Word ShiftRightSticky(CircuitBuilder& builder, const Word& word, const Word& amo
 
 // The number of zeros above the highest 1, but at most `max_count`.
 Word CountLeadingZeros(CircuitBuilder& builder, const Word& word, size_t max_count);
+
+struct NormalizedWord {
+  Word value;
+  Word shift;
+  Wire is_zero = kFalseWire;  // if it holds, `value` and `shift` are arbitrary
+};
+
+// Shifts `word` left until its top bit is 1. It counts as zero if that takes more than `max_shift` steps.
+NormalizedWord NormalizeWord(CircuitBuilder& builder, const Word& word, size_t max_shift);
 
 }  // namespace tercet

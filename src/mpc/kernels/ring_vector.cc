@@ -127,6 +127,14 @@ void SubtractVector(RingVector& target, const RingVector& source) {
 }
 
 void AddMultiple(RingVector& target, const BigInt& coefficient, const RingVector& source) {
+  if (source.bit_width < target.bit_width) {
+    Check(mpz_divisible_2exp_p(coefficient.get_mpz_t(), target.bit_width - source.bit_width) != 0,
+          "an operand's ring is too narrow for its coefficient");
+    RingVector extended = RingVector::MakeZeros(source.row_count, target.bit_width);
+    for (size_t row = 0; row < source.row_count; ++row)
+      std::copy_n(source.GetRow(row), source.GetLimbCount(), extended.GetRow(row));
+    return AddMultiple(target, coefficient, extended);
+  }
   if (coefficient == 1) return AddVector(target, source);
   if (coefficient == -1) return SubtractVector(target, source);
   const RingVector factor = RingVector::MakeFromValues(1, target.bit_width, {&coefficient, 1});

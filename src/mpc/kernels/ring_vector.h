@@ -30,7 +30,7 @@ RingVector TruncateVector(const RingVector& source, size_t bit_width);
 // Adds row i of `source` to row i % target.row_count of `target`.
 void AddVector(RingVector& target, const RingVector& source);
 void SubtractVector(RingVector& target, const RingVector& source);
-// target += coefficient * source.
+// target += coefficient * source. `source` may lack the top bits that `coefficient` shifts out of the ring.
 void AddMultiple(RingVector& target, const BigInt& coefficient, const RingVector& source);
 // Adds left[i] * right[i] to row i % target.row_count of `target`.
 void AddRowProducts(RingVector& target, const RingVector& left, const RingVector& right);

@@ -7,7 +7,8 @@ bool HasCleartextForm(const Operation& operation) {
   return operation.IsLinear() || operation.Is<operation::EvaluateCircuit>() ||
          operation.Is<operation::Products>() || operation.Is<operation::ToArithmetic>() ||
          operation.Is<operation::Addends>() || operation.Is<operation::Permute>() ||
-         operation.Is<operation::Placement>() || operation.Is<operation::RouteKnownGroups>();
+         operation.Is<operation::Placement>() || operation.Is<operation::RouteKnownGroups>() ||
+         operation.Is<operation::DivideAddends>();
 }
 
 int FindKnower(const Operation& operation, const std::vector<int>& knowers) {
@@ -22,6 +23,9 @@ int FindKnower(const Operation& operation, const std::vector<int>& knowers) {
     if (knower != kEveryone && knower != operand_knower) return kNobody;
     knower = operand_knower;
   }
+  // The result depends on the addends, so a public operand must not be divided both in cleartext and on
+  // shares.
+  if (knower == kEveryone && operation.Is<operation::DivideAddends>()) return kNobody;
   // The placement of public destinations has three factors, of which each party lacks one.
   return knower == kEveryone && operation.kind == ShareKind::kPermutation ? kNobody : knower;
 }

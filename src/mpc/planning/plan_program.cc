@@ -1,6 +1,7 @@
 #include "mpc/planning/plan_program.h"
 
 #include <algorithm>
+#include <climits>
 #include <ranges>
 
 #include "mpc/circuit_schedule.h"
@@ -57,6 +58,15 @@ void ReshareOutputs(OperationGraph& graph) {
   }
 }
 
+// The top bits of operand `index` that its coefficient shifts out of the ring of `consumer`. Fewer than a
+// byte count as none, because the evaluator copies a narrower operand.
+size_t CountUnusedTopBits(const Operation& consumer, size_t index) {
+  const auto* linear = std::get_if<operation::Linear>(&consumer.parameters);
+  if (linear == nullptr) return 0;
+  const size_t zero_count = mpz_scan1(linear->coefficients[index].get_mpz_t(), 0);
+  return zero_count < CHAR_BIT ? 0 : std::min(zero_count, consumer.bit_width);
+}
+
 // Gives each arithmetic value the widest ring that a consumer needs.
 void AssignRingWidths(std::vector<Operation>& operations) {
   for (Operation& operation : operations) {
@@ -64,9 +74,10 @@ void AssignRingWidths(std::vector<Operation>& operations) {
   }
   for (const Operation& consumer : std::views::reverse(operations)) {
     const size_t demand = GetOperandRingWidth(consumer);
-    for (const ValueId value : consumer.operands) {
-      Operation& operand = operations[value];
-      if (operand.kind == ShareKind::kArithmetic) operand.bit_width = std::max(operand.bit_width, demand);
+    for (size_t index = 0; index < consumer.operands.size(); ++index) {
+      Operation& operand = operations[consumer.operands[index]];
+      if (operand.kind == ShareKind::kArithmetic)
+        operand.bit_width = std::max(operand.bit_width, demand - CountUnusedTopBits(consumer, index));
     }
   }
 }

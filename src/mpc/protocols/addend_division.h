@@ -6,7 +6,8 @@
 namespace tercet {
 
 // This party's addend of the operation::DivideAddends `division`, whose result is a two-party sharing of the
-// same pair as `addend`. It is not masked: Reshare masks it before it is sent.
-Shares DivideAddend(const ProtocolContext& context, RingVector addend, const Operation& division);
+// same pair as `operand`. It is not masked: Reshare masks it before it is sent. If `operand` is a cleartext,
+// the other addend is zero.
+Shares DivideAddend(const ProtocolContext& context, const RingVector& operand, const Operation& division);
 
 }  // namespace tercet

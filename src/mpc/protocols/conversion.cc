@@ -49,19 +49,6 @@ BitPlanes GetSenderAddend(const ArithmeticShares& value, const Sharing& source, 
   return TransposeToPlanes(sum, bit_width);
 }
 
-// Adds 2^plane * term to `sum`. The bits that `term` lacks are shifted out of the ring.
-void AddPlaneTerm(RingVector& sum, RingVector term, size_t plane, bool is_negative) {
-  if (term.GetLimbCount() < sum.GetLimbCount()) {
-    RingVector extended = RingVector::MakeZeros(term.row_count, sum.bit_width);
-    for (size_t row = 0; row < term.row_count; ++row) {
-      std::copy_n(term.GetRow(row), term.GetLimbCount(), extended.GetRow(row));
-    }
-    term = std::move(extended);
-  }
-  term.bit_width = sum.bit_width;
-  AddMultiple(sum, GetPowerOfTwo(plane) * (is_negative ? -1 : 1), term);
-}
-
 // With b the outsider's bit, c the pair's bit and r a mask: b XOR c = (b + r)(1 - 2c) + c - r(1 - 2c).
 Protocol<RingVector> ConvertPlanes(ProtocolContext& context, const BooleanShares& value, bool is_signed,
                                    int pair, size_t ring_width) {
@@ -95,7 +82,9 @@ Protocol<RingVector> ConvertPlanes(ProtocolContext& context, const BooleanShares
     NegateRows(term, pair_bits);
     if (is_receiver) AddPlaneBits(term, pair_bits);
     const bool is_sign = is_signed && plane + 1 == value.first.bit_width;
-    AddPlaneTerm(sum, std::move(term), plane, is_sign == is_receiver);
+    // The bits that `term` lacks are shifted out of the ring, so widening it in place avoids a copy.
+    if (term.GetLimbCount() == sum.GetLimbCount()) term.bit_width = ring_width;
+    AddMultiple(sum, GetPowerOfTwo(plane) * (is_sign == is_receiver ? -1 : 1), term);
   }
   co_return sum;
 }
@@ -253,7 +242,8 @@ std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width,
   // An adder costs at least four words per row and several rounds, so these cases need not build one.
   if (value_width <= 4 || best_cost < 4 * kBytesPerRound) return nullptr;
   const bool is_signed = std::get<operation::ToArithmetic>(conversion.parameters).is_signed;
-  for (const CircuitForm form : {CircuitForm::kShallow, CircuitForm::kBlocked, CircuitForm::kRipple}) {
+  for (const CircuitForm form :
+       {CircuitForm::kShallow, CircuitForm::kBlocked, CircuitForm::kCarrySkip, CircuitForm::kRipple}) {
     std::shared_ptr<const CircuitSchedule> adder =
         GetMaskAdder(value_width, is_signed, conversion.bit_width, form);
     if (const uint64_t cost = weigh_cost(adder.get()); cost < best_cost) {

@@ -79,9 +79,7 @@ Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& op
     co_return result;
   }
   if (operation.Is<operation::DivideAddends>()) {
-    const size_t ring_width = std::get<operation::DivideAddends>(operation.parameters).ring_width;
-    co_return DivideAddend(context, TruncateVector(operands[0].GetShares<RingVector>().first, ring_width),
-                           operation);
+    co_return DivideAddend(context, operands[0].GetShares<RingVector>().first, operation);
   }
   if (operation.Is<operation::Sort>())
     co_return co_await SortByKey(context, operands[0].GetShares<BitPlanes>(), operation);

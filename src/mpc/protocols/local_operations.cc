@@ -97,8 +97,9 @@ Vector ComputeAddend(const ProtocolContext& context, const Operation& operation,
   for (const Operand& operand : operands) {
     const Vector* addend = &operand.GetShares<Vector>().first;
     if (is_two_party && operand.definition->sharing.IsReplicated()) {
-      addend = &converted.emplace_back(
-          ExtractAddend(context, operand.GetShares<Vector>(), {}, operation.sharing, operation.bit_width));
+      addend =
+          &converted.emplace_back(ExtractAddend(context, operand.GetShares<Vector>(), {}, operation.sharing,
+                                                std::min(operation.bit_width, addend->bit_width)));
     }
     addends.vectors.push_back(addend);
   }

@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "mpc/circuit_schedule.h"
 #include "mpc/circuits/clear_evaluator.h"
+#include "mpc/protocols/addend_division.h"
 #include "mpc/protocols/known_routing.h"
 #include "mpc/protocols/permute.h"
 #include "mpc/protocols/reshare.h"
@@ -137,6 +138,8 @@ Shares EvaluateAtOneParty(const ProtocolContext& context, const Operation& opera
     return is_arithmetic ? Shares(ArithmeticShares()) : Shares(BooleanShares());
   if (operation.IsLinear() || operation.Is<operation::Constant>())
     return EvaluateLinearOperation(context, operation, operands);
+  if (operation.Is<operation::DivideAddends>())
+    return DivideAddend(context, operands[0].GetShares<RingVector>().first, operation);
   if (is_arithmetic) return ArithmeticShares{ComputeRows(context, operation, operands), {}};
   return BooleanShares{ComputePlanes(context, operation, operands), {}};
 }

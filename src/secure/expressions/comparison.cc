@@ -3,8 +3,8 @@
 #include <format>
 
 #include "common/error.h"
-#include "mpc/circuits/float_format.h"
 #include "mpc/circuits/integer_circuits.h"
+#include "secure/expressions/double_term.h"
 #include "secure/expressions/exact_arithmetic.h"
 #include "secure/expressions/row_circuit.h"
 #include "secure/value_operations.h"
@@ -70,20 +70,18 @@ ValueId MatchCode(const RowOperations& rows, ValueId planes, const BigInt& code)
 }
 
 ValueId CompareOperands(const RowOperations& rows, Relation relation, const CircuitOperand& left,
-                        const CircuitOperand& right, bool is_double) {
-  const std::string name =
-      std::format("{} {}", relation == Relation::kEqual ? "equal" : "less", is_double ? "double" : "integer");
-  return ApplyCircuit(rows, name, {left, right}, [&](CircuitBuilder& builder, auto words) {
-    const bool is_signed = left.is_signed || right.is_signed;
-    const size_t bit_width = std::max(words[0].size() + (is_signed && !left.is_signed ? 1 : 0),
-                                      words[1].size() + (is_signed && !right.is_signed ? 1 : 0));
-    const Word first =
-        is_double ? GetDoubleOrderKey(builder, words[0]) : ResizeWord(words[0], bit_width, left.is_signed);
-    const Word second =
-        is_double ? GetDoubleOrderKey(builder, words[1]) : ResizeWord(words[1], bit_width, right.is_signed);
-    return Word{relation == Relation::kEqual ? TestEqual(builder, first, second)
-                                             : TestLess(builder, first, second, is_signed)};
-  });
+                        const CircuitOperand& right) {
+  return ApplyCircuit(
+      rows, relation == Relation::kEqual ? "equal" : "less", {left, right},
+      [&](CircuitBuilder& builder, auto words) {
+        const bool is_signed = left.is_signed || right.is_signed;
+        const size_t bit_width = std::max(words[0].size() + (is_signed && !left.is_signed ? 1 : 0),
+                                          words[1].size() + (is_signed && !right.is_signed ? 1 : 0));
+        const Word first = ResizeWord(words[0], bit_width, left.is_signed);
+        const Word second = ResizeWord(words[1], bit_width, right.is_signed);
+        return Word{relation == Relation::kEqual ? TestEqual(builder, first, second)
+                                                 : TestLess(builder, first, second, is_signed)};
+      });
 }
 
 // The range of the encoding, also in the rows in which `zero_unless` makes it zero.
@@ -111,7 +109,7 @@ ValueId CompareEncodings(const RowOperations& rows, Relation relation, const Sec
   const auto lacks_bits = [](const SecretValue& value) { return !value.bits && !value.constant; };
   const auto lacks_arithmetic = [](const SecretValue& value) { return !value.arithmetic && !value.constant; };
   if ((!lacks_bits(left) && !lacks_bits(right)) || lacks_arithmetic(left) || lacks_arithmetic(right)) {
-    return CompareOperands(rows, relation, GetOperand(rows, left), GetOperand(rows, right), false);
+    return CompareOperands(rows, relation, GetOperand(rows, left), GetOperand(rows, right));
   }
   const ValueId difference = rows.GetArithmetic(CombineLinear(rows, {{1, left}, {-1, right}}, kHugeintType));
   const Range range = GetStoredRange(left) - GetStoredRange(right);
@@ -178,22 +176,17 @@ Condition CompareStrings(const RowOperations& rows, Relation relation, const Sec
   }
   const ValueBounds bounds = UniteBounds(left.bounds, right.bounds);
   return {.terms = {CompareOperands(rows, relation, GetOperand(rows, left, bounds),
-                                    GetOperand(rows, right, bounds), false)}};
+                                    GetOperand(rows, right, bounds))}};
 }
 
 Condition CompareDoubles(const RowOperations& rows, Relation relation, const SecretValue& left,
                          const SecretValue& right) {
-  const CircuitOperand first = GetOperand(rows, left);
-  const CircuitOperand second = GetOperand(rows, right);
+  const CircuitOperand first = GetDoubleSortKey(rows, left);
+  const CircuitOperand second = GetDoubleSortKey(rows, right);
   if (first.planes || second.planes) {
-    return {.terms = {CompareOperands(rows, relation, first, second, true)}};
+    return {.terms = {CompareOperands(rows, relation, first, second)}};
   }
-  const auto get_key = [](const CircuitOperand& operand) {
-    CircuitBuilder folder;
-    return GetConstantValue(
-        GetDoubleOrderKey(folder, MakeConstantWord(operand.constant, operand.constant_width)));
-  };
-  return {.is_false = !TestRelation(relation, get_key(first), get_key(second))};
+  return {.is_false = !TestRelation(relation, first.constant, second.constant)};
 }
 
 Condition CompareValues(const RowOperations& rows, Relation relation, const SecretValue& left,
@@ -237,8 +230,8 @@ Condition RowOperations::TestEqualBits(ValueId left, ValueId right) const {
   if (left == right) {
     return {};
   }
-  return {.terms = {CompareOperands(*this, Relation::kEqual, {std::min(left, right)}, {std::max(left, right)},
-                                    false)}};
+  return {
+      .terms = {CompareOperands(*this, Relation::kEqual, {std::min(left, right)}, {std::max(left, right)})}};
 }
 
 Condition RowOperations::TestEqualValues(const SecretValue& left, const SecretValue& right) const {

@@ -1,7 +1,7 @@
 #include "secure/expressions/double_circuits.h"
 
 #include <algorithm>
-#include <cmath>
+#include <bit>
 #include <string>
 
 #include "mpc/circuits/float_arithmetic.h"
@@ -11,12 +11,6 @@ namespace tercet {
 namespace {
 
 constexpr size_t kLimbWidth = 64;
-// The widest DECIMALs that DuckDB stores in 16 and in 64 bits.
-constexpr int kMaxInt16Precision = 4;
-constexpr int kMaxInt64Precision = 18;
-
-// The value of the literal 1e`exponent`.
-double GetDoublePowerOfTen(int exponent) { return std::stod("1e" + std::to_string(exponent)); }
 
 // DuckDB converts the two 64-bit halves of a HUGEINT separately and adds them, which rounds twice. If the
 // upper half is -1, it computes -(double(~lower) + 1) instead.
@@ -82,9 +76,24 @@ Float CastDecimalToDouble(CircuitBuilder& builder, const IntegerWord& value, int
 
 }  // namespace
 
+double GetDoublePowerOfTen(int exponent) { return std::stod("1e" + std::to_string(exponent)); }
+
+bool IsStoredAsHugeint(const SqlType& type) {
+  return type.kind == TypeKind::kDecimal ? type.precision > kMaxInt64Precision
+                                         : type.name.ends_with("HUGEINT");
+}
+
+double CastConstantToDouble(const BigInt& value, const SqlType& type) {
+  if (GetBitLength(value) <= kDoublePrecision) return value.get_d() / GetDoublePowerOfTen(type.scale);
+  CircuitBuilder constant_folder;
+  const Float result =
+      CastToDouble(constant_folder, {MakeConstantWord(value, GetBitLength(value) + 1), true}, type);
+  return std::bit_cast<double>(
+      uint64_t{GetConstantValue(PackDouble(constant_folder, result)).value().get_ui()});
+}
+
 Float CastToDouble(CircuitBuilder& builder, const IntegerWord& value, const SqlType& type) {
-  const bool is_hugeint =
-      type.kind == TypeKind::kDecimal ? type.precision > kMaxInt64Precision : type.name.ends_with("HUGEINT");
+  const bool is_hugeint = IsStoredAsHugeint(type);
   return type.scale == 0 ? CastIntegerToDouble(builder, value, is_hugeint)
                          : CastDecimalToDouble(builder, value, type.scale, is_hugeint);
 }
@@ -95,11 +104,8 @@ CheckedWord CastFromDouble(CircuitBuilder& builder, const Float& value, const Sq
   }
   const Range range = GetTypeRange(type);
   if (type.kind == TypeKind::kDecimal) {
-    const Float scaled =
-        type.scale == 0 ? value
-                        : MultiplyFloats(builder, value, MakeConstantFloat(GetDoublePowerOfTen(type.scale)));
     const BigInt limit = std::min<BigInt>(BigInt(GetDoublePowerOfTen(type.precision)) - 1, range.maximum);
-    return ConvertToInteger(builder, scaled, {-limit, limit}, Rounding::kHalfAwayFromZero);
+    return ConvertToInteger(builder, value, {-limit, limit}, Rounding::kHalfAwayFromZero);
   }
   // DuckDB compares with the minimum before rounding. HUGEINT's minimum is itself out of range.
   CheckedWord result = ConvertToInteger(builder, value, range, Rounding::kHalfToEven);
@@ -107,37 +113,6 @@ CheckedWord CastFromDouble(CircuitBuilder& builder, const Float& value, const Sq
   result.is_valid =
       builder.And(result.is_valid, ConvertToInteger(builder, value, floor_range, Rounding::kFloor).is_valid);
   return result;
-}
-
-Float RoundToDigits(CircuitBuilder& builder, const Float& value, int digit_count, Rounding rounding) {
-  const Float factor = MakeConstantFloat(std::pow(10.0, std::abs(static_cast<double>(digit_count))));
-  if (digit_count < 0) {
-    const Float result = MultiplyFloats(
-        builder, RoundFloatToIntegral(builder, DivideFloats(builder, value, factor), rounding), factor);
-    const Float fallback = rounding == Rounding::kTowardZero ? value : MakeConstantFloat(0);
-    return SelectFloat(builder, TestNonfinite(builder, result), fallback, result);
-  }
-  const Float result = DivideFloats(
-      builder, RoundFloatToIntegral(builder, MultiplyFloats(builder, value, factor), rounding), factor);
-  return SelectFloat(builder, TestNonfinite(builder, result), value, result);
-}
-
-Float ComputeAverage(CircuitBuilder& builder, const IntegerWord& sum, const IntegerWord& count,
-                     const SqlType& argument_type) {
-  // Arguments of up to 16 bits are averaged in double, and all others in long double.
-  const bool is_narrow = argument_type.kind == TypeKind::kDecimal
-                             ? argument_type.precision <= kMaxInt16Precision
-                             : Range{INT16_MIN, INT16_MAX}.Contains(GetTypeRange(argument_type));
-  const size_t precision = is_narrow ? kDoublePrecision : kExtendedPrecision;
-  Float divisor = ConvertToFloat(builder, count.bits, count.is_signed, precision);
-  if (argument_type.scale > 0) {
-    const BigInt power = GetPowerOfTen(argument_type.scale);
-    const Float scale = CastHugeintToDouble(builder, {MakeConstantWord(power, GetBitLength(power))});
-    divisor = MultiplyFloats(builder, divisor, RoundFloat(builder, scale, precision));
-  }
-  return RoundFloat(
-      builder, DivideFloats(builder, ConvertToFloat(builder, sum.bits, sum.is_signed, precision), divisor),
-      kDoublePrecision);
 }
 
 }  // namespace tercet

@@ -1,4 +1,4 @@
-// The floating-point steps of DuckDB 1.5.1's casts, ROUND and AVG, in DuckDB's order and with its
+// The floating-point steps of DuckDB 1.5.1's casts, in DuckDB's order and with its
 // intermediate roundings, so that results agree bit for bit (I9).
 #pragma once
 
@@ -6,6 +6,14 @@
 #include "mpc/circuits/float_conversion.h"
 
 namespace tercet {
+
+// The widest DECIMALs that DuckDB stores in 16 and in 64 bits.
+inline constexpr int kMaxInt16Precision = 4;
+inline constexpr int kMaxInt64Precision = 18;
+
+bool IsStoredAsHugeint(const SqlType& type);
+// The value of the literal 1e`exponent`.
+double GetDoublePowerOfTen(int exponent);
 
 // An integer word of a circuit.
 struct IntegerWord {
@@ -15,12 +23,9 @@ struct IntegerWord {
 
 // `value` is the unscaled integer of the BOOLEAN, integer or DECIMAL `type`.
 Float CastToDouble(CircuitBuilder& builder, const IntegerWord& value, const SqlType& type);
-// The result has GetTypeRange(type).GetBitWidth() bits.
+double CastConstantToDouble(const BigInt& value, const SqlType& type);
+// For a DECIMAL, `value` is already multiplied by 10^scale. The result has GetTypeRange(type).GetBitWidth()
+// bits.
 CheckedWord CastFromDouble(CircuitBuilder& builder, const Float& value, const SqlType& type);
-// round(value, digit_count) or trunc(value, digit_count).
-Float RoundToDigits(CircuitBuilder& builder, const Float& value, int digit_count, Rounding rounding);
-// The average of `count` values of `argument_type` whose unscaled integers add up to `sum`.
-Float ComputeAverage(CircuitBuilder& builder, const IntegerWord& sum, const IntegerWord& count,
-                     const SqlType& argument_type);
 
 }  // namespace tercet

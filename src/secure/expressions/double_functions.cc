@@ -4,10 +4,10 @@
 #include <format>
 #include <map>
 #include <numbers>
+#include <variant>
 
 #include "mpc/circuits/float_arithmetic.h"
 #include "mpc/circuits/float_functions.h"
-#include "secure/expressions/double_circuits.h"
 #include "secure/expressions/exact_functions.h"
 
 namespace tercet {
@@ -44,12 +44,6 @@ FloatOperation AdaptBinary(Float (*operation)(CircuitBuilder&, const Float&, con
   };
 }
 
-FloatOperation MakeScaling(double factor) {
-  return [factor](CircuitBuilder& builder, const Floats& values) {
-    return MultiplyFloats(builder, values[0], MakeConstantFloat(factor));
-  };
-}
-
 Float DivideLogarithms(CircuitBuilder& builder, const Float& base, const Float& value) {
   return DivideFloats(builder, ComputeLogarithm(builder, value), ComputeLogarithm(builder, base));
 }
@@ -70,10 +64,26 @@ Float SubtractFloats(CircuitBuilder& builder, const Float& left, const Float& ri
   return AddFloats(builder, left, NegateFloat(right));
 }
 
+using TermOperation = std::function<DoubleTerm(const RowOperations&, const std::vector<DoubleTerm>&)>;
+
+// One Boolean circuit, or an operation on terms.
 struct DoubleFunction {
-  FloatOperation operation;
+  std::variant<FloatOperation, TermOperation> operation;
   FloatTest test_error = nullptr;
 };
+
+TermOperation AdaptBinary(DoubleTerm (*operation)(const RowOperations&, const DoubleTerm&,
+                                                  const DoubleTerm&)) {
+  return [operation](const RowOperations& rows, const std::vector<DoubleTerm>& terms) {
+    return operation(rows, terms[0], terms[1]);
+  };
+}
+
+TermOperation MakeScaling(double factor) {
+  return [factor](const RowOperations& rows, const std::vector<DoubleTerm>& terms) {
+    return MultiplyDoubleTerms(rows, terms[0], MakeConstantTerm(factor));
+  };
+}
 
 // By name and argument count.
 std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
@@ -96,9 +106,9 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"log2", 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
       {{"+", 2}, {AdaptBinary(AddFloats)}},
       {{"-", 2}, {AdaptBinary(SubtractFloats)}},
-      {{"*", 2}, {AdaptBinary(MultiplyFloats)}},
-      {{"/", 2}, {AdaptBinary(DivideFloats)}},
-      {{"//", 2}, {AdaptBinary(DivideFloats)}},
+      {{"*", 2}, {AdaptBinary(MultiplyDoubleTerms)}},
+      {{"/", 2}, {AdaptBinary(DivideDoubleTerms)}},
+      {{"//", 2}, {AdaptBinary(DivideDoubleTerms)}},
       {{"%", 2}, {AdaptBinary(ComputeFloatRemainder)}},
       {{"log", 2}, {AdaptBinary(DivideLogarithms), TestInvalidLogarithm}},
       {{"pow", 2}, {AdaptBinary(ComputePower)}},
@@ -115,12 +125,26 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
 
 Condition TestTerms(const RowOperations& rows, const std::vector<DoubleTerm>& terms, const std::string& name,
                     FloatTest test) {
-  // The outcome travels as the sign of a term that has nothing else.
-  const DoubleTerm outcome = CombineDoubleTerms(
-      name, terms,
-      [test](CircuitBuilder& builder, const Floats& values) { return Float{.sign = test(builder, values)}; });
-  return {.terms = {ApplyDoubleTerm(rows, outcome, "sign bit",
-                                    [](CircuitBuilder&, const Float& value) { return Word{value.sign}; })}};
+  return {
+      .terms = {InspectDoubleTerms(rows, name, terms, [test](CircuitBuilder& builder, const Floats& values) {
+        return Word{test(builder, values)};
+      })}};
+}
+
+DoubleTerm ApplyOperation(const RowOperations& rows, const std::string& name, const DoubleFunction& function,
+                          const std::vector<DoubleTerm>& arguments) {
+  if (const auto* operation = std::get_if<TermOperation>(&function.operation))
+    return (*operation)(rows, arguments);
+  if (name == "pow" && arguments[1].constant == 2 && arguments[1].not_null.IsTrue())
+    return MultiplyDoubleTerms(rows, arguments[0], arguments[0]);
+  std::vector<DoubleBounds> bounds;
+  bounds.reserve(arguments.size());
+  for (const DoubleTerm& argument : arguments) bounds.push_back(argument.bounds);
+  // The other functions have long chains of adders.
+  const bool is_short = name == "+" || name == "-" || FindRounding(name);
+  return CombineDoubleTerms(rows, name, arguments, std::get<FloatOperation>(function.operation),
+                            ComputeDoubleBounds(name, bounds),
+                            is_short ? CircuitForm::kCarrySkip : CircuitForm::kBlocked);
 }
 
 // The planes of sign(value), isnan(value), isinf(value) or isfinite(value).
@@ -147,7 +171,7 @@ bool IsDoubleFunction(const Expression& call) {
 FallibleTerm ApplyDoubleFunction(const RowOperations& rows, const Expression& call,
                                  const std::vector<DoubleTerm>& arguments) {
   const DoubleFunction function = *FindDoubleFunction(call);
-  FallibleTerm result{CombineDoubleTerms(call.function, arguments, function.operation)};
+  FallibleTerm result{ApplyOperation(rows, call.function, function, arguments)};
   if (function.test_error != nullptr) {
     result.fails = Conjoin(result.term.not_null,
                            TestTerms(rows, arguments, "error in " + call.function, function.test_error));
@@ -172,19 +196,16 @@ std::optional<SecretValue> ApplyMixedDoubleFunction(const RowOperations& rows, c
   if (const auto rounding = FindRounding(function);
       rounding && arguments.size() == 2 && arguments[1].constant) {
     const int digit_count = static_cast<int>(arguments[1].bounds.range.minimum.get_si());
-    const DoubleTerm rounded =
-        CombineDoubleTerms(std::format("{} {}", function, digit_count), {term},
-                           [&](CircuitBuilder& builder, const Floats& values) {
-                             return RoundToDigits(builder, values[0], digit_count, *rounding);
-                           });
+    const DoubleTerm rounded = RoundToDigits(rows, term, digit_count, *rounding);
     return rows.Restrict(PackDoubleTerm(rows, rounded), arguments[1].not_null);
   }
   if (function != "sign" && function != "isnan" && function != "isinf" && function != "isfinite") {
     return std::nullopt;
   }
-  const ValueId bits = ApplyDoubleTerm(
-      rows, term, function,
-      [&](CircuitBuilder& builder, const Float& value) { return ClassifyFloat(builder, function, value); });
+  const ValueId bits =
+      InspectDoubleTerms(rows, function, {term}, [&](CircuitBuilder& builder, const Floats& values) {
+        return ClassifyFloat(builder, function, values[0]);
+      });
   return SimplifyValue({.type = call.type,
                         .bounds = {.range = {function == "sign" ? -1 : 0, 1}},
                         .bits = bits,

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "secure/expressions/double_term.h"
+#include "secure/expressions/double_arithmetic.h"
 
 namespace tercet {
 

@@ -1,111 +1,176 @@
 #include "secure/expressions/double_term.h"
 
-#include <bit>
+#include <algorithm>
 #include <format>
 
-#include "mpc/circuits/float_arithmetic.h"
 #include "mpc/circuits/integer_circuits.h"
-#include "secure/expressions/double_circuits.h"
+#include "secure/expressions/exact_arithmetic.h"
 
 namespace tercet {
+namespace {
 
-DoubleTerm MakeDoubleTerm(const RowOperations& rows, const SecretValue& value) {
-  if (value.type.kind != TypeKind::kDouble) {
-    const CircuitOperand operand = GetOperand(rows, value);
-    return {value.type.name,
-            {operand},
-            [type = value.type, is_signed = operand.is_signed](CircuitBuilder& builder, auto words) {
-              return CastToDouble(builder, {words[0], is_signed}, type);
-            },
-            value.not_null};
-  }
+constexpr size_t kFractionWidth = kDoublePrecision - 1;
+
+Word WriteFloat(const Float& value) {
+  return ConcatenateWords({WriteFloatHeader(value), ResizeWord(value.significand, kFractionWidth)});
+}
+
+Float ReadFloat(const Word& planes, const DoubleBounds& bounds) {
+  Float value = ReadFloatHeader(planes, bounds);
+  value.significand = ConcatenateWords({SliceWord(planes, kFloatHeaderWidth, kFractionWidth), {kTrueWire}});
+  return value;
+}
+
+CircuitOperand MakeConstantOperand(const Word& word) {
+  return {.constant = GetConstantValue(word).value(), .constant_width = word.size()};
+}
+
+DoubleTerm MakePlaneTerm(const RowOperations& rows, ValueId planes, const DoubleBounds& bounds,
+                         const Condition& not_null) {
+  const BigInt leading_one = GetPowerOfTwo(kFractionWidth);
+  const SecretValue fraction{.type = kHugeintType,
+                             .bounds = {.range = {0, leading_one - 1}},
+                             .bits = rows.SliceBits(planes, kFloatHeaderWidth, kFractionWidth)};
+  return {
+      .bounds = bounds,
+      .planes = {planes},
+      .split = {{rows.SliceBits(planes, 0, kFloatHeaderWidth)},
+                CombineLinear(rows, {{1, ConvertNarrowValue(rows, fraction)}}, kHugeintType, leading_one)},
+      .not_null = not_null};
+}
+
+}  // namespace
+
+Word WriteFloatHeader(const Float& value) {
+  return ConcatenateWords({{value.sign, value.is_zero, value.is_infinite, value.is_nan}, value.exponent});
+}
+
+Float ReadFloatHeader(const Word& planes, const DoubleBounds& bounds) {
+  return {.sign = bounds.may_be_negative ? planes[0] : kFalseWire,
+          .is_zero = bounds.may_be_zero ? planes[1] : kFalseWire,
+          .is_infinite = bounds.may_be_nonfinite ? planes[2] : kFalseWire,
+          .is_nan = bounds.may_be_nonfinite ? planes[3] : kFalseWire,
+          .exponent = SliceWord(planes, kFloatHeaderWidth - kExponentWidth, kExponentWidth),
+          .min_exponent = std::min(bounds.min_exponent, bounds.max_exponent),
+          .max_exponent = std::max(bounds.min_exponent, bounds.max_exponent)};
+}
+
+std::string FormatDoubleBounds(const DoubleBounds& bounds) {
+  return std::format(" [{} {} {:d}{:d}{:d}{:d}]", bounds.min_exponent, bounds.max_exponent,
+                     bounds.may_be_negative, bounds.may_be_zero, bounds.may_be_nonfinite,
+                     bounds.may_have_nan_payload);
+}
+
+DoubleTerm MakeConstantTerm(double value) {
+  const Float constant = MakeConstantFloat(value);
+  return {.bounds = GetDoubleBounds(value),
+          .constant = value,
+          .planes = MakeConstantOperand(WriteFloat(constant)),
+          .split = {MakeConstantOperand(WriteFloatHeader(constant)),
+                    MakeInteger(GetConstantValue(constant.significand).value())}};
+}
+
+DoubleTerm UnpackDoubleTerm(const RowOperations& rows, const SecretValue& value) {
   if (value.constant) {
-    const double constant = IsNull(*value.constant) ? 0 : std::get<double>(*value.constant);
-    return {std::format("{:#x}", std::bit_cast<uint64_t>(constant)),
-            {},
-            [constant](CircuitBuilder&, auto) { return MakeConstantFloat(constant); },
-            value.not_null};
+    DoubleTerm term = MakeConstantTerm(IsNull(*value.constant) ? 1 : std::get<double>(*value.constant));
+    term.not_null = value.not_null;
+    return term;
   }
-  return {value.type.name,
-          {GetOperand(rows, value)},
-          [](CircuitBuilder& builder, auto words) { return UnpackDouble(builder, words[0]); },
-          value.not_null};
+  const DoubleBounds& bounds = value.bounds.real;
+  return ApplyFloatCircuit(
+      rows, std::format("unpack double {} {}", bounds.MayBeSubnormal(), bounds.may_have_nan_payload),
+      {GetOperand(rows, value)},
+      [&](CircuitBuilder& builder, auto words) {
+        return UnpackDouble(builder, words[0], bounds.MayBeSubnormal(), bounds.may_have_nan_payload);
+      },
+      bounds, value.not_null);
 }
 
-DoubleTerm MakeAverageTerm(const RowOperations& rows, const SecretValue& sum, const SecretValue& count,
-                           const SqlType& argument_type) {
-  const Condition has_rows =
-      rows.Negate(rows.TestEqualValues(count, MakeConstantValue(BigInt(0), count.type)));
-  if (sum.type.kind == TypeKind::kDouble) {
-    DoubleTerm quotient = CombineDoubleTerms("/", {MakeDoubleTerm(rows, sum), MakeDoubleTerm(rows, count)},
-                                             [](CircuitBuilder& builder, const std::vector<Float>& values) {
-                                               return DivideFloats(builder, values[0], values[1]);
-                                             });
-    quotient.not_null = Conjoin(quotient.not_null, has_rows);
-    return quotient;
-  }
-  const std::vector<CircuitOperand> operands = {GetOperand(rows, sum), GetOperand(rows, count)};
-  return {"average " + argument_type.name, operands,
-          [operands, argument_type](CircuitBuilder& builder, auto words) {
-            return ComputeAverage(builder, {words[0], operands[0].is_signed},
-                                  {words[1], operands[1].is_signed}, argument_type);
-          },
-          Conjoin(Conjoin(sum.not_null, count.not_null), has_rows)};
-}
-
-DoubleTerm CombineDoubleTerms(const std::string& name, const std::vector<DoubleTerm>& arguments,
-                              const FloatOperation& operation) {
-  DoubleTerm result{.name = "(" + name};
-  for (const DoubleTerm& argument : arguments) {
-    result.name += "; " + argument.name;
-    result.operands.insert(result.operands.end(), argument.operands.begin(), argument.operands.end());
-    result.not_null = Conjoin(result.not_null, argument.not_null);
-  }
-  result.name += ")";
-  result.build = [arguments, operation](CircuitBuilder& builder, std::span<const Word> words) {
-    std::vector<Float> values;
-    for (const DoubleTerm& argument : arguments) {
-      values.push_back(argument.build(builder, words.first(argument.operands.size())));
-      words = words.subspan(argument.operands.size());
-    }
-    return operation(builder, values);
-  };
-  return result;
-}
-
-ValueId ApplyDoubleTerm(const RowOperations& rows, const DoubleTerm& term, const std::string& name,
-                        const std::function<Word(CircuitBuilder&, const Float&)>& finish) {
-  return ApplyCircuit(
-      rows, name + " of " + term.name, term.operands,
-      [&](CircuitBuilder& builder, auto words) { return finish(builder, term.build(builder, words)); },
-      CircuitForm::kBlocked);
+DoubleTerm MakeSplitTerm(const RowOperations& rows, const SplitFloat& split, const DoubleBounds& bounds,
+                         const Condition& not_null) {
+  const SecretValue fraction =
+      CombineLinear(rows, {{1, split.significand}}, kHugeintType, -GetPowerOfTwo(kFractionWidth));
+  const ValueId planes = ApplyCircuit(
+      rows, "join float", {split.header, GetOperand(rows, fraction)},
+      [](CircuitBuilder& builder, auto words) {
+        Float value = ReadFloatHeader(words[0], {});
+        value.significand = words[1];
+        value.exponent =
+            ResizeWord(IncrementWordIf(builder, words[1].at(kFractionWidth), value.exponent), kExponentWidth);
+        return WriteFloat(value);
+      });
+  return {.bounds = bounds, .planes = {planes}, .split = split, .not_null = not_null};
 }
 
 SecretValue PackDoubleTerm(const RowOperations& rows, const DoubleTerm& term) {
-  if (term.not_null.is_false) {
-    return MakeConstantValue({}, kDoubleType);
-  }
-  return SimplifyValue({.type = kDoubleType,
-                        .bits = ApplyDoubleTerm(rows, term, "pack", PackDouble),
-                        .not_null = term.not_null});
+  if (term.not_null.is_false) return MakeConstantValue({}, kDoubleType);
+  if (term.constant) return rows.Restrict(MakeConstantValue(*term.constant, kDoubleType), term.not_null);
+  SecretValue value{.type = kDoubleType, .bounds = {.real = term.bounds}, .not_null = term.not_null};
+  value.bounds.real.may_have_nan_payload = false;
+  value.bits = InspectDoubleTerms(
+      rows, "pack double", {term},
+      [](CircuitBuilder& builder, const auto& values) { return PackDouble(builder, values[0]); });
+  return SimplifyValue(value);
 }
 
-FallibleValue CastDoubleTerm(const RowOperations& rows, const DoubleTerm& term, const SqlType& type) {
-  if (term.not_null.is_false) {
-    return {MakeConstantValue({}, type)};
+CircuitOperand GetDoubleSortKey(const RowOperations& rows, const SecretValue& value) {
+  const DoubleBounds& bounds = value.bounds.real;
+  const auto build = [&](CircuitBuilder& builder, std::span<const Word> words) {
+    Word bits = bounds.may_have_nan_payload ? CanonicalizeNan(builder, words[0]) : words[0];
+    if (!bounds.may_be_negative) bits.back() = kFalseWire;
+    return GetDoubleOrderKey(builder, bits, bounds.MayBeSubnormal());
+  };
+  const CircuitOperand operand = GetOperand(rows, value);
+  if (operand.planes)
+    return {ApplyCircuit(rows, "double key" + FormatDoubleBounds(bounds), {operand}, build)};
+  CircuitBuilder constant_folder;
+  return MakeConstantOperand(
+      build(constant_folder, std::vector<Word>{MakeConstantWord(operand.constant, operand.constant_width)}));
+}
+
+DoubleTerm ApplyFloatCircuit(const RowOperations& rows, const std::string& name,
+                             const std::vector<CircuitOperand>& operands,
+                             const std::function<Float(CircuitBuilder&, std::span<const Word>)>& build,
+                             const DoubleBounds& bounds, const Condition& not_null,
+                             CircuitForm leanest_form) {
+  const ValueId planes = ApplyCircuit(
+      rows, name, operands,
+      [&](CircuitBuilder& builder, auto words) { return WriteFloat(build(builder, words)); }, leanest_form);
+  return MakePlaneTerm(rows, planes, bounds, not_null);
+}
+
+DoubleTerm CombineDoubleTerms(const RowOperations& rows, const std::string& name,
+                              const std::vector<DoubleTerm>& arguments, const FloatOperation& operation,
+                              const DoubleBounds& bounds, CircuitForm leanest_form) {
+  Condition not_null;
+  for (const DoubleTerm& argument : arguments) not_null = Conjoin(not_null, argument.not_null);
+  const ValueId planes = InspectDoubleTerms(
+      rows, name, arguments,
+      [&](CircuitBuilder& builder, const auto& values) { return WriteFloat(operation(builder, values)); },
+      leanest_form);
+  return MakePlaneTerm(rows, planes, bounds, not_null);
+}
+
+ValueId InspectDoubleTerms(const RowOperations& rows, const std::string& name,
+                           const std::vector<DoubleTerm>& arguments,
+                           const std::function<Word(CircuitBuilder&, const std::vector<Float>&)>& build,
+                           CircuitForm leanest_form) {
+  std::string full_name = "double " + name;
+  std::vector<CircuitOperand> operands;
+  for (const DoubleTerm& argument : arguments) {
+    full_name += FormatDoubleBounds(argument.bounds);
+    operands.push_back(argument.planes);
   }
-  const ValueId planes =
-      ApplyDoubleTerm(rows, term, "cast to " + type.name, [&](CircuitBuilder& builder, const Float& value) {
-        const CheckedWord result = CastFromDouble(builder, value, type);
-        return ConcatenateWords({result.value, {CircuitBuilder::Not(result.is_valid)}});
-      });
-  const Range range = GetTypeRange(type);
-  const size_t bit_width = range.GetBitWidth();
-  return {SimplifyValue({.type = type,
-                         .bounds = {.range = range},
-                         .bits = rows.SliceBits(planes, 0, bit_width),
-                         .not_null = term.not_null}),
-          Conjoin(term.not_null, {.terms = {rows.SliceBits(planes, bit_width, 1)}})};
+  return ApplyCircuit(
+      rows, full_name, operands,
+      [&](CircuitBuilder& builder, auto words) {
+        std::vector<Float> values;
+        values.reserve(arguments.size());
+        for (size_t index = 0; index < arguments.size(); ++index)
+          values.push_back(ReadFloat(words[index], arguments[index].bounds));
+        return build(builder, values);
+      },
+      leanest_form);
 }
 
 }  // namespace tercet

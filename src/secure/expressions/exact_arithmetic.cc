@@ -282,4 +282,14 @@ Condition TestInRange(const RowOperations& rows, const SecretValue& value, const
   return rows.Negate(rows.Disjoin({is_below, rows.TestLessValues(MakeInteger(range.maximum), value)}));
 }
 
+SecretValue ConvertNarrowValue(const RowOperations& rows, const SecretValue& value) {
+  SecretValue result = value;
+  result.bits.reset();
+  result.arithmetic = rows.GetArithmetic(value);
+  if (ChooseCircuitForm(rows.GetShape().GetTotalRowCount()) != CircuitForm::kShallow)
+    result.arithmetic = AddApproximateQuotient(rows.GetBuilder(), *result.arithmetic,
+                                               UniteRanges(value.bounds.range, {0, 0}), 0);
+  return result;
+}
+
 }  // namespace tercet

@@ -40,4 +40,8 @@ SecretValue NarrowValue(const RowOperations& rows, const SecretValue& value, con
 // Holds where `value` lies in `range`; arbitrary where it is NULL.
 Condition TestInRange(const RowOperations& rows, const SecretValue& value, const Range& range);
 
+// The integer `value` in arithmetic form only. With many rows, the conversion's adder is only as wide as
+// `value`, whatever ring the result needs.
+SecretValue ConvertNarrowValue(const RowOperations& rows, const SecretValue& value);
+
 }  // namespace tercet

@@ -2,8 +2,8 @@
 #include <bit>
 #include <format>
 
-#include "mpc/circuits/float_format.h"
 #include "mpc/circuits/integer_circuits.h"
+#include "secure/expressions/double_term.h"
 #include "secure/expressions/row_circuit.h"
 #include "secure/value_operations.h"
 
@@ -83,20 +83,19 @@ SecretValue RowOperations::Reencode(const SecretValue& value, const ValueBounds&
 ValueId RowOperations::GetSortKey(const SecretValue& value, bool is_descending, bool are_nulls_first) const {
   const bool is_nullable = value.bounds.is_nullable;
   const bool is_double = value.type.kind == TypeKind::kDouble;
-  const CircuitOperand encoding = GetOperand(*this, value);
+  const CircuitOperand encoding = is_double ? GetDoubleSortKey(*this, value) : GetOperand(*this, value);
   if (!is_nullable && !is_double && !is_descending && !encoding.is_signed) {
     return GetBits(value);
   }
   const Condition not_null = is_nullable ? value.not_null : Condition{};
+  // The key of a DOUBLE is not zero where its encoding is.
   const std::vector<CircuitOperand> operands = {
-      encoding, GetOperand(*this, GetMissingTerms(not_null, value.zero_unless)), GetOperand(*this, not_null)};
-  const std::string name =
-      std::format("sort key {} {} {} {}", is_nullable, is_double, is_descending, are_nulls_first);
+      encoding, GetOperand(*this, is_double ? not_null : GetMissingTerms(not_null, value.zero_unless)),
+      GetOperand(*this, not_null)};
+  const std::string name = std::format("sort key {} {} {}", is_nullable, is_descending, are_nulls_first);
   return ApplyCircuit(*this, name, operands, [&](CircuitBuilder& builder, auto words) {
     Word key = MaskWord(builder, words[1][0], words[0]);
-    if (is_double) {
-      key = GetDoubleOrderKey(builder, key);
-    } else if (encoding.is_signed) {
+    if (encoding.is_signed) {
       key.back() = CircuitBuilder::Not(key.back());
     }
     if (is_descending) {

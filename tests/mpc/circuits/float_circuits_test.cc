@@ -124,8 +124,9 @@ TEST(FloatCircuitsTest, RoundsToIntegralValues) {
 }
 
 TEST(FloatCircuitsTest, OrdersAsSqlDoes) {
-  const TestCircuit circuit({64},
-                            [](auto& builder, auto& words) { return GetDoubleOrderKey(builder, words[0]); });
+  const TestCircuit circuit({64}, [](auto& builder, auto& words) {
+    return GetDoubleOrderKey(builder, CanonicalizeNan(builder, words[0]));
+  });
   for (const double left : MakeTestDoubles(20)) {
     for (const double right : MakeTestDoubles(20)) {
       const bool is_less = left < right || (std::isnan(right) && !std::isnan(left));

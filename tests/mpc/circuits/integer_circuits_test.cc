@@ -31,7 +31,8 @@ class IntegerCircuitsTest : public testing::TestWithParam<CircuitForm> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Forms, IntegerCircuitsTest,
-                         testing::Values(CircuitForm::kRipple, CircuitForm::kBlocked, CircuitForm::kShallow),
+                         testing::Values(CircuitForm::kRipple, CircuitForm::kCarrySkip, CircuitForm::kBlocked,
+                                         CircuitForm::kShallow),
                          [](const auto& parameter) { return GetFormName(parameter.param); });
 
 TEST_P(IntegerCircuitsTest, AddsAndSubtracts) {
@@ -123,7 +124,7 @@ TEST(ComparatorCostTest, MatchesTheDocumentedFigures) {
     return std::pair<int, int>(CircuitSchedule(circuit.GetCircuit()).GetMessageBytes(8),
                                CountAndLevels(circuit.GetCircuit()));
   };
-  EXPECT_EQ(measure(CircuitForm::kRipple), std::pair(64, 64));
+  EXPECT_EQ(measure(CircuitForm::kRipple), std::pair(64, 11));
   EXPECT_EQ(measure(CircuitForm::kBlocked), std::pair(75, 8));
   EXPECT_EQ(measure(CircuitForm::kShallow), std::pair(90, 7));
 }

@@ -8,7 +8,6 @@
 
 #include "common/duckdb.h"
 #include "mpc/circuits/clear_evaluator.h"
-#include "mpc/circuits/float_arithmetic.h"
 #include "tests/mpc/support/circuit_testing.h"
 
 namespace tercet {
@@ -62,37 +61,6 @@ TEST_F(DoubleCircuitsTest, CastsToDouble) {
       ASSERT_EQ(circuit.Evaluate({values[row]}), expected[row]) << values[row] << " as " << name;
     }
   }
-}
-
-TEST_F(DoubleCircuitsTest, FinishesAverages) {
-  for (const char* name : {"SMALLINT", "UTINYINT", "USMALLINT", "BIGINT", "DECIMAL(4,2)", "DECIMAL(9,6)",
-                           "DECIMAL(18,2)", "DECIMAL(34,8)", "DECIMAL(34,27)"}) {
-    const SqlType type = ParseType(name);
-    const TestCircuit circuit({128, 16}, [&](auto& builder, auto& words) {
-      return PackDouble(builder, ComputeAverage(builder, {words[0], true}, {words[1]}, type));
-    });
-    const std::vector<BigInt> values = StoreSamples(type, 400);
-    const std::vector<BigInt> expected = QueryDoubleBits(
-        "SELECT avg(b.x) FROM samples a JOIN samples b ON b.row_index <= a.row_index GROUP BY a.row_index "
-        "ORDER BY a.row_index");
-    BigInt sum;
-    for (size_t row = 0; row < values.size(); ++row) {
-      sum += values[row];
-      ASSERT_EQ(circuit.Evaluate({sum, row + 1}), expected[row]) << sum << " / " << row + 1 << " of " << name;
-    }
-  }
-}
-
-TEST_F(DoubleCircuitsTest, KeepsARatioOfWideDecimalsWithinItsRoundBudget) {
-  const SqlType type = ParseType("DECIMAL(38,8)");
-  const TestCircuit circuit({100, 100}, [&](auto& builder, auto& words) {
-    const Float ratio = DivideFloats(builder, CastToDouble(builder, {words[0], true}, type),
-                                     CastToDouble(builder, {words[1], true}, type));
-    return CastFromDouble(builder, ratio, ParseType("DECIMAL(18,6)")).value;
-  });
-  EXPECT_LE(CountAndLevels(circuit.GetCircuit()), 280U);
-  EXPECT_LE(CountAndGates(circuit.GetCircuit()), 60'000U);
-  EXPECT_EQ(circuit.Evaluate({-GetPowerOfTen(27), 3 * GetPowerOfTen(27)}, true), -333'333);
 }
 
 }  // namespace

@@ -1,0 +1,26 @@
+// Products and quotients of DOUBLEs, and casts from exact numbers. Their significands are computed on
+// arithmetic shares, for about a tenth of the bytes of Boolean circuits. Nothing is opened.
+#pragma once
+
+#include "secure/expressions/double_term.h"
+
+namespace tercet {
+
+// A DOUBLE `value`, or an exact number cast to DOUBLE as DuckDB casts it.
+DoubleTerm MakeDoubleTerm(const RowOperations& rows, const SecretValue& value);
+// The DOUBLE nearest to the integer `value` divided by 2^fraction_width.
+DoubleTerm ConvertFixedPoint(const RowOperations& rows, const SecretValue& value, int fraction_width);
+
+DoubleTerm MultiplyDoubleTerms(const RowOperations& rows, const DoubleTerm& left, const DoubleTerm& right);
+DoubleTerm DivideDoubleTerms(const RowOperations& rows, const DoubleTerm& dividend,
+                             const DoubleTerm& divisor);
+// The function `average`.
+DoubleTerm MakeAverageTerm(const RowOperations& rows, const SecretValue& sum, const SecretValue& count,
+                           const SqlType& argument_type);
+// round(term, digit_count) or trunc(term, digit_count).
+DoubleTerm RoundToDigits(const RowOperations& rows, const DoubleTerm& term, int digit_count,
+                         Rounding rounding);
+// The cast to a BOOLEAN, integer or DECIMAL `type`.
+FallibleValue CastDoubleTerm(const RowOperations& rows, const DoubleTerm& term, const SqlType& type);
+
+}  // namespace tercet
