@@ -66,6 +66,8 @@ struct Limits {
   uint64_t max_result_rows = 100'000;
   // A sort of more rows spans several tasks, and sends more bytes (journal/sort_across_partitions.md).
   uint64_t max_task_rows = 4'500'000;
+  // The steps to which a recursive CTE over private tables is unrolled.
+  uint64_t max_recursion_depth = 12;
 };
 
 // Each direction of each link between two computing parties. The planner trades rounds for bytes by it.

@@ -151,7 +151,8 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
                                       bool is_input_ordered) {
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "aggregate_type", "filter", "order_bys"});
-  const std::string function = ResolveAggregateFunction(GetString(json, "name"));
+  const std::string function =
+      IsSubqueryCheck(json, "first") ? "min" : ResolveAggregateFunction(GetString(json, "name"));
   AggregateCall call{function,
                      {},
                      json.at("aggregate_type") == "DISTINCT",

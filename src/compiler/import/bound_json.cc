@@ -98,4 +98,8 @@ ExpressionPtr ImportValue(const Json& value) {
   RefuseUnknown("a constant of type " + type.name);
 }
 
+bool IsSubqueryCheck(const Json& call, std::string_view function) {
+  return call.value("name", "") == function && !HasValue(call, "catalog_name");
+}
+
 }  // namespace tercet::importer

@@ -202,6 +202,8 @@ ExpressionPtr ExpressionImporter::ImportOperator(const Json& json) const {
 }
 
 ExpressionPtr ExpressionImporter::ImportFunction(const Json& json) const {
+  if (IsSubqueryCheck(json, "error"))
+    return MakeFunction("error", ImportExpressions(json.at("children")), ImportType(json.at("return_type")));
   std::string name = ResolveScalarFunction(GetString(json, "name"));
   // The function_data of the allowed functions follows from their arguments, unless the binder removed some.
   CheckKeys(json, {"name", "arguments", "catalog_name", "schema_name", "has_serialize", "function_data",

@@ -7,6 +7,7 @@
 #include "compiler/import/call_importer.h"
 #include "compiler/import/grouping_sets.h"
 #include "compiler/import/ordering.h"
+#include "compiler/import/recursive_cte.h"
 #include "compiler/import/row_values.h"
 #include "compiler/import/set_operations.h"
 #include "compiler/import/subquery_joins.h"
@@ -21,8 +22,6 @@ namespace {
   RefuseUnknown(name);
 }
 
-// DuckDB wraps an uncorrelated scalar subquery as CASE WHEN count(*) > 1 THEN error(...) ELSE first(x) END.
-// Unlike a call that the user wrote, these functions were not looked up in a catalog.
 bool IsScalarSubquery(const Json& projection) {
   const Json& aggregate = projection.at("children").at(0);
   if (aggregate.at("type") != "LOGICAL_AGGREGATE_AND_GROUP_BY" || HasValue(aggregate, "groups") ||
@@ -32,8 +31,7 @@ bool IsScalarSubquery(const Json& projection) {
   const Json& value = projection.at("expressions").at(0);
   if (aggregate.at("expressions").at(0).at("name") != "first" || value.at("type") != "CASE_EXPR")
     return false;
-  const Json& failure = value.at("case_checks").at(0).at("then_expr");
-  return failure.value("name", "") == "error" && !HasValue(failure, "catalog_name");
+  return IsSubqueryCheck(value.at("case_checks").at(0).at("then_expr"), "error");
 }
 
 std::optional<uint64_t> ImportLimitValue(const Json& json) {
@@ -115,6 +113,7 @@ Relation OperatorImporter::ImportOperator(const Json& json, const RequiredMarks&
       {"LOGICAL_INTERSECT", &OperatorImporter::ImportSetOperation},
       {"LOGICAL_EXCEPT", &OperatorImporter::ImportSetOperation},
       {"LOGICAL_MATERIALIZED_CTE", &OperatorImporter::ImportCte},
+      {"LOGICAL_RECURSIVE_CTE", &OperatorImporter::ImportRecursiveCte},
       {"LOGICAL_CTE_REF", &OperatorImporter::ImportCteReference},
       {"LOGICAL_ASOF_JOIN", &OperatorImporter::ImportAsofJoin},
       {"LOGICAL_DELIM_GET", &OperatorImporter::ImportDomainReference}};
@@ -380,6 +379,19 @@ Relation OperatorImporter::ImportCte(const Json& json) {
   PlanPtr definition = ProjectColumns(ImportOperator(json.at("children").at(0)));
   ctes_[json.at("table_index").get<uint64_t>()] = std::move(definition);
   return ImportOperator(json.at("children").at(1));
+}
+
+Relation OperatorImporter::ImportRecursiveCte(const Json& json) {
+  if (HasValue(json, "key_targets")) RefuseConstruct("USING KEY", "aggregate outside the recursive CTE");
+  CheckKeys(json, {"column_count", "ctename", "union_all"});
+  const PlanPtr anchor = ProjectColumns(ImportUnorderedChild(json, 0));
+  const CorrelationDomain working_table{domain_count_++, MakeColumns(anchor->columns)};
+  ctes_[json.at("table_index").get<uint64_t>()] = AddDomainPlaceholder(builder_, working_table);
+  const PlanPtr step = ProjectColumns(ImportUnorderedChild(json, 1));
+  if (!std::ranges::equal(anchor->columns, step->columns, {}, &PlanColumn::type, &PlanColumn::type))
+    RefuseConstruct("a recursive CTE on the result of list()", "cast it to VARCHAR");
+  return MakeRelation(
+      ExpandRecursiveCte(builder_, {anchor, step, working_table.id, HasValue(json, "union_all")}));
 }
 
 Relation OperatorImporter::ImportCteReference(const Json& json) {

@@ -42,6 +42,7 @@ class OperatorImporter {
   Relation ImportLimit(const Json& json);
   Relation ImportSetOperation(const Json& json);
   Relation ImportCte(const Json& json);
+  Relation ImportRecursiveCte(const Json& json);
   Relation ImportCteReference(const Json& json);
 
   Relation ImportJoin(const Json& json, const RequiredMarks& required);

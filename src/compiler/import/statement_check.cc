@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <regex>
 
 #include "common/error.h"
 #include "compiler/import/table_functions.h"
@@ -45,9 +46,6 @@ void CheckConstruct(const Json& node, std::string_view type) {
   if (type == "SHOW_REF") RefuseConstruct("SHOW, DESCRIBE or SUMMARIZE", "submit a SELECT statement");
   if (type == "COLLATE") RefuseConstruct("COLLATE", "compare lower(...) of the strings instead");
   if (type == "VALUE_PARAMETER") RefuseConstruct("a query parameter", "write its value as a literal");
-  if (type == "RECURSIVE_CTE_NODE")
-    RefuseConstruct("a recursive CTE",
-                    "use generate_series for a sequence, or write a fixed number of joins");
   if (type == "LAMBDA") RefuseConstruct("a lambda function", "use scalar functions and joins");
   if (HasValue(node, "sample")) RefuseConstruct("sampling", "filter on a column instead");
 }
@@ -130,6 +128,20 @@ class SyntaxTreeChecker {
   std::map<std::string, size_t> alias_sizes_;
 };
 
+// DuckDB cannot serialize a star among the columns of an UNPIVOT. The syntax tree is then that of a text with
+// column names instead. No replacement touches a quote, a comment delimiter or a line break, so that text has
+// every other construct of `sql`.
+std::string SerializeSyntaxTree(PublicDatabase& database, const std::string& sql) {
+  std::string output = database.SerializeSyntaxTree(sql);
+  if (!output.starts_with(R"({"error":true,"error_type":"serialization")")) return output;
+  const auto replace = [](const std::string& text, const char* pattern, const char* replacement) {
+    return std::regex_replace(text, std::regex(pattern, std::regex::icase), replacement);
+  };
+  std::string text = replace(sql, R"(((?:\(|\sON)\s{0,99})\*(\s{0,99})EXCLUDE(?=[\s(]))", "$1 $2");
+  text = replace(text, R"(((?:\(|\sON)\s{0,99})\*(?=[\s)]))", "$1 star");
+  return database.SerializeSyntaxTree(replace(text, R"(([\s(,])COLUMNS(?=\s{0,99}\())", "$1"));
+}
+
 }  // namespace
 
 Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
@@ -158,7 +170,7 @@ void CheckStatement(PublicDatabase& database, const std::string& sql) {
                     sql.size(), kMaxSqlBytes));
   }
   if (!IsUtf8Text(sql)) throw UserError("the query has a NUL byte or an invalid character; save it as UTF-8");
-  const Json statements = ParseSerializerOutput(database.SerializeSyntaxTree(sql), sql).at("statements");
+  const Json statements = ParseSerializerOutput(SerializeSyntaxTree(database, sql), sql).at("statements");
   if (statements.size() != 1) {
     throw UserError(std::format("the query has {} statements; submit exactly one SELECT statement per query",
                                 statements.size()));

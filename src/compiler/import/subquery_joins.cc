@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plan/expression_traits.h"
+
 namespace tercet::importer {
 namespace {
 
@@ -79,7 +81,9 @@ Relation BuildMarkJoin(PlanBuilder& builder, const Subquery& subquery, std::opti
     return AddExists(builder, subquery, std::move(condition), required_result, result.plan);
   };
   ExpressionPtr mark = add_exists(MakeConjunction(subquery.comparisons), required);
-  if (required != true && !subquery.comparisons.empty()) {
+  // A comparison of row values is never NULL.
+  const auto can_be_null = [](const ExpressionPtr& comparison) { return IsComparison(comparison); };
+  if (required != true && std::ranges::any_of(subquery.comparisons, can_be_null)) {
     // Without a match, the result is NULL if any comparison was. Testing the two sides for NULL separately
     // keeps every join an equi-join.
     const ExpressionPtr inner_has_null = add_exists(MakeNullTest(subquery, 1), required);

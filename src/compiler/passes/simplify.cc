@@ -26,6 +26,11 @@ ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& c
     const auto last = std::find_if(arguments.begin(), arguments.end() - 1, is_never_null);
     return SimplifyOperation(ReplaceArguments(call, {arguments.begin(), last + 1}));
   }
+  if (arguments.size() == 1 && IsColumn(arguments.front())) {
+    const ValueBounds& bounds = columns.at(arguments.front()->column);
+    if (bounds.is_nullable && bounds.domain && bounds.domain->empty())
+      return MakeBoolean(call->function == "is_null");
+  }
   if (!std::ranges::all_of(arguments, is_never_null)) return call;
   if (arguments.size() == 1) return MakeBoolean(call->function == "is_not_null");
   return MakePredicate(call->function == "is_distinct_from" ? "<>" : "=", arguments);

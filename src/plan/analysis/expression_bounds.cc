@@ -220,6 +220,8 @@ void NarrowBounds(const ExpressionPtr& predicate, BoundsByColumn& columns, Publi
     ValueBounds& bounds = columns.at(column.id);
     if (bounds.domain) {
       NarrowDomain(conjunct, column, bounds, database);
+    } else if (IsCallOf(conjunct, {"is_null"}) && IsColumn(conjunct->arguments.front())) {
+      bounds.domain = MakeDomain({});
     } else {
       NarrowByConstants(conjunct, column, bounds);
     }

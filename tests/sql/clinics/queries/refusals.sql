@@ -79,7 +79,7 @@ SELECT count(*) FROM visits USING SAMPLE 50%;
 
 -- query: recursion
 -- expect import refusal: recursive CTE
-WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 3) SELECT * FROM n;
+WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n, range(400)) SELECT * FROM n;
 
 -- query: rowid
 -- expect import refusal: rowid

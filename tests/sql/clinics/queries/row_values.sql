@@ -41,3 +41,8 @@ SELECT count(*), sum(dose) FROM visits v JOIN prescriptions r ON (v.patient_id, 
 
 -- query: join_inequality
 SELECT count(*) FROM visits v JOIN prescriptions r ON (v.patient_id, v.cost) < (r.patient_id, r.dose);
+
+-- query: order_against_any_and_all
+SELECT patient_id, (parent_id, patient_id) < ANY (SELECT patient_id, dose FROM prescriptions WHERE patient_id < 3),
+       (parent_id, patient_id) >= ALL (SELECT patient_id, dose FROM prescriptions WHERE drug = 'statin')
+FROM patients;

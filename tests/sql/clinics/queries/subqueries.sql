@@ -184,3 +184,10 @@ FROM (FROM patients WHERE region IS NOT NULL) p;
 -- query: no_error_in_projection_of_unmatched_rows
 SELECT name, (SELECT max(root) FROM (SELECT sqrt(cost) AS root FROM visits v WHERE v.patient_id = p.patient_id))
 FROM (FROM patients WHERE region IS NOT NULL) p;
+
+-- query: uncorrelated_scalar_in_correlated
+SELECT (SELECT p.birth_year + (SELECT max(days) FROM visits)) FROM patients p;
+
+-- query: several_rows_in_nested_scalar
+-- expect error
+SELECT (SELECT p.birth_year + (SELECT days FROM visits)) FROM patients p;

@@ -16,3 +16,12 @@ UNPIVOT (SELECT diagnosis, min(cost) low, max(cost) high FROM visits GROUP BY 1)
 
 -- query: empty_series
 SELECT count(*) FROM visits JOIN range(0) r(i) ON i = days;
+
+-- query: unpivot_all_columns
+SELECT * FROM (UNPIVOT (SELECT count(*) AS n, count(cost) AS billed FROM visits) ON COLUMNS(*) INTO NAME k VALUE v);
+
+-- query: unpivot_all_but_one_column
+UNPIVOT (SELECT site, min(days) AS low, max(days) AS high FROM visits GROUP BY site) ON COLUMNS(* EXCLUDE (site));
+
+-- query: unpivot_columns_by_pattern
+SELECT * FROM (SELECT patient_id, parent_id, region FROM patients) UNPIVOT (v FOR k IN (COLUMNS('_id$')));

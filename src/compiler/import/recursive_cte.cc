@@ -1,0 +1,237 @@
+#include "compiler/import/recursive_cte.h"
+
+#include <algorithm>
+#include <format>
+#include <numeric>
+
+#include "common/error.h"
+#include "compiler/import/bound_json.h"
+#include "compiler/import/row_constraints.h"
+#include "compiler/import/set_operations.h"
+#include "compiler/import/table_functions.h"
+#include "plan/expression_traits.h"
+#include "plan/public_database.h"
+
+namespace tercet::importer {
+namespace {
+
+// Each step over public tables is one statement at compile time.
+constexpr size_t kMaxPublicStepCount = 1'000;
+
+std::vector<SqlType> ListTypes(const PlanPtr& plan) {
+  std::vector<SqlType> types;
+  std::ranges::transform(plan->columns, std::back_inserter(types), &PlanColumn::type);
+  return types;
+}
+
+bool IsPlaceholder(const PlanPtr& plan) {
+  const auto* scan = plan->GetIf<Scan>();
+  return scan != nullptr && scan->table.empty();
+}
+
+bool ReadsWorkingTable(const PlanPtr& plan) { return std::ranges::any_of(ListNodes(plan), IsPlaceholder); }
+
+std::vector<SqlRow> EvaluatePublicRecursion(PlanAnalyzer& analyzer, const RecursiveCte& cte) {
+  std::vector<SqlRow> result;
+  PlanPtr plan = cte.anchor;
+  for (size_t step_count = 0; step_count <= kMaxPublicStepCount && result.size() <= kMaxGeneratedRowCount;
+       ++step_count) {
+    if (!cte.keeps_duplicates) {
+      PlanBuilder builder(analyzer);
+      const PlanPtr known_rows = builder.AddLeaf(Values{result}, ListTypes(plan));
+      const Relation added =
+          BuildSetOperation(builder, SetOperation::kExcept, false, builder.CopyPlan(plan), known_rows);
+      plan = builder.AddProject(added.plan, added.columns);
+    }
+    const Aggregate count{.calls = {{.function = "count_star"}}};
+    PublicDatabase& database = analyzer.GetDatabase();
+    const PlanPtr row_count = MakeNode(count, {plan}, {{GetUnusedColumnId(plan), kBigintType}});
+    if (database.EvaluatePlan(row_count).front().front() > SqlValue(BigInt(kMaxGeneratedRowCount))) break;
+    const std::vector<SqlRow>& rows = database.EvaluatePlan(plan);
+    if (rows.empty()) return result;
+    result.insert(result.end(), rows.begin(), rows.end());
+    plan = TransformBottomUp(cte.step, [&](const PlanPtr& node) {
+      return IsPlaceholder(node) ? MakeNode(Values{rows}, {}, node->columns) : node;
+    });
+  }
+  throw UserError(
+      std::format("a recursive CTE has more than {} steps or {} rows; use generate_series, or publish it as "
+                  "a public table",
+                  kMaxPublicStepCount, kMaxGeneratedRowCount));
+}
+
+// Its plans have the columns of the CTE, and then the number of steps that produced the row.
+class RecursionUnroller {
+ public:
+  RecursionUnroller(PlanBuilder& builder, const RecursiveCte& cte)
+      : builder_(builder), analyzer_(builder.GetAnalyzer()), cte_(cte), indexes_(cte.anchor->columns.size()) {
+    std::iota(indexes_.begin(), indexes_.end(), 0);
+  }
+
+  PlanPtr UnrollSteps() {
+    const uint64_t max_depth = analyzer_.GetCatalog().federation.limits.max_recursion_depth;
+    PlanPtr rows = MergeDuplicates(CopyAnchor());
+    PlanPtr deepest_rows = ApplyStep(CopyAnchor());
+    for (uint64_t depth = 0; depth < max_depth && deepest_rows; ++depth) {
+      rows = ExtendRows(rows);
+      deepest_rows = ApplyStep(deepest_rows);
+    }
+    PlanPtr result = DeclareKeys(rows);
+    std::vector<ExpressionPtr> outputs = MakeColumns(result->columns);
+    outputs.pop_back();
+    if (deepest_rows) {
+      // Without duplicates, a cycle repeats rows forever but adds none.
+      if (!cte_.keeps_duplicates) {
+        deepest_rows = ExtendRows(builder_.CopyPlan(rows));
+        deepest_rows = MakeFilter(deepest_rows, TestLastColumnAbove(deepest_rows, max_depth));
+      }
+      result = builder_.AddJoin(JoinType::kInner, result, RequireNoRows(deepest_rows), MakeBoolean(true));
+    }
+    return builder_.AddProject(result, std::move(outputs));
+  }
+
+ private:
+  static ExpressionPtr TestLastColumnAbove(const PlanPtr& plan, uint64_t bound) {
+    return MakePredicate(">", {MakeColumn(plan->columns.back()), MakeConstant(BigInt(bound), kBigintType)});
+  }
+
+  // One row, or an error if `plan` has a row. No filter of the query can move below its aggregate.
+  PlanPtr RequireNoRows(const PlanPtr& plan) {
+    const PlanPtr count = builder_.AddAggregate(plan, {}, {{{"count_star"}, kBigintType}});
+    return MakeFilter(
+        count, MakeErrorGuard(TestLastColumnAbove(count, 0), MakeBoolean(true), kBoundExceededMessage));
+  }
+
+  PlanPtr CopyAnchor() {
+    const PlanPtr anchor = builder_.CopyPlan(cte_.anchor);
+    std::vector<ExpressionPtr> columns = MakeColumns(anchor->columns);
+    columns.push_back(MakeConstant(BigInt(0), kBigintType));
+    return builder_.AddProject(anchor, std::move(columns));
+  }
+
+  // `node`, a part of the step, with `rows` as its working table and their depth as one more output. Null if
+  // the bounds of its columns show that it has no rows.
+  PlanPtr BindWorkingTable(const PlanPtr& node, const PlanPtr& rows) {
+    std::vector<PlanColumn> columns = node->columns;
+    columns.push_back(rows->columns.back());
+    if (IsPlaceholder(node)) return MakeNode(Project{MakeColumns(rows->columns)}, {rows}, std::move(columns));
+    std::vector<PlanPtr> inputs = node->inputs;
+    const auto input = std::ranges::find_if(inputs, ReadsWorkingTable);
+    const auto* join = node->GetIf<Join>();
+    const auto* project = node->GetIf<Project>();
+    const bool is_linear = join == nullptr ? project != nullptr || node->GetIf<Filter>() != nullptr
+                                           : join->type == JoinType::kInner ||
+                                                 (join->type != JoinType::kFull && input == inputs.begin());
+    if (!is_linear || std::ranges::count_if(inputs, ReadsWorkingTable) != 1) {
+      RefuseConstruct(
+          "a recursive CTE over private tables whose step does more than join and filter its rows",
+          "read the CTE once in its step, and aggregate outside it");
+    }
+    *input = BindWorkingTable(*input, rows);
+    if (!*input) return nullptr;
+    if (project != nullptr) {
+      Project extended = *project;
+      extended.expressions.push_back(MakeColumn(columns.back()));
+      return MakeNode(std::move(extended), std::move(inputs), std::move(columns));
+    }
+    const PlanPtr result = ReplaceInputs(node, std::move(inputs));
+    const bool is_empty = std::ranges::any_of(analyzer_.GetColumnBounds(result), [](const auto& column) {
+      return !column.second.is_nullable && column.second.domain && column.second.domain->empty();
+    });
+    return is_empty ? nullptr : result;
+  }
+
+  // Null if the result has no rows.
+  PlanPtr ApplyStep(const PlanPtr& rows) {
+    const PlanPtr step = builder_.CopyPlan(cte_.step);
+    const PlanPtr bound = BindWorkingTable(step, rows);
+    if (!bound) return nullptr;
+    std::vector<ExpressionPtr> columns = MakeColumns(step->columns);
+    columns.push_back(MakeFunction(
+        "+", {MakeColumn(rows->columns.back()), MakeConstant(BigInt(1), kBigintType)}, kBigintType));
+    return builder_.AddProject(bound, std::move(columns));
+  }
+
+  PlanPtr ExtendRows(const PlanPtr& rows) {
+    const PlanPtr step = ApplyStep(rows);
+    return step ? MergeDuplicates(builder_.AddUnion({CopyAnchor(), step})) : rows;
+  }
+
+  PlanPtr MergeDuplicates(const PlanPtr& rows) {
+    return cte_.keeps_duplicates ? rows : GroupRows(rows, indexes_);
+  }
+
+  // One row for each combination of the columns `key_indexes` and of `extra_key`, with the minimum of each
+  // other column.
+  PlanPtr GroupRows(const PlanPtr& rows, const std::vector<size_t>& key_indexes,
+                    const ExpressionPtr& extra_key = nullptr) {
+    std::vector<ExpressionPtr> columns = MakeColumns(rows->columns);
+    std::vector<ExpressionPtr> groups;
+    std::vector<TypedCall> calls;
+    std::vector<size_t> call_indexes;
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (std::ranges::count(key_indexes, index) > 0) {
+        groups.push_back(columns[index]);
+      } else {
+        calls.push_back({{"min", {columns[index]}}, columns[index]->type});
+        call_indexes.push_back(index);
+      }
+    }
+    if (extra_key) groups.push_back(extra_key);
+    const PlanPtr grouped = builder_.AddAggregate(rows, groups, calls);
+    for (size_t call = 0; call < calls.size(); ++call)
+      columns[call_indexes[call]] = MakeColumn(grouped->columns[groups.size() + call]);
+    return builder_.AddProject(grouped, std::move(columns));
+  }
+
+  // The same rows, grouped by columns on which they are provably unique.
+  PlanPtr DeclareKeys(const PlanPtr& rows) {
+    if (analyzer_.GetPlacement(rows).placement != Placement::kLocal) return rows;
+    for (const size_t key : indexes_) {
+      if (!analyzer_.IsUnique(cte_.anchor, {cte_.anchor->columns[key].id})) continue;
+      const PlanPtr working_table = GroupRows(rows, {key});
+      const PlanPtr step = ApplyStep(working_table);
+      if (!step || !analyzer_.IsUnique(step, {step->columns[key].id})) continue;
+      const RowConstraints constraints = CollectRowConstraints(step);
+      if (HaveDisjointKeys(CollectRowConstraints(cte_.anchor), constraints, key, analyzer_))
+        return working_table;
+      if (!AreEqual(constraints.outputs[key], MakeColumn(working_table->columns[key]))) continue;
+      // Each key has one chain of rows, and a link that is NULL ends it.
+      for (const size_t link : indexes_) {
+        if (link == key || !RejectsNull(constraints, MakeColumn(working_table->columns[link]))) continue;
+        return GroupRows(rows, {key, link},
+                         MakeCase({MakePredicate("is_null", {MakeColumn(rows->columns[link])}),
+                                   MakeConstant(BigInt(0), kBigintType), MakeColumn(rows->columns.back())}));
+      }
+    }
+    return rows;
+  }
+
+  PlanBuilder& builder_;
+  PlanAnalyzer& analyzer_;
+  const RecursiveCte& cte_;
+  std::vector<size_t> indexes_;  // of the CTE's columns
+};
+
+}  // namespace
+
+PlanPtr ExpandRecursiveCte(PlanBuilder& builder, const RecursiveCte& cte) {
+  PlanAnalyzer& analyzer = builder.GetAnalyzer();
+  const PlanPtr both = builder.AddUnion({cte.anchor, cte.step});
+  bool is_public = true;
+  for (const PlanPtr& node : ListNodes(both)) {
+    const auto* scan = node->GetIf<Scan>();
+    if (scan == nullptr) continue;
+    if (!IsPlaceholder(node)) {
+      is_public &= analyzer.GetCatalog().federation.tables.at(scan->table).is_public;
+    } else if (scan->column_indexes.front() != cte.working_table_id) {
+      RefuseConstruct("a recursive CTE in a correlated subquery",
+                      "define it at the top of the query, and join it");
+    }
+  }
+  if (!ReadsWorkingTable(cte.step)) return cte.keeps_duplicates ? both : RemoveDuplicates(builder, both);
+  return is_public ? builder.AddLeaf(Values{EvaluatePublicRecursion(analyzer, cte)}, ListTypes(cte.anchor))
+                   : RecursionUnroller(builder, cte).UnrollSteps();
+}
+
+}  // namespace tercet::importer
