@@ -76,6 +76,9 @@ std::string PrintFrameBound(std::optional<int64_t> offset, const char* unbounded
   return std::format("{} {}", std::abs(*offset), *offset < 0 ? "PRECEDING" : "FOLLOWING");
 }
 
+// DuckDB's filter pushdown takes exponential time on the nested unions and joins of an unrolled recursion.
+constexpr size_t kMaxInlinedJoinDepth = 3;
+
 class PlanPrinter {
  public:
   explicit PlanPrinter(const SqlSources& sources) : sources_(sources) {}
@@ -89,6 +92,8 @@ class PlanPrinter {
  private:
   struct NodeState {
     size_t parent_count = 0;
+    size_t join_depth = 0;  // the most joins on a path down to a leaf or a materialized node
+    bool is_materialized = false;
     std::optional<std::string> replacement;
     std::string shared_name;
   };
@@ -98,17 +103,24 @@ class PlanPrinter {
     if (state.parent_count++ > 0) return;
     if (sources_.get_replacement) state.replacement = sources_.get_replacement(plan);
     if (state.replacement) return;
-    for (const PlanPtr& input : plan->inputs) CountParents(input);
+    for (const PlanPtr& input : plan->inputs) {
+      CountParents(input);
+      state.join_depth = std::max(state.join_depth, states_.at(input.get()).join_depth);
+    }
+    if (plan->GetIf<Join>() != nullptr) ++state.join_depth;
+    state.is_materialized = plan->GetIf<Union>() != nullptr && state.join_depth >= kMaxInlinedJoinDepth;
+    if (state.is_materialized) state.join_depth = 0;
   }
 
   // A FROM item. A node with several parents becomes a common table expression.
   std::string PrintInput(const PlanPtr& plan) {
     NodeState& state = states_.at(plan.get());
-    if (state.parent_count == 1) return "(" + PrintNode(plan) + ")";
+    if (state.parent_count == 1 && !state.is_materialized) return "(" + PrintNode(plan) + ")";
     if (state.shared_name.empty()) {
       const std::string body = PrintNode(plan);
       state.shared_name = QuoteIdentifier(std::format("shared node {}", definitions_.size()));
-      definitions_.push_back(std::format("{} AS ({})", state.shared_name, body));
+      definitions_.push_back(
+          std::format("{} AS {}({})", state.shared_name, state.is_materialized ? "MATERIALIZED " : "", body));
     }
     return state.shared_name;
   }

@@ -15,7 +15,7 @@ WITH RECURSIVE family AS (
   SELECT patient_id, name AS path, 0 AS depth FROM patients WHERE birth_year < 1990
   UNION ALL SELECT p.patient_id, path || '/' || name, depth + 1 FROM patients p JOIN family f ON f.patient_id = p.parent_id
   WHERE depth < 3)
-SELECT * FROM family;
+SELECT patient_id, count(*), max(length(path)) FROM family GROUP BY patient_id;
 
 -- query: cycle_without_duplicates
 WITH RECURSIVE relatives(id) AS (
