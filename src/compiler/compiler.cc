@@ -86,7 +86,7 @@ class BatchCompiler {
       if (plan_.queries[index].refusal) continue;
       CompiledQuery& query = compiled[index];
       const auto is_unshared = [](const PlannedIndex& planned) { return planned.other_key_lists.empty(); };
-      if (!std::ranges::all_of(query.indexes, is_unshared)) query.lowered = Lower(query);
+      if (!std::ranges::all_of(query.indexes, is_unshared)) query.lowered = Lower(query, query.compactions);
       plan_.queries[index].output = outputs.size();
       plan_.queries[index].columns = query.lowered.output.columns;
       outputs.push_back(query.lowered.output.value);
@@ -109,6 +109,7 @@ class BatchCompiler {
     ResultPlan result;
     std::vector<std::string> column_names;
     std::vector<PlannedIndex> indexes;
+    CompactionChoice compactions;
     LoweredQuery lowered;
   };
 
@@ -147,19 +148,30 @@ class BatchCompiler {
     return {std::move(result), optimized.column_names, std::move(indexes)};
   }
 
-  LoweredQuery Lower(const CompiledQuery& query) {
+  LoweredQuery Lower(const CompiledQuery& query, CompactionChoice& compactions) {
     SecureContext context(builder_, analyzer_, options_.hash_seed);
     context.ForceMethod(options_.forced_method);
     LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
-    SecretOutput output = QueryLowering(context, local_tables).LowerResult(query.result, query.column_names);
+    SecretOutput output =
+        QueryLowering(context, local_tables, compactions).LowerResult(query.result, query.column_names);
     return {std::move(output), local_tables.GetLayouts(), context.GetSteps()};
   }
 
   // Describes the query, and checks its limits, as if it ran alone.
   void LowerAlone(CompiledQuery& compiled, QueryPlan& query) {
-    builder_.SetLimits(kMaxQueryOperations, kMaxQueryGates);
-    const LoweredQuery& lowered = compiled.lowered = Lower(compiled);
-    query.cost = ComputeCost(builder_.Finish({lowered.output.value}), lowered.layouts);
+    std::map<std::set<CompactionPoint>, std::pair<LoweredQuery, QueryCost>> trials;
+    const auto count_bytes = [&](CompactionChoice& compactions) {
+      builder_.SetLimits(kMaxQueryOperations, kMaxQueryGates);
+      LoweredQuery trial = Lower(compiled, compactions);
+      const QueryCost cost = ComputeCost(builder_.Finish({trial.output.value}), trial.layouts);
+      trials[compactions.points] = {std::move(trial), cost};
+      return cost.bytes;
+    };
+    CompactionChoice first_choice{.selects_every_point = options_.forces_compaction};
+    const uint64_t first_bytes = count_bytes(first_choice);
+    compiled.compactions = SearchCompactions(first_choice, first_bytes, count_bytes);
+    std::tie(compiled.lowered, query.cost) = trials.at(compiled.compactions.points);
+    const LoweredQuery& lowered = compiled.lowered;
     CheckLimits(catalog_.federation.limits, query.cost, lowered.steps);
     query.steps = lowered.steps;
   }

@@ -22,6 +22,7 @@ struct CompileOptions {
   uint64_t partition_rows = 32'768;
   std::set<std::string> disabled_passes;  // for tests
   std::string forced_method;              // for tests: wins wherever it applies
+  bool forces_compaction = false;         // for tests: wherever a bound is below the padded rows
 };
 
 // A query that is unsupported, forbidden, over the limits, or reads a table part without a snapshot gets

@@ -107,8 +107,8 @@ class StatisticLister {
   void BoundRowsPerJoinKey(const PlanPtr& join) {
     const auto has_many_rows_per_key = [&](size_t side) {
       const Key key = GetOperatorKey(join, side);
-      return !key.empty() &&
-             analyzer_.GetGroupSizeBound(join->inputs[side], GetPlainColumns(key)) >= kFewValuesBound;
+      return !key.empty() && analyzer_.GetGroupSizeBound(join->inputs[side], GetPlainColumns(key)) >=
+                                 std::min(floor_, kFewValuesBound);
     };
     if (!has_many_rows_per_key(0) || !has_many_rows_per_key(1)) return;
     for (const size_t side : {0, 1}) {
@@ -237,7 +237,8 @@ class StatisticLister {
     const ColumnSet columns = ListKeyColumns(key);
     SizeStatistic statistic =
         MakeSizeStatistic(kind, PruneColumns(node, {columns.begin(), columns.end()}), key, analyzer_);
-    if (!ExceedsAtSomeOwner(statistic, kind == SizeKind::kMaxGroupSize ? kGroupSizeBoundFloor : floor_))
+    if (!ExceedsAtSomeOwner(
+            statistic, kind == SizeKind::kMaxGroupSize ? std::min(floor_, kGroupSizeBoundFloor) : floor_))
       return true;
     bool reads_public_table = false;
     bool is_selective = false;
@@ -265,8 +266,14 @@ class StatisticLister {
 std::vector<SizeStatistic> ListSizeStatistics(PlanAnalyzer& analyzer, const std::string& sql,
                                               uint64_t floor) {
   Check(analyzer.GetCatalog().size_bounds.empty(), "ListSizeStatistics needs a catalog without size_bounds");
-  const Query query = ImportQuery(analyzer.GetDatabase(), analyzer.GetCatalog(), sql);
-  return StatisticLister(analyzer, floor).ListStatistics(OptimizeQuery(query, analyzer, {}).root);
+  try {
+    const Query query = ImportQuery(analyzer.GetDatabase(), analyzer.GetCatalog(), sql);
+    return StatisticLister(analyzer, floor).ListStatistics(OptimizeQuery(query, analyzer, {}).root);
+  } catch (const UserError&) {
+    return {};
+  } catch (const std::logic_error&) {
+    return {};  // CompileBatch reports it as a refusal
+  }
 }
 
 }  // namespace tercet

@@ -14,7 +14,7 @@
 namespace tercet {
 
 // The catalog of `analyzer` must have no size bounds, so that the result does not depend on what other owners
-// have published. Omits counts whose derived bound is at most `floor` at every owner. Throws UserError if the
+// have published. Omits counts whose derived bound is at most `floor` at every owner. Empty if the
 // query is refused.
 std::vector<SizeStatistic> ListSizeStatistics(PlanAnalyzer& analyzer, const std::string& sql,
                                               uint64_t floor = kSizeBoundFloor);

@@ -43,18 +43,6 @@ size_t ChooseTolerance(Shape shape) {
   return tolerance >= shape.partition_count / 4 ? std::max<size_t>(tolerance, 1) : 1;
 }
 
-// Reads the rows of each partition as a matrix of `column_count` columns, and lists them column by column.
-ValueId TransposeRows(ProgramBuilder& builder, ValueId value, size_t column_count) {
-  const size_t count = builder.GetShape(value).row_count / column_count;
-  std::vector<RowSegment> segments;
-  segments.reserve(column_count);
-  for (size_t column = 0; column < column_count; ++column) {
-    segments.push_back(
-        {.source = value, .count = count, .start = column, .stride = static_cast<int64_t>(column_count)});
-  }
-  return builder.AddRows(segments);
-}
-
 }  // namespace
 
 RowSort::RowSort(ProgramBuilder& builder, ValueId key, RowScope scope)

@@ -27,5 +27,7 @@ ValueId ShiftRows(ProgramBuilder& builder, ValueId value, int64_t offset);
 ValueId RepeatScalar(ProgramBuilder& builder, ValueId value, Shape shape);
 // Sums an arithmetic value over its partitions, row by row.
 ValueId SumPartitions(ProgramBuilder& builder, ValueId value);
+// Reads the rows of each partition as a matrix of `column_count` columns, and lists them column by column.
+ValueId TransposeRows(ProgramBuilder& builder, ValueId value, size_t column_count);
 
 }  // namespace tercet

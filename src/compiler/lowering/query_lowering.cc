@@ -68,6 +68,8 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
   }
   std::erase_if(table.blocks, [](const Block& block) { return block.is_valid.is_false; });
   if (table.blocks.empty()) table = {.blocks = {MakeEmptyBlock(plan->columns)}};
+  if (placement == Placement::kSecret)
+    table = ApplyCompaction(context_, plan, std::move(table), compactions_);
   return tables_[plan] = std::move(table);
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "compiler/lowering/compaction_search.h"
 #include "compiler/lowering/local_tables.h"
 #include "compiler/lowering/owner_groupings.h"
 #include "compiler/lowering/result_plan.h"
@@ -15,9 +16,10 @@ namespace tercet {
 // The arguments must outlive the object.
 class QueryLowering {
  public:
-  QueryLowering(SecureContext& context, LocalTables& local_tables)
+  QueryLowering(SecureContext& context, LocalTables& local_tables, CompactionChoice& compactions)
       : context_(context),
         local_tables_(local_tables),
+        compactions_(compactions),
         owner_groupings_(context, local_tables.GetRegistry(), local_tables.GetPartitionRows()) {}
 
   // Throws UserError if an operator has no affordable form on shares.
@@ -39,6 +41,7 @@ class QueryLowering {
 
   SecureContext& context_;
   LocalTables& local_tables_;
+  CompactionChoice& compactions_;
   OwnerGroupings owner_groupings_;
   std::map<PlanPtr, SecretTable> tables_;
 };

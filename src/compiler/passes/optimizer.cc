@@ -7,6 +7,7 @@
 #include "compiler/passes/aggregate_by_join_key.h"
 #include "compiler/passes/compare_extremes_per_row.h"
 #include "compiler/passes/decompose_calls.h"
+#include "compiler/passes/defer_filters.h"
 #include "compiler/passes/defer_lookups.h"
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/join_partition_totals.h"
@@ -100,6 +101,7 @@ constexpr std::array kPasses = {
     kReadPublisherCopies,
     // Leave to the owners what else they can compute, and share nothing more than is used.
     Pass{"push_expressions", PushExpressions},
+    Pass{"defer_filters", DeferFilters},
     Pass{"reject_null_keys", RejectNullKeys, false},
     kPrune,
 };

@@ -118,6 +118,7 @@ class SignatureDeriver {
     std::set<std::string> conjuncts = NameConjuncts(join.condition);
     if (is_product) {
       result_.sources.insert(right.sources.begin(), right.sources.end());
+      result_.conjuncts.insert(right.conjuncts.begin(), right.conjuncts.end());
       result_.conjuncts.merge(conjuncts);
       return;
     }

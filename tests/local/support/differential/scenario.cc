@@ -10,6 +10,7 @@
 #include "tests/compiler/support/random_query.h"
 #include "tests/compiler/support/reference_comparison.h"
 #include "tests/local/support/differential/random_select.h"
+#include "tests/local/support/size_bounds.h"
 #include "tests/local/support/sql_batch.h"
 
 namespace tercet {
@@ -99,7 +100,11 @@ class ScenarioRunner {
     catalog_ = federation_.GetCatalog();
     catalog_.federation.limits.max_bytes = kMaxQueryBytes;
     catalog_.federation.limits.max_task_rows = scenario.max_task_rows;
-    if (!scenario.has_exact_bounds) return;
+    if (scenario.has_exact_bounds) UseExactManifests();
+    if (scenario.has_approved_sizes) catalog_ = AddExactSizeBounds(federation_, catalog_, scenario.queries);
+  }
+
+  void UseExactManifests() {
     for (const auto& [table, parts] : data_set_.parts) {
       for (const auto& [owner, part] : parts) {
         Manifest& manifest = catalog_.manifests.at(table).at(owner);
@@ -165,14 +170,16 @@ Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
     if (random.DrawPercent(disabled_percent)) scenario.options.disabled_passes.insert(pass);
   }
   if (random.DrawPercent(30)) scenario.max_task_rows = random.DrawBetween(1, 16);
+  scenario.has_approved_sizes = random.DrawPercent(50);
+  scenario.options.forces_compaction = random.DrawPercent(25);
   return scenario;
 }
 
 void WriteScenario(const Scenario& scenario, const std::filesystem::path& directory) {
-  std::string queries =
-      fmt::format("-- partition_rows: {}; max_task_rows: {}; exact bounds: {}; disabled passes: {}\n",
-                  scenario.options.partition_rows, scenario.max_task_rows, scenario.has_exact_bounds,
-                  fmt::join(scenario.options.disabled_passes, " "));
+  std::string queries = fmt::format(
+      "-- partition_rows: {}; max_task_rows: {}; exact bounds: {}; approved sizes: {}; disabled passes: {}\n",
+      scenario.options.partition_rows, scenario.max_task_rows, scenario.has_exact_bounds,
+      scenario.has_approved_sizes, fmt::join(scenario.options.disabled_passes, " "));
   for (size_t index = 0; index < scenario.queries.size(); ++index)
     queries += fmt::format("\n-- query: q{}\n{};\n", index, scenario.queries[index]);
   WriteFileAtomically(directory / "schema.sql", scenario.schema_sql);

@@ -21,6 +21,7 @@ struct Scenario {
   // Replaces the manifests' rounded counts by exact ones. That exposes a bound that the compiler
   // underestimates, and keeps joins that compare all pairs small.
   bool has_exact_bounds = false;
+  bool has_approved_sizes = false;  // see AddExactSizeBounds
   uint64_t max_task_rows = Limits().max_task_rows;
   size_t worker_count = 1;  // of each owner
 };
