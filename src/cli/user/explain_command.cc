@@ -1,5 +1,6 @@
 #include <iostream>
 
+#include "catalog/publisher_copy.h"
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
 #include "compiler/size_statistics.h"
@@ -59,7 +60,7 @@ nlohmann::json DescribeSizeStatistics(Catalog catalog, const std::vector<QueryTe
 void RunExplain(const ExplainOptions& options) {
   const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
   if (options.lists_size_statistics) {
-    std::cout << FormatJson(DescribeSizeStatistics(LoadCatalog(options), queries));
+    std::cout << FormatJson(DescribeSizeStatistics(AddPublisherCopies(LoadCatalog(options)), queries));
     return;
   }
   const Explanation explanation = ExplainQueries(LoadCatalog(options), queries, options.recipient,

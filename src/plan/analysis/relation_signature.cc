@@ -76,8 +76,7 @@ class SignatureDeriver {
     if (source.empty()) {
       const Catalog& catalog = analyzer_.GetCatalog();
       Values content;
-      if (catalog.federation.tables.at(scan.table).is_public)
-        content.rows = catalog.public_rows.at(scan.table);
+      if (catalog.public_rows.contains(scan.table)) content.rows = catalog.public_rows.at(scan.table);
       source = HashParts("scan", scan.table, GetFingerprint(MakeNode(std::move(content), {}, {})));
     }
     for (size_t index = 0; index < scan.column_indexes.size(); ++index)

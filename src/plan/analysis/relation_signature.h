@@ -13,7 +13,8 @@
 namespace tercet {
 
 // Plans with equal `id` have corresponding rows at each owner. Columns with equal names have equal values in
-// those rows, unless they depend on ties. A public table's rows are part of its name.
+// those rows, unless they depend on ties. A small public table's rows are part of its name. Those of a large
+// one are not, so no statistic reads it.
 struct RelationSignature {
   // The rows are those of the cross product of `sources` that satisfy all `conjuncts`.
   std::set<std::string> sources;
