@@ -1,5 +1,6 @@
 #include "catalog/catalog.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace tercet {
@@ -38,6 +39,18 @@ std::optional<std::vector<SqlValue>> Catalog::GetDomain(const ColumnReference& c
     for (const SqlValue& value : *source_values) add_value(value);
   }
   return std::vector(values.begin(), values.end());
+}
+
+Catalog RemoveOwners(Catalog catalog, const std::set<std::string>& owners) {
+  const auto is_removed = [&](const std::string& owner) { return owners.contains(owner); };
+  const auto is_removed_part = [&](const auto& part) { return is_removed(part.first); };
+  for (auto& [name, parts] : catalog.manifests) std::erase_if(parts, is_removed_part);
+  for (auto& [name, table] : catalog.federation.tables) {
+    if (std::ranges::all_of(table.owners, is_removed)) continue;
+    std::erase_if(table.owners, is_removed);
+    if (table.owner_column) std::erase_if(table.owner_column->values, is_removed_part);
+  }
+  return catalog;
 }
 
 }  // namespace tercet

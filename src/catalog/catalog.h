@@ -66,4 +66,8 @@ struct Catalog {
   std::optional<std::vector<SqlValue>> GetDomain(const ColumnReference& column) const;
 };
 
+// `catalog` as if `owners` owned no private table. A table that has no other owner keeps them, without
+// manifests.
+Catalog RemoveOwners(Catalog catalog, const std::set<std::string>& owners);
+
 }  // namespace tercet

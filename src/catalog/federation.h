@@ -56,6 +56,7 @@ struct TableDefinition {
   std::vector<std::vector<size_t>> unique_keys;  // unique within each owner's part, NULLs counting as equal
   std::vector<std::vector<size_t>> keys;         // column lists whose distinct count the manifest declares
   bool allow_row_level_release = false;
+  uint64_t max_age_days = 0;  // how much older than a batch's business date a delivery may be
 };
 
 // Per query, as if it ran alone.

@@ -75,6 +75,8 @@ class DeclarationReader {
     if (const auto member = entry.FindMember("allow_row_level_release")) {
       table.allow_row_level_release = member->GetBoolean();
     }
+    if (const auto member = entry.FindMember("max_age_days"))
+      table.max_age_days = member->GetPositiveInteger();
     ReadPerColumn(entry.FindMember("domains"), table, &DeclarationReader::ReadDomain);
     ReadPerColumn(entry.FindMember("ranges"), table, &DeclarationReader::ReadRange);
     ReadPerColumn(entry.FindMember("visible_to"), table, &DeclarationReader::ReadVisibility);
@@ -197,7 +199,7 @@ void ReadTableDeclarations(const TomlEntry& tables, Federation& federation) {
   std::set<std::string> declared;
   for (const TomlEntry& entry : tables.GetMembers()) {
     entry.CheckKeys({"owners", "public", "publisher", "owner_column", "unique", "keys", "domains", "ranges",
-                     "visible_to", "allow_row_level_release"});
+                     "visible_to", "allow_row_level_release", "max_age_days"});
     TableDefinition& table = ResolveTable(entry, entry.GetName(), federation);
     if (!declared.insert(table.name).second) entry.Fail("the table is declared twice");
     ReadOwnership(entry, federation, table);

@@ -11,6 +11,7 @@
 #include "cli/commands.h"
 #include "cli/help.h"
 #include "common/error.h"
+#include "common/text_table.h"
 
 namespace tercet {
 namespace {
@@ -38,7 +39,7 @@ void RaiseOpenFileLimit() {
 }
 
 int ReportError(const std::exception& error, int exit_code) {
-  std::cerr << "error: " << error.what() << '\n';
+  std::cerr << "error: " << EscapeControlCharacters(error.what(), "\n\t") << '\n';
   return exit_code;
 }
 
@@ -50,6 +51,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   CompleteHelp(app);
   try {
     app.parse(argument_count, arguments);
+    if (!std::cout.flush()) throw EnvironmentError("cannot write to standard output, which is incomplete");
     return 0;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

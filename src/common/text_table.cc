@@ -1,6 +1,8 @@
 #include "common/text_table.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstdint>
 #include <format>
 
 namespace tercet {
@@ -10,17 +12,41 @@ size_t CountCodePoints(std::string_view text) {
   return std::ranges::count_if(text, [](unsigned char byte) { return (byte & 0xC0) != 0x80; });
 }
 
+// The length of the UTF-8 sequence with which `text` starts, and its code point; 0 if it is malformed.
+std::pair<size_t, char32_t> DecodeCodePoint(std::string_view text) {
+  const auto lead = static_cast<unsigned char>(text[0]);
+  if (lead < 0x80) return {1, lead};
+  const auto length = static_cast<size_t>(std::countl_one(lead));
+  if (lead < 0xC2 || length > 4 || length > text.size()) return {0, 0};
+  char32_t code_point = lead & (0x7FU >> length);
+  for (const unsigned char byte : text.substr(1, length - 1)) {
+    if ((byte & 0xC0) != 0x80) return {0, 0};
+    code_point = code_point << 6 | (byte & 0x3FU);
+  }
+  return {length, code_point};
+}
+
+// C0 and C1 controls, line and paragraph separators, and the characters with the property Bidi_Control.
+bool IsControl(char32_t code_point) {
+  const auto is_in = [&](char32_t first, char32_t last) { return code_point >= first && code_point <= last; };
+  return code_point < ' ' || is_in(0x7F, 0x9F) || code_point == 0x61C || is_in(0x200E, 0x200F) ||
+         is_in(0x2028, 0x202E) || is_in(0x2066, 0x2069);
+}
+
 }  // namespace
 
 std::string EscapeControlCharacters(std::string_view text, std::string_view kept) {
   std::string escaped;
-  for (const char character : text) {
-    const auto byte = static_cast<unsigned char>(character);
-    if ((byte < ' ' || byte == 0x7F) && kept.find(character) == std::string_view::npos) {
-      escaped += std::format("\\x{:02x}", byte);
+  while (!text.empty()) {
+    const auto [length, code_point] = DecodeCodePoint(text);
+    if (length > 0 && (!IsControl(code_point) || kept.find(text[0]) != std::string_view::npos)) {
+      escaped += text.substr(0, length);
+    } else if (code_point >= 0x7F) {
+      escaped += std::format("\\u{:04x}", static_cast<uint32_t>(code_point));
     } else {
-      escaped += character;
+      escaped += std::format("\\x{:02x}", static_cast<unsigned char>(text[0]));
     }
+    text.remove_prefix(std::max<size_t>(length, 1));
   }
   return escaped;
 }

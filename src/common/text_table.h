@@ -21,7 +21,8 @@ struct TextTable {
 std::string FormatTextTable(TextTable table);
 
 // Replaces control characters, apart from those in `kept`, by escapes such as "\x1b", so that text from
-// another organization cannot control the terminal.
+// another organization cannot control the terminal. Covers C1 and bidirectional controls, and malformed
+// UTF-8. JSON text stays valid, and keeps its meaning.
 std::string EscapeControlCharacters(std::string_view text, std::string_view kept = "");
 
 }  // namespace tercet

@@ -209,7 +209,8 @@ class BatchCompiler {
 
 BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& queries,
                        const CompileOptions& options) {
-  return BatchCompiler(AddPublisherCopies(catalog), options).Compile(queries);
+  return BatchCompiler(AddPublisherCopies(RemoveOwners(catalog, options.absent_owners)), options)
+      .Compile(queries);
 }
 
 }  // namespace tercet

@@ -21,6 +21,7 @@ struct CompileOptions {
   // The rows of a key index per partition that the compiler aims for.
   uint64_t partition_rows = 32'768;
   std::set<std::string> disabled_passes;  // for tests
+  std::set<std::string> absent_owners;    // the tables consist of the other owners' parts
   std::string forced_method;              // for tests: wins wherever it applies
   bool forces_compaction = false;         // for tests: wherever a bound is below the padded rows
 };

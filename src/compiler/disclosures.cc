@@ -3,16 +3,19 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
+#include "common/text_table.h"
+#include "compiler/lineage/output_lineage.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
 
-std::vector<std::string> ListInputTables(const Federation& federation, const ScannedColumns& used_columns) {
+std::vector<std::string> AddDomainTables(const Federation& federation, const ScannedColumns& used_columns) {
   std::set<std::string> tables;
   for (const auto& [table, columns] : used_columns) {
     tables.insert(table);
@@ -22,6 +25,49 @@ std::vector<std::string> ListInputTables(const Federation& federation, const Sca
     }
   }
   return {tables.begin(), tables.end()};
+}
+
+std::string FormatColumnName(const Federation& federation, const ColumnReference& column) {
+  return column.table + "." + federation.tables.at(column.table).columns[column.column].name;
+}
+
+// "Output total is computed from aggregates of loans.amount."
+std::string DescribeOutput(const Federation& federation, const std::string& name,
+                           const std::set<OutputSource>& sources) {
+  std::set<std::string> values;
+  std::set<std::string> aggregates;
+  for (const auto& [use, column] : sources) {
+    if (use != SourceUse::kRowSelector)
+      (use == SourceUse::kAggregate ? aggregates : values).insert(FormatColumnName(federation, column));
+  }
+  std::vector<std::string> parts;
+  if (!values.empty()) parts.push_back(fmt::format("values of {}", fmt::join(values, ", ")));
+  if (!aggregates.empty()) parts.push_back(fmt::format("aggregates of {}", fmt::join(aggregates, ", ")));
+  if (parts.empty()) parts.emplace_back("counts, ranks or constants");
+  return fmt::format("Output {} is computed from {}.", name, fmt::join(parts, " and "));
+}
+
+// Whether a row of the answer is about one entity, such as a customer.
+std::string DescribeGranularity(const Federation& federation, const OutputLineage& lineage) {
+  std::set<std::string> entities;
+  for (const std::set<OutputSource>& sources : lineage.sources) {
+    for (const auto& [use, column] : sources) {
+      if (use <= SourceUse::kRowSelector && !federation.tables.at(column.table).is_public)
+        entities.insert("row of " + column.table);
+    }
+  }
+  std::set<std::string> groups;
+  for (const ColumnReference& column : lineage.grouping_columns) {
+    const TableDefinition& table = federation.tables.at(column.table);
+    if (table.is_public) continue;
+    const auto is_led_by_column = [&](const std::vector<size_t>& key) { return key.at(0) == column.column; };
+    (std::ranges::any_of(table.keys, is_led_by_column) ? entities : groups)
+        .insert(FormatColumnName(federation, column));
+  }
+  if (!entities.empty())
+    return fmt::format("The answer can describe individuals: it has rows per {}.", fmt::join(entities, ", "));
+  if (groups.empty()) return "The answer's rows are not grouped by a key.";
+  return fmt::format("The answer's rows are grouped by {}, and not by a key.", fmt::join(groups, ", "));
 }
 
 std::vector<std::string> ListDisclosures(const Federation& federation, const Query& query,
@@ -48,9 +94,15 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
   }
   disclosures.push_back(fmt::format("{} learns the answer ({}), or the class of an error instead.", recipient,
                                     fmt::join(query.column_names, ", ")));
+  const OutputLineage lineage = TraceOutputs(query, federation);
+  disclosures.push_back(DescribeGranularity(federation, lineage));
+  for (size_t index = 0; index < lineage.sources.size(); ++index)
+    disclosures.push_back(DescribeOutput(federation, query.column_names[index], lineage.sources[index]));
   disclosures.push_back(fmt::format(
       "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests.",
       fmt::join(federation.computing_parties, ", ")));
+  // A line feed in an alias must not start a sentence of the analyst's own.
+  for (std::string& disclosure : disclosures) disclosure = EscapeControlCharacters(disclosure);
   return disclosures;
 }
 
@@ -60,8 +112,12 @@ QueryExposure DescribeExposure(const Federation& federation, const Query& query,
                                const std::string& recipient) {
   const ScannedColumns used_columns =
       ListScannedColumns(PruneColumns(query.root, GetColumnIds(query.root->columns)));
-  return {ListInputTables(federation, used_columns),
+  return {AddDomainTables(federation, used_columns),
           ListDisclosures(federation, query, used_columns, recipient)};
+}
+
+std::vector<std::string> ListInputTables(const Federation& federation, const PlanPtr& plan) {
+  return AddDomainTables(federation, ListScannedColumns(PruneColumns(plan, GetColumnIds(plan->columns))));
 }
 
 }  // namespace tercet

@@ -20,4 +20,7 @@ struct QueryExposure {
 QueryExposure DescribeExposure(const Federation& federation, const Query& query,
                                const std::string& recipient);
 
+// QueryExposure::tables.
+std::vector<std::string> ListInputTables(const Federation& federation, const PlanPtr& plan);
+
 }  // namespace tercet

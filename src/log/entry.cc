@@ -1,5 +1,8 @@
 #include "log/entry.h"
 
+#include <spdlog/fmt/ranges.h>
+
+#include <algorithm>
 #include <format>
 
 #include "common/crypto.h"
@@ -39,13 +42,16 @@ Peer FindSigner(const std::string& organization, std::string_view bytes, std::st
                   organization, first_error));
 }
 
-void VerifyCoordinatorSignature(const std::string& organization, std::string_view bytes,
-                                std::string_view signature, std::span<const TrustStore> trust_stores) {
-  const Peer signer = FindSigner(organization, bytes, signature, trust_stores);
+void CheckCoordinator(const std::string& organization, const Peer& signer) {
   if (signer.organization != organization || signer.role != Role::kCoordinator) {
     throw UserError(std::format("expected a signature by the coordinator of {}, found one by {}",
                                 organization, DescribePeer(signer)));
   }
+}
+
+void VerifyCoordinatorSignature(const std::string& organization, std::string_view bytes,
+                                std::string_view signature, std::span<const TrustStore> trust_stores) {
+  CheckCoordinator(organization, FindSigner(organization, bytes, signature, trust_stores));
 }
 
 }  // namespace
@@ -70,6 +76,18 @@ void VerifyStatement(const Statement& statement, std::span<const TrustStore> tru
   }
   VerifyCoordinatorSignature(statement.author, FormatSignedStatement(statement), statement.signature,
                              trust_stores);
+}
+
+void VerifyLoggedStatement(const Statement& statement, std::span<const TrustStore> trust_stores) {
+  const auto pins_author = [&](const TrustStore& store) {
+    return store.GetCaCertificates().contains(statement.author);
+  };
+  if (std::ranges::any_of(trust_stores, pins_author)) {
+    VerifyStatement(statement, trust_stores);
+  } else {
+    CheckCoordinator(statement.author,
+                     ReadSigner(FormatSignedStatement(statement), statement.signature).peer);
+  }
 }
 
 LogEntry MakeNextEntry(const LogPosition& previous, int64_t unix_time, Statement statement) {
@@ -98,6 +116,19 @@ void VerifyCommitCertificate(const CommitCertificate& certificate, const Computi
   for (size_t party = 0; party < parties.size(); ++party) {
     VerifyCoordinatorSignature(parties[party], bytes, certificate.signatures[party], trust_stores);
   }
+}
+
+void CheckComputingParties(const CommitCertificate& certificate, const ComputingParties& parties) {
+  const std::string bytes = FormatSignedPosition(certificate.epoch, certificate.position);
+  ComputingParties signers;
+  for (size_t party = 0; party < parties.size(); ++party)
+    signers[party] = ReadSigner(bytes, certificate.signatures[party]).peer.organization;
+  if (signers == parties) return;
+  throw UserError(
+      fmt::format("computing_parties cannot change from {} to {}: those organizations hold the log and the "
+                  "output shares. "
+                  "Restore the setting, or start a new federation with empty state directories",
+                  signers, parties));
 }
 
 }  // namespace tercet

@@ -32,6 +32,11 @@ Statement SignStatement(const Identity& identity, std::string text);
 // Throws UserError unless the author's coordinator signed the text and it has at most kMaxStatementBytes.
 void VerifyStatement(const Statement& statement, std::span<const TrustStore> trust_stores);
 
+// As VerifyStatement, for a statement that the sequencer has accepted. Its author may have left the
+// federation since. No CA is then pinned for it, so only the computing parties' signatures vouch for its
+// certificate.
+void VerifyLoggedStatement(const Statement& statement, std::span<const TrustStore> trust_stores);
+
 // Identifies an entry and, through the chain, all earlier ones. The empty log has index 0 and no hash.
 struct LogPosition {
   uint64_t index = 0;
@@ -64,5 +69,8 @@ std::string SignPosition(const Identity& identity, uint64_t epoch, const LogPosi
 // Throws UserError unless each party's coordinator made its signature.
 void VerifyCommitCertificate(const CommitCertificate& certificate, const ComputingParties& parties,
                              std::span<const TrustStore> trust_stores);
+
+// Throws UserError if the organizations that signed `certificate` are not `parties`, in that order.
+void CheckComputingParties(const CommitCertificate& certificate, const ComputingParties& parties);
 
 }  // namespace tercet

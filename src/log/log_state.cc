@@ -1,31 +1,35 @@
 #include "log/log_state.h"
 
 #include <algorithm>
+#include <ctime>
 #include <format>
 #include <ranges>
 
-#include "common/crypto.h"
 #include "common/error.h"
+#include "log/approval_rules.h"
 
 namespace tercet {
 namespace {
 
-std::optional<uint64_t> FindVersion(const SnapshotVersions& versions, const std::string& table,
-                                    const std::string& owner) {
-  const auto parts = versions.find(table);
-  if (parts == versions.end() || !parts->second.contains(owner)) return std::nullopt;
-  return parts->second.at(owner);
-}
-
 // The sequencer could parse it, so skipping it would give this organization another state than the others.
-Record ParseCommittedRecord(const LogEntry& entry) {
+Record ParseCommittedRecord(const LogEntry& entry, int& format) {
   try {
-    return ParseRecord(entry.statement.text);
+    return ParseRecord(entry.statement.text, &format);
   } catch (const UserError& error) {
     throw EnvironmentError(
         std::format("this program cannot read the committed log entry {} ({}); run the version that wrote "
                     "it, or a later one",
                     entry.position.index, error.what()));
+  }
+}
+
+// The runs of one batch are not checked against each other.
+void CheckOneBindingPerTemplate(const BatchRecord& batch) {
+  std::map<std::string, QueryArguments> arguments;
+  for (const BatchQuery& query : batch.queries) {
+    if (!query.refusal &&
+        arguments.emplace(query.template_id, query.arguments).first->second != query.arguments)
+      throw UserError(std::format("the batch binds the template of {} to two sets of arguments", query.name));
   }
 }
 
@@ -57,7 +61,9 @@ void LogState::ApplyEntry(const LogEntry& entry) {
   // A repeated statement has no effect: a delayed retry of an approval must not undo its revocation.
   const std::string statement_id = entry.statement.ComputeId();
   if (!rejections_.contains(statement_id)) {
-    Record record = ParseCommittedRecord(entry);
+    int format = 0;
+    Record record = ParseCommittedRecord(entry, format);
+    format_ = std::max(format_, format);
     std::optional<std::string> rejection;
     try {
       std::visit([&]<typename Body>(Body&& body) { ApplyRecord(entry, std::forward<Body>(body)); },
@@ -101,6 +107,7 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
     const uint64_t version =
         std::max<uint64_t>(entry.position.index, snapshots_.empty() ? 0 : snapshots_.rbegin()->first + 1);
     snapshot_versions_[{owner, snapshot.snapshot_id}] = version;
+    live_versions_[{snapshot.table, owner}].insert(version);
     const auto shared_record = std::make_shared<const SnapshotRecord>(std::move(snapshot));
     snapshots_[version] = {.owner = owner,
                            .unix_time = entry.unix_time,
@@ -128,53 +135,60 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
           "snapshot {} is pinned by the unfinished batch {}; wait for it or cancel it", *version, *batch_id));
     }
     snapshots_.at(*version).is_dropped = true;
+    live_versions_[{snapshots_.at(*version).record->table, entry.statement.author}].erase(*version);
   }
   dropped_snapshots_.emplace(entry.statement.author, record.snapshot_id);
 }
 
-// Of two decisions, the one with the higher base index stands, and a revocation wins a tie.
 void LogState::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record) {
-  for (const ApprovedQuery& query : record.queries) {
-    const auto decision = decisions_.find({entry.statement.author, query.sql_hash, record.recipient});
-    if (decision != decisions_.end() && decision->second.required_versions.empty() &&
-        decision->second.base_index >= record.base_index) {
-      throw UserError(
-          std::format("{} was revoked at the same time; approve it again if it should run", query.name));
-    }
-  }
-  for (const ApprovedQuery& query : record.queries) {
-    Decision& decision = decisions_[{entry.statement.author, query.sql_hash, record.recipient}];
-    if (decision.base_index > record.base_index) continue;
-    decision.base_index = record.base_index;
-    decision.required_versions[record.policy_hash] = query.required_versions;
-  }
+  approvals_.ApplyRecord(entry, record);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const RevocationRecord& record) {
-  for (const std::string& sql_hash : record.sql_hashes) {
-    Decision& decision = decisions_[{entry.statement.author, sql_hash, record.recipient}];
-    if (decision.base_index <= record.base_index) decision = {.base_index = record.base_index};
-  }
+  approvals_.ApplyRecord(entry, record);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
   if (batches_.contains(record.batch_id)) throw UserError(std::format("batch {} exists", record.batch_id));
+  if (const size_t offset = record.batch_id.find('@');
+      offset != std::string::npos &&
+      record.batch_id != QualifyBatchId(record.batch_id.substr(0, offset), entry.statement.author)) {
+    throw UserError(std::format("the batch ID {} belongs to another organization", record.batch_id));
+  }
   CheckVersions(record.versions, record.policy_hash);
-  LoggedBatch batch{.log_index = entry.position.index, .submitter = entry.statement.author};
+  CheckOneBindingPerTemplate(record);
+  LoggedBatch batch{
+      .log_index = entry.position.index, .submitter = entry.statement.author, .unix_time = entry.unix_time};
   for (const BatchQuery& query : record.queries) {
     if (query.refusal) {
       batch.outcomes.push_back({QueryOutcome::Kind::kRefused, *query.refusal});
       continue;
     }
-    if (const auto owners = ListMissingApprovals(record, query); !owners.empty()) {
-      throw UserError(std::format("{} has not approved query {}", *owners.begin(), query.name));
+    if (const auto objections = ListObjections(*this, record, query, entry.unix_time); !objections.empty()) {
+      const auto& [owner, objection] = *objections.begin();
+      throw UserError(std::format("{} has not approved query {} {}", owner, query.name, objection));
     }
     batch.outcomes.emplace_back();
   }
   if (!hash_seed_ && !IsHashSeedRetired(record.hash_seed)) hash_seed_ = record.hash_seed;
   batch.record = std::make_shared<const BatchRecord>(std::move(record));
   UpdateUnfinishedBatches(batch);
-  batches_.emplace(batch.record->batch_id, batch);
+  last_batch_index_ = batch.log_index;
+  AddRuns(batches_.emplace(batch.record->batch_id, batch).first->second);
+}
+
+void LogState::AddRuns(const LoggedBatch& batch) {
+  const BatchRecord& record = *batch.record;
+  for (const size_t index : batch.ListQueries(QueryOutcome::Kind::kPending)) {
+    const BatchQuery& query = record.queries[index];
+    const std::string sql_hash = ComputeApprovalHash(query);
+    for (const std::string& owner : ListOwners(record, query)) {
+      const Approval& approval =
+          *approvals_.FindApproval(owner, sql_hash, record.recipient, record.policy_hash);
+      runs_[{approval.query.query_id, record.recipient, SelectInputs(record, query, owner)}].push_back(
+          {&batch, index});
+    }
+  }
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const OutputRecord& record) {
@@ -263,13 +277,44 @@ std::optional<std::string> LogState::FindPinningBatch(uint64_t version) const {
   return std::nullopt;
 }
 
-SnapshotVersions LogState::GetLatestVersions(const std::string& policy_hash) const {
-  SnapshotVersions versions;
-  for (const auto& [version, snapshot] : snapshots_) {
-    if (snapshot.is_dropped || snapshot.record->policy_hash != policy_hash) continue;
-    versions[snapshot.record->table][snapshot.owner] = version;
+std::vector<uint64_t> LogState::SortSnapshots(const std::set<uint64_t>& versions,
+                                              const std::string& policy_hash) const {
+  const auto get_date = [&](uint64_t version) -> const std::string& {
+    return snapshots_.at(version).record->business_date;
+  };
+  std::vector<uint64_t> sorted;
+  std::ranges::copy_if(versions, std::back_inserter(sorted), [&](uint64_t version) {
+    return snapshots_.at(version).record->policy_hash == policy_hash;
+  });
+  // A snapshot without a date keeps its position.
+  for (auto start = sorted.begin(); start != sorted.end();) {
+    const auto end =
+        std::find_if(start, sorted.end(), [&](uint64_t version) { return get_date(version).empty(); });
+    std::ranges::stable_sort(start, end, {}, get_date);
+    start = end == sorted.end() ? end : end + 1;
   }
-  return versions;
+  return sorted;
+}
+
+SnapshotVersions LogState::GetLatestVersions(const std::string& policy_hash,
+                                             const std::string& business_date) const {
+  SnapshotVersions latest;
+  for (const auto& [part, versions] : live_versions_) {
+    for (const uint64_t version : SortSnapshots(versions, policy_hash)) {
+      if (business_date.empty() || snapshots_.at(version).record->business_date <= business_date)
+        latest[part.first][part.second] = version;
+    }
+  }
+  return latest;
+}
+
+std::vector<uint64_t> LogState::ListSuccessors(uint64_t version, const std::string& policy_hash) const {
+  const LoggedSnapshot& snapshot = snapshots_.at(version);
+  std::vector<uint64_t> sorted =
+      SortSnapshots(live_versions_.at({snapshot.record->table, snapshot.owner}), policy_hash);
+  const auto position = std::ranges::find(sorted, version);
+  if (position != sorted.end()) sorted.erase(sorted.begin(), position + 1);
+  return sorted;
 }
 
 void LogState::CheckVersions(const SnapshotVersions& versions, const std::string& policy_hash) const {
@@ -287,49 +332,43 @@ void LogState::CheckVersions(const SnapshotVersions& versions, const std::string
   }
 }
 
-std::set<std::string> LogState::ListMissingApprovals(const BatchRecord& batch,
-                                                     const BatchQuery& query) const {
-  const std::string sql_hash = ComputeSha256Hex(query.sql);
+std::set<std::string> LogState::ListOwners(const BatchRecord& batch, const BatchQuery& query) const {
   std::set<std::string> owners;
-  for (const std::string& table : query.tables) {
-    if (!batch.versions.contains(table)) throw UserError(std::format("table {} has no snapshot", table));
-    for (const auto& [owner, version] : batch.versions.at(table)) {
-      const bool is_public = snapshots_.at(version).record->IsPublic();
-      if (!is_public && !IsApprovedBy(owner, batch, sql_hash)) owners.insert(owner);
+  for (const auto& [table, parts] : SelectInputs(batch, query)) {
+    for (const auto& [owner, version] : parts) {
+      if (!snapshots_.at(version).record->IsPublic()) owners.insert(owner);
     }
   }
   return owners;
 }
 
-std::set<uint64_t> LogState::ListVersionsPinnedByApprovals() const {
+std::vector<QueryRun> LogState::ListRuns(const Approval& approval, const BatchRecord& batch,
+                                         const BatchQuery& query) const {
+  const auto found =
+      runs_.find({approval.query.query_id, batch.recipient, SelectInputs(batch, query, approval.owner)});
+  if (found == runs_.end()) return {};
+  std::vector<QueryRun> runs;
+  std::ranges::copy_if(found->second, std::back_inserter(runs), [](const QueryRun& run) {
+    const QueryOutcome::Kind kind = run.batch->outcomes[run.query].kind;
+    return kind == QueryOutcome::Kind::kPending || kind == QueryOutcome::Kind::kCommitted;
+  });
+  return runs;
+}
+
+std::set<uint64_t> LogState::ListVersionsPinnedByApprovals(const std::string& policy_hash) const {
   std::set<uint64_t> pinned_versions;
-  for (const auto& [key, decision] : decisions_) {
-    for (const auto& [policy_hash, versions] : decision.required_versions) {
-      for (const auto& [table, parts] : versions) {
-        for (const auto& [owner, version] : parts) pinned_versions.insert(version);
-      }
+  for (const Approval* approval : approvals_.ListApprovals(policy_hash)) {
+    std::set<uint64_t> versions;
+    for (const auto& [table, parts] : approval->query.required_versions) {
+      for (const auto& [owner, version] : parts) versions.insert(version);
     }
+    const auto is_live = [&](uint64_t version) {
+      return snapshots_.contains(version) && !snapshots_.at(version).is_dropped;
+    };
+    if (!approval->IsExpiredAt(std::time(nullptr)) && std::ranges::all_of(versions, is_live))
+      pinned_versions.merge(versions);
   }
   return pinned_versions;
-}
-
-bool LogState::HasApproval(const std::string& owner, const std::string& sql_hash,
-                           const std::string& recipient) const {
-  const auto decision = decisions_.find({owner, sql_hash, recipient});
-  return decision != decisions_.end() && !decision->second.required_versions.empty();
-}
-
-bool LogState::IsApprovedBy(const std::string& owner, const BatchRecord& batch,
-                            const std::string& sql_hash) const {
-  const auto decision = decisions_.find({owner, sql_hash, batch.recipient});
-  if (decision == decisions_.end() || !decision->second.required_versions.contains(batch.policy_hash))
-    return false;
-  for (const auto& [table, parts] : decision->second.required_versions.at(batch.policy_hash)) {
-    for (const auto& [part_owner, version] : parts) {
-      if (FindVersion(batch.versions, table, part_owner) != version) return false;
-    }
-  }
-  return true;
 }
 
 }  // namespace tercet

@@ -14,6 +14,7 @@
 #include <tuple>
 #include <vector>
 
+#include "log/approvals.h"
 #include "log/entry.h"
 #include "log/records.h"
 
@@ -46,10 +47,25 @@ struct LoggedBatch {
   std::string submitter;
   std::shared_ptr<const BatchRecord> record;
   std::vector<QueryOutcome> outcomes;  // parallel to record->queries
+  int64_t unix_time = 0;
 
   std::vector<size_t> ListQueries(QueryOutcome::Kind kind) const;
   bool IsFinished() const { return ListQueries(QueryOutcome::Kind::kPending).empty(); }
 };
+
+// One query of a batch that a LogState holds.
+struct QueryRun {
+  const LoggedBatch* batch = nullptr;
+  size_t query = 0;
+
+  const BatchQuery& GetQuery() const { return batch->record->queries[query]; }
+};
+
+// The ID of a batch of `organization` whose chosen `batch_id` another organization had taken. Only
+// `organization` can use it.
+inline std::string QualifyBatchId(const std::string& batch_id, const std::string& organization) {
+  return batch_id + "@" + organization;
+}
 
 // Whether `organization` computes, receives or supplies data, and may therefore fail the batch's queries.
 bool IsParticipant(const BatchRecord& batch, const ComputingParties& parties,
@@ -59,10 +75,14 @@ bool IsParticipant(const BatchRecord& batch, const ComputingParties& parties,
 class LogState {
  public:
   explicit LogState(ComputingParties parties) : parties_(std::move(parties)) {}
+  LogState(const LogState&) = delete;
+  LogState& operator=(const LogState&) = delete;
 
   // Applies the entry after GetIndex(). Throws EnvironmentError, and changes nothing, if it cannot be parsed.
   void ApplyEntry(const LogEntry& entry);
   uint64_t GetIndex() const { return index_; }
+  // The highest record format so far. The rules that a format introduces apply to all later entries.
+  int GetFormat() const { return format_; }
   // Why an applied statement had no effect; std::nullopt if it took effect.
   const std::optional<std::string>& GetRejection(const std::string& statement_id) const;
 
@@ -72,17 +92,25 @@ class LogState {
   bool IsSnapshotDropped(const std::string& owner, const std::string& snapshot_id) const;
   // The ID of an unfinished batch that reads the snapshot.
   std::optional<std::string> FindPinningBatch(uint64_t version) const;
-  // The versions that any owner's standing approval requires. They can still be dropped.
-  std::set<uint64_t> ListVersionsPinnedByApprovals() const;
-  // The newest version of each table part that is not dropped and was validated under `policy_hash`.
-  SnapshotVersions GetLatestVersions(const std::string& policy_hash) const;
+  // The versions that any owner's approval under `policy_hash` requires now. They can still be dropped.
+  std::set<uint64_t> ListVersionsPinnedByApprovals(const std::string& policy_hash) const;
+  // Of each table part, the snapshot under `policy_hash` that has no successor. With `business_date`,
+  // deliveries for later dates are ignored.
+  SnapshotVersions GetLatestVersions(const std::string& policy_hash,
+                                     const std::string& business_date = "") const;
+  // The snapshots under `policy_hash` that replace `version`: those of its table part that are not dropped
+  // and have a later business date or, if the dates are equal or one is missing, a later version.
+  std::vector<uint64_t> ListSuccessors(uint64_t version, const std::string& policy_hash) const;
   // Throws UserError unless each version exists, is not dropped, and has its table, owner and policy.
   void CheckVersions(const SnapshotVersions& versions, const std::string& policy_hash) const;
 
-  // The owners of tables that `query` reads whose approval does not cover it in `batch` (I7).
-  std::set<std::string> ListMissingApprovals(const BatchRecord& batch, const BatchQuery& query) const;
-  // Under any policy, for any versions.
-  bool HasApproval(const std::string& owner, const std::string& sql_hash, const std::string& recipient) const;
+  const Approvals& GetApprovals() const { return approvals_; }
+  // The owners of the private tables that `query` reads.
+  std::set<std::string> ListOwners(const BatchRecord& batch, const BatchQuery& query) const;
+  // The runs of the approved query, in any layout, that have an answer or may yet get one, and that read the
+  // same snapshots of the approving owner as `query` does in `batch`. In the order of acceptance.
+  std::vector<QueryRun> ListRuns(const Approval& approval, const BatchRecord& batch,
+                                 const BatchQuery& query) const;
   // The seed that the next batch should use; std::nullopt if its submitter should draw one.
   std::optional<uint64_t> GetHashSeed() const { return hash_seed_; }
   bool HasRetiredHashSeed() const { return !retired_seeds_.empty(); }
@@ -90,15 +118,12 @@ class LogState {
 
   const std::map<std::string, LoggedBatch>& GetBatches() const { return batches_; }  // by ID
   const std::set<std::string>& GetUnfinishedBatchIds() const { return unfinished_batch_ids_; }
+  uint64_t GetLastBatchIndex() const { return last_batch_index_; }
 
  private:
-  using SnapshotKey = std::pair<std::string, std::string>;                // owner, snapshot ID
-  using ApprovalKey = std::tuple<std::string, std::string, std::string>;  // owner, SQL hash, recipient
-  struct Decision {
-    uint64_t base_index = 0;
-    std::map<std::string, SnapshotVersions>
-        required_versions;  // by approved policy; empty after a revocation
-  };
+  using SnapshotKey = std::pair<std::string, std::string>;  // owner, snapshot ID
+  using RunKey =
+      std::tuple<std::string, std::string, SnapshotVersions>;  // query ID, recipient, one owner's inputs
 
   // Each throws UserError before its first change if the record breaks a rule.
   void ApplyRecord(const LogEntry& entry, SnapshotRecord record);
@@ -112,17 +137,24 @@ class LogState {
   void ApplyRecord(const LogEntry& entry, const TerminationRecord& record);
   void ApplyRecord(const LogEntry& entry, const OverflowRecord& record);
 
-  bool IsApprovedBy(const std::string& owner, const BatchRecord& batch, const std::string& sql_hash) const;
+  void AddRuns(const LoggedBatch& batch);
+  // The snapshots of one table part under `policy_hash`, each followed by its successors.
+  std::vector<uint64_t> SortSnapshots(const std::set<uint64_t>& versions,
+                                      const std::string& policy_hash) const;
   LoggedBatch& GetBatch(const std::string& batch_id);
   void UpdateUnfinishedBatches(const LoggedBatch& batch);
 
   ComputingParties parties_;
   uint64_t index_ = 0;
+  int format_ = 1;
   std::map<std::string, std::optional<std::string>> rejections_;  // by statement ID
   std::map<uint64_t, LoggedSnapshot> snapshots_;
   std::map<SnapshotKey, uint64_t> snapshot_versions_;
   std::set<SnapshotKey> dropped_snapshots_;
-  std::map<ApprovalKey, Decision> decisions_;
+  std::map<std::pair<std::string, std::string>, std::set<uint64_t>> live_versions_;  // by table and owner
+  Approvals approvals_;
+  std::map<RunKey, std::vector<QueryRun>> runs_;
+  uint64_t last_batch_index_ = 0;
   std::map<std::string, LoggedBatch> batches_;
   std::set<std::string> unfinished_batch_ids_;
   std::optional<uint64_t> hash_seed_;

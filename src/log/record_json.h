@@ -36,12 +36,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnapshotRecord, snapshot_id, pol
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRecord, snapshots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompactionRecord, snapshot_id, list_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DropRecord, snapshot_id, is_abandonment)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovedQuery, name, sql_hash, required_versions)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRecord, policy_hash, recipient, queries, base_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryParameter, type, values, is_range)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryTemplate, fragments, placeholders, parameters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalTerms, expiry_time, allows_changed_inputs, superseded_versions,
+                                   absent_owners)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovedQuery, name, sql_hash, required_versions, query_id,
+                                                sql, query_template)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovalRecord, policy_hash, recipient, queries, base_index,
+                                                terms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRecord, recipient, sql_hashes, base_index)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchQuery, name, sql, refusal, tables, shared_rows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchRecord, batch_id, request_hash, policy_hash, recipient, hash_seed,
-                                   versions, queries, plan_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchQuery, name, sql, refusal, tables, shared_rows,
+                                                absent_owners, template_id, arguments, awaited_owners,
+                                                template_sql)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_hash, policy_hash, recipient,
+                                                hash_seed, versions, queries, plan_hash, business_date,
+                                                absent_owners)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredOutput, query, attempt_id, rounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminationRecord, batch_id, queries, failure)

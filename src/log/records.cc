@@ -10,7 +10,7 @@
 namespace tercet {
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 // Parallel to the alternatives of Record.
 constexpr std::array<std::string_view, std::variant_size_v<Record>> kTypeNames = {
     "snapshot", "drop",        "approval", "revocation", "batch",
@@ -28,6 +28,13 @@ Record ParseBody(const std::string& type_name, const nlohmann::json& body) {
 
 }  // namespace
 
+std::optional<uint64_t> FindVersion(const SnapshotVersions& versions, const std::string& table,
+                                    const std::string& owner) {
+  const auto parts = versions.find(table);
+  if (parts == versions.end() || !parts->second.contains(owner)) return std::nullopt;
+  return parts->second.at(owner);
+}
+
 std::string SerializeRecord(const Record& record) {
   const nlohmann::json document = {
       {"format", kFormatVersion},
@@ -38,13 +45,15 @@ std::string SerializeRecord(const Record& record) {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-Record ParseRecord(std::string_view text) {
+Record ParseRecord(std::string_view text, int* format) {
   try {
     const nlohmann::json document = nlohmann::json::parse(text);
-    if (const int format = document.at("format"); format != kFormatVersion) {
-      throw UserError(
-          std::format("the record has format {}; this program reads format {}", format, kFormatVersion));
+    const int version = document.at("format");
+    if (version < 1 || version > kFormatVersion) {
+      throw UserError(std::format("the record has format {}; this program reads formats 1 to {}", version,
+                                  kFormatVersion));
     }
+    if (format != nullptr) *format = version;
     return ParseBody(document.at("type"), document.at("body"));
   } catch (const nlohmann::json::exception& error) {
     throw UserError(std::format("the record is malformed: {}", error.what()));

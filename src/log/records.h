@@ -8,18 +8,23 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <variant>
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "log/query_template.h"
 
 namespace tercet {
 
 // Snapshot versions by table, then owner (the publisher, for a public table). A version is the index of
 // the snapshot's log entry, or the preceding version plus one if that is larger.
 using SnapshotVersions = std::map<std::string, std::map<std::string, uint64_t>>;
+
+std::optional<uint64_t> FindVersion(const SnapshotVersions& versions, const std::string& table,
+                                    const std::string& owner);
 
 // The rows of a large public table are in segments, which the publisher's workers serve.
 struct PublicSegments {
@@ -65,6 +70,19 @@ struct ApprovedQuery {
   std::string name;  // informative
   std::string sql_hash;
   SnapshotVersions required_versions;  // empty: any
+  std::string query_id;                // equal for texts that differ only in white space and comments
+  std::string sql;                     // the file that the owner approved; only where sql_hash is query_id
+  std::optional<QueryTemplate> query_template;  // its ID is sql_hash
+};
+
+// What an owner permits or excludes beyond the defaults.
+struct ApprovalTerms {
+  int64_t expiry_time = 0;             // Unix time; 0: never
+  bool allows_changed_inputs = false;  // any number of answers on the same snapshots of the owner
+  std::set<uint64_t> superseded_versions;
+  std::set<std::string> absent_owners;  // a run may omit them
+
+  bool operator==(const ApprovalTerms&) const = default;
 };
 
 struct ApprovalRecord {
@@ -72,6 +90,7 @@ struct ApprovalRecord {
   std::string recipient;
   std::vector<ApprovedQuery> queries;
   uint64_t base_index = 0;
+  ApprovalTerms terms;
 };
 
 // Withdraws the author's approvals under every policy.
@@ -88,6 +107,13 @@ struct BatchQuery {
   // The submitter's claims. Each organization compares them with its own plan before it runs the batch.
   std::vector<std::string> tables;
   uint64_t shared_rows = 0;
+  std::set<std::string> absent_owners;  // those of the batch that own one of `tables`
+  // If `sql` is a bound template.
+  std::string template_id;
+  QueryArguments arguments;
+  // If it is refused for lack of approval: whose, and the submitted file of a template.
+  std::set<std::string> awaited_owners;
+  std::string template_sql;
 };
 
 // The acceptance of a batch (I10): every input of its compilation.
@@ -100,6 +126,8 @@ struct BatchRecord {
   SnapshotVersions versions;
   std::vector<BatchQuery> queries;
   std::string plan_hash;
+  std::string business_date;            // empty: the latest deliveries
+  std::set<std::string> absent_owners;  // their private tables count as empty
 };
 
 struct StoredOutput {
@@ -132,7 +160,7 @@ using Record =
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);
-// Throws UserError if `text` is malformed or has another format version.
-Record ParseRecord(std::string_view text);
+// Throws UserError if `text` is malformed or has a later format version. Stores that version in `format`.
+Record ParseRecord(std::string_view text, int* format = nullptr);
 
 }  // namespace tercet

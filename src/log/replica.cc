@@ -7,7 +7,10 @@
 namespace tercet {
 
 LogReplica::LogReplica(const LogContext& context, const std::filesystem::path& directory)
-    : context_(context), incarnation_(EncodeHex(GenerateRandomBytes(16))), store_(directory) {}
+    : context_(context), incarnation_(EncodeHex(GenerateRandomBytes(16))), store_(directory) {
+  const CommitCertificate& certificate = store_.GetMetadata().certificate;
+  if (certificate.position.index > 0) CheckComputingParties(certificate, context_.parties);
+}
 
 ReplicaSummary LogReplica::GetSummary() const {
   const std::scoped_lock lock(mutex_);
@@ -83,7 +86,7 @@ void LogReplica::MergeEntries(const LogPosition& previous, std::span<const LogEn
   if (kept_index < store_.GetMetadata().certificate.position.index) {
     throw EnvironmentError(std::format("refusing to replace the committed log entry {}", kept_index + 1));
   }
-  for (const LogEntry& entry : entries) VerifyStatement(entry.statement, context_.trust_stores);
+  for (const LogEntry& entry : entries) VerifyLoggedStatement(entry.statement, context_.trust_stores);
   store_.WriteUpdate(kept_index, entries, metadata);
 }
 
@@ -113,7 +116,7 @@ LogPosition LogReplica::AuditLog() const {
     const std::vector<LogEntry> entries = ReadEntries(position.index + 1, certificate.position.index);
     if (entries.empty()) break;
     position = VerifyChain(position, entries);
-    for (const LogEntry& entry : entries) VerifyStatement(entry.statement, context_.trust_stores);
+    for (const LogEntry& entry : entries) VerifyLoggedStatement(entry.statement, context_.trust_stores);
   }
   if (position != certificate.position) throw EnvironmentError("the log does not end at its certificate");
   if (position.index > 0) VerifyCommitCertificate(certificate, context_.parties, context_.trust_stores);

@@ -16,9 +16,16 @@ std::string FormatSignedContent(int64_t expiry_unix_time) {
   return std::format("access token until {}", expiry_unix_time);
 }
 
+void CheckNotExpired(const Signer& signer) {
+  if (signer.certificate_expiry > system_clock::to_time_t(system_clock::now())) return;
+  throw UserError(std::format("the certificate of {} has expired; repeat `tercet init` to renew it",
+                              DescribePeer(signer.peer)));
+}
+
 }  // namespace
 
 std::string CreateAccessToken(const Identity& user, system_clock::time_point expiry_time) {
+  CheckNotExpired({user.GetPeer(), GetCertificateExpiry(user.GetCredentials().certificate)});
   const int64_t expiry_unix_time = system_clock::to_time_t(expiry_time);
   return std::format("{}.{}", expiry_unix_time, user.Sign(FormatSignedContent(expiry_unix_time)));
 }
@@ -32,6 +39,7 @@ Peer VerifyAccessToken(const TrustStore& trust_store, const std::string& organiz
     throw UserError("the password is not an access token; `tercet token` prints one");
   Peer user = trust_store.VerifySignature(FormatSignedContent(expiry_unix_time), suffix.substr(1));
   CheckOrganizationUser(user, organization);
+  CheckNotExpired(ReadSigner(FormatSignedContent(expiry_unix_time), suffix.substr(1)));
   const system_clock::time_point now = system_clock::now();
   if (expiry_unix_time <= system_clock::to_time_t(now))
     throw UserError("the access token has expired; `tercet token` prints a new one");

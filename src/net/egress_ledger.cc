@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "common/crypto.h"
 #include "common/error.h"
 
 namespace tercet {
@@ -63,7 +64,16 @@ std::string_view GetEgressClassName(EgressClass egress_class) {
 EgressLedger::EgressLedger(std::filesystem::path path, FileSystem& file_system)
     : path_(std::move(path)), file_system_(file_system) {
   if (path_.empty()) return;
-  if (!file_system_.Exists(path_)) WriteFileAtomically(path_, "", file_system_);
+  std::string text = file_system_.Exists(path_) ? ReadFile(path_, file_system_) : "";
+  is_new_ = text.empty();
+  if (is_new_) {
+    text = nlohmann::ordered_json{{"version", kFormatVersion},
+                                  {"nonce", EncodeHex(GenerateRandomBytes(16))},
+                                  {"records", nlohmann::json::array()}}
+               .dump();
+    WriteFileAtomically(path_, text, file_system_);
+  }
+  id_ = ComputeSha256Hex(std::string_view(text).substr(0, text.find('\n', 1)));
   flush_thread_ = std::jthread([this](const std::stop_token& stop_token) { FlushPeriodically(stop_token); });
 }
 

@@ -52,12 +52,18 @@ class EgressLedger {
   void Flush();
   // Everything recorded in this file, by earlier processes too. Only the first call reads the file.
   EgressTotals GetTotals();
+  // Tells this ledger's file from any that replaces it: the SHA-256 of its first line.
+  const std::string& GetId() const { return id_; }
+  // Whether this object created the file.
+  bool IsNew() const { return is_new_; }
 
  private:
   void FlushPeriodically(const std::stop_token& stop_token);
 
   const std::filesystem::path path_;
   FileSystem& file_system_;
+  std::string id_;
+  bool is_new_ = false;
   std::mutex file_mutex_;  // locked before pending_mutex_
   std::optional<EgressTotals> file_totals_;
   std::mutex pending_mutex_;

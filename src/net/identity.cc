@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include <array>
+#include <ctime>
 #include <format>
 
 #include "common/crypto.h"
@@ -28,6 +29,13 @@ Peer ReadSubject(const X509& certificate) {
   return {.organization = GetSubjectAttribute(certificate, NID_organizationName),
           .role = ParseRole(GetSubjectAttribute(certificate, NID_organizationalUnitName)),
           .name = GetSubjectAttribute(certificate, NID_commonName)};
+}
+
+int64_t ReadExpiry(const X509& certificate) {
+  std::tm expiry{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) != 1)
+    throw UserError("the certificate's expiry time is malformed");
+  return timegm(&expiry);
 }
 
 std::map<std::string, std::string> CollectCaCertificates(const Federation& federation) {
@@ -75,6 +83,10 @@ void SaveCredentials(const Credentials& credentials, const CredentialFiles& file
 
 std::string GetCertificateOrganization(const std::string& certificate) {
   return GetSubjectAttribute(*ParsePemCertificate(certificate), NID_organizationName);
+}
+
+int64_t GetCertificateExpiry(const std::string& certificate) {
+  return ReadExpiry(*ParsePemCertificate(certificate));
 }
 
 Identity::Identity(Credentials credentials) : credentials_(std::move(credentials)) {
@@ -143,11 +155,16 @@ Peer TrustStore::VerifyCertificate(std::string_view der_certificate) const {
 }
 
 Peer TrustStore::VerifySignature(std::string_view bytes, std::string_view signature) const {
+  ReadSigner(bytes, signature);
+  return VerifyCertificate(DecodeHex(signature).substr(kSignatureBytes));
+}
+
+Signer ReadSigner(std::string_view bytes, std::string_view signature) {
   const std::string decoded = DecodeHex(signature);
   if (decoded.size() <= kSignatureBytes) throw UserError("the signature is truncated");
   const std::string_view der_certificate = std::string_view(decoded).substr(kSignatureBytes);
-  Peer signer = VerifyCertificate(der_certificate);
   const CertificatePtr certificate = ParseDerCertificate(der_certificate);
+  Signer signer{ReadSubject(*certificate)};
   const std::string content = PrependSignatureContext(bytes);
   const DigestContextPtr context(EVP_MD_CTX_new());
   if (EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(certificate.get())) !=
@@ -156,8 +173,9 @@ Peer TrustStore::VerifySignature(std::string_view bytes, std::string_view signat
                        content.size()) != 1) {
     ERR_clear_error();
     throw UserError(
-        std::format("the signature of {} does not match the signed content", DescribePeer(signer)));
+        std::format("the signature of {} does not match the signed content", DescribePeer(signer.peer)));
   }
+  signer.certificate_expiry = ReadExpiry(*certificate);
   return signer;
 }
 

@@ -55,6 +55,17 @@ void SaveCredentials(const Credentials& credentials, const CredentialFiles& file
 // The organization that a PEM certificate names, unverified. Throws UserError if it is malformed.
 std::string GetCertificateOrganization(const std::string& certificate);
 
+// The Unix time at which a PEM certificate expires. Throws UserError if it is malformed.
+int64_t GetCertificateExpiry(const std::string& certificate);
+
+struct Signer {
+  Peer peer;
+  int64_t certificate_expiry = 0;  // Unix time
+};
+// Whom the certificate in `signature` names, whoever issued it. Throws UserError unless `signature` is the
+// result of Identity::Sign(bytes).
+Signer ReadSigner(std::string_view bytes, std::string_view signature);
+
 // The credentials of a node or user. Immutable and thread-safe.
 class Identity {
  public:

@@ -58,12 +58,12 @@ std::string FormatCsv(const PackedRows& answer) {
   return csv;
 }
 
-// As in DuckDB, a number keeps all of its digits, and a DOUBLE may be NaN or Infinity.
+// A number keeps all of its digits. JSON has no NaN or Infinity (RFC 8259), so those become strings.
 std::string FormatJsonValue(const SqlValue& value, const SqlType& type) {
   if (IsNull(value)) return "null";
   if (const auto* real = std::get_if<double>(&value); real != nullptr && !std::isfinite(*real)) {
-    if (std::isnan(*real)) return "NaN";
-    return *real < 0 ? "-Infinity" : "Infinity";
+    if (std::isnan(*real)) return R"("NaN")";
+    return *real < 0 ? R"("-Infinity")" : R"("Infinity")";
   }
   if (type.kind == TypeKind::kDecimal) return FormatScaledInteger(std::get<BigInt>(value), type.scale);
   std::string text = FormatValue(value, type);

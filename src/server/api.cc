@@ -1,6 +1,9 @@
 #include "server/api.h"
 
+#include <spdlog/fmt/chrono.h>
+
 #include <algorithm>
+#include <ctime>
 
 #include "common/error.h"
 
@@ -24,6 +27,12 @@ std::string FormatQueryState(QueryState state) {
 
 bool BatchStatus::IsFinished() const {
   return std::ranges::count(queries, QueryState::kRunning, &QueryStatus::state) == 0;
+}
+
+std::string FormatUnixTime(int64_t unix_time) {
+  std::tm time{};
+  if (gmtime_r(&unix_time, &time) == nullptr) return std::to_string(unix_time);
+  return fmt::format("{:%F %T} UTC", time);
 }
 
 }  // namespace tercet

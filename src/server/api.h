@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,9 @@
 #include "log/records.h"
 
 namespace tercet {
+
+// "2026-12-31 23:59:00 UTC"
+std::string FormatUnixTime(int64_t unix_time);
 
 struct AddSnapshotRequest {
   std::string table;
@@ -48,11 +52,14 @@ struct AddedSnapshot {
   uint64_t row_count = 0;
 };
 
+enum class PinnedInputs { kNone, kOfRecipient, kAll };
+
 struct ApprovalRequest {
   std::vector<QueryText> queries;
-  std::string recipient;     // empty: the federation's default recipient
-  bool pins_inputs = false;  // approve only for the current snapshot versions
-  bool is_dry_run = false;   // report the disclosures and log nothing
+  std::string recipient;                             // empty: the federation's default recipient
+  PinnedInputs pinned_inputs = PinnedInputs::kNone;  // approve only for their current versions
+  bool is_dry_run = false;                           // report the disclosures and log nothing
+  ApprovalTerms terms;
 };
 
 struct ApprovalReport {
@@ -62,6 +69,22 @@ struct ApprovalReport {
   bool is_required = false;            // this organization owns a table that the query reads
   std::vector<std::string> disclosures;
   SnapshotVersions inputs;  // who controls each input, and its current version; 0 if it has none
+  std::string id;           // as in ApprovalInfo
+  std::string sql;
+  bool is_approved = false;        // by this request or an earlier one
+  std::vector<std::string> terms;  // of this request, one phrase each
+  QueryCost cost;
+};
+
+// One of this organization's approvals, or a query that was refused for lack of it.
+struct ApprovalInfo {
+  std::string id;  // equal at all owners, and for texts that differ only in white space and comments
+  std::string name;
+  std::string recipient;
+  std::string state;  // "approved", "expired", "outdated" (by a change of the policy) or "requested"
+  int64_t unix_time = 0;
+  std::vector<std::string> terms;
+  std::string sql;  // empty if the log does not have it
 };
 
 struct BatchRequest {
@@ -69,6 +92,9 @@ struct BatchRequest {
   std::vector<QueryText> queries;  // with distinct names
   std::string recipient;           // empty: the federation's default recipient
   SnapshotVersions versions;       // overrides; every other input is pinned at its latest version
+  QueryArguments arguments;        // for the parameters of all queries
+  std::string business_date;       // if set, every input must have been delivered for it
+  std::set<std::string> absent_owners;
 };
 
 enum class QueryState { kRunning, kReleased, kRefused, kFailed, kCancelled };
@@ -83,6 +109,8 @@ struct QueryStatus {
   std::optional<std::string> error;
   uint64_t shared_rows = 0;
   uint64_t rounds = 0;  // measured; 0 until the outcome is committed
+  QueryArguments arguments;
+  std::set<std::string> absent_owners;  // the answer lacks their data
 };
 
 struct BatchStatus {
@@ -97,6 +125,12 @@ struct BatchStatus {
   std::vector<std::string> waiting_for;     // one phrase for each node or organization that delays the batch
   double finished_fraction = 0;             // of the planned work
   std::optional<double> remaining_seconds;  // an estimate, once there is one
+  std::string submitter;
+  int64_t unix_time = 0;  // of the acceptance
+  std::string business_date;
+  // The business dates of the inputs that have one, by table, then owner.
+  std::map<std::string, std::map<std::string, std::string>> input_dates;
+  std::vector<std::string> warnings;  // what a reader of the answers must know
 
   bool IsFinished() const;
 };
@@ -114,11 +148,31 @@ struct EgressRow {
   std::string rule;                  // why the recipient may have them
 };
 
+// A node whose counts are missing from an audit.
+struct MissingLedger {
+  std::string node;
+  bool is_lost = false;         // with the node's disk; otherwise the node is unreachable
+  uint64_t last_log_index = 0;  // batches that were accepted later are not affected
+};
+
+// An answer to which this organization contributed data.
+struct Release {
+  std::string batch_id;
+  uint64_t log_index = 0;
+  int64_t unix_time = 0;
+  std::string query;
+  std::string recipient;
+  std::string previous_batch_id;            // of the same query and recipient; empty for the first release
+  std::vector<std::string> changed_inputs;  // since then
+};
+
 struct AuditReport {
   uint64_t entry_count = 0;  // of the verified log
   std::string last_hash;
   std::vector<EgressRow> egress;
   std::vector<std::string> unreachable_nodes;  // their ledgers are missing from `egress`
+  std::vector<MissingLedger> missing_ledgers;  // of those nodes, and lost ones
+  std::vector<Release> releases;
 };
 
 // The result of one check of `tercet doctor`.

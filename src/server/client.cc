@@ -145,8 +145,15 @@ std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
   return state_->CallCoordinator(kApprove, request);
 }
 
-std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient) {
-  return state_->CallCoordinator(kRevoke, {queries, recipient});
+std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
+                                        const std::vector<std::string>& ids) {
+  return state_->CallCoordinator(kRevoke, {queries, recipient, ids});
+}
+
+std::vector<ApprovalInfo> Client::ListApprovals() { return state_->CallCoordinator(kListApprovals, nullptr); }
+
+std::vector<std::string> Client::ListMissingInputs(const BatchRequest& request) {
+  return state_->CallCoordinator(kListMissingInputs, request);
 }
 
 BatchStatus Client::Submit(const BatchRequest& request) {

@@ -42,8 +42,12 @@ class Client {
   // reported, and does not affect the others.
   std::vector<ApprovalReport> Approve(const ApprovalRequest& request);
   // Withdraws the approvals for batches that are accepted later.
-  // Returns the names of the queries that had none.
-  std::vector<std::string> Revoke(const std::vector<QueryText>& queries, const std::string& recipient);
+  // Returns the names and IDs of the queries that had none.
+  std::vector<std::string> Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
+                                  const std::vector<std::string>& ids = {});
+  std::vector<ApprovalInfo> ListApprovals();
+  // The deliveries that `request` lacks for its business date, one phrase each.
+  std::vector<std::string> ListMissingInputs(const BatchRequest& request);
 
   // Returns once the batch is durably accepted (I10). Refused queries have QueryState::kRefused, for good:
   // to run them, submit another batch.

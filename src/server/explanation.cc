@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/text_table.h"
 #include "compiler/explain.h"
 #include "server/request_validation.h"
 
@@ -16,7 +17,7 @@ Explanation ExplainQueries(const Catalog& catalog, const std::vector<QueryText>&
   for (size_t index = 0; includes_advice && index < queries.size(); ++index)
     advice[queries[index].name] = AdviseDeclarations(catalog, queries[index], plan.queries[index], options);
   return {
-      (is_json ? FormatPlanJson : FormatPlanText)(catalog, plan, advice),
+      EscapeControlCharacters((is_json ? FormatPlanJson : FormatPlanText)(catalog, plan, advice), "\n\t"),
       std::ranges::any_of(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); })};
 }
 

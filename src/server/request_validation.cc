@@ -9,6 +9,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "common/text_table.h"
 #include "server/checksummed_store.h"
 
 namespace tercet {
@@ -71,16 +72,25 @@ SnapshotVersions ResolveSnapshotVersions(const std::vector<SnapshotInfo>& snapsh
   return resolved;
 }
 
+void ValidateOrganizations(const Federation& federation, const std::set<std::string>& names) {
+  for (const std::string& name : names) {
+    if (!federation.organizations.contains(name))
+      throw UserError("the federation has no organization " + name);
+  }
+}
+
 void ValidateBatchId(const std::string& batch_id) {
-  if (IsIdentifier(batch_id)) return;
+  const size_t offset = batch_id.find('@');  // QualifyBatchId
+  if (IsIdentifier(batch_id.substr(0, offset)) &&
+      (offset == std::string::npos || IsIdentifier(batch_id.substr(offset + 1))))
+    return;
   throw UserError(
       "a batch ID has 1 to 128 letters, digits, dots, hyphens and underscores, and starts with no dot");
 }
 
 void ValidateQueryName(const std::string& name) {
-  const auto is_forbidden = [](unsigned char character) { return character < ' ' || character == '/'; };
-  if (name.empty() || name.size() > kMaxQueryNameBytes || std::ranges::any_of(name, is_forbidden) ||
-      !IsValidUtf8(name)) {
+  if (name.empty() || name.size() > kMaxQueryNameBytes || name.find('/') != std::string::npos ||
+      EscapeControlCharacters(name) != name || !IsValidUtf8(name)) {
     throw UserError(
         std::format("a query name has 1 to {} bytes of UTF-8, without slashes or control characters",
                     kMaxQueryNameBytes));

@@ -22,6 +22,7 @@ std::string ResolveRecipient(const Federation& federation, const std::string& re
 // submission may name; the coordinator refuses them in a new one.
 SnapshotVersions ResolveSnapshotVersions(const std::vector<SnapshotInfo>& snapshots,
                                          const std::vector<uint64_t>& versions);
+void ValidateOrganizations(const Federation& federation, const std::set<std::string>& names);
 void ValidateBatchId(const std::string& batch_id);
 // A query's name becomes the stem of its answer's file name.
 void ValidateQueryName(const std::string& name);

@@ -61,8 +61,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogRequest, policy_hash, versions)
 struct RevocationRequest {
   std::vector<QueryText> queries;
   std::string recipient;
+  std::vector<std::string> ids;  // of further approvals
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRequest, queries, recipient)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRequest, queries, recipient, ids)
 
 struct StatusRequest {
   std::string batch_id;
@@ -99,6 +100,10 @@ inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
     MakeOwnerMessageType("user.approve")};
 inline constexpr Method<RevocationRequest, std::vector<std::string>> kRevoke{
     MakeOwnerMessageType("user.revoke")};
+inline constexpr Method<NoBody, std::vector<ApprovalInfo>> kListApprovals{
+    MakeUserMessageType("user.list_approvals")};
+inline constexpr Method<BatchRequest, std::vector<std::string>> kListMissingInputs{
+    MakeUserMessageType("user.list_missing_inputs")};
 inline constexpr Method<BatchRequest, BatchStatus> kSubmit{MakeUserMessageType("user.submit")};
 inline constexpr Method<StatusRequest, BatchStatus> kGetStatus{MakeUserMessageType("user.get_status")};
 inline constexpr Method<NoBody, std::vector<BatchStatus>> kListBatches{

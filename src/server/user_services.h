@@ -25,8 +25,8 @@ struct UserServices {
   std::function<PackedRows(const std::string& batch_id, const std::string& query_name)> fetch_answer;
   std::function<std::vector<SnapshotInfo>()> list_snapshots;
   std::function<Catalog(const SnapshotVersions&)> load_catalog;
-  // The text to submit for `query`, whose layout a client may have altered: see SelectApprovedText.
-  std::function<QueryText(const QueryText& query, const std::string& batch_id)> select_approved_text;
+  // See MatchApprovedQuery.
+  std::function<BatchRequest(const BatchRequest&)> match_approved_query;
 };
 
 }  // namespace tercet

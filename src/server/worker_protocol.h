@@ -105,6 +105,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerRequest, batch_id)
 inline constexpr Method<LedgerRequest, std::vector<EgressRow>> kReadLedger{
     MakeWorkerMessageType("worker.read_ledger")};
 
+inline constexpr Method<NoBody, std::string> kGetLedgerId{MakeWorkerMessageType("worker.get_ledger_id")};
+
 struct NodeDescription {
   std::string program_version;
   std::string policy_hash;

@@ -260,8 +260,10 @@ def test_a_query_pins_an_older_snapshot(
         return max(snapshot["version"] for snapshot in snapshots if snapshot["owner"] == "north")
 
     sql = "SELECT count(*) FROM sales"
-    server.approve_query("count", sql)
     old_version = get_latest_version()
+    server.tercet.run(
+        "approve", "--as=north", f"--snapshot={old_version}", server.approve_query("count", sql)
+    )
     server.tercet.run("snapshot", "add", "--as=north", "--empty", "sales")
     try:
         assert connection.execute(sql).fetchall() == [(500,)]
@@ -301,3 +303,24 @@ def test_sql_reaches_no_file_or_configuration(
     assert "confidential" not in str(failure.value)
     assert not output_path.exists()
     assert connection.execute("SELECT relname FROM pg_class").fetchall() == [("sales",)]
+
+
+@pytest.mark.parametrize("cursor_factory", [psycopg.Cursor, psycopg.ClientCursor])
+def test_parameters_bind_an_approved_template(
+    server: PostgresFederation, cursor_factory: type[psycopg.Cursor[Any]]
+) -> None:
+    sql = "SELECT count(*) FROM sales WHERE amount > {} AND region = {} AND year({}) = 2027"
+    declarations = (
+        "-- param $minimum DECIMAL(9,2) BETWEEN -50 AND 500\n-- param $region VARCHAR IN ('EU', 'US')\n"
+        "-- param $day DATE BETWEEN '2027-01-01' AND '2027-12-31'\n"
+    )
+    path = server.data.write_query("template", declarations + sql.format("$minimum", "$region", "$day"))
+    for owner in ["north", "south"]:
+        server.tercet.run("approve", f"--as={owner}", "--allow-changed-inputs", path)
+    statement, day = sql.format("%s", "%s", "%s"), datetime.date(2027, 1, 8)
+    with psycopg.connect(server.url, autocommit=True, cursor_factory=cursor_factory) as connection:
+        for minimum in [-20, 300]:
+            expected_rows = server.compute_expected_rows(sql.format(minimum, "'EU'", f"DATE '{day}'"))
+            assert connection.execute(statement, [minimum, "EU", day]).fetchall() == expected_rows
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="minimum"):
+            connection.execute(statement, [501, "EU", day])

@@ -37,7 +37,7 @@ def test_ambiguous_file_is_added_once_its_format_is_stated(tercet, running_feder
 def test_retention_keeps_the_newest_and_the_pinned_snapshots(tercet, running_federation):
     federation = running_federation
     add_arguments = ["snapshot", "add", "--as=north", "sales", federation.get_sales_path("north")]
-    tercet.run("approve", "--as=south", "--pin-inputs", federation.totals_query)
+    tercet.run("approve", "--as=south", "--pin-all-inputs", federation.totals_query)
     tercet.run(*add_arguments)
     tercet.run("dev", "kill", "south/worker1", "south/worker2")
     tercet.run("submit", "--batch-id=stalled", federation.customers_query)

@@ -36,6 +36,7 @@ def test_snapshot_add_list_and_drop(tercet, running_federation):
     assert "500 rows from 1 files" in tercet.run("snapshot", "add", "--as=north", "sales", directory).stdout
     assert tercet.run("run", query, "--format=csv").stdout == running_federation.compute_expected_csv(query)
     pinned_batch = [query, "--batch-id=pinned", "--format=csv", f"--snapshot={old_version}"]
+    tercet.run("approve", "--as=north", f"--snapshot={old_version}", query)
     assert tercet.run("run", *pinned_batch).stdout == old_answer
 
     tercet.run("snapshot", "drop", "--as=south", old_version, expected_exit_code=1)

@@ -42,7 +42,8 @@ def run_schedule(executable: Path, directory: Path, seed: int, schedule: list[Ep
 
 def prepare_inputs(cluster: Cluster) -> None:
     def approve_queries(owner: str) -> list[Event]:
-        files = [f"{name}.sql" for name in QUERIES]
+        # Recipients add snapshots at random times, which would otherwise refuse their next queries.
+        files = ["--allow-changed-inputs", *(f"{name}.sql" for name in QUERIES)]
         return [cluster.run_client("approve", owner, [f"--recipient={name}", *files]) for name in RECIPIENTS]
 
     with ThreadPoolExecutor() as executor:
@@ -81,7 +82,7 @@ class FinalReader:
 
     def read_federation(self) -> None:
         with ThreadPoolExecutor() as executor:
-            self.submit_batches(list(executor.map(self.list_own_snapshots, ORGANIZATIONS)))
+            self.submit_batches(list(executor.map(self.approve_own_snapshots, ORGANIZATIONS)))
             list(executor.map(self.fetch_all_answers, ORGANIZATIONS))
         for organization in ORGANIZATIONS:
             self.repeat_until_answered(
@@ -93,11 +94,17 @@ class FinalReader:
             time.sleep(POLL_INTERVAL_SECONDS)
         return event
 
-    def list_own_snapshots(self, owner: str) -> list[int]:
+    def approve_own_snapshots(self, owner: str) -> list[int]:
+        """Consent to a run on each snapshot of `owner`, and return their versions."""
         event = self.repeat_until_answered(
             partial(self.cluster.run_client, "snapshot list", owner, ["--format=json"])
         )
-        return [snapshot["version"] for snapshot in event.parse_output() or [] if snapshot["owner"] == owner]
+        versions = [entry["version"] for entry in event.parse_output() or [] if entry["owner"] == owner]
+        options = ["--allow-changed-inputs", *(f"--snapshot={version}" for version in versions)]
+        self.repeat_until_answered(
+            partial(self.cluster.run_client, "approve", owner, [*options, "segments.sql"])
+        )
+        return versions
 
     def submit_batches(self, versions_by_owner: list[list[int]]) -> None:
         """Read every snapshot, since a newer one would hide the loss of an older. Then run all queries."""

@@ -29,12 +29,16 @@ const std::vector<Configuration> kConfigurations = {
      .has_annotations = false,
      .has_declarations = false,
      // Without domains, grouping by columns of both sides of a many-to-many join compares all pairs of rows.
-     .skipped_tests = {"joins_many_to_many_sums", "joins_many_to_many_residual", "q20_cross_default_pairs"}}};
+     .skipped_tests = {"joins_many_to_many_sums", "joins_many_to_many_residual", "q20_cross_default_pairs",
+                       "keys_row_level_release"}}};
 
 Federation ConfigureFederation(Federation federation, const Configuration& configuration) {
   federation.limits.max_task_rows = configuration.max_task_rows;
   for (auto& [name, table] : federation.tables) {
-    if (!configuration.has_declarations) table.keys.clear();
+    if (!configuration.has_declarations) {
+      table.keys.clear();
+      table.allow_row_level_release = true;  // only a declared key may label the groups of an answer
+    }
     for (ColumnDefinition& column : table.columns) {
       if (!configuration.has_annotations) column.visible_to.clear();
       if (!configuration.has_declarations) column = {column.name, column.type, column.is_nullable};

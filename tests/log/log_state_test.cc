@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/crypto.h"
+#include "log/approval_rules.h"
 #include "tests/log/support/log_cluster.h"
 
 namespace tercet {
@@ -76,7 +77,8 @@ TEST_F(LogStateTest, AnApprovalCoversOneTextRecipientAndPolicy) {
   batch = MakeBatch("night");
   batch.policy_hash = "other policy";
   EXPECT_THAT(ApplyRecord("office", batch), HasSubstr("another policy"));
-  EXPECT_THAT(state_.ListMissingApprovals(batch, batch.queries[0]), testing::ElementsAre("bank1", "bank2"));
+  EXPECT_THAT(ListObjections(state_, batch, batch.queries[0], 0),
+              testing::ElementsAre(testing::Key("bank1"), testing::Key("bank2")));
 }
 
 TEST_F(LogStateTest, ARevocationAffectsOnlyItsAuthorAndLaterBatches) {
@@ -105,7 +107,9 @@ TEST_F(LogStateTest, ADelayedDecisionDoesNotOverrideALaterOne) {
   const auto revoke = [&](uint64_t base_index) {
     ApplyRecord("bank1", RevocationRecord{"office", {ComputeSha256Hex(kSql)}, base_index});
   };
-  const auto is_approved = [&] { return state_.HasApproval("bank1", ComputeSha256Hex(kSql), "office"); };
+  const auto is_approved = [&] {
+    return state_.GetApprovals().HasApproval("bank1", ComputeSha256Hex(kSql), "office");
+  };
   approve(5);
   revoke(5);
   EXPECT_THAT(approve(4), HasSubstr("revoked"));
@@ -130,6 +134,8 @@ TEST_F(LogStateTest, AnApprovalCanRequireAnotherOwnersVersion) {
   BatchRecord batch = MakeBatch("night");
   EXPECT_THAT(ApplyRecord("office", batch), HasSubstr("bank1 has not approved"));
   batch.versions["loans"]["bank2"] = 2;
+  EXPECT_THAT(ApplyRecord("office", batch), HasSubstr("bank2 has not approved"));
+  ApplyRecord("bank2", MakeApproval({{"loans", {{"bank2", 2}}}}));
   EXPECT_EQ(ApplyRecord("office", batch), kApplied);
 }
 

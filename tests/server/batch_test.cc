@@ -97,7 +97,7 @@ TEST_F(BatchTest, AnApprovalEndsWithItsRevocationOrItsPinnedInputs) {
   EXPECT_THAT(report.inputs.at("sales"), testing::SizeIs(3));
   EXPECT_THAT(get_refusal("revoked"), Optional(HasSubstr("not approved by west ")));
 
-  west.Approve({.queries = {kCountQuery}, .pins_inputs = true});
+  west.Approve({.queries = {kCountQuery}, .pinned_inputs = PinnedInputs::kAll});
   EXPECT_EQ(get_refusal("pinned"), std::nullopt);
   deployment_.AddSales("north", "");
   EXPECT_THAT(get_refusal("changed"), Optional(HasSubstr("not approved by west ")));

@@ -10,6 +10,7 @@
 #include "common/crypto.h"
 #include "common/error.h"
 #include "common/files.h"
+#include "common/text_table.h"
 #include "common/threads.h"
 #include "server/answer_writer.h"
 
@@ -45,7 +46,7 @@ std::function<void(const BatchStatus&)> MakeProgressPrinter() {
     next_time = Clock::now() + kProgressInterval;
     std::string line = std::format("{} of {} tasks finished", status.finished_task_count, status.task_count);
     for (const std::string& cause : status.waiting_for) line += "; waiting for " + cause;
-    std::cerr << line << '\n';
+    std::cerr << EscapeControlCharacters(line) << '\n';
   };
 }
 
@@ -95,8 +96,9 @@ size_t WriteAnswers(Client& client, const BatchStatus& status, const fs::path& o
     if (query.state == QueryState::kReleased) {
       released_names.push_back(query.name);
     } else {
-      std::cerr << std::format("{} {}: {}\n", query.name, FormatQueryState(query.state),
-                               query.error.value_or(""));
+      std::cerr << EscapeControlCharacters(
+          std::format("{} {}: {}\n", query.name, FormatQueryState(query.state), query.error.value_or("")),
+          "\n");
     }
   }
   RunInParallel(

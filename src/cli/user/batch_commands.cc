@@ -2,12 +2,14 @@
 #include <algorithm>
 #include <format>
 #include <iostream>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/user/batch_output.h"
 #include "cli/user/client_options.h"
 #include "common/crypto.h"
 #include "common/error.h"
+#include "common/text_table.h"
 #include "server/api_json.h"
 #include "server/request_validation.h"
 
@@ -17,6 +19,9 @@ namespace {
 // `status` should name the cause of an outage rather than wait it out.
 constexpr int kStatusTimeoutSeconds = 5;
 
+constexpr uint32_t kDefaultDeadlineSeconds = 3600;
+constexpr std::chrono::seconds kDeliveryPollInterval{2};
+
 struct BatchOptions {
   ClientOptions client;
   std::string batch_id;
@@ -24,6 +29,10 @@ struct BatchOptions {
   std::vector<std::string> query_names;
   std::string recipient;
   std::vector<uint64_t> versions;
+  QueryArguments arguments;
+  std::string business_date;
+  uint32_t deadline_seconds = kDefaultDeadlineSeconds;
+  std::set<std::string> absent_owners;
   std::string format;
   AnswerOptions answers;
   bool waits = false;
@@ -39,9 +48,38 @@ bool HasUnansweredQuery(const BatchStatus& status) {
                              [](const QueryStatus& query) { return query.error.has_value(); });
 }
 
+// Returns after `timeout` too: the submission then names what is missing.
+void WaitForDeliveries(Client& client, const BatchRequest& request, std::chrono::seconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::set<std::string> reported_inputs;
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::vector<std::string> missing_inputs;
+    try {
+      missing_inputs = client.ListMissingInputs(request);
+    } catch (const EnvironmentError& error) {
+      missing_inputs = {std::format("the coordinator ({})", error.what())};
+    }
+    if (missing_inputs.empty()) return;
+    for (const std::string& input : missing_inputs) {
+      if (reported_inputs.insert(input).second)
+        std::cerr << "waiting for " << EscapeControlCharacters(input) << '\n';
+    }
+    std::this_thread::sleep_until(
+        std::min(deadline, std::chrono::steady_clock::now() + kDeliveryPollInterval));
+  }
+}
+
 BatchStatus SubmitBatch(Client& client, const BatchOptions& options, const std::string& batch_id) {
-  return client.Submit({batch_id, ReadQueryFiles(options.query_paths), options.recipient,
-                        ResolveVersions(client, options.versions)});
+  const BatchRequest request{batch_id,
+                             ReadQueryFiles(options.query_paths),
+                             options.recipient,
+                             ResolveVersions(client, options.versions),
+                             options.arguments,
+                             options.business_date,
+                             options.absent_owners};
+  if (!request.business_date.empty())
+    WaitForDeliveries(client, request, std::chrono::seconds(options.deadline_seconds));
+  return client.Submit(request);
 }
 
 void RunSubmit(const BatchOptions& options) {
@@ -72,6 +110,7 @@ void RunFetch(const BatchOptions& options) {
   const std::unique_ptr<Client> client = options.client.MakeClient();
   const BatchStatus status =
       options.waits ? WaitWithProgress(*client, options.batch_id) : client->GetStatus(options.batch_id);
+  std::cerr << FormatWarnings(status);
   if (!WriteBatchAnswers(*client, status, options.query_names, options.answers))
     throw CLI::RuntimeError(kExitFailure);
 }
@@ -88,8 +127,9 @@ void RunBatch(const BatchOptions& options) {
       options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
   if (options.approves) client->Approve({ReadQueryFiles(options.query_paths), options.recipient});
   std::cerr << std::format("submitting batch {}\n", batch_id);
-  SubmitBatch(*client, options, batch_id);
-  if (!WriteBatchAnswers(*client, WaitWithProgress(*client, batch_id), {}, options.answers))
+  const BatchStatus status = SubmitBatch(*client, options, batch_id);
+  std::cerr << FormatWarnings(status);
+  if (!WriteBatchAnswers(*client, WaitWithProgress(*client, status.batch_id), {}, options.answers))
     throw CLI::RuntimeError(kExitFailure);
 }
 
@@ -97,6 +137,25 @@ CLI::Option& AddSubmissionOptions(CLI::App& command, BatchOptions& options) {
   AddQueryFilesArgument(command, options.query_paths);
   AddRecipientOption(command, options.recipient);
   AddSnapshotOption(command, options.versions);
+  AddArgumentOption(command, options.arguments);
+  CLI::Option* business_date =
+      command
+          .add_option("--as-of", options.business_date,
+                      "Read the deliveries for this business date; also the default of $as_of")
+          ->type_name("DATE");
+  command
+      .add_option("--deadline", options.deadline_seconds,
+                  "Wait this long for them, such as 0, 90s, 30m or 6h; default: 1h")
+      ->transform(CLI::AsNumberWithUnit(std::map<std::string, uint32_t>{{"s", 1}, {"m", 60}, {"h", 3600}})
+                      .description(""))
+      ->type_name("DURATION")
+      ->needs(business_date);
+  command
+      .add_option("--without", options.absent_owners,
+                  "Omit these owners, if the others allow it; the answers are labelled partial")
+      ->type_name("ORGANIZATION")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   return *command
               .add_option("--batch-id", options.batch_id,
                           "Names the batch; repeating it returns the same batch")

@@ -64,6 +64,20 @@ std::string FormatProgressBar(const BatchStatus& status) {
                      CountQueries(status, QueryState::kRunning));
 }
 
+// "loans as of 2026-12-30 (bank1); loans as of 2026-12-31 (bank2, bank3)"
+std::string FormatInputDates(const BatchStatus& status) {
+  std::vector<std::string> phrases;
+  for (const auto& [table, dates] : status.input_dates) {
+    std::map<std::string, std::vector<std::string>> owners_by_date;
+    for (const auto& [owner, date] : dates) owners_by_date[date].push_back(owner);
+    for (const auto& [date, owners] : owners_by_date)
+      phrases.push_back(fmt::format("{} as of {} ({})", table, date, fmt::join(owners, ", ")));
+  }
+  return phrases.empty()
+             ? ""
+             : EscapeControlCharacters(fmt::format("inputs: {}", fmt::join(phrases, "; "))) + '\n';
+}
+
 // "batch night, log entry 9, snapshots: sales (north 3, south 4)"
 std::string FormatProvenanceLine(const BatchStatus& status) {
   std::vector<std::string> tables;
@@ -92,6 +106,9 @@ std::string FormatQueryProvenance(const BatchStatus& status, const std::vector<Q
   return FormatJson({{"batch_id", status.batch_id},
                      {"log_index", status.log_index},
                      {"versions", status.versions},
+                     {"business_date", status.business_date},
+                     {"input_dates", status.input_dates},
+                     {"absent_owners", status.queries.at(text - texts.begin()).absent_owners},
                      {"query", name},
                      {"sql", text->sql}});
 }
@@ -101,21 +118,46 @@ std::string GetFormatName(const AnswerOptions& options) {
   return options.output_directory.empty() ? "table" : "csv";
 }
 
+std::filesystem::path GetAnswerPath(const AnswerOptions& options, const std::string& name, bool is_partial,
+                                    const std::string& format) {
+  ValidateQueryName(name);  // another organization may have chosen it
+  return options.output_directory /
+         (name + (is_partial ? ".partial." : ".") + (format == "table" ? "txt" : format));
+}
+
+// An earlier batch's file must not pass for the answer of a query that has none, or whose fetch fails.
+void RemoveEarlierAnswers(const BatchStatus& status, const std::vector<std::string>& query_names,
+                          const AnswerOptions& options) {
+  for (const QueryStatus& query : status.queries) {
+    if (std::ranges::count(query_names, query.name) == 0) continue;
+    std::set<std::string> formats = {GetFormatName(options)};
+    if (query.state != QueryState::kReleased) formats.insert({"csv", "json", "parquet"});
+    for (const std::string& format : formats) {
+      for (const bool is_partial : {false, true})
+        std::filesystem::remove(GetAnswerPath(options, query.name, is_partial, format));
+    }
+  }
+}
+
+bool IsPartial(const BatchStatus& status, const std::string& name) {
+  const auto query = std::ranges::find(status.queries, name, &QueryStatus::name);
+  return query != status.queries.end() && !query->absent_owners.empty();
+}
+
 void WriteOneAnswer(const PackedRows& answer, const std::string& name, const std::string& provenance,
-                    const AnswerOptions& options, bool has_heading) {
+                    const AnswerOptions& options, bool has_heading, bool is_partial) {
   static const std::map<std::string, AnswerFormat> kFormats = {{"table", AnswerFormat::kTable},
                                                                {"csv", AnswerFormat::kCsv},
                                                                {"json", AnswerFormat::kJson},
                                                                {"parquet", AnswerFormat::kParquet}};
   const std::string format = GetFormatName(options);
   if (!options.output_directory.empty()) {
-    ValidateQueryName(name);  // another organization may have chosen it
-    const std::filesystem::path path =
-        options.output_directory / (name + "." + (format == "table" ? "txt" : format));
+    const std::filesystem::path path = GetAnswerPath(options, name, is_partial, format);
     WriteAnswer(answer, kFormats.at(format), path, provenance);
     std::cout << std::format("{}: {} rows\n", path.string(), answer.CountRows());
-  } else if (has_heading) {
-    std::cout << std::format("== {} ==\n{}\n", EscapeControlCharacters(name),
+  } else if (has_heading || (is_partial && format == "table")) {
+    std::cout << std::format("== {} ==\n{}\n",
+                             EscapeControlCharacters(name) + (is_partial ? " (partial)" : ""),
                              FormatAnswer(answer, kFormats.at(format)));
   } else {
     std::cout << FormatAnswer(answer, kFormats.at(format), provenance);
@@ -123,6 +165,13 @@ void WriteOneAnswer(const PackedRows& answer, const std::string& name, const std
 }
 
 }  // namespace
+
+std::string FormatWarnings(const BatchStatus& status) {
+  std::string text;
+  for (const std::string& warning : status.warnings)
+    text += std::format("warning: {}\n", EscapeControlCharacters(warning));
+  return text;
+}
 
 std::string FormatBatchStatus(const BatchStatus& status) {
   std::string text = std::format("batch {} (log entry {}, recipient {}): {}\n", status.batch_id,
@@ -137,16 +186,17 @@ std::string FormatBatchStatus(const BatchStatus& status) {
                           query.rounds == 0 ? "" : std::to_string(query.rounds)});
     if (query.error) errors += std::format("{}: {}\n", query.name, *query.error);
   }
-  return EscapeControlCharacters(
-      text + FormatDelays(status) + "\n" + FormatTextTable(table) + (errors.empty() ? "" : "\n" + errors),
-      "\n");
+  return EscapeControlCharacters(text + FormatInputDates(status) + FormatWarnings(status) +
+                                     FormatDelays(status) + "\n" + FormatTextTable(table) +
+                                     (errors.empty() ? "" : "\n" + errors),
+                                 "\n");
 }
 
 std::string FormatBatchList(const std::vector<BatchStatus>& statuses) {
-  TextTable table{{{"batch"}, {"log entry", true}, {"recipient"}, {"queries"}}};
+  TextTable table{{{"batch"}, {"log entry", true}, {"recipient"}, {"queries"}, {"as of"}, {"accepted"}}};
   for (const BatchStatus& status : statuses) {
-    table.rows.push_back(
-        {status.batch_id, std::to_string(status.log_index), status.recipient, SummarizeStates(status)});
+    table.rows.push_back({status.batch_id, std::to_string(status.log_index), status.recipient,
+                          SummarizeStates(status), status.business_date, FormatUnixTime(status.unix_time)});
   }
   return FormatTextTable(table);
 }
@@ -190,17 +240,19 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
   }
   ValidateAnswerOptions(options, query_names.size());
   const std::vector<QueryText> texts = client.ListQueryTexts(status.batch_id);
+  if (!options.output_directory.empty()) RemoveEarlierAnswers(status, query_names, options);
   size_t answer_count = 0;
   for (const std::string& name : query_names) {
     try {
       WriteOneAnswer(client.Fetch(status.batch_id, name), name, FormatQueryProvenance(status, texts, name),
-                     options, query_names.size() > 1);
+                     options, query_names.size() > 1, IsPartial(status, name));
       ++answer_count;
     } catch (const UserError& error) {
       std::cerr << "error: " << EscapeControlCharacters(error.what(), "\n") << '\n';
     }
   }
-  if (options.output_directory.empty() && answer_count > 0) std::cerr << FormatProvenanceLine(status) << '\n';
+  if (options.output_directory.empty() && answer_count > 0)
+    std::cerr << FormatProvenanceLine(status) << '\n' << FormatInputDates(status);
   if (!options.output_directory.empty() && answer_count > 0) {
     ValidateBatchId(status.batch_id);
     WriteFileAtomically(

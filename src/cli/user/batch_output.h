@@ -10,6 +10,8 @@
 namespace tercet {
 
 std::string FormatBatchStatus(const BatchStatus& status);
+// One line for each of BatchStatus::warnings.
+std::string FormatWarnings(const BatchStatus& status);
 // One row per batch.
 std::string FormatBatchList(const std::vector<BatchStatus>& statuses);
 

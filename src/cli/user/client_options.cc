@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/text_table.h"
 #include "server/request_validation.h"
 
 namespace tercet {
@@ -66,8 +67,28 @@ SnapshotVersions ResolveVersions(Client& client, const std::vector<uint64_t>& ve
   return ResolveSnapshotVersions(client.ListSnapshots(/*includes_dropped=*/true), versions);
 }
 
+void AddArgumentOption(CLI::App& command, QueryArguments& arguments) {
+  const auto parse_arguments = [&arguments](const std::vector<std::string>& assignments) {
+    for (const std::string& assignment : assignments) {
+      const size_t offset = assignment.find('=');
+      if (offset == std::string::npos) throw CLI::ValidationError("--param", "expected NAME=VALUE");
+      std::string name = assignment.substr(0, offset);
+      std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+      if (!arguments.emplace(name, assignment.substr(offset + 1)).second)
+        throw CLI::ValidationError("--param", name + " has two values");
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--param", parse_arguments,
+                                                     "The value of $NAME in the queries; repeatable")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+}
+
 std::string FormatJson(const nlohmann::json& document) {
-  return document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  return EscapeControlCharacters(document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace),
+                                 "\n") +
+         '\n';
 }
 
 }  // namespace tercet

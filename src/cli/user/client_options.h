@@ -32,6 +32,9 @@ void AddReportFormatOption(CLI::App& command, std::string& format);
 void AddSnapshotOption(CLI::App& command, std::vector<uint64_t>& versions);
 SnapshotVersions ResolveVersions(Client& client, const std::vector<uint64_t>& versions);
 
+// Adds --param NAME=VALUE.
+void AddArgumentOption(CLI::App& command, QueryArguments& arguments);
+
 // Indented, with a final newline.
 std::string FormatJson(const nlohmann::json& document);
 

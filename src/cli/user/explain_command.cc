@@ -8,6 +8,7 @@
 #include "plan/sql_printer.h"
 #include "server/explanation.h"
 #include "server/manifest_file.h"
+#include "server/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -16,6 +17,7 @@ struct ExplainOptions {
   ClientOptions client;
   std::vector<std::filesystem::path> query_paths;
   std::string recipient;
+  QueryArguments arguments;
   std::string format;
   std::vector<uint64_t> versions;
   std::filesystem::path federation_path;
@@ -58,7 +60,8 @@ nlohmann::json DescribeSizeStatistics(Catalog catalog, const std::vector<QueryTe
 }
 
 void RunExplain(const ExplainOptions& options) {
-  const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
+  const std::vector<QueryText> queries =
+      BindExampleArguments(ReadQueryFiles(options.query_paths), options.arguments);
   if (options.lists_size_statistics) {
     std::cout << FormatJson(DescribeSizeStatistics(AddPublisherCopies(LoadCatalog(options)), queries));
     return;
@@ -78,6 +81,7 @@ void AddExplainCommand(CLI::App& app) {
   command.get_option("--config")->required(false);
   AddQueryFilesArgument(command, options.query_paths);
   AddRecipientOption(command, options.recipient);
+  AddArgumentOption(command, options.arguments);
   AddSnapshotOption(command, options.versions);
   AddReportFormatOption(command, options.format);
   command.add_flag("--size-statistics", options.lists_size_statistics,

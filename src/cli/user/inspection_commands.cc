@@ -21,6 +21,7 @@ struct InspectionOptions {
   std::string batch_id;
   std::string query_name;
   std::string format;
+  uint64_t first_log_index = 0;
 };
 
 std::string SummarizeQueries(const std::vector<std::string>& queries) {
@@ -55,33 +56,67 @@ std::string FormatRecipientTotals(const std::vector<EgressRow>& rows) {
   return FormatTextTable(table);
 }
 
-void RunAudit(const InspectionOptions& options) {
-  const std::unique_ptr<Client> client = options.client.MakeClient();
-  // A misspelled name must not look like a query for which nothing left.
+std::string FormatReleases(const std::vector<Release>& releases) {
+  TextTable table{{{"release in batch"}, {"accepted"}, {"query"}, {"to"}, {"previous"}, {"changed inputs"}}};
+  for (const Release& release : releases) {
+    std::string changes = fmt::format("{}", fmt::join(release.changed_inputs, ", "));
+    if (changes.empty()) changes = release.previous_batch_id.empty() ? "first release" : "none";
+    table.rows.push_back({release.batch_id, FormatUnixTime(release.unix_time), release.query,
+                          release.recipient, release.previous_batch_id, changes});
+  }
+  return releases.empty() ? "" : FormatTextTable(table) + '\n';
+}
+
+// Removes what concerns other batches and queries than `options` selects.
+void FilterReport(Client& client, const InspectionOptions& options, AuditReport& report) {
+  std::set<std::string> batch_ids;
+  uint64_t first_log_index = options.first_log_index;
   if (!options.batch_id.empty()) {
-    const std::vector<QueryStatus> queries = client->GetStatus(options.batch_id).queries;
+    // A misspelled name must not look like a query for which nothing left.
+    const BatchStatus status = client.GetStatus(options.batch_id);
     if (!options.query_name.empty() &&
-        std::ranges::count(queries, options.query_name, &QueryStatus::name) == 0) {
+        std::ranges::count(status.queries, options.query_name, &QueryStatus::name) == 0)
       throw UserError(std::format("batch {} has no query named {}", options.batch_id, options.query_name));
+    batch_ids.insert(status.batch_id);
+    first_log_index = status.log_index;
+  } else {
+    for (const BatchStatus& status : client.ListBatches()) {
+      if (status.log_index >= first_log_index) batch_ids.insert(status.batch_id);
     }
   }
+  const auto is_excluded = [&](const std::string& batch_id, const std::vector<std::string>& queries) {
+    return !batch_ids.contains(batch_id) ||
+           (!options.query_name.empty() && std::ranges::count(queries, options.query_name) == 0);
+  };
+  std::erase_if(report.egress, [&](const EgressRow& row) { return is_excluded(row.batch_id, row.queries); });
+  std::erase_if(report.releases,
+                [&](const Release& release) { return is_excluded(release.batch_id, {release.query}); });
+  std::erase_if(report.missing_ledgers,
+                [&](const MissingLedger& ledger) { return ledger.last_log_index < first_log_index; });
+}
+
+void RunAudit(const InspectionOptions& options) {
+  const std::unique_ptr<Client> client = options.client.MakeClient();
   AuditReport report = client->Audit();
-  std::erase_if(report.egress, [&](const EgressRow& row) {
-    return (!options.batch_id.empty() && row.batch_id != options.batch_id) ||
-           (!options.query_name.empty() && std::ranges::count(row.queries, options.query_name) == 0);
-  });
+  if (!options.batch_id.empty() || options.first_log_index != 0) FilterReport(*client, options, report);
   if (options.format == "json") {
     std::cout << FormatJson(report);
   } else {
     std::cout << std::format(
-        "verified the hashes and signatures of {} log entries; the last hash is {}\n\n{}\n{}",
-        report.entry_count, report.last_hash, FormatEgressTable(report.egress),
-        FormatRecipientTotals(report.egress));
+        "verified the hashes and signatures of {} log entries; the last hash is {}\n\n{}{}\n{}{}",
+        report.entry_count, report.last_hash, FormatReleases(report.releases),
+        FormatEgressTable(report.egress), FormatRecipientTotals(report.egress),
+        report.missing_ledgers.empty() ? "" : "these counts are incomplete\n");
   }
-  for (const std::string& node : report.unreachable_nodes) {
-    std::cerr << std::format("error: worker {} is unreachable, so its ledger is missing\n", node);
+  for (const MissingLedger& ledger : report.missing_ledgers) {
+    std::cerr << std::format("error: {}{} {}, so its ledger is missing; `--since {}` does not need it\n",
+                             ledger.is_lost ? "" : "worker ", ledger.node,
+                             ledger.is_lost ? "has lost its disk" : "is unreachable",
+                             ledger.last_log_index + 1);
   }
-  if (!report.unreachable_nodes.empty()) throw CLI::RuntimeError(kExitEnvironmentError);
+  if (report.missing_ledgers.empty()) return;
+  const bool is_permanent = std::ranges::all_of(report.missing_ledgers, &MissingLedger::is_lost);
+  throw CLI::RuntimeError(is_permanent ? kExitFailure : kExitEnvironmentError);
 }
 
 std::vector<Diagnosis> CollectDiagnoses(const ClientOptions& options) {
@@ -113,9 +148,14 @@ void RunDoctor(const InspectionOptions& options) {
 void AddInspectionCommands(CLI::App& app) {
   auto [audit, audit_options] =
       AddClientCommand(app, "audit", "Verify the log, and list what left this organization", RunAudit);
-  audit.footer("Exits with 1 if the log fails verification, and with 3 if a worker's ledger is missing.");
+  audit.footer(
+      "Exits with 1 if the log fails verification or a ledger is lost, and with 3 if a worker is "
+      "unreachable.");
   audit.add_option("batch-id", audit_options.batch_id, "List only this batch");
   audit.add_option("query", audit_options.query_name, "List only what this query needed");
+  audit.add_option("--since", audit_options.first_log_index, "List only the batches from this log entry on")
+      ->type_name("ENTRY")
+      ->excludes("batch-id");
   AddReportFormatOption(audit, audit_options.format);
 
   auto [doctor, doctor_options] = AddClientCommand(

@@ -1,34 +1,49 @@
-// approve and revoke.
+// approve, revoke and approvals.
+#include <spdlog/fmt/ranges.h>
+
 #include <algorithm>
 #include <format>
 #include <iostream>
+#include <sstream>
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
+#include "common/error.h"
 #include "common/text_table.h"
 #include "server/api_json.h"
 
 namespace tercet {
 namespace {
 
+constexpr int64_t kSecondsPerDay = 86'400;
+
 struct ReviewOptions {
   ClientOptions client;
   std::vector<std::filesystem::path> query_paths;
+  std::vector<std::string> ids;
   std::string recipient;
   std::string format;
+  std::string last_date;
+  ApprovalTerms terms;
   bool pins_inputs = false;
+  bool pins_all_inputs = false;
   bool is_dry_run = false;
 };
 
-std::string FormatApprovalReport(const ApprovalReport& report, bool is_dry_run) {
-  if (report.refusal) return std::format("{}: refused: {}\n", report.name, *report.refusal);
-  std::string text = std::format("{}: {} (recipient: {})\n", report.name,
-                                 !report.is_required ? "needs no approval of this organization"
-                                 : is_dry_run        ? "needs approval"
-                                                     : "approved",
-                                 report.recipient);
-  for (const std::string& disclosure : report.disclosures) text += std::format("  - {}\n", disclosure);
-  for (const auto& [table, parts] : report.inputs) {
+// Each line gets a prefix, so that none can pass for Tercet's own.
+std::string QuoteLines(const std::string& text) {
+  std::string quoted;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.ends_with('\r')) line.pop_back();
+    quoted += "  | " + EscapeControlCharacters(line, "\t") + '\n';
+  }
+  return quoted;
+}
+
+std::string FormatInputs(const SnapshotVersions& inputs) {
+  std::string text;
+  for (const auto& [table, parts] : inputs) {
     text += std::format("  input {} is controlled by", table);
     const char* separator = " ";
     for (const auto& [owner, version] : parts) {
@@ -40,15 +55,63 @@ std::string FormatApprovalReport(const ApprovalReport& report, bool is_dry_run) 
   return text;
 }
 
+std::string FormatTerms(const std::vector<std::string>& terms) {
+  return terms.empty() ? ""
+                       : EscapeControlCharacters(fmt::format("  terms: {}", fmt::join(terms, "; "))) + '\n';
+}
+
+std::string FormatApprovalReport(const ApprovalReport& report) {
+  if (report.refusal) {
+    const size_t line_end = std::min(report.refusal->find('\n'), report.refusal->size());
+    return std::format("{}: refused: {}\n{}", report.name,
+                       EscapeControlCharacters(report.refusal->substr(0, line_end)),
+                       QuoteLines(report.refusal->substr(std::min(line_end + 1, report.refusal->size()))));
+  }
+  std::string state = report.is_approved ? "approved" : "needs approval";
+  if (!report.is_required) state = "needs no approval of this organization";
+  std::string text =
+      std::format("{}: {} (recipient: {})\n{}", report.name, state, report.recipient, QuoteLines(report.sql));
+  for (const std::string& disclosure : report.disclosures)
+    text += std::format("  - {}\n", EscapeControlCharacters(disclosure));
+  return text + FormatInputs(report.inputs) + FormatTerms(report.terms) +
+         std::format("  cost: {} shared rows, {} bytes, {} rounds\n  ID: {}\n", report.cost.shared_rows,
+                     report.cost.bytes, report.cost.rounds, report.id);
+}
+
+// An empty `recipient` matches all. Throws UserError if there is none.
+std::vector<ApprovalInfo> SelectApprovals(std::vector<ApprovalInfo> infos, const std::string& id,
+                                          const std::string& recipient) {
+  std::erase_if(infos, [&](const ApprovalInfo& info) {
+    return info.id != id || (!recipient.empty() && info.recipient != recipient);
+  });
+  if (infos.empty())
+    throw UserError(
+        std::format("no approval or request for this recipient has the ID {}; see `tercet approvals`", id));
+  return infos;
+}
+
 void RunApprove(const ReviewOptions& options) {
-  const std::vector<ApprovalReport> reports = options.client.MakeClient()->Approve(
-      {ReadQueryFiles(options.query_paths), options.recipient, options.pins_inputs, options.is_dry_run});
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  ApprovalRequest request{.queries = ReadQueryFiles(options.query_paths),
+                          .recipient = client->ResolveRecipient(options.recipient),
+                          .is_dry_run = options.is_dry_run,
+                          .terms = options.terms};
+  for (const std::string& id : options.ids) {
+    // A standing approval precedes a request, so an analyst's file cannot widen the permitted values.
+    const ApprovalInfo info = SelectApprovals(client->ListApprovals(), id, request.recipient).front();
+    if (info.sql.empty()) throw UserError(std::format("the log lacks the text of {}; pass its file", id));
+    const bool is_name_taken = std::ranges::count(request.queries, info.name, &QueryText::name) > 0;
+    request.queries.push_back({is_name_taken ? id : info.name, info.sql});
+  }
+  if (options.pins_inputs) request.pinned_inputs = PinnedInputs::kOfRecipient;
+  if (options.pins_all_inputs) request.pinned_inputs = PinnedInputs::kAll;
+  if (!options.last_date.empty())
+    request.terms.expiry_time = (ParseIsoDate(options.last_date) + 1) * kSecondsPerDay;
+  const std::vector<ApprovalReport> reports = client->Approve(request);
   if (options.format == "json") {
     std::cout << FormatJson(reports);
   } else {
-    for (const ApprovalReport& report : reports) {
-      std::cout << EscapeControlCharacters(FormatApprovalReport(report, options.is_dry_run), "\n");
-    }
+    for (const ApprovalReport& report : reports) std::cout << FormatApprovalReport(report);
   }
   if (std::ranges::any_of(reports, [](const ApprovalReport& report) { return report.refusal.has_value(); })) {
     throw CLI::RuntimeError(kExitFailure);
@@ -58,13 +121,32 @@ void RunApprove(const ReviewOptions& options) {
 void RunRevoke(const ReviewOptions& options) {
   const std::vector<QueryText> queries = ReadQueryFiles(options.query_paths);
   const std::vector<std::string> unapproved_names =
-      options.client.MakeClient()->Revoke(queries, options.recipient);
-  for (const QueryText& query : queries) {
-    const bool was_approved = std::ranges::count(unapproved_names, query.name) == 0;
-    std::cout << std::format("{}: {}\n", query.name,
+      options.client.MakeClient()->Revoke(queries, options.recipient, options.ids);
+  std::vector<std::string> names = options.ids;
+  for (const QueryText& query : queries) names.push_back(query.name);
+  for (const std::string& name : names) {
+    const bool was_approved = std::ranges::count(unapproved_names, name) == 0;
+    std::cout << std::format("{}: {}\n", name,
                              was_approved ? "revoked" : "this text has no approval for this recipient");
   }
   if (!unapproved_names.empty()) throw CLI::RuntimeError(kExitFailure);
+}
+
+void RunListApprovals(const ReviewOptions& options) {
+  std::vector<ApprovalInfo> infos = options.client.MakeClient()->ListApprovals();
+  if (!options.ids.empty()) infos = SelectApprovals(infos, options.ids.front(), "");
+  if (options.format == "json") {
+    std::cout << FormatJson(infos);
+    return;
+  }
+  TextTable table{{{"ID"}, {"query"}, {"recipient"}, {"state"}, {"since"}, {"terms"}}};
+  std::string texts;
+  for (const ApprovalInfo& info : infos) {
+    table.rows.push_back({info.id, info.name, info.recipient, info.state, FormatUnixTime(info.unix_time),
+                          fmt::format("{}", fmt::join(info.terms, "; "))});
+    if (!options.ids.empty()) texts += std::format("\n{}:\n{}", info.state, QuoteLines(info.sql));
+  }
+  std::cout << FormatTextTable(table) << texts;
 }
 
 std::pair<CLI::App&, ReviewOptions&> AddReviewCommand(CLI::App& app, const std::string& name,
@@ -72,6 +154,15 @@ std::pair<CLI::App&, ReviewOptions&> AddReviewCommand(CLI::App& app, const std::
                                                       void (*run)(const ReviewOptions&)) {
   auto [command, options] = AddClientCommand(app, name, description, run);
   AddQueryFilesArgument(command, options.query_paths);
+  command.get_option("queries")->required(false);
+  command
+      .add_option("--id", options.ids,
+                  "A query that `tercet approvals` lists, instead of its file; repeatable")
+      ->type_name("ID")
+      ->allow_extra_args(false);
+  command.parse_complete_callback([&options] {
+    if (options.query_paths.empty() && options.ids.empty()) throw CLI::RequiredError("queries or --id");
+  });
   AddRecipientOption(command, options.recipient);
   return {command, options};
 }
@@ -80,11 +171,28 @@ void AddApproveCommand(CLI::App& app) {
   auto [command, options] = AddReviewCommand(
       app, "approve", "Show what queries disclose, and approve them for this organization", RunApprove);
   command.footer(
-      "An approval covers the exact text, the recipient and the policy, until it is revoked.\nExits with 1 "
+      "An approval covers the text and the recipient, for one answer per delivery of this "
+      "organization.\nApproving "
+      "again replaces the terms, and permits one more answer.\nExits with 1 "
       "if a query is refused; the others are approved.");
   command.add_flag("--dry-run", options.is_dry_run, "Show the disclosures, and approve nothing");
-  command.add_flag("--pin-inputs", options.pins_inputs,
+  command.add_flag("--pin-inputs", options.pins_inputs, "Approve only for the recipient's current snapshots");
+  command.add_flag("--pin-all-inputs", options.pins_all_inputs,
                    "Approve only for the current snapshots of all inputs");
+  command.add_option("--until", options.last_date, "Let the approval expire after this day, in UTC")
+      ->type_name("DATE");
+  command.add_flag("--allow-changed-inputs", options.terms.allows_changed_inputs,
+                   "Let the recipient rerun with other tables or arguments, which can isolate a customer");
+  command
+      .add_option("--snapshot", options.terms.superseded_versions,
+                  "Let the recipient read this superseded snapshot; repeatable")
+      ->type_name("VERSION")
+      ->allow_extra_args(false);
+  command
+      .add_option("--allow-absent", options.terms.absent_owners, "Let the recipient run without these owners")
+      ->type_name("ORGANIZATION")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   AddReportFormatOption(command, options.format);
 }
 
@@ -92,8 +200,14 @@ void AddApproveCommand(CLI::App& app) {
 
 void AddReviewCommands(CLI::App& app) {
   AddApproveCommand(app);
-  AddReviewCommand(app, "revoke", "Withdraw this organization's approval of queries", RunRevoke)
+  AddReviewCommand(app, "revoke", "Withdraw this organization's approval of queries, or decline requests",
+                   RunRevoke)
       .first.footer("Batches that are already accepted still run. Exits with 1 if a query had no approval.");
+  auto [command, options] = AddClientCommand(
+      app, "approvals", "List this organization's approvals, and the queries that wait for one",
+      RunListApprovals);
+  command.add_option("id", options.ids, "Show only this query, with its SQL")->type_name("ID")->expected(1);
+  AddReportFormatOption(command, options.format);
 }
 
 }  // namespace tercet

@@ -49,8 +49,7 @@ CacheKey MakeIndexCacheKey(const Federation& federation, const BatchPlan& plan,
     const PlanPtr& key_list = plan.relations[layout.keys].plan;
     text += std::format("{} {} {} {} {}\n", GetFingerprint(key_list), layout.owner, layout.hashed_key_count,
                         layout.shape.partition_count, layout.shape.row_count);
-    std::ranges::copy(DescribeExposure(federation, {.root = key_list}, plan.recipient).tables,
-                      std::inserter(tables, tables.end()));
+    std::ranges::copy(ListInputTables(federation, key_list), std::inserter(tables, tables.end()));
   }
   return {ComputeSha256Hex(text), {tables.begin(), tables.end()}};
 }

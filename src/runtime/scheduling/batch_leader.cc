@@ -52,7 +52,8 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
       MarkNeededTasks(finished_queries);
     } while (ForgetLostAttempts());
     for (TaskIndex index = 0; index < tasks_.size(); ++index) AdvanceRun(index, now);
-    for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of " + supplier);
+    // Every organization sees the delays, and the duration of a local stage depends on private rows.
+    for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of an owner");
   }
   BatchSchedule schedule{
       .plan_hash = graph_->GetPlan().hash, .failure = failure_, .waiting_for = waiting_for_};

@@ -6,9 +6,13 @@
 #include <format>
 
 #include "common/crypto.h"
+#include "log/approval_rules.h"
 #include "plan/hash_seed.h"
+#include "server/coordinator/business_dates.h"
 #include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/release_history.h"
 #include "server/request_validation.h"
+#include "server/template_parser.h"
 #include "server/worker_protocol.h"
 
 namespace tercet {
@@ -16,6 +20,8 @@ namespace {
 
 // The log rejects a batch if a revocation, a drop or a batch of the same ID precedes it.
 constexpr int kMaxAdmissionAttempts = 3;
+// The parameter whose default is the business date.
+const std::string kBusinessDateParameter = "as_of";
 
 // A hint, which affects only the time: nothing runs before the batch is in the log.
 constexpr Method<BatchRecord, NoBody> kAnnounceBatch{
@@ -47,15 +53,18 @@ std::shared_ptr<const BatchPlan> CompileWithFederation(const CoordinatorContext&
   return CompileWithWorkers(context, batch);
 }
 
-std::optional<std::string> DescribeMissingApprovals(const CoordinatorContext& context,
-                                                    const BatchRecord& batch, const BatchQuery& query) {
-  const auto owners =
-      context.log.ReadState([&](const LogState& state) { return state.ListMissingApprovals(batch, query); });
-  if (owners.empty()) return std::nullopt;
-  return fmt::format(
-      "not approved by {} for this text, recipient ({}), policy and input versions; each must run `tercet "
-      "approve`",
-      fmt::join(owners, ", "), batch.recipient);
+void RefuseUnlessApproved(const CoordinatorContext& context, const BatchRecord& batch, BatchQuery& query) {
+  const auto objections = context.log.ReadState(
+      [&](const LogState& state) { return ListObjections(state, batch, query, std::time(nullptr)); });
+  std::map<std::string, std::vector<std::string>> owners_by_objection;
+  for (const auto& [owner, objection] : objections) {
+    query.awaited_owners.insert(owner);
+    owners_by_objection[objection].push_back(owner);
+  }
+  for (const auto& [objection, owners] : owners_by_objection) {
+    query.refusal = fmt::format("{}not approved by {} {}", query.refusal ? *query.refusal + "; " : "",
+                                fmt::join(owners, ", "), objection);
+  }
 }
 
 // Compiles the queries that are not refused yet. Returns false if it refused another one, so that the plan,
@@ -70,7 +79,9 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
     const QueryPlan& query_plan = plan->queries.at(index);
     BatchQuery& query = batch.queries[planned_queries[index]];
     query.tables = query_plan.tables;
-    query.refusal = query_plan.refusal ? query_plan.refusal : DescribeMissingApprovals(context, batch, query);
+    query.absent_owners = ListAbsentOwners(context.federation, batch, query.tables);
+    query.refusal = query_plan.refusal;
+    if (!query.refusal) RefuseUnlessApproved(context, batch, query);
     query.shared_rows = query.refusal ? 0 : query_plan.cost.shared_rows;
   }
   return ListPlannedQueries(batch) == planned_queries;
@@ -79,10 +90,10 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
 // Which owners must approve a query is known only after its compilation, so any one approval counts here.
 bool HasOnlyReviewedTexts(const CoordinatorContext& context, const BatchRecord& batch) {
   return std::ranges::all_of(ListPlannedQueries(batch), [&](size_t query) {
-    const std::string sql_hash = ComputeSha256Hex(batch.queries[query].sql);
+    const std::string sql_hash = ComputeApprovalHash(batch.queries[query]);
     return context.log.ReadState([&](const LogState& state) {
       return std::ranges::any_of(context.federation.organizations, [&](const auto& organization) {
-        return state.HasApproval(organization.first, sql_hash, batch.recipient);
+        return state.GetApprovals().HasApproval(organization.first, sql_hash, batch.recipient);
       });
     });
   });
@@ -97,6 +108,41 @@ uint64_t SelectHashSeed(const CoordinatorContext& context) {
   });
 }
 
+SnapshotVersions SelectBatchVersions(const CoordinatorContext& context, const BatchRequest& request) {
+  SnapshotVersions versions = SelectVersions(context, request.versions, request.business_date);
+  for (auto& [table, parts] : versions) {
+    if (GetTable(context.federation, table).is_public) continue;
+    for (const std::string& owner : request.absent_owners) parts.erase(owner);
+  }
+  return versions;
+}
+
+// Binds the templates. Throws UserError if no query takes one of the arguments.
+std::vector<BatchQuery> MakeBatchQueries(const BatchRequest& request) {
+  QueryArguments unused_arguments = request.arguments;
+  QueryArguments arguments = request.arguments;
+  if (!request.business_date.empty()) arguments.emplace(kBusinessDateParameter, request.business_date);
+  std::vector<BatchQuery> queries;
+  for (const QueryText& text : request.queries) {
+    BatchQuery& query = queries.emplace_back(BatchQuery{text.name, text.sql});
+    try {
+      if (!IsValidUtf8(text.sql)) throw UserError("the SQL text is not UTF-8; convert the file");
+      const std::optional<QueryTemplate> query_template = ParseTemplate(text.sql);
+      if (!query_template) continue;
+      query.arguments = query_template->SelectArguments(arguments);
+      query.sql = query_template->BindArguments(arguments);
+      query.template_id = query_template->ComputeId();
+      for (const auto& [name, value] : query.arguments) unused_arguments.erase(name);
+    } catch (const UserError& error) {
+      query.refusal = error.what();
+      unused_arguments.clear();
+    }
+  }
+  if (!unused_arguments.empty())
+    throw UserError("no query has the parameter $" + unused_arguments.begin()->first);
+  return queries;
+}
+
 BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchRequest& request,
                             const std::string& request_hash) {
   BatchRecord batch{.batch_id = request.batch_id,
@@ -104,13 +150,67 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
                     .policy_hash = context.federation.policy_hash,
                     .recipient = request.recipient,
                     .hash_seed = SelectHashSeed(context),
-                    .versions = SelectVersions(context, request.versions)};
-  for (const QueryText& query : request.queries) {
-    batch.queries.push_back({query.name, query.sql});
-    if (!IsValidUtf8(query.sql)) batch.queries.back().refusal = "the SQL text is not UTF-8; convert the file";
-  }
+                    .versions = SelectBatchVersions(context, request),
+                    .queries = MakeBatchQueries(request),
+                    .business_date = request.business_date,
+                    .absent_owners = request.absent_owners};
+  if (const auto missing = ListMissingInputs(context, request, batch.versions); !missing.empty())
+    throw UserError(
+        fmt::format("deliveries for {} are missing: {}", request.business_date, fmt::join(missing, ", ")));
   for (bool is_final = false; !is_final;) is_final = PlanQueries(context, batch);
+  for (size_t index = 0; index < batch.queries.size(); ++index) {
+    BatchQuery& query = batch.queries[index];
+    if (!query.template_id.empty() && !query.awaited_owners.empty())
+      query.template_sql = request.queries[index].sql;
+  }
   return batch;
+}
+
+// Without the fields that record format 1 lacked, if they are empty, so that its batches can be repeated.
+std::string HashRequest(const BatchRequest& request) {
+  nlohmann::json fields = request;
+  for (const char* name : {"arguments", "business_date", "absent_owners"}) {
+    if (fields[name] == nlohmann::json(BatchRequest{})[name]) fields.erase(name);
+  }
+  fields["batch_id"] = request.batch_id.substr(0, request.batch_id.find('@'));
+  return ComputeSha256Hex(EncodeBody(fields).payload.GetBytes());
+}
+
+// The inputs of `batch` that a new batch for `request` would not read.
+std::vector<std::string> ListReplacedInputs(const CoordinatorContext& context, const BatchRecord& batch,
+                                            BatchRequest request) {
+  const SnapshotVersions overrides = std::exchange(request.versions, {});
+  BatchRecord current{.versions = SelectBatchVersions(context, request)};
+  BatchQuery all_queries;
+  for (const size_t query : ListPlannedQueries(batch))
+    std::ranges::copy(batch.queries[query].tables, std::back_inserter(all_queries.tables));
+  for (const std::string& table : all_queries.tables) current.versions[table];
+  for (const auto& [table, parts] : overrides) {
+    for (const auto& [owner, version] : parts) current.versions[table][owner] = version;
+  }
+  return DescribeVersionChanges(SelectInputs(batch, all_queries), SelectInputs(current, all_queries));
+}
+
+// std::nullopt if `batch` is another organization's, and not what `request` would run.
+std::optional<Admission> RepeatBatch(const CoordinatorContext& context, const LoggedBatch& batch,
+                                     const BatchRequest& request, const std::string& request_hash) {
+  const bool is_own = batch.submitter == context.organization;
+  if (batch.record->request_hash != request_hash) {
+    if (!is_own) return std::nullopt;
+    throw UserError(
+        std::format("batch {} exists with other queries, recipient or versions; choose another batch ID",
+                    request.batch_id));
+  }
+  const std::vector<std::string> replaced = ListReplacedInputs(context, *batch.record, request);
+  const auto is_unanswered = [](const QueryOutcome& outcome) { return !outcome.message.empty(); };
+  if (!is_own && (!replaced.empty() || std::ranges::any_of(batch.outcomes, is_unanswered)))
+    return std::nullopt;
+  std::string warning = std::format("batch {} was already accepted at {}, and does not run again",
+                                    request.batch_id, FormatUnixTime(batch.unix_time));
+  if (!replaced.empty())
+    warning +=
+        fmt::format("; its answers predate {}, which only a new batch ID reads", fmt::join(replaced, ", "));
+  return Admission{batch, warning};
 }
 
 }  // namespace
@@ -122,27 +222,37 @@ void ServeBatchAnnouncements(const CoordinatorContext& context) {
   });
 }
 
-LoggedBatch AdmitBatch(const CoordinatorContext& context, const BatchRequest& user_request) {
+Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user_request) {
   ValidateBatchId(user_request.batch_id);
   ValidateQueries(user_request.queries);
+  ValidateOrganizations(context.federation, user_request.absent_owners);
   BatchRequest request = user_request;
   request.recipient = ResolveRecipient(context.federation, request.recipient);
-  const std::string request_hash = ComputeSha256Hex(EncodeBody(request).payload.GetBytes());
+  const std::string request_hash = HashRequest(request);
   context.log.CatchUp(kLogTimeout);
+  request.batch_id = context.ResolveBatchId(request.batch_id);
   for (int attempt = 1;; ++attempt) {
-    if (std::optional<LoggedBatch> batch = context.FindBatch(request.batch_id)) {
-      if (batch->record->request_hash == request_hash) return std::move(*batch);
-      throw UserError(
-          std::format("batch {} exists with other queries, recipient or versions; choose another batch ID",
-                      request.batch_id));
+    if (const std::optional<LoggedBatch> batch = context.FindBatch(request.batch_id)) {
+      if (std::optional<Admission> admission = RepeatBatch(context, *batch, request, request_hash))
+        return std::move(*admission);
+      request.batch_id = QualifyBatchId(request.batch_id, context.organization);
+      continue;
     }
     const BatchRecord record = MakeBatchRecord(context, request, request_hash);
+    // A delivery during the compilation supersedes an input, which must not refuse a query for good.
+    const auto is_outdated = [&] { return record.versions != SelectBatchVersions(context, request); };
+    const auto is_unapproved = [](const BatchQuery& query) { return !query.awaited_owners.empty(); };
     try {
+      if (std::ranges::any_of(record.queries, is_unapproved) && is_outdated())
+        throw UserError("an input was superseded");
       context.log.CommitRecord(record, kLogTimeout);
       spdlog::info("event=batch_accepted batch={} query_count={}", record.batch_id,
                    ListPlannedQueries(record).size());
+      return {context.GetBatch(record.batch_id)};
     } catch (const UserError&) {
-      if (attempt == kMaxAdmissionAttempts) throw;
+      if (attempt < kMaxAdmissionAttempts) continue;
+      if (is_outdated()) throw EnvironmentError("waiting for the owners to finish adding snapshots");
+      throw;
     }
   }
 }

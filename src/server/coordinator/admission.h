@@ -8,9 +8,16 @@ namespace tercet {
 // Registers the handler by which this organization compiles a batch while its submitter does.
 void ServeBatchAnnouncements(const CoordinatorContext& context);
 
+struct Admission {
+  LoggedBatch batch;
+  std::optional<std::string>
+      warning;  // that an earlier request created the batch, and which inputs are newer
+};
+
 // Returns once the batch is in the log. Repeating a request returns the same batch; reusing its ID for other
-// content throws UserError. A query that cannot run is refused with its cause, and does not affect the
-// others.
-LoggedBatch AdmitBatch(const CoordinatorContext& context, const BatchRequest& request);
+// content throws UserError. If another organization has taken the ID, the batch gets a QualifyBatchId. A
+// query that cannot run is refused with its cause, and does not affect the others. A missing delivery for the
+// business date throws UserError, and leaves the ID unused.
+Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& request);
 
 }  // namespace tercet

@@ -122,7 +122,7 @@ void Answers::WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock
 }
 
 PackedRows Answers::FetchAnswer(const FetchRequest& request) {
-  const LoggedBatch batch = context_.GetBatch(request.batch_id);
+  const LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
   ValidateFetchingOrganization(context_.organization, batch.record->recipient, request.batch_id);
   const size_t query = GetQueryIndex(*batch.record, request.query_name);
   const QueryOutcome& outcome = batch.outcomes[query];

@@ -1,18 +1,21 @@
 #include "server/coordinator/approval.h"
 
+#include <algorithm>
 #include <format>
 
 #include "common/crypto.h"
 #include "plan/public_database.h"
+#include "server/coordinator/approval_list.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/request_validation.h"
 #include "server/sql_tokens.h"
+#include "server/template_parser.h"
 
 namespace tercet {
 namespace {
 
 // An approval stands across nights, so it does not wait for a late owner's first snapshot. The disclosures
-// follow from the policy; a manifest affects only the cost.
+// follow from the policy; each batch repeats the row-level check with the real manifests.
 void AddPlaceholderManifests(Catalog& catalog) {
   constexpr uint64_t kPlaceholderLength = 16;
   for (const auto& [name, table] : catalog.federation.tables) {
@@ -25,7 +28,7 @@ void AddPlaceholderManifests(Catalog& catalog) {
 
 ApprovalReport MakeReport(const CoordinatorContext& context, const QueryPlan& plan,
                           const SnapshotVersions& versions) {
-  ApprovalReport report{.refusal = plan.refusal, .disclosures = plan.disclosures};
+  ApprovalReport report{.refusal = plan.refusal, .disclosures = plan.disclosures, .cost = plan.cost};
   for (const std::string& name : plan.tables) {
     const TableDefinition& table = context.federation.tables.at(name);
     std::map<std::string, uint64_t>& parts = report.inputs[name];
@@ -36,14 +39,18 @@ ApprovalReport MakeReport(const CoordinatorContext& context, const QueryPlan& pl
   return report;
 }
 
-std::optional<std::string> DescribeUnpinnableInput(const SnapshotVersions& inputs) {
-  for (const auto& [table, parts] : inputs) {
+SnapshotVersions SelectPinnedVersions(const ApprovalReport& report, PinnedInputs pinned_inputs) {
+  SnapshotVersions versions;
+  if (pinned_inputs == PinnedInputs::kNone) return versions;
+  for (const auto& [table, parts] : report.inputs) {
     for (const auto& [owner, version] : parts) {
+      if (pinned_inputs == PinnedInputs::kOfRecipient && owner != report.recipient) continue;
       if (version == 0)
-        return std::format("cannot pin the inputs: {} has no snapshot of table {}", owner, table);
+        throw UserError(std::format("cannot pin the inputs: {} has no snapshot of table {}", owner, table));
+      versions[table][owner] = version;
     }
   }
-  return std::nullopt;
+  return versions;
 }
 
 nlohmann::json ParseWithoutLocations(PublicDatabase& database, const std::string& sql) {
@@ -62,13 +69,82 @@ std::vector<std::string> ListCoveredTexts(PublicDatabase& database, const std::s
   return {sql, normalized};
 }
 
-size_t CountApprovals(const CoordinatorContext& context, const std::string& sql) {
-  const std::string sql_hash = ComputeSha256Hex(sql);
+// The hashes of this organization's approved texts, by query ID.
+std::map<std::string, std::set<std::string>> ListApprovedHashes(const CoordinatorContext& context,
+                                                                const std::string& recipient) {
   return context.log.ReadState([&](const LogState& state) {
-    return std::ranges::count_if(context.federation.organizations, [&](const auto& organization) {
-      return state.HasApproval(organization.first, sql_hash, context.organization);
-    });
+    std::map<std::string, std::set<std::string>> hashes;
+    for (const Approval* approval : state.GetApprovals().ListApprovals("")) {
+      if (approval->owner == context.organization && approval->recipient == recipient)
+        hashes[approval->query.query_id].insert(approval->query.sql_hash);
+    }
+    return hashes;
   });
+}
+
+std::string ComputeQueryId(const std::string& sql) {
+  const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
+  return query_template ? query_template->ComputeId() : ComputeSha256Hex(NormalizeSql(sql));
+}
+
+bool IsApproved(const CoordinatorContext& context, const std::string& sql_hash,
+                const ApprovalRecord& record) {
+  return context.log.ReadState([&](const LogState& state) {
+    const Approval* approval = state.GetApprovals().FindApproval(context.organization, sql_hash,
+                                                                 record.recipient, record.policy_hash);
+    return approval != nullptr && !approval->IsExpiredAt(std::time(nullptr));
+  });
+}
+
+void ValidateTerms(const CoordinatorContext& context, const ApprovalTerms& terms) {
+  if (terms.expiry_time != 0 && terms.expiry_time <= std::time(nullptr))
+    throw UserError(std::format("the expiry time {} has passed", FormatUnixTime(terms.expiry_time)));
+  ValidateOrganizations(context.federation, terms.absent_owners);
+  for (const uint64_t version : terms.superseded_versions) {
+    if (!context.log.ReadState([&](const LogState& state) { return state.GetSnapshots().contains(version); }))
+      throw UserError(std::format("there is no snapshot {}; see `tercet snapshot list`", version));
+  }
+}
+
+// A template is compiled with example arguments. An invalid one stays unbound, and is refused.
+std::vector<QueryText> BindValidTemplates(std::vector<QueryText> queries) {
+  for (QueryText& query : queries) {
+    try {
+      query = BindExampleArguments({query}, {})[0];
+    } catch (const UserError&) {
+      continue;
+    }
+  }
+  return queries;
+}
+
+// Adds the texts that an approval of `query` covers to `record`. They include those of `approved_hashes`, so
+// that one set of terms holds for all. Throws UserError if `query` cannot be approved.
+void AddApproval(const CoordinatorContext& context, PublicDatabase& database, const QueryText& query,
+                 PinnedInputs pinned_inputs, std::map<std::string, std::set<std::string>>& approved_hashes,
+                 ApprovalReport& report, ApprovalRecord& record) {
+  ApprovedQuery approved{.name = query.name, .query_template = ParseTemplate(query.sql)};
+  std::vector<std::string> hashes;
+  if (approved.query_template) {
+    approved.query_template->SelectArguments(approved.query_template->AddExampleArguments());
+    hashes.push_back(approved.query_template->ComputeId());
+  }
+  if (report.refusal) return;
+  if (hashes.empty())
+    std::ranges::transform(ListCoveredTexts(database, query.sql), std::back_inserter(hashes),
+                           ComputeSha256Hex);
+  approved.query_id = hashes.back();
+  approved.required_versions = SelectPinnedVersions(report, pinned_inputs);
+  report.id = AbbreviateQueryId(approved.query_id);
+  if (!report.is_required) return;
+  report.terms = DescribeTerms(approved, record.terms);
+  report.is_approved = IsApproved(context, hashes.front(), record);
+  approved_hashes[approved.query_id].insert(hashes.begin(), hashes.end());
+  for (const std::string& sql_hash : approved_hashes[approved.query_id]) {
+    approved.sql_hash = sql_hash;
+    approved.sql = sql_hash == approved.query_id ? query.sql : "";
+    record.queries.push_back(approved);
+  }
 }
 
 }  // namespace
@@ -76,27 +152,32 @@ size_t CountApprovals(const CoordinatorContext& context, const std::string& sql)
 std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
                                            const ApprovalRequest& request) {
   ValidateQueries(request.queries);
-  ApprovalRecord record{context.federation.policy_hash,
-                        ResolveRecipient(context.federation, request.recipient)};
+  ApprovalRecord record{.policy_hash = context.federation.policy_hash,
+                        .recipient = ResolveRecipient(context.federation, request.recipient),
+                        .terms = request.terms};
   context.log.CatchUp(kLogTimeout);
+  ValidateTerms(context, request.terms);
   record.base_index = context.log.GetIndex();
   const SnapshotVersions versions = SelectVersions(context);
   Catalog catalog = MakeCatalog(context.federation, LoadCatalogContent(context, versions));
   AddPlaceholderManifests(catalog);
-  const BatchPlan plan = CompileBatch(catalog, request.queries, {.recipient = record.recipient});
+  const BatchPlan plan =
+      CompileBatch(catalog, BindValidTemplates(request.queries), {.recipient = record.recipient});
 
   PublicDatabase database(Catalog{});
+  auto approved_hashes = ListApprovedHashes(context, record.recipient);
   std::vector<ApprovalReport> reports;
   for (size_t index = 0; index < request.queries.size(); ++index) {
     const QueryText& query = request.queries[index];
     ApprovalReport& report = reports.emplace_back(MakeReport(context, plan.queries.at(index), versions));
     report.name = query.name;
     report.recipient = record.recipient;
-    if (request.pins_inputs && !report.refusal) report.refusal = DescribeUnpinnableInput(report.inputs);
-    if (report.refusal || !report.is_required) continue;
-    for (const std::string& sql : ListCoveredTexts(database, query.sql)) {
-      record.queries.push_back(
-          {query.name, ComputeSha256Hex(sql), request.pins_inputs ? report.inputs : SnapshotVersions{}});
+    report.sql = query.sql;
+    try {
+      AddApproval(context, database, query, request.pinned_inputs, approved_hashes, report, record);
+      report.is_approved |= !request.is_dry_run && report.is_required;
+    } catch (const UserError& error) {
+      report.refusal = error.what();
     }
   }
   if (!request.is_dry_run && !record.queries.empty()) context.log.CommitRecord(record, kLogTimeout);
@@ -104,32 +185,42 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
 }
 
 std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request) {
-  ValidateQueries(request.queries);
+  if (request.ids.empty() || !request.queries.empty()) ValidateQueries(request.queries);
   RevocationRecord record{ResolveRecipient(context.federation, request.recipient)};
+  const std::vector<ApprovalInfo> infos =
+      request.ids.empty() ? std::vector<ApprovalInfo>() : ListApprovals(context);
   record.base_index = context.log.GetIndex();
+  const auto approved_hashes = ListApprovedHashes(context, record.recipient);
+  const auto revoke_matches = [&](const auto& matches) {
+    const size_t previous_count = record.sql_hashes.size();
+    for (const auto& [query_id, hashes] : approved_hashes) {
+      if (matches(query_id, hashes)) std::ranges::copy(hashes, std::back_inserter(record.sql_hashes));
+    }
+    return record.sql_hashes.size() > previous_count;
+  };
   std::vector<std::string> unapproved_names;
   for (const QueryText& query : request.queries) {
-    const std::string& sql_hash = record.sql_hashes.emplace_back(ComputeSha256Hex(query.sql));
-    const bool is_approved = context.log.ReadState([&](const LogState& state) {
-      return state.HasApproval(context.organization, sql_hash, record.recipient);
+    const std::string sql_hash = record.sql_hashes.emplace_back(ComputeSha256Hex(query.sql));
+    const std::string own_id = record.sql_hashes.emplace_back(ComputeQueryId(query.sql));
+    if (!revoke_matches([&](const auto& query_id, const auto& hashes) {
+          return query_id == own_id || hashes.contains(sql_hash);
+        }))
+      unapproved_names.push_back(query.name);
+  }
+  for (const std::string& id : request.ids) {
+    if (revoke_matches([&](const auto& query_id, const auto&) { return AbbreviateQueryId(query_id) == id; }))
+      continue;
+    const auto info = std::ranges::find_if(infos, [&](const ApprovalInfo& listed) {
+      return listed.id == id && listed.recipient == record.recipient;
     });
-    if (!is_approved) unapproved_names.push_back(query.name);
-    record.sql_hashes.push_back(ComputeSha256Hex(NormalizeSql(query.sql)));
+    if (info == infos.end()) {
+      unapproved_names.push_back(id);
+    } else {
+      record.sql_hashes.push_back(ComputeQueryId(info->sql));
+    }
   }
-  context.log.CommitRecord(record, kLogTimeout);
+  if (!record.sql_hashes.empty()) context.log.CommitRecord(record, kLogTimeout);
   return unapproved_names;
-}
-
-QueryText SelectApprovedText(const CoordinatorContext& context, const QueryText& query,
-                             const std::string& batch_id) {
-  context.log.CatchUp(kLogTimeout);
-  const std::string normalized = NormalizeSql(query.sql);
-  if (const std::optional<LoggedBatch> batch = context.FindBatch(batch_id)) {
-    const BatchQuery& logged_query = batch->record->queries.at(0);
-    if (NormalizeSql(logged_query.sql) == normalized) return {logged_query.name, logged_query.sql};
-  }
-  if (CountApprovals(context, query.sql) > CountApprovals(context, normalized)) return query;
-  return {query.name, normalized};
 }
 
 }  // namespace tercet

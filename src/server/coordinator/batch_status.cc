@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/coordinator/business_dates.h"
+
 namespace tercet {
 namespace {
 
@@ -45,7 +47,9 @@ QueryStatus BatchStatusService::DescribeQuery(const LoggedBatch& batch, size_t q
   const QueryOutcome& outcome = batch.outcomes[query];
   QueryStatus status{.name = batch.record->queries[query].name,
                      .state = GetQueryState(outcome.kind),
-                     .shared_rows = batch.record->queries[query].shared_rows};
+                     .shared_rows = batch.record->queries[query].shared_rows,
+                     .arguments = batch.record->queries[query].arguments,
+                     .absent_owners = batch.record->queries[query].absent_owners};
   if (outcome.kind == QueryOutcome::Kind::kCommitted) {
     status.rounds = std::ranges::max(outcome.outputs, {}, &StoredOutput::rounds).rounds;
     if (batch.record->recipient == context_.organization) answers_.FillStatus(batch, query, status);
@@ -58,6 +62,9 @@ QueryStatus BatchStatusService::DescribeQuery(const LoggedBatch& batch, size_t q
 BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
   const BatchRecord& record = *batch.record;
   BatchStatus status{record.batch_id, record.recipient, batch.log_index, record.versions};
+  status.submitter = batch.submitter;
+  status.unix_time = batch.unix_time;
+  DescribeInputs(context_, record, status);
   for (size_t query = 0; query < record.queries.size(); ++query) {
     status.queries.push_back(DescribeQuery(batch, query));
     status.rounds = std::max(status.rounds, status.queries.back().rounds);
@@ -83,20 +90,22 @@ BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
 }
 
 BatchStatus BatchStatusService::GetStatus(const StatusRequest& request) const {
-  LoggedBatch batch = context_.GetBatch(request.batch_id);
+  LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
   if (request.is_long_poll) {
     const auto deadline = std::chrono::steady_clock::now() + kLongPollTime;
     context_.log.WaitForState(
-        [&](const LogState& state) { return !state.GetUnfinishedBatchIds().contains(request.batch_id); },
+        [&](const LogState& state) {
+          return !state.GetUnfinishedBatchIds().contains(batch.record->batch_id);
+        },
         kLongPollTime);
-    batch = context_.GetBatch(request.batch_id);
+    batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
     if (batch.record->recipient == context_.organization) answers_.WaitForAnswers(batch, deadline);
   }
   return DescribeBatch(batch);
 }
 
 std::vector<QueryText> BatchStatusService::ListQueryTexts(const std::string& batch_id) const {
-  const LoggedBatch batch = context_.GetBatch(batch_id);
+  const LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(batch_id));
   std::vector<QueryText> texts;
   texts.reserve(batch.record->queries.size());
   for (const BatchQuery& query : batch.record->queries) texts.push_back({query.name, query.sql});
@@ -112,8 +121,8 @@ std::vector<BatchStatus> BatchStatusService::ListStatuses() const {
 }
 
 BatchStatus BatchStatusService::CancelQueries(const CancelRequest& request) const {
-  const LoggedBatch batch = context_.GetBatch(request.batch_id);
-  TerminationRecord record{request.batch_id};
+  const LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
+  TerminationRecord record{batch.record->batch_id};
   for (const std::string& name : request.query_names)
     record.queries.push_back(GetQueryIndex(*batch.record, name));
   if (request.query_names.empty()) record.queries = batch.ListQueries(QueryOutcome::Kind::kPending);

@@ -23,6 +23,11 @@ std::vector<WorkerAddress> CoordinatorContext::ListLiveWorkers() const {
   return workers;
 }
 
+std::string CoordinatorContext::ResolveBatchId(const std::string& batch_id) const {
+  const std::string qualified_id = QualifyBatchId(batch_id, organization);
+  return FindBatch(qualified_id) ? qualified_id : batch_id;
+}
+
 std::optional<LoggedBatch> CoordinatorContext::FindBatch(const std::string& batch_id) const {
   return log.ReadState([&](const LogState& state) -> std::optional<LoggedBatch> {
     const auto batch = state.GetBatches().find(batch_id);

@@ -52,6 +52,8 @@ struct CoordinatorContext {
     }
   }
 
+  // The logged ID of the batch that users of this organization mean by `batch_id`: their own comes first.
+  std::string ResolveBatchId(const std::string& batch_id) const;
   std::optional<LoggedBatch> FindBatch(const std::string& batch_id) const;
   // Catches up with the log if the batch is unknown. Throws UserError if it still is.
   LoggedBatch GetBatch(const std::string& batch_id) const;

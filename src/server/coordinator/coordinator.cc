@@ -10,8 +10,11 @@
 #include "common/threads.h"
 #include "server/coordinator/admission.h"
 #include "server/coordinator/approval.h"
+#include "server/coordinator/approval_list.h"
 #include "server/coordinator/batch_status.h"
+#include "server/coordinator/business_dates.h"
 #include "server/coordinator/diagnostics.h"
+#include "server/coordinator/ledger_registry.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/snapshot_import.h"
 #include "server/monitoring/coordinator_monitor.h"
@@ -77,6 +80,7 @@ class Coordinator : public Node {
         output_shares_(context_, options.scrub_interval),
         answers_(context_),
         egress_attribution_(context_),
+        ledger_registry_(context_),
         executor_(context_, replicas_, output_shares_, egress_attribution_),
         status_service_(context_, executor_, answers_) {
     ServeCoordinators();
@@ -134,6 +138,14 @@ class Coordinator : public Node {
                    [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
     ServeWhenReady(kRevoke,
                    [this](const RevocationRequest& request) { return RevokeQueries(context_, request); });
+    ServeWhenReady(kListApprovals, [this](NoBody) { return ListApprovals(context_); });
+    ServeWhenReady(kListMissingInputs, [this](const BatchRequest& request) {
+      log_.CatchUp(kLogTimeout);
+      const std::optional<LoggedBatch> batch = context_.FindBatch(context_.ResolveBatchId(request.batch_id));
+      if (batch && batch->submitter == context_.organization) return std::vector<std::string>();
+      return ListMissingInputs(context_, request,
+                               SelectVersions(context_, request.versions, request.business_date));
+    });
     ServeWhenReady(kSubmit, [this](const BatchRequest& request) { return SubmitBatch(request); });
     ServeWhenReady(kGetStatus,
                    [this](const StatusRequest& request) { return status_service_.GetStatus(request); });
@@ -143,7 +155,9 @@ class Coordinator : public Node {
     ServeWhenReady(kCancel,
                    [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
-    ServeWhenReady(kAudit, [this](NoBody) { return AuditOrganization(context_, egress_attribution_); });
+    ServeWhenReady(kAudit, [this](NoBody) {
+      return AuditOrganization(context_, egress_attribution_, ledger_registry_);
+    });
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
       std::vector<Diagnosis> diagnoses =
           DiagnoseOrganization(context_, replicas_, output_shares_, policy_hash);
@@ -177,14 +191,15 @@ class Coordinator : public Node {
         .load_catalog = require_readiness([this](const SnapshotVersions& versions) {
           return MakeCatalog(federation_, LoadUserCatalog(context_, {federation_.policy_hash, versions}));
         }),
-        .select_approved_text =
-            require_readiness([this](const QueryText& query, const std::string& batch_id) {
-              return SelectApprovedText(context_, query, batch_id);
-            })};
+        .match_approved_query = require_readiness(
+            [this](const BatchRequest& request) { return MatchApprovedQuery(context_, request); })};
   }
 
   BatchStatus SubmitBatch(const BatchRequest& request) {
-    return status_service_.DescribeBatch(AdmitBatch(context_, request));
+    const Admission admission = AdmitBatch(context_, request);
+    BatchStatus status = status_service_.DescribeBatch(admission.batch);
+    if (admission.warning) status.warnings.push_back(*admission.warning);
+    return status;
   }
 
   // The other organizations depend on this coordinator, so it runs on without the listener.
@@ -221,6 +236,8 @@ class Coordinator : public Node {
     StartLoop("the update of batches", false, kLoopInterval, [this] { executor_.UpdateBatches(); });
     StartLoop("the release of committed outputs", true, kLoopInterval,
               [this] { answers_.OpenCommittedOutputs(); });
+    StartLoop("the registration of egress ledgers", false, kLoopInterval,
+              [this] { ledger_registry_.UpdateLedgers(/*asks_all=*/false); });
     StartLoop("the repair of snapshots", false, milliseconds(0), [this, interval = options.repair_interval] {
       if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
     });
@@ -265,6 +282,7 @@ class Coordinator : public Node {
   OutputShares output_shares_;
   Answers answers_;
   EgressAttribution egress_attribution_;
+  LedgerRegistry ledger_registry_;
   BatchExecutor executor_;
   BatchStatusService status_service_;
   std::list<Loop> loops_;

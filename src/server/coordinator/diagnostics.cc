@@ -7,6 +7,7 @@
 #include <format>
 
 #include "common/threads.h"
+#include "server/coordinator/release_history.h"
 #include "server/node_report.h"
 
 namespace tercet {
@@ -140,7 +141,8 @@ AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& 
   return report;
 }
 
-AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution) {
+AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution,
+                              LedgerRegistry& ledgers) {
   LogPosition position;
   try {
     position = context.log.AuditLog();
@@ -148,6 +150,12 @@ AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttributi
     throw UserError(std::format("the stored log fails verification: {}", error.what()));
   }
   AuditReport report = CollectEgress(context, attribution, std::nullopt, kCallTimeout);
+  ledgers.UpdateLedgers(/*asks_all=*/true);
+  report.missing_ledgers = ledgers.ListMissingLedgers(std::exchange(report.unreachable_nodes, {}));
+  for (const MissingLedger& ledger : report.missing_ledgers) {
+    if (!ledger.is_lost) report.unreachable_nodes.push_back(ledger.node);
+  }
+  report.releases = ListReleases(context);
   report.entry_count = position.index;
   report.last_hash = position.hash;
   return report;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/coordinator/egress_attribution.h"
+#include "server/coordinator/ledger_registry.h"
 #include "server/coordinator/output_shares.h"
 #include "server/coordinator/snapshot_replicas.h"
 
@@ -18,7 +19,8 @@ std::optional<std::string> FindNodeProblem(const NodeDescription& node, const st
 AuditReport CollectEgress(const CoordinatorContext& context, EgressAttribution& attribution,
                           const std::optional<std::string>& batch_id, std::chrono::milliseconds timeout);
 // Throws UserError if the stored log fails verification.
-AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution);
+AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttribution& attribution,
+                              LedgerRegistry& ledgers);
 // Works while the coordinator is not ready. Otherwise it also verifies and repairs everything that the
 // organization stores, so that a healthy result makes it safe to lose another disk.
 std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, SnapshotReplicas& replicas,

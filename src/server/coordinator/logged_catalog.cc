@@ -25,11 +25,13 @@ bool IsValidSnapshot(const Federation& federation, const LoggedSnapshot& snapsho
 
 }  // namespace
 
-SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides) {
+SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides,
+                                const std::string& business_date) {
   return context.log.ReadState([&](const LogState& state) {
     state.CheckVersions(overrides, context.federation.policy_hash);
     SnapshotVersions versions;
-    for (const auto& [table, parts] : state.GetLatestVersions(context.federation.policy_hash)) {
+    for (const auto& [table, parts] :
+         state.GetLatestVersions(context.federation.policy_hash, business_date)) {
       for (const auto& [owner, version] : parts) {
         if (IsValidSnapshot(context.federation, state.GetSnapshots().at(version)))
           versions[table][owner] = version;
@@ -82,13 +84,27 @@ std::vector<size_t> ListPlannedQueries(const BatchRecord& batch) {
   return queries;
 }
 
+std::set<std::string> ListAbsentOwners(const Federation& federation, const BatchRecord& batch,
+                                       const std::vector<std::string>& tables) {
+  std::set<std::string> owners;
+  for (const std::string& table : tables) {
+    std::ranges::set_intersection(GetTable(federation, table).owners, batch.absent_owners,
+                                  std::inserter(owners, owners.end()));
+  }
+  return owners;
+}
+
 CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchRecord& batch) {
   if (ResolveRecipient(context.federation, batch.recipient) != batch.recipient) {
     throw UserError("the batch names no recipient");
   }
   CompileInput input{.catalog = LoadCatalogContent(context, batch.versions),
                      .options = {.recipient = batch.recipient, .hash_seed = batch.hash_seed}};
+  input.options.absent_owners = batch.absent_owners;
   for (const size_t query : ListPlannedQueries(batch)) {
+    if (batch.queries[query].absent_owners !=
+        ListAbsentOwners(context.federation, batch, batch.queries[query].tables))
+      throw UserError(batch.queries[query].name + " omits other owners than the log lists");
     input.queries.push_back({batch.queries[query].name, batch.queries[query].sql});
   }
   return input;

@@ -8,7 +8,8 @@
 namespace tercet {
 
 // The latest version of each table part, replaced by `overrides`. Throws UserError if an override is invalid.
-SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides = {});
+SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides = {},
+                                const std::string& business_date = "");
 
 // Throws UserError if a version is unknown, or if the policy does not let its author publish it.
 CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions);
@@ -17,6 +18,9 @@ CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogR
 
 // The indexes in batch.queries of the queries that are not refused, which are the plan's queries.
 std::vector<size_t> ListPlannedQueries(const BatchRecord& batch);
+// The absent owners of `batch` that own one of `tables`.
+std::set<std::string> ListAbsentOwners(const Federation& federation, const BatchRecord& batch,
+                                       const std::vector<std::string>& tables);
 // Throws UserError if the batch contradicts this organization's policy.
 CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchRecord& batch);
 // The plan that the batch was accepted with. Null if the policy or the program has changed since.

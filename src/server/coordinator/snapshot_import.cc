@@ -219,10 +219,11 @@ AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& r
 
 std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context) {
   context.log.CatchUp(kLogTimeout);
-  return context.log.ReadState([](const LogState& state) {
+  return context.log.ReadState([&](const LogState& state) {
     std::vector<SnapshotInfo> snapshots;
     snapshots.reserve(state.GetSnapshots().size());
-    const std::set<uint64_t> approved_versions = state.ListVersionsPinnedByApprovals();
+    const std::set<uint64_t> approved_versions =
+        state.ListVersionsPinnedByApprovals(context.federation.policy_hash);
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       snapshots.push_back(DescribeSnapshot(state, version));
       snapshots.back().is_pinned |= approved_versions.contains(version);

@@ -9,6 +9,7 @@
 #include "server/explanation.h"
 #include "server/postgres/error.h"
 #include "server/request_validation.h"
+#include "server/sql_tokens.h"
 
 namespace tercet::postgres {
 namespace {
@@ -60,18 +61,19 @@ PackedRows BatchRunner::RunQuery(const std::string& sql) {
         std::format("{} may not receive answers; use `tercet submit`", services_.organization));
   }
   BatchRequest request{.batch_id = settings_.GetValue(kBatchIdSetting),
+                       .queries = {{kQueryName, sql}},
                        .recipient = services_.organization,
-                       .versions = ResolvePinnedVersions()};
+                       .versions = ResolvePinnedVersions(),
+                       .business_date = settings_.GetValue(kBusinessDateSetting)};
   if (request.batch_id.empty()) request.batch_id = "sql-" + EncodeHex(GenerateRandomBytes(kRandomIdBytes));
   // Before the submission, so that a client that loses its connection knows what to fetch.
   settings_.SetLastBatchId(request.batch_id);
   client_.SendNotice("batch ID: " + request.batch_id);
-  const BatchStatus status = RetryCall([&] {
-    request.queries = {services_.select_approved_text({kQueryName, sql}, request.batch_id)};
-    return services_.submit_batch(request);
-  });
+  const BatchStatus status =
+      RetryCall([&] { return services_.submit_batch(services_.match_approved_query(request)); });
   if (status.queries.at(0).state == QueryState::kRefused)
-    client_.SendNotice("submitted text: " + request.queries[0].sql);
+    client_.SendNotice("submitted text: " + NormalizeSql(sql));
+  for (const std::string& warning : status.warnings) client_.SendNotice(warning);
   return FetchOutcome(WaitForOutcome(status, 0, /*cancels_batch=*/true), 0);
 }
 
@@ -79,6 +81,7 @@ PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::stri
   const BatchStatus status =
       RetryCall([&] { return services_.get_status(batch_id, /*is_long_poll=*/false); });
   const size_t query_index = FindQuery(status, query_name);
+  for (const std::string& warning : status.warnings) client_.SendNotice(warning);
   return FetchOutcome(WaitForOutcome(status, query_index, /*cancels_batch=*/false), query_index);
 }
 

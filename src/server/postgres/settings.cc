@@ -30,6 +30,7 @@ using enum Access;
 constexpr auto kSettings = std::to_array<Setting>({
     {kBatchIdSetting, "", kWritable},
     {kSnapshotsSetting, "", kWritable},
+    {kBusinessDateSetting, "", kWritable},
     {kLastBatchIdSetting, ""},
     {"application_name", "", kWritable},
     {"client_encoding", "UTF8", kIgnored, "client_encoding"},
@@ -99,6 +100,7 @@ void Settings::SetValue(std::string_view name, const std::string& value) {
   if (setting.access == kReadOnly && value != setting.default_value)
     throw PostgresError(sqlstate::kFeatureNotSupported, std::format("{} cannot be changed", setting.name));
   if (setting.name == kBatchIdSetting && !value.empty()) ValidateBatchId(value);
+  if (setting.name == kBusinessDateSetting && !value.empty()) ParseIsoDate(value);
   if (setting.name == kSnapshotsSetting) ParseSnapshotVersions(value);
   if (setting.access == kWritable) values_.find(setting.name)->second = value;
 }

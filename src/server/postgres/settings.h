@@ -14,6 +14,7 @@ inline constexpr std::string_view kServerVersion = "14.0";
 inline constexpr std::string_view kSchemaName = "public";
 inline constexpr std::string_view kBatchIdSetting = "tercet.batch_id";
 inline constexpr std::string_view kSnapshotsSetting = "tercet.snapshots";
+inline constexpr std::string_view kBusinessDateSetting = "tercet.as_of";
 inline constexpr std::string_view kLastBatchIdSetting = "tercet.last_batch_id";
 
 // Names are in lower case. Methods throw PostgresError for an unknown name or an invalid value.

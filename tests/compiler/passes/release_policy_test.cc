@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "common/error.h"
-#include "tests/compiler/support/plan_checker.h"
+#include "compiler/import/importer.h"
+#include "tests/compiler/support/large_catalog.h"
+#include "tests/compiler/support/sql_corpus.h"
 
 namespace tercet {
 namespace {
@@ -12,10 +14,14 @@ using testing::HasSubstr;
 
 // Empty if `sql` may be released.
 std::string GetRefusal(const std::string& sql, const std::string& recipient = "office") {
-  PlanChecker& checker = GetPlanChecker("nightly");
-  const Query query = checker.Import(sql);
+  Catalog catalog = MakeLargeCatalog();
+  for (auto& [owner, manifest] : catalog.manifests.at("loans"))
+    manifest.columns.back().has_few_values = owner != "bank6";  // days_past_due
+  static PublicDatabase database(GetSqlDataSet("nightly").catalog);
+  PlanAnalyzer analyzer(catalog, database);
+  const Query query = ImportQuery(database, catalog, sql);
   try {
-    CheckReleasePolicy(query, recipient, checker.GetAnalyzer());
+    CheckReleasePolicy(query, recipient, analyzer);
   } catch (const UserError& error) {
     return error.what();
   }
@@ -57,6 +63,77 @@ TEST(ReleasePolicyTest, AcceptsAggregatesOverSeveralRows) {
 TEST(ReleasePolicyTest, AcceptsOwnPublicAnnotatedAndAllowedColumns) {
   EXPECT_EQ(GetRefusal("SELECT * FROM counterparties, fx_rates, bank_capital"), "");
   EXPECT_EQ(GetRefusal("SELECT counterparty_id FROM loans"), "");
+}
+
+TEST(ReleasePolicyTest, RefusesIndividualValuesInEveryPhrasing) {
+  for (const char* sql : {
+           "SELECT DISTINCT * EXCLUDE (loan_id) FROM loans",
+           "SELECT outstanding_amount, min(loan_id) FROM loans GROUP BY ALL",
+           "SELECT outstanding_amount FROM loans UNION SELECT 0",
+           "SELECT outstanding_amount FROM loans EXCEPT SELECT 0",
+           "SELECT range FROM range(5000) INTERSECT SELECT days_past_due FROM loans",
+           "SELECT range FROM range(5000) WHERE range IN (SELECT days_past_due FROM loans)",
+           "SELECT range, EXISTS (FROM loans WHERE days_past_due = range) FROM range(5000)",
+           "SELECT range, count(*) FROM range(5000), loans WHERE days_past_due = range GROUP BY 1",
+           "SELECT DISTINCT outstanding_amount * 2 + 1 FROM loans",
+           "SELECT DISTINCT md5(outstanding_amount::VARCHAR) FROM loans",
+           "SELECT DISTINCT round(outstanding_amount) FROM loans",
+           "SELECT DISTINCT round(outstanding_amount * 1000000, -4) FROM loans",
+           "SELECT DISTINCT round(outstanding_amount / bank_id) FROM loans",
+           "SELECT DISTINCT floor(outstanding_amount / 100), outstanding_amount::BIGINT % 100 FROM loans",
+           "SELECT DISTINCT year(maturity_date), month(maturity_date), day(maturity_date) FROM loans",
+           "SELECT DISTINCT strftime(maturity_date, '%Y-%m-%d') FROM loans",
+           "SELECT DISTINCT CASE WHEN bank_id = 1 THEN outstanding_amount END FROM loans",
+           "SELECT DISTINCT ON (outstanding_amount) outstanding_amount FROM loans",
+           "SELECT max(outstanding_amount) FROM loans GROUP BY outstanding_amount",
+           "SELECT sum(outstanding_amount) FROM loans GROUP BY impairment_amount",
+           "SELECT outstanding_amount, count(*) FROM loans GROUP BY ROLLUP (outstanding_amount)",
+           "SELECT DISTINCT max(outstanding_amount) OVER (PARTITION BY outstanding_amount) FROM loans",
+           "SELECT DISTINCT total FROM (SELECT sum(outstanding_amount) total FROM loans GROUP BY loan_id)",
+           "SELECT count(*) FILTER (days_past_due > 90) FROM loans GROUP BY loan_id",
+           "SELECT sum(x) FROM (SELECT days_past_due x, rank() OVER (ORDER BY loan_id) r FROM loans) GROUP "
+           "BY r",
+           "SELECT string_agg(outstanding_amount::VARCHAR, ',' ORDER BY loan_id) FROM loans",
+           "SELECT sum(outstanding_amount) FROM loans WHERE loan_id = 7",
+           "SELECT sum(outstanding_amount) FILTER (loan_id = 7) FROM loans",
+           "SELECT sum(CASE WHEN loan_id = 7 THEN outstanding_amount END) FROM loans",
+           "SELECT max(outstanding_amount) FROM (FROM loans ORDER BY loan_id LIMIT 1 OFFSET 7)",
+       }) {
+    EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
+  }
+}
+
+TEST(ReleasePolicyTest, AcceptsGroupsByKeysAndBuckets) {
+  for (const std::string group : {
+           "counterparty_id, currency",
+           "date_trunc('month', origination_date), dayofweek(origination_date)",
+           "year(maturity_date), EXTRACT(QUARTER FROM maturity_date)",
+           "strftime(origination_date, '%Y-%m')",
+           "left(origination_date::VARCHAR, 7)",
+           "time_bucket(INTERVAL 2 WEEK, origination_date)",
+           "date_diff('month', origination_date, maturity_date)",
+           "(maturity_date - DATE '2026-12-31') // 365",
+           "days_past_due // 30",
+           "least(greatest(days_past_due, 0), 180)",
+           "round(interest_rate * 4) / 4",
+           "floor(outstanding_amount / 100000) * 100000",
+           "round(outstanding_amount, -5)",
+           "floor(log10(outstanding_amount))",
+           "round(outstanding_amount / nullif(collateral_value, 0), 1)",
+           "CASE WHEN outstanding_amount > 1000 THEN 'large' ELSE product_type END",
+           "loan_id % 10",
+       }) {
+    EXPECT_EQ(GetRefusal("SELECT " + group + ", sum(outstanding_amount) FROM loans GROUP BY ALL"), "")
+        << group;
+  }
+  for (const std::string window :
+       {"ntile(10) OVER (ORDER BY interest_rate)", "ceil(100 * cume_dist() OVER (ORDER BY interest_rate))",
+        "row_number() OVER (PARTITION BY counterparty_id ORDER BY loan_id)"}) {
+    EXPECT_EQ(
+        GetRefusal("SELECT n, sum(days_past_due) FROM (SELECT *, " + window + " n FROM loans) GROUP BY n"),
+        "")
+        << window;
+  }
 }
 
 }  // namespace

@@ -1,0 +1,370 @@
+#include "compiler/lineage/output_lineage.h"
+
+#include <algorithm>
+#include <map>
+
+#include "compiler/lineage/resolution.h"
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+using enum SourceUse;
+
+// A column of one scan. Without a table, it is a column of constant rows or a window's row number.
+struct Origin {
+  ColumnId scan_id = 0;  // tells two scans of one table apart
+  ColumnReference column;
+  bool is_row_number = false;
+
+  auto operator<=>(const Origin&) const = default;
+  bool IsTableColumn() const { return !column.table.empty(); }
+};
+
+struct Source {
+  SourceUse use = kRowValue;
+  Origin origin;
+
+  auto operator<=>(const Source&) const = default;
+  bool IsDirect() const { return use == kRowValue || use == kGroup; }
+};
+
+using Sources = std::map<Source, Resolution>;
+
+void MergeSources(Sources& sources, const Sources& added) {
+  for (const auto& [source, resolution] : added) sources[source].Merge(resolution);
+}
+
+std::set<Source> ListExactSources(const Sources& sources) {
+  std::set<Source> exact;
+  for (const auto& [source, resolution] : sources) {
+    if (source.IsDirect() && resolution.IsExact()) exact.insert(source);
+  }
+  return exact;
+}
+
+bool HasOneRow(const PlanPtr& plan) {
+  if (const auto* sort = plan->GetIf<Sort>(); sort != nullptr && sort->limit == 1) return true;
+  return plan->inputs.size() == 1 && HasOneRow(plan->inputs[0]);
+}
+
+// The scans of which each group of an aggregate or a window holds a single row, or a single protected value.
+struct IdentifiedScans {
+  bool includes_all = false;
+  std::set<ColumnId> grouped;
+  std::set<Source> causes;  // the grouping columns that identify those
+};
+
+// Works on a tree in which each column is defined once.
+class LineageTracer {
+ public:
+  LineageTracer(const Federation& federation, const LineageOptions& options)
+      : federation_(federation), options_(options) {}
+
+  // Returns the grouping columns of the rows of `plan`.
+  std::set<Source> TracePlan(const PlanPtr& plan) {
+    std::set<Source> grouping;
+    const auto* join = plan->GetIf<Join>();
+    for (size_t index = 0; index < plan->inputs.size(); ++index) {
+      std::set<Source> input_grouping = TracePlan(plan->inputs[index]);
+      if (index == 0 || join == nullptr || join->type <= JoinType::kFull) grouping.merge(input_grouping);
+    }
+    const std::vector<PlanColumn>& columns = plan->columns;
+    if (plan->inputs.empty()) {
+      TraceLeaf(plan);
+    } else if (plan->GetIf<Project>() != nullptr) {
+      for (const auto& [column, expression] : GetDefinitions(plan)) sources_[column] = TraceValue(expression);
+    } else if (const auto* aggregate = plan->GetIf<Aggregate>()) {
+      return TraceAggregate(plan, *aggregate);
+    } else if (const auto* window = plan->GetIf<Window>()) {
+      TraceWindow(plan, *window);
+    } else if (plan->GetIf<Union>() != nullptr) {
+      for (size_t index = 0; index < columns.size(); ++index) {
+        for (const PlanPtr& input : plan->inputs)
+          MergeSources(sources_[columns[index].id], TraceValue(MakeColumn(input->columns[index])));
+      }
+    } else {
+      if (plan->GetIf<Sort>() == nullptr) RecordEqualities(GetExpressions(plan->op).front());
+      if (join == nullptr || join->type <= JoinType::kFull) AddSelectors(columns, GetExpressions(plan->op));
+    }
+    return grouping;
+  }
+
+  // An output that equals a protected column, by a join or a subquery, carries its values too.
+  std::set<OutputSource> ListOutputSources(const PlanColumn& column) {
+    std::set<OutputSource> result;
+    for (const auto& [source, resolution] : sources_[column.id]) {
+      if (source.origin.IsTableColumn()) result.insert({source.use, source.origin.column});
+    }
+    for (const Source& source : ListProtectedSources(ListExactSources(sources_[column.id])))
+      result.insert({kRowValue, source.origin.column});
+    return result;
+  }
+
+ private:
+  void TraceLeaf(const PlanPtr& plan) {
+    const auto* scan = plan->GetIf<Scan>();
+    if (scan == nullptr && plan->GetIf<Values>()->rows.size() <= kFewValuesBound) return;
+    for (size_t index = 0; index < plan->columns.size(); ++index) {
+      const ColumnReference column = scan == nullptr
+                                         ? ColumnReference{"", index}
+                                         : ColumnReference{scan->table, scan->column_indexes[index]};
+      sources_[plan->columns[index].id] = {
+          {{kRowValue, {plan->columns.front().id, column}}, Resolution(plan->columns[index].type)}};
+    }
+  }
+
+  Sources TraceValue(const ExpressionPtr& expression) {
+    if (IsColumn(expression)) return sources_[expression->column];
+    if (const auto known = expression_sources_.find(expression); known != expression_sources_.end())
+      return known->second;
+    const std::vector<ExpressionPtr>& arguments = expression->arguments;
+    const bool has_private_divisor = IsCallOf(expression, {"/", "//"}) && IsPrivateMeasure(arguments.at(1));
+    Sources sources;
+    for (size_t index = 0; index < arguments.size(); ++index) {
+      for (const auto& [source, resolution] : TraceValue(arguments[index]))
+        sources[source].Merge(resolution.ApplyCall(expression, index, has_private_divisor));
+    }
+    return expression_sources_[expression] = sources;
+  }
+
+  Sources TraceValues(const std::vector<ExpressionPtr>& expressions) {
+    Sources sources;
+    for (const ExpressionPtr& expression : expressions) MergeSources(sources, TraceValue(expression));
+    return sources;
+  }
+
+  // An aggregate such as a count, or a private column with many values.
+  bool IsPrivateMeasure(const ExpressionPtr& expression) {
+    return std::ranges::any_of(TraceValue(expression), [&](const auto& entry) {
+      const Origin& origin = entry.first.origin;
+      return entry.first.use == kAggregate ||
+             (entry.first.IsDirect() && entry.second.IsExact() && origin.IsTableColumn() &&
+              !federation_.tables.at(origin.column.table).is_public && HasManyValues(origin));
+    });
+  }
+
+  bool HasManyValues(const Origin& origin) const {
+    return !origin.IsTableColumn() || options_.has_many_values(origin.column);
+  }
+
+  bool HasManyValues(const std::vector<ExpressionPtr>& expressions) {
+    return std::ranges::any_of(ListExactSources(TraceValues(expressions)),
+                               [&](const Source& source) { return HasManyValues(source.origin); });
+  }
+
+  void AddSelectors(const std::vector<PlanColumn>& columns, const std::vector<ExpressionPtr>& expressions) {
+    for (const auto& [source, resolution] : TraceValues(expressions)) {
+      if (source.use > kRowSelector) continue;
+      for (const PlanColumn& column : columns) sources_[column.id][{kRowSelector, source.origin}];
+    }
+  }
+
+  // The columns to which `condition` leaves one value.
+  std::set<Source> ListFixedSources(const ExpressionPtr& condition) {
+    std::set<Source> fixed;
+    for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
+      if (IsEquality(conjunct) && std::ranges::any_of(conjunct->arguments, [](const ExpressionPtr& operand) {
+            return GetColumns(operand).empty();
+          })) {
+        fixed.merge(ListExactSources(TraceValues(conjunct->arguments)));
+      }
+    }
+    return fixed;
+  }
+
+  static bool IsEquality(const ExpressionPtr& expression) {
+    return IsCallOf(expression, {"=", "is_not_distinct_from", "in"}) && expression->arguments.size() == 2;
+  }
+
+  void RecordEqualities(const ExpressionPtr& condition) {
+    fixed_sources_.merge(ListFixedSources(condition));
+    for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
+      if (!IsEquality(conjunct)) continue;
+      const std::set<Source> left = ListExactSources(TraceValue(conjunct->arguments[0]));
+      const std::set<Source> right = ListExactSources(TraceValue(conjunct->arguments[1]));
+      for (const Source& source : left) equal_sources_[source.origin].insert(right.begin(), right.end());
+      for (const Source& source : right) equal_sources_[source.origin].insert(left.begin(), left.end());
+    }
+  }
+
+  // `sources`, and all that conditions equate with them.
+  std::set<Source> AddEqualSources(std::set<Source> sources, bool requires_many_values) {
+    std::vector<Source> pending(sources.begin(), sources.end());
+    while (!pending.empty()) {
+      const Origin origin = pending.back().origin;
+      pending.pop_back();
+      if (requires_many_values && !HasManyValues(origin)) continue;
+      for (const Source& equal : equal_sources_[origin]) {
+        if (sources.insert(equal).second) pending.push_back(equal);
+      }
+    }
+    return sources;
+  }
+
+  std::set<Source> ListProtectedSources(const std::set<Source>& exact_sources) {
+    std::set<Source> sources = AddEqualSources(exact_sources, /*requires_many_values=*/true);
+    std::erase_if(sources, [&](const Source& source) {
+      return source.use != kRowValue || !source.origin.IsTableColumn() ||
+             !options_.is_protected(source.origin.column);
+    });
+    return sources;
+  }
+
+  // The scans of which `sources` cover a unique key. A key is unique within one owner's part, but a key that
+  // two owners happen to share protects neither.
+  std::set<ColumnId> ListScansWithUniqueKey(const std::set<Source>& sources, bool requires_many_values) {
+    std::set<Origin> origins;
+    for (const Source& source : AddEqualSources(sources, /*requires_many_values=*/false))
+      origins.insert(source.origin);
+    std::set<ColumnId> scans;
+    for (const Origin& origin : origins) {
+      if (!origin.IsTableColumn() || (requires_many_values && !HasManyValues(origin))) continue;
+      const auto is_covered = [&](size_t column) {
+        return origins.contains({origin.scan_id, {origin.column.table, column}});
+      };
+      for (const std::vector<size_t>& key : federation_.tables.at(origin.column.table).unique_keys) {
+        if (std::ranges::count(key, origin.column.column) > 0 && std::ranges::all_of(key, is_covered))
+          scans.insert(origin.scan_id);
+      }
+    }
+    return scans;
+  }
+
+  IdentifiedScans IdentifyScans(const std::set<Source>& grouping) {
+    IdentifiedScans scans{.grouped = ListScansWithUniqueKey(grouping, /*requires_many_values=*/false),
+                          .causes = ListProtectedSources(grouping)};
+    for (const Source& source : scans.causes) scans.grouped.insert(source.origin.scan_id);
+    for (const Source& source : grouping) {
+      scans.includes_all |= source.origin.is_row_number;
+      if (source.use == kRowValue && scans.grouped.contains(source.origin.scan_id))
+        scans.causes.insert(source);
+    }
+    return scans;
+  }
+
+  // The scans of which `call` reads one row, because conditions fix their unique key.
+  std::set<ColumnId> ListSingleRowScans(const AggregateCall& call, std::set<Source> grouping) {
+    grouping.insert(fixed_sources_.begin(), fixed_sources_.end());
+    if (call.filter) grouping.merge(ListFixedSources(call.filter));
+    for (const ExpressionPtr& argument : call.arguments) {
+      if (argument->kind == ExpressionKind::kCase && argument->arguments.size() == 3)
+        grouping.merge(ListFixedSources(argument->arguments[0]));
+    }
+    return ListScansWithUniqueKey(grouping, /*requires_many_values=*/true);
+  }
+
+  // `sources` after grouping: those of other scans than `scans` get `summary_use`, or vanish if they select.
+  static Sources SummarizeSources(const Sources& sources, const IdentifiedScans& scans,
+                                  SourceUse summary_use) {
+    Sources result;
+    for (const auto& [source, resolution] : sources) {
+      if (scans.includes_all || scans.grouped.contains(source.origin.scan_id)) {
+        result[source].Merge(resolution);
+      } else if (source.use != kRowSelector) {
+        result[{std::max(source.use, summary_use), source.origin}].Merge(resolution);
+      }
+    }
+    for (const Source& cause : scans.causes) result[{kRowSelector, cause.origin}];
+    return result;
+  }
+
+  Sources TraceCall(const AggregateCall& call, const std::set<Source>& grouping,
+                    const IdentifiedScans& scans) {
+    const Sources arguments = TraceValues(call.arguments);
+    Sources result = SummarizeSources(arguments, scans, kAggregate);
+    result[{kAggregate, {}}];
+    const std::set<ColumnId> single_row_scans = ListSingleRowScans(call, grouping);
+    for (const auto& [source, resolution] : arguments) {
+      if (source.use == kRowValue && single_row_scans.contains(source.origin.scan_id))
+        result[source].Merge(resolution);
+    }
+    if (call.function.starts_with("list") || call.function.starts_with("string_agg")) {
+      for (const Source& source : ListProtectedSources(ListExactSources(TraceValue(call.arguments.at(0)))))
+        result[source] = Resolution(kVarcharType);
+    }
+    return result;
+  }
+
+  Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group) {
+    Sources sources = TraceValue(group);
+    const std::set<Source> exact_sources = ListExactSources(sources);
+    if (ListProtectedSources(exact_sources).empty() || !options_.has_few_results(input, group))
+      return sources;
+    for (auto& [source, resolution] : sources) resolution = resolution.Classify();
+    return sources;
+  }
+
+  std::set<Source> TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
+    std::vector<Sources> groups;
+    Sources all_groups;
+    for (const ExpressionPtr& group : aggregate.groups)
+      MergeSources(all_groups, groups.emplace_back(TraceGroup(plan->inputs[0], group)));
+    const std::set<Source> grouping = ListExactSources(all_groups);
+    IdentifiedScans scans = IdentifyScans(grouping);
+    scans.includes_all |= HasOneRow(plan->inputs[0]);
+    for (size_t index = 0; index < aggregate.calls.size(); ++index)
+      sources_[plan->columns[groups.size() + index].id] = TraceCall(aggregate.calls[index], grouping, scans);
+    for (size_t index = 0; index < groups.size(); ++index)
+      sources_[plan->columns[index].id] = SummarizeSources(groups[index], scans, kGroup);
+    return AddEqualSources(grouping, /*requires_many_values=*/false);
+  }
+
+  // Whether `call` gives nearly every row, or every value of a column with many, a result of its own.
+  bool IsRowNumber(const Window& window, const AggregateCall& call) {
+    static const std::set<std::string> kRanks = {"rank", "dense_rank", "percent_rank", "cume_dist"};
+    if (HasManyValues(window.partitions)) return false;
+    if (call.function == "ntile") {
+      const ExpressionPtr count = StripLosslessCasts(call.arguments.at(0));
+      return !IsConstant(count) || count->value > SqlValue(BigInt(kFewValuesBound));
+    }
+    return call.function == "row_number" ||
+           (kRanks.contains(call.function) && HasManyValues(GetExpressions(Window{{}, window.order})));
+  }
+
+  void TraceWindow(const PlanPtr& plan, const Window& window) {
+    const std::set<Source> grouping = ListExactSources(TraceValues(window.partitions));
+    size_t index = plan->inputs.front()->columns.size();
+    for (const auto& [call, frame] : window.calls) {
+      const PlanColumn& column = plan->columns[index++];
+      // A frame that is not the whole partition moves row by row, and so gives away each row's value.
+      const bool is_positional =
+          call.function == "lag" || call.function == "lead" || call.function == "row_number";
+      if (window.order.empty() && frame.is_range && !is_positional) {
+        sources_[column.id] = TraceCall(call, grouping, IdentifyScans(grouping));
+      } else {
+        sources_[column.id] = TraceValues(call.arguments);
+        AddSelectors({column}, GetExpressions(Window{window.partitions, window.order}));
+      }
+      if (!IsRowNumber(window, call)) continue;
+      // A fraction of the rows is as fine as one of four decimal places.
+      const SqlType type =
+          column.type.kind == TypeKind::kDouble ? MakeDecimalType(5, 4) : ParseType("INTEGER");
+      sources_[column.id][{kRowValue, {.scan_id = column.id, .is_row_number = true}}] = Resolution(type);
+    }
+  }
+
+  const Federation& federation_;
+  const LineageOptions& options_;
+  std::map<ColumnId, Sources> sources_;
+  std::map<ExpressionPtr, Sources> expression_sources_;  // expressions share their arguments
+  std::map<Origin, std::set<Source>> equal_sources_;     // by joins and filters
+  std::set<Source> fixed_sources_;                       // equal to a constant
+};
+
+}  // namespace
+
+OutputLineage TraceOutputs(const Query& query, const Federation& federation, const LineageOptions& options) {
+  ColumnId next_id = 0;
+  const PlanPtr tree = CopyWithFreshIds(query.root, next_id);
+  LineageTracer tracer(federation, options);
+  OutputLineage lineage;
+  for (const Source& source : tracer.TracePlan(tree)) {
+    if (source.origin.IsTableColumn()) lineage.grouping_columns.insert(source.origin.column);
+  }
+  for (const PlanColumn& column : tree->columns) lineage.sources.push_back(tracer.ListOutputSources(column));
+  return lineage;
+}
+
+}  // namespace tercet

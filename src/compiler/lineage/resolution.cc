@@ -1,0 +1,269 @@
+#include "compiler/lineage/resolution.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <map>
+#include <regex>
+
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+// Minimum bucket widths (docs/security.md). Narrow types hold ages, days and rates; wide ones hold amounts.
+constexpr size_t kMaxNarrowBits = 32;
+constexpr double kNarrowBucketSteps = 4;
+constexpr double kWideIntegerBucketWidth = 1000;
+constexpr double kWideFractionBucketWidth = 100;
+constexpr double kRatioBucketWidth = 0.01;
+constexpr double kDaysPerHour = 1.0 / 24;
+constexpr double kSecondsPerDay = 86'400;
+constexpr size_t kTextPrefixLength = 4;
+constexpr size_t kNumberPrefixLength = 2;
+constexpr size_t kMonthPrefixLength = 7;  // "2026-12"
+constexpr double kTolerance = 1 + 1e-9;   // of the rounding of widths
+
+struct DatePart {
+  double days = 0;
+  double value_count = kInfinity;
+};
+
+std::optional<DatePart> FindDatePart(std::string name) {
+  static const std::map<std::string, DatePart> kParts = {{"millennium", {365'000}},
+                                                         {"century", {36'500}},
+                                                         {"decade", {3650}},
+                                                         {"year", {365}},
+                                                         {"isoyear", {364}},
+                                                         {"quarter", {90}},
+                                                         {"month", {30}},
+                                                         {"monthname", {30}},
+                                                         {"last_day", {30}},
+                                                         {"week", {7}},
+                                                         {"yearweek", {7}},
+                                                         {"day", {1, 31}},
+                                                         {"dayofmonth", {1, 31}},
+                                                         {"dayofweek", {1, 7}},
+                                                         {"weekday", {1, 7}},
+                                                         {"dow", {1, 7}},
+                                                         {"isodow", {1, 7}},
+                                                         {"dayname", {1, 7}},
+                                                         {"dayofyear", {1, 366}},
+                                                         {"doy", {1, 366}},
+                                                         {"hour", {kDaysPerHour, 24}},
+                                                         {"minute", {kDaysPerHour / 60, 60}},
+                                                         {"second", {1 / kSecondsPerDay, 60}}};
+  std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  if (name.ends_with('s')) name.pop_back();
+  const auto part = kParts.find(name);
+  return part == kParts.end() ? std::nullopt : std::optional(part->second);
+}
+
+std::optional<double> FindNumber(const ExpressionPtr& expression) {
+  if (expression->kind == ExpressionKind::kCast) return FindNumber(expression->arguments[0]);
+  if (IsCallOf(expression, {"-"}) && expression->arguments.size() == 1) {
+    const std::optional<double> number = FindNumber(expression->arguments[0]);
+    return number ? std::optional(-*number) : std::nullopt;
+  }
+  if (!IsConstant(expression)) return std::nullopt;
+  if (const auto* real = std::get_if<double>(&expression->value)) return *real;
+  const auto* exact = std::get_if<BigInt>(&expression->value);
+  if (exact == nullptr) return std::nullopt;
+  return exact->get_d() / std::pow(10, expression->type.scale);
+}
+
+// Empty unless `expression` is a constant string or interval.
+std::string FindText(const ExpressionPtr& expression) {
+  if (expression->kind == ExpressionKind::kCast) return FindText(expression->arguments[0]);
+  const auto* text = std::get_if<std::string>(&expression->value);
+  return text == nullptr ? "" : *text;
+}
+
+// The days in the first term of an interval such as "3 months" or "06:00:00"; 0 if there is none.
+double MeasureInterval(const std::string& interval) {
+  static const std::regex kPattern(R"(^(\d{1,9})(?: ([a-z]+)|:))");
+  std::smatch match;
+  if (!std::regex_search(interval, match, kPattern)) return 0;
+  return std::stod(match[1]) *
+         FindDatePart(match[2].matched ? match[2].str() : "hour").value_or(DatePart{}).days;
+}
+
+std::vector<DatePart> ListFormatParts(const std::string& format) {
+  static const std::map<std::string_view, std::string> kPartsBySpecifiers = {
+      {"YyG", "year"}, {"mbBh", "month"}, {"UWV", "week"}, {"aAuw", "dow"}, {"de", "day"}, {"HIp", "hour"}};
+  std::vector<DatePart> parts;
+  for (size_t offset = format.find('%'); offset != std::string::npos; offset = format.find('%', offset + 1)) {
+    const char specifier = format[offset + (format[offset + 1] == '-' ? 2 : 1)];
+    DatePart& part = parts.emplace_back();
+    for (const auto& [specifiers, name] : kPartsBySpecifiers) {
+      if (specifiers.find(specifier) != std::string_view::npos) part = FindDatePart(name).value_or(part);
+    }
+  }
+  return parts;
+}
+
+}  // namespace
+
+Resolution::Resolution(const SqlType& type) : min_bucket_width_(kWideFractionBucketWidth) {
+  if (type.kind == TypeKind::kVarchar) {
+    min_bucket_width_ = kInfinity;
+    max_prefix_length_ = kTextPrefixLength;
+  } else if (type.kind == TypeKind::kTimestamp) {
+    min_bucket_width_ = kDaysPerHour;
+  } else if (IsExactType(type) && GetTypeRange(type).GetBitWidth() <= kMaxNarrowBits) {
+    min_bucket_width_ = kNarrowBucketSteps / std::pow(10, type.scale);
+  } else if (IsExactType(type)) {
+    min_bucket_width_ = type.scale == 0
+                            ? kWideIntegerBucketWidth
+                            : kWideFractionBucketWidth / std::pow(10, std::max(0, type.scale - 2));
+  }
+}
+
+bool Resolution::IsExact() const {
+  double part_count = 1;
+  for (const auto& [expression, value_count] : residues_) part_count *= value_count;
+  return min_bucket_width_ || part_count > split_allowance_ * kTolerance;
+}
+
+void Resolution::Merge(const Resolution& other) {
+  if (other.min_bucket_width_) {
+    max_prefix_length_ =
+        min_bucket_width_ ? std::min(max_prefix_length_, other.max_prefix_length_) : other.max_prefix_length_;
+  }
+  min_bucket_width_ = std::max(min_bucket_width_, other.min_bucket_width_);
+  split_allowance_ = std::min(split_allowance_, other.split_allowance_);
+  for (const auto& residue : other.residues_) {
+    if (std::ranges::none_of(residues_,
+                             [&](const auto& known) { return AreEqual(known.first, residue.first); }))
+      residues_.push_back(residue);
+  }
+}
+
+Resolution Resolution::Classify() const {
+  Resolution result = *this;
+  result.min_bucket_width_.reset();
+  return result;
+}
+
+Resolution Resolution::Scale(double factor) const {
+  if (factor == 0) return Classify();
+  Resolution result = *this;
+  result.min_bucket_width_ = min_bucket_width_.value_or(kInfinity) * std::abs(factor);
+  result.max_prefix_length_ = 0;
+  return result;
+}
+
+Resolution Resolution::Bucket(double width) const {
+  const double allowance = std::abs(width) / min_bucket_width_.value_or(kInfinity);
+  if (!(allowance * kTolerance >= 1)) return *this;
+  Resolution result = Classify();
+  result.split_allowance_ = std::min(split_allowance_, allowance);
+  return result;
+}
+
+Resolution Resolution::TakeResidue(const ExpressionPtr& call, double value_count) const {
+  Resolution result = Classify();
+  result.residues_.emplace_back(call, std::max(1.0, std::abs(value_count)));
+  return result;
+}
+
+Resolution Resolution::TakeSubstring(const ExpressionPtr& call, bool is_prefix,
+                                     std::optional<double> length) const {
+  if (!length || *length < 0) return Scale(kInfinity);
+  if (!is_prefix || *length > static_cast<double>(max_prefix_length_))
+    return TakeResidue(call, std::pow(10, *length));
+  Resolution result = Classify();
+  result.split_allowance_ = 1;
+  return result;
+}
+
+Resolution Resolution::ApplyCast(const ExpressionPtr& cast) const {
+  const TypeKind source_kind = cast->arguments[0]->type.kind;
+  switch (cast->type.kind) {
+    case TypeKind::kVarchar: {
+      Resolution result = Scale(kInfinity);
+      const bool is_time = source_kind == TypeKind::kDate || source_kind == TypeKind::kTimestamp;
+      result.max_prefix_length_ = is_time ? kMonthPrefixLength : kNumberPrefixLength;
+      return result;
+    }
+    case TypeKind::kInteger:
+    case TypeKind::kDecimal:
+    case TypeKind::kDate:
+      return Bucket(std::pow(10, -cast->type.scale));
+    default:
+      return *this;
+  }
+}
+
+std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call, size_t argument_index,
+                                                      bool has_private_divisor) const {
+  const std::vector<ExpressionPtr>& arguments = call->arguments;
+  const std::optional<double> operand =
+      arguments.size() == 2 ? FindNumber(arguments[1 - argument_index]) : std::nullopt;
+  Resolution ratio = *this;
+  ratio.min_bucket_width_ = kRatioBucketWidth;
+  if (IsCallOf(call, {"*"})) return Scale(operand.value_or(1));
+  if (IsCallOf(call, {"ln", "log", "log2", "log10"})) return ratio;
+  if (IsCallOf(call, {"/", "//"})) {
+    Resolution quotient = has_private_divisor ? ratio : *this;
+    if (operand) quotient = Scale(argument_index == 0 && *operand != 0 ? 1 / *operand : kInfinity);
+    return call->type.kind == TypeKind::kInteger ? quotient.Bucket(1) : quotient;
+  }
+  if (IsCallOf(call, {"round", "trunc", "floor", "ceil", "even"}) && argument_index == 0 &&
+      (operand || arguments.size() == 1)) {
+    return Bucket(std::pow(10, -operand.value_or(0)));
+  }
+  if (!operand || !IsExactType(call->type)) return std::nullopt;
+  if (IsCallOf(call, {"%"}) && argument_index == 0)
+    return TakeResidue(call, *operand * std::pow(10, call->type.scale));
+  if (IsCallOf(call, {"&"}) && *operand >= 0) return TakeResidue(call, *operand + 1);
+  return std::nullopt;
+}
+
+std::optional<Resolution> Resolution::ApplyDateFunction(const ExpressionPtr& call) const {
+  const auto extract_part = [&](const DatePart& part) {
+    const Resolution bucket = Bucket(part.days);
+    return bucket.min_bucket_width_ ? TakeResidue(call, part.value_count) : bucket;
+  };
+  const std::string first_text = FindText(call->arguments[0]);
+  if (IsCallOf(call, {"epoch"}) || (IsCallOf(call, {"date_part"}) && first_text == "epoch"))
+    return Scale(kSecondsPerDay);
+  if (IsCallOf(call, {"time_bucket"})) return Bucket(MeasureInterval(first_text));
+  if (IsCallOf(call, {"strftime"})) {
+    Resolution result = Classify();
+    for (const DatePart& part : ListFormatParts(first_text + FindText(call->arguments.at(1)))) {
+      const Resolution field = extract_part(part);
+      result.split_allowance_ = std::min(result.split_allowance_, field.split_allowance_);
+      if (field.residues_.size() > residues_.size()) result.residues_.push_back(field.residues_.back());
+    }
+    return result;
+  }
+  const bool names_part = IsCallOf(call, {"date_part", "date_trunc", "date_diff", "date_sub"});
+  const std::optional<DatePart> part = FindDatePart(names_part ? first_text : call->function);
+  if (!part) return std::nullopt;
+  if (IsCallOf(call, {"date_diff", "date_sub"})) return Scale(1 / part->days).Bucket(1);
+  return IsCallOf(call, {"date_trunc"}) ? Bucket(part->days) : extract_part(*part);
+}
+
+Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index,
+                                 bool has_private_divisor) const {
+  if (!min_bucket_width_) return *this;
+  const std::vector<ExpressionPtr>& arguments = call->arguments;
+  if (call->type.kind == TypeKind::kBoolean || IsCallOf(call, {"sign", "length", "strlen", "bit_count"}))
+    return Classify();
+  if (call->kind == ExpressionKind::kCast) return ApplyCast(call);
+  if (call->kind == ExpressionKind::kCase ||
+      IsCallOf(call, {"+", "-", "abs", "coalesce", "greatest", "least", "try", "age", "lower", "upper"}) ||
+      (IsCallOf(call, {"trim"}) && arguments.size() == 1)) {
+    return *this;
+  }
+  if (IsCallOf(call, {"left", "right"}) && argument_index == 0)
+    return TakeSubstring(call, call->function == "left", FindNumber(arguments[1]));
+  if (IsCallOf(call, {"substring", "array_slice"}) && arguments.size() == 3 && argument_index == 0)
+    return TakeSubstring(call, FindNumber(arguments[1]) == 1, FindNumber(arguments[2]));
+  if (const auto result = ApplyArithmetic(call, argument_index, has_private_divisor)) return *result;
+  return ApplyDateFunction(call).value_or(Scale(kInfinity));
+}
+
+}  // namespace tercet

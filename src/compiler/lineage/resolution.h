@@ -1,0 +1,51 @@
+// How finely an expression distinguishes the values of a table column. `amount + 1` and the pair
+// (`amount // 1000`, `amount % 1000`) give each amount away; `amount // 1000` and `amount > 0` do not.
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "plan/expression.h"
+
+namespace tercet {
+
+class Resolution {
+ public:
+  // That of a value with few outcomes, such as a comparison.
+  Resolution() = default;
+  // That of a column of `type` itself.
+  explicit Resolution(const SqlType& type);
+
+  // Whether the value can identify individual values of the column.
+  bool IsExact() const;
+  // Becomes the resolution of this value and `other` together.
+  void Merge(const Resolution& other);
+  // The resolution of `call`, given that this is the one of its argument `argument_index`. An unknown
+  // function keeps an exact value exact. `has_private_divisor` tells a ratio from a conversion of units.
+  Resolution ApplyCall(const ExpressionPtr& call, size_t argument_index, bool has_private_divisor) const;
+  // The resolution of a function of this value that has few outcomes.
+  Resolution Classify() const;
+
+ private:
+  Resolution Scale(double factor) const;
+  Resolution Bucket(double width) const;
+  Resolution TakeResidue(const ExpressionPtr& call, double value_count) const;
+  Resolution TakeSubstring(const ExpressionPtr& call, bool is_prefix, std::optional<double> length) const;
+  Resolution ApplyCast(const ExpressionPtr& cast) const;
+  std::optional<Resolution> ApplyArithmetic(const ExpressionPtr& call, size_t argument_index,
+                                            bool has_private_divisor) const;
+  std::optional<Resolution> ApplyDateFunction(const ExpressionPtr& call) const;
+
+  // The narrowest bucket that hides individual values, in the value's own unit, which is days for times.
+  // std::nullopt once the value is coarse.
+  std::optional<double> min_bucket_width_;
+  size_t max_prefix_length_ = 0;  // likewise for a string
+  // How many parts the narrowest bucket may be split into before it is narrower than the minimum.
+  double split_allowance_ = kFewValuesBound;
+  // Each low-order part that was taken, such as `x % 10` or `day(x)`, and the number of its values.
+  std::vector<std::pair<ExpressionPtr, double>> residues_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,215 @@
+#include "log/approval_rules.h"
+
+#include <spdlog/fmt/ranges.h>
+
+#include <algorithm>
+#include <format>
+
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+using Objection = std::optional<std::string>;
+
+// Checks one run against the approval of one owner.
+class ApprovalCheck {
+ public:
+  ApprovalCheck(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
+                const Approval& approval)
+      : state_(state),
+        batch_(batch),
+        query_(query),
+        approval_(approval),
+        inputs_(SelectInputs(batch, query)) {}
+
+  Objection CheckRun(int64_t unix_time) const {
+    if (approval_.IsExpiredAt(unix_time))
+      return "any longer: the approval has expired; each must run `tercet approve`";
+    if (Objection objection = CheckArguments()) return objection;
+    if (Objection objection = CheckPinnedVersions()) return objection;
+    if (approval_.owner == batch_.recipient || state_.GetFormat() == 1) return std::nullopt;
+    if (Objection objection = CheckAbsentOwners()) return objection;
+    const std::vector<QueryRun> runs = state_.ListRuns(approval_, batch_, query_);
+    // The answer is one that the recipient already has.
+    if (std::ranges::any_of(runs, [&](const QueryRun& run) { return ListChanges(run, "").empty(); }))
+      return std::nullopt;
+    if (Objection objection = CheckSupersededVersions()) return objection;
+    return CheckRecipientInputs(runs);
+  }
+
+ private:
+  Objection CheckArguments() const {
+    const std::optional<QueryTemplate>& query_template = approval_.query.query_template;
+    if (!query_template && query_.template_id.empty() && query_.arguments.empty()) return std::nullopt;
+    try {
+      if (query_template && query_template->SelectArguments(query_.arguments) == query_.arguments &&
+          query_template->BindArguments(query_.arguments) == query_.sql) {
+        return std::nullopt;
+      }
+    } catch (const UserError& error) {
+      return std::format("for these arguments ({})", error.what());
+    }
+    return "for this text, which differs from the approved template";
+  }
+
+  Objection CheckPinnedVersions() const {
+    for (const auto& [table, parts] : approval_.query.required_versions) {
+      for (const auto& [owner, version] : parts) {
+        if (FindVersion(batch_.versions, table, owner) == version) continue;
+        return std::format(
+            "for these input versions: the approval pins snapshot {} of {}; pass --snapshot, or each must "
+            "run "
+            "`tercet approve`",
+            version, table);
+      }
+    }
+    return std::nullopt;
+  }
+
+  Objection CheckAbsentOwners() const {
+    for (const std::string& owner : query_.absent_owners) {
+      if (!approval_.terms.absent_owners.contains(owner))
+        return std::format("for a run without {0}; each must run `tercet approve --allow-absent {0}`", owner);
+    }
+    return std::nullopt;
+  }
+
+  // A delivery for a later business date leaves an earlier date open to the approvals that preceded it.
+  bool IsSuperseded(uint64_t version) const {
+    return std::ranges::any_of(state_.ListSuccessors(version, batch_.policy_hash), [&](uint64_t successor) {
+      const LoggedSnapshot& snapshot = state_.GetSnapshots().at(successor);
+      return batch_.business_date.empty() || snapshot.record->business_date <= batch_.business_date ||
+             state_.GetSnapshots().at(version).record->business_date > batch_.business_date ||
+             snapshot.log_index < approval_.first_index;
+    });
+  }
+
+  Objection CheckSupersededVersions() const {
+    for (const auto& [table, parts] : inputs_) {
+      for (const auto& [owner, version] : parts) {
+        const bool is_public = state_.GetSnapshots().at(version).record->IsPublic();
+        if (owner == batch_.recipient || (owner != approval_.owner && !is_public) ||
+            approval_.terms.superseded_versions.contains(version) ||
+            FindVersion(approval_.query.required_versions, table, owner) == version ||
+            !IsSuperseded(version)) {
+          continue;
+        }
+        return std::format(
+            "for the superseded snapshot {0} of {1}; consent takes `tercet approve --snapshot {0}`", version,
+            table);
+      }
+    }
+    return std::nullopt;
+  }
+
+  // The arguments, absences and tables of `organization`, or of all if it is empty, in which `run` differs.
+  std::vector<std::string> ListChanges(const QueryRun& run, const std::string& organization) const {
+    std::vector<std::string> changes;
+    SnapshotVersions earlier = SelectInputs(*run.batch->record, run.GetQuery(), organization);
+    for (const auto& [table, parts] : SelectInputs(batch_, query_, organization)) {
+      if (earlier[table] != parts) changes.push_back("another snapshot of " + table);
+    }
+    if (run.GetQuery().arguments != query_.arguments) changes.emplace_back("other arguments");
+    if (run.GetQuery().absent_owners != query_.absent_owners && organization.empty())
+      changes.emplace_back("other owners");
+    return changes;
+  }
+
+  // An approval is consent to one more answer if the owner could see every earlier run, and the new inputs.
+  bool IsApprovedSince(const QueryRun& run) const {
+    const auto is_known = [&](const auto& table) {
+      return state_.GetSnapshots().at(table.second.at(batch_.recipient)).log_index <= approval_.base_index;
+    };
+    return run.batch->log_index <= approval_.base_index &&
+           std::ranges::all_of(SelectInputs(batch_, query_, batch_.recipient), is_known);
+  }
+
+  Objection CheckRecipientInputs(const std::vector<QueryRun>& runs) const {
+    const auto has_equal_inputs = [&](const QueryRun& run) {
+      return ListChanges(run, batch_.recipient).empty();
+    };
+    if (runs.empty() || approval_.terms.allows_changed_inputs ||
+        std::ranges::any_of(runs, has_equal_inputs) || IsApprovedSince(runs.back())) {
+      return std::nullopt;
+    }
+    return fmt::format(
+        "for a second answer on the same snapshots: batch {} ran it with {}, which {} controls; each must "
+        "add "
+        "new snapshots, or consent by running `tercet approve` again",
+        runs.back().batch->record->batch_id, fmt::join(ListChanges(runs.back(), batch_.recipient), " and "),
+        batch_.recipient);
+  }
+
+  const LogState& state_;
+  const BatchRecord& batch_;
+  const BatchQuery& query_;
+  const Approval& approval_;
+  const SnapshotVersions inputs_;
+};
+
+// Answers with and without an owner, on the same snapshots of another owner of its tables, differ by exactly
+// its contribution. It consents to the second answer by approving after the first.
+void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
+                          const Approval& other_approval, std::map<std::string, std::string>& objections) {
+  const std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
+  if (std::ranges::any_of(
+          runs, [&](const QueryRun& run) { return run.GetQuery().absent_owners == query.absent_owners; }))
+    return;
+  for (const QueryRun& run : runs) {
+    std::vector<std::string> owners;
+    std::ranges::set_symmetric_difference(run.GetQuery().absent_owners, query.absent_owners,
+                                          std::back_inserter(owners));
+    for (const std::string& owner : owners) {
+      const BatchRecord& complete_batch = query.absent_owners.contains(owner) ? *run.batch->record : batch;
+      const auto is_shared = [&](const std::string& table) {
+        return FindVersion(complete_batch.versions, table, owner) &&
+               FindVersion(batch.versions, table, other_approval.owner);
+      };
+      if (std::ranges::none_of(query.tables, is_shared)) continue;
+      const Approval* approval = state.GetApprovals().FindApproval(owner, ComputeApprovalHash(query),
+                                                                   batch.recipient, batch.policy_hash);
+      if (owner == batch.recipient || (approval != nullptr && approval->base_index >= run.batch->log_index))
+        continue;
+      objections.emplace(owner,
+                         std::format("for answers both with and without its data, of which batch {} has one; "
+                                     "it must consent by running `tercet approve` again",
+                                     run.batch->record->batch_id));
+    }
+  }
+}
+
+}  // namespace
+
+SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
+                              const std::string& organization) {
+  SnapshotVersions inputs;
+  for (const std::string& table : query.tables) {
+    if (!batch.versions.contains(table)) throw UserError(std::format("table {} has no snapshot", table));
+    for (const auto& [owner, version] : batch.versions.at(table)) {
+      if (organization.empty() || owner == organization) inputs[table][owner] = version;
+    }
+  }
+  return inputs;
+}
+
+std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,
+                                                  const BatchQuery& query, int64_t unix_time) {
+  const std::string sql_hash = ComputeApprovalHash(query);
+  std::map<std::string, std::string> objections;
+  for (const std::string& owner : state.ListOwners(batch, query)) {
+    const Approval* approval =
+        state.GetApprovals().FindApproval(owner, sql_hash, batch.recipient, batch.policy_hash);
+    if (approval == nullptr || query.absent_owners.contains(owner)) {
+      objections[owner] = std::format(
+          "for this text, recipient ({}) and policy; each must run `tercet approve`", batch.recipient);
+    } else if (Objection objection = ApprovalCheck(state, batch, query, *approval).CheckRun(unix_time)) {
+      objections[owner] = *objection;
+    } else {
+      AddAbsenceObjections(state, batch, query, *approval, objections);
+    }
+  }
+  return objections;
+}
+
+}  // namespace tercet

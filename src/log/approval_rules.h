@@ -1,0 +1,22 @@
+// Whether an owner's approval covers one run of a query (docs/approvals.md). An approval stands across
+// deliveries, but the recipient must not be able to vary one input, hold the owner's data fixed, and subtract
+// the answers.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "log/log_state.h"
+
+namespace tercet {
+
+// The versions in `batch` of the tables that `query` reads; only those of `organization`, unless it is empty.
+SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
+                              const std::string& organization = "");
+
+// For each owner of a table that `query` reads whose approval does not cover it in `batch` at `unix_time`:
+// why, and how the owner can consent. The versions of `batch` must exist.
+std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,
+                                                  const BatchQuery& query, int64_t unix_time);
+
+}  // namespace tercet

@@ -1,0 +1,24 @@
+// What users can look up about the approvals in the log.
+#pragma once
+
+#include <vector>
+
+#include "server/coordinator/context.h"
+
+namespace tercet {
+
+// The prefix of `query_id` that users see.
+std::string AbbreviateQueryId(const std::string& query_id);
+// One phrase for each parameter, pinned input and term.
+std::vector<std::string> DescribeTerms(const ApprovedQuery& query, const ApprovalTerms& terms);
+
+// This organization's approvals, then the queries that were refused for lack of one since it last decided on
+// them.
+std::vector<ApprovalInfo> ListApprovals(const CoordinatorContext& context);
+
+// Rewrites the one query of `request`, whose client may have altered white space and comments and written
+// arguments as literals, into the approved text or template. Its recipient is this organization. Admission
+// checks the approvals as for any other request.
+BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest request);
+
+}  // namespace tercet

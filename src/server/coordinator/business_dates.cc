@@ -1,0 +1,96 @@
+#include "server/coordinator/business_dates.h"
+
+#include <spdlog/fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <format>
+
+#include "compiler/disclosures.h"
+#include "compiler/import/importer.h"
+#include "server/coordinator/logged_catalog.h"
+#include "server/template_parser.h"
+
+namespace tercet {
+namespace {
+
+using InputDates = std::map<std::string, std::map<std::string, std::string>>;
+
+InputDates ListInputDates(const CoordinatorContext& context, const SnapshotVersions& versions) {
+  return context.log.ReadState([&](const LogState& state) {
+    InputDates dates;
+    for (const auto& [table, parts] : versions) {
+      for (const auto& [owner, version] : parts) {
+        const std::string& date = state.GetSnapshots().at(version).record->business_date;
+        if (!date.empty()) dates[table][owner] = date;
+      }
+    }
+    return dates;
+  });
+}
+
+std::set<std::string> ListRequestedTables(const Federation& federation, const BatchRequest& request) {
+  const Catalog catalog{federation};
+  PublicDatabase database(catalog);
+  std::set<std::string> tables;
+  for (const QueryText& query : request.queries) {
+    try {
+      const Query imported =
+          ImportQuery(database, catalog, BindExampleArguments({query}, request.arguments)[0].sql);
+      std::ranges::copy(ListInputTables(federation, imported.root), std::inserter(tables, tables.end()));
+    } catch (const UserError& error) {
+      spdlog::debug("event=query_not_imported cause={:?}", error.what());  // admission refuses it
+    }
+  }
+  return tables;
+}
+
+}  // namespace
+
+std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, const BatchRequest& request,
+                                           const SnapshotVersions& versions) {
+  if (request.business_date.empty()) return {};
+  const int64_t business_day = ParseIsoDate(request.business_date);
+  InputDates dates = ListInputDates(context, versions);
+  std::map<std::string, std::vector<std::string>> missing_by_table;
+  for (const auto& [name, table] : context.federation.tables) {
+    for (const std::string& owner : table.is_public ? std::vector{table.publisher} : table.owners) {
+      const std::string& date = dates[name][owner];
+      const bool is_current = !date.empty() && date <= request.business_date &&
+                              std::cmp_less_equal(business_day - ParseIsoDate(date), table.max_age_days);
+      if (is_current || (!table.is_public && request.absent_owners.contains(owner))) continue;
+      missing_by_table[name].push_back(
+          std::format("{} of {} ({})", name, owner,
+                      date.empty() ? "no earlier delivery with --as-of" : "delivered for " + date));
+    }
+  }
+  std::vector<std::string> missing;
+  if (missing_by_table.empty()) return missing;
+  for (const std::string& table : ListRequestedTables(context.federation, request))
+    std::ranges::move(missing_by_table[table], std::back_inserter(missing));
+  return missing;
+}
+
+void DescribeInputs(const CoordinatorContext& context, const BatchRecord& batch, BatchStatus& status) {
+  status.business_date = batch.business_date;
+  status.input_dates = ListInputDates(context, batch.versions);
+  std::set<std::string> tables;
+  std::set<std::string> absent_owners;
+  for (const size_t index : ListPlannedQueries(batch)) {
+    const BatchQuery& query = batch.queries[index];
+    tables.insert(query.tables.begin(), query.tables.end());
+    absent_owners.insert(query.absent_owners.begin(), query.absent_owners.end());
+  }
+  if (!absent_owners.empty())
+    status.warnings.push_back(
+        fmt::format("the answers are partial: they omit {}", fmt::join(absent_owners, ", ")));
+  if (!batch.business_date.empty()) return;
+  for (const auto& [table, dates] : status.input_dates) {
+    std::set<std::string> distinct_dates;
+    for (const auto& [owner, date] : dates) distinct_dates.insert(date);
+    if (distinct_dates.size() == 1 || !tables.contains(table)) continue;
+    status.warnings.push_back(fmt::format("table {} mixes the business dates {}; --as-of requires one", table,
+                                          fmt::join(distinct_dates, ", ")));
+  }
+}
+
+}  // namespace tercet

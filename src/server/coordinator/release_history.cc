@@ -1,0 +1,69 @@
+#include "server/coordinator/release_history.h"
+
+#include <format>
+
+#include "log/approval_rules.h"
+#include "server/sql_tokens.h"
+
+namespace tercet {
+namespace {
+
+std::vector<std::string> DescribeChanges(const QueryRun& earlier, const QueryRun& later) {
+  std::vector<std::string> changes =
+      DescribeVersionChanges(SelectInputs(*earlier.batch->record, earlier.GetQuery()),
+                             SelectInputs(*later.batch->record, later.GetQuery()));
+  QueryArguments earlier_arguments = earlier.GetQuery().arguments;
+  for (const auto& [name, value] : later.GetQuery().arguments) {
+    if (earlier_arguments[name] != value)
+      changes.push_back(std::format("${} ({} to {})", name, earlier_arguments[name], value));
+  }
+  return changes;
+}
+
+}  // namespace
+
+std::vector<std::string> DescribeVersionChanges(const SnapshotVersions& earlier,
+                                                const SnapshotVersions& later) {
+  const auto format_version = [](std::optional<uint64_t> version) {
+    return version ? std::to_string(*version) : "none";
+  };
+  SnapshotVersions all_parts = earlier;
+  for (const auto& [table, parts] : later) all_parts[table].insert(parts.begin(), parts.end());
+  std::vector<std::string> changes;
+  for (const auto& [table, parts] : all_parts) {
+    for (const auto& [owner, version] : parts) {
+      const std::string before = format_version(FindVersion(earlier, table, owner));
+      const std::string after = format_version(FindVersion(later, table, owner));
+      if (before != after)
+        changes.push_back(std::format("{} of {} (snapshot {} to {})", table, owner, before, after));
+    }
+  }
+  return changes;
+}
+
+std::vector<Release> ListReleases(const CoordinatorContext& context) {
+  const std::vector<LoggedBatch> batches = context.ListBatches([](const LoggedBatch&) { return true; });
+  std::map<std::pair<std::string, std::string>, QueryRun> latest_runs;  // by recipient and query
+  std::vector<Release> releases;
+  for (const LoggedBatch& batch : batches) {
+    const BatchRecord& record = *batch.record;
+    for (const size_t index : batch.ListQueries(QueryOutcome::Kind::kCommitted)) {
+      const BatchQuery& query = record.queries[index];
+      const auto owners =
+          context.log.ReadState([&](const LogState& state) { return state.ListOwners(record, query); });
+      if (!owners.contains(context.organization)) continue;
+      Release release{record.batch_id, batch.log_index, batch.unix_time, query.name, record.recipient};
+      const QueryRun run{&batch, index};
+      const std::string text = query.template_id.empty() ? NormalizeSql(query.sql) : query.template_id;
+      if (const QueryRun previous = std::exchange(latest_runs[{record.recipient, text}], run);
+          previous.batch != nullptr) {
+        release.previous_batch_id = previous.batch->record->batch_id;
+        release.changed_inputs = DescribeChanges(previous, run);
+      }
+      releases.push_back(std::move(release));
+    }
+  }
+  return releases;
+}
+
+}  // namespace tercet
