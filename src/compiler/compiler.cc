@@ -4,27 +4,25 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <deque>
+#include <thread>
 
 #include "catalog/publisher_copy.h"
-#include "common/crypto.h"
 #include "common/error.h"
+#include "common/threads.h"
 #include "compiler/disclosures.h"
 #include "compiler/import/importer.h"
 #include "compiler/long_queries.h"
 #include "compiler/lowering/index_sharing.h"
-#include "compiler/lowering/query_lowering.h"
-#include "compiler/passes/optimizer.h"
 #include "compiler/passes/release_policy.h"
-#include "plan/hash_seed.h"
-#include "plan/plan_rewriting.h"
-#include "plan/public_database.h"
+#include "compiler/search/plan_search.h"
+#include "compiler/search/work_budget.h"
 
 namespace tercet {
 namespace {
 
-// They bound the time and the memory that the lowering of one query takes.
-constexpr uint64_t kMaxQueryOperations = 2'000'000;
-constexpr uint64_t kMaxQueryGates = 15'000'000;
+// Each thread holds the programs of two trials.
+constexpr unsigned kMaxThreadCount = 8;
 
 // A missing owner is never omitted (I10).
 void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
@@ -43,166 +41,119 @@ void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
   }
 }
 
-void CheckLimits(const Limits& limits, const QueryCost& cost, const std::vector<std::string>& steps) {
-  const auto check = [&](const char* name, uint64_t value, uint64_t limit) {
-    if (value <= limit) return;
-    throw UserError(fmt::format(
-        "the plan needs {}, more than limits.{} = {}; aggregate before joining, declare `keys`, "
-        "`domains`, `ranges` or `unique` for its columns, or raise the limit. Its operators are:\n{}",
-        value, name, limit, fmt::join(steps, "\n")));
-  };
-  check("max_shared_rows", cost.shared_rows, limits.max_shared_rows);
-  check("max_bytes", cost.bytes, limits.max_bytes);
-  check("max_rounds", cost.rounds, limits.max_rounds);
-}
-
 class BatchCompiler {
  public:
   BatchCompiler(const Catalog& catalog, const CompileOptions& options)
-      : catalog_(catalog),
-        options_(options),
-        database_(catalog),
-        analyzer_(catalog, database_),
-        plan_{.recipient = options.recipient, .hash_seed = options.hash_seed},
-        registry_(catalog.federation, builder_, plan_) {}
+      : catalog_(catalog), options_(options), database_(catalog) {}
 
-  BatchPlan Compile(const std::vector<QueryText>& queries) {
-    std::vector<CompiledQuery> compiled(queries.size());
-    for (size_t index = 0; index < queries.size(); ++index) {
-      QueryPlan& query = plan_.queries.emplace_back(QueryPlan{.name = queries[index].name});
-      RefuseOnError(query, [&] { compiled[index] = Optimize(queries[index].sql, query); });
+  BatchPlan Compile(const std::vector<QueryText>& texts) {
+    for (const QueryText& text : texts) {
+      queries_.push_back({.name = text.name});
+      searches_.emplace_back(catalog_, database_, options_);
     }
-    AssignPartitionCounts(analyzer_, ListIndexes(compiled), options_.partition_rows);
-    for (size_t index = 0; index < queries.size(); ++index) {
-      QueryPlan& query = plan_.queries[index];
-      if (!query.refusal) RefuseOnError(query, [&] { LowerAlone(compiled[index], query); });
-    }
-    builder_.SetLimits(UINT64_MAX, UINT64_MAX);
-    // Only accepted queries contribute keys to a shared sort.
-    ShareObliviousSorts(analyzer_, ListIndexes(compiled));
-    std::vector<ValueId> outputs;
-    std::set<size_t> layouts;
-    for (size_t index = 0; index < queries.size(); ++index) {
-      if (plan_.queries[index].refusal) continue;
-      CompiledQuery& query = compiled[index];
-      const auto is_unshared = [](const PlannedIndex& planned) { return planned.other_key_lists.empty(); };
-      if (!std::ranges::all_of(query.indexes, is_unshared)) query.lowered = Lower(query, query.compactions);
-      plan_.queries[index].output = outputs.size();
-      plan_.queries[index].columns = query.lowered.output.columns;
-      outputs.push_back(query.lowered.output.value);
-      layouts.merge(query.lowered.layouts);
-    }
-    plan_.program =
-        FinishBatch(builder_, outputs, plan_.queries, catalog_.federation.network.GetBytesPerRound());
-    plan_.cost = ComputeCost(plan_.program, layouts);
-    plan_.hash = ComputeHash();
-    return std::move(plan_);
+    ForEachAcceptedQuery(
+        [&](size_t index) { searches_[index].RunFirstTrial(ImportAndCheck(texts[index].sql, index)); });
+    SearchPlans();
+    if (texts.size() != 1 || queries_.front().refusal) return LowerBatch();
+    Trial& trial = searches_.front().GetBestTrial();
+    queries_.front().columns = trial.lowered.output.columns;
+    return trial.lowering->TakePlan(std::move(trial.program), std::move(queries_), trial.lowered.layouts);
   }
 
  private:
-  struct LoweredQuery {
-    SecretOutput output;
-    std::set<size_t> layouts;
-    std::vector<std::string> steps;
-  };
-  struct CompiledQuery {
-    ResultPlan result;
-    std::vector<std::string> column_names;
-    std::vector<PlannedIndex> indexes;
-    CompactionChoice compactions;
-    LoweredQuery lowered;
-  };
-
-  // The indexes of the queries that are not refused.
-  std::vector<PlannedIndex*> ListIndexes(std::vector<CompiledQuery>& compiled) const {
-    std::vector<PlannedIndex*> indexes;
-    for (size_t index = 0; index < compiled.size(); ++index) {
-      if (plan_.queries[index].refusal) continue;
-      for (PlannedIndex& planned : compiled[index].indexes) indexes.push_back(&planned);
+  std::vector<size_t> ListAcceptedQueries() const {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < queries_.size(); ++index) {
+      if (!queries_[index].refusal) indexes.push_back(index);
     }
     return indexes;
   }
 
-  // Compilation reads public metadata only, so its messages may be shown to anyone.
-  static void RefuseOnError(QueryPlan& query, const std::function<void()>& step) {
-    try {
-      step();
-    } catch (const UserError& error) {
-      query = {.name = query.name, .refusal = error.what()};
-    } catch (const std::logic_error& error) {
-      query = {.name = query.name,
-               .refusal = fmt::format("the compiler failed; please report this query: {}", error.what())};
-    }
+  void RefuseOnError(size_t index, const std::function<void()>& step) {
+    if (std::optional<std::string> refusal = CatchRefusal(step))
+      queries_[index] = {.name = queries_[index].name, .refusal = std::move(refusal)};
   }
 
-  CompiledQuery Optimize(const std::string& sql, QueryPlan& query) {
-    const Query imported = ImportQuery(database_, catalog_, sql);
+  // Runs `step` on several threads. It may change only its own query and search.
+  void ForEachAcceptedQuery(const std::function<void(size_t)>& step) {
+    const std::vector<size_t> indexes = ListAcceptedQueries();
+    const auto run_step = [&](size_t position) {
+      RefuseOnError(indexes[position], [&] { step(indexes[position]); });
+    };
+    RunInParallel(indexes.size(), run_step,
+                  std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount));
+  }
+
+  Query ImportAndCheck(const std::string& sql, size_t index) {
+    QueryPlan& query = queries_[index];
+    Query imported = ImportQuery(database_, catalog_, sql);
     QueryExposure exposure = DescribeExposure(catalog_.federation, imported, options_.recipient);
     query.tables = std::move(exposure.tables);
     query.disclosures = std::move(exposure.disclosures);
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
-    CheckReleasePolicy(imported, options_.recipient, analyzer_);
-    const Query optimized = OptimizeQuery(imported, analyzer_, options_.disabled_passes);
-    ResultPlan result = SeparateResult(analyzer_, optimized.root);
-    std::vector<PlannedIndex> indexes = PlanKeyIndexes(analyzer_, result.rows);
-    return {std::move(result), optimized.column_names, std::move(indexes)};
+    CheckReleasePolicy(imported, options_.recipient, searches_[index].GetAnalyzer());
+    return imported;
   }
 
-  LoweredQuery Lower(const CompiledQuery& query, CompactionChoice& compactions) {
-    SecureContext context(builder_, analyzer_, options_.hash_seed);
-    context.ForceMethod(options_.forced_method);
-    LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
-    SecretOutput output =
-        QueryLowering(context, local_tables, compactions).LowerResult(query.result, query.column_names);
-    return {std::move(output), local_tables.GetLayouts(), context.GetSteps()};
-  }
-
-  // Describes the query, and checks its limits, as if it ran alone.
-  void LowerAlone(CompiledQuery& compiled, QueryPlan& query) {
-    std::map<std::set<CompactionPoint>, std::pair<LoweredQuery, QueryCost>> trials;
-    const auto count_bytes = [&](CompactionChoice& compactions) {
-      builder_.SetLimits(kMaxQueryOperations, kMaxQueryGates);
-      LoweredQuery trial = Lower(compiled, compactions);
-      const QueryCost cost = ComputeCost(builder_.Finish({trial.output.value}), trial.layouts);
-      trials[compactions.points] = {std::move(trial), cost};
-      return cost.bytes;
-    };
-    CompactionChoice first_choice{.selects_every_point = options_.forces_compaction};
-    const uint64_t first_bytes = count_bytes(first_choice);
-    compiled.compactions = SearchCompactions(first_choice, first_bytes, count_bytes);
-    std::tie(compiled.lowered, query.cost) = trials.at(compiled.compactions.points);
-    const LoweredQuery& lowered = compiled.lowered;
-    CheckLimits(catalog_.federation.limits, query.cost, lowered.steps);
-    query.steps = lowered.steps;
-  }
-
-  QueryCost ComputeCost(const Program& program, const std::set<size_t>& layouts) const {
-    const ProgramCost program_cost = ComputeProgramCost(program);
-    QueryCost cost{.bytes = program_cost.total_bytes, .rounds = program_cost.round_count};
-    for (const size_t layout : layouts) cost.shared_rows += plan_.layouts[layout].shape.GetTotalRowCount();
-    return cost;
-  }
-
-  std::string ComputeHash() const {
-    std::string text = fmt::format("{}\n{}\n{}\n{}\n{}", catalog_.federation.policy_hash, plan_.recipient,
-                                   plan_.hash_seed, HashProgram(plan_.program), registry_.GetDescription());
-    text += fmt::format("partitioning {}\n", kPartitioningVersion);
-    for (const QueryPlan& query : plan_.queries) {
-      text += fmt::format("query {:?} {} {}\n", query.name, query.refusal.has_value(), query.output);
-      for (const OutputColumn& column : query.columns) {
-        text += fmt::format("{:?} {}\n", column.name, DescribeEncoding(column.type, column.bounds));
-      }
+  // Describes each query, and checks its limits, as if it ran alone.
+  void SearchPlans() {
+    KeyListUses key_list_uses;
+    std::vector<uint64_t> byte_counts(queries_.size());
+    for (const size_t index : ListAcceptedQueries()) {
+      const Trial& trial = searches_[index].GetBestTrial();
+      if (trial.refusal) continue;
+      byte_counts[index] = trial.cost->bytes;
+      for (const std::string& fingerprint : searches_[index].ListKeyLists()) ++key_list_uses[fingerprint];
     }
-    return ComputeSha256Hex(text);
+    const std::vector<uint64_t> budgets = DivideWorkBudget(byte_counts, catalog_.federation.network);
+    ForEachAcceptedQuery([&](size_t index) {
+      PlanSearch& search = searches_[index];
+      const Trial& trial = search.GetBestTrial();
+      // Whether a query is refused must not depend on the rest of the batch.
+      if (!options_.decision_seed)
+        search.ImprovePlan(trial.refusal ? kMaxQueryWork : budgets[index],
+                           trial.refusal ? KeyListUses() : key_list_uses);
+      if (trial.refusal) throw UserError(*trial.refusal);
+      queries_[index].cost = *trial.cost;
+      queries_[index].steps = trial.lowered.steps;
+      queries_[index].operators = trial.lowered.operators;
+    });
+  }
+
+  // Lowers the best plan of each accepted query again, into one program with common indexes.
+  BatchPlan LowerBatch() {
+    std::vector<PlannedIndex*> indexes;
+    for (const size_t index : ListAcceptedQueries()) {
+      for (PlannedIndex& planned : searches_[index].GetBestTrial().query.indexes) indexes.push_back(&planned);
+    }
+    PlanAnalyzer analyzer(catalog_, database_);
+    AssignPartitionCounts(analyzer, indexes, options_.partition_rows);
+    ShareObliviousSorts(analyzer, indexes);
+    BatchLowering lowering(catalog_, options_);
+    std::vector<ValueId> outputs;
+    std::set<size_t> layouts;
+    for (const size_t index : ListAcceptedQueries()) {
+      RefuseOnError(index, [&] {
+        Trial trial = std::move(searches_[index].GetBestTrial());
+        lowering.GetBuilder().ImportCircuits(trial.lowering->GetBuilder());
+        LoweredQuery lowered =
+            lowering.LowerQuery(searches_[index].GetAnalyzer(), trial.query, trial.decisions);
+        queries_[index].output = outputs.size();
+        queries_[index].columns = lowered.output.columns;
+        outputs.push_back(lowered.output.value);
+        layouts.merge(lowered.layouts);
+      });
+    }
+    Program program =
+        FinishBatch(lowering.GetBuilder(), outputs, queries_, catalog_.federation.network.GetBytesPerRound());
+    return lowering.TakePlan(std::move(program), std::move(queries_), layouts);
   }
 
   const Catalog& catalog_;
   const CompileOptions& options_;
   PublicDatabase database_;
-  PlanAnalyzer analyzer_;
-  ProgramBuilder builder_;
-  BatchPlan plan_;
-  InputRegistry registry_;
+  std::vector<QueryPlan> queries_;
+  std::deque<PlanSearch> searches_;  // parallel to `queries_`
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Compiles a batch of SQL queries. Deterministic: every organization gets the same plan and hash.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -24,6 +25,7 @@ struct CompileOptions {
   std::set<std::string> absent_owners;    // the tables consist of the other owners' parts
   std::string forced_method;              // for tests: wins wherever it applies
   bool forces_compaction = false;         // for tests: wherever a bound is below the padded rows
+  std::optional<uint64_t> decision_seed;  // for tests: replaces the plan search by pseudorandom alternatives
 };
 
 // A query that is unsupported, forbidden, over the limits, or reads a table part without a snapshot gets

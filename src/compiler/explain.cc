@@ -66,10 +66,36 @@ std::string Indent(std::string_view text) {
   return indented;
 }
 
+// The bytes and the padded rows in two columns, then the description and the steps, indented by the depth.
+std::string FormatOperator(const PhysicalOperator& node) {
+  constexpr std::string_view kLineFormat = "{:>9} {:>16}  {:{}}{}\n";
+  std::string text = fmt::format(kLineFormat, FormatBytes(node.bytes), fmt::format("{} rows", node.row_count),
+                                 "", 2 * node.depth, node.description);
+  for (const std::string& step : node.steps) {
+    for (const auto line : std::views::split(step, '\n')) {
+      if (!line.empty())
+        text += fmt::format(kLineFormat, "", "", "", 2 * node.depth,
+                            "| " + std::string(line.begin(), line.end()));
+    }
+  }
+  return text;
+}
+
+Json ConvertOperators(const QueryPlan& query) {
+  Json nodes = Json::array();
+  for (const auto& [depth, description, steps, row_count, bytes] : query.operators)
+    nodes.push_back({{"depth", depth},
+                     {"operator", description},
+                     {"steps", steps},
+                     {"rows", row_count},
+                     {"bytes", bytes}});
+  return nodes;
+}
+
 std::string FormatQuery(const QueryPlan& query) {
   if (query.refusal) return fmt::format("{}: refused\n{}", query.name, Indent(*query.refusal));
   std::string text = fmt::format("{}: {}\n", query.name, FormatCost(query.cost));
-  for (const std::string& step : query.steps) text += Indent(step);
+  for (const PhysicalOperator& node : query.operators) text += FormatOperator(node);
   for (const std::string& disclosure : query.disclosures) text += Indent("discloses: " + disclosure);
   return text;
 }
@@ -130,6 +156,7 @@ std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan, const 
     entry.update(ConvertCost(query.cost));
     entry.update({{"tables", query.tables},
                   {"steps", query.steps},
+                  {"operators", ConvertOperators(query)},
                   {"disclosures", query.disclosures},
                   {"advice", Json::array()}});
     for (const auto& [table, line, assumption, bytes] : GetAdvice(advice, query)) {

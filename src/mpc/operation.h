@@ -102,7 +102,7 @@ struct ToArithmetic {
 };
 // RowSegment::source is an index in Operation::operands.
 struct Rows {
-  std::vector<RowSegment> segments;
+  std::shared_ptr<const std::vector<RowSegment>> segments;
 };
 struct Sort {
   size_t limit = 0;
@@ -158,6 +158,8 @@ struct Operation {
   std::vector<PairRotation> factor_pairs;
   // Turn::shift for each partition, modulo the period.
   std::array<uint8_t, PairRotation::kPeriod> role_shifts{};
+  // See ProgramBuilder::SetLabel. It affects no message, and is 0 in an operation that Finish inserts.
+  uint32_t label = 0;
 
   size_t GetRoleShift(size_t partition) const { return role_shifts[partition % PairRotation::kPeriod]; }
 

@@ -57,7 +57,7 @@ class OperationEncoder {
   void Encode(const operation::ToArithmetic& conversion) {
     EncodeAll(conversion.is_signed, conversion.adder);
   }
-  void Encode(const operation::Rows& rows) { Encode(rows.segments); }
+  void Encode(const operation::Rows& rows) { Encode(*rows.segments); }
   void Encode(const operation::DivideAddends& division) {
     EncodeAll(division.ring_width, division.divisor, static_cast<uint32_t>(division.exponent));
   }

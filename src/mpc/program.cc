@@ -100,6 +100,25 @@ ProgramCost ComputeProgramCost(const Program& program) {
   return cost;
 }
 
+std::vector<uint64_t> ComputeLabelBytes(const Program& program, size_t label_count) {
+  std::vector<uint32_t> labels;
+  labels.reserve(program.operations.size());
+  for (const Operation& operation : program.operations)
+    labels.push_back(operation.label != 0 || operation.operands.empty() ? operation.label
+                                                                        : labels[operation.operands.back()]);
+  std::vector<uint64_t> bytes(label_count);
+  for (const Stage& stage : program.stages) {
+    std::unordered_map<ValueId, StageInput> inputs;
+    for (const StageInput& input : stage.inputs) inputs[input.value] = input;
+    for (const ValueId value : stage.operations) {
+      Stage part{.partition_count = stage.partition_count, .operations = {value}};
+      if (inputs.contains(value)) part.inputs = {inputs.at(value)};
+      bytes.at(labels[value]) += ComputeStageCost(program, part).total_bytes;
+    }
+  }
+  return bytes;
+}
+
 std::vector<ValueId> ListInputs(const Program& program) {
   std::vector<ValueId> inputs;
   for (ValueId value = 0; value < program.operations.size(); ++value) {

@@ -75,6 +75,10 @@ ProgramCost ComputeProgramCost(const Program& program);
 // The byte counts of all tasks of one stage.
 ProgramCost ComputeStageCost(const Program& program, const Stage& stage);
 
+// ProgramCost::total_bytes by Operation::label, for labels below `label_count`. An operation without a label
+// has that of its last operand.
+std::vector<uint64_t> ComputeLabelBytes(const Program& program, size_t label_count);
+
 // The operation::Input operations of `program`, ascending.
 std::vector<ValueId> ListInputs(const Program& program);
 

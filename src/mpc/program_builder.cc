@@ -64,6 +64,7 @@ bool IsIdentitySegment(const RowSegment& segment, size_t source_row_count) {
 struct ProgramBuilder::State {
   Budget operation_budget;
   Budget gate_budget;
+  uint32_t label = 0;
 
   // Invalidates references to operations.
   ValueId InternOperation(Operation operation) {
@@ -76,6 +77,7 @@ struct ProgramBuilder::State {
     EncodeOperation(key, operation,
                     [](const CircuitSchedule& schedule) { return reinterpret_cast<uintptr_t>(&schedule); });
     const auto [entry, is_new] = operation_index.try_emplace(std::move(key), operations.size());
+    operation.label = label;
     if (is_new) operations.push_back(std::move(operation));
     return entry->second;
   }
@@ -110,7 +112,10 @@ struct ProgramBuilder::State {
 
   std::vector<Operation> operations;
   std::unordered_map<std::string, ValueId> operation_index;
-  std::unordered_map<std::string, std::shared_ptr<const CircuitSchedule>> circuits;
+  // By name and input widths. `circuits` has those that this builder has used.
+  using CircuitMap = std::unordered_map<std::string, std::shared_ptr<const CircuitSchedule>>;
+  CircuitMap circuits;
+  CircuitMap imported_circuits;
   std::unordered_map<ValueId, ValueId> arithmetic_equivalents;
   std::map<std::pair<std::string, std::vector<ValueId>>, std::vector<ValueId>> cached_groups;
 };
@@ -162,6 +167,15 @@ void ProgramBuilder::SetLimits(uint64_t operation_limit, uint64_t gate_limit) {
   state_->gate_budget = {gate_limit};
 }
 
+uint64_t ProgramBuilder::CountAddedOperations() const { return state_->operation_budget.used; }
+
+void ProgramBuilder::SetLabel(uint32_t label) { state_->label = label; }
+
+void ProgramBuilder::ImportCircuits(const ProgramBuilder& other) {
+  state_->imported_circuits.insert(other.state_->circuits.begin(), other.state_->circuits.end());
+  std::erase_if(state_->imported_circuits, [](const auto& entry) { return entry.second == nullptr; });
+}
+
 ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<ValueId>& inputs,
                                    const std::function<Circuit()>& build) {
   Check(!inputs.empty(), "a circuit has no inputs");
@@ -175,7 +189,9 @@ ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<Va
   }
   std::shared_ptr<const CircuitSchedule>& schedule = state_->circuits[key + name];
   if (!schedule) {
-    schedule = std::make_shared<CircuitSchedule>(build());
+    const auto imported = state_->imported_circuits.find(key + name);
+    schedule = imported != state_->imported_circuits.end() ? imported->second
+                                                           : std::make_shared<CircuitSchedule>(build());
     state_->gate_budget.Consume(schedule->GetCircuit().gates.size(), "circuit gates");
   }
   Check(schedule->GetCircuit().input_count == input_count,
@@ -335,10 +351,11 @@ ValueId ProgramBuilder::AddRows(const std::vector<RowSegment>& segments) {
       std::ranges::find_if(segments, [](const RowSegment& segment) { return segment.source.has_value(); });
   Check(model != segments.end(), "no row segment has a source");
   state_->CheckVector(*model->source);
-  Operation result = state_->DeriveOperation(operation::Rows{}, {*model->source});
+  const auto kept_segments = std::make_shared<std::vector<RowSegment>>();
+  Operation result = state_->DeriveOperation(operation::Rows{kept_segments}, {*model->source});
   result.operands.clear();
   result.shape.row_count = 0;
-  std::vector<RowSegment>& kept = std::get<operation::Rows>(result.parameters).segments;
+  std::vector<RowSegment>& kept = *kept_segments;
   std::unordered_map<ValueId, ValueId> operand_indexes;
   for (const RowSegment& segment : segments) {
     if (segment.count == 0) continue;

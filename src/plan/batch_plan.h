@@ -145,6 +145,15 @@ struct QueryCost {
   uint64_t rounds = 0;
 };
 
+// A node of a query's physical plan: a secret operator, a shared local subplan or a key index.
+struct PhysicalOperator {
+  size_t depth = 0;  // its inputs follow it, with the next higher depth
+  std::string description;
+  std::vector<std::string> steps;  // its methods
+  uint64_t row_count = 0;          // of its output, padding included
+  uint64_t bytes = 0;              // an operation that several nodes need counts for the first
+};
+
 struct QueryPlan {
   std::string name;
   // Why the query is refused, with the fix. A refused query has no other field.
@@ -155,9 +164,10 @@ struct QueryPlan {
   // the error word, and an error leaves no valid row.
   size_t output = 0;
   std::vector<OutputColumn> columns;
-  QueryCost cost;                        // as if the query ran alone
-  std::vector<std::string> disclosures;  // who learns what, one sentence each
-  std::vector<std::string> steps;        // for explain: each operator's location and method
+  QueryCost cost;                           // as if the query ran alone
+  std::vector<std::string> disclosures;     // who learns what, one sentence each
+  std::vector<std::string> steps;           // for explain: each operator's location and method
+  std::vector<PhysicalOperator> operators;  // in preorder
 };
 
 struct BatchPlan {

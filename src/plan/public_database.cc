@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <mutex>
 #include <unordered_map>
 
 #include "catalog/publisher_copy.h"
@@ -15,6 +16,8 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kMemoryLimitBytes = uint64_t{2} << 30;
+// The rows times the columns of a result of EvaluatePlan.
+constexpr uint64_t kMaxPlanValueCount = 2'000'000;
 
 // Private and large public tables exist, so that queries bind, but are empty.
 DuckDbConnection CreateDatabase(const Catalog& catalog) {
@@ -49,6 +52,7 @@ bool ReadsLargePublicTable(const PlanPtr& plan, const Catalog& catalog) {
 struct PublicDatabase::State {
   // Throws UserError if the statement or the data is at fault.
   std::vector<SqlRow> QueryRows(const std::string& sql) {
+    const std::scoped_lock lock(mutex);
     try {
       return connection.QueryRows(sql).rows;
     } catch (const DuckDbError& error) {
@@ -64,6 +68,7 @@ struct PublicDatabase::State {
   }
 
   DuckDbConnection connection;
+  std::recursive_mutex mutex;  // guards the connection and the results
   std::set<std::string> large_tables;
   std::unordered_map<std::string, std::vector<SqlRow>> plan_results;                         // by SQL text
   std::unordered_map<std::string, std::optional<std::vector<SqlValue>>> expression_results;  // by SQL text
@@ -97,8 +102,17 @@ const std::vector<SqlRow>& PublicDatabase::EvaluatePlan(const PlanPtr& plan) {
     Check(!state_->large_tables.contains(table), "the compiler has no rows of a large public table");
   std::string sql = PrintPlan(plan);
   if (!IsOrdered(plan)) sql = std::format("SELECT * FROM ({}) ORDER BY ALL NULLS FIRST", sql);
+  const std::scoped_lock lock(state_->mutex);
   if (const auto cached = state_->plan_results.find(sql); cached != state_->plan_results.end()) {
     return cached->second;
+  }
+  const uint64_t max_row_count = kMaxPlanValueCount / std::max<size_t>(plan->columns.size(), 2);
+  if (!state_->QueryRows(std::format("SELECT 1 FROM ({}) LIMIT 1 OFFSET {}", PrintPlan(plan), max_row_count))
+           .empty()) {
+    throw UserError(
+        std::format("a part of the query that reads no private table has more than {} rows; filter or "
+                    "aggregate it, or join it with a private table first",
+                    max_row_count));
   }
   std::vector<SqlRow> rows = state_->QueryRows(sql);
   for (SqlRow& row : rows) row.resize(plan->columns.size());  // removes the placeholder column, if any
@@ -111,6 +125,7 @@ std::optional<std::vector<SqlValue>> PublicDatabase::EvaluateExpression(
   std::string sql = std::format("SELECT CAST({} AS {})", PrintExpression(expression), expression->type.name);
   if (!columns.empty() || rows.size() != 1)
     sql += " FROM (" + PrintPlan(MakeNode(Values{rows}, {}, columns)) + ")";
+  const std::scoped_lock lock(state_->mutex);
   if (const auto cached = state_->expression_results.find(sql); cached != state_->expression_results.end()) {
     return cached->second;
   }

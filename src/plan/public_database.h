@@ -14,7 +14,7 @@ namespace tercet {
 // If so, PublicDatabase::EvaluatePlan cannot evaluate `plan`, although it may be public.
 bool ReadsLargePublicTable(const PlanPtr& plan, const Catalog& catalog);
 
-// Has no access to files or extensions. Caches results. Not thread-safe.
+// Has no access to files or extensions. Caches results. Thread-safe.
 class PublicDatabase {
  public:
   explicit PublicDatabase(const Catalog& catalog);
@@ -26,7 +26,8 @@ class PublicDatabase {
   std::vector<std::string> GetColumnNames(const std::string& sql);
   // DuckDB's bound, unoptimized plan of `sql`, as JSON text.
   std::string SerializePlan(const std::string& sql);
-  // The rows of a plan that reads no private table, in a deterministic order. Throws UserError.
+  // The rows of a plan that reads no private table, in a deterministic order. Throws UserError, also if they
+  // are too many to become constants of a program.
   const std::vector<SqlRow>& EvaluatePlan(const PlanPtr& plan);
   // `expression` on each of `rows`, whose values belong to `columns`. std::nullopt if any row raises an
   // error.

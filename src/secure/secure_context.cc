@@ -1,6 +1,10 @@
 #include "secure/secure_context.h"
 
 #include <algorithm>
+#include <format>
+#include <numeric>
+
+#include "plan/analysis/dependency_graph.h"
 
 namespace tercet {
 
@@ -27,11 +31,41 @@ Condition SecureContext::TestConjuncts(const Block& block, std::vector<Expressio
 }
 
 size_t SecureContext::ChooseMethod(const std::vector<MethodOption>& options) {
-  const auto get_rank = [&](const MethodOption& option) {
-    const uint64_t bytes = ConvertToBytes(option.cost, analyzer_.GetCatalog().federation.network);
-    return std::pair(option.name != forced_method_ || bytes == kUnaffordableCost.bytes, bytes);
+  // Estimates ignore what a computing party knows, and most of what later operators need.
+  constexpr uint64_t kMaxEstimateError = 4;
+  const auto get_bytes = [&](size_t index) {
+    return ConvertToBytes(options[index].cost, analyzer_.GetCatalog().federation.network);
   };
-  return std::ranges::min_element(options, {}, get_rank) - options.begin();
+  std::vector<size_t> indexes(options.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, {}, get_bytes);
+  const uint64_t max_bytes = MultiplyBounds(get_bytes(indexes.at(0)), kMaxEstimateError);
+  Decision decision{.id = {DecisionKind::kMethod}, .alternative_count = 0, .max_saved_bytes = max_bytes};
+  for (const size_t index : indexes) {
+    if (get_bytes(index) == kUnaffordableCost.bytes) break;
+    if (options[index].name == forced_method_) return index;
+    if (get_bytes(index) > max_bytes) continue;
+    decision.id.name += std::format("{} {} ", options[index].name, get_bytes(index));
+    ++decision.alternative_count;
+  }
+  return indexes[decisions_.Choose(std::move(decision))];
+}
+
+void SecureContext::AddStep(std::string step) {
+  if (!open_operators_.empty()) operators_[open_operators_.back()].steps.push_back(step);
+  steps_.push_back(std::move(step));
+}
+
+void SecureContext::OpenOperator(std::string description) {
+  operators_.push_back({.depth = open_operators_.size(), .description = std::move(description)});
+  open_operators_.push_back(operators_.size() - 1);
+  builder_.SetLabel(operators_.size());
+}
+
+void SecureContext::CloseOperator(uint64_t row_count) {
+  operators_[open_operators_.back()].row_count = row_count;
+  open_operators_.pop_back();
+  builder_.SetLabel(open_operators_.empty() ? 0 : open_operators_.back() + 1);
 }
 
 ValueId SecureContext::GetIndicator(Shape shape, const Condition& condition) const {

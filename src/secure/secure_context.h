@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "plan/decisions.h"
 #include "plan/properties.h"
 #include "secure/block.h"
 #include "secure/cost_model.h"
@@ -19,14 +20,15 @@ struct MethodOption {
   Cost cost;
 };
 
-// `builder` and `analyzer` must outlive the context. Several contexts may share them.
+// The reference arguments must outlive the context. Several contexts may share them.
 class SecureContext {
  public:
-  SecureContext(ProgramBuilder& builder, PlanAnalyzer& analyzer, uint64_t hash_seed)
-      : builder_(builder), analyzer_(analyzer), hash_seed_(hash_seed) {}
+  SecureContext(ProgramBuilder& builder, PlanAnalyzer& analyzer, Decisions& decisions, uint64_t hash_seed)
+      : builder_(builder), analyzer_(analyzer), decisions_(decisions), hash_seed_(hash_seed) {}
 
   ProgramBuilder& GetBuilder() const { return builder_; }
   PlanAnalyzer& GetAnalyzer() const { return analyzer_; }
+  Decisions& GetDecisions() const { return decisions_; }
   uint64_t GetHashSeed() const { return hash_seed_; }
   uint64_t GetMaxTaskRows() const { return analyzer_.GetCatalog().federation.limits.max_task_rows; }
   RowOperations GetRows(Shape shape) const { return {builder_, shape}; }
@@ -41,7 +43,8 @@ class SecureContext {
   // The arithmetic value that is 1 where `condition` holds, and 0 elsewhere.
   ValueId GetIndicator(Shape shape, const Condition& condition) const;
 
-  // The index of the first cheapest of `options`, among those of the forced method if one is affordable.
+  // The index of the first cheapest of `options`, among those of the forced method if one is affordable. The
+  // plan search also tries those with similar estimates.
   size_t ChooseMethod(const std::vector<MethodOption>& options);
   void ForceMethod(std::string name) { forced_method_ = std::move(name); }
 
@@ -49,17 +52,24 @@ class SecureContext {
   const std::vector<RowError>& GetErrors() const { return errors_; }
 
   // Describes an operator's location and method for explain.
-  void AddStep(std::string step) { steps_.push_back(std::move(step)); }
+  void AddStep(std::string step);
   const std::vector<std::string>& GetSteps() const { return steps_; }
+  // Steps and operations belong to the innermost open operator. Operator i has the builder's label i + 1.
+  void OpenOperator(std::string description);
+  void CloseOperator(uint64_t row_count);
+  const std::vector<PhysicalOperator>& GetOperators() const { return operators_; }
 
  private:
   ProgramBuilder& builder_;
   PlanAnalyzer& analyzer_;
+  Decisions& decisions_;
   uint64_t hash_seed_;
   std::string forced_method_;
   std::map<ValueId, ValueId> consequences_;
   std::vector<RowError> errors_;
   std::vector<std::string> steps_;
+  std::vector<PhysicalOperator> operators_;
+  std::vector<uint32_t> open_operators_;  // indexes in `operators_`
 };
 
 }  // namespace tercet

@@ -1,5 +1,9 @@
 #include "compiler/lowering/key_list_choice.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
 #include "compiler/lowering/key_prefix.h"
 #include "plan/analysis/dependency_graph.h"
 
@@ -20,11 +24,13 @@ uint64_t EstimateBytes(PlanAnalyzer& analyzer, const KeyedRelation& relation, ui
 
 }  // namespace
 
-std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation> relations) {
+std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation> relations,
+                                          Decisions& decisions) {
   if (analyzer.GetCatalog().size_bounds.empty()) return relations;
   uint64_t hybrid_bytes = 0;
   uint64_t oblivious_bytes = 0;
   std::vector<KeyedRelation> oblivious_relations;
+  std::vector<KeyedRelation> shortest_relations;
   for (const KeyedRelation& unfiltered : relations) {
     KeyedRelation own = unfiltered;
     own.key_list = own.own_key_list;
@@ -35,11 +41,27 @@ std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<Ke
     const uint64_t unfiltered_bytes =
         EstimateBytes(analyzer, unfiltered, is_shared ? kSharedSortBytes : kOwnSortBytes);
     oblivious_relations.push_back(own_bytes < unfiltered_bytes ? own : unfiltered);
+    const bool is_much_shorter =
+        CountListedKeys(analyzer, own.key_list) < CountListedKeys(analyzer, unfiltered.key_list) / 2;
+    shortest_relations.push_back(is_much_shorter ? own : unfiltered);
     oblivious_bytes = AddBounds(oblivious_bytes, std::min(own_bytes, unfiltered_bytes));
     hybrid_bytes = AddBounds(hybrid_bytes, EstimateBytes(analyzer, unfiltered, kHybridIndexBytes));
   }
   const bool can_be_hybrid = FindIndexBuilder(analyzer, relations) || FindVisiblePrefix(analyzer, relations);
-  return can_be_hybrid && hybrid_bytes <= oblivious_bytes ? relations : oblivious_relations;
+  std::vector<std::vector<KeyedRelation>> options;
+  std::vector<uint64_t> key_counts;
+  for (const auto& option :
+       {can_be_hybrid && hybrid_bytes <= oblivious_bytes ? relations : oblivious_relations, relations,
+        shortest_relations}) {
+    uint64_t key_count = 0;
+    for (const KeyedRelation& relation : option)
+      key_count = AddBounds(key_count, CountListedKeys(analyzer, relation.key_list));
+    if (std::ranges::count(key_counts, key_count) > 0) continue;
+    key_counts.push_back(key_count);
+    options.push_back(option);
+  }
+  return std::move(options[decisions.Choose(
+      {{DecisionKind::kKey, fmt::format("key lists {}", key_counts)}, options.size()})]);
 }
 
 }  // namespace tercet

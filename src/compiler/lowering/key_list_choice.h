@@ -8,10 +8,12 @@
 #include <vector>
 
 #include "compiler/lowering/keyed_relation.h"
+#include "plan/decisions.h"
 
 namespace tercet {
 
 // Returns `relations` with the key lists that send the fewest bytes (journal/approved_sizes.md).
-std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation> relations);
+std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation> relations,
+                                          Decisions& decisions);
 
 }  // namespace tercet

@@ -1,8 +1,10 @@
 #include "compiler/lowering/key_planner.h"
 
 #include <algorithm>
+#include <format>
 
 #include "compiler/lowering/key_list_choice.h"
+#include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -11,7 +13,7 @@ namespace tercet {
 namespace {
 
 // Building an oblivious index costs about as many bytes per row as using it for this many blocks.
-constexpr double kObliviousIndexCost = 4;
+constexpr uint64_t kObliviousIndexCost = 4;
 // An input of at most this many rows is broadcast or sorted at less cost than a secondary key has.
 constexpr uint64_t kMaxSmallInputRows = 32;
 
@@ -88,7 +90,7 @@ NodeKey SelectInputKey(const PlanPtr& node, const std::vector<KeyColumn>& key, s
 
 class KeyPlanner {
  public:
-  explicit KeyPlanner(PlanAnalyzer& analyzer) : analyzer_(analyzer) {}
+  KeyPlanner(PlanAnalyzer& analyzer, Decisions& decisions) : analyzer_(analyzer), decisions_(decisions) {}
 
   std::vector<PlannedIndex> Run(const PlanPtr& plan) {
     const ColumnSet join_columns = ListJoinColumns(plan);
@@ -101,12 +103,10 @@ class KeyPlanner {
           keys, [&](const std::vector<KeyColumn>& key) { return IsJoinedGroupKey(node, key, join_columns); });
       for (const std::vector<KeyColumn>& key : keys) AddOption(node, key, std::nullopt, options);
       if (options.empty()) AddSecondaryKeyOptions(node, ListCandidateKeys(node), options);
-      if (options.empty()) continue;
-      AddIndex(std::ranges::min(options, {}, [&](const PlannedIndex& option) {
-        return EstimateCost(ChooseKeyLists(analyzer_, option.relations));
-      }));
+      if (!options.empty()) AddIndex(ChooseOption(std::move(options)));
     }
-    for (PlannedIndex& index : indexes_) index.relations = ChooseKeyLists(analyzer_, index.relations);
+    for (PlannedIndex& index : indexes_)
+      index.relations = ChooseKeyLists(analyzer_, index.relations, decisions_);
     return std::move(indexes_);
   }
 
@@ -288,14 +288,23 @@ class KeyPlanner {
     return relations;
   }
 
-  double EstimateCost(const std::vector<KeyedRelation>& relations) const {
-    const double build_cost = FindIndexBuilder(analyzer_, relations) ? 0 : kObliviousIndexCost;
-    double cost = 0;
-    for (const KeyedRelation& relation : relations) {
-      cost += static_cast<double>(CountListedKeys(analyzer_, relation.key_list)) *
-              (static_cast<double>(relation.pivot_block_count) + build_cost);
-    }
+  // In rows of blocks.
+  uint64_t EstimateCost(const PlannedIndex& option) const {
+    Decisions defaults;
+    const std::vector<KeyedRelation> relations = ChooseKeyLists(analyzer_, option.relations, defaults);
+    const uint64_t build_cost = FindIndexBuilder(analyzer_, relations) ? 0 : kObliviousIndexCost;
+    uint64_t cost = 0;
+    for (const KeyedRelation& relation : relations)
+      cost = AddBounds(cost, MultiplyBounds(CountListedKeys(analyzer_, relation.key_list),
+                                            relation.pivot_block_count + build_cost));
     return cost;
+  }
+
+  PlannedIndex ChooseOption(std::vector<PlannedIndex> options) const {
+    std::ranges::stable_sort(options, {}, [&](const PlannedIndex& option) { return EstimateCost(option); });
+    Decision decision{{DecisionKind::kKey, "key"}, options.size()};
+    for (const PlannedIndex& option : options) decision.id.name += std::format(" {}", EstimateCost(option));
+    return std::move(options[decisions_.Choose(std::move(decision))]);
   }
 
   // Merges `added` with every index that already has one of its relations.
@@ -316,6 +325,7 @@ class KeyPlanner {
   }
 
   PlanAnalyzer& analyzer_;
+  Decisions& decisions_;
   std::vector<PlannedIndex> indexes_;
   std::map<std::pair<PlanPtr, std::vector<ColumnId>>, PlanPtr>
       distinct_keys_;  // by local subplan and columns
@@ -332,8 +342,8 @@ const PlannedSecondaryKey* FindPlannedSecondaryKey(const std::vector<PlannedInde
   return nullptr;
 }
 
-std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan) {
-  return KeyPlanner(analyzer).Run(plan);
+std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan, Decisions& decisions) {
+  return KeyPlanner(analyzer, decisions).Run(plan);
 }
 
 }  // namespace tercet

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "compiler/lowering/keyed_relation.h"
+#include "plan/decisions.h"
 
 namespace tercet {
 
@@ -36,6 +37,6 @@ const PlannedSecondaryKey* FindPlannedSecondaryKey(const std::vector<PlannedInde
                                                    const PlanPtr& node);
 
 // A local subplan occurs in at most one of the results.
-std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan);
+std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan, Decisions& decisions);
 
 }  // namespace tercet

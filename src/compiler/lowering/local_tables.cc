@@ -116,6 +116,8 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
   std::ranges::transform(planned.relations, std::back_inserter(key_lists), &KeyedRelation::key_list);
   const std::optional<KeyPrefix> prefix = FindVisiblePrefix(analyzer_, planned.relations);
   const Partitioning partitioning{planned.partition_count, prefix.value_or(KeyPrefix())};
+  index_operators_[&planned - planned_indexes_.data()] = context_.GetOperators().size();
+  context_.OpenOperator("Key index");
   const SharedKeys keys = ShareKeys(key_lists, partitioning);
 
   const Federation& federation = analyzer_.GetCatalog().federation;
@@ -143,10 +145,12 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
     return SortKeys(planned.other_key_lists.empty() ? keys : ShareKeys(key_lists, partitioning),
                     keys.layouts);
   };
-  return built_indexes_[&planned] = {
-             std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, build_grouping(), name,
-                                              partitioning.prefix.max_keys_per_value),
-             keys.layouts, partitioning};
+  const BuiltIndex& built = built_indexes_[&planned] = {
+      std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, build_grouping(), name,
+                                       partitioning.prefix.max_keys_per_value),
+      keys.layouts, partitioning};
+  context_.CloseOperator(CountRows(keys.parts));
+  return built;
 }
 
 // Sorts all `keys`, and groups the rows of the parts of `layouts`.

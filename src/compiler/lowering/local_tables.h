@@ -31,6 +31,8 @@ class LocalTables {
   uint64_t GetPartitionRows() const { return partition_rows_; }
   // The layouts that have been shared so far.
   const std::set<size_t>& GetLayouts() const { return layouts_; }
+  // For each planned index that has been built, its index in SecureContext::GetOperators.
+  const std::map<size_t, size_t>& GetIndexOperators() const { return index_operators_; }
 
  private:
   struct Partitioning {
@@ -72,6 +74,7 @@ class LocalTables {
   uint64_t partition_rows_;
   std::map<const PlannedIndex*, BuiltIndex> built_indexes_;
   std::set<size_t> layouts_;
+  std::map<size_t, size_t> index_operators_;
 };
 
 }  // namespace tercet

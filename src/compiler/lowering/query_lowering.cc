@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/error.h"
+#include "compiler/lowering/compaction_choice.h"
 #include "compiler/lowering/hybrid_keys.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/public_database.h"
@@ -25,6 +26,8 @@ constexpr size_t kMaxConstantRows = 32;
 SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std::string>& column_names) {
   PlanAnalyzer& analyzer = context_.GetAnalyzer();
   const uint64_t max_result_rows = analyzer.GetCatalog().federation.limits.max_result_rows;
+  column_names_ = InferColumnNames(result.rows, analyzer.GetCatalog().federation);
+  context_.OpenOperator("Result");
   const SecretTable& table = Lower(result.rows);
   std::vector<Block> blocks;
   if (result.sort.limit.value_or(UINT64_MAX) <= max_result_rows) {
@@ -36,7 +39,10 @@ SecretOutput QueryLowering::LowerResult(ResultPlan result, const std::vector<std
     blocks = {CompactRows(context_, table, row_bound)};
   }
   MaterializeSortKeys(result, column_names, blocks);
-  return BuildOutput(context_, ApplySort(blocks, result.sort), result.outputs, column_names);
+  const Block rows = ApplySort(blocks, result.sort);
+  SecretOutput output = BuildOutput(context_, rows, result.outputs, column_names);
+  context_.CloseOperator(rows.shape.GetTotalRowCount());
+  return output;
 }
 
 // Computes each sort key once, also where it is an output.
@@ -59,6 +65,9 @@ void QueryLowering::MaterializeSortKeys(ResultPlan& result, const std::vector<st
 const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
   if (const auto found = tables_.find(plan); found != tables_.end()) return found->second;
   const Placement placement = context_.GetAnalyzer().GetProperties(plan).placement;
+  context_.OpenOperator(placement == Placement::kSecret  ? FormatNode(plan, column_names_)
+                        : placement == Placement::kLocal ? "Share"
+                                                         : "Public rows");
   SecretTable table = placement == Placement::kSecret  ? LowerSecret(plan)
                       : placement == Placement::kLocal ? local_tables_.ShareRelation(plan)
                                                        : LowerPublic(plan);
@@ -69,7 +78,8 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
   std::erase_if(table.blocks, [](const Block& block) { return block.is_valid.is_false; });
   if (table.blocks.empty()) table = {.blocks = {MakeEmptyBlock(plan->columns)}};
   if (placement == Placement::kSecret)
-    table = ApplyCompaction(context_, plan, std::move(table), compactions_);
+    table = ApplyCompaction(context_, plan, std::move(table), forces_compaction_);
+  context_.CloseOperator(CountRows(table.blocks));
   return tables_[plan] = std::move(table);
 }
 

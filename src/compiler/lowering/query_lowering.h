@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "compiler/lowering/compaction_search.h"
 #include "compiler/lowering/local_tables.h"
 #include "compiler/lowering/owner_groupings.h"
 #include "compiler/lowering/result_plan.h"
+#include "plan/plan_formatter.h"
 #include "secure/operators/output.h"
 
 namespace tercet {
@@ -16,10 +16,10 @@ namespace tercet {
 // The arguments must outlive the object.
 class QueryLowering {
  public:
-  QueryLowering(SecureContext& context, LocalTables& local_tables, CompactionChoice& compactions)
+  QueryLowering(SecureContext& context, LocalTables& local_tables, bool forces_compaction)
       : context_(context),
         local_tables_(local_tables),
-        compactions_(compactions),
+        forces_compaction_(forces_compaction),
         owner_groupings_(context, local_tables.GetRegistry(), local_tables.GetPartitionRows()) {}
 
   // Throws UserError if an operator has no affordable form on shares.
@@ -41,7 +41,8 @@ class QueryLowering {
 
   SecureContext& context_;
   LocalTables& local_tables_;
-  CompactionChoice& compactions_;
+  bool forces_compaction_;
+  ColumnNames column_names_;
   OwnerGroupings owner_groupings_;
   std::map<PlanPtr, SecretTable> tables_;
 };

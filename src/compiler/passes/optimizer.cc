@@ -109,8 +109,14 @@ constexpr std::array kPasses = {
 }  // namespace
 
 Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::string>& disabled_passes) {
+  Decisions decisions;
+  return OptimizeQuery(std::move(query), analyzer, disabled_passes, decisions);
+}
+
+Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::string>& disabled_passes,
+                    Decisions& decisions) {
   VerifyPlan(query.root, analyzer.GetCatalog(), "import");
-  PassContext context{analyzer};
+  PassContext context{analyzer, decisions};
   query.root = CopyWithFreshIds(query.root, context.next_column_id);
   const std::vector<PlanColumn> outputs = query.root->columns;
   for (const Pass& pass : kPasses) {

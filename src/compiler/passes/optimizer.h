@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "plan/decisions.h"
 #include "plan/plan.h"
 #include "plan/properties.h"
 
@@ -12,6 +13,9 @@ namespace tercet {
 
 // Runs the passes in order, except `disabled_passes`, and verifies the plan after each. The result has the
 // rows, the order and the column types of `query`. It depends on public metadata alone.
+Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::string>& disabled_passes,
+                    Decisions& decisions);
+// With the default of every decision.
 Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::string>& disabled_passes = {});
 
 // The passes that can be disabled without leaving a plan that the lowering refuses as unsupported.

@@ -6,6 +6,7 @@
 // reveal nothing.
 #pragma once
 
+#include "plan/decisions.h"
 #include "plan/plan_rewriting.h"
 #include "plan/properties.h"
 
@@ -37,6 +38,7 @@ struct PassContext {
   }
 
   PlanAnalyzer& analyzer;
+  Decisions& decisions;
   ColumnId next_column_id = 0;
 };
 

@@ -136,8 +136,9 @@ class BitRewriter {
     std::vector<ValueId> slices;
     for (size_t start = 0; start < row_count; start += shape.row_count) {
       const size_t count = std::min(shape.row_count, row_count - start);
-      operation::Rows rows{{{.source = 0, .count = count, .start = start}}};
-      if (count < shape.row_count) rows.segments.push_back({.count = shape.row_count - count});
+      std::vector<RowSegment> segments = {{.source = 0, .count = count, .start = start}};
+      if (count < shape.row_count) segments.push_back({.count = shape.row_count - count});
+      operation::Rows rows{std::make_shared<std::vector<RowSegment>>(std::move(segments))};
       slices.push_back(Append({std::move(rows), {value}, ShareKind::kBoolean, shape, bit_width}));
     }
     const std::shared_ptr<const CircuitSchedule> adder = GetMultipleAdder(slices.size(), bit_width);

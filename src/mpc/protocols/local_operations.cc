@@ -40,7 +40,7 @@ template <typename Vector>
 Vector ConcatenateSegments(const Operation& operation, const ComponentOperands<Vector>& operands) {
   Vector result = Vector::MakeZeros(operation.shape.row_count, operation.bit_width);
   size_t row = 0;
-  for (const RowSegment& segment : std::get<operation::Rows>(operation.parameters).segments) {
+  for (const RowSegment& segment : *std::get<operation::Rows>(operation.parameters).segments) {
     if (segment.source) CopySegment(result, row, *operands.vectors[*segment.source], segment);
     row += segment.count;
   }

@@ -172,6 +172,7 @@ Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
   if (random.DrawPercent(30)) scenario.max_task_rows = random.DrawBetween(1, 16);
   scenario.has_approved_sizes = random.DrawPercent(50);
   scenario.options.forces_compaction = random.DrawPercent(25);
+  if (random.DrawPercent(40)) scenario.options.decision_seed = random.DrawBetween(0, 1000);
   return scenario;
 }
 

@@ -1,0 +1,47 @@
+#include "compiler/lowering/batch_lowering.h"
+
+#include <fmt/format.h>
+
+#include "common/crypto.h"
+#include "compiler/lowering/query_lowering.h"
+#include "plan/hash_seed.h"
+
+namespace tercet {
+
+LoweredQuery BatchLowering::LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery& query,
+                                       Decisions& decisions) {
+  SecureContext context(builder_, analyzer, decisions, options_.hash_seed);
+  context.ForceMethod(options_.forced_method);
+  LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
+  SecretOutput output = QueryLowering(context, local_tables, options_.forces_compaction)
+                            .LowerResult(query.result, query.column_names);
+  return {std::move(output), local_tables.GetLayouts(), context.GetSteps(), context.GetOperators(),
+          local_tables.GetIndexOperators()};
+}
+
+QueryCost BatchLowering::ComputeCost(const Program& program, const std::set<size_t>& layouts) const {
+  const ProgramCost program_cost = ComputeProgramCost(program);
+  QueryCost cost{.bytes = program_cost.total_bytes, .rounds = program_cost.round_count};
+  for (const size_t layout : layouts) cost.shared_rows += plan_.layouts[layout].shape.GetTotalRowCount();
+  return cost;
+}
+
+BatchPlan BatchLowering::TakePlan(Program program, std::vector<QueryPlan> queries,
+                                  const std::set<size_t>& layouts) {
+  plan_.program = std::move(program);
+  plan_.queries = std::move(queries);
+  plan_.cost = ComputeCost(plan_.program, layouts);
+  std::string text = fmt::format("{}\n{}\n{}\n{}\n{}", policy_hash_, plan_.recipient, plan_.hash_seed,
+                                 HashProgram(plan_.program), registry_.GetDescription());
+  text += fmt::format("partitioning {}\n", kPartitioningVersion);
+  for (const QueryPlan& query : plan_.queries) {
+    text += fmt::format("query {:?} {} {}\n", query.name, query.refusal.has_value(), query.output);
+    for (const OutputColumn& column : query.columns) {
+      text += fmt::format("{:?} {}\n", column.name, DescribeEncoding(column.type, column.bounds));
+    }
+  }
+  plan_.hash = ComputeSha256Hex(text);
+  return std::move(plan_);
+}
+
+}  // namespace tercet

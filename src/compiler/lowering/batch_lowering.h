@@ -1,0 +1,57 @@
+// A BatchPlan under construction. Queries that are lowered into it share their equal inputs and operations.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "compiler/compiler.h"
+#include "compiler/lowering/input_registry.h"
+#include "compiler/lowering/key_planner.h"
+#include "compiler/lowering/result_plan.h"
+#include "secure/operators/output.h"
+
+namespace tercet {
+
+// A query after the passes and key planning.
+struct KeyedQuery {
+  ResultPlan result;
+  std::vector<std::string> column_names;
+  std::vector<PlannedIndex> indexes;
+};
+
+struct LoweredQuery {
+  SecretOutput output;
+  std::set<size_t> layouts;
+  std::vector<std::string> steps;
+  std::vector<PhysicalOperator> operators;   // without their bytes
+  std::map<size_t, size_t> index_operators;  // indexes in `operators`, by index in KeyedQuery::indexes
+};
+
+// `catalog` and `options` must outlive the object.
+class BatchLowering {
+ public:
+  BatchLowering(const Catalog& catalog, const CompileOptions& options)
+      : options_(options),
+        policy_hash_(catalog.federation.policy_hash),
+        plan_{.recipient = options.recipient, .hash_seed = options.hash_seed},
+        registry_(catalog.federation, builder_, plan_) {}
+
+  // Throws UserError if an operator has no affordable form on shares.
+  LoweredQuery LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery& query, Decisions& decisions);
+  QueryCost ComputeCost(const Program& program, const std::set<size_t>& layouts) const;
+  // Completes the plan with its cost and its hash. The object is unusable afterwards.
+  BatchPlan TakePlan(Program program, std::vector<QueryPlan> queries, const std::set<size_t>& layouts);
+
+  ProgramBuilder& GetBuilder() { return builder_; }
+
+ private:
+  const CompileOptions& options_;
+  std::string policy_hash_;
+  ProgramBuilder builder_;
+  BatchPlan plan_;
+  InputRegistry registry_;
+};
+
+}  // namespace tercet

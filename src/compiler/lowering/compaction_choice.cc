@@ -1,0 +1,57 @@
+#include "compiler/lowering/compaction_choice.h"
+
+#include <algorithm>
+#include <format>
+
+#include "plan/analysis/dependency_graph.h"
+#include "secure/operators/compaction.h"
+
+namespace tercet {
+namespace {
+
+// No operator sends more for one row.
+constexpr uint64_t kMaxRowBytes = 20'000;
+
+// The most secret joins and aggregates on a path to a leaf.
+size_t GetDepth(PlanAnalyzer& analyzer, const PlanPtr& plan) {
+  if (analyzer.GetPlacement(plan).placement != Placement::kSecret) return 0;
+  size_t depth = 0;
+  for (const PlanPtr& input : plan->inputs) depth = std::max(depth, GetDepth(analyzer, input));
+  return depth + (plan->GetIf<Join>() != nullptr || plan->GetIf<Aggregate>() != nullptr ? 1 : 0);
+}
+
+// The blocks that agree on their constant columns hold one group of those columns.
+uint64_t BoundValidRows(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<Block>& blocks) {
+  std::vector<ColumnId> constants;
+  for (const PlanColumn& column : plan->columns) {
+    if (IsConstantPerBlock(blocks, column.id)) constants.push_back(column.id);
+  }
+  const uint64_t group_size = analyzer.GetGroupSizeBound(plan, {constants.begin(), constants.end()});
+  uint64_t row_bound = 0;
+  for (const std::vector<size_t>& indexes : GroupByConstants(blocks, constants)) {
+    uint64_t row_count = 0;
+    for (const size_t index : indexes) row_count += blocks[index].shape.GetTotalRowCount();
+    row_bound += std::min(row_count, group_size);
+  }
+  return std::min(row_bound, analyzer.GetRowBound(plan));
+}
+
+}  // namespace
+
+SecretTable ApplyCompaction(SecureContext& context, const PlanPtr& plan, SecretTable table, bool is_forced) {
+  PlanAnalyzer& analyzer = context.GetAnalyzer();
+  const uint64_t row_count = CountRows(table.blocks);
+  const uint64_t row_bound = BoundValidRows(analyzer, plan, table.blocks);
+  if (row_bound >= row_count) return table;
+  const auto is_selected = [&] {
+    return CountCompactedRows(table, row_bound) < row_count / 5 * 4 &&
+           context.GetDecisions().ChooseBoolean(
+               {DecisionKind::kCompaction,
+                std::format("{} {} {}", GetDepth(analyzer, plan), row_count, row_bound)},
+               false, MultiplyBounds(row_count, kMaxRowBytes));
+  };
+  if (is_forced || is_selected()) return {.blocks = {CompactTable(context, table, row_bound)}};
+  return table;
+}
+
+}  // namespace tercet

@@ -1,0 +1,93 @@
+#include "compiler/search/plan_search.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "plan/analysis/dependency_graph.h"
+#include "plan/canonical_plan.h"
+
+namespace tercet {
+namespace {
+
+// Other queries are likelier to share the operations of a default, so a change must save this fraction.
+constexpr uint64_t kMinSavingDivisor = 32;
+
+}  // namespace
+
+void PlanSearch::RunFirstTrial(Query imported) {
+  imported_ = std::move(imported);
+  best_ = RunTrial(analyzer_, imported_, options_, {}, nullptr);
+}
+
+void PlanSearch::ImprovePlan(uint64_t work_budget, const KeyListUses& key_list_uses) {
+  for (uint64_t work = 0; work + best_.work <= work_budget;) {
+    const std::optional<Change> change = FindNextChange();
+    if (!change) return;
+    tried_changes_.insert(*change);
+    Alternatives alternatives = best_.decisions.GetAlternatives();
+    alternatives[change->first] = change->second;
+    Trial trial = RunTrial(analyzer_, imported_, options_, std::move(alternatives), &best_);
+    work += trial.work;
+    const uint64_t best_score = ComputeScore(best_, key_list_uses);
+    const uint64_t score = ComputeScore(trial, key_list_uses);
+    spdlog::debug("alternative {} of decision \"{}\" scores {} bytes against {}, with work {}",
+                  change->second, change->first.name, score, best_score, trial.work);
+    if (std::pair(trial.refusal.has_value(), score) <
+        std::pair(best_.refusal.has_value(), best_score - best_score / kMinSavingDivisor)) {
+      best_ = std::move(trial);
+    } else {
+      ++failure_counts_[change->first.kind];
+    }
+  }
+}
+
+std::set<std::string> PlanSearch::ListKeyLists() const {
+  std::set<std::string> fingerprints;
+  for (const PlannedIndex& index : best_.query.indexes) {
+    for (const KeyedRelation& relation : index.relations)
+      fingerprints.insert(GetFingerprint(relation.key_list));
+  }
+  return fingerprints;
+}
+
+// Kinds take turns, so that one with many useless alternatives cannot use up the budget. Within a kind, all
+// second alternatives precede the third ones, from the leaves up.
+std::optional<PlanSearch::Change> PlanSearch::FindNextChange() const {
+  const auto get_rank = [&](const Change& change) {
+    const DecisionKind kind = change.first.kind;
+    return std::tuple(failure_counts_.contains(kind) ? failure_counts_.at(kind) : 0, kind, change.second);
+  };
+  std::optional<Change> next;
+  for (const Decision& decision : best_.decisions.GetHistory()) {
+    if (best_.cost && decision.max_saved_bytes < best_.cost->bytes / kMinSavingDivisor) continue;
+    for (size_t alternative = 1; alternative < decision.alternative_count; ++alternative) {
+      Change change{decision.id, alternative};
+      if (!tried_changes_.contains(change) && (!next || get_rank(change) < get_rank(*next)))
+        next = std::move(change);
+    }
+  }
+  return next;
+}
+
+// The trial's cost in bytes. The queries that use a key list pay equal parts of its rows' share of an index.
+uint64_t PlanSearch::ComputeScore(const Trial& trial, const KeyListUses& key_list_uses) {
+  if (!trial.cost) return UINT64_MAX;
+  uint64_t score =
+      ConvertToBytes({trial.cost->bytes, trial.cost->rounds}, analyzer_.GetCatalog().federation.network);
+  for (const auto& [index, operator_index] : trial.lowered.index_operators) {
+    const PhysicalOperator& node = trial.lowered.operators[operator_index];
+    std::map<std::string, uint64_t> key_counts;
+    for (const KeyedRelation& relation : trial.query.indexes[index].relations)
+      key_counts[GetFingerprint(relation.key_list)] = CountListedKeys(analyzer_, relation.key_list);
+    uint64_t shared_bytes = 0;
+    for (const auto& [fingerprint, key_count] : key_counts) {
+      const uint64_t bytes = node.bytes / node.row_count * key_count;
+      if (key_list_uses.contains(fingerprint)) shared_bytes += bytes - bytes / key_list_uses.at(fingerprint);
+    }
+    score -= std::min(shared_bytes, node.bytes);
+  }
+  return score;
+}
+
+}  // namespace tercet

@@ -1,0 +1,51 @@
+// Searches for the cheapest plan of one query (journal/plan_search.md).
+//
+// The first trial takes the default of every decision (plan/decisions.h). Each further trial changes one
+// decision of the best trial so far, and replaces it if its program is cheaper. Budgets count operations,
+// never time, so all organizations run the same trials.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "compiler/search/trial.h"
+
+namespace tercet {
+
+// The number of a batch's queries whose first trial has an index of a key list, by the list's fingerprint.
+using KeyListUses = std::map<std::string, uint64_t>;
+
+// The reference arguments must outlive the object. Different objects may run concurrently.
+class PlanSearch {
+ public:
+  PlanSearch(const Catalog& catalog, PublicDatabase& database, const CompileOptions& options)
+      : analyzer_(catalog, database), options_(options) {}
+
+  PlanAnalyzer& GetAnalyzer() { return analyzer_; }
+
+  // Must precede the functions below.
+  void RunFirstTrial(Query imported);
+  // Runs trials until their Trial::work reaches `work_budget`, or no alternative is left.
+  void ImprovePlan(uint64_t work_budget, const KeyListUses& key_list_uses);
+
+  Trial& GetBestTrial() { return best_; }
+  // The fingerprints of the key lists of the best trial's indexes.
+  std::set<std::string> ListKeyLists() const;
+
+ private:
+  using Change = std::pair<DecisionId, size_t>;
+
+  std::optional<Change> FindNextChange() const;
+  uint64_t ComputeScore(const Trial& trial, const KeyListUses& key_list_uses);
+
+  PlanAnalyzer analyzer_;
+  const CompileOptions& options_;
+  Query imported_;
+  Trial best_;
+  std::set<Change> tried_changes_;
+  std::map<DecisionKind, size_t> failure_counts_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,101 @@
+#include "compiler/search/trial.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/error.h"
+#include "compiler/lowering/index_sharing.h"
+#include "compiler/passes/optimizer.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+// They bound the time and the memory that the lowering of one query takes.
+constexpr uint64_t kMaxQueryOperations = 2'000'000;
+constexpr uint64_t kMaxQueryGates = 15'000'000;
+
+// The weights of Trial::work (journal/plan_search.md).
+constexpr uint64_t kWorkPerPlanNode = 500;
+constexpr uint64_t kWorkPerAddedOperation = 2;
+constexpr uint64_t kWorkPerProgramOperation = 4;
+
+void CheckLimits(const Limits& limits, const QueryCost& cost, const std::vector<std::string>& steps) {
+  const auto check = [&](const char* name, uint64_t value, uint64_t limit) {
+    if (value <= limit) return;
+    throw UserError(fmt::format(
+        "the plan needs {}, more than limits.{} = {}; aggregate before joining, declare `keys`, "
+        "`domains`, `ranges` or `unique` for its columns, or raise the limit. Its operators are:\n{}",
+        value, name, limit, fmt::join(steps, "\n")));
+  };
+  check("max_shared_rows", cost.shared_rows, limits.max_shared_rows);
+  check("max_bytes", cost.bytes, limits.max_bytes);
+  check("max_rounds", cost.rounds, limits.max_rounds);
+}
+
+// The alternatives that affect a KeyedQuery.
+auto SelectPlanAlternatives(const Decisions& decisions) {
+  const Alternatives& alternatives = decisions.GetAlternatives();
+  return std::ranges::subrange(alternatives.begin(), alternatives.lower_bound({DecisionKind::kCompaction}));
+}
+
+KeyedQuery PlanQuery(PlanAnalyzer& analyzer, const Query& imported, const CompileOptions& options,
+                     Decisions& decisions, const Trial* earlier) {
+  if (earlier != nullptr && earlier->query.result.rows &&
+      std::ranges::equal(SelectPlanAlternatives(decisions), SelectPlanAlternatives(earlier->decisions))) {
+    for (const Decision& decision : earlier->decisions.GetHistory()) {
+      if (decision.id.kind < DecisionKind::kCompaction) decisions.Choose(decision);
+    }
+    return earlier->query;
+  }
+  const Query optimized = OptimizeQuery(imported, analyzer, options.disabled_passes, decisions);
+  KeyedQuery query{SeparateResult(analyzer, optimized.root), optimized.column_names};
+  query.indexes = PlanKeyIndexes(analyzer, query.result.rows, decisions);
+  std::vector<PlannedIndex*> indexes;
+  indexes.reserve(query.indexes.size());
+  for (PlannedIndex& index : query.indexes) indexes.push_back(&index);
+  AssignPartitionCounts(analyzer, indexes, options.partition_rows);
+  return query;
+}
+
+}  // namespace
+
+Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const CompileOptions& options,
+               Alternatives alternatives, const Trial* earlier) {
+  Trial trial{.decisions = Decisions(std::move(alternatives), options.decision_seed),
+              .lowering = std::make_unique<BatchLowering>(analyzer.GetCatalog(), options)};
+  ProgramBuilder& builder = trial.lowering->GetBuilder();
+  builder.SetLimits(kMaxQueryOperations, kMaxQueryGates);
+  if (earlier != nullptr) builder.ImportCircuits(earlier->lowering->GetBuilder());
+  trial.refusal = CatchRefusal([&] {
+    trial.query = PlanQuery(analyzer, imported, options, trial.decisions, earlier);
+    trial.lowered = trial.lowering->LowerQuery(analyzer, trial.query, trial.decisions);
+    trial.program = builder.Finish({trial.lowered.output.value});
+    trial.cost = trial.lowering->ComputeCost(trial.program, trial.lowered.layouts);
+    std::vector<PhysicalOperator>& operators = trial.lowered.operators;
+    const std::vector<uint64_t> bytes = ComputeLabelBytes(trial.program, operators.size() + 1);
+    for (size_t label = 0; label < bytes.size(); ++label)
+      operators[std::max<size_t>(label, 1) - 1].bytes += bytes[label];
+    CheckLimits(analyzer.GetCatalog().federation.limits, *trial.cost, trial.lowered.steps);
+  });
+  trial.work = kWorkPerPlanNode * ListNodes(imported.root).size() +
+               kWorkPerAddedOperation * builder.CountAddedOperations() +
+               kWorkPerProgramOperation * trial.program.operations.size();
+  return trial;
+}
+
+std::optional<std::string> CatchRefusal(const std::function<void()>& step) {
+  try {
+    step();
+    return std::nullopt;
+  } catch (const UserError& error) {
+    return error.what();
+  } catch (const std::logic_error& error) {
+    return fmt::format("the compiler failed; please report this query: {}", error.what());
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,21 @@
+#include "plan/decisions.h"
+
+#include "common/crypto.h"
+
+namespace tercet {
+
+size_t Decisions::Choose(Decision decision) {
+  if (decision.alternative_count < 2) return 0;
+  const auto& [id, alternative_count, max_saved_bytes] = history_.emplace_back(std::move(decision));
+  if (const auto found = alternatives_.find(id); found != alternatives_.end())
+    return found->second % alternative_count;
+  if (!random_seed_) return 0;
+  return static_cast<uint8_t>(ComputeSha256(std::to_string(*random_seed_) + id.name).front()) %
+         alternative_count;
+}
+
+bool Decisions::ChooseBoolean(DecisionId id, bool default_value, uint64_t max_saved_bytes) {
+  return (Choose({std::move(id), 2, max_saved_bytes}) == 0) == default_value;
+}
+
+}  // namespace tercet
