@@ -17,6 +17,7 @@ dependencies:
   - xxhash=0.8
   - zlib=1.3
   - zstd=1.5
+  - libiconv=1.18
   - nlohmann_json=3.12
   - cli11=2.7
   - spdlog=1.17

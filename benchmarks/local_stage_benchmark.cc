@@ -68,18 +68,6 @@ void RunQueryJob(benchmark::State& state) {
       std::ranges::count_if(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); });
 }
 
-void RunSnapshotJob(benchmark::State& state) {
-  const Catalog& catalog = GetWorkload().federation.GetCatalog();
-  SnapshotRequest request{.table = "loans", .owner = kOwner};
-  uint64_t row_count = 0;
-  const std::filesystem::path directory = GetDataDirectory() / kOwner / request.table;
-  for (const std::string& name : GetSystemFileSystem().ListDirectory(directory)) {
-    request.files.push_back(InspectSourceFile(catalog.federation.tables.at(request.table), directory / name));
-    row_count += request.files.back().row_count;
-  }
-  MeasureJob(state, SnapshotJob(catalog, request), row_count);
-}
-
 BENCHMARK(RunQueryJob)
     ->ArgNames({"clustering", "shared_scans"})
     ->Args({1, 1})
@@ -88,7 +76,6 @@ BENCHMARK(RunQueryJob)
     ->Iterations(1)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kSecond);
-BENCHMARK(RunSnapshotJob)->Iterations(1)->MeasureProcessCPUTime()->Unit(benchmark::kSecond);
 
 }  // namespace
 }  // namespace tercet

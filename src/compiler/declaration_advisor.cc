@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "compiler/import/importer.h"
 #include "compiler/passes/optimizer.h"
@@ -150,8 +149,7 @@ std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const 
                                                   const QueryPlan& plan, const CompileOptions& options) {
   if (!plan.refusal && plan.cost.bytes < kMinAdvisedBytes) return {};
   PublicDatabase database(catalog);
-  const Catalog catalog_with_copies = AddPublisherCopies(catalog);
-  PlanAnalyzer analyzer(catalog_with_copies, database);
+  PlanAnalyzer analyzer(catalog, database);
   CandidateFinder finder(analyzer);
   try {
     const Query imported = ImportQuery(database, catalog, query.sql);

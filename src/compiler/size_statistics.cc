@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "compiler/import/importer.h"
 #include "compiler/passes/optimizer.h"
@@ -206,7 +207,7 @@ class StatisticLister {
 
   bool ReadsPublicTable(const PlanPtr& node) const {
     return std::ranges::any_of(ListScannedColumns(node), [&](const auto& table) {
-      return analyzer_.GetCatalog().federation.tables.at(table.first).is_public;
+      return analyzer_.GetCatalog().federation.tables.at(GetSchemaTableName(table.first)).is_public;
     });
   }
 

@@ -38,7 +38,6 @@ class BinaryReader {
   // A view of the input.
   std::string_view ReadString() { return ReadBytes(ReadInteger()); }
 
- private:
   std::string_view ReadBytes(uint64_t byte_count) {
     if (byte_count > input_.size()) throw EnvironmentError("a local task's file is truncated");
     const std::string_view bytes = input_.substr(0, byte_count);
@@ -46,6 +45,7 @@ class BinaryReader {
     return bytes;
   }
 
+ private:
   std::string_view input_;
 };
 

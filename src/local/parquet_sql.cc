@@ -10,15 +10,15 @@ namespace {
 // SQL has no empty select list.
 constexpr std::string_view kPlaceholderColumn = "TRUE AS placeholder";
 
-bool IsStoredAsText(const SqlType& type) {
-  return type.kind == TypeKind::kOther || type.name == "HUGEINT" || type.name == "UHUGEINT";
-}
-
 std::string FormatSelectList(const std::vector<std::string>& items) {
   return items.empty() ? std::string(kPlaceholderColumn) : JoinSql(items);
 }
 
 }  // namespace
+
+bool IsStoredAsText(const SqlType& type) {
+  return type.kind == TypeKind::kOther || type.name == "HUGEINT" || type.name == "UHUGEINT";
+}
 
 std::string JoinSql(const std::vector<std::string>& items, std::string_view separator) {
   return fmt::format("{}", fmt::join(items, separator));

@@ -31,6 +31,7 @@ std::string QuoteInputPath(const std::filesystem::path& path);
 // A select list that converts `columns` to their stored types. DuckDB would write a 128-bit integer as
 // DOUBLE and round an INTERVAL, so those and all types of TypeKind::kOther are stored as text.
 std::string FormatStoredColumns(const std::vector<NamedColumn>& columns);
+bool IsStoredAsText(const SqlType& type);
 
 // A parenthesized query that restores `columns` from `files`, in order. There may be no files.
 // `rows` selects those rows of each file, and requires that no column is named kRowNumberColumn.

@@ -3,28 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/serialization.h"
+#include "catalog/json_adapters.h"
 #include "log/records.h"
-
-template <>
-struct nlohmann::adl_serializer<tercet::SqlValue> {
-  static void to_json(json& document, const tercet::SqlValue& value) {
-    document = tercet::SerializeValue(value);
-  }
-  static void from_json(const json& document, tercet::SqlValue& value) {
-    value = tercet::DeserializeValue(document);
-  }
-};
-
-template <typename Value>
-struct nlohmann::adl_serializer<std::optional<Value>> {
-  static void to_json(json& document, const std::optional<Value>& value) {
-    document = value ? json(*value) : json();
-  }
-  static void from_json(const json& document, std::optional<Value>& value) {
-    value = document.is_null() ? std::nullopt : std::optional(document.get<Value>());
-  }
-};
 
 namespace tercet {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "catalog/publisher_copy.h"
 #include "plan/analysis/column_bounds.h"
 #include "plan/analysis/dependency_derivation.h"
 #include "plan/analysis/expression_bounds.h"
@@ -86,7 +87,10 @@ struct PlanAnalyzer::State {
 };
 
 PlanAnalyzer::PlanAnalyzer(const Catalog& catalog, PublicDatabase& database)
-    : state_(std::make_unique<State>(*this, catalog, database)) {}
+    : extended_catalog_(catalog.public_statistics.empty()
+                            ? nullptr
+                            : std::make_unique<Catalog>(AddPublisherCopies(catalog))),
+      state_(std::make_unique<State>(*this, extended_catalog_ ? *extended_catalog_ : catalog, database)) {}
 
 PlanAnalyzer::~PlanAnalyzer() = default;
 

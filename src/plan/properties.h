@@ -65,6 +65,7 @@ class PlanAnalyzer {
   PlanAnalyzer(const Catalog& catalog, PublicDatabase& database);
   ~PlanAnalyzer();
 
+  // With the tables of AddPublisherCopies.
   const Catalog& GetCatalog() const;
   PublicDatabase& GetDatabase() const;
 
@@ -94,6 +95,7 @@ class PlanAnalyzer {
 
  private:
   struct State;
+  std::unique_ptr<const Catalog> extended_catalog_;
   std::unique_ptr<State> state_;
 };
 

@@ -77,7 +77,9 @@ class RuntimeCoordinator::Implementation {
     return workers_.ListWorkers(GetHeartbeatCutoff());
   }
 
-  std::vector<WorkerFile> RunLocalJob(const LocalJobRequest& request, const std::stop_token& stop_token) {
+  std::vector<WorkerFile> WaitForLocalOutputs(const LocalJobRequest& request,
+                                              const std::vector<LocalOutput>& outputs,
+                                              const std::stop_token& stop_token) {
     Check(!request.kind.empty(), "LocalJobRequest::kind is empty");
     const std::string job_id = GetLocalJobId(request.job_id);
     auto lock = LockForChange();
@@ -87,7 +89,7 @@ class RuntimeCoordinator::Implementation {
     std::optional<std::vector<WorkerFile>> files;
     pass_finished_.wait(lock, stop_token, [&] {
       const StandaloneJob* job = FindValue(local_jobs_, job_id);
-      return job == nullptr || (files = job->FindOutputs()).has_value();
+      return job == nullptr || (files = job->FindOutputs(outputs)).has_value();
     });
     if (!files) throw EnvironmentError("local " + job_id + " was stopped");
     return *files;
@@ -209,7 +211,13 @@ std::vector<WorkerStatus> RuntimeCoordinator::ListWorkers() const { return imple
 
 std::vector<WorkerFile> RuntimeCoordinator::RunLocalJob(const LocalJobRequest& request,
                                                         const std::stop_token& stop_token) {
-  return implementation_->RunLocalJob(request, stop_token);
+  return WaitForLocalOutputs(request, request.outputs, stop_token);
+}
+
+std::vector<WorkerFile> RuntimeCoordinator::WaitForLocalOutputs(const LocalJobRequest& request,
+                                                                const std::vector<LocalOutput>& outputs,
+                                                                const std::stop_token& stop_token) {
+  return implementation_->WaitForLocalOutputs(request, outputs, stop_token);
 }
 
 void RuntimeCoordinator::ReleaseLocalJob(const std::string& job_id) {

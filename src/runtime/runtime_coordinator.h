@@ -81,6 +81,8 @@ struct LocalJobRequest {
   std::string parameters;
   std::vector<LocalOutput> outputs;
   std::vector<std::string> source_file_workers;  // worker names, indexed by LocalTask::source_file
+  // By task: it runs on one of these workers, unless none of them is usable.
+  std::map<size_t, std::set<std::string>> preferred_workers;
 };
 
 // Thread-safe. Stop the transport before destroying this object.
@@ -112,6 +114,11 @@ class RuntimeCoordinator {
   // the environment. Throws a task's UserError or InternalError, or EnvironmentError on a stop request.
   // Calling it again with the same request recomputes the outputs that were lost in the meantime.
   std::vector<WorkerFile> RunLocalJob(const LocalJobRequest& request, const std::stop_token& stop_token);
+  // Like RunLocalJob, but returns as soon as `outputs` exist, which must belong to tasks of
+  // `request.outputs`.
+  std::vector<WorkerFile> WaitForLocalOutputs(const LocalJobRequest& request,
+                                              const std::vector<LocalOutput>& outputs,
+                                              const std::stop_token& stop_token);
   // Call it after RunLocalJob has thrown, too. Idempotent.
   void ReleaseLocalJob(const std::string& job_id);
 

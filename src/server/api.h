@@ -32,7 +32,16 @@ struct AddSnapshotRequest {
   uint64_t min_string_length = 0;
   bool hides_few_values = false;
   bool is_dry_run =
-      false;  // validates, and returns the manifest with version 0; stores and publishes nothing
+      false;               // validates, and returns the manifest with version 0; stores and publishes nothing
+  bool is_append = false;  // keeps the rows of the latest snapshot
+  // If not empty, keeps those rows, except the ones with these dates. By DATE column, in days since
+  // 1970-01-01.
+  std::map<size_t, std::set<int64_t>> replaced_dates;
+  bool allows_shrinking = false;  // to less than half of the latest snapshot's rows
+  bool allows_duplicate_files = false;
+  std::string business_date;  // YYYY-MM-DD, or empty
+
+  bool KeepsRows() const { return is_append || !replaced_dates.empty(); }
 };
 
 struct SnapshotInfo {
@@ -49,7 +58,9 @@ struct AddedSnapshot {
   SnapshotInfo info;
   // Private to the owner. Zero if an earlier attempt of the same request added the snapshot.
   uint64_t file_count = 0;
-  uint64_t row_count = 0;
+  uint64_t row_count = 0;        // of the files
+  uint64_t total_row_count = 0;  // of the snapshot
+  std::vector<std::string> warnings;
 };
 
 enum class PinnedInputs { kNone, kOfRecipient, kAll };

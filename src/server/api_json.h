@@ -12,10 +12,11 @@ namespace tercet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SqlType, kind, name, precision, scale)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryText, name, sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvFormat, separator, decimal_separator, date_format, null_text, encoding,
-                                   empty_rows, quoted_empty, trims_spaces)
+                                   empty_rows, quoted_empty, trims_spaces, timestamp_format, escape,
+                                   total_row, has_no_header)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest, unix_time, is_pinned,
                                    is_dropped)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count, total_row_count, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryCost, shared_rows, bytes, rounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalInfo, id, name, recipient, state, unix_time, terms, sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRequest, queries, recipient, pinned_inputs, is_dry_run, terms)

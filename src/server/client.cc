@@ -101,26 +101,24 @@ void Client::WaitUntilReady(size_t worker_count) {
   });
 }
 
-AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) {
-  const std::string request_id = EncodeHex(GenerateRandomBytes(16));
-  const TableDefinition& table =
-      GetTableToPublish(state_->GetFederation(), request.table, state_->coordinator.organization);
+AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) { return AddSnapshots({request}).at(0); }
+
+std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotRequest>& requests) {
+  std::vector<SnapshotImport> imports;
+  for (const AddSnapshotRequest& request : requests) {
+    const TableDefinition& table =
+        GetTableToPublish(state_->GetFederation(), request.table, state_->coordinator.organization);
+    imports.push_back({request, EncodeHex(GenerateRandomBytes(16)), {}, MakePinnedManifest(table, request)});
+    imports.back().table = table.name;
+  }
   return state_->RetryCall([&] {
     std::vector<WorkerAddress> workers = state_->CallCoordinator(kListLiveWorkers, nullptr);
     if (workers.empty())
       throw EnvironmentError("waiting for a worker of " + state_->coordinator.organization);
-    if (table.is_public) workers.resize(1);  // one process reads all files
     FileUpload upload(state_->transport, std::move(workers), state_->timeout);
-    const SnapshotImport import{request_id,
-                                table.name,
-                                upload.UploadFiles(request.files),
-                                request.worker_patterns,
-                                request.worker_count,
-                                MakePinnedManifest(table, request),
-                                request.is_dry_run,
-                                request.csv_format};
+    for (SnapshotImport& entry : imports) entry.uploads = upload.UploadFiles(entry.files);
     // Validation takes as long as the data needs.
-    return CallMethod(state_->transport, state_->coordinator, kAddSnapshot, import, {});
+    return CallMethod(state_->transport, state_->coordinator, kAddSnapshots, imports, {});
   });
 }
 

@@ -31,6 +31,8 @@ class Client {
   // Returns once the snapshot is stored on its replicas and its manifest is committed. A failure stores
   // nothing.
   AddedSnapshot AddSnapshot(const AddSnapshotRequest& request);
+  // Adds the snapshots of all `requests`, whose tables must be distinct, or none of them.
+  std::vector<AddedSnapshot> AddSnapshots(const std::vector<AddSnapshotRequest>& requests);
   std::vector<SnapshotInfo> ListSnapshots(bool includes_dropped = false);
   void DropSnapshot(uint64_t version);
 

@@ -48,8 +48,9 @@ std::vector<SourceLocation> FileUpload::UploadFiles(const std::vector<std::strin
   }
   std::vector<SourceLocation> locations(paths.size());
   RunInParallel(
-      paths.size(), [&](size_t index) { locations[index] = UploadFile(paths[index], index); },
+      paths.size(), [&](size_t index) { locations[index] = UploadFile(paths[index], file_count_ + index); },
       kMaxConcurrentFiles);
+  file_count_ += paths.size();
   return locations;
 }
 

@@ -29,6 +29,7 @@ class FileUpload {
   const std::vector<WorkerAddress> workers_;
   const std::chrono::milliseconds timeout_;
   const std::string upload_id_;
+  size_t file_count_ = 0;
 };
 
 }  // namespace tercet

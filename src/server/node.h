@@ -17,7 +17,9 @@ struct NodeOptions {
   std::chrono::milliseconds repair_interval{2000};   // between checks of the snapshots' replicas
   std::chrono::milliseconds scrub_interval{10'000};  // between checks of one segment, or one batch's outputs
   EgressTap tap;
-  FileSystem* file_system = &GetSystemFileSystem();  // for a coordinator's ChecksummedStores
+  FileSystem* file_system = &GetSystemFileSystem();     // for a coordinator's ChecksummedStores
+  std::chrono::milliseconds list_loss_timeout{15'000};  // until a segment list that no node has is lost
+  std::chrono::seconds compaction_delay{30};            // the least age of a snapshot that is compacted
 };
 
 // Serves on its own threads until it is destroyed. Destruction writes nothing that recovery needs, so it is

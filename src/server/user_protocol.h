@@ -34,23 +34,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadChunk, upload_id, file_index, file_name
 
 struct SourceLocation {
   WorkerAddress worker;
-  std::string path;          // on that worker
-  std::string display_name;  // for error messages
+  std::string path;           // on that worker
+  std::string display_name;   // for error messages
+  std::string relative_path;  // below the import directory; empty for an upload
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLocation, worker, path, display_name)
 
-struct SnapshotImport {
+// `uploads` and `pinned_manifest` replace the request's files and minimum bounds.
+struct SnapshotImport : AddSnapshotRequest {
   std::string request_id;  // random; equal for retries
-  std::string table;
   std::vector<SourceLocation> uploads;
-  std::vector<std::string> worker_patterns;
-  size_t worker_count = 0;
   Manifest pinned_manifest;
-  bool is_dry_run = false;
-  CsvFormat csv_format;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns, worker_count,
-                                   pinned_manifest, is_dry_run, csv_format)
+                                   pinned_manifest, is_dry_run, csv_format, is_append, replaced_dates,
+                                   allows_shrinking, allows_duplicate_files, business_date)
 
 struct CatalogRequest {
   std::string policy_hash;  // of the client's federation file
@@ -90,8 +88,8 @@ inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeOwnerMessageType(
 // To the coordinator. All but kDiagnose throw EnvironmentError until it has caught up.
 inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{
     MakeUserMessageType("user.list_workers")};
-inline constexpr Method<SnapshotImport, AddedSnapshot> kAddSnapshot{
-    MakeOwnerMessageType("user.add_snapshot")};
+inline constexpr Method<std::vector<SnapshotImport>, std::vector<AddedSnapshot>> kAddSnapshots{
+    MakeOwnerMessageType("user.add_snapshots")};
 inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{
     MakeUserMessageType("user.list_snapshots")};
 inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeOwnerMessageType("user.drop_snapshot")};

@@ -5,7 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "local/snapshot/snapshot_job.h"
+#include "local/snapshot/snapshot_json.h"
+#include "local/snapshot/snapshot_request.h"
 #include "runtime/worker_file.h"
 #include "server/api_json.h"
 #include "server/compile_input.h"
@@ -18,8 +19,12 @@ constexpr MessageType MakeWorkerMessageType(std::string_view name) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format,
-                                   hot_key_row_counts, version)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count)
+                                   hot_key_row_counts, version, content_hash, partition_values,
+                                   needs_normalization, has_quoted_line_break, has_total_row, unique_ranges,
+                                   worker)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectionOptions, original_path, reads_unique_ranges)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count, base, replaced_dates,
+                                   rewrites_base, domain_tables, suspects)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerFile, address, name)
 
 // LocalJobRequest::kind and, as MessagePack, its parameters.
@@ -32,30 +37,25 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotJobParameters, catalog, request)
 
 struct MatchedFile {
   std::string path;
-  std::string file_identity;  // equal at workers that share a file system
+  std::string relative_path;  // below the import directory
+  std::string version;        // GetFileVersion, and a hash of the first and last bytes
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MatchedFile, path, file_identity)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MatchedFile, path, relative_path, version)
 
 struct InspectRequest {
   std::string table;
   std::string path;
   CsvFormat csv_format;
+  InspectionOptions options;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path, csv_format)
-
-struct PublicTableRequest {
-  CatalogContent catalog;
-  std::string table;
-  std::vector<std::string> paths;
-  CsvFormat csv_format;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublicTableRequest, catalog, table, paths, csv_format)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path, csv_format, options)
 
 struct SegmentCopy {
   std::string segment_id;
   WorkerFile source;
+  std::string publisher;  // the organization of `source`, if it is another one
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentCopy, segment_id, source)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentCopy, segment_id, source, publisher)
 
 struct SegmentList {
   std::string snapshot_id;
@@ -69,16 +69,14 @@ struct StorageInventory {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageInventory, snapshot_ids, segment_ids)
 
-// The request is a glob pattern.
-inline constexpr Method<std::string, std::vector<MatchedFile>> kMatchFiles{
+// The request is a glob pattern. The response is std::nullopt if the worker has no import directory.
+inline constexpr Method<std::string, std::optional<std::vector<MatchedFile>>> kMatchFiles{
     MakeWorkerMessageType("worker.match_files")};
 inline constexpr Method<InspectRequest, SourceFile> kInspectFile{
     MakeWorkerMessageType("worker.inspect_file")};
 // Whether all of these source files still exist.
 inline constexpr Method<std::vector<std::string>, bool> kCheckFiles{
     MakeWorkerMessageType("worker.check_files")};
-inline constexpr Method<PublicTableRequest, std::vector<SqlRow>> kReadPublicTable{
-    MakeWorkerMessageType("worker.read_public_table")};
 
 // Both return once the worker has synced its copy.
 inline constexpr Method<SegmentCopy, NoBody> kStoreSegment{MakeWorkerMessageType("worker.store_segment")};
@@ -91,6 +89,9 @@ inline constexpr Method<NoBody, StorageInventory> kGetInventory{
     MakeWorkerMessageType("worker.get_inventory")};
 inline constexpr Method<StorageInventory, NoBody> kRemoveStoredItems{
     MakeWorkerMessageType("worker.remove_items")};
+// Lets other organizations read these segments, until the worker restarts.
+inline constexpr Method<std::set<std::string>, NoBody> kPublishSegments{
+    MakeWorkerMessageType("worker.publish_segments")};
 // Verifies every segment, and removes the corrupt ones.
 inline constexpr Method<NoBody, NoBody> kScrubSegments{MakeWorkerMessageType("worker.scrub_segments")};
 

@@ -34,6 +34,19 @@ def test_ambiguous_file_is_added_once_its_format_is_stated(tercet, running_feder
     assert answer == "customer,total\n007,1250.00\n"
 
 
+def test_delivery_appends_a_partitioned_directory(tercet, running_federation, tmp_path):
+    partition = tmp_path / "delivery" / "sales" / "region=EU"
+    partition.mkdir(parents=True)
+    (partition / "part-0.csv").write_text("500,NEW,9999999\n")
+    (partition.parent / "_SUCCESS").touch()
+    arguments = ["snapshot", "add", "--as=north", "--no-header", "--all", tmp_path / "delivery"]
+    error = tercet.run(*arguments, "--replace=region=2026-01-01", expected_exit_code=1).stderr
+    assert "names no DATE column" in error
+    assert "1 rows from 1 files, 501 rows in all" in tercet.run(*arguments, "--append-to=sales").stdout
+    answer = tercet.run("run", "--format=csv", running_federation.customers_query).stdout
+    assert answer.startswith("customer,total\nNEW,9999999.00\nC")
+
+
 def test_retention_keeps_the_newest_and_the_pinned_snapshots(tercet, running_federation):
     federation = running_federation
     add_arguments = ["snapshot", "add", "--as=north", "sales", federation.get_sales_path("north")]

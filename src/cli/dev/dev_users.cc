@@ -12,6 +12,7 @@
 #include "common/files.h"
 #include "common/text_table.h"
 #include "common/threads.h"
+#include "local/snapshot/source_paths.h"
 #include "server/answer_writer.h"
 
 namespace tercet {
@@ -31,13 +32,11 @@ double MeasureSeconds(Function function) {
   return std::chrono::duration<double>(Clock::now() - start_time).count();
 }
 
-// What the shell pattern `directory`/* matches.
-std::vector<std::string> ListVisibleFiles(const fs::path& directory) {
-  std::vector<std::string> paths;
-  for (const std::string& name : GetSystemFileSystem().ListDirectory(directory)) {
-    if (!name.starts_with('.')) paths.push_back(directory / name);
-  }
-  return paths;
+// A directory with only hidden files stands for a table without rows.
+std::vector<std::string> ListTableFiles(const fs::path& directory) {
+  const auto is_hidden = [](const std::string& name) { return name.starts_with('.'); };
+  if (std::ranges::all_of(GetSystemFileSystem().ListDirectory(directory), is_hidden)) return {};
+  return ListSourceFiles(directory);
 }
 
 std::function<void(const BatchStatus&)> MakeProgressPrinter() {
@@ -140,7 +139,9 @@ void DevUsers::AddTableSnapshots(const fs::path& data_directory, bool is_public)
     for (const std::string& owner : is_public ? std::vector{table.publisher} : table.owners) {
       const fs::path directory = data_directory / (is_public ? "public" : owner) / name;
       if (fs::is_directory(directory)) {
-        requests.emplace_back(owner, AddSnapshotRequest{.table = name, .files = ListVisibleFiles(directory)});
+        requests.emplace_back(
+            owner,
+            AddSnapshotRequest{.table = name, .files = ListTableFiles(directory), .allows_shrinking = true});
       } else {
         spdlog::warn("{} is missing, so {} adds no snapshot of {}", directory.string(), owner, name);
       }

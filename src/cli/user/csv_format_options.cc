@@ -1,5 +1,7 @@
 #include "cli/user/csv_format_options.h"
 
+#include "local/snapshot/table_columns.h"
+
 namespace tercet {
 
 void AddCsvFormatOptions(CLI::App& command, CsvFormat& format) {
@@ -20,8 +22,26 @@ void AddCsvFormatOptions(CLI::App& command, CsvFormat& format) {
   command
       .add_option("--null-text", format.null_text, "An unquoted field that means NULL, as an empty one does")
       ->group(group);
-  command.add_option("--encoding", format.encoding, "Default: utf-8")
-      ->transform(CLI::IsMember({"utf-8", "utf-16", "latin-1"}, CLI::ignore_case))
+  command
+      .add_option("--timestamp-format", format.timestamp_format,
+                  "Of TIMESTAMP columns; default: --date-format")
+      ->type_name("FORMAT")
+      ->group(group);
+  command.add_option("--encoding", format.encoding, "Such as utf-16 or windows-1252; default: utf-8")
+      ->type_name("NAME")
+      ->transform(ToLowerCase)
+      ->group(group);
+  command
+      .add_option("--escape", format.escape, R"(Of a quote inside quotes: '"', or '\' as Spark writes it)")
+      ->type_name("CHARACTER")
+      ->check(CLI::IsMember({"\"", "\\"}).description(""))
+      ->group(group);
+  command
+      .add_flag("--no-header", format.has_no_header,
+                "The fields are the table's columns, in the schema's order")
+      ->group(group);
+  command.add_option("--total-row", format.total_row, "Whether to keep a last row that looks like a total")
+      ->check(CLI::IsMember({"skip", "keep"}))
       ->group(group);
   command
       .add_option("--empty-rows", format.empty_rows,

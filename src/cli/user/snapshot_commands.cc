@@ -20,6 +20,8 @@ struct AddOptions {
   std::vector<std::string> paths;
   std::vector<std::string> table_directories;  // of --all
   bool is_empty = false;
+  std::vector<std::string> replaced_dates;
+  std::vector<std::string> appended_tables;
   std::optional<RetentionRule> retention;
 };
 
@@ -77,46 +79,69 @@ void PruneSnapshots(Client& client, const std::string& table, const RetentionRul
   }
 }
 
-void AddSnapshot(Client& client, const AddSnapshotRequest& request,
-                 const std::optional<RetentionRule>& retention) {
-  const AddedSnapshot added = client.AddSnapshot(request);
+void PrintAddedSnapshot(const Federation& federation, const AddSnapshotRequest& request,
+                        const AddedSnapshot& added) {
+  for (const std::string& warning : added.warnings) std::cerr << "warning: " << warning << '\n';
   if (request.is_dry_run) {
-    std::cout << std::format(
-        "{} rows from {} files are valid; nothing was stored\n{}", added.row_count, added.file_count,
-        FormatManifest(client.GetFederation().tables.at(added.info.table), added.info.manifest));
+    std::cout << std::format("{}: {} rows from {} files are valid; nothing was stored\n{}", added.info.table,
+                             added.row_count, added.file_count,
+                             FormatManifest(federation.tables.at(added.info.table), added.info.manifest));
     return;
   }
   std::cout << std::format("added snapshot {} of {}", added.info.version, added.info.table);
   if (added.file_count > 0)
     std::cout << std::format(": {} rows from {} files", added.row_count, added.file_count);
+  if (added.total_row_count > added.row_count)
+    std::cout << std::format(", {} rows in all", added.total_row_count);
   std::cout << std::format("; the published row bound is {}\n", added.info.manifest.row_bound) << std::flush;
-  if (retention) PruneSnapshots(client, added.info.table, *retention, /*is_dry_run=*/false);
 }
 
-void AddAllTables(const AddOptions& options) {
-  const std::unique_ptr<Client> client = options.client.MakeClient();
-  AddSnapshotRequest request = options.request;
-  for (TableFiles& entry :
-       FindTableFiles(client->GetFederation(), client->GetOrganization(), options.table_directories)) {
-    request.table = entry.table;
-    request.files = std::move(entry.files);
-    AddSnapshot(*client, request, options.retention);
+std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const Client& client) {
+  const bool is_on_workers = options.request.worker_count > 0;
+  const auto get_table = [&](const std::string& name) -> const TableDefinition& {
+    return GetTableToPublish(client.GetFederation(), name, client.GetOrganization());
+  };
+  const std::vector<TableFiles> tables =
+      options.table_directories.empty()
+          ? std::vector<TableFiles>{{options.request.table,
+                                     is_on_workers ? options.paths : ExpandDirectories(options.paths)}}
+          : FindTableFiles(client.GetFederation(), client.GetOrganization(), options.table_directories,
+                           is_on_workers);
+  for (const std::string& assignment : options.replaced_dates) {
+    if (std::ranges::all_of(tables, [&](const TableFiles& entry) {
+          return ParseReplacedDates(get_table(entry.table), {assignment}).empty();
+        }))
+      throw UserError(std::format("--replace {} names no DATE column of an added table", assignment));
   }
+  std::vector<AddSnapshotRequest> requests;
+  for (const TableFiles& entry : tables) {
+    const TableDefinition& table = get_table(entry.table);
+    AddSnapshotRequest& request = requests.emplace_back(options.request);
+    request.table = table.name;
+    (is_on_workers ? request.worker_patterns : request.files) = entry.files;
+    for (const std::string& name : options.appended_tables)
+      request.is_append |= get_table(name).name == table.name;
+    request.replaced_dates = ParseReplacedDates(table, options.replaced_dates);
+    request.is_append &= request.replaced_dates.empty();
+  }
+  return requests;
 }
 
 void RunAdd(const AddOptions& options) {
-  if (!options.table_directories.empty()) return AddAllTables(options);
-  if (options.request.table.empty()) throw CLI::RequiredError("table or --all");
-  if (options.paths.empty() && !options.is_empty) {
+  if (options.table_directories.empty() && options.request.table.empty())
+    throw CLI::RequiredError("table or --all");
+  if (options.table_directories.empty() && options.paths.empty() && !options.is_empty) {
     throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
   }
-  AddSnapshotRequest request = options.request;
-  if (request.worker_count > 0) {
-    request.worker_patterns = options.paths;
-  } else {
-    request.files = ExpandDirectories(options.paths);
-  }
-  AddSnapshot(*options.client.MakeClient(), request, options.retention);
+  if (!options.request.business_date.empty()) ParseDate("--as-of", options.request.business_date);
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  const std::vector<AddSnapshotRequest> requests = MakeAddRequests(options, *client);
+  const std::vector<AddedSnapshot> added = client->AddSnapshots(requests);
+  for (size_t index = 0; index < added.size(); ++index)
+    PrintAddedSnapshot(client->GetFederation(), requests[index], added[index]);
+  if (!options.retention || options.request.is_dry_run) return;
+  for (const AddSnapshotRequest& request : requests)
+    PruneSnapshots(*client, request.table, *options.retention, /*is_dry_run=*/false);
 }
 
 void RunPrune(const PruneOptions& options) {
@@ -175,6 +200,33 @@ void AddRetentionOptions(CLI::App& command, std::optional<RetentionRule>& rule) 
             "Likewise, except those of the last COUNT days and the newest");
 }
 
+void AddChangeOptions(CLI::App& command, AddOptions& options) {
+  const std::string group = "Changes (by default, the files replace all rows)";
+  command.add_flag("--append", options.request.is_append, "Keep the rows of the latest snapshot")
+      ->group(group);
+  command
+      .add_option("--append-to", options.appended_tables,
+                  "With --all: --append for this table only; repeatable")
+      ->type_name("TABLE")
+      ->allow_extra_args(false)
+      ->needs("--all")
+      ->group(group);
+  command
+      .add_option("--replace", options.replaced_dates,
+                  "Keep those rows, except the ones with this date; repeatable")
+      ->type_name("[TABLE.]COLUMN=DATE")
+      ->allow_extra_args(false)
+      ->group(group);
+  command
+      .add_flag("--allow-shrink", options.request.allows_shrinking,
+                "Accept fewer than half of the latest snapshot's rows")
+      ->group(group);
+  command
+      .add_flag("--allow-duplicate-files", options.request.allows_duplicate_files,
+                "Read each of several files with equal content")
+      ->group(group);
+}
+
 void AddAddCommand(CLI::App& parent) {
   auto [command, options] =
       AddClientCommand(parent, "add", "Validate files and store them as a new version of a table", RunAdd);
@@ -184,17 +236,19 @@ void AddAddCommand(CLI::App& parent) {
   CLI::Option* paths =
       command.add_option("files", options.paths, "Parquet or CSV files, or directories of them")
           ->type_name("PATH");
-  CLI::Option* all = command
-                         .add_option("--all", options.table_directories,
-                                     "Add DIRECTORY/TABLE/* for every table that this organization supplies")
-                         ->type_name("DIRECTORY")
-                         ->excludes(table);
+  CLI::Option* all =
+      command
+          .add_option("--all", options.table_directories,
+                      "Add DIRECTORY/TABLE/* for all of this organization's tables, or for none")
+          ->type_name("DIRECTORY")
+          ->excludes(table);
   command
       .add_option("--on-workers", options.request.worker_count,
                   "The paths are glob patterns, which all COUNT workers expand below their import_directory")
       ->type_name("COUNT")
-      ->check(CLI::PositiveNumber)
-      ->excludes(all);
+      ->check(CLI::PositiveNumber);
+  command.add_option("--as-of", options.request.business_date, "The business date that the data is for")
+      ->type_name("DATE");
   command.add_flag("--empty", options.is_empty, "Add a snapshot without rows")->excludes(paths, all);
   command
       .add_option("--min-row-bound", options.request.min_row_bound,
@@ -212,6 +266,7 @@ void AddAddCommand(CLI::App& parent) {
                    "Do not publish which columns have few distinct values");
   command.add_flag("--dry-run", options.request.is_dry_run,
                    "Validate the files and print the manifest, without storing or publishing it");
+  AddChangeOptions(command, options);
   AddRetentionOptions(command, options.retention);
   AddCsvFormatOptions(command, options.request.csv_format);
 }

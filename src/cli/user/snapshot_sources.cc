@@ -3,9 +3,13 @@
 #include <spdlog/fmt/ranges.h>
 
 #include <algorithm>
+#include <chrono>
+#include <format>
+#include <sstream>
 
 #include "common/error.h"
-#include "common/files.h"
+#include "local/snapshot/source_paths.h"
+#include "local/snapshot/table_columns.h"
 
 namespace tercet {
 
@@ -13,22 +17,14 @@ namespace fs = std::filesystem;
 
 std::vector<std::string> ExpandDirectories(const std::vector<std::string>& paths) {
   std::vector<std::string> files;
-  for (const std::string& path : paths) {
-    if (!fs::is_directory(path)) {
-      files.push_back(path);
-      continue;
-    }
-    const size_t earlier_count = files.size();
-    for (const std::string& name : GetSystemFileSystem().ListDirectory(path)) {
-      if (!name.starts_with('.')) files.push_back(fs::path(path) / name);
-    }
-    if (files.size() == earlier_count) throw UserError(fmt::format("the directory {} has no files", path));
-  }
+  for (const std::string& path : paths) std::ranges::move(ListSourceFiles(path), std::back_inserter(files));
+  if (files.empty() && !paths.empty())
+    throw UserError(paths.front() + " is a marker file, which has no rows");
   return files;
 }
 
 std::vector<TableFiles> FindTableFiles(const Federation& federation, const std::string& organization,
-                                       const std::vector<std::string>& directories) {
+                                       const std::vector<std::string>& directories, bool is_on_workers) {
   std::vector<TableFiles> tables;
   for (const auto& [name, table] : federation.tables) {
     if (table.is_public ? table.publisher != organization
@@ -36,7 +32,7 @@ std::vector<TableFiles> FindTableFiles(const Federation& federation, const std::
       continue;
     std::vector<std::string> paths;
     for (const fs::path directory : directories) {
-      if (fs::is_directory(directory / name)) paths.push_back(directory / name);
+      if (is_on_workers || fs::is_directory(directory / name)) paths.push_back(directory / name);
     }
     if (paths.empty()) {
       throw UserError(
@@ -44,16 +40,35 @@ std::vector<TableFiles> FindTableFiles(const Federation& federation, const std::
                       "tables one by one",
                       organization, name, name, fmt::join(directories, " or ")));
     }
-    tables.push_back({name, ExpandDirectories(paths)});
+    tables.push_back({name, is_on_workers ? paths : ExpandDirectories(paths)});
   }
-  std::ranges::stable_sort(tables, {}, [&](const TableFiles& entry) {
-    const TableDefinition& table = federation.tables.at(entry.table);
-    return std::pair(!table.is_public,
-                     std::ranges::any_of(table.columns, [&](const ColumnDefinition& column) {
-                       return column.domain_source && column.domain_source->table != table.name;
-                     }));
-  });
   return tables;
+}
+
+int64_t ParseDate(const std::string& option, const std::string& text) {
+  std::istringstream stream(text);
+  std::chrono::sys_days date;
+  if (!(stream >> std::chrono::parse("%F", date)) || std::format("{:%F}", date) != text)
+    throw UserError(std::format("{}: \"{}\" is not a date of the form YYYY-MM-DD", option, text));
+  return date.time_since_epoch().count();
+}
+
+DatesByColumn ParseReplacedDates(const TableDefinition& table, const std::vector<std::string>& assignments) {
+  DatesByColumn dates;
+  for (const std::string& assignment : assignments) {
+    const size_t separator = assignment.find('=');
+    if (separator == std::string::npos)
+      throw UserError(std::format("--replace {}: expected COLUMN=YYYY-MM-DD", assignment));
+    const std::string name = ToLowerCase(assignment.substr(0, separator));
+    for (size_t index = 0; index < table.columns.size(); ++index) {
+      const ColumnDefinition& column = table.columns[index];
+      if (column.type.kind == TypeKind::kDate &&
+          (name == ToLowerCase(column.name) || name == ToLowerCase(table.name + "." + column.name)))
+        dates[index].insert(ParseDate("--replace", assignment.substr(separator + 1)));
+    }
+  }
+  if (dates.size() > 1) throw UserError("--replace names more than one column of table " + table.name);
+  return dates;
 }
 
 }  // namespace tercet

@@ -12,7 +12,6 @@
 
 namespace tercet {
 
-// The catalog must have the tables of AddPublisherCopies.
 PlanPtr ReadPublisherCopies(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet

@@ -11,71 +11,42 @@
 namespace tercet {
 namespace {
 
-struct RowCheck {
-  size_t column = 0;
-  std::string violation;    // SQL
-  std::string description;  // continues "the value ..."
-};
-
-std::vector<RowCheck> GetDeclarationChecks(TaskDatabase& database, const TableRules& rules) {
-  std::vector<RowCheck> checks;
-  for (size_t i = 0; i < rules.table.columns.size(); ++i) {
-    const ColumnDefinition& column = rules.table.columns[i];
-    const std::string name = GetPositionalName(i);
-    if (!column.is_nullable) checks.push_back({i, name + " IS NULL", "violates NOT NULL"});
-    if (rules.owner_value && rules.table.owner_column->column == i) {
-      checks.push_back(
-          {i, std::format("{} IS DISTINCT FROM {}", name, FormatLiteral(*rules.owner_value, column.type)),
-           "is not this organization's value of the owner column"});
-    }
-    if (const auto domain = rules.domains.find(i); domain != rules.domains.end()) {
-      checks.push_back({i, FormatDomainViolation(database, name, column.type, domain->second),
-                        "is outside the declared domain"});
-    }
-    if (column.range) {
-      const Range range = ClampRange(*column.range, GetTypeRange(column.type));
-      checks.push_back(
-          {i,
-           std::format("{} NOT BETWEEN {} AND {}", name, FormatLiteral(range.minimum, column.type),
-                       FormatLiteral(range.maximum, column.type)),
-           "is outside the declared range"});
+DomainRule GetDomainRule(const Catalog& catalog, const SnapshotRequest& request, size_t column_index) {
+  const ColumnDefinition& column = catalog.federation.tables.at(request.table).columns[column_index];
+  DomainRule rule;
+  if (const auto& source = column.domain_source) {
+    rule.source_column = GetSegmentColumns(catalog.federation.tables.at(source->table)).at(source->column);
+    if (source->table == request.table) return rule;
+    if (!catalog.public_rows.contains(source->table) && !request.domain_tables.contains(source->table)) {
+      throw UserError(std::format("the domain of {}.{} is a column of {}; add a snapshot of that table first",
+                                  request.table, column.name, source->table));
     }
   }
-  return checks;
-}
-
-void RunChecks(TaskDatabase& database, const TableDefinition& table, const std::vector<RowCheck>& checks,
-               const std::string& source, const SourceFile& file, uint64_t first_row) {
-  if (checks.empty()) return;
-  std::string cases;
-  for (const RowCheck& check : checks) {
-    cases += std::format(" WHEN {} THEN {} || coalesce(CAST({} AS VARCHAR), 'NULL') || {}", check.violation,
-                         QuoteString(std::format("column {}: the value ", table.columns[check.column].name)),
-                         GetPositionalName(check.column), QuoteString(" " + check.description));
+  rule.values = catalog.GetDomain({request.table, column_index});
+  if (!rule.values) {
+    const ColumnReference& source = column.domain_source.value();
+    rule.hash = ComputeSha256Hex(SerializeSnapshot(request.domain_tables.at(source.table)));
+    rule.max_length = catalog.public_statistics.at(source.table).columns.at(source.column).max_length;
+    return rule;
   }
-  const RowSet violations = database.GetConnection().QueryRows(std::format(
-      "SELECT position + {}, message FROM (SELECT position, CASE{} END AS message FROM (SELECT *, "
-      "row_number() OVER () AS position FROM {})) WHERE message IS NOT NULL ORDER BY position LIMIT 1",
-      first_row, cases, source));
-  if (violations.rows.empty()) return;
-  throw UserError(
-      std::format("{}: {}, {}", file.path,
-                  DescribeRow(database, table, file, std::get<BigInt>(violations.rows[0][0]).get_ui()),
-                  std::get<std::string>(violations.rows[0][1])));
+  rule.hash = HashDomain(*rule.values);
+  for (const SqlValue& value : *rule.values) {
+    if (const auto* text = std::get_if<std::string>(&value))
+      rule.max_length = std::max<uint64_t>(rule.max_length, text->size());
+  }
+  return rule;
 }
 
 }  // namespace
 
-TableRules GetTableRules(const Catalog& catalog, const std::string& table, const std::string& owner) {
-  TableRules rules{.table = catalog.federation.tables.at(table)};
-  if (rules.table.owner_column) rules.owner_value = rules.table.owner_column->values.at(owner);
-  for (size_t i = 0; i < rules.table.columns.size(); ++i) {
-    const ColumnDefinition& column = rules.table.columns[i];
-    if (column.domain_source && !catalog.public_rows.contains(column.domain_source->table)) {
-      throw UserError(std::format("the domain of {}.{} is a column of {}; add a snapshot of that table first",
-                                  table, column.name, column.domain_source->table));
-    }
-    if (auto domain = catalog.GetDomain({table, i})) rules.domains[i] = std::move(*domain);
+TableRules GetTableRules(const Catalog& catalog, const SnapshotRequest& request) {
+  TableRules rules{.table = catalog.federation.tables.at(request.table),
+                   .required_dates = request.replaced_dates};
+  if (rules.table.owner_column) rules.owner_value = rules.table.owner_column->values.at(request.owner);
+  for (size_t index = 0; index < rules.table.columns.size(); ++index) {
+    const ColumnDefinition& column = rules.table.columns[index];
+    if (column.domain_source || column.domain_values)
+      rules.domains[index] = GetDomainRule(catalog, request, index);
   }
   return rules;
 }
@@ -84,9 +55,12 @@ std::string HashDomain(const std::vector<SqlValue>& domain) {
   return ComputeSha256Hex(SerializeRows({domain}).dump());
 }
 
+bool HasDomainHash(const Snapshot& snapshot, size_t column, const std::string& hash) {
+  return snapshot.domain_hashes.contains(column) && snapshot.domain_hashes.at(column) == hash;
+}
+
 bool IsValidatedDomain(const Snapshot& snapshot, size_t column, const std::vector<SqlValue>& domain) {
-  const auto hash = snapshot.domain_hashes.find(column);
-  return hash != snapshot.domain_hashes.end() && hash->second == HashDomain(domain);
+  return HasDomainHash(snapshot, column, HashDomain(domain));
 }
 
 std::string FormatDomainViolation(TaskDatabase& database, const std::string& value, const SqlType& type,
@@ -98,11 +72,72 @@ std::string FormatDomainViolation(TaskDatabase& database, const std::string& val
   return std::format("({0} IS NOT NULL AND {0} NOT IN (FROM {1}))", value, QuoteIdentifier(table));
 }
 
-std::string ValidateSourceRows(TaskDatabase& database, const TableRules& rules, const SourceFile& file,
-                               RowRange rows) {
-  std::string source = FormatSourceRows(database, rules.table, file, rows);
-  RunChecks(database, rules.table, GetDeclarationChecks(database, rules), source, file, rows.first);
-  return source;
+RowValidator::RowValidator(TaskDatabase& database, const TableRules& rules, std::string source,
+                           const Snapshot* base)
+    : database_(database), rules_(rules), source_(std::move(source)) {
+  for (size_t index = 0; index < rules.table.columns.size(); ++index) {
+    if (base == nullptr) AddDeclarationChecks(index);
+    const auto domain = rules.domains.find(index);
+    if (domain == rules.domains.end() || !domain->second.values) continue;
+    if (base != nullptr && HasDomainHash(*base, index, domain->second.hash)) continue;
+    checks_.push_back({index,
+                       FormatDomainViolation(database, GetPositionalName(index),
+                                             rules.table.columns[index].type, *domain->second.values),
+                       "is outside the declared domain"});
+  }
 }
+
+void RowValidator::AddDeclarationChecks(size_t index) {
+  const ColumnDefinition& column = rules_.table.columns[index];
+  const std::string name = GetPositionalName(index);
+  const auto format_inequality = [&](const SqlValue& value) {
+    return std::format("{} IS DISTINCT FROM {}", name, FormatLiteral(value, column.type));
+  };
+  if (!column.is_nullable) checks_.push_back({index, name + " IS NULL", "violates NOT NULL"});
+  if (rules_.owner_value && rules_.table.owner_column->column == index) {
+    checks_.push_back({index, format_inequality(*rules_.owner_value),
+                       "is not this organization's value of the owner column"});
+  }
+  if (column.range) {
+    const Range range = ClampRange(*column.range, GetTypeRange(column.type));
+    checks_.push_back(
+        {index,
+         std::format("{} NOT BETWEEN {} AND {}", name, FormatLiteral(range.minimum, column.type),
+                     FormatLiteral(range.maximum, column.type)),
+         "is outside the declared range"});
+  }
+  if (rules_.required_dates.contains(index)) {
+    std::vector<std::string> inequalities;
+    for (const int64_t date : rules_.required_dates.at(index))
+      inequalities.push_back(format_inequality(BigInt(date)));
+    checks_.push_back({index, JoinSql(inequalities, " AND "), "is not a date of --replace"});
+  }
+}
+
+std::string RowValidator::FormatViolation() const {
+  std::string violation = "FALSE";
+  for (const RowCheck& check : checks_) violation += std::format(" OR ({})", check.violation);
+  return violation;
+}
+
+void RowValidator::CheckRows(const RowDescriber& describe_row) const {
+  if (checks_.empty()) return;
+  std::string cases;
+  for (const RowCheck& check : checks_) {
+    cases += std::format(
+        " WHEN {} THEN {} || coalesce(CAST({} AS VARCHAR), 'NULL') || {}", check.violation,
+        QuoteString(std::format("column {}: the value ", rules_.table.columns[check.column].name)),
+        GetPositionalName(check.column), QuoteString(" " + check.description));
+  }
+  const RowSet violations = database_.GetConnection().QueryRows(std::format(
+      "SELECT position, message FROM (SELECT position, CASE{} END AS message FROM (SELECT *, "
+      "row_number() OVER () AS position FROM {})) WHERE message IS NOT NULL ORDER BY position LIMIT 1",
+      cases, source_));
+  if (violations.rows.empty()) return;
+  throw UserError(std::format("{}, {}", describe_row(std::get<BigInt>(violations.rows[0][0]).get_ui()),
+                              std::get<std::string>(violations.rows[0][1])));
+}
+
+std::string DescribeBaseRow(uint64_t /*row_number*/) { return "the previous snapshot"; }
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 // One immutable version of an owner's part of a table.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <set>
@@ -31,10 +32,20 @@ struct Segment {
 // The segments that one task reads. There may be none; a hot key and each append add one.
 using Bucket = std::vector<Segment>;
 
+// The minimum and the maximum.
+using IntegerRange = std::pair<int64_t, int64_t>;
+inline constexpr IntegerRange kEmptyRange = {INT64_MAX, INT64_MIN};
+
+inline void ExtendRange(IntegerRange& range, const IntegerRange& other) {
+  range = {std::min(range.first, other.first), std::max(range.second, other.second)};
+}
+
+// It may include deleted rows.
 struct ColumnSummary {
   uint64_t max_length = 0;
   // The hashes of the distinct values. It stops at kFewValuesBound + 1 of them.
   std::set<uint64_t> value_hashes;
+  IntegerRange range = kEmptyRange;  // of a NOT NULL column of an exact type within int64_t
 };
 
 // Only `manifest` may leave the owner's organization, unless the table is public.
@@ -51,7 +62,8 @@ struct Snapshot {
   // Unrounded upper bounds, from which an append derives its manifest. Both are empty before version 3.
   std::vector<uint64_t> key_counts;  // parallel to TableDefinition::keys
   std::vector<ColumnSummary> columns;
-  uint64_t append_count = 0;  // since all rows were last written
+  uint64_t append_count = 0;         // since all rows were last written
+  std::set<uint64_t> source_hashes;  // SourceFile::content_hash of the files that its rows came from
 };
 
 std::vector<Segment> ListSegments(const Snapshot& snapshot);

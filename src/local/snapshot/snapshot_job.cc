@@ -1,184 +1,231 @@
 #include "local/snapshot/snapshot_job.h"
 
 #include <algorithm>
-#include <bit>
 #include <format>
 #include <numeric>
 
 #include "common/error.h"
-#include "local/exchange.h"
-#include "local/snapshot/segment_summary.h"
+#include "local/snapshot/segment_store.h"
 #include "local/snapshot/snapshot_tasks.h"
 
 namespace tercet {
 namespace {
 
-// A split task buffers its rows in memory. A multiple of DuckDB's default row group size.
-constexpr uint64_t kMaxSplitRows = 17 * 122'880;
-// If the clustering key is unique, no aggregation by it reduces the rows, and a batch encodes each of them.
-// That takes ten times as long as scanning a row.
-constexpr uint64_t kUniqueKeysPerSegment = 256 << 10;
-// Sorting a segment of 4 million rows within the default limit spills, which takes up to 30% longer.
-constexpr uint64_t kMergeBytesPerRow = 256;
-constexpr uint64_t kMaxMergeMemoryBytes = uint64_t{1536} << 20;
+// Each split task writes a file per bucket, so few large ones are best, as long as each core gets several.
+constexpr uint64_t kRowGroupRows = 122'880;  // DuckDB's default
+constexpr uint64_t kMinSplitRows = 2 * kRowGroupRows;
+constexpr uint64_t kMaxSplitRows = 34 * kRowGroupRows;
+constexpr uint64_t kSplitTasksPerWorker = 4;
+// Several merge tasks write a bucket that is estimated to have more rows.
+constexpr uint64_t kMaxMergeRows = 6 << 20;
 
-void CheckOwnership(const Federation& federation, const SnapshotRequest& request) {
-  const auto table = federation.tables.find(request.table);
-  if (table == federation.tables.end()) {
-    throw UserError(std::format("the federation has no table {}", request.table));
-  }
-  if (!table->second.is_public && std::ranges::count(table->second.owners, request.owner) == 0) {
-    throw UserError(std::format("{} is not an owner of table {}", request.owner, request.table));
-  }
-}
-
-uint64_t CountSourceRows(const std::vector<SourceFile>& files) {
-  uint64_t row_count = 0;
-  for (const SourceFile& file : files) row_count += file.row_count;
-  return row_count;
-}
-
-// Clustering by a key with few or very uneven values would leave most rows in one segment.
-std::vector<size_t> ChooseClusterColumns(const TableDefinition& table, const std::vector<SourceFile>& files) {
-  uint64_t clusterable_row_count = 0;
-  for (const SourceFile& file : files) clusterable_row_count += file.is_clusterable ? file.row_count : 0;
-  if (table.keys.empty() || 2 * clusterable_row_count < CountSourceRows(files)) return {};
-  return table.keys[0];
-}
-
-size_t ChooseSegmentCount(const SnapshotSpecification& specification, size_t worker_count) {
-  const uint64_t row_count = CountSourceRows(specification.files);
-  const bool has_unique_keys =
-      std::ranges::count(specification.rules.table.unique_keys, specification.cluster_columns) > 0;
-  return std::max(ChooseBucketCount(row_count, worker_count),
-                  has_unique_keys ? std::bit_ceil(row_count / kUniqueKeysPerSegment) : 1);
-}
-
-std::vector<uint64_t> EstimateBucketRows(const SnapshotSpecification& specification) {
-  std::vector<uint64_t> row_counts(specification.bucket_count,
-                                   CountSourceRows(specification.files) / specification.bucket_count + 1);
-  if (specification.cluster_columns.empty()) return row_counts;
-  for (const SourceFile& file : specification.files) {
-    for (const auto& [hash, row_count] : file.hot_key_row_counts)
-      row_counts[hash % row_counts.size()] += row_count;
-  }
-  return row_counts;
-}
+enum TaskKind : size_t { kSplit, kMerge, kBase, kDomain, kKey, kSearch, kPublicTable };
+constexpr std::array kTaskNames = {"split", "merge", "base", "domain", "key", "search", "public table"};
 
 }  // namespace
 
 struct SnapshotJob::State {
-  SnapshotSpecification specification;
-  std::vector<RowRange> split_ranges;  // the split tasks come first
-  std::vector<LocalTask> tasks;
-  std::vector<size_t> merge_tasks;  // by bucket: the index in tasks
+  State(const Catalog& catalog, SnapshotRequest request) : specification(catalog, std::move(request)) {
+    if (!specification.request.suspects.empty()) {
+      AddSourceTasks(kSearch);
+      for (size_t task = 0; task < tasks.size(); ++task) results.push_back({{task, kSummaryOutput}});
+      return;
+    }
+    AddSourceTasks(kSplit);
+    const size_t split_count = tasks.size();
+    if (specification.SharesSegments()) AddBaseTasks();
+    AddMergeTasks(split_count);
+    for (size_t check = 0; check < specification.key_checks.size(); ++check) {
+      if (specification.key_checks[check].kind == KeyCheck::Kind::kDomain) AddDomainTasks(check);
+    }
+    if (specification.rules.table.is_public) {
+      AddTask(kPublicTable).inputs = ListSegmentOutputs();
+      AddResult();
+    }
+    AddKeyTasks();
+  }
 
-  void AddSplitTasks(size_t file_index) {
-    const SourceFile& file = specification.files[file_index];
-    const uint64_t step = IsCsvFile(file.path) ? file.row_count : kMaxSplitRows;
-    for (uint64_t first = 0; first < file.row_count; first += step) {
-      split_ranges.push_back({first, std::min(step, file.row_count - first)});
-      tasks.push_back({.name = std::format("split {} {}", specification.rules.table.name, tasks.size()),
-                       .source_file = file_index,
-                       .output_count = specification.bucket_count,
-                       .weight = split_ranges.back().count});
+  LocalTask& AddTask(TaskKind kind, const Bucket& segments = {}) {
+    LocalTask task{
+        .name = std::format("{} {} {}", kTaskNames[kind], specification.rules.table.name, tasks.size()),
+        .output_count = kFirstBundleOutput,
+        .kind = kind,
+        .weight = 1 + CountStoredRows(segments)};
+    if (kind == kSplit) task.output_count += specification.bucket_count;
+    if (kind == kMerge || kind == kBase || kind == kDomain) {
+      task.output_count += specification.key_task_count;
+      key_senders.push_back(tasks.size());
+    }
+    for (const Segment& segment : segments) task.segments.push_back(segment.id);
+    sources.push_back({.segments = segments});
+    return tasks.emplace_back(std::move(task));
+  }
+
+  // Of the last task.
+  Result& AddResult(size_t bucket = 0) {
+    return results.emplace_back(LocalOutput{tasks.size() - 1, kSummaryOutput}, bucket);
+  }
+
+  std::vector<LocalOutput> ListSegmentOutputs() const {
+    std::vector<LocalOutput> outputs;
+    for (const Result& result : results) {
+      if (result.segment) outputs.push_back(*result.segment);
+    }
+    return outputs;
+  }
+
+  void AddSourceTasks(TaskKind kind) {
+    const SnapshotRequest& request = specification.request;
+    if (request.base && (kind == kSearch || !specification.SharesSegments())) {
+      for (const Bucket& bucket : request.base->buckets) AddSegmentTasks(kind, bucket);
+    }
+    const uint64_t even_rows =
+        specification.written_row_count / (kSplitTasksPerWorker * request.worker_count);
+    const uint64_t task_rows =
+        std::clamp((even_rows / kRowGroupRows + 1) * kRowGroupRows, kMinSplitRows, kMaxSplitRows);
+    std::map<std::string, size_t> last_tasks;  // by worker
+    for (size_t index = 0; index < request.files.size(); ++index) {
+      const SourceFile& file = request.files[index];
+      const uint64_t step = IsCsvFile(file.path) ? file.row_count : task_rows;
+      for (uint64_t first = 0; first < file.row_count; first += step) {
+        const uint64_t row_count = std::min(step, file.row_count - first);
+        if (!last_tasks.contains(file.worker) ||
+            tasks[last_tasks[file.worker]].weight - 1 + row_count > task_rows) {
+          last_tasks[file.worker] = tasks.size();
+          AddTask(kind).source_file = index;
+        }
+        tasks[last_tasks[file.worker]].weight += row_count;
+        sources[last_tasks[file.worker]].file_ranges.push_back({index, {first, row_count}});
+      }
     }
   }
 
-  // The largest first, so that a hot key's segment does not finish last.
-  void AddMergeTasks() {
+  // One task for each group of segments of about kMaxSplitRows rows.
+  void AddSegmentTasks(TaskKind kind, const Bucket& bucket) {
+    Bucket group;
+    for (const Segment& segment : bucket) {
+      if (segment.row_count >= kMinSplitRows && CountStoredRows(group) >= kMaxSplitRows / 2)
+        AddTask(kind, std::exchange(group, {}));
+      group.push_back(segment);
+    }
+    if (!group.empty()) AddTask(kind, group);
+  }
+
+  void AddBaseTasks() {
+    const Snapshot& base = *specification.request.base;
+    const bool is_needed =
+        !specification.request.replaced_dates.empty() ||
+        std::ranges::any_of(specification.key_checks,
+                            [](const KeyCheck& check) { return !check.base_filter.empty(); }) ||
+        std::ranges::any_of(specification.rules.domains, [&](const auto& domain) {
+          return !HasDomainHash(base, domain.first, domain.second.hash);
+        });
+    for (size_t bucket = 0; is_needed && bucket < base.buckets.size(); ++bucket) {
+      size_t task = tasks.size();
+      AddSegmentTasks(kBase, base.buckets[bucket]);
+      for (; task < tasks.size(); ++task) results.push_back({{task, kSummaryOutput}, bucket});
+    }
+  }
+
+  // The largest first, so that none finishes last. The parts of a bucket divide the split tasks among them.
+  void AddMergeTasks(size_t split_count) {
     const std::vector<uint64_t> row_counts = EstimateBucketRows(specification);
     std::vector<size_t> buckets(row_counts.size());
     std::iota(buckets.begin(), buckets.end(), 0);
     std::ranges::stable_sort(buckets, std::greater(), [&](size_t bucket) { return row_counts[bucket]; });
-    merge_tasks.resize(buckets.size());
-    for (const size_t bucket : buckets) AddMergeTask(bucket, row_counts[bucket]);
+    for (const size_t bucket : buckets) {
+      const size_t part_count = std::min<size_t>(row_counts[bucket] / kMaxMergeRows + 1, split_count);
+      for (size_t part = 0; part < part_count; ++part) {
+        LocalTask& task = AddTask(kMerge);
+        task.weight += row_counts[bucket] / part_count;
+        for (size_t split = part; split < split_count; split += part_count)
+          task.inputs.push_back({split, kFirstBundleOutput + bucket});
+        AddResult(bucket).segment = {tasks.size() - 1, task.output_count++};
+      }
+    }
   }
 
-  void AddMergeTask(size_t bucket, uint64_t row_count) {
-    merge_tasks[bucket] = tasks.size();
-    LocalTask task{.name = std::format("merge {} {}", specification.rules.table.name, bucket),
-                   .output_count = kMergeOutputCount,
-                   .memory_bytes =
-                       std::clamp(row_count * kMergeBytesPerRow, kLocalTaskMemoryBytes, kMaxMergeMemoryBytes),
-                   .kind = 1,
-                   .weight = row_count};
-    for (size_t split = 0; split < split_ranges.size(); ++split) task.inputs.push_back({split, bucket});
-    tasks.push_back(std::move(task));
+  void AddDomainTasks(size_t key_check) {
+    const TableDefinition& table = specification.rules.table;
+    const std::string& source =
+        table.columns[specification.key_checks[key_check].table_columns[0]].domain_source->table;
+    size_t task = tasks.size();
+    if (source == table.name) {
+      for (const LocalOutput& segment : ListSegmentOutputs()) AddTask(kDomain).inputs = {segment};
+    } else {
+      for (const Bucket& bucket : specification.request.domain_tables.at(source).buckets)
+        AddSegmentTasks(kDomain, bucket);
+    }
+    for (; task < tasks.size(); ++task) domain_checks[task] = key_check;
   }
 
-  std::vector<LocalOutput> GetMergeOutputs(size_t output) const {
-    std::vector<LocalOutput> outputs;
-    outputs.reserve(merge_tasks.size());
-    for (const size_t task : merge_tasks) outputs.push_back({task, output});
-    return outputs;
+  void AddKeyTasks() {
+    for (size_t index = 0; index < specification.key_task_count; ++index) {
+      LocalTask& task = AddTask(kKey);
+      for (const size_t sender : key_senders) task.inputs.push_back({sender, kFirstBundleOutput + index});
+      AddResult();
+    }
   }
+
+  TaskSummary RunSqlTask(size_t task, TaskDatabase& database, const SnapshotTaskContext& context) const {
+    switch (tasks[task].kind) {
+      case kSplit:
+        return RunSplitTask(database, context);
+      case kBase:
+        return RunBaseTask(database, context);
+      case kDomain:
+        return RunDomainTask(database, context, domain_checks.at(task));
+      case kSearch:
+        return RunSearchTask(database, context);
+      default:
+        return RunPublicTableTask(database, context);
+    }
+  }
+
+  const SnapshotSpecification specification;
+  std::vector<LocalTask> tasks;
+  std::vector<TaskSources> sources;        // parallel to tasks
+  std::map<size_t, size_t> domain_checks;  // by domain task: the index of its KeyCheck
+  std::vector<size_t> key_senders;         // the tasks that have an output for each key task
+  std::vector<Result> results;
 };
 
-SnapshotJob::SnapshotJob(const Catalog& catalog, SnapshotRequest request) {
-  CheckOwnership(catalog.federation, request);
-  auto state = std::make_unique<State>();
-  SnapshotSpecification& specification = state->specification;
-  specification.rules = GetTableRules(catalog, request.table, request.owner);
-  specification.files = std::move(request.files);
-  specification.cluster_columns = ChooseClusterColumns(specification.rules.table, specification.files);
-  specification.bucket_count = ChooseSegmentCount(specification, request.worker_count);
-  for (size_t i = 0; i < specification.files.size(); ++i) state->AddSplitTasks(i);
-  state->AddMergeTasks();
-  state_ = std::move(state);
-}
+SnapshotJob::SnapshotJob(const Catalog& catalog, SnapshotRequest request)
+    : state_(std::make_unique<State>(catalog, std::move(request))) {}
 
 SnapshotJob::~SnapshotJob() = default;
 
 const std::vector<LocalTask>& SnapshotJob::GetTasks() const { return state_->tasks; }
 
+const SnapshotSpecification& SnapshotJob::GetSpecification() const { return state_->specification; }
+
+const std::vector<SnapshotJob::Result>& SnapshotJob::GetResults() const { return state_->results; }
+
 void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token stop_token) const {
   const LocalTask& description = state_->tasks.at(task);
-  Check(files.inputs.size() == description.inputs.size(),
-        "files.inputs is not parallel to the task's inputs");
-  RunWithDatabase(
-      files.output_directory, stop_token,
-      [&](TaskDatabase& database) {
-        if (description.source_file) {
-          RunSplitTask(database, state_->specification, *description.source_file, state_->split_ranges[task],
-                       files);
-        } else {
-          RunMergeTask(database, state_->specification, files);
-        }
-      },
-      description.memory_bytes);
-}
-
-std::vector<LocalOutput> SnapshotJob::GetSegmentOutputs() const {
-  return state_->GetMergeOutputs(kSegmentOutput);
-}
-
-std::vector<LocalOutput> SnapshotJob::GetSummaryOutputs() const {
-  return state_->GetMergeOutputs(kSummaryOutput);
-}
-
-Snapshot SnapshotJob::BuildSnapshot(const std::vector<std::string>& summaries,
-                                    const ManifestFloors& floors) const {
-  const SnapshotSpecification& specification = state_->specification;
-  const TableDefinition& table = specification.rules.table;
-  Check(summaries.size() == specification.bucket_count, "summaries is not parallel to GetSummaryOutputs()");
-  Snapshot snapshot{.table = table.name, .cluster_columns = specification.cluster_columns};
-  std::vector<SegmentSummary> parsed_summaries;
-  uint64_t row_count = 0;
-  for (const std::string& text : summaries) {
-    parsed_summaries.push_back(ParseSummary(text));
-    snapshot.buckets.push_back({parsed_summaries.back().segment});
-    row_count += CountStoredRows(snapshot.buckets.back());
+  Check(files.inputs.size() == description.inputs.size() &&
+            files.segments.size() == description.segments.size(),
+        "files is not parallel to the task's inputs and segments");
+  for (size_t index = 0; index < files.segments.size(); ++index) {
+    if (ComputeSegmentId(files.segments[index]) != description.segments[index])
+      throw EnvironmentError(std::format("{} does not match its checksum", files.segments[index].string()));
   }
-  if (row_count != CountSourceRows(specification.files)) {
-    throw UserError(
-        std::format("the files of table {} changed while they were read: they had {} rows, then {}",
-                    table.name, CountSourceRows(specification.files), row_count));
+  if (std::error_code error; !std::filesystem::create_directories(files.output_directory, error) && error)
+    throw EnvironmentError(
+        std::format("cannot create {}: {}", files.output_directory.string(), error.message()));
+  const SnapshotTaskContext context{state_->specification, state_->sources[task], files, stop_token};
+  TaskSummary summary;
+  if (description.kind == kMerge) {
+    summary = RunMergeTask(context);
+  } else if (description.kind == kKey) {
+    summary = RunKeyTask(context);
+  } else {
+    RunWithDatabase(files.output_directory, stop_token,
+                    [&](TaskDatabase& database) { summary = state_->RunSqlTask(task, database, context); });
   }
-  snapshot.manifest = BuildManifest(table, parsed_summaries, floors);
-  for (const auto& [column, domain] : specification.rules.domains)
-    snapshot.domain_hashes[column] = HashDomain(domain);
-  return snapshot;
+  GetSystemFileSystem()
+      .OpenForWriting(GetOutputPath(files.output_directory, kSummaryOutput), WriteMode::kTruncate)
+      ->Append(SerializeSummary(summary));
 }
 
 }  // namespace tercet

@@ -3,15 +3,16 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/serialization.h"
+#include "catalog/json_adapters.h"
 #include "local/snapshot/snapshot.h"
 
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Segment, id, row_count, byte_count, deleted_dates,
                                                 deleted_row_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnSummary, max_length, value_hashes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnSummary, max_length, value_hashes, range)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Snapshot, table, manifest, buckets, cluster_columns,
-                                                domain_hashes, key_counts, columns, append_count)
+                                                domain_hashes, key_counts, columns, append_count,
+                                                source_hashes)
 
 }  // namespace tercet

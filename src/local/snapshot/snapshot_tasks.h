@@ -1,33 +1,59 @@
-// The two kinds of task of a SnapshotJob.
+// The kinds of task of a SnapshotJob. Each returns its summary, and writes its other outputs.
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "local/bundle.h"
 #include "local/job.h"
-#include "local/snapshot/row_validation.h"
-#include "local/snapshot/source_file.h"
+#include "local/snapshot/snapshot_specification.h"
+#include "local/snapshot/task_summary.h"
 
 namespace tercet {
 
-struct SnapshotSpecification {
-  TableRules rules;
-  std::vector<SourceFile> files;
-  std::vector<size_t> cluster_columns;
-  size_t bucket_count = 1;
+inline constexpr size_t kSummaryOutput = 0;
+// Then one bundle per bucket or per key task. A merge task's segment is its last output.
+inline constexpr size_t kFirstBundleOutput = 1;
+
+struct FileRange {
+  size_t file = 0;  // index in SnapshotRequest::files
+  RowRange rows;
 };
 
-inline constexpr size_t kSegmentOutput = 0;
-inline constexpr size_t kSummaryOutput = 1;
-inline constexpr size_t kMergeOutputCount = 2;
+// The rows that a task reads through DuckDB.
+struct TaskSources {
+  std::vector<FileRange> file_ranges;
+  Bucket segments;  // parallel to LocalTask::segments
+};
 
-// Validates `rows` of one file. Output i has the rows of bucket i, and the values of the declared and the
-// unique keys that hash to i.
-void RunSplitTask(TaskDatabase& database, const SnapshotSpecification& specification, size_t file_index,
-                  RowRange rows, const LocalTaskFiles& files);
+struct SnapshotTaskContext {
+  const SnapshotSpecification& specification;
+  const TaskSources& sources;
+  const LocalTaskFiles& files;
+  const std::stop_token& stop_token;
 
-// Reads one bucket's output of every split task, checks the unique keys, and writes the segment and its
-// summary.
-void RunMergeTask(TaskDatabase& database, const SnapshotSpecification& specification,
-                  const LocalTaskFiles& files);
+  // A FROM item with the rows of `sources.segments`, under positional names.
+  std::string FormatSegmentRows() const;
+  void WriteBundles(const std::vector<Bundle>& bundles) const;
+};
+
+std::string GetKeySection(size_t key_check);
+inline const std::string kRowSection = "rows";
+
+// Validates the rows of its sources, and writes them to one bundle per bucket.
+TaskSummary RunSplitTask(TaskDatabase& database, const SnapshotTaskContext& context);
+// Writes the rows of its inputs as one segment, and sends the fingerprints of their keys.
+TaskSummary RunMergeTask(const SnapshotTaskContext& context);
+// Counts the deleted rows of shared segments, checks changed domains, and sends the fingerprints that checks
+// need.
+TaskSummary RunBaseTask(TaskDatabase& database, const SnapshotTaskContext& context);
+// Sends the fingerprints of the domain of `key_check`, whose table is in the task's segments or inputs.
+TaskSummary RunDomainTask(TaskDatabase& database, const SnapshotTaskContext& context, size_t key_check);
+// Counts and checks one partition of the fingerprints.
+TaskSummary RunKeyTask(const SnapshotTaskContext& context);
+// Lists the rows of its sources that have suspect fingerprints. Throws UserError for one outside its domain.
+TaskSummary RunSearchTask(TaskDatabase& database, const SnapshotTaskContext& context);
+// Reads the rows or the statistics of a public table from its inputs, which are all of its segments.
+TaskSummary RunPublicTableTask(TaskDatabase& database, const SnapshotTaskContext& context);
 
 }  // namespace tercet

@@ -25,7 +25,7 @@ class CsvConverter {
   std::string ConvertRows() {
     const std::vector<std::string> names = GetPositionalNames(GetAllColumnIndexes(table_));
     const SqlRow flags = FlagColumns(names);
-    if (IsSet(flags.back())) RefuseEmptyRow(names);
+    if (IsSet(flags.back())) RefuseEmptyRow();
     std::vector<std::string> items;
     for (size_t column = 0; column < names.size(); ++column) {
       const SqlType& type = table_.columns[column].type;
@@ -74,8 +74,7 @@ class CsvConverter {
                                         FormatPlainCheck(name, type, format, reader_.GetSeparator())));
     }
     const bool is_empty_row_ambiguous = format.empty_rows.empty() && !SkipsEmptyRows(table_, format);
-    items.push_back(is_empty_row_ambiguous ? std::format("bool_or(coalesce({}) IS NULL)", JoinSql(names))
-                                           : "FALSE");
+    items.emplace_back(is_empty_row_ambiguous ? "bool_or(is_empty)" : "FALSE");
     return database_.GetConnection()
         .QueryRows(std::format("SELECT {} FROM {}", JoinSql(items), source_))
         .rows[0];
@@ -166,8 +165,8 @@ class CsvConverter {
         R"("" is ambiguous in a file that quotes every field; state --quoted-empty null or --quoted-empty text)");
   }
 
-  [[noreturn]] void RefuseEmptyRow(const std::vector<std::string>& names) {
-    const uint64_t row_number = FindFirstRows({std::format("coalesce({}) IS NULL", JoinSql(names))})[0];
+  [[noreturn]] void RefuseEmptyRow() {
+    const uint64_t row_number = FindFirstRows({"is_empty"})[0];
     throw UserError(
         std::format("{}: line {}: the empty row is ambiguous, because every column of {} may be NULL; state "
                     "--empty-rows skip "

@@ -5,13 +5,14 @@
 
 #include "common/error.h"
 #include "local/exchange.h"
-#include "local/job_runner.h"
-#include "local/snapshot/snapshot_job.h"
 #include "local/snapshot/source_csv_reader.h"
 #include "local/snapshot/source_csv_spelling.h"
+#include "local/snapshot/source_csv_text.h"
+#include "local/snapshot/source_csv_totals.h"
 #include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_parquet_checksums.h"
-#include "local/snapshot/source_reader.h"
+#include "local/snapshot/source_parquet_reader.h"
+#include "local/snapshot/source_paths.h"
 #include "local/snapshot/table_columns.h"
 
 namespace tercet {
@@ -20,98 +21,107 @@ namespace {
 constexpr size_t kSampleRows = 65'536;
 constexpr size_t kHotKeyCount = 16;
 
-// True if no key value has more than a quarter of the sample, and values do not repeat 100 times on average.
-bool IsClusterable(TaskDatabase& database, const std::vector<size_t>& key, const std::string& source) {
-  const RowSet result = database.GetConnection().QueryRows(std::format(
-      "SELECT 4 * max(row_count) <= sum(row_count) AND avg(row_count) < 100 FROM (SELECT count(*) AS "
-      "row_count FROM (FROM {} LIMIT {}) GROUP BY {})",
-      source, kSampleRows, JoinSql(GetPositionalNames(key))));
-  return result.rows[0][0] == SqlValue(BigInt(1));
-}
-
-std::map<uint64_t, uint64_t> EstimateHotKeyRows(TaskDatabase& database, const std::vector<size_t>& key,
-                                                const std::string& source, uint64_t row_count) {
-  const RowSet hot_keys = database.GetConnection().QueryRows(
-      std::format("SELECT {}, count(*) FROM (FROM {} LIMIT {}) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {}",
-                  FormatClusteringHash(GetPositionalNames(key)), source, kSampleRows, kHotKeyCount));
-  std::map<uint64_t, uint64_t> row_counts;
+// A file is clusterable if no key has more than a quarter of the sample, and keys repeat under 100 times on
+// average.
+void SampleKeys(TaskDatabase& database, const std::vector<size_t>& key, const std::string& source,
+                SourceFile& file) {
+  const uint64_t sample_row_count = std::min<uint64_t>(file.row_count, kSampleRows);
+  const RowSet hot_keys = database.GetConnection().QueryRows(std::format(
+      "SELECT {}, count(*), count(*) OVER () FROM (FROM {} LIMIT {}) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {}",
+      FormatClusteringHash(GetPositionalNames(key)), source, kSampleRows, kHotKeyCount));
+  file.is_clusterable = !hot_keys.rows.empty() &&
+                        4 * std::get<BigInt>(hot_keys.rows[0][1]) <= sample_row_count &&
+                        sample_row_count < 100 * std::get<BigInt>(hot_keys.rows[0][2]);
+  if (!file.is_clusterable) return;
   for (const SqlRow& row : hot_keys.rows) {
-    row_counts[std::get<BigInt>(row[0]).get_ui()] =
-        std::get<BigInt>(row[1]).get_ui() * row_count / std::min<uint64_t>(row_count, kSampleRows);
+    file.hot_key_row_counts[std::get<BigInt>(row[0]).get_ui()] =
+        std::get<BigInt>(row[1]).get_ui() * file.row_count / sample_row_count;
   }
-  return row_counts;
 }
 
-std::vector<SqlRow> ReadValidatedRows(const Catalog& catalog, const SnapshotRequest& request,
-                                      const std::filesystem::path& scratch_directory) {
-  const TemporaryDirectory directory(scratch_directory);
-  const SnapshotJob job(catalog, request);
-  RunJob(job, nullptr, directory.GetPath());
-  std::vector<std::filesystem::path> segments;
-  for (const LocalOutput& output : job.GetSegmentOutputs()) {
-    segments.push_back(GetJobOutputPath(directory.GetPath(), output));
+void ReadUniqueRanges(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
+  std::vector<size_t> columns;
+  std::vector<std::string> items;
+  for (const std::vector<size_t>& key : table.unique_keys) {
+    for (const size_t index : key) {
+      const ColumnDefinition& column = table.columns[index];
+      if (column.is_nullable || !IsExactType(column.type) ||
+          !GetTypeRange(kBigintType).Contains(GetTypeRange(column.type)))
+        continue;
+      columns.push_back(index);
+      items.push_back(std::format("min({0}), max({0})", GetPositionalName(index)));
+    }
   }
-  const std::string source =
-      FormatParquetSource(segments, GetSegmentColumns(catalog.federation.tables.at(request.table)));
-  std::vector<SqlRow> rows;
-  RunWithDatabase(directory.GetPath(), {}, [&](TaskDatabase& database) {
-    rows = database.GetConnection().QueryRows(std::format("FROM {} ORDER BY ALL NULLS FIRST", source)).rows;
-  });
-  return rows;
+  if (columns.empty()) return;
+  const SqlRow row = database.GetConnection()
+                         .QueryRows(std::format("SELECT {} FROM {}", JoinSql(items),
+                                                FormatSourceRows(database, table, file)))
+                         .rows[0];
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (IsNull(row[2 * index])) continue;
+    file.unique_ranges[columns[index]] = {std::get<BigInt>(row[2 * index]).get_si(),
+                                          std::get<BigInt>(row[2 * index + 1]).get_si()};
+  }
+}
+
+// Both return a FROM item with the table's columns, which may be text.
+std::string InspectParquetFile(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
+  const ParquetSourceReader reader(database, table, file);
+  VerifyPageChecksums(database, file.path);
+  reader.CheckConversions();
+  const RowSet count = database.GetConnection().QueryRows("SELECT count(*) FROM " + reader.FormatRows());
+  file.row_count = std::get<BigInt>(count.rows[0][0]).get_ui();
+  return reader.FormatRows();
+}
+
+std::string InspectCsvFile(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
+  const CsvTextProperties properties = ScanCsvText(file);
+  file.needs_normalization = properties.needs_normalization;
+  file.has_quoted_line_break = properties.has_quoted_line_break;
+  const bool may_have_escapes = properties.has_backslash_quote && file.csv_format.escape.empty();
+  if (!properties.unterminated_line) {
+    try {
+      const CsvReader reader(database, table, file);
+      CountCsvRows(database, table, reader, file);
+      return reader.FormatTextRows();
+    } catch (const DuckDbError& error) {
+      if (error.GetKind() != DuckDbErrorKind::kData || !may_have_escapes) throw;
+    }
+  } else if (!may_have_escapes) {
+    throw UserError(std::format("{}: line {} has a quote that is not closed, or is longer than 2 MB",
+                                file.path, *properties.unterminated_line));
+  }
+  file.csv_format.escape = "\\";  // the file is not valid with doubled quotes, so this is its only reading
+  return InspectCsvFile(database, table, file);
 }
 
 }  // namespace
 
 SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem::path& path,
-                             const CsvFormat& csv_format) {
+                             const CsvFormat& csv_format, const InspectionOptions& options) {
   ValidateCsvFormat(csv_format);
   if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
     throw UserError(std::format("{}: {}", path.string(), error ? error.message() : "not a regular file"));
   }
-  SourceFile file{
-      .path = std::filesystem::absolute(path), .csv_format = csv_format, .version = GetFileVersion(path)};
-  if (IsCsvFile(path)) VerifyCompressedFile(path);
-  RunWithDatabase(std::filesystem::temp_directory_path(), {}, [&](TaskDatabase& database) {
-    ReportReadErrors(path, [&] {
-      const std::string source = IsCsvFile(path) ? CsvReader(database, table, file).FormatTextRows()
-                                                 : FormatSourceRows(database, table, file);
-      if (!IsCsvFile(path)) VerifyPageChecksums(database, file.path);
-      const RowSet count = database.GetConnection().QueryRows("SELECT count(*) FROM " + source);
-      file.row_count = std::get<BigInt>(count.rows[0][0]).get_ui();
-      file.is_clusterable = !table.keys.empty() && IsClusterable(database, table.keys[0], source);
-      if (file.is_clusterable)
-        file.hot_key_row_counts = EstimateHotKeyRows(database, table.keys[0], source, file.row_count);
-    });
-  });
+  SourceFile file{.path = std::filesystem::absolute(path),
+                  .csv_format = csv_format,
+                  .version = GetFileVersion(path),
+                  .partition_values = ParsePartitionValues(
+                      table, options.original_path.empty() ? path.string() : options.original_path)};
+  std::string partition;
+  for (const auto& [name, value] : file.partition_values) partition += std::format("{}={}/", name, value);
+  file.content_hash = HashFileContent(path, partition);
+  const std::filesystem::path scratch_directory = options.scratch_directory;
+  RunWithDatabase(scratch_directory.empty() ? std::filesystem::temp_directory_path() : scratch_directory, {},
+                  [&](TaskDatabase& database) {
+                    ReportReadErrors(path, [&] {
+                      const std::string source = IsCsvFile(path) ? InspectCsvFile(database, table, file)
+                                                                 : InspectParquetFile(database, table, file);
+                      if (!table.keys.empty()) SampleKeys(database, table.keys[0], source, file);
+                      if (options.reads_unique_ranges) ReadUniqueRanges(database, table, file);
+                    });
+                  });
   return file;
-}
-
-std::vector<SqlRow> ReadPublicTable(const Catalog& catalog, const std::string& table,
-                                    const std::vector<std::filesystem::path>& paths,
-                                    const std::filesystem::path& scratch_directory,
-                                    const CsvFormat& csv_format) {
-  const auto definition = catalog.federation.tables.find(table);
-  if (definition == catalog.federation.tables.end() || !definition->second.is_public) {
-    throw UserError(std::format("the federation has no public table {}", table));
-  }
-  SnapshotRequest request{.table = table, .owner = definition->second.publisher};
-  for (const auto& path : paths)
-    request.files.push_back(InspectSourceFile(definition->second, path, csv_format));
-  GetSystemFileSystem().CreateDirectories(scratch_directory);
-
-  // A domain that is a column of this same table is known only once the table has been read.
-  Catalog next_catalog = catalog;
-  bool refers_to_itself = false;
-  for (ColumnDefinition& column : next_catalog.federation.tables.at(table).columns) {
-    if (!column.domain_source || column.domain_source->table != table) continue;
-    column.domain_source.reset();
-    refers_to_itself = true;
-  }
-  std::vector<SqlRow> rows = ReadValidatedRows(next_catalog, request, scratch_directory);
-  if (!refers_to_itself) return rows;
-  next_catalog.federation = catalog.federation;
-  next_catalog.public_rows[table] = std::move(rows);
-  return ReadValidatedRows(next_catalog, request, scratch_directory);
 }
 
 }  // namespace tercet

@@ -5,9 +5,8 @@
 #include <filesystem>
 #include <map>
 #include <string>
-#include <vector>
 
-#include "catalog/catalog.h"
+#include "local/snapshot/snapshot.h"
 #include "local/snapshot/source_csv_format.h"
 
 namespace tercet {
@@ -22,20 +21,28 @@ struct SourceFile {
   // By clustering hash: the estimated rows of the most frequent values of that key. It affects only
   // scheduling.
   std::map<uint64_t, uint64_t> hot_key_row_counts;
-  std::string version;  // GetFileVersion before the inspection
+  std::string version;        // GetFileVersion before the inspection
+  uint64_t content_hash = 0;  // of the bytes and of `partition_values`
+  // From directories named NAME=VALUE, for the table's columns. By lower-case name, and still
+  // percent-encoded.
+  std::map<std::string, std::string> partition_values;
+  bool needs_normalization = false;    // as in CsvTextProperties
+  bool has_quoted_line_break = false;  // likewise
+  bool has_total_row = false;          // after the `row_count` rows
+  // By column of a unique key, if it is NOT NULL and its values are integers within int64_t.
+  std::map<size_t, IntegerRange> unique_ranges;
+  std::string worker;  // one task may read several files with the same worker
 };
 
-// Checks that `path` is readable and has every column of `table` in a type that converts without loss.
-// Throws UserError naming the file and the column.
-SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem::path& path,
-                             const CsvFormat& csv_format = {});
+struct InspectionOptions {
+  std::string original_path;  // of which the file is a copy; it supplies the partition values
+  bool reads_unique_ranges = false;
+  std::string scratch_directory;  // empty: the system's temporary directory
+};
 
-// Validates `paths` as SnapshotJob does, in this process, and returns the rows of the public `table`, sorted.
-// Throws UserError naming the file and the column. `catalog` holds the rows of the other public tables that
-// the domains of `table` refer to.
-std::vector<SqlRow> ReadPublicTable(const Catalog& catalog, const std::string& table,
-                                    const std::vector<std::filesystem::path>& paths,
-                                    const std::filesystem::path& scratch_directory,
-                                    const CsvFormat& csv_format = {});
+// Checks that `path` is readable and has every column of `table`, and that a Parquet file's values convert
+// without loss. Throws UserError naming the file and the column.
+SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem::path& path,
+                             const CsvFormat& csv_format = {}, const InspectionOptions& options = {});
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include "local/snapshot/source_integrity.h"
 
 #include <sys/stat.h>
+#include <xxhash.h>
 #define ZLIB_CONST
 #include <zlib.h>
 #include <zstd.h>
@@ -23,23 +24,28 @@ constexpr size_t kBufferBytes = size_t{256} << 10;
                               path.string(), cause));
 }
 
+void ReadChunks(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
+  std::ifstream file(path, std::ios::binary);
+  std::vector<char> buffer(kBufferBytes);
+  while (!file.eof()) {
+    if (!file.read(buffer.data(), kBufferBytes) && !file.eof())
+      throw UserError("cannot read " + path.string());
+    consume_bytes(std::string_view(buffer.data(), file.gcount()));
+  }
+}
+
 // `decompress` consumes a prefix of its input, and returns true if a member ends there. Both formats
 // consume a member's last byte only after they have produced all of its output.
 template <typename Function>
 void ReadMembers(const std::filesystem::path& path, const Function& decompress) {
-  std::ifstream file(path, std::ios::binary);
-  std::vector<char> buffer(kBufferBytes);
   bool is_at_member_end = false;
-  while (!file.eof()) {
-    if (!file.read(buffer.data(), kBufferBytes) && !file.eof())
-      throw UserError("cannot read " + path.string());
-    for (std::string_view input(buffer.data(), file.gcount()); !input.empty();)
-      is_at_member_end = decompress(input);
-  }
+  ReadChunks(path, [&](std::string_view input) {
+    while (!input.empty()) is_at_member_end = decompress(input);
+  });
   if (!is_at_member_end) FailVerification(path, "unexpected end of file");
 }
 
-void VerifyGzipFile(const std::filesystem::path& path) {
+void ReadGzipFile(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
   constexpr int kGzipWindowBits = MAX_WBITS + 16;  // 16 selects the gzip header and trailer
   z_stream stream{};
   if (inflateInit2(&stream, kGzipWindowBits) != Z_OK) throw EnvironmentError("cannot initialize zlib");
@@ -54,12 +60,13 @@ void VerifyGzipFile(const std::filesystem::path& path) {
     if (result != Z_OK && result != Z_STREAM_END)
       FailVerification(path, stream.msg != nullptr ? stream.msg : zError(result));
     input.remove_prefix(input.size() - stream.avail_in);
+    consume_bytes({reinterpret_cast<const char*>(output.data()), output.size() - stream.avail_out});
     if (result == Z_STREAM_END) inflateReset(&stream);
     return result == Z_STREAM_END;
   });
 }
 
-void VerifyZstdFile(const std::filesystem::path& path) {
+void ReadZstdFile(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
   const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   if (!context) throw EnvironmentError("cannot initialize zstd");
   std::vector<char> output(kBufferBytes);
@@ -69,16 +76,25 @@ void VerifyZstdFile(const std::filesystem::path& path) {
     const size_t result = ZSTD_decompressStream(context.get(), &target, &source);
     if (ZSTD_isError(result) != 0) FailVerification(path, ZSTD_getErrorName(result));
     input.remove_prefix(source.pos);
+    consume_bytes({output.data(), target.pos});
     return result == 0;
   });
 }
 
 }  // namespace
 
-void VerifyCompressedFile(const std::filesystem::path& path) {
+void ReadDecompressedFile(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
   const std::string extension = ToLowerCase(path.extension());
-  if (extension == ".gz") VerifyGzipFile(path);
-  if (extension == ".zst") VerifyZstdFile(path);
+  if (extension == ".gz") return ReadGzipFile(path, consume_bytes);
+  if (extension == ".zst") return ReadZstdFile(path, consume_bytes);
+  ReadChunks(path, consume_bytes);
+}
+
+uint64_t HashFileContent(const std::filesystem::path& path, std::string_view prefix) {
+  uint64_t hash = XXH3_64bits(prefix.data(), prefix.size());
+  ReadChunks(path,
+             [&](std::string_view bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); });
+  return hash;
 }
 
 std::string GetFileVersion(const std::filesystem::path& path) {
@@ -86,6 +102,13 @@ std::string GetFileVersion(const std::filesystem::path& path) {
   if (stat(path.c_str(), &status) != 0) return "";
   return std::format("{} {} {}.{}", status.st_ino, status.st_size, status.st_mtim.tv_sec,
                      status.st_mtim.tv_nsec);
+}
+
+bool HaveEqualModificationTimes(const std::string& left_version, const std::string& right_version) {
+  const auto get_seconds = [](const std::string& version) {
+    return std::stoll(version.substr(version.rfind(' ')));
+  };
+  return get_seconds(left_version) == get_seconds(right_version);
 }
 
 void CheckFileUnchanged(const std::filesystem::path& path, const std::string& expected_version) {

@@ -1,18 +1,27 @@
 // Detects a source file that is incomplete, corrupt or still being written.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 
 namespace tercet {
 
-// Decompresses every member of a file named *.gz or *.zst, because DuckDB's readers check neither the end of
-// the stream nor its checksum. Throws UserError naming `path` if it is truncated, is corrupt or has trailing
-// bytes. Ignores a file with another extension. Uses constant memory.
-void VerifyCompressedFile(const std::filesystem::path& path);
+using ByteConsumer = std::function<void(std::string_view)>;
+
+// Passes the content of `path` to `consume_bytes`, in constant memory. Decompresses every member of a file
+// named *.gz or *.zst. Unlike DuckDB's readers, it throws UserError naming `path` if such a file is
+// truncated, is corrupt or has trailing bytes.
+void ReadDecompressedFile(const std::filesystem::path& path, const ByteConsumer& consume_bytes);
+
+// A hash of `prefix` and the bytes of `path`.
+uint64_t HashFileContent(const std::filesystem::path& path, std::string_view prefix);
 
 // Identifies the present content of `path` by its inode, size and modification time. Empty if it is missing.
 std::string GetFileVersion(const std::filesystem::path& path);
+// Compares two results of GetFileVersion, to the second.
+bool HaveEqualModificationTimes(const std::string& left_version, const std::string& right_version);
 // Throws UserError naming `path` unless GetFileVersion still returns `expected_version`.
 void CheckFileUnchanged(const std::filesystem::path& path, const std::string& expected_version);
 

@@ -21,7 +21,7 @@ struct RowRange {
 };
 
 // A FROM item with the columns of `table` in the schema's types, under their positional names. `rows` applies
-// to Parquet files only. Throws UserError if a column is missing or does not convert without loss.
+// to Parquet files only. Throws UserError if a column is missing, or if a value of a CSV file is invalid.
 std::string FormatSourceRows(TaskDatabase& database, const TableDefinition& table, const SourceFile& file,
                              std::optional<RowRange> rows = std::nullopt);
 

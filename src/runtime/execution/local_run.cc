@@ -3,10 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "common/files.h"
+#include "common/threads.h"
 #include "runtime/execution/saved_outputs.h"
 
 namespace tercet {
 namespace {
+
+// A task may have hundreds of small inputs, and each copy waits for a round trip.
+constexpr size_t kMaxConcurrentCopies = 8;
 
 // The worker then stops reporting the segment, so the task moves to the other replica.
 void RemoveCorruptSegments(SegmentStore& store, const std::vector<std::string>& segments) {
@@ -29,13 +33,17 @@ Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const JobContent>
   }
   LocalTaskFiles files{.output_directory = services.files.GetRunDirectory(id)};
   const std::filesystem::path copy_directory = files.output_directory / "copies";
-  size_t file_count = 0;
-  const auto obtain_file = [&](const WorkerFile& file) {
-    return services.files.ObtainFile(file, copy_directory / std::to_string(file_count++),
-                                     run->GetStopToken());
+  const auto obtain_files = [&](const std::vector<WorkerFile>& sources, const std::string& prefix) {
+    std::vector<std::filesystem::path> paths(sources.size());
+    const auto obtain_file = [&](size_t index) {
+      paths[index] = services.files.ObtainFile(
+          sources[index], copy_directory / (prefix + std::to_string(index)), run->GetStopToken());
+    };
+    RunInParallel(sources.size(), obtain_file, kMaxConcurrentCopies);
+    return paths;
   };
-  for (const WorkerFile& file : assignment.inputs) files.inputs.push_back(obtain_file(file));
-  for (const WorkerFile& file : assignment.segments) files.segments.push_back(obtain_file(file));
+  files.inputs = obtain_files(assignment.inputs, "input-");
+  files.segments = obtain_files(assignment.segments, "segment-");
   run->MarkEvaluating();
 
   try {

@@ -23,8 +23,12 @@ constexpr size_t kFailuresPerInputDiscard = 3;
 }  // namespace
 
 LocalScheduler::LocalScheduler(JobKey key, std::shared_ptr<const LocalJob> job,
-                               std::vector<std::string> source_file_workers)
-    : key_(std::move(key)), job_(std::move(job)), source_file_workers_(std::move(source_file_workers)) {
+                               std::vector<std::string> source_file_workers,
+                               std::map<size_t, std::set<std::string>> preferred_workers)
+    : key_(std::move(key)),
+      job_(std::move(job)),
+      source_file_workers_(std::move(source_file_workers)),
+      preferred_workers_(std::move(preferred_workers)) {
   for (const LocalTask& task : job_->GetTasks()) {
     std::set<TaskIndex> input_tasks;
     for (const LocalOutput& input : task.inputs) input_tasks.insert(input.task);
@@ -191,6 +195,8 @@ LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers,
     const RuntimeClock::time_point* slow_until_time = FindValue(slow_until_times_, report.id.name);
     return slow_until_time == nullptr || now >= *slow_until_time;
   });
+  if (const std::set<std::string>* names = FindValue(preferred_workers_, index))
+    PreferWorkers(candidates, [&](const WorkerReport& report) { return names->contains(report.id.name); });
   std::erase_if(candidates, [&](const LiveWorker* worker) {
     return !worker->CanAdmitLocalRun(definition) || worker->FindLoadedJob(key_) == nullptr ||
            (!task.runs.empty() && task.runs[0].worker == worker->GetId());

@@ -28,7 +28,8 @@ class LocalScheduler {
   };
 
   LocalScheduler(JobKey key, std::shared_ptr<const LocalJob> job,
-                 std::vector<std::string> source_file_workers);
+                 std::vector<std::string> source_file_workers,
+                 std::map<size_t, std::set<std::string>> preferred_workers = {});
 
   // Updates the runs from the reports, and adds them to the workers' load.
   void ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now);
@@ -80,6 +81,7 @@ class LocalScheduler {
   const JobKey key_;
   const std::shared_ptr<const LocalJob> job_;
   const std::vector<std::string> source_file_workers_;
+  const std::map<size_t, std::set<std::string>> preferred_workers_;  // by task
   std::vector<Task> tasks_;
   std::set<RunId> known_runs_;  // a worker's report of a run that was dropped must not revive it
   std::map<size_t, KindStatistics> statistics_;                       // by kind

@@ -15,8 +15,8 @@ namespace {
 }  // namespace
 
 StandaloneJob::StandaloneJob(const JobKey& key, const LocalJobRequest& request)
-    : key_(key), outputs_(request.outputs), scheduler_(key, request.job, request.source_file_workers) {
-  for (const LocalOutput& output : outputs_) required_tasks_.insert(output.task);
+    : key_(key), scheduler_(key, request.job, request.source_file_workers, request.preferred_workers) {
+  for (const LocalOutput& output : request.outputs) required_tasks_.insert(output.task);
 }
 
 void StandaloneJob::ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now) {
@@ -31,17 +31,18 @@ void StandaloneJob::AssignRuns(LiveWorkers& workers, RuntimeClock::time_point no
   scheduler_.AssignRuns(required_tasks_, workers, now);
 }
 
-std::optional<std::vector<WorkerFile>> StandaloneJob::FindOutputs() const {
+std::optional<std::vector<WorkerFile>> StandaloneJob::FindOutputs(
+    const std::vector<LocalOutput>& outputs) const {
   if (loading_error_) ThrowFatalError(*loading_error_);
   std::vector<WorkerFile> files;
-  for (const LocalOutput& output : outputs_) {
+  for (const LocalOutput& output : outputs) {
     if (const auto held = scheduler_.FindOutput(output)) {
       files.push_back(held->file);
     } else if (const RunStatus* error = scheduler_.FindFatalError(output.task)) {
       ThrowFatalError(*error);
     }
   }
-  if (files.size() < outputs_.size()) return std::nullopt;
+  if (files.size() < outputs.size()) return std::nullopt;
   return files;
 }
 

@@ -18,12 +18,12 @@ class StandaloneJob {
 
   void ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now);
   void AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now);
-  // The requested outputs, once all exist. Throws the UserError or InternalError that prevents one.
-  std::optional<std::vector<WorkerFile>> FindOutputs() const;
+  // The files of `outputs`, once all exist. Throws the UserError or InternalError that prevents one.
+  std::optional<std::vector<WorkerFile>> FindOutputs(const std::vector<LocalOutput>& outputs) const;
 
  private:
   const JobKey key_;
-  const std::vector<LocalOutput> outputs_;
+
   std::set<TaskIndex> required_tasks_;
   LocalScheduler scheduler_;
   std::optional<RunStatus> loading_error_;

@@ -28,7 +28,7 @@ void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
   }
 }
 
-// The segment list IDs of this organization's snapshots and of the large public tables that `queries` read,
+// The IDs of this organization's snapshots and of the large public tables that `queries` read,
 // by table.
 std::map<std::string, std::string> ListOwnSnapshots(const CoordinatorContext& context,
                                                     const BatchRecord& batch,
@@ -41,7 +41,7 @@ std::map<std::string, std::string> ListOwnSnapshots(const CoordinatorContext& co
           const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
           if (snapshot.record->public_segments ||
               (owner == context.organization && !snapshot.record->IsPublic()))
-            snapshot_ids[table] = snapshot.list_id;
+            snapshot_ids[table] = snapshot.record->snapshot_id;
         }
       }
     }
@@ -84,11 +84,12 @@ void BatchExecutor::UpdateBatches() {
   std::map<std::string, std::string> wait_reasons;
   for (size_t rank = 0; rank < batches.size(); ++rank) {
     const std::string& batch_id = batches[rank].record->batch_id;
-    if (queue_positions[rank] > 0 && !FindRunningBatch(batch_id)) {
-      wait_reasons[batch_id] = std::format("{} earlier batches", queue_positions[rank]);
-      continue;
-    }
     try {
+      FailQueriesOfLostSnapshots(batches[rank]);
+      if (queue_positions[rank] > 0 && !FindRunningBatch(batch_id)) {
+        wait_reasons[batch_id] = std::format("{} earlier batches", queue_positions[rank]);
+        continue;
+      }
       UpdateBatch(batches[rank]);
     } catch (const std::exception& error) {
       wait_reasons[batch_id] = std::format("{} to start the batch ({})", context_.organization, error.what());
@@ -126,7 +127,6 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
     if (batch.outcomes[planned_queries[index]].kind == QueryOutcome::Kind::kPending) continue;
     context_.runtime.FinishQuery(record.batch_id, index);
   }
-  FailQueriesOfLostSnapshots(batch);
 }
 
 void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
@@ -156,8 +156,13 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
                  input.options};
   spec.versions = batch.versions;
   for (const auto& [table, snapshot_id] : ListOwnSnapshots(context_, batch, ListPlannedQueries(batch))) {
-    spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
-    if (input.catalog.public_statistics.contains(table)) continue;
+    try {
+      spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
+    } catch (const EnvironmentError&) {
+      if (!replicas_.GetHealth().lost_snapshot_ids.contains(snapshot_id)) throw;
+      throw UserError(std::format("the batch cannot start, because a snapshot of table {} is lost", table));
+    }
+    if (spec.snapshots[table].table == table && input.catalog.public_statistics.contains(table)) continue;
     if (nlohmann::json(spec.snapshots[table].manifest) !=
         nlohmann::json(input.catalog.manifests.at(table).at(context_.organization))) {
       throw UserError(

@@ -16,6 +16,8 @@
 #include "server/coordinator/diagnostics.h"
 #include "server/coordinator/ledger_registry.h"
 #include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/public_segments.h"
+#include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/snapshot_import.h"
 #include "server/monitoring/coordinator_monitor.h"
 #include "server/node_report.h"
@@ -76,7 +78,8 @@ class Coordinator : public Node {
                  *runtime_,
                  plan_cache_,
                  stop_source_.get_token()},
-        replicas_(context_),
+        replicas_(context_, options.list_loss_timeout),
+        compactor_(context_, replicas_, options.compaction_delay),
         output_shares_(context_, options.scrub_interval),
         answers_(context_),
         egress_attribution_(context_),
@@ -121,14 +124,15 @@ class Coordinator : public Node {
       });
     }
     ServeBatchAnnouncements(context_);
+    ServePublicSegments(context_, replicas_);
     ServeNodeDescription(transport_, federation_, context_.state_directory);
   }
 
   void ServeUsers() {
     ServeWhenReady(kListLiveWorkers, [this](NoBody) { return context_.ListLiveWorkers(); });
-    ServeWhenReady(kAddSnapshot, [this](const SnapshotImport& request) {
+    ServeWhenReady(kAddSnapshots, [this](const std::vector<SnapshotImport>& requests) {
       std::this_thread::sleep_until(worker_discovery_end_);
-      return AddSnapshot(context_, replicas_, request);
+      return AddSnapshots(context_, replicas_, requests);
     });
     ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
     ServeWhenReady(kDropSnapshot, [this](uint64_t version) { DropSnapshot(context_, version); });
@@ -241,6 +245,14 @@ class Coordinator : public Node {
     StartLoop("the repair of snapshots", false, milliseconds(0), [this, interval = options.repair_interval] {
       if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
     });
+    StartLoop("the copy of public tables", false, options.repair_interval, [this] {
+      replicas_.FetchPublicTables();
+      SleepFor(kLoopInterval, context_.stop_token);
+    });
+    StartLoop("the compaction of snapshots", false, milliseconds(0),
+              [this, interval = options.repair_interval] {
+                if (SleepFor(interval, context_.stop_token)) compactor_.CompactSnapshots();
+              });
     if (!context_.FindParty(context_.organization)) return;
     StartLoop("the confirmation of outputs", true, milliseconds(0),
               [this] { output_shares_.ConfirmOutputs(); });
@@ -279,6 +291,7 @@ class Coordinator : public Node {
   PlanCache plan_cache_;
   const CoordinatorContext context_;
   SnapshotReplicas replicas_;
+  SnapshotCompactor compactor_;
   OutputShares output_shares_;
   Answers answers_;
   EgressAttribution egress_attribution_;

@@ -44,6 +44,14 @@ SnapshotVersions SelectVersions(const CoordinatorContext& context, const Snapsho
   });
 }
 
+std::optional<LoggedSnapshot> FindLatestSnapshot(const CoordinatorContext& context, const std::string& table,
+                                                 const std::string& owner) {
+  const std::map<std::string, uint64_t> parts = SelectVersions(context)[table];
+  if (!parts.contains(owner)) return std::nullopt;
+  return context.log.ReadState(
+      [&](const LogState& state) { return state.GetSnapshots().at(parts.at(owner)); });
+}
+
 CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions) {
   return context.log.ReadState([&](const LogState& state) {
     CatalogContent content;

@@ -11,6 +11,10 @@ namespace tercet {
 SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides = {},
                                 const std::string& business_date = "");
 
+// The snapshot that SelectVersions gives for one table part.
+std::optional<LoggedSnapshot> FindLatestSnapshot(const CoordinatorContext& context, const std::string& table,
+                                                 const std::string& owner);
+
 // Throws UserError if a version is unknown, or if the policy does not let its author publish it.
 CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions);
 // The catalog that a submission would be compiled against now.

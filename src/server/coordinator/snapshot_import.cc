@@ -3,19 +3,24 @@
 #include <spdlog/spdlog.h>
 
 #include <format>
+#include <numeric>
 #include <ranges>
 #include <thread>
 
 #include "common/crypto.h"
 #include "common/threads.h"
+#include "server/coordinator/domain_tables.h"
 #include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/snapshot_job_runner.h"
 #include "server/coordinator/source_discovery.h"
 #include "server/request_validation.h"
 
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxConcurrentCalls = 32;
+constexpr std::chrono::seconds kSourceCheckInterval{2};
+// A smaller table can halve by chance, so that is only a warning.
+constexpr uint64_t kMinGuardedRowCount = 1000;
 
 SnapshotInfo DescribeSnapshot(const LogState& state, uint64_t version) {
   const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
@@ -46,6 +51,7 @@ SnapshotRecord MakeSnapshotRecord(const Federation& federation, const SnapshotIm
   const TableDefinition& table = federation.tables.at(request.table);
   SnapshotRecord record{request.request_id + "." + EncodeHex(GenerateRandomBytes(8)), federation.policy_hash,
                         table.name};
+  record.business_date = request.business_date;
   for (const ColumnDefinition& column : table.columns) record.column_names.push_back(column.name);
   for (const std::vector<size_t>& key : table.keys) {
     std::vector<std::string>& names = record.key_names.emplace_back();
@@ -80,141 +86,216 @@ Manifest CollectPublishedBounds(const CoordinatorContext& context, const Snapsho
   context.log.ReadState([&](const LogState& state) {
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       const SnapshotRecord& earlier = *snapshot.record;
-      if (snapshot.owner == context.organization && earlier.table == record.table && !earlier.public_rows)
+      if (snapshot.owner == context.organization && earlier.table == record.table && !earlier.IsPublic())
         raise_bounds(earlier);
     }
   });
   return bounds;
 }
 
-// One attempt of `snapshot add`.
-class SnapshotImporter {
+// Prepares one table's snapshot, in one attempt of `snapshot add`.
+class TableImporter {
  public:
-  SnapshotImporter(const CoordinatorContext& context, const SnapshotImport& request,
-                   const std::vector<SourceLocation>& sources)
+  TableImporter(const CoordinatorContext& context, SnapshotReplicas& replicas, const SnapshotImport& request,
+                AddedSnapshot& result)
       : context_(context),
+        replicas_(replicas),
         request_(request),
-        sources_(sources),
-        catalog_{.public_rows = LoadCatalogContent(context, SelectVersions(context)).public_rows},
-        record_(MakeSnapshotRecord(context.federation, request)) {}
-  ~SnapshotImporter() { context_.runtime.ReleaseLocalJob(record_.snapshot_id); }
-  SnapshotImporter(const SnapshotImporter&) = delete;
-  SnapshotImporter& operator=(const SnapshotImporter&) = delete;
+        result_(result),
+        previous_(FindLatestSnapshot(context, request.table, context.organization)),
+        sources_(FindSourceFiles(context, request)) {}
 
-  const Manifest& GetManifest() const { return record_.manifest; }
-
-  // Both return the number of rows.
-  uint64_t AddPublicTable() {
-    const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
-    if (workers.empty()) throw EnvironmentError("waiting for a worker of " + context_.organization);
-    PublicTableRequest request{
-        .catalog = catalog_, .table = request_.table, .csv_format = request_.csv_format};
-    for (const SourceLocation& source : sources_) request.paths.push_back(source.path);
-    const WorkerAddress& worker = sources_.empty() ? workers.front() : sources_.front().worker;
-    record_.public_rows = context_.CallWorker(worker, kReadPublicTable, request, kBulkCallTimeout);
-    record_.manifest.row_bound = record_.public_rows->size();
-    record_.base_index = context_.log.GetIndex();
-    if (!request_.is_dry_run) context_.log.CommitRecord(record_, kCallTimeout);
-    return record_.manifest.row_bound;
-  }
-
-  uint64_t AddPrivateTable(SnapshotReplicas& replicas) {
-    const SnapshotRequest job_request{request_.table, context_.organization, InspectFiles(),
-                                      std::max<size_t>(context_.ListLiveWorkers().size(), 1)};
-    const auto job =
-        std::make_shared<const SnapshotJob>(MakeCatalog(context_.federation, catalog_), job_request);
-    std::vector<WorkerFile> files = RunJob(job, job_request);
-    std::vector<std::string> summaries(job->GetSummaryOutputs().size());
-    const size_t segment_count = files.size() - summaries.size();
-    RunInParallel(
-        summaries.size(),
-        [&](size_t index) {
-          summaries[index] =
-              ReadWorkerFile(context_.transport, files[segment_count + index], context_.stop_token);
-        },
-        kMaxConcurrentCalls);
-    files.resize(segment_count);
-    const Snapshot snapshot =
-        job->BuildSnapshot(summaries, {CollectPublishedBounds(context_, record_), request_.pinned_manifest});
-    record_.manifest = snapshot.manifest;
-    if (!request_.is_dry_run) replicas.StoreSnapshot(record_, snapshot, files);
-    uint64_t row_count = 0;
-    for (const Segment& segment : ListSegments(snapshot)) row_count += segment.row_count;
-    return row_count;
+  // Stores the segments and their list. `pending_records` are those of the delivery's earlier tables.
+  SnapshotRecord PrepareRecord(const std::vector<SnapshotRecord>& pending_records, bool stores_segments) {
+    SnapshotRecord record = MakeSnapshotRecord(context_.federation, request_);
+    BuiltSnapshot built;
+    try {
+      built = RunJobs(record, pending_records, stores_segments);
+    } catch (const UserError& error) {
+      throw UserError(ReplaceSourcePaths(error.what(), sources_));
+    }
+    result_.total_row_count = CountSnapshotRows(built.snapshot);
+    CheckRowCount();
+    record.manifest = built.snapshot.manifest;
+    record.public_rows = std::move(built.public_rows);
+    if (!request_.is_dry_run && !record.public_rows)
+      replicas_.StoreSegmentList(record.snapshot_id, built.snapshot);
+    built.snapshot.source_hashes.clear();  // the files may have further columns, which are not public
+    if (built.public_statistics)
+      record.public_segments = {SerializeSnapshot(built.snapshot), std::move(*built.public_statistics)};
+    if (record.IsPublic()) record.manifest = {.row_bound = result_.total_row_count};
+    result_.info = {0, record.table, context_.organization, record.manifest};
+    return record;
   }
 
  private:
-  std::vector<SourceFile> InspectFiles() const {
-    std::vector<SourceFile> files(sources_.size());
-    RunInParallel(
-        files.size(),
-        [&](size_t index) {
-          files[index] = context_.CallWorker(sources_[index].worker, kInspectFile,
-                                             {request_.table, sources_[index].path, request_.csv_format},
-                                             kBulkCallTimeout);
-        },
-        kMaxConcurrentCalls);
-    return files;
-  }
-
-  // The segments' files, then the summaries'.
-  std::vector<WorkerFile> RunJob(const std::shared_ptr<const SnapshotJob>& job,
-                                 const SnapshotRequest& job_request) const {
-    LocalJobRequest request{.job_id = record_.snapshot_id,
-                            .job = job,
-                            .kind = std::string(kSnapshotJobKind),
-                            .parameters = std::string(
-                                EncodeBody(SnapshotJobParameters{catalog_, job_request}).payload.GetBytes()),
-                            .outputs = job->GetSegmentOutputs()};
-    std::ranges::copy(job->GetSummaryOutputs(), std::back_inserter(request.outputs));
-    for (const SourceLocation& source : sources_) request.source_file_workers.push_back(source.worker.name);
+  BuiltSnapshot RunJobs(const SnapshotRecord& record, const std::vector<SnapshotRecord>& pending_records,
+                        bool stores_segments) {
+    SnapshotRequest job_request{.table = request_.table,
+                                .owner = context_.organization,
+                                .worker_count = std::max<size_t>(context_.ListLiveWorkers().size(), 1),
+                                .replaced_dates = request_.replaced_dates};
+    if (request_.KeepsRows()) job_request.base = LoadBase();
+    const CatalogContent catalog = LoadDomainTables(context_, replicas_, pending_records, job_request);
+    job_request.files = InspectSourceFiles(context_, request_, sources_, result_.warnings);
+    result_.file_count = job_request.files.size();
+    for (const SourceFile& file : job_request.files) {
+      result_.row_count += file.row_count;
+      if (!request_.is_append || request_.allows_duplicate_files ||
+          !job_request.base->source_hashes.contains(file.content_hash))
+        continue;
+      throw UserError(
+          std::format("{}: a file with this content was already added to {}; state --allow-duplicate-files "
+                      "to add its rows again",
+                      file.path, request_.table));
+    }
     // No other worker can take over a source file, so its loss ends the attempt, and the client uploads
     // again.
     std::stop_source job_stop;
     const std::stop_callback forward_stop(context_.stop_token, [&] { job_stop.request_stop(); });
     const std::jthread watchdog([&](const std::stop_token& stop_token) {
-      WaitForSourceLoss(context_, sources_, stop_token);
-      if (!stop_token.stop_requested()) job_stop.request_stop();
+      while (SleepFor(kSourceCheckInterval, stop_token)) {
+        const bool is_base_lost = request_.KeepsRows() && replicas_.GetHealth().lost_snapshot_ids.contains(
+                                                              previous_->record->snapshot_id);
+        if (is_base_lost || IsAnySourceLost(context_, sources_, stop_token)) job_stop.request_stop();
+      }
     });
-    return context_.runtime.RunLocalJob(request, job_stop.get_token());
+    return BuildSnapshot(MakeCatalog(context_.federation, catalog), job_request,
+                         {CollectPublishedBounds(context_, record), request_.pinned_manifest},
+                         WorkerJobRunner{context_, catalog, job_stop.get_token(), stores_segments});
+  }
+
+  // Without a previous snapshot, as after a change of the policy, one day would silently become the whole
+  // table.
+  Snapshot LoadBase() const {
+    if (context_.federation.tables.at(request_.table).is_public)
+      throw UserError(std::format(
+          "{} is a public table, so add all of its rows, without --append or --replace", request_.table));
+    if (!previous_) {
+      throw UserError(
+          std::format("{} has no usable snapshot of {} to change; add all of its rows first, without "
+                      "--append or --replace",
+                      context_.organization, request_.table));
+    }
+    replicas_.RequireSegments(*previous_);
+    return replicas_.LoadSnapshot(previous_->record->snapshot_id);
+  }
+
+  // Zero if there is no previous snapshot, or if its segment list is unavailable.
+  uint64_t CountPreviousRows() {
+    if (!previous_) return 0;
+    if (previous_->record->IsPublic()) return previous_->record->manifest.row_bound;
+    try {
+      return CountSnapshotRows(replicas_.LoadSnapshot(previous_->record->snapshot_id));
+    } catch (const EnvironmentError& error) {
+      result_.warnings.push_back(std::format("the row count of {} was not compared with the previous one: {}",
+                                             request_.table, error.what()));
+      return 0;
+    }
+  }
+
+  void CheckRowCount() {
+    const uint64_t previous_count = request_.allows_shrinking || sources_.empty() ? 0 : CountPreviousRows();
+    if (2 * result_.total_row_count >= previous_count) return;
+    const std::string change =
+        std::format("shrink from {} to {} rows", previous_count, result_.total_row_count);
+    if (previous_count >= kMinGuardedRowCount) {
+      throw UserError(
+          std::format("{} would {}; state --append to add the files to the previous rows, or --allow-shrink "
+                      "to replace those",
+                      request_.table, change));
+    }
+    result_.warnings.push_back(std::format("the files make {} {}", request_.table, change));
   }
 
   const CoordinatorContext& context_;
+  SnapshotReplicas& replicas_;
   const SnapshotImport& request_;
-  const std::vector<SourceLocation>& sources_;
-  const CatalogContent catalog_;
-  SnapshotRecord record_;
+  AddedSnapshot& result_;
+  const std::optional<LoggedSnapshot> previous_;
+  const std::vector<SourceLocation> sources_;
 };
+
+// Groups the indexes of `requests` so that each table comes in a later group than those of its domains.
+std::vector<std::vector<size_t>> OrderByDomains(const Federation& federation,
+                                                const std::vector<SnapshotImport>& requests) {
+  std::vector<size_t> remaining(requests.size());
+  std::iota(remaining.begin(), remaining.end(), 0);
+  const auto is_ready = [&](size_t index) {
+    return std::ranges::none_of(
+        federation.tables.at(requests[index].table).columns, [&](const ColumnDefinition& column) {
+          return column.domain_source && std::ranges::any_of(remaining, [&](size_t other) {
+                   return other != index && requests[other].table == column.domain_source->table;
+                 });
+        });
+  };
+  std::vector<std::vector<size_t>> groups;
+  while (!remaining.empty()) {
+    std::vector<size_t>& group = groups.emplace_back();
+    std::ranges::copy_if(remaining, std::back_inserter(group), is_ready);
+    if (group.empty())
+      group = remaining;  // a cycle, whose tables are checked against their previous snapshots
+    for (const size_t index : group) std::erase(remaining, index);
+  }
+  return groups;
+}
+
+// `start_index` is the log's length before any base was selected.
+void ImportTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                  const std::vector<SnapshotImport>& requests, uint64_t start_index,
+                  std::vector<AddedSnapshot>& results) {
+  const auto suspension = replicas.SuspendGarbageCollection();
+  const bool is_dry_run = requests.front().is_dry_run;
+  const std::vector<std::vector<size_t>> groups = OrderByDomains(context.federation, requests);
+  DeliveryRecord delivery;
+  for (const std::vector<size_t>& group : groups) {
+    std::vector<SnapshotRecord> records(group.size());
+    RunInParallel(group.size(), [&](size_t index) {
+      const SnapshotImport& request = requests[group[index]];
+      const bool may_be_domain =
+          &group != &groups.back() && context.federation.tables.at(request.table).is_public;
+      records[index] = TableImporter(context, replicas, request, results[group[index]])
+                           .PrepareRecord(delivery.snapshots, !is_dry_run || may_be_domain);
+    });
+    std::ranges::move(records, std::back_inserter(delivery.snapshots));
+  }
+  if (is_dry_run) return;
+  // The log rejects an append if another snapshot has replaced its base.
+  for (SnapshotRecord& record : delivery.snapshots) {
+    record.base_index = std::ranges::find(requests, record.table, &SnapshotImport::table)->KeepsRows()
+                            ? start_index
+                            : context.log.GetIndex();
+  }
+  context.log.CommitRecord(delivery, kSnapshotCommitTimeout);
+}
 
 }  // namespace
 
-AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& replicas,
-                          const SnapshotImport& request) {
-  const TableDefinition& table = GetTableToPublish(context.federation, request.table, context.organization);
-  if (!IsIdentifier(request.request_id)) throw UserError("the request ID is malformed");
+std::vector<AddedSnapshot> AddSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                        const std::vector<SnapshotImport>& requests) {
+  for (const SnapshotImport& request : requests) {
+    GetTableToPublish(context.federation, request.table, context.organization);
+    if (!IsIdentifier(request.request_id)) throw UserError("the request ID is malformed");
+  }
+  if (requests.empty()) return {};
   context.log.CatchUp(kLogTimeout);
-  if (const auto info = FindAddedSnapshot(context, request.request_id)) return {*info};
-
-  if (const size_t known_count = context.runtime.ListWorkers().size(); known_count < request.worker_count) {
-    throw EnvironmentError(std::format("only {} of the {} workers with files have reached the coordinator",
-                                       known_count, request.worker_count));
-  }
-  std::vector<SourceLocation> sources = FindWorkerFiles(context, request.worker_patterns);
-  sources.insert(sources.end(), request.uploads.begin(), request.uploads.end());
+  const uint64_t start_index = context.log.GetIndex();
+  const auto is_added = [&] { return FindAddedSnapshot(context, requests.front().request_id).has_value(); };
+  std::vector<AddedSnapshot> results(requests.size());
   try {
-    SnapshotImporter importer(context, request, sources);
-    const uint64_t row_count =
-        table.is_public ? importer.AddPublicTable() : importer.AddPrivateTable(replicas);
-    if (request.is_dry_run)
-      return {{0, table.name, context.organization, importer.GetManifest()}, sources.size(), row_count};
-    const SnapshotInfo info = FindAddedSnapshot(context, request.request_id).value();
-    spdlog::info("event=snapshot_added table={} version={}", info.table, info.version);
-    return {info, sources.size(), row_count};
-  } catch (const UserError& error) {
+    if (!is_added()) ImportTables(context, replicas, requests, start_index, results);
+  } catch (const UserError&) {
     // The log rejects this attempt if an earlier one committed at the same time.
-    if (const auto info = FindAddedSnapshot(context, request.request_id)) return {*info};
-    throw UserError(ReplaceSourcePaths(error.what(), sources));
+    if (!is_added()) throw;
+    results.assign(requests.size(), {});
   }
+  if (requests.front().is_dry_run) return results;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    results[index].info = FindAddedSnapshot(context, requests[index].request_id).value();
+    spdlog::info("event=snapshot_added table={} version={}", requests[index].table,
+                 results[index].info.version);
+  }
+  return results;
 }
 
 std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context) {

@@ -1,4 +1,5 @@
-// `snapshot add`, `list` and `drop` at the coordinator. Rows stay on the workers, except a public table's.
+// `snapshot add`, `list` and `drop` at the coordinator. Rows stay on the workers, except a small public
+// table's.
 #pragma once
 
 #include <vector>
@@ -7,10 +8,11 @@
 
 namespace tercet {
 
-// Validates the files on the workers that have them, stores the segments, and logs the manifest. Throws
-// UserError, naming the file as the user did, if the data is invalid; nothing is stored then.
-AddedSnapshot AddSnapshot(const CoordinatorContext& context, SnapshotReplicas& replicas,
-                          const SnapshotImport& request);
+// Validates the files on the workers that have them, stores the segments, and logs the manifests of all
+// tables in one entry. The result is parallel to `requests`. Throws UserError, naming the file as the user
+// did, if any data is invalid; no snapshot is added then.
+std::vector<AddedSnapshot> AddSnapshots(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                        const std::vector<SnapshotImport>& requests);
 // Every organization's snapshots, dropped ones included, oldest first.
 std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context);
 void DropSnapshot(const CoordinatorContext& context, uint64_t version);

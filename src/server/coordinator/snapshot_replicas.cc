@@ -6,14 +6,13 @@
 #include <format>
 
 #include "common/threads.h"
-#include "local/exchange.h"
+#include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/public_segments.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kCopiesPerWorker = 2;  // in flight
-// Long, because a retry of `snapshot add` validates the files again.
-constexpr std::chrono::seconds kSnapshotCommitTimeout{60};
 
 std::set<std::string> SubtractIds(const std::set<std::string>& ids,
                                   const std::set<std::string>& removed_ids) {
@@ -43,47 +42,83 @@ std::vector<size_t> PlaceSegment(size_t rank, size_t worker_count) {
   return {first, (first + distance) % worker_count};
 }
 
-SnapshotReplicas::SnapshotReplicas(const CoordinatorContext& context)
-    : context_(context), segment_lists_(context.state_directory / "segment_lists", context.file_system) {}
-
-void SnapshotReplicas::StoreSnapshot(SnapshotRecord record, const Snapshot& snapshot,
-                                     const std::vector<WorkerFile>& sources) {
-  const std::shared_lock lock(storage_mutex_);
-  const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
-  const size_t required_count = std::clamp<size_t>(context_.runtime.ListWorkers().size(), 1, kReplicaCount);
+std::vector<WorkerAddress> ListStorageWorkers(const CoordinatorContext& context) {
+  std::vector<WorkerAddress> workers = context.ListLiveWorkers();
+  const size_t required_count = std::clamp<size_t>(context.runtime.ListWorkers().size(), 1, kReplicaCount);
   if (workers.size() < required_count) {
     throw EnvironmentError(
         std::format("waiting for {} running workers to store the replicas", required_count));
   }
-  // The list comes first, so that CollectGarbage sees an undecided snapshot wherever it sees its segments.
+  return workers;
+}
+
+SnapshotReplicas::SnapshotReplicas(const CoordinatorContext& context,
+                                   std::chrono::milliseconds list_loss_timeout)
+    : context_(context),
+      list_loss_timeout_(list_loss_timeout),
+      segment_lists_(context.state_directory / "segment_lists", context.file_system) {}
+
+void SnapshotReplicas::StoreSegmentList(const std::string& list_id, const Snapshot& snapshot) {
+  const std::vector<WorkerAddress> workers = ListStorageWorkers(context_);
   nlohmann::json document = {{"snapshot", SerializeSnapshot(snapshot)}};
-  for (const WorkerAddress& worker : workers) document["workers"].push_back(worker.name);
-  const SegmentList list{record.snapshot_id, document.dump()};
-  segment_lists_.WriteValue(list.snapshot_id, list.text);
+  // Also the workers that have stopped, since they may have stored segments before.
+  const std::vector<Segment> segments = ListSegments(snapshot);
+  for (const WorkerStatus& worker : context_.runtime.ListWorkers()) {
+    if (worker.is_live || std::ranges::any_of(segments, [&](const Segment& segment) {
+          return worker.segments.contains(segment.id);
+        }))
+      document["workers"].push_back(worker.name);
+  }
+  const SegmentList list{list_id, document.dump()};
+  segment_lists_.WriteValue(list_id, list.text);
   RunInParallel(workers.size(),
                 [&](size_t worker) { context_.CallWorker(workers[worker], kStoreSegmentList, list); });
-  RunInParallel(
-      sources.size(),
-      [&](size_t segment) {
-        for (const size_t worker : PlaceSegment(GetBucketRank(segment, sources.size()), workers.size())) {
-          context_.CallWorker(workers[worker], kStoreSegment,
-                              {ListSegments(snapshot).at(segment).id, sources[segment]}, kBulkCallTimeout);
-        }
-      },
-      workers.size() * kCopiesPerWorker);
-  record.base_index = context_.log.GetIndex();
-  context_.log.CommitRecord(record, kSnapshotCommitTimeout);
+  // A worker may have lost its disk since it stored a segment.
+  std::set<std::string> missing_ids;
+  for (const Segment& segment : segments) missing_ids.insert(segment.id);
+  for (const WorkerInventory& inventory : CollectInventories())
+    missing_ids = SubtractIds(missing_ids, inventory.items.segment_ids);
+  if (!missing_ids.empty())
+    throw EnvironmentError("waiting for a worker that has a segment of table " + snapshot.table);
+}
+
+void SnapshotReplicas::RequireSegments(const LoggedSnapshot& snapshot) const {
+  const bool is_lost = snapshot.owner == context_.organization
+                           ? GetHealth().lost_snapshot_ids.contains(snapshot.record->snapshot_id)
+                           : !FetchSegments(snapshot, CollectInventories());
+  if (!is_lost) return;
+  throw UserError(std::format(
+      "the latest snapshot of table {} has lost all replicas of a segment; {} must add all of its rows again",
+      snapshot.record->table, snapshot.owner));
+}
+
+bool SnapshotReplicas::FetchSegments(const LoggedSnapshot& snapshot,
+                                     const std::vector<WorkerInventory>& inventories) const {
+  std::set<std::string> stored_ids;
+  for (const WorkerInventory& inventory : inventories)
+    stored_ids.insert(inventory.items.segment_ids.begin(), inventory.items.segment_ids.end());
+  return FetchPublicSegments(context_, snapshot, stored_ids);
 }
 
 Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
-  return LoadList(snapshot_id).snapshot;
+  const auto find_snapshot = [&](const LogState& state) {
+    std::optional<uint64_t> found = state.FindSnapshotVersion(context_.organization, snapshot_id);
+    for (const auto& [version, snapshot] : state.GetSnapshots()) {
+      if (!found && snapshot.record->public_segments && snapshot.record->snapshot_id == snapshot_id)
+        found = version;
+    }
+    return state.GetSnapshots().at(found.value());
+  };
+  return LoadList(context_.log.ReadState(find_snapshot)).snapshot;
 }
 
-SnapshotReplicas::StoredList SnapshotReplicas::LoadList(const std::string& snapshot_id) {
-  std::optional<std::string> text = segment_lists_.ReadValue(snapshot_id);
+SnapshotReplicas::StoredList SnapshotReplicas::LoadList(const LoggedSnapshot& snapshot) {
+  if (snapshot.owner != context_.organization)
+    return {.snapshot = ParseSnapshot(snapshot.record->public_segments.value().segment_list)};
+  std::optional<std::string> text = segment_lists_.ReadValue(snapshot.list_id);
   if (!text) {
-    text = FetchList(context_, snapshot_id);
-    segment_lists_.WriteValue(snapshot_id, *text);
+    text = FetchList(context_, snapshot.list_id);
+    segment_lists_.WriteValue(snapshot.list_id, *text);
   }
   const nlohmann::json document = nlohmann::json::parse(*text);
   return {*text, ParseSnapshot(document.at("snapshot").get<std::string>()), document.at("workers")};
@@ -102,18 +137,28 @@ ReplicaHealth SnapshotReplicas::VerifyReplicas() {
 void SnapshotReplicas::RepairReplicas() {
   const std::scoped_lock repair_lock(repair_mutex_);
   // In this order, so that the inventories include everything that these snapshots stored.
-  StorageInventory live{.snapshot_ids = ListLiveSnapshotIds()};
+  const std::vector<LoggedSnapshot> snapshots = ListLiveSnapshots();
   const std::vector<WorkerInventory> inventories = CollectInventories();
+  StorageInventory live;
   ReplicaHealth health;
   std::exception_ptr error;
-  for (const std::string& snapshot_id : live.snapshot_ids) {
+  for (const LoggedSnapshot& snapshot : snapshots) {
+    const std::string& snapshot_id = snapshot.record->snapshot_id;
+    const bool is_own = snapshot.owner == context_.organization;
+    if (is_own && IsListLost(snapshot.list_id, inventories)) {
+      health.min_replica_count = health.replica_counts[snapshot_id] = 0;
+      health.lost_snapshot_ids.insert(snapshot_id);
+      continue;
+    }
     try {
-      const StoredList list = LoadList(snapshot_id);
+      const StoredList list = LoadList(snapshot);
       for (const Segment& segment : ListSegments(list.snapshot)) live.segment_ids.insert(segment.id);
+      if (!is_own) continue;
+      live.snapshot_ids.insert(snapshot.list_id);
       AssessSnapshot(snapshot_id, list, inventories, health);
       for (const WorkerInventory& inventory : inventories) {
-        if (inventory.items.snapshot_ids.contains(snapshot_id)) continue;
-        context_.CallWorker(inventory.worker, kStoreSegmentList, {snapshot_id, list.text});
+        if (inventory.items.snapshot_ids.contains(snapshot.list_id)) continue;
+        context_.CallWorker(inventory.worker, kStoreSegmentList, {snapshot.list_id, list.text});
       }
     } catch (const EnvironmentError&) {
       error = std::current_exception();  // the other snapshots are still repaired
@@ -128,9 +173,44 @@ void SnapshotReplicas::RepairReplicas() {
   if (HasGarbage(live, inventories)) CollectGarbage();
 }
 
+void SnapshotReplicas::FetchPublicTables() {
+  std::vector<LoggedSnapshot> snapshots = ListLiveSnapshots();
+  std::erase_if(snapshots,
+                [&](const LoggedSnapshot& snapshot) { return snapshot.owner == context_.organization; });
+  if (snapshots.empty()) return;
+  const std::vector<WorkerInventory> inventories = CollectInventories();
+  RunInParallel(snapshots.size(), [&](size_t index) {
+    try {
+      const bool is_lost = !FetchSegments(snapshots[index], inventories);
+      const std::scoped_lock lock(health_mutex_);
+      lost_public_ids_.erase(snapshots[index].record->snapshot_id);
+      if (is_lost) lost_public_ids_.insert(snapshots[index].record->snapshot_id);
+    } catch (const EnvironmentError& error) {
+      spdlog::info("event=public_table_unavailable table={} cause={:?}", snapshots[index].record->table,
+                   error.what());
+    }
+  });
+}
+
+bool SnapshotReplicas::IsListLost(const std::string& list_id,
+                                  const std::vector<WorkerInventory>& inventories) {
+  const auto has_list = [&](const WorkerInventory& inventory) {
+    return inventory.items.snapshot_ids.contains(list_id);
+  };
+  if (inventories.empty() || std::ranges::any_of(inventories, has_list) ||
+      inventories.size() < context_.runtime.ListWorkers().size() || segment_lists_.ReadValue(list_id)) {
+    list_absence_times_.erase(list_id);
+    return false;
+  }
+  const auto now = std::chrono::steady_clock::now();
+  return now - list_absence_times_.try_emplace(list_id, now).first->second >= list_loss_timeout_;
+}
+
 ReplicaHealth SnapshotReplicas::GetHealth() const {
   const std::scoped_lock lock(health_mutex_);
-  return health_;
+  ReplicaHealth health = health_;
+  health.lost_snapshot_ids.insert(lost_public_ids_.begin(), lost_public_ids_.end());
+  return health;
 }
 
 void SnapshotReplicas::AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
@@ -160,15 +240,21 @@ std::vector<SnapshotReplicas::WorkerInventory> SnapshotReplicas::CollectInventor
   return inventories;
 }
 
-std::set<std::string> SnapshotReplicas::ListLiveSnapshotIds() const {
+std::vector<LoggedSnapshot> SnapshotReplicas::ListLiveSnapshots() const {
+  const bool is_owner = std::ranges::any_of(context_.federation.tables, [&](const auto& table) {
+    return std::ranges::count(table.second.owners, context_.organization) > 0;
+  });
+  SnapshotVersions latest_versions = SelectVersions(context_);
   return context_.log.ReadState([&](const LogState& state) {
-    std::set<std::string> snapshot_ids;
+    std::vector<LoggedSnapshot> snapshots;
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
-      if (snapshot.owner != context_.organization || snapshot.is_dropped || snapshot.record->public_rows)
-        continue;
-      snapshot_ids.insert(snapshot.record->snapshot_id);
+      if (snapshot.is_dropped || snapshot.record->public_rows) continue;
+      const bool may_be_read = is_owner && snapshot.record->public_segments &&
+                               (latest_versions[snapshot.record->table][snapshot.owner] == version ||
+                                state.FindPinningBatch(version));
+      if (snapshot.owner == context_.organization || may_be_read) snapshots.push_back(snapshot);
     }
-    return snapshot_ids;
+    return snapshots;
   });
 }
 
@@ -224,7 +310,9 @@ void SnapshotReplicas::CollectGarbage() {
     stored_ids.insert(inventory.items.snapshot_ids.begin(), inventory.items.snapshot_ids.end());
   }
   // The statement of an interrupted `snapshot add` may still be in flight. The log decides its fate.
-  for (const std::string& snapshot_id : stored_ids) {
+  std::set<std::string> unused_ids = stored_ids;
+  for (const LoggedSnapshot& snapshot : ListLiveSnapshots()) unused_ids.erase(snapshot.list_id);
+  for (const std::string& snapshot_id : unused_ids) {
     const bool is_undecided = context_.log.ReadState([&](const LogState& state) {
       return !state.FindSnapshotVersion(context_.organization, snapshot_id) &&
              !state.IsSnapshotDropped(context_.organization, snapshot_id);
@@ -232,9 +320,11 @@ void SnapshotReplicas::CollectGarbage() {
     if (is_undecided)
       context_.log.CommitRecord(DropRecord{snapshot_id, /*is_abandonment=*/true}, kLogTimeout);
   }
-  StorageInventory live{.snapshot_ids = ListLiveSnapshotIds()};
-  for (const std::string& snapshot_id : live.snapshot_ids) {
-    for (const Segment& segment : ListSegments(LoadSnapshot(snapshot_id)))
+  StorageInventory live;
+  for (const LoggedSnapshot& snapshot : ListLiveSnapshots()) {
+    live.snapshot_ids.insert(snapshot.list_id);
+    if (snapshot.owner == context_.organization && IsListLost(snapshot.list_id, inventories)) continue;
+    for (const Segment& segment : ListSegments(LoadList(snapshot).snapshot))
       live.segment_ids.insert(segment.id);
   }
   for (const auto& [worker, items] : inventories) {

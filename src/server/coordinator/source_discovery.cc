@@ -6,53 +6,120 @@
 #include <map>
 
 #include "common/threads.h"
+#include "local/snapshot/source_integrity.h"
 #include "server/worker_protocol.h"
 
 namespace tercet {
 namespace {
 
-constexpr std::chrono::seconds kSourceCheckInterval{2};
+// An inspection reads the whole file, which may be a CSV file of many gigabytes.
+constexpr std::chrono::hours kInspectionTimeout{1};
+constexpr size_t kInspectionsPerWorker = 3;
+
+std::vector<SourceFile> InspectEachFile(const CoordinatorContext& context, const SnapshotImport& request,
+                                        const std::vector<SourceLocation>& sources) {
+  std::map<std::string, std::vector<size_t>> indexes_by_worker;
+  for (size_t index = 0; index < sources.size(); ++index)
+    indexes_by_worker[sources[index].worker.name].push_back(index);
+  std::vector<SourceFile> files(sources.size());
+  const auto inspect_file = [&](size_t index) {
+    const SourceLocation& source = sources[index];
+    files[index] = context.CallWorker(
+        source.worker, kInspectFile,
+        {request.table, source.path, request.csv_format, {source.display_name, request.KeepsRows()}},
+        kInspectionTimeout);
+    files[index].worker = source.worker.name;
+  };
+  RunInParallel(indexes_by_worker.size(), [&](size_t worker) {
+    const std::vector<size_t>& indexes =
+        std::next(indexes_by_worker.begin(), static_cast<ptrdiff_t>(worker))->second;
+    RunInParallel(indexes.size(), [&](size_t index) { inspect_file(indexes[index]); }, kInspectionsPerWorker);
+  });
+  return files;
+}
 
 }  // namespace
 
-std::vector<SourceLocation> FindWorkerFiles(const CoordinatorContext& context,
-                                            const std::vector<std::string>& patterns) {
+std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context,
+                                            const SnapshotImport& request) {
+  const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
+  if (workers.size() < request.worker_count) {
+    throw EnvironmentError(std::format("only {} of the {} workers with files have reached the coordinator",
+                                       workers.size(), request.worker_count));
+  }
   std::map<std::string, std::vector<SourceLocation>> locations_by_identity;
-  for (const std::string& pattern : patterns) {
+  for (const std::string& pattern : request.worker_patterns) {
     size_t match_count = 0;
-    for (const WorkerStatus& status : context.runtime.ListWorkers()) {
+    size_t importing_count = 0;
+    for (const WorkerStatus& status : workers) {
       const WorkerAddress worker{status.name, status.address};
-      for (const MatchedFile& file : context.CallWorker(worker, kMatchFiles, pattern)) {
-        locations_by_identity[file.file_identity].push_back({worker, file.path, file.path});
-        ++match_count;
-      }
+      const std::optional<std::vector<MatchedFile>> files = context.CallWorker(worker, kMatchFiles, pattern);
+      if (!files) continue;
+      ++importing_count;
+      match_count += files->size();
+      for (const MatchedFile& file : *files)
+        locations_by_identity[file.relative_path + " " + file.version].push_back(
+            {worker, file.path, file.path, file.relative_path});
     }
     if (match_count == 0)
       throw UserError(std::format("no file below a worker's import_directory matches {}", pattern));
+    if (importing_count < request.worker_count) {
+      throw UserError(std::format("only {} of the {} workers of --on-workers have an import_directory",
+                                  importing_count, request.worker_count));
+    }
   }
-  std::vector<SourceLocation> sources;
-  sources.reserve(locations_by_identity.size());
-  for (const auto& [identity, locations] : locations_by_identity) {
+  std::vector<SourceLocation> sources = request.uploads;
+  for (const auto& [identity, locations] : locations_by_identity)
     sources.push_back(locations[sources.size() % locations.size()]);
-  }
   return sources;
 }
 
-void WaitForSourceLoss(const CoordinatorContext& context, const std::vector<SourceLocation>& sources,
-                       const std::stop_token& stop_token) {
-  std::map<std::string, std::vector<std::string>> paths_by_address;
-  for (const SourceLocation& source : sources) paths_by_address[source.worker.address].push_back(source.path);
-  while (SleepFor(kSourceCheckInterval, stop_token)) {
-    for (const auto& [address, paths] : paths_by_address) {
-      try {
-        if (!CallMethod(context.transport, {context.organization, address}, kCheckFiles, paths,
-                        {kCallTimeout, stop_token}))
-          return;
-      } catch (const std::exception& error) {
-        spdlog::debug("event=source_check_failed address={} cause={:?}", address, error.what());
+std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, const SnapshotImport& request,
+                                           const std::vector<SourceLocation>& sources,
+                                           std::vector<std::string>& warnings) {
+  const std::vector<SourceFile> files = InspectEachFile(context, request, sources);
+  std::vector<SourceFile> distinct_files;
+  std::map<std::pair<uint64_t, std::string>, size_t> first_copies;  // by content and relative path
+  std::map<uint64_t, size_t> first_indexes;                         // by content
+  for (size_t index = 0; index < files.size(); ++index) {
+    const SourceLocation& source = sources[index];
+    const bool may_repeat = request.allows_duplicate_files || files[index].row_count == 0;
+    const size_t copy =
+        first_copies.try_emplace({files[index].content_hash, source.relative_path}, index).first->second;
+    if (copy != index && !source.relative_path.empty()) {
+      if (HaveEqualModificationTimes(files[copy].version, files[index].version)) continue;
+      if (!may_repeat) {
+        throw UserError(
+            std::format("{} has equal content on {} and {}; remove one copy, or state "
+                        "--allow-duplicate-files to read both",
+                        source.relative_path, sources[copy].worker.name, source.worker.name));
       }
     }
+    if (const size_t first = first_indexes.try_emplace(files[index].content_hash, index).first->second;
+        first != index && !may_repeat) {
+      warnings.push_back(std::format("{} and {} have equal content, and both were read",
+                                     sources[first].display_name, source.display_name));
+    }
+    distinct_files.push_back(files[index]);
   }
+  return distinct_files;
+}
+
+bool IsAnySourceLost(const CoordinatorContext& context, const std::vector<SourceLocation>& sources,
+                     const std::stop_token& stop_token) {
+  std::map<std::string, std::vector<std::string>> paths_by_address;
+  for (const SourceLocation& source : sources) paths_by_address[source.worker.address].push_back(source.path);
+
+  for (const auto& [address, paths] : paths_by_address) {
+    try {
+      if (!CallMethod(context.transport, {context.organization, address}, kCheckFiles, paths,
+                      {kCallTimeout, stop_token}))
+        return true;
+    } catch (const std::exception& error) {
+      spdlog::debug("event=source_check_failed address={} cause={:?}", address, error.what());
+    }
+  }
+  return false;
 }
 
 std::string ReplaceSourcePaths(std::string message, const std::vector<SourceLocation>& sources) {

@@ -6,6 +6,35 @@
 
 namespace tercet {
 
+namespace {
+
+constexpr uint64_t kChunkBytes = 8 << 20;
+
+// The request's header has the segment's ID and an offset. The response is a chunk, and its header the file's
+// size.
+constexpr MessageType kReadPublicSegment{.name = "public.read_segment",
+                                         .sender_roles = {Role::kWorker},
+                                         .request_class = EgressClass::kControl,
+                                         .response_class = EgressClass::kControl,
+                                         .has_bulk_response = true};
+
+void CopyPublicSegment(Transport& transport, const SegmentCopy& copy, const std::filesystem::path& target) {
+  constexpr std::chrono::seconds kChunkTimeout{120};
+  const std::unique_ptr<WritableFile> file =
+      GetSystemFileSystem().OpenForWriting(target, WriteMode::kTruncate);
+  for (uint64_t offset = 0, size = 1; offset < size;) {
+    Message request;
+    request.header = {{"id", copy.segment_id}, {"offset", offset}};
+    const Message response = transport.Call({copy.publisher, copy.source.address}, kReadPublicSegment,
+                                            std::move(request), {.timeout = kChunkTimeout});
+    file->Append(response.payload.GetBytes());
+    offset += response.payload.size();
+    size = ConvertBody<uint64_t>(response.header);
+  }
+}
+
+}  // namespace
+
 SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::path& state_directory,
                                  std::chrono::milliseconds scrub_interval)
     : transport_(transport),
@@ -20,6 +49,13 @@ SnapshotStorage::SnapshotStorage(Transport& transport, const std::filesystem::pa
   ServeMethod(transport, kReadSegmentList, [this](const std::string& id) { return ReadSegmentList(id); });
   ServeMethod(transport, kGetInventory, [this](NoBody) { return GetInventory(); });
   ServeMethod(transport, kRemoveStoredItems, [this](const StorageInventory& items) { RemoveItems(items); });
+  ServeMethod(transport, kPublishSegments, [this](const std::set<std::string>& segment_ids) {
+    const std::scoped_lock lock(mutex_);
+    public_segment_ids_.insert(segment_ids.begin(), segment_ids.end());
+  });
+  transport.RegisterHandler(kReadPublicSegment, [this](const Request& request) {
+    return ReadPublicChunk(request.header.at("id"), request.header.at("offset"));
+  });
   ServeMethod(transport, kScrubSegments, [this](NoBody) {
     for (const std::string& segment_id : segments_.ListSegments()) ScrubSegment(segment_id);
   });
@@ -32,8 +68,20 @@ void SnapshotStorage::StoreSegment(const SegmentCopy& copy) {
   if (segments_.VerifySegment(copy.segment_id)) return;
   const TemporaryDirectory directory(incoming_directory_);
   const std::filesystem::path file = directory.GetPath() / "segment";
-  CopyWorkerFile(transport_, copy.source, file, {});
+  copy.publisher.empty() ? CopyWorkerFile(transport_, copy.source, file, {})
+                         : CopyPublicSegment(transport_, copy, file);
   segments_.AddSegment(copy.segment_id, file);
+}
+
+Message SnapshotStorage::ReadPublicChunk(const std::string& segment_id, uint64_t offset) {
+  if (const std::scoped_lock lock(mutex_); !public_segment_ids_.contains(segment_id))
+    throw EnvironmentError("the segment is not published");
+  const std::unique_ptr<ReadableFile> file =
+      GetSystemFileSystem().OpenForReading(segments_.GetSegmentPath(segment_id));
+  Message response{.payload =
+                       Payload(file->ReadRange(offset, std::min(kChunkBytes, file->GetSize() - offset)))};
+  response.header = file->GetSize();
+  return response;
 }
 
 std::string SnapshotStorage::ReadSegmentList(const std::string& snapshot_id) const {

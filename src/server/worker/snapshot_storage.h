@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <mutex>
 #include <thread>
 
 #include "local/snapshot/segment_store.h"
@@ -22,6 +23,7 @@ class SnapshotStorage {
 
  private:
   void StoreSegment(const SegmentCopy& copy);
+  Message ReadPublicChunk(const std::string& segment_id, uint64_t offset);
   std::string ReadSegmentList(const std::string& snapshot_id) const;
   StorageInventory GetInventory() const;
   void RemoveItems(const StorageInventory& items);
@@ -33,6 +35,8 @@ class SnapshotStorage {
   const std::filesystem::path incoming_directory_;
   SegmentStore segments_;
   ChecksummedStore segment_lists_;
+  std::mutex mutex_;
+  std::set<std::string> public_segment_ids_;
   std::jthread scrub_thread_;
 };
 

@@ -1,11 +1,11 @@
 #include "server/worker/source_files.h"
 
-#include <glob.h>
-
 #include <algorithm>
 #include <format>
 
+#include "common/crypto.h"
 #include "local/snapshot/source_integrity.h"
+#include "local/snapshot/source_paths.h"
 #include "server/checksummed_store.h"
 
 namespace tercet {
@@ -18,13 +18,17 @@ bool IsBelow(const fs::path& path, const fs::path& directory) {
          std::ranges::mismatch(directory, fs::weakly_canonical(path)).in1 == directory.end();
 }
 
-std::vector<std::string> ExpandGlob(const std::string& pattern) {
-  glob_t matches{};
-  const int result = glob(pattern.c_str(), 0, nullptr, &matches);
-  const std::unique_ptr<glob_t, void (*)(glob_t*)> owner(&matches, globfree);
-  if (result == GLOB_NOMATCH) return {};
-  if (result != 0) throw EnvironmentError("cannot expand the pattern " + pattern);
-  return {matches.gl_pathv, matches.gl_pathv + matches.gl_pathc};
+// Machines that start from one image can give different files the same inode, size and time.
+std::string HashFileEnds(const fs::path& path) {
+  constexpr uint64_t kSampleBytes = 16 << 10;
+  try {
+    const std::unique_ptr<ReadableFile> file = GetSystemFileSystem().OpenForReading(path);
+    const uint64_t byte_count = std::min(file->GetSize(), kSampleBytes);
+    return ComputeSha256Hex(file->ReadRange(0, byte_count) +
+                            file->ReadRange(file->GetSize() - byte_count, byte_count));
+  } catch (const EnvironmentError& error) {
+    throw UserError(error.what());
+  }
 }
 
 }  // namespace
@@ -50,10 +54,10 @@ SourceFileService::SourceFileService(Transport& transport, const NodeConfig& con
   });
   ServeMethod(transport, kInspectFile, [this](const InspectRequest& request) {
     CheckSourcePath(request.path);
-    return InspectSourceFile(federation_.tables.at(request.table), request.path, request.csv_format);
+    InspectionOptions options = request.options;
+    options.scratch_directory = upload_directory_;
+    return InspectSourceFile(federation_.tables.at(request.table), request.path, request.csv_format, options);
   });
-  ServeMethod(transport, kReadPublicTable,
-              [this](const PublicTableRequest& request) { return ReadPublicRows(request); });
 }
 
 fs::path SourceFileService::GetUploadDirectory(const std::string& upload_id) const {
@@ -78,18 +82,18 @@ fs::path SourceFileService::WriteChunk(const UploadChunk& chunk, std::string_vie
   return path;
 }
 
-std::vector<MatchedFile> SourceFileService::MatchFiles(const std::string& pattern) const {
+std::optional<std::vector<MatchedFile>> SourceFileService::MatchFiles(const std::string& pattern) const {
   std::vector<MatchedFile> files;
-  if (import_directory_.empty()) return files;
+  if (import_directory_.empty()) return std::nullopt;
   const fs::path absolute_pattern = import_directory_ / pattern;
   if (!IsBelow(absolute_pattern, import_directory_)) {
     throw UserError(std::format("the pattern {} is outside the import_directory {}", pattern,
                                 import_directory_.string()));
   }
-  for (const std::string& path : ExpandGlob(absolute_pattern)) {
+  for (const std::string& path : ExpandSourcePattern(absolute_pattern.lexically_normal())) {
     const std::string version = GetFileVersion(path);
-    if (version.empty()) throw UserError("cannot read " + path);
-    if (!fs::is_directory(path)) files.push_back({path, fs::path(path).filename().string() + " " + version});
+    if (version.empty() || !fs::is_regular_file(path)) throw UserError("cannot read " + path + " as a file");
+    files.push_back({path, fs::relative(path, import_directory_), version + " " + HashFileEnds(path)});
   }
   return files;
 }
@@ -101,14 +105,6 @@ void SourceFileService::CheckSourcePath(const fs::path& path) const {
   } else if (!IsBelow(path, import_directory_)) {
     throw UserError(std::format("{} is outside the worker's import_directory", path.string()));
   }
-}
-
-std::vector<SqlRow> SourceFileService::ReadPublicRows(const PublicTableRequest& request) const {
-  const std::vector<fs::path> paths(request.paths.begin(), request.paths.end());
-  for (const fs::path& path : paths) CheckSourcePath(path);
-  const TemporaryDirectory scratch_directory(upload_directory_);
-  return ReadPublicTable(MakeCatalog(federation_, request.catalog), request.table, paths,
-                         scratch_directory.GetPath(), request.csv_format);
 }
 
 }  // namespace tercet

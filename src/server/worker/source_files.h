@@ -18,10 +18,9 @@ class SourceFileService {
  private:
   std::filesystem::path GetUploadDirectory(const std::string& upload_id) const;
   std::filesystem::path WriteChunk(const UploadChunk& chunk, std::string_view bytes) const;
-  std::vector<MatchedFile> MatchFiles(const std::string& pattern) const;
+  std::optional<std::vector<MatchedFile>> MatchFiles(const std::string& pattern) const;
   // Throws UserError unless `path` is a source file, and EnvironmentError if it is a lost upload.
   void CheckSourcePath(const std::filesystem::path& path) const;
-  std::vector<SqlRow> ReadPublicRows(const PublicTableRequest& request) const;
 
   const Federation& federation_;
   std::filesystem::path upload_directory_;  // canonical

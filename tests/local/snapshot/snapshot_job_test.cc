@@ -94,7 +94,7 @@ class SnapshotJobTest : public ::testing::Test {
   void ExpectRefusal(const std::vector<std::filesystem::path>& paths, const std::string& cause) {
     EXPECT_THAT([&] { AddLoans(paths); },
                 ThrowsMessage<UserError>(AllOf(HasSubstr(paths.back().string()), HasSubstr(cause))));
-    EXPECT_THAT(federation_.GetStore().ListSegments(), IsEmpty());
+    EXPECT_THAT(federation_.GetSnapshots("a"), IsEmpty());
   }
 
   TemporaryDirectory directory_;
@@ -126,8 +126,7 @@ TEST_F(SnapshotJobTest, MergesTheSegmentOfAHotKeyFirst) {
   const Snapshot snapshot = AddLoans({path});
   ExpectRows(snapshot, hot_rows);
   const auto hot_segment = std::ranges::max_element(snapshot.buckets, {}, CountStoredRows);
-  EXPECT_EQ(job.GetSegmentOutputs().at(hot_segment - snapshot.buckets.begin()).task,
-            1);  // after the split task
+  EXPECT_EQ(job.GetResults().front().bucket, hot_segment - snapshot.buckets.begin());
 }
 
 // Stored segments are clustered by this hash. If DuckDB changes it, snapshots need a new format version.
@@ -196,8 +195,8 @@ TEST_F(SnapshotJobTest, TakesPathsLiterally) {
 TEST_F(SnapshotJobTest, RefusesViolationsOfTheSchemaAndDeclarations) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"EXCLUDE (amount)", "column amount is missing"},
-      {"REPLACE (amount::DOUBLE AS amount)", "column amount has type DOUBLE"},
-      {"REPLACE (amount::DECIMAL(12,3) AS amount)", "column amount has type DECIMAL(12,3)"},
+      {"REPLACE (amount / 3 AS amount)", "column amount has type DOUBLE"},
+      {"REPLACE ((amount / 2)::DECIMAL(12,3) AS amount)", "column amount has type DECIMAL(12,3)"},
       {"REPLACE (id AS customer)", "column customer has type BIGINT"},
       {"REPLACE (nullif(id, 7) AS id)", "row 8, column id: the value NULL violates NOT NULL"},
       {"REPLACE (2::SMALLINT AS bank)", "row 1, column bank: the value 2"},

@@ -56,11 +56,56 @@ TEST(CsvConversionTest, FindsTheHeaderAndTheSeparator) {
 TEST(CsvConversionTest, RefusesAMalformedFile) {
   EXPECT_THAT(ReadCsv(kColumns, "Title\nid,nom\n1,a\n"), HasSubstr("line 2: column name is missing"));
   EXPECT_THAT(ReadCsv(kColumns, "id,name,ID\n1,a,2\n"), HasSubstr("column id is repeated"));
-  EXPECT_THAT(ReadCsv(kColumns, "id,name\r\n1,a\n2,b\r\n"), HasSubstr("mixes kinds of line ending"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2,b" + std::string(9, '\0')),
+              HasSubstr("line 3 has a NUL byte"));
+  EXPECT_THAT(ReadCsv("a VARCHAR, b VARCHAR", "a,b\nx,y\nA,b\n"),
+              HasSubstr("line 3 repeats the column names"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name" + std::string(16'000, ',') + "\n"), HasSubstr("at most 4096"));
+  EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,\"a\n2,b\n"), HasSubstr("quote"));
   EXPECT_THAT(ReadCsv(kColumns, "1,a\n"), HasSubstr("add a header"));
   EXPECT_THAT(ReadCsv(kColumns, ""), HasSubstr("add a header"));
   EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2\n"), HasSubstr("Line: 3"));
   EXPECT_THAT(ReadCsv(kColumns, "id,name\n1,a\n2,b,c\n"), HasSubstr("Line: 3"));
+}
+
+TEST(CsvConversionTest, ReadsTheDialectsOfCommonExporters) {
+  for (const char* content :
+       {"\xEF\xBB\xBF\"sep=;\"\r\nid;name\r\n1;5\" x\r\n2;\"a\r\nb\"\r\n",
+        "id,name\r\n1,5\" x\n2,\"a\r\nb\"\r", "id,\"free\ntext\",name\n1,,\"5\"\" x\"\n2,,\"a\r\nb\"\n",
+        "id,name\n1,\"5\\\" x\"\n2,\"a\r\nb\"\n"}) {
+    EXPECT_EQ(ReadCsv(kColumns, content), "1|5\" x\n2|a\r\nb\n") << content;
+  }
+  EXPECT_EQ(ReadCsv(kColumns, "1;a\n2;b\n", {.has_no_header = true}), "1|a\n2|b\n");
+  EXPECT_EQ(ReadCsv(kColumns, "", {.has_no_header = true}), "");
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,\x80\n", {.encoding = "windows-1252"}), "1|\u20ac\n");
+  EXPECT_EQ(ReadColumn("TIMESTAMP", "2026-01-02T03:04:05.600Z"), "2026-01-02 03:04:05.6\n");
+  const std::string dates = "d,t\n01/02/26,01/02/26 10:11\n";
+  for (const CsvFormat& format : {CsvFormat{.date_format = "%d/%m/%y %H:%M"},
+                                  {.date_format = "%d/%m/%y", .timestamp_format = "%d/%m/%y %H:%M"}})
+    EXPECT_EQ(ReadCsv("d DATE, t TIMESTAMP", dates, format), "2026-02-01|2026-02-01 10:11:00\n");
+}
+
+TEST(CsvConversionTest, ReadsAnExponentUnlessItMayHideRounding) {
+  EXPECT_EQ(ReadColumn("DECIMAL(18,2)", "1e+05\n1.2345E2\n-5.0E-2\n0E-8\n1.23456789012E11"),
+            "100000.00\n123.45\n-0.05\n0.00\n123456789012.00\n");
+  EXPECT_EQ(ReadColumn("BIGINT", "1,5E3\n1,234567890123456789E18"), "1500\n1234567890123456789\n");
+  EXPECT_THAT(ReadColumn("BIGINT", "1.23457E+11"), HasSubstr("may hide rounding"));
+}
+
+TEST(CsvConversionTest, RefusesATotalRowUntilItsMeaningIsStated) {
+  const std::string columns = "name VARCHAR, amount DECIMAL(9,1) NOT NULL";
+  const std::string rows = "name;amount\nx;1,5\nTotal;2\nz;4\n";
+  const std::string expected = "x|1.5\nTotal|2.0\nz|4.0\n";
+  EXPECT_EQ(ReadCsv(columns, rows), expected);
+  for (const char* total : {";\nGrand Total;99\n", "Summe:;7,5\n", ";7,5\n"}) {
+    EXPECT_THAT(ReadCsv(columns, rows + total),
+                HasSubstr("looks like a total of other rows; state --total-row skip"));
+    EXPECT_EQ(ReadCsv(columns, rows + total, {.total_row = "skip"}), expected);
+  }
+  EXPECT_EQ(ReadCsv(columns, rows + "Sum;7,5\n", {.total_row = "keep"}), expected + "Sum|7.5\n");
+  EXPECT_THAT(
+      ReadCsv(columns, "name,amount\nx,1\nx,2\nx Total,3\ny,5\ny Total,5\nTotal,8\n", {.total_row = "skip"}),
+      HasSubstr("line 6 looks like a total of other rows; remove it"));
 }
 
 TEST(CsvConversionTest, CountsLinesAsAnEditorDoes) {
@@ -91,7 +136,7 @@ TEST(CsvConversionTest, RefusesAmbiguousNumbersUntilTheSeparatorIsStated) {
 }
 
 TEST(CsvConversionTest, NeverDropsDigits) {
-  for (const char* value : {"0.005", "0,005", "1.23E+2", "12345678", "1,23,4", "(-5)", ".", "1_0"}) {
+  for (const char* value : {"0.005", "0,005", "1.23E-2", "12345678", "1,23,4", "(-5)", ".", "1_0"}) {
     EXPECT_THAT(ReadColumn("DECIMAL(9,2)", std::format("1\n{}", value)), HasSubstr("line 3, column v"))
         << value;
   }

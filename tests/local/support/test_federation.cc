@@ -50,27 +50,29 @@ TestFederation::TestFederation(Federation federation, size_t worker_count, size_
 void TestFederation::AddFiles(const std::string& table, const std::string& owner,
                               const std::vector<std::filesystem::path>& paths, const ManifestFloors& floors) {
   const TableDefinition& definition = catalog_.federation.tables.at(table);
-  const TemporaryDirectory job_directory(directory_.GetPath());
-  if (definition.is_public) {
-    std::vector<SqlRow> rows = ReadPublicTable(catalog_, table, paths, job_directory.GetPath());
-    catalog_.public_rows[table] = std::move(rows);
-    return;
-  }
-  SnapshotRequest request{.table = table, .owner = owner, .worker_count = worker_count_};
+  SnapshotRequest request{.table = table, .owner = owner};
   for (const auto& path : paths) request.files.push_back(InspectSourceFile(definition, path));
-  const SnapshotJob job(catalog_, request);
-  RunJob(job, nullptr, job_directory.GetPath(), thread_count_);
-  std::vector<std::string> summaries;
-  for (const LocalOutput& output : job.GetSummaryOutputs()) {
-    summaries.push_back(ReadFile(GetJobOutputPath(job_directory.GetPath(), output)));
+  AddSnapshot(std::move(request), floors);
+}
+
+void TestFederation::AddSnapshot(SnapshotRequest request, const ManifestFloors& floors) {
+  request.worker_count = worker_count_;
+  request.domain_tables = public_snapshots_;
+  BuiltSnapshot built = BuildSnapshot(catalog_, request, floors,
+                                      MakeInProcessRunner(store_, directory_.GetPath(), thread_count_));
+  const std::string& table = request.table;
+  catalog_.public_rows.erase(table);
+  catalog_.public_statistics.erase(table);
+  public_snapshots_.erase(table);
+  if (built.public_rows) {
+    catalog_.public_rows[table] = std::move(*built.public_rows);
+  } else if (built.public_statistics) {
+    catalog_.public_statistics[table] = std::move(*built.public_statistics);
+    public_snapshots_[table] = built.snapshot;
+  } else {
+    catalog_.manifests[table][request.owner] = built.snapshot.manifest;
+    snapshots_[request.owner][table] = built.snapshot;
   }
-  const Snapshot snapshot = job.BuildSnapshot(summaries, floors);
-  const std::vector<LocalOutput> outputs = job.GetSegmentOutputs();
-  for (size_t i = 0; i < outputs.size(); ++i) {
-    store_.AddSegment(ListSegments(snapshot)[i].id, GetJobOutputPath(job_directory.GetPath(), outputs[i]));
-  }
-  catalog_.manifests[table][owner] = snapshot.manifest;
-  snapshots_[owner][table] = snapshot;
 }
 
 void TestFederation::AddQuery(const std::string& table, const std::string& owner, const std::string& query) {
@@ -104,8 +106,20 @@ void TestFederation::AddDirectory(const std::filesystem::path& directory) {
   }
 }
 
+std::string TestFederation::FormatSnapshotRows(const std::string& table, const std::string& owner) const {
+  std::vector<std::string> queries;
+  for (const Bucket& bucket : snapshots_.at(owner).at(table).buckets) {
+    std::vector<std::filesystem::path> paths;
+    for (const Segment& segment : bucket) paths.push_back(store_.GetSegmentPath(segment.id));
+    queries.push_back(FormatBucketSource(catalog_.federation.tables.at(table), bucket, paths));
+  }
+  return "(" + JoinSql(queries, " UNION ALL ") + ")";
+}
+
 std::map<std::string, Snapshot> TestFederation::GetSnapshots(const std::string& owner) const {
-  return snapshots_.contains(owner) ? snapshots_.at(owner) : std::map<std::string, Snapshot>{};
+  std::map<std::string, Snapshot> snapshots = public_snapshots_;
+  if (snapshots_.contains(owner)) snapshots.insert(snapshots_.at(owner).begin(), snapshots_.at(owner).end());
+  return snapshots;
 }
 
 }  // namespace tercet

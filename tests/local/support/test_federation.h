@@ -9,7 +9,7 @@
 #include "catalog/catalog.h"
 #include "common/files.h"
 #include "local/snapshot/segment_store.h"
-#include "local/snapshot/snapshot_job.h"
+#include "local/snapshot/snapshot_builder.h"
 
 namespace tercet {
 
@@ -23,6 +23,8 @@ class TestFederation {
   // `owner` is ignored for a public table.
   void AddFiles(const std::string& table, const std::string& owner,
                 const std::vector<std::filesystem::path>& paths, const ManifestFloors& floors = {});
+  // Fills in the request's worker count and domain tables.
+  void AddSnapshot(SnapshotRequest request, const ManifestFloors& floors = {});
   // The rows of the DuckDB `query`, whose columns are cast to those of the table by position.
   void AddQuery(const std::string& table, const std::string& owner, const std::string& query);
   void AddRows(const std::string& table, const std::string& owner, const std::vector<SqlRow>& rows);
@@ -30,8 +32,10 @@ class TestFederation {
   void AddDirectory(const std::filesystem::path& directory);
 
   const Catalog& GetCatalog() const { return catalog_; }
-  // By table.
+  // By table, with the large public tables.
   std::map<std::string, Snapshot> GetSnapshots(const std::string& owner) const;
+  // A FROM item with the rows of the stored segments.
+  std::string FormatSnapshotRows(const std::string& table, const std::string& owner) const;
   const SegmentStore& GetStore() const { return store_; }
   size_t GetWorkerCount() const { return worker_count_; }
   size_t GetThreadCount() const { return thread_count_; }
@@ -43,6 +47,7 @@ class TestFederation {
   TemporaryDirectory directory_;
   SegmentStore store_;
   std::map<std::string, std::map<std::string, Snapshot>> snapshots_;  // by owner, then table
+  std::map<std::string, Snapshot> public_snapshots_;                  // by large public table
 };
 
 }  // namespace tercet

@@ -113,6 +113,8 @@ void TestDeployment::StartNode(const std::string& node) {
         const std::scoped_lock lock(mutex_);
         sent_messages_.push_back({config.organization, key, std::move(bytes)});
       }};
+  options.list_loss_timeout = 5s;
+  options.compaction_delay = 0s;
   if (crashing_disks_.contains(node)) options.file_system = &crashing_disks_.at(node).GetFileSystem();
   nodes_[node] = tercet::StartNode(config, options);
 }

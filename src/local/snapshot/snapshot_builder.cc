@@ -1,0 +1,192 @@
+#include "local/snapshot/snapshot_builder.h"
+
+#include <algorithm>
+#include <bit>
+#include <format>
+
+#include "common/error.h"
+#include "local/columnar/key_fingerprints.h"
+#include "local/job_runner.h"
+#include "local/snapshot/table_columns.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kSuspectsPerSearch = 16;
+
+// DuckDB compares the values, since equal ones may have different texts.
+void CheckOccurrences(const TableDefinition& table, const KeyCheck& check,
+                      const std::vector<KeyOccurrence>& occurrences) {
+  RowSet rows{GetPositionalNames(check.table_columns), std::vector(check.table_columns.size(), kVarcharType)};
+  rows.column_names.emplace_back("occurrence");
+  rows.column_types.push_back(kBigintType);
+  for (size_t index = 0; index < occurrences.size(); ++index)
+    rows.rows.emplace_back(occurrences[index].values).emplace_back(BigInt(index));
+  std::vector<std::string> names;
+  std::vector<std::string> keys;
+  for (const size_t column : check.table_columns) {
+    names.push_back(table.columns[column].name);
+    keys.push_back(std::format("CAST({} AS {})", GetPositionalName(column), table.columns[column].type.name));
+  }
+  DuckDbConnection connection{DuckDbDatabase()};
+  connection.CreateTable("occurrences", rows);
+  const RowSet duplicates =
+      connection.QueryRows(std::format("SELECT min(occurrence), max(occurrence) FROM occurrences GROUP BY {} "
+                                       "HAVING count(*) > 1 ORDER BY 1 LIMIT 1",
+                                       JoinSql(keys)));
+  if (duplicates.rows.empty()) return;
+  const KeyOccurrence& first = occurrences.at(std::get<BigInt>(duplicates.rows[0][0]).get_ui());
+  const KeyOccurrence& last = occurrences.at(std::get<BigInt>(duplicates.rows[0][1]).get_ui());
+  std::vector<std::string> values;
+  values.reserve(last.values.size());
+  for (const SqlValue& value : last.values)
+    values.push_back(IsNull(value) ? "NULL" : std::get<std::string>(value));
+  throw UserError(std::format(
+      "{}: the unique key ({}) has the value ({}) {}", last.source, JoinSql(names), JoinSql(values),
+      first.source == last.source ? "more than once" : "here and in " + first.source));
+}
+
+// Reads the values behind `suspects`. Returns if they are distinct values whose hashes collide.
+void CheckSuspects(const Catalog& catalog, SnapshotRequest request, size_t key_check,
+                   std::set<int64_t> suspects, const SnapshotJobRunner& run_job) {
+  while (!suspects.empty()) {
+    std::set<int64_t>& searched = request.suspects[key_check];
+    searched.clear();
+    while (!suspects.empty() && searched.size() < kSuspectsPerSearch)
+      searched.insert(suspects.extract(suspects.begin()));
+    const auto job = std::make_shared<const SnapshotJob>(catalog, request);
+    std::vector<KeyOccurrence> occurrences;
+    for (const TaskSummary& summary : run_job(job))
+      std::ranges::copy(summary.occurrences, std::back_inserter(occurrences));
+    if (occurrences.size() < 2 * searched.size())
+      throw EnvironmentError("the rows of table " + request.table + " changed while they were read");
+    CheckOccurrences(job->GetSpecification().rules.table, job->GetSpecification().key_checks.at(key_check),
+                     occurrences);
+  }
+}
+
+// `fingerprint_counts` is by KeyCheck.
+uint64_t BoundKeyCount(const SnapshotSpecification& specification, size_t key_index,
+                       const std::map<size_t, uint64_t>& fingerprint_counts) {
+  const TableDefinition& table = specification.rules.table;
+  const std::vector<size_t>& key = table.keys[key_index];
+  if (IsUniqueKey(table, key)) return UINT64_MAX;
+  for (const auto& [index, count] : fingerprint_counts) {
+    const KeyCheck& check = specification.key_checks.at(index);
+    if (check.kind != KeyCheck::Kind::kCount || check.table_columns != key) continue;
+    const bool is_hashed = key.size() > 1 || ColumnVector(table.columns[key[0]].type).HasStrings();
+    return count + (is_hashed ? BoundHashCollisions(count) : 0);
+  }
+  return specification.request.base.value().key_counts.at(key_index) + specification.written_row_count;
+}
+
+void RaiseBounds(Manifest& manifest, const Manifest& floor) {
+  manifest.row_bound = std::max(manifest.row_bound, floor.row_bound);
+  for (size_t i = 0; i < std::min(manifest.key_bounds.size(), floor.key_bounds.size()); ++i) {
+    manifest.key_bounds[i] = std::max(manifest.key_bounds[i], floor.key_bounds[i]);
+  }
+  for (size_t i = 0; i < std::min(manifest.columns.size(), floor.columns.size()); ++i) {
+    manifest.columns[i].max_length = std::max(manifest.columns[i].max_length, floor.columns[i].max_length);
+    manifest.columns[i].has_few_values &= floor.columns[i].has_few_values;
+  }
+}
+
+// What a declaration implies is not measured: the length of one value of a domain would tell which it is
+// (I2).
+uint64_t GetMaxLength(const TableRules& rules, size_t column, const ColumnSummary& summary) {
+  if (rules.owner_value && rules.table.owner_column->column == column)
+    return std::get<std::string>(*rules.owner_value).size();
+  return rules.domains.contains(column) ? rules.domains.at(column).max_length : summary.max_length;
+}
+
+Manifest BuildManifest(const TableRules& rules, const Snapshot& snapshot, const ManifestFloors& floors) {
+  Manifest manifest{.row_bound = RoundCountBound(CountSnapshotRows(snapshot))};
+  std::ranges::transform(snapshot.key_counts, std::back_inserter(manifest.key_bounds), RoundCountBound);
+  for (size_t column = 0; column < snapshot.columns.size(); ++column) {
+    const ColumnSummary& summary = snapshot.columns[column];
+    const bool is_string = rules.table.columns[column].type.kind == TypeKind::kVarchar;
+    manifest.columns.push_back(
+        {.max_length = is_string ? RoundLengthBound(GetMaxLength(rules, column, summary)) : 0,
+         .has_few_values = summary.value_hashes.size() <= kFewValuesBound});
+  }
+  if (floors.previous) RaiseBounds(manifest, *floors.previous);
+  if (floors.pinned) RaiseBounds(manifest, *floors.pinned);
+  return manifest;
+}
+
+// The parts of the snapshot that do not depend on the tasks.
+Snapshot StartSnapshot(const SnapshotSpecification& specification) {
+  const SnapshotRequest& request = specification.request;
+  Snapshot snapshot{.table = request.table, .cluster_columns = specification.cluster_columns};
+  if (specification.SharesSegments()) {
+    // After a replacement, the base tasks report the segments.
+    if (request.replaced_dates.empty()) snapshot.buckets = request.base->buckets;
+    snapshot.columns = request.base->columns;
+    snapshot.append_count = request.base->append_count + 1;
+  }
+  snapshot.buckets.resize(specification.bucket_count);
+  snapshot.columns.resize(specification.rules.table.columns.size());
+  for (const auto& [column, domain] : specification.rules.domains)
+    snapshot.domain_hashes[column] = domain.hash;
+  if (request.base) snapshot.source_hashes = request.base->source_hashes;
+  for (const SourceFile& file : request.files) {
+    if (file.row_count > 0) snapshot.source_hashes.insert(file.content_hash);
+  }
+  return snapshot;
+}
+
+}  // namespace
+
+BuiltSnapshot BuildSnapshot(const Catalog& catalog, const SnapshotRequest& request,
+                            const ManifestFloors& floors, const SnapshotJobRunner& run_job) {
+  const auto job = std::make_shared<const SnapshotJob>(catalog, request);
+  const SnapshotSpecification& specification = job->GetSpecification();
+  std::vector<TaskSummary> summaries = run_job(job);
+  Check(summaries.size() == job->GetResults().size(), "the summaries are not parallel to the job's results");
+  BuiltSnapshot built{StartSnapshot(specification)};
+  Snapshot& snapshot = built.snapshot;
+  std::map<size_t, uint64_t> fingerprint_counts;
+  SuspectFingerprints suspects;
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    TaskSummary& summary = summaries[index];
+    std::ranges::move(summary.segments,
+                      std::back_inserter(snapshot.buckets[job->GetResults()[index].bucket]));
+    for (size_t column = 0; column < summary.columns.size(); ++column)
+      MergeColumnSummary(snapshot.columns.at(column), summary.columns[column]);
+    for (const auto& [key_check, count] : summary.fingerprint_counts) fingerprint_counts[key_check] += count;
+    for (auto& [key_check, fingerprints] : summary.suspects) suspects[key_check].merge(fingerprints);
+    if (summary.public_rows) built.public_rows = std::move(summary.public_rows);
+    if (summary.public_statistics) built.public_statistics = std::move(summary.public_statistics);
+  }
+  for (const auto& [key_check, fingerprints] : suspects)
+    CheckSuspects(catalog, request, key_check, fingerprints, run_job);
+  for (size_t key = 0; key < specification.rules.table.keys.size(); ++key)
+    snapshot.key_counts.push_back(
+        std::min(BoundKeyCount(specification, key, fingerprint_counts), CountSnapshotRows(snapshot)));
+  snapshot.manifest = BuildManifest(specification.rules, snapshot, floors);
+  return built;
+}
+
+SnapshotJobRunner MakeInProcessRunner(SegmentStore& store, std::filesystem::path scratch_directory,
+                                      size_t thread_count) {
+  return [&store, scratch_directory = std::move(scratch_directory),
+          thread_count](const std::shared_ptr<const SnapshotJob>& job) {
+    const TemporaryDirectory directory(scratch_directory);
+    RunJob(*job, &store, directory.GetPath(), thread_count);
+    std::vector<TaskSummary> summaries;
+    for (const SnapshotJob::Result& result : job->GetResults()) {
+      summaries.push_back(ParseSummary(ReadFile(GetJobOutputPath(directory.GetPath(), result.summary))));
+      if (result.segment && !summaries.back().segments.empty())
+        store.AddSegment(summaries.back().segments[0].id,
+                         GetJobOutputPath(directory.GetPath(), *result.segment));
+    }
+    return summaries;
+  };
+}
+
+uint64_t RoundLengthBound(uint64_t length) {
+  const uint64_t step = std::max<uint64_t>(std::bit_floor(length) / 8, 4);
+  return (std::max<uint64_t>(length, 1) + step - 1) / step * step;
+}
+
+}  // namespace tercet

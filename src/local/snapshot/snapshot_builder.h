@@ -1,0 +1,37 @@
+// Builds a validated snapshot from source files, each of which InspectSourceFile has described.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "local/snapshot/segment_store.h"
+#include "local/snapshot/snapshot_job.h"
+#include "local/snapshot/task_summary.h"
+
+namespace tercet {
+
+struct BuiltSnapshot {
+  Snapshot snapshot;
+  // One of these two describes a public table.
+  std::optional<std::vector<SqlRow>> public_rows;  // sorted
+  std::optional<PublicTableStatistics> public_statistics;
+};
+
+// Runs a job, stores its new segments, and returns the summaries of SnapshotJob::GetResults().
+using SnapshotJobRunner = std::function<std::vector<TaskSummary>(const std::shared_ptr<const SnapshotJob>&)>;
+
+// Throws UserError if the data violates the schema or a declaration. Segments may have been stored by then.
+BuiltSnapshot BuildSnapshot(const Catalog& catalog, const SnapshotRequest& request,
+                            const ManifestFloors& floors, const SnapshotJobRunner& run_job);
+
+// Runs jobs in this process. `store` must outlive the result, and be on the file system of
+// `scratch_directory`.
+SnapshotJobRunner MakeInProcessRunner(SegmentStore& store, std::filesystem::path scratch_directory,
+                                      size_t thread_count = 1);
+
+// Rounds `length` up to a positive multiple of 4 with at most 4 significant bits.
+uint64_t RoundLengthBound(uint64_t length);
+
+}  // namespace tercet

@@ -1,0 +1,127 @@
+#include "local/snapshot/source_paths.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <array>
+#include <format>
+
+#include "common/error.h"
+#include "local/snapshot/table_columns.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kMarkerPatterns = {"_SUCCESS",   "_metadata",    "_common_metadata",
+                                        "_started_*", "_committed_*", "*_$folder$"};
+constexpr std::array kTableLogNames = {"_delta_log", "_spark_metadata", ".hoodie"};
+
+bool IsMarker(const std::string& name) {
+  return std::ranges::any_of(kMarkerPatterns,
+                             [&](const char* pattern) { return fnmatch(pattern, name.c_str(), 0) == 0; });
+}
+
+[[noreturn]] void FailRead(const fs::path& path, const std::error_code& error) {
+  throw UserError(std::format("cannot read {}: {}", path.string(), error.message()));
+}
+
+// Follows symbolic links. One without a target is an error, because that may be a missing mount.
+fs::file_type GetFileType(const fs::path& path) {
+  std::error_code error;
+  const fs::file_type type = fs::status(path, error).type();
+  if (std::error_code ignored; error && (type != fs::file_type::not_found || fs::is_symlink(path, ignored)))
+    FailRead(path, error);
+  return type;
+}
+
+// Sorted, and without markers.
+std::vector<std::string> ListNames(const fs::path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name == "_temporary")
+      throw UserError(std::format("{} has the subdirectory _temporary, so its export has not finished",
+                                  directory.string()));
+    if (std::ranges::count(kTableLogNames, name) > 0) {
+      throw UserError(std::format(
+          "{} has the table log {}, so some of its files may be obsolete; export the table as plain Parquet",
+          directory.string(), name));
+    }
+    if (!IsMarker(name)) names.push_back(name);
+  }
+  if (error) FailRead(directory, error);
+  std::ranges::sort(names);
+  return names;
+}
+
+void AppendFiles(const fs::path& path, std::vector<std::string>& files) {
+  if (GetFileType(path) != fs::file_type::directory) {
+    files.push_back(path);
+    return;
+  }
+  for (const std::string& name : ListNames(path)) {
+    if (name.starts_with('.')) continue;
+    if (name.find('=') == std::string::npos && GetFileType(path / name) == fs::file_type::directory) {
+      throw UserError(std::format(
+          "{} is not a file, nor a partition named COLUMN=VALUE; list the directories or files to read",
+          (path / name).string()));
+    }
+    AppendFiles(path / name, files);
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> ListSourceFiles(const fs::path& path) {
+  std::vector<std::string> files;
+  // A shell's `export/*` includes the markers.
+  if (IsMarker(path.filename())) return files;
+  AppendFiles(path, files);
+  if (files.empty()) throw UserError(std::format("the directory {} has no files", path.string()));
+  return files;
+}
+
+// glob(3) would treat a directory without search permission as one without matches.
+std::vector<std::string> ExpandSourcePattern(const fs::path& pattern) {
+  std::vector<fs::path> paths = {pattern.root_path()};
+  for (const fs::path& component : pattern.relative_path()) {
+    for (const fs::path& directory : std::exchange(paths, {})) {
+      if (GetFileType(directory) != fs::file_type::directory) continue;
+      if (component.native().find_first_of("*?[\\") == std::string::npos) {
+        paths.push_back(directory / component);
+        continue;
+      }
+      for (const std::string& name : ListNames(directory)) {
+        if (fnmatch(component.c_str(), name.c_str(), FNM_PERIOD) == 0) paths.push_back(directory / name);
+      }
+    }
+  }
+  std::vector<std::string> files;
+  for (const fs::path& path : paths) {
+    if (GetFileType(path) != fs::file_type::not_found) AppendFiles(path, files);
+  }
+  return files;
+}
+
+std::map<std::string, std::string> ParsePartitionValues(const TableDefinition& table, const fs::path& path) {
+  std::map<std::string, std::string> values;
+  for (const fs::path& component : path.parent_path()) {
+    for (const ColumnDefinition& column : table.columns) {
+      const std::string name = ToLowerCase(column.name);
+      if (ToLowerCase(component).starts_with(name + "="))
+        values[name] = component.native().substr(name.size() + 1);
+    }
+  }
+  return values;
+}
+
+std::string FormatPartitionValue(const std::string& value) {
+  if (value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL") return "NULL::VARCHAR";
+  return std::format("url_decode({})", QuoteString(value));
+}
+
+}  // namespace tercet

@@ -1,0 +1,129 @@
+#include <format>
+
+#include "common/error.h"
+#include "local/columnar/row_stream.h"
+#include "local/exchange.h"
+#include "local/snapshot/snapshot_tasks.h"
+#include "local/snapshot/source_integrity.h"
+#include "local/snapshot/table_columns.h"
+
+namespace tercet {
+namespace {
+
+// Beyond this, the task moves its streams to temporary files.
+constexpr size_t kMaxBufferedBytes = 192 << 20;
+
+std::vector<SqlType> ListColumnTypes(const SnapshotSpecification& specification) {
+  std::vector<SqlType> types;
+  types.reserve(specification.columns.size());
+  for (const TaskColumn& column : specification.columns) types.push_back(column.type);
+  return types;
+}
+
+class SplitTask {
+ public:
+  SplitTask(TaskDatabase& database, const SnapshotTaskContext& context)
+      : database_(database),
+        context_(context),
+        specification_(context.specification),
+        writer_(ListColumnTypes(specification_), specification_.bucket_count),
+        spill_paths_(specification_.bucket_count) {}
+
+  void SplitFileRange(const FileRange& range) {
+    const SourceFile& file = specification_.request.files[range.file];
+    const TableRules& rules = specification_.rules;
+    CheckFileUnchanged(file.path, file.version);
+    next_bucket_ = range.file;
+    uint64_t row_count = 0;
+    ReportReadErrors(file.path, [&] {
+      const RowValidator validator(database_, rules,
+                                   FormatSourceRows(database_, rules.table, file, range.rows));
+      row_count = SplitRows(validator, [&](uint64_t row_number) {
+        return std::format("{}: {}", file.path,
+                           DescribeRow(database_, rules.table, file, range.rows.first + row_number));
+      });
+    });
+    CheckFileUnchanged(file.path, file.version);
+    if (row_count == range.rows.count) return;
+    throw UserError(
+        std::format("{}: the file is corrupt, or changed while it was read: expected {} rows, but read {}",
+                    file.path, range.rows.count, row_count));
+  }
+
+  void SplitSegments() {
+    SplitRows(RowValidator(database_, specification_.rules, context_.FormatSegmentRows(),
+                           &*specification_.request.base),
+              DescribeBaseRow);
+  }
+
+  void WriteOutputs() {
+    std::vector<std::string> streams = writer_.FinishStreams();
+    for (size_t bucket = 0; bucket < streams.size(); ++bucket) {
+      Bundle bundle;
+      for (const std::filesystem::path& path : spill_paths_[bucket]) {
+        bundle.merge(ReadBundle(path));
+        GetSystemFileSystem().Remove(path);
+      }
+      bundle.emplace(kRowSection, std::move(streams[bucket]));
+      WriteBundle(GetOutputPath(context_.files.output_directory, kFirstBundleOutput + bucket), bundle);
+    }
+  }
+
+ private:
+  uint64_t SplitRows(const RowValidator& validator, const RowValidator::RowDescriber& describe_row) {
+    const bool is_clustered = !specification_.cluster_columns.empty() && specification_.bucket_count > 1;
+    std::vector<std::string> items;
+    items.reserve(specification_.columns.size());
+    for (const TaskColumn& column : specification_.columns) items.push_back(column.sql);
+    ResultStream stream = database_.GetConnection().StreamQuery(std::format(
+        "SELECT {}, {}, {} FROM {}", JoinSql(items), validator.FormatViolation(),
+        is_clustered ? FormatClusteringHash(GetPositionalNames(specification_.cluster_columns)) : "0",
+        validator.GetSource()));
+    uint64_t row_count = 0;
+    std::vector<uint32_t> buckets;
+    while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
+      const ResultColumn& violations = batch->GetColumn(items.size());
+      const ResultColumn& hashes = batch->GetColumn(items.size() + 1);
+      buckets.resize(batch->GetRowCount());
+      for (size_t row = 0; row < buckets.size(); ++row) {
+        if (!violations.IsNull(row) && violations.GetInteger(row) != 0) {
+          validator.CheckRows(describe_row);
+          throw EnvironmentError("a source changed while it was read");
+        }
+        const uint64_t hash = is_clustered ? static_cast<uint64_t>(hashes.GetInteger(row)) : next_bucket_++;
+        buckets[row] = hash & (specification_.bucket_count - 1);
+      }
+      writer_.AppendRows(*batch, buckets);
+      row_count += buckets.size();
+      if (writer_.GetByteCount() > kMaxBufferedBytes) SpillStreams();
+    }
+    return row_count;
+  }
+
+  void SpillStreams() {
+    std::vector<std::string> streams = writer_.FinishStreams();
+    for (size_t bucket = 0; bucket < streams.size(); ++bucket) {
+      WriteBundle(spill_paths_[bucket].emplace_back(database_.MakeTemporaryPath()),
+                  {{kRowSection, std::move(streams[bucket])}});
+    }
+  }
+
+  TaskDatabase& database_;
+  const SnapshotTaskContext& context_;
+  const SnapshotSpecification& specification_;
+  RowStreamWriter writer_;
+  std::vector<std::vector<std::filesystem::path>> spill_paths_;  // by bucket
+  uint64_t next_bucket_ = 0;                                     // if rows are distributed round-robin
+};
+
+}  // namespace
+
+TaskSummary RunSplitTask(TaskDatabase& database, const SnapshotTaskContext& context) {
+  SplitTask task(database, context);
+  for (const FileRange& range : context.sources.file_ranges) task.SplitFileRange(range);
+  if (!context.sources.segments.empty()) task.SplitSegments();
+  task.WriteOutputs();
+  return {};
+}
+
+}  // namespace tercet

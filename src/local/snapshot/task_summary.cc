@@ -1,0 +1,32 @@
+#include "local/snapshot/task_summary.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "local/snapshot/snapshot_json.h"
+
+namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyOccurrence, key_check, values, source)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskSummary, segments, columns, fingerprint_counts, suspects, occurrences,
+                                   public_rows, public_statistics)
+
+void MergeColumnSummary(ColumnSummary& target, const ColumnSummary& source) {
+  target.max_length = std::max(target.max_length, source.max_length);
+  ExtendRange(target.range, source.range);
+  for (const uint64_t hash : source.value_hashes) {
+    if (target.value_hashes.size() <= kFewValuesBound) target.value_hashes.insert(hash);
+  }
+}
+
+std::string SerializeSummary(const TaskSummary& summary) { return nlohmann::json(summary).dump(); }
+
+TaskSummary ParseSummary(const std::string& text) {
+  try {
+    return nlohmann::json::parse(text).get<TaskSummary>();
+  } catch (const nlohmann::json::exception&) {
+    throw EnvironmentError("a snapshot task's summary is malformed");
+  }
+}
+
+}  // namespace tercet

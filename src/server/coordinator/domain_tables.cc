@@ -1,0 +1,34 @@
+#include "server/coordinator/domain_tables.h"
+
+#include <algorithm>
+
+#include "server/coordinator/logged_catalog.h"
+
+namespace tercet {
+
+CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
+                                const std::vector<SnapshotRecord>& pending_records,
+                                SnapshotRequest& request) {
+  CatalogContent content;
+  const auto add_table = [&](const SnapshotRecord& record) {
+    if (record.public_rows) content.public_rows[record.table] = *record.public_rows;
+    if (!record.public_segments) return;
+    content.public_statistics[record.table] = record.public_segments->statistics;
+    request.domain_tables[record.table] = ParseSnapshot(record.public_segments->segment_list);
+  };
+  for (const ColumnDefinition& column : context.federation.tables.at(request.table).columns) {
+    if (!column.domain_source || column.domain_source->table == request.table) continue;
+    const std::string& table = column.domain_source->table;
+    if (const auto record = std::ranges::find(pending_records, table, &SnapshotRecord::table);
+        record != pending_records.end()) {
+      add_table(*record);
+    } else if (const auto snapshot =
+                   FindLatestSnapshot(context, table, context.federation.tables.at(table).publisher)) {
+      add_table(*snapshot->record);
+      if (snapshot->record->public_segments) replicas.RequireSegments(*snapshot);
+    }
+  }
+  return content;
+}
+
+}  // namespace tercet

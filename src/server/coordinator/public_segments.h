@@ -1,0 +1,24 @@
+// Copies the segments of a large public table from its publisher's workers to another organization's.
+//
+// Only the publisher serves them, and only those of a snapshot that it logged as public, so no other
+// organization's record can make a private segment readable. The receiver checks the logged hashes.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "server/coordinator/context.h"
+
+namespace tercet {
+
+class SnapshotReplicas;
+
+// Registers the publisher's handler.
+void ServePublicSegments(const CoordinatorContext& context, const SnapshotReplicas& replicas);
+
+// Stores each segment of another organization's `snapshot` that is not among `stored_ids`. Returns false if
+// the publisher has lost one of them. Throws EnvironmentError while the publisher is unavailable.
+bool FetchPublicSegments(const CoordinatorContext& context, const LoggedSnapshot& snapshot,
+                         const std::set<std::string>& stored_ids);
+
+}  // namespace tercet

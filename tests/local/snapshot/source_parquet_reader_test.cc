@@ -1,0 +1,129 @@
+#include "local/snapshot/source_parquet_reader.h"
+
+#include <gmock/gmock.h>
+
+#include <format>
+
+#include "catalog/schema.h"
+#include "local/columnar/bit_packing.h"
+#include "local/columnar/thrift_compact.h"
+
+namespace tercet {
+namespace {
+
+using testing::HasSubstr;
+
+class ParquetSourceReaderTest : public testing::Test {
+ protected:
+  // The first value of column v as text, or the message of the UserError.
+  std::string ReadValue(const std::string& type, const std::string& original_path = "") {
+    const TableDefinition table = ParseSchema(std::format("CREATE TABLE t (v {})", type)).at("t");
+    try {
+      const SourceFile file = InspectSourceFile(table, path_, {}, {original_path});
+      const std::string sql =
+          "SELECT coalesce(column_0::VARCHAR, 'NULL') FROM " + FormatSourceRows(database_, table, file);
+      return std::get<std::string>(database_.GetConnection().QueryRows(sql).rows.at(0)[0]);
+    } catch (const UserError& error) {
+      return error.what();
+    }
+  }
+
+  void WriteRow(const std::string& select_list) {
+    database_.GetConnection().Execute(
+        std::format("COPY (SELECT {}) TO {}", select_list, QuoteString(path_.string())));
+  }
+
+  // A file with one required INT96 on 1970-01-01, which DuckDB cannot write.
+  void WriteInt96(int64_t nanoseconds) {
+    constexpr int kInt96 = 3;
+    std::string page =
+        ThriftStruct()
+            .AddInt32(1, 0)
+            .AddInt32(2, 12)
+            .AddInt32(3, 12)
+            .AddStruct(5, ThriftStruct().AddInt32(1, 1).AddInt32(2, 0).AddInt32(3, 3).AddInt32(4, 3))
+            .GetBytes();
+    AppendInteger(page, nanoseconds);
+    AppendBits(page, std::vector<int64_t>{2'440'588}, 0, 32);
+    ThriftStruct metadata;
+    metadata.AddInt32(1, kInt96)
+        .AddList(2, ThriftType::kInt32, {})
+        .AddList(3, ThriftType::kBinary, {"v"})
+        .AddInt32(4, 0);
+    metadata.AddInt64(5, 1).AddInt64(6, page.size()).AddInt64(7, page.size()).AddInt64(9, 4);
+    const std::string chunk = ThriftStruct().AddInt64(2, 0).AddStruct(3, metadata).GetBytes();
+    const std::string row_group =
+        ThriftStruct().AddList(1, ThriftType::kStruct, {chunk}).AddInt64(2, 0).AddInt64(3, 1).GetBytes();
+    const std::vector<std::string> schema = {
+        ThriftStruct().AddBinary(4, "schema").AddInt32(5, 1).GetBytes(),
+        ThriftStruct().AddInt32(1, kInt96).AddInt32(3, 0).AddBinary(4, "v").GetBytes()};
+    std::string footer = ThriftStruct()
+                             .AddInt32(1, 1)
+                             .AddList(2, ThriftType::kStruct, schema)
+                             .AddInt64(3, 1)
+                             .AddList(4, ThriftType::kStruct, {row_group})
+                             .GetBytes();
+    AppendBits(footer, std::vector<int64_t>{std::ssize(footer)}, 0, 32);
+    WriteFileAtomically(path_, "PAR1" + page + footer + "PAR1");
+  }
+
+  const TemporaryDirectory directory_;
+  const std::filesystem::path path_ = directory_.GetPath() / "t.parquet";
+  TaskDatabase database_{directory_.GetPath(), {}};
+};
+
+TEST_F(ParquetSourceReaderTest, AcceptsAnotherTypeIfEachValueConvertsExactly) {
+  database_.GetConnection().Execute("SET TimeZone = 'Asia/Tokyo'");
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"NULL", "DATE", "NULL"},
+      {"2147483647::BIGINT", "INTEGER", "2147483647"},
+      {"1.10::DECIMAL(38,18)", "DECIMAL(5,2)", "1.10"},
+      {"1.15::DOUBLE", "DECIMAL(18,2)", "1.15"},
+      {"7::DOUBLE", "BIGINT", "7"},
+      {"1", "BOOLEAN", "true"},
+      {"'2026-02-03 00:00:00'::TIMESTAMP_NS", "DATE", "2026-02-03"},
+      {"'2026-02-03 04:05:06+01'::TIMESTAMPTZ", "TIMESTAMP", "2026-02-03 03:05:06"},
+      {"'abc'::BLOB", "VARCHAR", "abc"},
+      {"'2026-02-03'", "DATE", "2026-02-03"}};
+  for (const auto& [value, type, expected] : cases) {
+    WriteRow(value + " AS v");
+    EXPECT_EQ(ReadValue(type), expected);
+  }
+}
+
+TEST_F(ParquetSourceReaderTest, RefusesAValueThatWouldChange) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"2147483648", "INTEGER"},
+      {"1.005", "DECIMAL(5,2)"},
+      {"1e16", "BIGINT"},
+      {"'nan'::DOUBLE", "INTEGER"},
+      {"9007199254740993", "DOUBLE"},
+      {"2", "BOOLEAN"},
+      {"7", "VARCHAR"},
+      {"'1.5'", "INTEGER"},
+      {R"('\xFF'::BLOB)", "VARCHAR"},
+      {"TIMESTAMP '2026-02-03 00:00:01'", "DATE"},
+      {"'2026-02-03 04:05:06.000000001'::TIMESTAMP_NS", "TIMESTAMP"}};
+  for (const auto& [value, type] : cases) {
+    WriteRow(value + " AS v");
+    EXPECT_THAT(ReadValue(type), HasSubstr("in row 1 does not convert")) << value;
+  }
+}
+
+TEST_F(ParquetSourceReaderTest, RefusesAnInt96OnlyIfItHasNanoseconds) {
+  WriteInt96(3'600'000'001'000);
+  EXPECT_EQ(ReadValue("TIMESTAMP"), "1970-01-01 01:00:00.000001");
+  WriteInt96(3'600'000'001'001);
+  EXPECT_THAT(ReadValue("TIMESTAMP"), HasSubstr("row 1 has nanoseconds"));
+}
+
+TEST_F(ParquetSourceReaderTest, ReadsAMissingColumnFromThePartitionDirectory) {
+  WriteRow("1 AS other");
+  EXPECT_EQ(ReadValue("VARCHAR", "export/V=a%2Fb/x=1/t.parquet"), "a/b");
+  EXPECT_EQ(ReadValue("INTEGER", "v=01/t.parquet"), "1");
+  EXPECT_EQ(ReadValue("DATE", "v=__HIVE_DEFAULT_PARTITION__/t.parquet"), "NULL");
+  EXPECT_THAT(ReadValue("DATE", "v=2026-02-30/t.parquet"), HasSubstr("does not convert"));
+}
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,46 @@
+#include "local/snapshot/source_paths.h"
+
+#include <gmock/gmock.h>
+
+#include "common/error.h"
+#include "common/files.h"
+
+namespace tercet {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(SourcePathsTest, ListsPartitionsWithoutMarkers) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.GetPath();
+  for (const char* name : {"_SUCCESS", ".a.crc", "_b.csv", "day=1/_committed_7", "day=1/x=2/a.csv"})
+    WriteFileAtomically(root / name, "");
+  EXPECT_THAT(ListSourceFiles(root), ElementsAre(root / "_b.csv", root / "day=1/x=2/a.csv"));
+  EXPECT_EQ(ExpandSourcePattern(root / "*"), ListSourceFiles(root));
+  EXPECT_THAT(ExpandSourcePattern(root / "*/*/a.csv"), ElementsAre(root / "day=1/x=2/a.csv"));
+  EXPECT_THAT(ExpandSourcePattern(root / "absent/*"), testing::IsEmpty());
+}
+
+TEST(SourcePathsTest, RefusesADirectoryWhoseRowsWouldBeOmittedOrRepeated) {
+  for (const char* name : {"_temporary", "_delta_log", "archive"}) {
+    const TemporaryDirectory directory;
+    WriteFileAtomically(directory.GetPath() / name / "a.csv", "");
+    EXPECT_THAT([&] { ListSourceFiles(directory.GetPath()); }, ThrowsMessage<UserError>(HasSubstr(name)));
+  }
+}
+
+// Symbolic links, because permissions do not apply to root.
+TEST(SourcePathsTest, RefusesAPatternThatPassesThroughAnUnreadablePath) {
+  for (const char* target : {"absent", "day2"}) {
+    const TemporaryDirectory directory;
+    WriteFileAtomically(directory.GetPath() / "day1/a.csv", "");
+    std::filesystem::create_symlink(target, directory.GetPath() / "day2");
+    EXPECT_THAT([&] { ExpandSourcePattern(directory.GetPath() / "*/a.csv"); },
+                ThrowsMessage<UserError>(HasSubstr("day2")));
+  }
+}
+
+}  // namespace
+}  // namespace tercet
