@@ -12,6 +12,7 @@
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/join_partition_totals.h"
 #include "compiler/passes/limit_ranked_rows.h"
+#include "compiler/passes/match_owner_extremes.h"
 #include "compiler/passes/merge_aggregates.h"
 #include "compiler/passes/preaggregate.h"
 #include "compiler/passes/push_expressions.h"
@@ -70,6 +71,7 @@ constexpr std::array kPasses = {
     // Place. From here on it is settled which operators are secret.
     Pass{"reorder_joins", ReorderJoins},
     kReadPublisherCopies,
+    Pass{"match_owner_extremes", MatchOwnerExtremes},
     Pass{"decompose_calls", DecomposeCalls, false},
     Pass{"push_failing_expressions", PushFailingExpressions, false},
     kInline,

@@ -44,7 +44,7 @@ class MagnitudeSummer {
     if (IsCallOf(call, {"round"}) && scale_change <= 0)
       return 2 * sum(0) / GetPowerOfTen(-scale_change) + analyzer_.GetRowBound(plan);
     const bool is_case = call->kind == ExpressionKind::kCase;
-    if (!is_case && !IsCallOf(call, {"+", "-", "exact_add", "abs", "coalesce", "greatest", "least"}))
+    if (!is_case && !IsCallOf(call, {"+", "-", "exact_add", "abs", "try", "coalesce", "greatest", "least"}))
       return std::nullopt;
     BigInt total = 0;
     for (size_t index = 0; index < arguments.size(); ++index) {

@@ -1,0 +1,126 @@
+#include "compiler/size_statistics.h"
+
+#include <gmock/gmock.h>
+
+#include "compiler/compiler.h"
+#include "compiler/import/importer.h"
+#include "plan/analysis/relation_signature.h"
+#include "plan/public_database.h"
+#include "tests/compiler/support/large_catalog.h"
+
+namespace tercet {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+const std::string kLargeBorrowers =
+    "SELECT count(*) FROM (SELECT counterparty_id FROM loans WHERE days_past_due > 90 "
+    "GROUP BY counterparty_id HAVING sum(outstanding_amount) > 1000)";
+
+class SizeStatisticsTest : public ::testing::Test {
+ protected:
+  SizeStatisticsTest() { catalog_.federation.size_disclosure = SizeDisclosure::kApprovedQueries; }
+
+  std::string GetRelationId(const std::string& sql) {
+    PlanAnalyzer analyzer(catalog_, database_);
+    return analyzer.GetSignature(ImportQuery(database_, catalog_, sql).root).id;
+  }
+
+  std::vector<std::string> DescribeStatistics(const std::string& sql) {
+    std::vector<std::string> descriptions;
+    for (const SizeStatistic& statistic : ListSizeStatistics(analyzer_, sql))
+      descriptions.push_back(DescribeSizeStatistic(statistic, catalog_.federation));
+    return descriptions;
+  }
+
+  // The catalog after every owner has published the floor for each statistic of `sql`.
+  Catalog PublishFloors(const std::string& sql) {
+    Catalog catalog = catalog_;
+    for (const SizeStatistic& statistic : ListSizeStatistics(analyzer_, sql)) {
+      for (const std::string& owner : analyzer_.GetPlacement(statistic.relation).owners)
+        catalog.size_bounds[statistic.id][owner] = GetSizeBoundFloor(statistic.kind);
+    }
+    return catalog;
+  }
+
+  Catalog catalog_ = MakeLargeCatalog();
+  PublicDatabase database_{catalog_};
+  PlanAnalyzer analyzer_{catalog_, database_};
+};
+
+QueryPlan CompileQuery(const Catalog& catalog, const std::string& sql) {
+  return CompileBatch(catalog, {{"query", sql}}, {.recipient = "office"}).queries.front();
+}
+
+TEST_F(SizeStatisticsTest, SignatureIgnoresJoinOrderAndFilterPosition) {
+  const std::string id =
+      GetRelationId("SELECT 1 FROM loans l JOIN fx_rates f ON l.currency = f.currency WHERE eur_rate > 1");
+  EXPECT_EQ(
+      GetRelationId("SELECT l.* FROM fx_rates f, loans l WHERE 1 < eur_rate AND f.currency = l.currency"),
+      id);
+  EXPECT_EQ(GetRelationId("SELECT 1 FROM loans JOIN (FROM fx_rates WHERE eur_rate > 1) USING (currency)"),
+            id);
+  EXPECT_NE(GetRelationId("SELECT 1 FROM loans JOIN fx_rates USING (currency)"), id);
+  EXPECT_NE(
+      GetRelationId("SELECT 1 FROM loans LEFT JOIN (FROM fx_rates WHERE eur_rate > 1) USING (currency)"), id);
+}
+
+TEST_F(SizeStatisticsTest, SignatureIncludesPublicRows) {
+  const std::string sql = "SELECT 1 FROM loans JOIN fx_rates USING (currency)";
+  const std::string id = GetRelationId(sql);
+  catalog_.public_rows.at("fx_rates").pop_back();
+  EXPECT_NE(GetRelationId(sql), id);
+}
+
+TEST_F(SizeStatisticsTest, CountsGroupsButNotRowsBelowAggregate) {
+  EXPECT_THAT(DescribeStatistics(kLargeBorrowers),
+              ElementsAre("distinct (loans.counterparty_id) of loans where loans.days_past_due > 90"));
+  EXPECT_THAT(
+      DescribeStatistics("SELECT currency, count(*) FROM loans WHERE days_past_due > 90 GROUP BY currency"),
+      ElementsAre());
+}
+
+TEST_F(SizeStatisticsTest, SkipsPublicJoinThatRepeatsRows) {
+  catalog_.federation.tables.at("fx_rates").unique_keys.clear();
+  catalog_.public_rows.at("fx_rates").push_back(catalog_.public_rows.at("fx_rates").front());
+  EXPECT_THAT(DescribeStatistics("SELECT count(DISTINCT counterparty_id) FROM loans JOIN fx_rates USING "
+                                 "(currency) WHERE eur_rate > 1"),
+              Not(Contains(HasSubstr("fx_rates"))));
+}
+
+TEST_F(SizeStatisticsTest, FilteredKeysGetObliviousIndex) {
+  const QueryPlan unbounded = CompileQuery(catalog_, kLargeBorrowers);
+  const QueryPlan bounded = CompileQuery(PublishFloors(kLargeBorrowers), kLargeBorrowers);
+  EXPECT_THAT(unbounded.steps, Contains(HasSubstr("hybrid key index")));
+  EXPECT_THAT(bounded.steps, Not(Contains(HasSubstr("hybrid key index"))));
+  EXPECT_LT(bounded.cost.shared_rows, 8 * kSizeBoundFloor);
+  EXPECT_LT(bounded.cost.bytes, unbounded.cost.bytes / 2);
+}
+
+TEST_F(SizeStatisticsTest, SmallJoinSideCompactsBeforeSort) {
+  const std::string sql =
+      "SELECT max(gap) FROM (SELECT debt - lag(debt) OVER (ORDER BY debt) AS gap FROM "
+      "(SELECT counterparty_id, sum(outstanding_amount) AS debt FROM loans GROUP BY ALL) "
+      "JOIN counterparties USING (counterparty_id) WHERE country = 'DE')";
+  const QueryPlan bounded = CompileQuery(PublishFloors(sql), sql);
+  ASSERT_FALSE(bounded.refusal);
+  EXPECT_LT(bounded.cost.bytes, CompileQuery(catalog_, sql).cost.bytes * 2 / 3);
+}
+
+TEST_F(SizeStatisticsTest, OwnerWithoutBoundKeepsItsManifest) {
+  Catalog catalog = PublishFloors(kLargeBorrowers);
+  catalog.size_bounds.begin()->second.erase("bank1");
+  PlanAnalyzer analyzer(catalog, database_);
+  const PlanPtr keys =
+      ImportQuery(database_, catalog,
+                  "SELECT bank_id, counterparty_id FROM loans WHERE days_past_due > 90 GROUP BY ALL")
+          .root;
+  EXPECT_EQ(analyzer.GetRowBound(keys, "bank1"), kLargeKeyBound);
+  EXPECT_EQ(analyzer.GetRowBound(keys, "bank2"), kSizeBoundFloor);
+}
+
+}  // namespace
+}  // namespace tercet
