@@ -160,12 +160,6 @@ ScannedColumns ListScannedColumns(const PlanPtr& plan) {
   return columns;
 }
 
-bool DependsOnTies(const PlanPtr& plan) {
-  return std::ranges::any_of(ListNodes(plan), [](const PlanPtr& node) {
-    return node->GetIf<Sort>() != nullptr || node->GetIf<Window>() != nullptr;
-  });
-}
-
 PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condition,
                  const PlanColumn& mark) {
   Operator op = Join{type, std::move(condition)};

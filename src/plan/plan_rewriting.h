@@ -35,10 +35,6 @@ std::vector<PlanPtr> ListNodes(const PlanPtr& plan);
 using ScannedColumns = std::map<std::string, std::set<size_t>>;  // column indexes, by table
 ScannedColumns ListScannedColumns(const PlanPtr& plan);
 
-// True if `plan` has a limit or a window. Two copies of it, especially with different columns, may break ties
-// differently, so results that must agree have to come from one evaluation.
-bool DependsOnTies(const PlanPtr& plan);
-
 // `mark` is the last output of a mark join, and is ignored for other types.
 PlanPtr MakeJoin(JoinType type, PlanPtr left, PlanPtr right, ExpressionPtr condition,
                  const PlanColumn& mark = {});

@@ -59,8 +59,7 @@ class Grouping {
   ValueId SumGroups(ValueId sorted) const;
   // From the group order to the sorted order. `group_value` is zero wherever IsGroup() fails.
   ValueId SpreadGroups(ValueId group_value) const;
-  // In sorted order: each row combined with the earlier rows of its group, in log2(max_group_size) steps
-  // (Hillis and Steele).
+  // In sorted order: each row combined with the earlier rows of its group, in O(log max_group_size) steps.
   SecretValue ScanGroups(const SecretValue& sorted, const Combiner& combine) const;
 
  private:

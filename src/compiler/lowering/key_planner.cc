@@ -8,6 +8,7 @@
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -238,7 +239,7 @@ class KeyPlanner {
     // One owner's grouping completes an aggregate without an index.
     const bool needs_index =
         node->GetIf<Join>() != nullptr || analyzer_.GetProperties(source).owners.size() > 1;
-    if (!needs_index || DependsOnTies(source) ||
+    if (!needs_index || DependsOnTies(analyzer_, source) ||
         ColumnSet(columns.begin(), columns.end()).size() < columns.size())
       return std::nullopt;
     PlanPtr& keys = distinct_keys_[{source, columns}];

@@ -6,6 +6,7 @@
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_rewriting.h"
+#include "plan/tie_dependence.h"
 #include "secure/block.h"
 
 namespace tercet {
@@ -85,7 +86,7 @@ std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& 
   const auto is_double = [&](ColumnId column) {
     return FindColumn(plan, column).type.kind == TypeKind::kDouble;
   };
-  if (key_set.size() < key.size() || std::ranges::any_of(key, is_double) || DependsOnTies(plan))
+  if (key_set.size() < key.size() || std::ranges::any_of(key, is_double) || DependsOnTies(analyzer, plan))
     return std::nullopt;
 
   const PlanProperties& properties = analyzer.GetProperties(plan);
@@ -128,7 +129,7 @@ KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan) {
   if (!analyzer.IsUniquePerOwner(plan, GetColumns(plan))) {
     relation.plan = NumberDuplicates(plan);
     relation.key.push_back(relation.plan->columns.back().id);
-  } else if (!DependsOnTies(plan)) {
+  } else if (!DependsOnTies(analyzer, plan)) {
     relation.key = MinimizeKey(analyzer, plan, {}, relation.key);
   }
   if (relation.key.empty()) {

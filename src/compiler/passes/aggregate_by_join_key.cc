@@ -4,6 +4,7 @@
 
 #include "compiler/passes/aggregate_algebra.h"
 #include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -66,7 +67,8 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     const PlanPtr& repeated = input->inputs[side];
     const PlanPtr& unique = input->inputs[1 - side];
     const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, repeated, unique);
-    if (keys.left.empty() || DependsOnTies(unique) || !ReadOnly(aggregate.groups, unique)) continue;
+    if (keys.left.empty() || DependsOnTies(context.analyzer, unique) || !ReadOnly(aggregate.groups, unique))
+      continue;
     // With few groups, each partition's own sort shrinks the input, and the rewrite pays only if rows repeat
     // often, or if it avoids the sort because owners know the groups.
     const uint64_t key_count = context.analyzer.GetRowBound(unique);

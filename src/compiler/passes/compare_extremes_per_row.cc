@@ -6,6 +6,7 @@
 #include "compiler/passes/join_partition_totals.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -34,7 +35,8 @@ std::map<ColumnId, size_t> CountReaders(const PlanPtr& root) {
 bool HasFewRowsInManyGroups(const PlanPtr& node, PassContext& context) {
   const std::vector<ExpressionPtr>& groups = node->GetIf<Aggregate>()->groups;
   const PlanPtr& input = node->inputs.front();
-  return context.IsLocal(input) && !DependsOnTies(input) && std::ranges::all_of(groups, IsColumn) &&
+  return context.IsLocal(input) && !DependsOnTies(context.analyzer, input) &&
+         std::ranges::all_of(groups, IsColumn) &&
          CountDomainCombinations(input, groups, context) > kMaxDotProductGroups &&
          context.analyzer.IsUniquePerOwner(input, GetPlainColumns(groups)) &&
          context.analyzer.GetGroupSizeBound(input, GetPlainColumns(groups)) >= kMinGroupSize;

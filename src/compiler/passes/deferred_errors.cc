@@ -8,6 +8,7 @@
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -123,7 +124,7 @@ PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context) {
   auto aggregate = std::get<Aggregate>(MapExpressions(plan->op, RemoveGuards));
   std::vector<ExpressionPtr> disjuncts;
   ListDisjuncts(has_failed, disjuncts);
-  if (disjuncts.size() > 1 && !DependsOnTies(plan) &&
+  if (disjuncts.size() > 1 && !DependsOnTies(context.analyzer, plan) &&
       context.analyzer.GetRowBound(plan) <= kMaxSeparatelyTestedGroups)
     return TestFailuresSeparately(MakeNode(std::move(aggregate), plan->inputs, plan->columns), disjuncts,
                                   context);

@@ -231,6 +231,16 @@ PlanPtr CountEqualValues(const PlanPtr& plan, const Aggregate& original, PassCon
   return MakeProjection(builder.Build(partial.plan), plan->columns, results);
 }
 
+// The bounds of an expression do not reflect a filter on the expression as a whole.
+bool CanBeNull(const PlanPtr& plan, const ExpressionPtr& expression, PassContext& context) {
+  const auto* filter = plan->GetIf<Filter>();
+  const auto excludes_null = [&](const ExpressionPtr& conjunct) {
+    return IsCallOf(conjunct, {"is_not_null"}) && AreEqual(conjunct->arguments.front(), expression);
+  };
+  return (filter == nullptr || std::ranges::none_of(SplitConjunction(filter->predicate), excludes_null)) &&
+         context.analyzer.GetBounds(plan, expression).is_nullable;
+}
+
 }  // namespace
 
 bool IsPlainQuantile(const AggregateCall& call) {
@@ -248,8 +258,7 @@ std::vector<double> ListQuantileFractions(const PlanPtr& plan, PassContext& cont
     fractions.insert(Fraction(call).real);
   }
   // A group of NULLs has no row at a quantile, but must appear in the result.
-  if (!aggregate->groups.empty() &&
-      context.analyzer.GetBounds(plan->inputs.front(), first_arguments.front()).is_nullable)
+  if (!aggregate->groups.empty() && CanBeNull(plan->inputs.front(), first_arguments.front(), context))
     return {};
   return {fractions.begin(), fractions.end()};
 }

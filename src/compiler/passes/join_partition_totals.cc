@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/passes/aggregate_algebra.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -22,7 +23,7 @@ bool IsPartitionTotal(const WindowCall& call, const Window& window) {
 PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
   const auto is_total = [&](const WindowCall& call) { return IsPartitionTotal(call, window); };
-  if (!std::ranges::all_of(window.calls, is_total) || DependsOnTies(input)) return plan;
+  if (!std::ranges::all_of(window.calls, is_total) || DependsOnTies(context.analyzer, input)) return plan;
   AggregateBuilder builder(context);
   Substitution totals;
   size_t index = input->columns.size();

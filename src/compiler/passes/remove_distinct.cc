@@ -4,6 +4,7 @@
 
 #include "compiler/passes/aggregate_algebra.h"
 #include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -137,7 +138,7 @@ PlanPtr RemoveDistinctCalls(const PlanPtr& plan, const Aggregate& aggregate, Pas
   if (first == calls.end()) return plan;
   if (PlanPtr rewritten = RewriteInPlace(plan, aggregate, context)) return rewritten;
   const auto is_like_first = [&](const AggregateCall& call) { return IsDistinctOn(call, *first); };
-  if (!std::ranges::all_of(calls, is_like_first) && !DependsOnTies(plan) &&
+  if (!std::ranges::all_of(calls, is_like_first) && !DependsOnTies(context.analyzer, plan) &&
       CountDomainCombinations(plan->inputs.front(), aggregate.groups, context) <=
           kMaxGroupsOfSeparateAggregates) {
     return JoinSeparateAggregates(plan, aggregate, *first, context);

@@ -5,6 +5,7 @@
 #include "compiler/passes/aggregate_algebra.h"
 #include "compiler/passes/expand_quantiles.h"
 #include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -56,8 +57,8 @@ PlanPtr JoinQuantiles(const PlanPtr& totals, const PlanPtr& plan, const Quantile
 PlanPtr SplitAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
   const std::vector<QuantileSet> sets = ListQuantileSets(aggregate);
-  if (sets.empty() || !ListQuantileFractions(plan, context).empty() || DependsOnTies(input) ||
-      context.analyzer.GetRowBound(input) < kMinRowCount ||
+  if (sets.empty() || !ListQuantileFractions(plan, context).empty() ||
+      DependsOnTies(context.analyzer, input) || context.analyzer.GetRowBound(input) < kMinRowCount ||
       CountDomainCombinations(input, aggregate.groups, context) > kMaxDotProductGroups) {
     return plan;
   }

@@ -5,6 +5,7 @@
 #include "compiler/passes/aggregate_algebra.h"
 #include "compiler/passes/simplify.h"
 #include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -16,7 +17,8 @@ struct PairJoins {
 
 std::optional<PairJoins> SplitOwnerInequality(const PlanPtr& plan, PassContext& context) {
   const auto* join = plan->GetIf<Join>();
-  if (join == nullptr || join->type != JoinType::kInner || CanFail(join->condition) || DependsOnTies(plan))
+  if (join == nullptr || join->type != JoinType::kInner || CanFail(join->condition) ||
+      DependsOnTies(context.analyzer, plan))
     return std::nullopt;
   const auto make_join = [&](const std::vector<ExpressionPtr>& conjuncts) {
     return MakeJoin(JoinType::kInner, plan->inputs[0], plan->inputs[1], MakeConjunction(conjuncts));

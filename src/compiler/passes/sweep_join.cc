@@ -5,6 +5,7 @@
 #include "compiler/passes/sweep_condition.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -177,7 +178,8 @@ std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, c
   const auto is_exact_sum = [](const DecomposableCall& measure) {
     return measure.function == "sum" && IsExactType(measure.GetType());
   };
-  if (parsed->IsInterval() && (!std::ranges::all_of(measures, is_exact_sum) || DependsOnTies(build)))
+  if (parsed->IsInterval() &&
+      (!std::ranges::all_of(measures, is_exact_sum) || DependsOnTies(context.analyzer, build)))
     return std::nullopt;
   if (std::min(context.analyzer.GetGroupSizeBound(probe, GetPlainColumns(parsed->keys.left)),
                context.analyzer.GetGroupSizeBound(build, GetPlainColumns(parsed->keys.right))) <=

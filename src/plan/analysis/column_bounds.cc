@@ -207,6 +207,9 @@ class BoundsDeriver {
     } else if (function == "row_number" || function == "rank" || function == "dense_rank" ||
                function == "rank_dense") {
       bounds = {.is_nullable = false, .range = {1, row_count.maximum}};
+    } else if (function == "ntile") {
+      bounds = {.is_nullable = argument.is_nullable,
+                .range = {1, std::clamp<BigInt>(argument.range.maximum, 1, row_count.maximum)}};
     } else if (function == "sum") {
       bounds.is_nullable = can_be_empty;
       if (IsExactType(type))

@@ -38,15 +38,6 @@ bool IsFinite(const SqlType& type, const Range& range) {
   return range.GetMagnitude() < GetTypeRange(type).maximum;
 }
 
-// The name of the field that `call` would extract from its last argument.
-std::string GetFieldName(const ExpressionPtr& call) {
-  if (!IsCallOf(call, {"date_part", "datepart"})) return call->function;
-  const auto* constant = std::get_if<std::string>(&call->arguments.front()->value);
-  std::string name = constant != nullptr ? *constant : "";
-  std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
-  return name;
-}
-
 std::optional<Range> ComputeFieldRange(const ExpressionPtr& call, const Range& operand) {
   static const std::map<std::string, Range> kFieldRanges = {
       {"quarter", {1, 4}},     {"month", {1, 12}},    {"week", {1, 53}}, {"day", {1, 31}},
@@ -79,6 +70,17 @@ std::optional<Range> ComputeSumRange(const ExpressionPtr& call, const std::vecto
 
 }  // namespace
 
+std::string GetUnitName(const ExpressionPtr& call) {
+  const auto* constant = std::get_if<std::string>(&call->arguments.front()->value);
+  std::string name = constant != nullptr ? *constant : "";
+  std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  return name;
+}
+
+std::string GetFieldName(const ExpressionPtr& call) {
+  return IsCallOf(call, {"date_part", "datepart"}) ? GetUnitName(call) : call->function;
+}
+
 std::optional<Range> ComputeResultRange(const ExpressionPtr& call,
                                         const std::vector<ValueBounds>& arguments) {
   if (arguments.empty()) return std::nullopt;
@@ -103,7 +105,8 @@ std::optional<Range> ComputeResultRange(const ExpressionPtr& call,
   }
   if (IsCallOf(call, {"//"}) && call->type.kind == TypeKind::kInteger) {
     if (last.minimum <= 0) return Range{-first.GetMagnitude(), first.GetMagnitude()};
-    return UniteRanges({first.minimum / last.minimum, first.maximum / last.minimum}, {0, 0});
+    return UniteRanges({first.minimum / last.minimum, first.maximum / last.minimum},
+                       {first.minimum / last.maximum, first.maximum / last.maximum});
   }
   return std::nullopt;
 }

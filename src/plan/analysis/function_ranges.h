@@ -9,6 +9,11 @@
 
 namespace tercet {
 
+// The first argument of `call` in lower case, such as the unit of date_trunc. Empty unless it is a constant.
+std::string GetUnitName(const ExpressionPtr& call);
+// The name of the field that `call` would extract from its last argument.
+std::string GetFieldName(const ExpressionPtr& call);
+
 // For a result of an exact type, ignoring overflow. std::nullopt if the function has no rule.
 std::optional<Range> ComputeResultRange(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments);
 // For a VARCHAR result, in bytes. std::nullopt if the function has no rule.

@@ -1,0 +1,66 @@
+#include "plan/tie_dependence.h"
+
+#include <algorithm>
+#include <set>
+
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+// True if `call` has one value in all peers, whatever their order.
+bool IsEqualInPeers(const WindowCall& call) {
+  static const std::set<std::string> kRankFunctions = {"rank", "dense_rank", "rank_dense", "percent_rank",
+                                                       "cume_dist"};
+  static const std::set<std::string> kUnorderedAggregates = {"count_star", "count", "sum",     "avg",
+                                                             "min",        "max",   "bool_or", "bool_and"};
+  if (kRankFunctions.contains(call.call.function)) return true;
+  return kUnorderedAggregates.contains(call.call.function) &&
+         (call.frame.is_range || (!call.frame.start && !call.frame.end));
+}
+
+// A floating-point sum depends on the order of its rows, so two evaluations may order its results
+// differently.
+bool HasFloatingPointAggregate(const PlanPtr& plan) {
+  const auto is_inexact = [](const AggregateCall& call, const PlanColumn& result) {
+    return result.type == kDoubleType && call.function != "min" && call.function != "max" &&
+           (call.function != "avg" || call.arguments.front()->type == kDoubleType);
+  };
+  return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) {
+    std::vector<AggregateCall> calls;
+    if (const auto* aggregate = node->GetIf<Aggregate>()) calls = aggregate->calls;
+    if (const auto* window = node->GetIf<Window>())
+      std::ranges::transform(window->calls, std::back_inserter(calls), &WindowCall::call);
+    size_t index = node->columns.size() - calls.size();
+    return std::ranges::any_of(
+        calls, [&](const AggregateCall& call) { return is_inexact(call, node->columns[index++]); });
+  });
+}
+
+bool IsOrderDependent(PlanAnalyzer& analyzer, const PlanPtr& node) {
+  if (const auto* sort = node->GetIf<Sort>()) {
+    return !analyzer.IsUnique(node->inputs.front(), GetPlainColumns(GetExpressions(*sort))) ||
+           HasFloatingPointAggregate(node->inputs.front());
+  }
+  const auto* window = node->GetIf<Window>();
+  return window != nullptr &&
+         ((!std::ranges::all_of(window->calls, IsEqualInPeers) && CanHavePeers(analyzer, node)) ||
+          HasFloatingPointAggregate(node->inputs.front()));
+}
+
+}  // namespace
+
+bool CanHavePeers(PlanAnalyzer& analyzer, const PlanPtr& node) {
+  const Window& window = *node->GetIf<Window>();
+  const ColumnSet keys = GetPlainColumns(GetExpressions(Window{window.partitions, window.order}));
+  return window.is_per_owner ? !analyzer.IsUniquePerOwner(node->inputs.front(), keys)
+                             : !analyzer.IsUnique(node->inputs.front(), keys);
+}
+
+bool DependsOnTies(PlanAnalyzer& analyzer, const PlanPtr& plan) {
+  return std::ranges::any_of(ListNodes(plan),
+                             [&](const PlanPtr& node) { return IsOrderDependent(analyzer, node); });
+}
+
+}  // namespace tercet

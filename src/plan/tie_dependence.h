@@ -1,0 +1,15 @@
+// Whether a plan's rows depend on how ties in an order are broken.
+#pragma once
+
+#include "plan/properties.h"
+
+namespace tercet {
+
+// True if two input rows of the Window `node` may agree on its partitions and its order.
+bool CanHavePeers(PlanAnalyzer& analyzer, const PlanPtr& node);
+
+// True if `plan` has a limit or a window whose result depends on ties. Two copies of it, especially with
+// different columns, may break them differently, so results that must agree have to come from one evaluation.
+bool DependsOnTies(PlanAnalyzer& analyzer, const PlanPtr& plan);
+
+}  // namespace tercet
