@@ -9,6 +9,10 @@
 namespace tercet {
 namespace {
 
+ColumnSet GetKeyColumns(const Window& window) {
+  return GetPlainColumns(GetExpressions(Window{window.partitions, window.order}));
+}
+
 // True if `call` has one value in all peers, whatever their order.
 bool IsEqualInPeers(const WindowCall& call) {
   static const std::set<std::string> kRankFunctions = {"rank", "dense_rank", "rank_dense", "percent_rank",
@@ -44,16 +48,17 @@ bool IsOrderDependent(PlanAnalyzer& analyzer, const PlanPtr& node) {
            HasFloatingPointAggregate(node->inputs.front());
   }
   const auto* window = node->GetIf<Window>();
-  return window != nullptr &&
-         ((!std::ranges::all_of(window->calls, IsEqualInPeers) && CanHavePeers(analyzer, node)) ||
-          HasFloatingPointAggregate(node->inputs.front()));
+  if (window == nullptr) return false;
+  const bool are_peers_identical = std::ranges::includes(GetKeyColumns(*window), GetColumns(node->inputs.front()));
+  return (!are_peers_identical && !std::ranges::all_of(window->calls, IsEqualInPeers) && CanHavePeers(analyzer, node)) ||
+          HasFloatingPointAggregate(node->inputs.front());
 }
 
 }  // namespace
 
 bool CanHavePeers(PlanAnalyzer& analyzer, const PlanPtr& node) {
   const Window& window = *node->GetIf<Window>();
-  const ColumnSet keys = GetPlainColumns(GetExpressions(Window{window.partitions, window.order}));
+  const ColumnSet keys = GetKeyColumns(window);
   return window.is_per_owner ? !analyzer.IsUniquePerOwner(node->inputs.front(), keys)
                              : !analyzer.IsUnique(node->inputs.front(), keys);
 }

@@ -134,6 +134,12 @@ SecretValue MakeArithmeticValue(ValueId arithmetic, const SqlType& type, const R
   return {.type = type, .bounds = {.is_nullable = false, .range = range}, .arithmetic = arithmetic};
 }
 
+SecretValue MakeUnsignedValue(const ProgramBuilder& builder, ValueId bits) {
+  return {.type = kHugeintType,
+          .bounds = {.is_nullable = false, .range = {0, GetPowerOfTwo(builder.GetBitWidth(bits)) - 1}},
+          .bits = bits};
+}
+
 size_t CountRows(const std::vector<Block>& blocks) {
   size_t row_count = 0;
   for (const Block& block : blocks) row_count += block.shape.GetTotalRowCount();

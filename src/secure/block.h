@@ -27,6 +27,8 @@ SecretValue MakePublicValue(ProgramBuilder& builder, Shape shape, const SqlType&
                             const std::vector<SqlValue>& values);
 // An exact value in arithmetic form that is never NULL.
 SecretValue MakeArithmeticValue(ValueId arithmetic, const SqlType& type, const Range& range);
+// The unsigned integer in the planes of the Boolean `bits`.
+SecretValue MakeUnsignedValue(const ProgramBuilder& builder, ValueId bits);
 
 size_t CountRows(const std::vector<Block>& blocks);
 // True if `column` is a constant in each of `blocks`, not necessarily the same.

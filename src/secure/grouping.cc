@@ -122,8 +122,8 @@ Grouping Grouping::FindRuns(ProgramBuilder& builder, ValueId key, RowScope scope
   return grouping;
 }
 
-size_t Grouping::CountRowsInScope() const {
-  return scope_ == RowScope::kTable ? GetShape().GetTotalRowCount() : GetShape().row_count;
+size_t Grouping::GetMaxGroupSize() const {
+  return scope_ == RowScope::kTable ? GetShape().GetTotalRowCount() : max_group_size_;
 }
 
 Grouping Grouping::Cache(const CacheKey& key) const {

@@ -45,8 +45,8 @@ class Grouping {
   Shape GetShape() const { return builder_->GetShape(is_group_end_); }
   // RowScope::kPartition if there is one partition.
   RowScope GetScope() const { return scope_; }
-  // The number of rows among which groups are formed.
-  size_t CountRowsInScope() const;
+  // Bounds the rows of a group that matter.
+  size_t GetMaxGroupSize() const;
   Condition IsGroup() const { return {.terms = {TakeLast(is_group_end_)}}; }
   // In sorted order, one plane.
   ValueId GetGroupEnds() const { return is_group_end_; }

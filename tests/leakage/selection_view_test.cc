@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "plan/public_database.h"
-#include "secure/operators/sample_thresholds.h"
+#include "secure/windows/sample_thresholds.h"
 #include "tests/leakage/support/party_view.h"
 
 namespace tercet {
@@ -23,7 +23,7 @@ Program BuildZoneProgram() {
   const RankBrackets brackets{.sampling_interval = 4,
                               .boundaries = {{kRankDenominator / 2, -1}, {kRankDenominator / 2, 2}},
                               .tie_breaker_width = 4};
-  return builder.Finish({builder.AddExchange(ComputeZones({builder, analyzer, 0}, rows, brackets), 1)});
+  return builder.Finish({builder.AddExchange(ComputeZones({builder, analyzer, 0}, rows, brackets).zone, 1)});
 }
 
 // Distinct keys in two groups, or a few valid rows with one key in one group.

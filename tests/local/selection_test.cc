@@ -14,10 +14,17 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 
-const CompileOptions kOptions{.recipient = "regulator", .hash_seed = 7, .partition_rows = 16384};
 constexpr const char* kThresholdStep = "by thresholds from a sample";
 constexpr size_t kEnergyBitWidth = 28;
 const std::string kLimitStep = "secret: select the first 40 of ";
+
+// On so few rows a sort would be cheaper, because it has fewer rounds.
+CompileOptions MakeOptions(const std::string& method) {
+  CompileOptions options{.recipient = "regulator", .hash_seed = 7, .partition_rows = 16384};
+  options.disabled_passes = {"rank_at_owners"};
+  options.forced_method = method;
+  return options;
+}
 
 const SqlDataSet& GetDataSet() {
   static const SqlDataSet kDataSet =
@@ -26,8 +33,9 @@ const SqlDataSet& GetDataSet() {
   return kDataSet;
 }
 
-std::vector<std::string> ListSteps(const std::string& sql) {
-  const QueryPlan query = CompileBatch(GetDataSet().catalog, {{"query", sql}}, kOptions).queries.front();
+std::vector<std::string> ListSteps(const std::string& sql, const std::string& method = "quantile_window") {
+  const QueryPlan query =
+      CompileBatch(GetDataSet().catalog, {{"query", sql}}, MakeOptions(method)).queries.front();
   EXPECT_EQ(query.refusal, std::nullopt);
   return query.steps;
 }
@@ -40,8 +48,9 @@ std::string FindStep(const std::string& sql, const std::string& prefix) {
 }
 
 // Each of `queries` has an ORDER BY or one row, and a plan with `expected_step`.
-void CheckAnswers(const std::vector<std::string>& queries, const std::string& expected_step,
-                  bool has_annotations = true, uint64_t max_task_rows = Limits().max_task_rows) {
+void CheckAnswers(const std::string& method, const std::vector<std::string>& queries,
+                  const std::string& expected_step, bool has_annotations = true,
+                  uint64_t max_task_rows = Limits().max_task_rows) {
   Federation definition = GetDataSet().catalog.federation;
   definition.limits.max_task_rows = max_task_rows;
   for (ColumnDefinition& column : definition.tables.at("readings").columns) {
@@ -49,11 +58,15 @@ void CheckAnswers(const std::vector<std::string>& queries, const std::string& ex
   }
   TestFederation federation(definition);
   AddSnapshots(GetDataSet(), federation);
-  const std::vector<SqlResult> results = RunSqlBatch(federation, federation.GetCatalog(), queries, kOptions);
+  const std::vector<SqlResult> results =
+      RunSqlBatch(federation, federation.GetCatalog(), queries, MakeOptions(method));
   DuckDbConnection reference(GetDataSet().reference);
   for (size_t index = 0; index < queries.size(); ++index) {
     SCOPED_TRACE(queries[index]);
-    EXPECT_THAT(ListSteps(queries[index]), Contains(HasSubstr(expected_step)));
+    EXPECT_THAT(CompileBatch(federation.GetCatalog(), {{"query", queries[index]}}, MakeOptions(method))
+                    .queries.front()
+                    .steps,
+                Contains(HasSubstr(expected_step)));
     ASSERT_EQ(results[index].refusal, std::nullopt);
     ASSERT_EQ(results[index].answer.error, std::nullopt);
     EXPECT_TRUE(CompareRows(results[index].answer.rows, reference.QueryRows(queries[index]), true));
@@ -61,30 +74,35 @@ void CheckAnswers(const std::vector<std::string>& queries, const std::string& ex
 }
 
 TEST(QuantileSelectionTest, FindsExtremeAndOverlappingQuantiles) {
-  CheckAnswers({"SELECT quantile_disc(energy, 0), quantile_disc(energy, 0.001), quantile_cont(energy, 0.9), "
+  CheckAnswers("quantile_window",
+               {"SELECT quantile_disc(energy, 0), quantile_disc(energy, 0.001), quantile_cont(energy, 0.9), "
                 "quantile_disc(energy, 0.901::DOUBLE), quantile_cont(energy, 1) FROM readings"},
                kThresholdStep);
 }
 
 TEST(QuantileSelectionTest, KeepsTinyGroupsAndGroupsOfNulls) {
   CheckAnswers(
+      "quantile_window",
       {"SELECT tariff, count(*), median(energy), median(voltage) FROM readings GROUP BY ALL ORDER BY ALL"},
       kThresholdStep);
 }
 
 TEST(QuantileSelectionTest, SortsTheSampleAndTheBracketsInSeveralTasks) {
-  CheckAnswers({"SELECT outages > 0, quantile_disc(energy, 0.3) FROM readings GROUP BY ALL ORDER BY ALL"},
+  CheckAnswers("quantile_window",
+               {"SELECT outages > 0, quantile_disc(energy, 0.3) FROM readings GROUP BY ALL ORDER BY ALL"},
                kThresholdStep, true, 2500);
 }
 
 TEST(QuantileSelectionTest, SplitsHeavyTies) {
-  CheckAnswers({"WITH meters AS (SELECT sum(outages) AS total FROM readings GROUP BY meter) "
+  CheckAnswers("quantile_window",
+               {"WITH meters AS (SELECT sum(outages) AS total FROM readings GROUP BY meter) "
                 "SELECT median(total), quantile_disc(total, 0.95) FROM meters"},
                kThresholdStep);
 }
 
 TEST(QuantileSelectionTest, AcceptsNoRowsAndOneRow) {
-  CheckAnswers({"SELECT median(energy) FILTER (meter < 0), median(energy) FILTER (meter = 29999 AND utility "
+  CheckAnswers("quantile_window",
+               {"SELECT median(energy) FILTER (meter < 0), median(energy) FILTER (meter = 29999 AND utility "
                 "= 2) FROM readings"},
                kThresholdStep);
 }
@@ -94,8 +112,9 @@ TEST(QuantileSelectionTest, AcceptsNoRowsAndOneRow) {
 TEST(QuantileSelectionTest, ReportsAMissedBracketAsAnError) {
   TestFederation federation(GetDataSet().catalog.federation);
   AddSnapshots(GetDataSet(), federation);
-  BatchPlan plan = CompileBatch(federation.GetCatalog(),
-                                {{"query", "SELECT quantile_disc(energy, 0.5) FROM readings"}}, kOptions);
+  BatchPlan plan =
+      CompileBatch(federation.GetCatalog(), {{"query", "SELECT quantile_disc(energy, 0.5) FROM readings"}},
+                   MakeOptions("quantile_window"));
   for (Operation& operation : plan.program.operations) {
     if (operation.Is<operation::RandomBits>())
       operation.parameters = operation::Constant{std::make_shared<std::vector<BigInt>>(1)};
@@ -118,7 +137,8 @@ TEST(QuantileSelectionTest, SortsIfTheGroupsAreUnknown) {
 }
 
 TEST(FirstRowSelectionTest, BreaksHeavyTiesByTheLastKey) {
-  CheckAnswers({"SELECT tariff, meter, utility, rank() OVER w AS n, sum(energy) OVER w FROM readings "
+  CheckAnswers("first_rows_window",
+               {"SELECT tariff, meter, utility, rank() OVER w AS n, sum(energy) OVER w FROM readings "
                 "WINDOW w AS (PARTITION BY tariff ORDER BY outages, meter DESC, utility) QUALIFY n <= 12 "
                 "ORDER BY tariff, n",
                 "SELECT tariff, meter, utility, row_number() OVER (PARTITION BY tariff ORDER BY voltage DESC "
@@ -134,14 +154,65 @@ TEST(LimitTest, CompactsToTheBoundOfAMinimumCount) {
       "DESC, meter LIMIT 40";
   const uint64_t row_count = std::stoull(FindStep(sql, kLimitStep).substr(kLimitStep.size()));
   EXPECT_LT(row_count, 25000);
-  CheckAnswers({sql}, kLimitStep);
-  CheckAnswers({sql}, kLimitStep, false);
+  CheckAnswers("", {sql}, kLimitStep);
+  CheckAnswers("", {sql}, kLimitStep, false);
 }
 
-TEST(FirstRowSelectionTest, SortsIfTheOrderHasTies) {
-  EXPECT_THAT(ListSteps("SELECT tariff, outages FROM readings QUALIFY row_number() OVER (PARTITION BY tariff "
-                        "ORDER BY outages) <= 2"),
-              Not(Contains(HasSubstr(kThresholdStep))));
+TEST(FirstRowSelectionTest, SplitsTiesOfRowNumbers) {
+  CheckAnswers("first_rows_window",
+               {"SELECT tariff, outages FROM readings QUALIFY row_number() OVER (PARTITION BY tariff ORDER "
+                "BY outages) <= 2 ORDER BY ALL"},
+               kThresholdStep);
+}
+
+TEST(SmallRankTest, RanksAnyNumberOfPeers) {
+  CheckAnswers("small_rank_window",
+               {"SELECT tariff, count_if(r = 1), count_if(r <= 3), count_if(r > 40), count(*) FROM (SELECT "
+                "tariff, rank() OVER (PARTITION BY tariff ORDER BY outages DESC) AS r FROM readings) GROUP "
+                "BY ALL ORDER BY ALL",
+                "SELECT r, count(*) FROM (SELECT rank() OVER (ORDER BY least(meter, 7)) AS r FROM readings) "
+                "WHERE r <= 25 GROUP BY ALL ORDER BY ALL",
+                "SELECT count_if(r <= 21), count_if(r = 22) FROM (SELECT rank() OVER (ORDER BY meter) AS r "
+                "FROM readings)"},
+               kThresholdStep);
+}
+
+// The groups of an aggregate by a sort are not spread by a hash.
+TEST(SmallRankTest, ReturnsRowNumbersToRowsThatWereDealt) {
+  CheckAnswers("small_rank_window",
+               {"WITH meters AS (SELECT meter, sum(outages) AS o, sum(energy) AS e FROM readings GROUP BY "
+                "meter), totals AS (SELECT meter + o AS k, sum(e) AS e FROM meters GROUP BY ALL) "
+                "SELECT sum(e) FILTER (n <= 10), sum(CASE WHEN n IN (2, 15) THEN k END), sum(e) FROM (SELECT "
+                "*, row_number() OVER (ORDER BY k) AS n FROM totals)"},
+               kThresholdStep, true, 30000);
+}
+
+TEST(TileSelectionTest, AssignsTilesInTinyAndLargeGroups) {
+  CheckAnswers("tile_window",
+               {"SELECT tariff, t, count(*), sum(energy), min(voltage), max(meter) FROM (SELECT *, ntile(2) "
+                "OVER (PARTITION BY tariff ORDER BY voltage NULLS FIRST, meter, utility) AS t FROM readings "
+                "WHERE tariff IN ('day', 'night')) GROUP BY ALL ORDER BY ALL",
+                "SELECT t, count(*), sum(outages) FROM (SELECT outages, ntile(3) OVER (ORDER BY outages) AS "
+                "t FROM readings) GROUP BY ALL ORDER BY ALL",
+                "SELECT meter, ntile(3) OVER (ORDER BY energy, meter, utility) FROM readings WHERE meter > "
+                "29998 ORDER BY ALL"},
+               kThresholdStep);
+}
+
+TEST(IndexWindowTest, EvaluatesAllFunctionsWithoutASort) {
+  CheckAnswers(
+      "index_window",
+      {"SELECT utility, n, r, count(*), sum(previous), sum(running), sum(highest), sum(t) FROM (SELECT "
+       "utility, row_number() OVER w AS n, rank() OVER (PARTITION BY meter ORDER BY outages) AS r, "
+       "lag(energy) OVER w AS previous, sum(energy) OVER w AS running, max(voltage) OVER w AS highest, "
+       "ntile(2) OVER w AS t FROM readings WHERE energy > -200 WINDOW w AS (PARTITION BY meter ORDER BY "
+       "voltage DESC, utility)) GROUP BY ALL ORDER BY ALL",
+       "SELECT tariff, count(next), sum(next), sum(first) FROM (SELECT tariff, lead(sum(energy)) OVER w AS "
+       "next, first_value(sum(energy)) OVER w AS first FROM readings GROUP BY meter, tariff WINDOW w AS "
+       "(PARTITION BY meter ORDER BY tariff DESC NULLS FIRST)) GROUP BY ALL ORDER BY ALL",
+       "SELECT n, count(*), sum(energy) FROM (SELECT energy, dense_rank() OVER (PARTITION BY meter, voltage "
+       "% 2 ORDER BY outages) AS n FROM readings) GROUP BY ALL ORDER BY ALL"},
+      "secret: window on the ");
 }
 
 }  // namespace

@@ -57,10 +57,16 @@ std::optional<std::vector<ColumnId>> TraceToInput(const PlanPtr& node, size_t in
 
 // The inputs whose rows an operator can leave in the spaces of their index.
 size_t CountAlignedInputs(const PlanPtr& node) {
-  if (node->GetIf<Sort>() != nullptr || node->GetIf<Window>() != nullptr) return 0;
+  if (node->GetIf<Sort>() != nullptr) return 0;
   const auto* join = node->GetIf<Join>();
   if (join == nullptr || join->type == JoinType::kInner) return node->inputs.size();
   return join->type == JoinType::kFull ? 0 : 1;
+}
+
+// A window of which only few rows matter leaves the index by `key`, unless it is evaluated on that index.
+bool KeepsIndex(const Window& window, const std::vector<ColumnId>& key) {
+  return (window.quantile_fractions.empty() && !window.max_rank) ||
+         std::ranges::includes(GetPlainColumns(window.partitions), ColumnSet(key.begin(), key.end()));
 }
 
 // Replaces each of `columns` that the inner `join` equates with a column of input `input` by that column.
@@ -114,8 +120,9 @@ class KeyPlanner {
  private:
   static std::vector<KeyColumn> ListKeyColumns(const PlanPtr& node) {
     std::vector<KeyColumn> columns;
-    if (const auto* aggregate = node->GetIf<Aggregate>()) {
-      for (const ExpressionPtr& group : aggregate->groups) {
+    const auto* aggregate = node->GetIf<Aggregate>();
+    if (const auto* window = node->GetIf<Window>(); window != nullptr || aggregate != nullptr) {
+      for (const ExpressionPtr& group : window != nullptr ? window->partitions : aggregate->groups) {
         if (IsColumn(group)) columns.push_back({group->column});
       }
     } else if (const auto* join = node->GetIf<Join>()) {
@@ -185,6 +192,9 @@ class KeyPlanner {
     trace.passes_aggregate |= key.node->GetIf<Aggregate>() != nullptr;
     if (const PlannedSecondaryKey* secondary_key = FindPlannedSecondaryKey(indexes_, key.node))
       return TraceThroughSecondaryKey(key, *secondary_key, trace);
+    if (const auto* window = key.node->GetIf<Window>();
+        window != nullptr && !KeepsIndex(*window, key.columns))
+      return false;
     const bool needs_all_inputs = key.node->GetIf<Union>() != nullptr;
     for (size_t input = 0; input < CountAlignedInputs(key.node); ++input) {
       const std::optional<std::vector<ColumnId>> columns = TraceToInput(key.node, input, key.columns);

@@ -13,7 +13,7 @@
 #include "secure/operators/join.h"
 #include "secure/operators/row_operators.h"
 #include "secure/operators/sort.h"
-#include "secure/operators/window.h"
+#include "secure/windows/window.h"
 
 namespace tercet {
 namespace {

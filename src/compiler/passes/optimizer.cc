@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "compiler/passes/aggregate_by_join_key.h"
+#include "compiler/passes/bound_needed_ranks.h"
 #include "compiler/passes/compare_extremes_per_row.h"
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_filters.h"
@@ -17,6 +18,7 @@
 #include "compiler/passes/preaggregate.h"
 #include "compiler/passes/push_expressions.h"
 #include "compiler/passes/push_filters.h"
+#include "compiler/passes/rank_at_owners.h"
 #include "compiler/passes/read_publisher_copies.h"
 #include "compiler/passes/reduce_existence_joins.h"
 #include "compiler/passes/reject_null_keys.h"
@@ -99,6 +101,7 @@ constexpr std::array kPasses = {
     kInline,
     // Shrink the sorts that remain.
     Pass{"defer_lookups", DeferLookups},
+    Pass{"rank_at_owners", RankAtOwners},
     Pass{"limit_ranked_rows", LimitRankedRows},
     kReadPublisherCopies,
     // Leave to the owners what else they can compute, and share nothing more than is used.
@@ -106,6 +109,7 @@ constexpr std::array kPasses = {
     Pass{"defer_filters", DeferFilters},
     Pass{"reject_null_keys", RejectNullKeys, false},
     kPrune,
+    Pass{"bound_needed_ranks", BoundNeededRanks},
 };
 
 }  // namespace

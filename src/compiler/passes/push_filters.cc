@@ -77,6 +77,17 @@ Conjuncts WeakenDisjunctions(const Conjuncts& conjuncts, const PlanPtr& input, P
   return implied;
 }
 
+// Equal DOUBLE values may differ in the sign of zero.
+bool IsEqualWithinPartitions(const ExpressionPtr& expression, const Window& window) {
+  if (expression->type != kDoubleType &&
+      std::ranges::any_of(window.partitions, std::bind_front(AreEqual, expression)))
+    return true;
+  return !IsColumn(expression) &&
+         std::ranges::all_of(expression->arguments, [&](const ExpressionPtr& argument) {
+           return IsEqualWithinPartitions(argument, window);
+         });
+}
+
 class FilterPusher {
  public:
   explicit FilterPusher(PassContext& context) : context_(context) {}
@@ -95,6 +106,8 @@ class FilterPusher {
       const std::optional<Substitution> mapping = MapToInput(plan, input);
       remaining = conjuncts;  // The same conjuncts move into every input of a Union.
       const Conjuncts movable = ExtractIf(remaining, [&](const ExpressionPtr& conjunct) {
+        if (const auto* window = plan->GetIf<Window>())
+          return IsEqualWithinPartitions(conjunct, *window) && CanRelocate(conjunct);
         return mapping &&
                std::ranges::all_of(GetColumns(conjunct),
                                    [&](ColumnId column) { return mapping->contains(column); }) &&
@@ -114,13 +127,9 @@ class FilterPusher {
     if (plan->GetIf<Project>() != nullptr || plan->GetIf<Aggregate>() != nullptr) return GetDefinitions(plan);
     if (const auto* sort = plan->GetIf<Sort>(); sort != nullptr && (sort->limit || sort->offset > 0))
       return std::nullopt;
-    const auto* window = plan->GetIf<Window>();
-    const ColumnSet columns = window != nullptr ? GetPlainColumns(window->partitions) : GetColumns(plan);
     Substitution mapping;
-    for (size_t index = 0; index < input->columns.size(); ++index) {
-      if (columns.contains(plan->columns[index].id))
-        mapping[plan->columns[index].id] = MakeColumn(input->columns[index]);
-    }
+    for (size_t index = 0; index < input->columns.size(); ++index)
+      mapping[plan->columns[index].id] = MakeColumn(input->columns[index]);
     return mapping;
   }
 

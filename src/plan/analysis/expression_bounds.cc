@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/analysis/calendar_bounds.h"
 #include "plan/analysis/function_ranges.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
@@ -11,6 +12,9 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxDomainSize = 4'096;
+
+// A century of months. DuckDB evaluates a function of a date once per period.
+constexpr size_t kMaxPeriodCount = 1'200;
 
 Domain MakeDomain(std::vector<SqlValue> values) {
   return std::make_shared<const std::vector<SqlValue>>(std::move(values));
@@ -90,6 +94,8 @@ ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<Value
   if (range) result.range = *range;
   if (call->type == kVarcharType)
     result.max_length = ComputeResultLength(call, arguments).value_or(result.max_length);
+  if (const auto samples = SamplePeriods(call, arguments, kMaxPeriodCount))
+    return EvaluateOnDomains(call, *samples, kMaxDomainSize, database).value_or(result);
   if (IsCallOf(call, {"exact_add", "exact_multiply"}) ||
       (range && range->maximum - range->minimum < kMaxEnumeratedRangeSize))
     return result;
@@ -144,6 +150,22 @@ void NarrowByConstants(const ExpressionPtr& predicate, const PlanColumn& column,
       range.minimum = std::clamp<BigInt>(*limit + gap, range.minimum, range.maximum);
     }
   }
+}
+
+// Applies `predicate` if it compares the year of a date, or a cast between DATE and TIMESTAMP, with
+// constants.
+void NarrowByCalendar(const ExpressionPtr& predicate, ValueBounds& bounds) {
+  if (predicate->arguments.empty()) return;
+  std::vector<ExpressionPtr> arguments = predicate->arguments;
+  const ExpressionPtr call = arguments.front();
+  if (call->arguments.empty() || !IsColumn(call->arguments.back()) || !IsExactType(call->type)) return;
+  const PlanColumn result{call->arguments.back()->column, call->type};
+  arguments.front() = MakeColumn(result);
+  ValueBounds result_bounds = GetTypeBounds(result.type);
+  NarrowByConstants(ReplaceArguments(predicate, std::move(arguments)), result, result_bounds);
+  result_bounds = TightenBounds(std::move(result_bounds), result.type, /*is_cleartext=*/false);
+  if (const std::optional<Range> range = ComputeCalendarPreimage(call, result_bounds.range))
+    bounds.range = ClampRange(bounds.range, *range);
 }
 
 ExpressionPtr FindColumnReference(const ExpressionPtr& expression) {
@@ -224,6 +246,7 @@ void NarrowBounds(const ExpressionPtr& predicate, BoundsByColumn& columns, Publi
       bounds.domain = MakeDomain({});
     } else {
       NarrowByConstants(conjunct, column, bounds);
+      NarrowByCalendar(conjunct, bounds);
     }
     bounds = TightenBounds(std::move(bounds), column.type, /*is_cleartext=*/false);
   }

@@ -9,8 +9,8 @@
 #include <limits>
 
 #include "secure/joins/slot_lookup.h"
-#include "secure/operators/window_sort.h"
 #include "secure/row_sort.h"
+#include "secure/windows/window_sort.h"
 
 namespace tercet {
 namespace {
@@ -24,7 +24,8 @@ constexpr ColumnId kRankColumn = std::numeric_limits<ColumnId>::max();
 Block RankRowsByKey(SecureContext& context, const std::vector<Block>& blocks,
                     std::vector<ExpressionPtr> keys) {
   const Block block = DistributeForSort(context, {ConcatenateBlocks(context.GetBuilder(), blocks)}).front();
-  auto [ranked, frames] = SortWindow(context, block, {.partitions = std::move(keys)}, RowScope::kTable);
+  auto [ranked, frames, unsort] =
+      SortWindow(context, block, {.partitions = std::move(keys)}, RowScope::kTable);
   ranked.columns[kRankColumn] =
       MakeArithmeticValue(frames.CountRows(kUpToCurrentRow), kBigintType, {1, frames.GetMaxRowCount()});
   return ranked;

@@ -39,19 +39,9 @@ class DenseReducer final : public Reducer {
                const std::vector<ColumnId>& columns)
       : builder_(context.GetBuilder()),
         row_count_(CountRows(blocks)),
-        groups_{.shape = {1, CountDenseGroups(blocks, columns)}} {
+        groups_(ListDenseGroups(builder_, blocks, columns)) {
     std::map<ColumnId, std::vector<SqlValue>> domains;
-    size_t repeat_count = groups_.shape.row_count;
-    for (const ColumnId column : columns) {
-      const std::vector<SqlValue>& domain = domains[column] =
-          ListPossibleValues(UniteColumnBounds(blocks, column));
-      repeat_count /= domain.size();
-      std::vector<SqlValue> values(groups_.shape.row_count);
-      for (size_t row = 0; row < values.size(); ++row)
-        values[row] = domain[row / repeat_count % domain.size()];
-      groups_.columns[column] =
-          MakePublicValue(builder_, groups_.shape, blocks.front().columns.at(column).type, values);
-    }
+    for (const ColumnId column : columns) domains[column] = ListPossibleValues(UniteColumnBounds(blocks, column));
     for (const Block& block : blocks) {
       shapes_.push_back(block.shape);
       applied_conditions_.push_back(FindKeyCondition(block, columns));
@@ -226,7 +216,7 @@ class SortReducer final : public Reducer {
   }
 
   Block GetGroups() const override { return groups_; }
-  size_t GetMaxGroupSize() const override { return grouping_.CountRowsInScope(); }
+  size_t GetMaxGroupSize() const override { return grouping_.GetMaxGroupSize(); }
 
   // Invalid rows form groups of their own, so they need no mask.
   Condition GetAppliedCondition(size_t /*block_index*/) const override { return is_valid_; }
@@ -273,6 +263,19 @@ size_t CountDenseGroups(const std::vector<Block>& blocks, const std::vector<Colu
     }
   }
   return group_count;
+}
+
+Block ListDenseGroups(ProgramBuilder& builder, const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) {
+  Block groups{.shape = {1, CountDenseGroups(blocks, columns)}};
+  size_t repeat_count = groups.shape.row_count;
+  for (const ColumnId column : columns) {
+    const std::vector<SqlValue> domain = ListPossibleValues(UniteColumnBounds(blocks, column));
+    repeat_count /= domain.size();
+    std::vector<SqlValue> values(groups.shape.row_count);
+    for (size_t row = 0; row < values.size(); ++row) values[row] = domain[row / repeat_count % domain.size()];
+    groups.columns[column] = MakePublicValue(builder, groups.shape, blocks.front().columns.at(column).type, values);
+  }
+  return groups;
 }
 
 std::unique_ptr<Reducer> MakeDenseReducer(const SecureContext& context, const std::vector<Block>& blocks,

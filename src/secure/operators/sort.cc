@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "secure/partition_capacity.h"
+#include "secure/row_compaction.h"
 
 namespace tercet {
 namespace {
@@ -24,12 +25,7 @@ Block SortPartitions(SecureContext& context, const Block& block, const std::vect
 
 Block CompactPartitions(SecureContext& context, const Block& block, size_t capacity, ErrorClass error_class) {
   if (block.shape.row_count <= capacity) return block;
-  ProgramBuilder& builder = context.GetBuilder();
-  const ValueId compaction = BuildCompaction(builder, context.GetRows(block.shape).GetBit(block.is_valid));
-  const Block compacted = PermuteRows(builder, block, compaction);
-  const Block first_dropped = SelectRows(builder, compacted, {.count = 1, .start = capacity});
-  context.AddError({error_class, first_dropped.shape, first_dropped.is_valid});
-  return SelectRows(builder, compacted, {.count = capacity});
+  return RowCompaction(context, block.shape, block.is_valid, {capacity, error_class}).Compact(block);
 }
 
 ValueId BuildSortKey(SecureContext& context, const Block& block, const std::vector<SortKey>& keys) {

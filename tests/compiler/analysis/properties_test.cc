@@ -44,6 +44,21 @@ class PropertiesTest : public testing::Test {
   PlanAnalyzer analyzer_{catalog_, database_};
 };
 
+TEST_F(PropertiesTest, ListsThePeriodsOfABoundedDate) {
+  const auto count_values = [&](const std::string& expression, const std::string& predicate) {
+    const Domain domain = GetFirstColumn("SELECT " + expression +
+                                         " FROM (SELECT origination_date AS d FROM loans) WHERE " + predicate)
+                              .bounds.domain;
+    return domain ? domain->size() : 0;
+  };
+  EXPECT_EQ(count_values("year(d)", "d BETWEEN '2024-01-01' AND '2025-12-31'"), 2);
+  EXPECT_EQ(count_values("date_trunc('quarter', d)::DATE", "year(d) IN (2024, 2025)"), 8);
+  EXPECT_EQ(
+      count_values("strftime(d, '%Y-%m')", "d > DATE '2025-12-31' - INTERVAL 6 MONTH AND year(d) < 2026"), 7);
+  EXPECT_EQ(count_values("date_trunc('week', d)", "year(d) = 2025"), 53);
+  EXPECT_EQ(count_values("date_trunc('month', d)", "year(d) > 2025"), 0);
+}
+
 TEST_F(PropertiesTest, PlacesNodesThatDistributeOverOwnersLocally) {
   EXPECT_EQ(GetPlacement("SELECT max(eur_rate) FROM fx_rates"), Placement::kPublic);
   EXPECT_EQ(GetPlacement("SELECT count(*) FROM loans LEFT JOIN fx_rates USING (currency) GROUP BY bank_id"),

@@ -93,6 +93,9 @@ std::vector<QueryText> ListWorkloadQueries() {
       {"window",
        "SELECT max(gap) AS largest_gap FROM (SELECT total - lag(total) OVER (ORDER BY total) AS gap "
        "FROM (SELECT sum(amount) AS total FROM sales GROUP BY customer_id))"},
+      {"index_window",
+       "SELECT sum(total) AS largest_totals FROM (SELECT sum(amount) AS total FROM sales GROUP BY "
+       "customer_id, region QUALIFY rank() OVER (PARTITION BY customer_id ORDER BY total DESC) = 1)"},
       {"secret_key",
        "SELECT sale_count, count(*) AS customer_count FROM (SELECT count(*) AS sale_count FROM sales "
        "GROUP BY customer_id) GROUP BY sale_count ORDER BY sale_count"},

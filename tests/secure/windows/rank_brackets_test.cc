@@ -1,4 +1,4 @@
-#include "secure/operators/rank_brackets.h"
+#include "secure/windows/rank_brackets.h"
 
 #include <gtest/gtest.h>
 

@@ -20,11 +20,11 @@ struct SampleRank {
   int64_t offset = 0;
 };
 
-// Rows that are partitioned by a seeded hash of a key.
 struct SelectionInput {
   Shape shape;
   size_t group_count = 1;
   size_t rows_per_key = 1;  // the most rows with one input to the hash
+  bool is_hash_partitioned = true;  // by a seeded hash of a key
 };
 
 struct RankBrackets {
@@ -34,17 +34,19 @@ struct RankBrackets {
   std::vector<SampleRank> boundaries;
   size_t tie_breaker_width = 0;  // random bits that follow each key
   size_t capacity = 0;           // selected rows per partition
+  bool deals_rows = false;  // the capacity holds only after the selected rows are dealt to all partitions
 };
 
 // How far from a quantile's fraction of the row count a position may be and still lie in the bracket.
 inline constexpr int64_t kQuantilePositionMargin = 3;
 
 // Both functions return std::nullopt unless the sample and the selected rows are far fewer than the input.
+// With `splits_ties`, random bits order equal keys. Otherwise equal keys lie on the same side of a boundary.
 
 // Brackets that contain the quantiles at `fractions` of each group. `fractions` ascend within [0, 1].
 std::optional<RankBrackets> BracketQuantiles(const SelectionInput& input,
-                                             const std::vector<double>& fractions);
-// One bracket that contains the first `row_limit` rows of each group, whose keys are distinct.
-std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit);
+                                             const std::vector<double>& fractions, bool splits_ties = true, int64_t position_margin = kQuantilePositionMargin);
+// One bracket that contains the first `row_limit` rows of each group, apart from those that equal its end.
+std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit, bool splits_ties = false);
 
 }  // namespace tercet

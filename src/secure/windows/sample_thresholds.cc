@@ -1,4 +1,4 @@
-#include "secure/operators/sample_thresholds.h"
+#include "secure/windows/sample_thresholds.h"
 
 #include <algorithm>
 #include <bit>
@@ -7,7 +7,7 @@
 
 #include "mpc/circuits/integer_circuits.h"
 #include "secure/expressions/row_circuit.h"
-#include "secure/operators/window_frames.h"
+#include "secure/windows/window_frames.h"
 #include "secure/row_sort.h"
 #include "secure/vectors.h"
 
@@ -71,9 +71,7 @@ SortedSample SortSample(const SecureContext& context, const GroupedKeys& input, 
                                              input_rows.GetBit(input.is_valid)}),
                  interval);
   const size_t bit_width = builder.GetBitWidth(drawn);
-  const SecretValue planes{.type = kHugeintType,
-                           .bounds = {.is_nullable = false, .range = {0, GetPowerOfTwo(bit_width) - 1}},
-                           .bits = drawn};
+  const SecretValue planes = MakeUnsignedValue(builder, drawn);
   const Block block =
       DistributeForSort(context, {{.shape = builder.GetShape(drawn), .columns = {{0, planes}}}}).front();
   const RowOperations rows = context.GetRows(block.shape);
@@ -226,21 +224,35 @@ ValueId RefineZone(const SecureContext& context, const GroupedKeys& input, Value
 
 }  // namespace
 
-ValueId ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBrackets& brackets) {
+ValueId LookUpByFlags(const SecureContext& context, ValueId table, ValueId flags) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const Shape shape = builder.GetShape(flags);
+  const ValueId entries = builder.AddBroadcast(table, shape.partition_count);
+  std::vector<CircuitOperand> operands = {{flags}};
+  for (size_t row = 0; row < builder.GetBitWidth(flags); ++row)
+    operands.push_back({builder.AddRows({{.source = entries, .count = shape.row_count, .start = row, .stride = 0}})});
+  return ApplyCircuit(context.GetRows(shape), "select by flags", operands, [](CircuitBuilder& circuit, auto words) {
+    return SelectOneHot(circuit, words[0], words.subspan(1));
+  });
+}
+
+Zones ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBrackets& brackets) {
   ProgramBuilder& builder = context.GetBuilder();
   const Shape shape = builder.GetShape(rows.key);
   if (brackets.tie_breaker_width > 0)
     rows.key = context.GetRows(shape).ConcatenateBits(
         {builder.AddRandomBits(rows.key, brackets.tie_breaker_width), rows.key});
   const SortedSample sample = SortSample(context, rows, brackets.sampling_interval);
-  const ValueId thresholds = builder.AddBroadcast(
-      TabulateMarkedKeys(context, sample, MarkBoundaries(context, sample, brackets.boundaries),
-                         builder.GetBitWidth(rows.group_flags)),
-      shape.partition_count);
+  const ValueId table = TabulateMarkedKeys(context, sample, MarkBoundaries(context, sample, brackets.boundaries),
+                         builder.GetBitWidth(rows.group_flags));
+  const ValueId thresholds = builder.AddBroadcast(table, shape.partition_count);
   std::optional<ValueId> zone;
   for (size_t plane = std::bit_width(brackets.boundaries.size()); plane-- > 0;)
     zone = RefineZone(context, rows, thresholds, zone, plane);
-  return *zone;
+  if (brackets.boundaries.size() > 1) return {*zone};
+  const RowOperations operations = context.GetRows(shape);
+  const ValueId marked_key = operations.ConcatenateBits({rows.key, operations.GetBit({})});
+  return {*zone, operations.TestEqualBits(marked_key, LookUpByFlags(context, table, rows.group_flags))};
 }
 
 }  // namespace tercet

@@ -1,5 +1,5 @@
 // All machines must derive equal parameters, so this file uses only correctly rounded operations.
-#include "secure/operators/rank_brackets.h"
+#include "secure/windows/rank_brackets.h"
 
 #include <algorithm>
 #include <bit>
@@ -38,8 +38,10 @@ size_t ComputeCapacity(const SelectionInput& input, size_t sampling_interval, do
   const double mean = sampled_row_count + exponent + std::sqrt(exponent * (2 * sampled_row_count + exponent));
   const double key_count =
       std::ceil(mean * static_cast<double>(sampling_interval) / static_cast<double>(input.rows_per_key));
+  const size_t partition_count = input.shape.partition_count;
+  if (!input.is_hash_partitioned) return static_cast<size_t>(key_count) / partition_count + partition_count;
   return input.rows_per_key *
-         GetPartitionCapacity(static_cast<uint64_t>(key_count), input.shape.partition_count);
+         GetPartitionCapacity(static_cast<uint64_t>(key_count), partition_count);
 }
 
 // The margin slope * m + offset bounds the error of a quantile's rank in a sample of m rows (Bernstein's
@@ -52,17 +54,19 @@ SampleRank ComputeMargin(const SelectionInput& input, size_t sample_size, double
   const double slope = units / kRankDenominator;
   const double offset = std::ceil(exponent * ((variance + slope * slope) / (2 * slope) + 1.0 / 3));
   return {static_cast<int64_t>(units) + 1,
-          static_cast<int64_t>(offset) + kMaxTiedSampleRows + kQuantilePositionMargin + 1};
+          static_cast<int64_t>(offset) + kMaxTiedSampleRows + 1};
 }
 
 // The result of `plan_brackets` for the sampling interval that leaves the fewest rows to sort.
-std::optional<RankBrackets> ChooseSamplingInterval(const SelectionInput& input,
+std::optional<RankBrackets> ChooseSamplingInterval(const SelectionInput& input, bool splits_ties,
                                                    const std::function<RankBrackets(size_t)>& plan_brackets) {
   std::optional<RankBrackets> best;
   size_t best_row_count = input.shape.GetTotalRowCount() / kMinReductionFactor;
   for (size_t interval = kMinSamplingInterval;
        interval <= std::min(kMaxSamplingInterval, input.shape.row_count); interval *= 2) {
     RankBrackets brackets = plan_brackets(interval);
+    brackets.tie_breaker_width = splits_ties ? std::bit_width(CountSampledRows(input, interval)) : 0;
+    brackets.deals_rows = !input.is_hash_partitioned;
     const size_t row_count =
         CountSampledRows(input, interval) + brackets.capacity * input.shape.partition_count;
     if (row_count >= best_row_count) continue;
@@ -75,16 +79,16 @@ std::optional<RankBrackets> ChooseSamplingInterval(const SelectionInput& input,
 }  // namespace
 
 std::optional<RankBrackets> BracketQuantiles(const SelectionInput& input,
-                                             const std::vector<double>& fractions) {
+                                             const std::vector<double>& fractions, bool splits_ties, int64_t position_margin) {
   const double exponent = GetTailExponent(2 * input.group_count * fractions.size());
-  return ChooseSamplingInterval(input, [&](size_t interval) {
+  return ChooseSamplingInterval(input, splits_ties, [&](size_t interval) {
     const size_t sample_size = CountSampledRows(input, interval);
-    RankBrackets brackets{.sampling_interval = interval,
-                          .tie_breaker_width = static_cast<size_t>(std::bit_width(sample_size))};
+    RankBrackets brackets{.sampling_interval = interval};
     double sampled_row_count = 0;
     for (const double fraction : fractions) {
       const auto center = static_cast<int64_t>(fraction * kRankDenominator);
-      const SampleRank margin = ComputeMargin(input, sample_size, fraction, exponent);
+      SampleRank margin = ComputeMargin(input, sample_size, fraction, exponent);
+margin.offset += position_margin;
       brackets.boundaries.push_back({center - margin.slope, -margin.offset});
       brackets.boundaries.push_back({center + margin.slope, margin.offset});
       sampled_row_count += 2.0 * static_cast<double>(margin.slope * sample_size) / kRankDenominator +
@@ -95,10 +99,10 @@ std::optional<RankBrackets> BracketQuantiles(const SelectionInput& input,
   });
 }
 
-std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit) {
+std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit, bool splits_ties) {
   if (row_limit >= input.shape.GetTotalRowCount()) return std::nullopt;
-  const auto end_rank = static_cast<int64_t>(std::max<uint64_t>(row_limit, 1) + 1);
-  return ChooseSamplingInterval(input, [&](size_t interval) {
+  const auto end_rank = static_cast<int64_t>(std::max<uint64_t>(row_limit, 1) + 1) + (splits_ties ? kMaxTiedSampleRows : 0);
+  return ChooseSamplingInterval(input, splits_ties, [&](size_t interval) {
     return RankBrackets{
         .sampling_interval = interval,
         .boundaries = {{.offset = end_rank}},

@@ -19,7 +19,7 @@ class WindowFrames {
 
   Shape GetShape() const { return partitions_.GetShape(); }
   // Bounds the rows of one SQL partition.
-  size_t GetMaxRowCount() const { return partitions_.CountRowsInScope(); }
+  size_t GetMaxRowCount() const { return partitions_.GetMaxGroupSize(); }
   // The sum of `value` over each row's frame.
   ValueId SumFrames(ValueId value, const WindowFrame& frame) const;
   ValueId CountRows(const WindowFrame& frame) const;

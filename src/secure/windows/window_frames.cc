@@ -1,4 +1,4 @@
-#include "secure/operators/window_frames.h"
+#include "secure/windows/window_frames.h"
 
 #include <algorithm>
 #include <cstdlib>

@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "secure/operators/rank_brackets.h"
+#include "secure/windows/rank_brackets.h"
 #include "secure/secure_context.h"
 
 namespace tercet {
@@ -19,9 +19,17 @@ struct GroupedKeys {
   ValueId key = 0;          // unsigned planes that order the rows
 };
 
+struct Zones {
+  ValueId zone = 0;
+  Condition equals_threshold;  // only if there is one boundary
+};
+
 // The zone of each valid row: the number of boundaries at or before its key, in unsigned planes. Overlapping
 // brackets are first shortened until they are adjacent. A row is therefore in a bracket if an odd number of
 // boundaries follows it, and a group's zones ascend with its keys.
-ValueId ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBrackets& brackets);
+Zones ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBrackets& brackets);
+
+// Each row gets row g of the Boolean `table`, which has one partition, if its plane g of `flags` is 1.
+ValueId LookUpByFlags(const SecureContext& context, ValueId table, ValueId flags);
 
 }  // namespace tercet

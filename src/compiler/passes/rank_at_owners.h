@@ -1,0 +1,17 @@
+// Lets each owner drop the rows that are not among its own first k, below a secret filter on a rank:
+//
+//   Filter(rank <= k)               Filter(rank <= k)
+//     Window(rank)            ->      Window(rank)
+//       local input                     Filter(rank' <= k)
+//                                         Window(rank', per owner) over the local input
+//
+// It applies if all calls are ranks, and fewer rows are shared or one row per partition and owner remains.
+#pragma once
+
+#include "compiler/passes/pass_context.h"
+
+namespace tercet {
+
+PlanPtr RankAtOwners(const PlanPtr& plan, PassContext& context);
+
+}  // namespace tercet

@@ -1,0 +1,63 @@
+// Finds the rows near given ranks of each SQL partition, without sorting the other rows.
+//
+// A secret sample supplies thresholds for each SQL partition (Floyd and Rivest, CACM 18(3), 1975). Each task
+// compares its rows with them and compacts those in the brackets to a public capacity. Only what the sorts
+// and compactions open is opened. A bracket that misses its rank or exceeds the capacity, which has
+// probability below 2^-48, is a secret error of ErrorClass::kPartitionOverflow and never a wrong answer.
+#pragma once
+
+#include <optional>
+
+#include "secure/row_compaction.h"
+#include "secure/windows/sample_thresholds.h"
+#include "secure/windows/window_method.h"
+#include "secure/windows/window_sort.h"
+
+namespace tercet {
+
+// std::nullopt if the window has many or unknown SQL partitions, or all its rows in one partition.
+std::optional<SelectionInput> DescribeSelectionInput(const WindowRequest& request, size_t boundary_count);
+// Includes a sort of the selected rows.
+Cost EstimateSelection(const WindowRequest& request, const RankBrackets& brackets);
+
+// In sorted order: the selected rows, and for each SQL partition one row per gap between brackets.
+struct ZoneSummary {
+  SortedWindow sorted;
+  Condition is_gap;
+  SecretValue zone;
+  SecretValue weight;    // the number of input rows that a row stands for
+  SecretValue position;  // of the last of those in its SQL partition
+  SecretValue count;     // the rows of the SQL partition
+};
+
+// `request` must outlive the object.
+class RankSelector {
+ public:
+  // `block` has the rows of request.input.
+  RankSelector(const WindowRequest& request, Block block, const RankBrackets& brackets);
+
+  // In the rows of `block`.
+  const Zones& GetZones() const { return zones_; }
+  Condition TestSelected() const { return TestInBracket(zones_.zone); }
+  // The number of selected rows in the SQL partition of each row of `block`.
+  SecretValue CountSelectedRows() const;
+
+  // The rows in the brackets.
+  Block GetSelectedRows() const { return compaction_.Compact(block_); }
+  ZoneSummary SummarizeZones() const;
+  // Returns `value` to the rows of `block`. The rows of `sorted` came from DistributeForSort, with
+  // GetSelectedRows() as its first block.
+  SecretValue ExpandValue(const SortedWindow& sorted, const SecretValue& value) const;
+
+ private:
+  ValueId BuildGroupFlags(const Block& block) const;
+  Condition TestInBracket(ValueId zone) const;
+
+  const WindowRequest& request_;
+  size_t boundary_count_;
+  Block block_;
+  Zones zones_;
+  RowCompaction compaction_;
+};
+
+}  // namespace tercet
