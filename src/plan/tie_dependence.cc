@@ -49,9 +49,11 @@ bool IsOrderDependent(PlanAnalyzer& analyzer, const PlanPtr& node) {
   }
   const auto* window = node->GetIf<Window>();
   if (window == nullptr) return false;
-  const bool are_peers_identical = std::ranges::includes(GetKeyColumns(*window), GetColumns(node->inputs.front()));
-  return (!are_peers_identical && !std::ranges::all_of(window->calls, IsEqualInPeers) && CanHavePeers(analyzer, node)) ||
-          HasFloatingPointAggregate(node->inputs.front());
+  const bool are_peers_identical =
+      std::ranges::includes(GetKeyColumns(*window), GetColumns(node->inputs.front()));
+  return (!are_peers_identical && !std::ranges::all_of(window->calls, IsEqualInPeers) &&
+          CanHavePeers(analyzer, node)) ||
+         HasFloatingPointAggregate(node->inputs.front());
 }
 
 }  // namespace

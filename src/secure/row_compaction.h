@@ -12,8 +12,8 @@ class RowCompaction {
   struct Options {
     size_t capacity = 0;  // rows per partition
     ErrorClass overflow_error = ErrorClass::kPartitionOverflow;
-    // First deals the marked rows of each of the P partitions round-robin. Of n marked rows, no partition then
-    // has more than n / P + P.
+    // First deals the marked rows of each of the P partitions round-robin. Of n marked rows, no partition
+    // then has more than n / P + P.
     bool deals_rows = false;
   };
 

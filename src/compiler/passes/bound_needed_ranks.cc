@@ -23,9 +23,9 @@ uint64_t FindNeededRank(const ExpressionPtr& expression, ColumnId column) {
   const auto is_integer = [](const ExpressionPtr& argument) {
     return argument->type.kind == TypeKind::kInteger && std::holds_alternative<BigInt>(argument->value);
   };
-  const bool compares_with_constants = (IsComparison(expression) || IsCallOf(expression, {"in"})) &&
-                                       std::ranges::any_of(arguments, is_rank) &&
-                                       std::ranges::count_if(arguments, is_integer) + 1 == std::ssize(arguments);
+  const bool compares_with_constants =
+      (IsComparison(expression) || IsCallOf(expression, {"in"})) && std::ranges::any_of(arguments, is_rank) &&
+      std::ranges::count_if(arguments, is_integer) + 1 == std::ssize(arguments);
   uint64_t rank = 0;
   for (const ExpressionPtr& argument : arguments) {
     if (!compares_with_constants) {

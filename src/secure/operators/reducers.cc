@@ -41,7 +41,8 @@ class DenseReducer final : public Reducer {
         row_count_(CountRows(blocks)),
         groups_(ListDenseGroups(builder_, blocks, columns)) {
     std::map<ColumnId, std::vector<SqlValue>> domains;
-    for (const ColumnId column : columns) domains[column] = ListPossibleValues(UniteColumnBounds(blocks, column));
+    for (const ColumnId column : columns)
+      domains[column] = ListPossibleValues(UniteColumnBounds(blocks, column));
     for (const Block& block : blocks) {
       shapes_.push_back(block.shape);
       applied_conditions_.push_back(FindKeyCondition(block, columns));
@@ -265,7 +266,8 @@ size_t CountDenseGroups(const std::vector<Block>& blocks, const std::vector<Colu
   return group_count;
 }
 
-Block ListDenseGroups(ProgramBuilder& builder, const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) {
+Block ListDenseGroups(ProgramBuilder& builder, const std::vector<Block>& blocks,
+                      const std::vector<ColumnId>& columns) {
   Block groups{.shape = {1, CountDenseGroups(blocks, columns)}};
   size_t repeat_count = groups.shape.row_count;
   for (const ColumnId column : columns) {
@@ -273,7 +275,8 @@ Block ListDenseGroups(ProgramBuilder& builder, const std::vector<Block>& blocks,
     repeat_count /= domain.size();
     std::vector<SqlValue> values(groups.shape.row_count);
     for (size_t row = 0; row < values.size(); ++row) values[row] = domain[row / repeat_count % domain.size()];
-    groups.columns[column] = MakePublicValue(builder, groups.shape, blocks.front().columns.at(column).type, values);
+    groups.columns[column] =
+        MakePublicValue(builder, groups.shape, blocks.front().columns.at(column).type, values);
   }
   return groups;
 }

@@ -31,7 +31,8 @@ class Reducer {
 // The number of combinations of the possible values of `columns`; SIZE_MAX if one has no domain.
 size_t CountDenseGroups(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns);
 // One public row for each of those combinations, in lexicographic order.
-Block ListDenseGroups(ProgramBuilder& builder, const std::vector<Block>& blocks, const std::vector<ColumnId>& columns);
+Block ListDenseGroups(ProgramBuilder& builder, const std::vector<Block>& blocks,
+                      const std::vector<ColumnId>& columns);
 
 // One output row per combination of the domains of `columns`. Costs one indicator per row and
 // combination, which all queries share; a sum is then a dot product. Combine needs `columns` to be empty.

@@ -12,8 +12,8 @@ std::optional<WindowMethod> PlanFirstRowsWindow(const WindowRequest& request) {
       BracketFirstRows(*input, *request.row_limit, CanHavePeers(request.context.GetAnalyzer(), request.node));
   if (!brackets) return std::nullopt;
   const auto evaluate = [&request, brackets = *brackets] {
-    const RankSelector selector(request, ConcatenateBlocks(request.context.GetBuilder(), request.input.blocks),
-                                brackets);
+    const RankSelector selector(
+        request, ConcatenateBlocks(request.context.GetBuilder(), request.input.blocks), brackets);
     return SecretTable{{SortAndEvaluateCalls(request, KeepFirstRows(request, selector.GetSelectedRows()))}};
   };
   return WindowMethod{EstimateSelection(request, *brackets), evaluate};

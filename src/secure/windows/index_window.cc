@@ -21,9 +21,12 @@ constexpr uint64_t kPlacementIndexes = 24;
 
 // Orders `blocks` by the first keys of `order` that are constant per block. True if those leave no tie.
 bool SortByConstants(std::vector<Block>& blocks, std::vector<SortKey> order) {
-  order.erase(std::ranges::find_if(order, [&](const SortKey& key) {
-                return key.expression->type == kDoubleType || !IsConstantPerBlock(blocks, key.expression->column);
-              }), order.end());
+  order.erase(std::ranges::find_if(order,
+                                   [&](const SortKey& key) {
+                                     return key.expression->type == kDoubleType ||
+                                            !IsConstantPerBlock(blocks, key.expression->column);
+                                   }),
+              order.end());
   const auto precedes = [&](const Block& first, const Block& second) {
     for (const SortKey& key : order) {
       const SqlValue& left = *first.columns.at(key.expression->column).constant;
@@ -52,7 +55,8 @@ class IndexWindow {
     std::vector<ColumnId> constant_columns;
     for (const ExpressionPtr& partition : request.window.partitions) {
       const ColumnId column = partition->column;
-      if (std::ranges::any_of(input.key_columns, [&](const ColumnSet& aliases) { return aliases.contains(column); }))
+      if (std::ranges::any_of(input.key_columns,
+                              [&](const ColumnSet& aliases) { return aliases.contains(column); }))
         continue;
       const bool is_constant = partition->type != kDoubleType && IsConstantPerBlock(input.blocks, column);
       (is_constant ? constant_columns : secret_columns_).push_back(column);
@@ -60,7 +64,8 @@ class IndexWindow {
     for (const std::vector<size_t>& indexes : GroupByConstants(input.blocks, constant_columns)) {
       auto& [blocks, is_ordered] = classes_.emplace_back();
       for (const size_t index : indexes) blocks.push_back(input.blocks[index]);
-      is_ordered = SortByConstants(blocks, request.window.order) && secret_columns_.empty() && HasOneSpace(blocks);
+      is_ordered =
+          SortByConstants(blocks, request.window.order) && secret_columns_.empty() && HasOneSpace(blocks);
     }
   }
 
@@ -92,7 +97,8 @@ class IndexWindow {
     for (BlockClass members : classes_) {
       const SortedWindow sorted = SortClass(members);
       const RowMap unsort = [&](const std::vector<ValueId>& values) { return sorted.unsort(values.front()); };
-      AppendColumns(builder_, MapRows(builder_, {EvaluateWindowCalls(request_, sorted)}, sorted.rows.shape, unsort),
+      AppendColumns(builder_,
+                    MapRows(builder_, {EvaluateWindowCalls(request_, sorted)}, sorted.rows.shape, unsort),
                     members.blocks);
       std::ranges::move(members.blocks, std::back_inserter(result.blocks));
     }
@@ -102,7 +108,8 @@ class IndexWindow {
  private:
   // Arithmetic, in the rows of the concatenated blocks.
   struct KeyPositions {
-    ValueId earlier_rows = 0;  // the valid rows of earlier keys, and the key's own in earlier spaces and blocks
+    ValueId earlier_rows =
+        0;  // the valid rows of earlier keys, and the key's own in earlier spaces and blocks
     ValueId key_number = 0;
   };
 
@@ -110,8 +117,12 @@ class IndexWindow {
     return std::ranges::count(blocks, blocks.front().space, &Block::space) == std::ssize(blocks);
   }
 
-  ValueId SumEarlierRows(ValueId value) const { return ShiftRows(builder_, builder_.AddPrefixSum(value), -1); }
-  ValueId ListRowIndexes(Shape shape) const { return SumEarlierRows(request_.context.GetIndicator(shape, {})); }
+  ValueId SumEarlierRows(ValueId value) const {
+    return ShiftRows(builder_, builder_.AddPrefixSum(value), -1);
+  }
+  ValueId ListRowIndexes(Shape shape) const {
+    return SumEarlierRows(request_.context.GetIndicator(shape, {}));
+  }
 
   KeyPositions LocateKeys(const std::vector<Block>& blocks) const {
     std::map<size_t, std::vector<ValueId>> indicators;
@@ -142,8 +153,8 @@ class IndexWindow {
       KeyPositions& space = spaces.at(block.space);
       earlier_rows.push_back(space.earlier_rows);
       key_numbers.push_back(space.key_number);
-      space.earlier_rows =
-          AddVectors(builder_, {space.earlier_rows, request_.context.GetIndicator(block.shape, block.is_valid)});
+      space.earlier_rows = AddVectors(
+          builder_, {space.earlier_rows, request_.context.GetIndicator(block.shape, block.is_valid)});
     }
     return {ConcatenateRows(builder_, earlier_rows), ConcatenateRows(builder_, key_numbers)};
   }
@@ -158,7 +169,8 @@ class IndexWindow {
     for (int64_t distance = 1; static_cast<size_t>(distance) < max_run_size; ++distance) {
       const Condition is_inverted = rows.TestLessValues(
           MakeUnsignedValue(builder_, ShiftRows(builder_, key, distance)), MakeUnsignedValue(builder_, key));
-      const ValueId inversions = request_.context.GetIndicator(shape, Conjoin(is_inverted, {.terms = {reaches}}));
+      const ValueId inversions =
+          request_.context.GetIndicator(shape, Conjoin(is_inverted, {.terms = {reaches}}));
       destination.emplace_back(1, inversions);
       destination.emplace_back(-1, ShiftRows(builder_, inversions, -distance));
       reaches = rows.GetBit({.terms = {reaches, ShiftRows(builder_, continues, distance)}});
@@ -194,8 +206,9 @@ class IndexWindow {
     };
     if (!members.is_ordered) {
       const ValueId key = rows.ConcatenateBits(build_keys());
-      const SecretValue run_number = MakeArithmeticValue(
-          SumEarlierRows(context.GetIndicator(shape, rows.Negate(continues))), kBigintType, {0, shape.row_count});
+      const SecretValue run_number =
+          MakeArithmeticValue(SumEarlierRows(context.GetIndicator(shape, rows.Negate(continues))),
+                              kBigintType, {0, shape.row_count});
       permutations.push_back(max_run_size <= kMaxNeighborCount + 1
                                  ? SortRuns(key, rows.GetBit(continues), max_run_size)
                                  : builder_.AddSort(rows.ConcatenateBits({key, rows.GetBits(run_number)})));
@@ -209,7 +222,8 @@ class IndexWindow {
     };
     const std::vector<ValueId> keys = build_keys();
     const Grouping partitions = split_runs(keys.back());
-    return {block, {context, partitions, split_runs(keys.front())},
+    return {block,
+            {context, partitions, split_runs(keys.front())},
             [&builder = builder_, permutations](ValueId value) {
               for (const ValueId permutation : std::views::reverse(permutations))
                 value = builder.AddPermute(permutation, value, true);

@@ -40,8 +40,7 @@ size_t ComputeCapacity(const SelectionInput& input, size_t sampling_interval, do
       std::ceil(mean * static_cast<double>(sampling_interval) / static_cast<double>(input.rows_per_key));
   const size_t partition_count = input.shape.partition_count;
   if (!input.is_hash_partitioned) return static_cast<size_t>(key_count) / partition_count + partition_count;
-  return input.rows_per_key *
-         GetPartitionCapacity(static_cast<uint64_t>(key_count), partition_count);
+  return input.rows_per_key * GetPartitionCapacity(static_cast<uint64_t>(key_count), partition_count);
 }
 
 // The margin slope * m + offset bounds the error of a quantile's rank in a sample of m rows (Bernstein's
@@ -53,8 +52,7 @@ SampleRank ComputeMargin(const SelectionInput& input, size_t sample_size, double
   const double units = std::ceil(kRankDenominator * std::sqrt(exponent * variance / (2 * group_size))) + 1;
   const double slope = units / kRankDenominator;
   const double offset = std::ceil(exponent * ((variance + slope * slope) / (2 * slope) + 1.0 / 3));
-  return {static_cast<int64_t>(units) + 1,
-          static_cast<int64_t>(offset) + kMaxTiedSampleRows + 1};
+  return {static_cast<int64_t>(units) + 1, static_cast<int64_t>(offset) + kMaxTiedSampleRows + 1};
 }
 
 // The result of `plan_brackets` for the sampling interval that leaves the fewest rows to sort.
@@ -79,7 +77,8 @@ std::optional<RankBrackets> ChooseSamplingInterval(const SelectionInput& input, 
 }  // namespace
 
 std::optional<RankBrackets> BracketQuantiles(const SelectionInput& input,
-                                             const std::vector<double>& fractions, bool splits_ties, int64_t position_margin) {
+                                             const std::vector<double>& fractions, bool splits_ties,
+                                             int64_t position_margin) {
   const double exponent = GetTailExponent(2 * input.group_count * fractions.size());
   return ChooseSamplingInterval(input, splits_ties, [&](size_t interval) {
     const size_t sample_size = CountSampledRows(input, interval);
@@ -88,7 +87,7 @@ std::optional<RankBrackets> BracketQuantiles(const SelectionInput& input,
     for (const double fraction : fractions) {
       const auto center = static_cast<int64_t>(fraction * kRankDenominator);
       SampleRank margin = ComputeMargin(input, sample_size, fraction, exponent);
-margin.offset += position_margin;
+      margin.offset += position_margin;
       brackets.boundaries.push_back({center - margin.slope, -margin.offset});
       brackets.boundaries.push_back({center + margin.slope, margin.offset});
       sampled_row_count += 2.0 * static_cast<double>(margin.slope * sample_size) / kRankDenominator +
@@ -99,9 +98,11 @@ margin.offset += position_margin;
   });
 }
 
-std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit, bool splits_ties) {
+std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit,
+                                             bool splits_ties) {
   if (row_limit >= input.shape.GetTotalRowCount()) return std::nullopt;
-  const auto end_rank = static_cast<int64_t>(std::max<uint64_t>(row_limit, 1) + 1) + (splits_ties ? kMaxTiedSampleRows : 0);
+  const auto end_rank =
+      static_cast<int64_t>(std::max<uint64_t>(row_limit, 1) + 1) + (splits_ties ? kMaxTiedSampleRows : 0);
   return ChooseSamplingInterval(input, splits_ties, [&](size_t interval) {
     return RankBrackets{
         .sampling_interval = interval,

@@ -23,7 +23,7 @@ struct SampleRank {
 struct SelectionInput {
   Shape shape;
   size_t group_count = 1;
-  size_t rows_per_key = 1;  // the most rows with one input to the hash
+  size_t rows_per_key = 1;          // the most rows with one input to the hash
   bool is_hash_partitioned = true;  // by a seeded hash of a key
 };
 
@@ -45,8 +45,10 @@ inline constexpr int64_t kQuantilePositionMargin = 3;
 
 // Brackets that contain the quantiles at `fractions` of each group. `fractions` ascend within [0, 1].
 std::optional<RankBrackets> BracketQuantiles(const SelectionInput& input,
-                                             const std::vector<double>& fractions, bool splits_ties = true, int64_t position_margin = kQuantilePositionMargin);
+                                             const std::vector<double>& fractions, bool splits_ties = true,
+                                             int64_t position_margin = kQuantilePositionMargin);
 // One bracket that contains the first `row_limit` rows of each group, apart from those that equal its end.
-std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit, bool splits_ties = false);
+std::optional<RankBrackets> BracketFirstRows(const SelectionInput& input, uint64_t row_limit,
+                                             bool splits_ties = false);
 
 }  // namespace tercet

@@ -38,8 +38,8 @@ SecretValue CountRowsPerFlag(const SecureContext& context, ValueId flags, const 
   std::vector<ValueId> counts(builder.GetBitWidth(flags));
   for (size_t plane = 0; plane < counts.size(); ++plane)
     counts[plane] = builder.AddRowSum(builder.AddArithmetic(rows.SliceBits(counted, plane, 1), false));
-  SecretValue count = MakeArithmeticValue(SumPartitions(builder, ConcatenateRows(builder, counts)), kBigintType,
-                                          {0, rows.GetShape().GetTotalRowCount()});
+  SecretValue count = MakeArithmeticValue(SumPartitions(builder, ConcatenateRows(builder, counts)),
+                                          kBigintType, {0, rows.GetShape().GetTotalRowCount()});
   // Passing through the Boolean form keeps the indicators of all rows in a narrow ring.
   count.bits = context.GetRows({1, counts.size()}).GetBits(count);
   count.arithmetic = builder.AddArithmetic(*count.bits, false);
@@ -77,10 +77,11 @@ RankSelector::RankSelector(const WindowRequest& request, Block block, const Rank
     : request_(request),
       boundary_count_(brackets.boundaries.size()),
       block_(KeepKeyBits(request, std::move(block))),
-      zones_(ComputeZones(request.context,
-                          {block_.is_valid, BuildGroupFlags(block_),
-                           BuildSortKey(request.context, {block_.shape, {}, block_.columns}, request.window.order)},
-                          brackets)),
+      zones_(ComputeZones(
+          request.context,
+          {block_.is_valid, BuildGroupFlags(block_),
+           BuildSortKey(request.context, {block_.shape, {}, block_.columns}, request.window.order)},
+          brackets)),
       compaction_(request.context, block_.shape, Conjoin(block_.is_valid, TestSelected()),
                   {.capacity = brackets.capacity, .deals_rows = brackets.deals_rows}) {
   request.context.AddStep(std::format(
@@ -154,8 +155,12 @@ ZoneSummary RankSelector::SummarizeZones() const {
     return MakeArithmeticValue(sorted.frames.SumFrames(rows.GetArithmetic(weights), frame), kBigintType,
                                {1, block.shape.GetTotalRowCount()});
   };
-  return {sorted, rows.Negate(TestInBracket(rows.GetBits(zones))), zones, weights,
-          sum_weights(kUpToCurrentRow), sum_weights(kWholePartition)};
+  return {sorted,
+          rows.Negate(TestInBracket(rows.GetBits(zones))),
+          zones,
+          weights,
+          sum_weights(kUpToCurrentRow),
+          sum_weights(kWholePartition)};
 }
 
 SecretValue RankSelector::ExpandValue(const SortedWindow& sorted, const SecretValue& value) const {

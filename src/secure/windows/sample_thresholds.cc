@@ -7,9 +7,9 @@
 
 #include "mpc/circuits/integer_circuits.h"
 #include "secure/expressions/row_circuit.h"
-#include "secure/windows/window_frames.h"
 #include "secure/row_sort.h"
 #include "secure/vectors.h"
+#include "secure/windows/window_frames.h"
 
 namespace tercet {
 namespace {
@@ -230,10 +230,11 @@ ValueId LookUpByFlags(const SecureContext& context, ValueId table, ValueId flags
   const ValueId entries = builder.AddBroadcast(table, shape.partition_count);
   std::vector<CircuitOperand> operands = {{flags}};
   for (size_t row = 0; row < builder.GetBitWidth(flags); ++row)
-    operands.push_back({builder.AddRows({{.source = entries, .count = shape.row_count, .start = row, .stride = 0}})});
-  return ApplyCircuit(context.GetRows(shape), "select by flags", operands, [](CircuitBuilder& circuit, auto words) {
-    return SelectOneHot(circuit, words[0], words.subspan(1));
-  });
+    operands.push_back(
+        {builder.AddRows({{.source = entries, .count = shape.row_count, .start = row, .stride = 0}})});
+  return ApplyCircuit(
+      context.GetRows(shape), "select by flags", operands,
+      [](CircuitBuilder& circuit, auto words) { return SelectOneHot(circuit, words[0], words.subspan(1)); });
 }
 
 Zones ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBrackets& brackets) {
@@ -243,7 +244,8 @@ Zones ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBra
     rows.key = context.GetRows(shape).ConcatenateBits(
         {builder.AddRandomBits(rows.key, brackets.tie_breaker_width), rows.key});
   const SortedSample sample = SortSample(context, rows, brackets.sampling_interval);
-  const ValueId table = TabulateMarkedKeys(context, sample, MarkBoundaries(context, sample, brackets.boundaries),
+  const ValueId table =
+      TabulateMarkedKeys(context, sample, MarkBoundaries(context, sample, brackets.boundaries),
                          builder.GetBitWidth(rows.group_flags));
   const ValueId thresholds = builder.AddBroadcast(table, shape.partition_count);
   std::optional<ValueId> zone;

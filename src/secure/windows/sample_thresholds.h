@@ -7,8 +7,8 @@
 
 #include <vector>
 
-#include "secure/windows/rank_brackets.h"
 #include "secure/secure_context.h"
+#include "secure/windows/rank_brackets.h"
 
 namespace tercet {
 

@@ -15,8 +15,9 @@ SecretTable EvaluateSmallRanks(const WindowRequest& request, const RankBrackets&
   SecureContext& context = request.context;
   const Block block = ConcatenateBlocks(context.GetBuilder(), request.input.blocks);
   const RankSelector selector(request, block, brackets);
-  const SortedWindow sorted = SortWindow(context, DistributeForSort(context, {selector.GetSelectedRows()}).front(),
-                                         request.window, RowScope::kTable);
+  const SortedWindow sorted =
+      SortWindow(context, DistributeForSort(context, {selector.GetSelectedRows()}).front(), request.window,
+                 RowScope::kTable);
   const BigInt large_rank = BigInt(*request.window.max_rank) + 1;
   // min(value + increment, large_rank), in as few planes as that needs.
   const auto clamp_rank = [&](Shape shape, const SecretValue& value, int increment) {
@@ -53,11 +54,11 @@ std::optional<WindowMethod> PlanSmallRankWindow(const WindowRequest& request) {
   if (!input || !window.max_rank || request.row_limit) return std::nullopt;
   const bool has_peers = CanHavePeers(request.context.GetAnalyzer(), request.node);
   const bool is_rank = window.calls.front().call.function == "rank";
-  const std::optional<RankBrackets> brackets = BracketFirstRows(*input, *window.max_rank, has_peers && !is_rank);
+  const std::optional<RankBrackets> brackets =
+      BracketFirstRows(*input, *window.max_rank, has_peers && !is_rank);
   if (!brackets) return std::nullopt;
-  return WindowMethod{EstimateSelection(request, *brackets), [=, &request] {
-                        return EvaluateSmallRanks(request, *brackets, has_peers && is_rank);
-                      }};
+  return WindowMethod{EstimateSelection(request, *brackets),
+                      [=, &request] { return EvaluateSmallRanks(request, *brackets, has_peers && is_rank); }};
 }
 
 }  // namespace tercet

@@ -18,13 +18,13 @@ SecretTable EvaluateBySort(const WindowRequest& request) {
   const bool is_keyed = request.input.IsKeyedWithin(GetPlainColumns(request.window.partitions));
   context.AddStep(
       std::format("secret: window over {} rows by an oblivious sort", block.shape.GetTotalRowCount()));
-  const SortedWindow sorted =
-      is_keyed ? SortWindow(context, block, request.window)
-               : SortWindow(context, DistributeForSort(context, {block}).front(), request.window, RowScope::kTable);
-  return request.AttachResults(MapRows(builder, {EvaluateWindowCalls(request, sorted)}, block.shape,
-                                       [&](const std::vector<ValueId>& values) {
-                                         return UndoDistribution(builder, sorted.unsort(values.front()), block.shape);
-                                       }));
+  const SortedWindow sorted = is_keyed ? SortWindow(context, block, request.window)
+                                       : SortWindow(context, DistributeForSort(context, {block}).front(),
+                                                    request.window, RowScope::kTable);
+  return request.AttachResults(MapRows(
+      builder, {EvaluateWindowCalls(request, sorted)}, block.shape, [&](const std::vector<ValueId>& values) {
+        return UndoDistribution(builder, sorted.unsort(values.front()), block.shape);
+      }));
 }
 
 }  // namespace

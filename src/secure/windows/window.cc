@@ -21,12 +21,13 @@ std::optional<uint64_t> FindRowLimit(PlanAnalyzer& analyzer, const PlanPtr& node
   std::optional<uint64_t> row_limit;
   size_t position = node->columns.size() - window.calls.size();
   for (const auto& [call, frame] : window.calls) {
-    const BigInt& maximum =
-        analyzer.GetProperties(consumer).columns.at(node->columns[position++].id).bounds.range.maximum;
+    const ColumnId column = node->columns[position++].id;
+    const BigInt& maximum = analyzer.GetColumnBounds(consumer).at(column).range.maximum;
+    const bool is_limited = maximum >= 0 && maximum < analyzer.GetColumnBounds(node).at(column).range.maximum;
     const bool is_rank =
         call.function == "rank" || call.function == "dense_rank" || call.function == "rank_dense";
     if (call.function == "row_number" || (is_rank && !has_peers)) {
-      if (maximum >= 0 && maximum < row_limit.value_or(UINT64_MAX)) row_limit = maximum.get_ui();
+      if (is_limited && maximum < row_limit.value_or(UINT64_MAX)) row_limit = maximum.get_ui();
     } else if (!is_rank) {
       const bool has_frame = std::ranges::count(kFramelessFunctions, call.function) == 0;
       if (!has_frame || frame.end.value_or(1) > 0 || (frame.is_range && has_peers)) return std::nullopt;
@@ -40,7 +41,8 @@ void MaterializeKeys(WindowRequest& request) {
   ColumnId next_column = GetUnusedColumnId(request.node);
   const auto materialize = [&](ExpressionPtr& expression) {
     if (IsColumn(expression)) return;
-    for (Block& block : request.input.blocks) block.columns[next_column] = request.context.Evaluate(block, expression);
+    for (Block& block : request.input.blocks)
+      block.columns[next_column] = request.context.Evaluate(block, expression);
     expression = MakeColumn(next_column++, expression->type);
   };
   for (ExpressionPtr& partition : request.window.partitions) materialize(partition);

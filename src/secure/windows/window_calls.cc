@@ -103,7 +103,8 @@ class WindowEvaluator {
     const ExpressionPtr one = MakeBigint(1);
     if (call.function == "ntile") return BuildTile(GetTileCount(call), position, size);
     if (call.function == "cume_dist") return divide(position, size);
-    return divide(ApplyFunction("-", position, one), ApplyFunction("greatest", ApplyFunction("-", size, one), one));
+    return divide(ApplyFunction("-", position, one),
+                  ApplyFunction("greatest", ApplyFunction("-", size, one), one));
   }
 
   SecureContext& context_;
@@ -118,7 +119,8 @@ Block EvaluateWindowCalls(const WindowRequest& request, const SortedWindow& sort
   const std::vector<PlanColumn> columns = request.ListCallColumns();
   Block results{.shape = sorted.rows.shape};
   for (size_t index = 0; index < columns.size(); ++index) {
-    const ValueBounds& bounds = request.context.GetAnalyzer().GetColumnBounds(request.node).at(columns[index].id);
+    const ValueBounds& bounds =
+        request.context.GetAnalyzer().GetColumnBounds(request.node).at(columns[index].id);
     const SecretValue value = evaluator.Evaluate(request.window.calls[index], columns[index], bounds);
     const bool gains_domain = bounds.domain && !value.bounds.domain && IsExactType(value.type);
     results.columns[columns[index].id] =
@@ -154,7 +156,8 @@ ExpressionPtr BuildTile(int64_t tile_count, const ExpressionPtr& position, const
   if (tile_count <= kMaxComparedTiles) {
     ExpressionPtr result = one;
     for (int64_t tile = 1; tile < tile_count; ++tile) {
-      const ExpressionPtr is_later = MakePredicate(">", {position, BuildTileEnd(tile_count, MakeBigint(tile), size)});
+      const ExpressionPtr is_later =
+          MakePredicate(">", {position, BuildTileEnd(tile_count, MakeBigint(tile), size)});
       result = ApplyFunction("+", result, MakeCase({is_later, one, MakeBigint(0)}));
     }
     return result;

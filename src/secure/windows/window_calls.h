@@ -6,7 +6,8 @@
 
 namespace tercet {
 
-// The columns of the calls of `request`, in the rows of `sorted`. Throws UserError for an unsupported function.
+// The columns of the calls of `request`, in the rows of `sorted`. Throws UserError for an unsupported
+// function.
 Block EvaluateWindowCalls(const WindowRequest& request, const SortedWindow& sorted);
 
 // Sorts all rows of `block`, which has the columns of request.input, and appends the columns of the calls.

@@ -34,7 +34,8 @@ SecretTable WindowRequest::AttachResults(const Block& results) const {
 void AppendColumns(ProgramBuilder& builder, const Block& results, std::vector<Block>& blocks) {
   size_t start = 0;
   for (Block& block : blocks) {
-    block.columns.merge(SelectRows(builder, results, {.count = block.shape.row_count, .start = start}).columns);
+    block.columns.merge(
+        SelectRows(builder, results, {.count = block.shape.row_count, .start = start}).columns);
     start += block.shape.row_count;
   }
 }

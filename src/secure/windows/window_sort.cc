@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <format>
 
-#include "secure/operators/sort.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/expression_traits.h"
+#include "secure/operators/sort.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -28,14 +28,16 @@ SortedWindow SortWindow(SecureContext& context, const Block& block, const Window
   const ValueId sorted_peer_key = rows.ConcatenateBits({sort.Sort(order_key), sorted_partition_key});
   return {sort.Sort(block),
           {context, Grouping::FindRuns(builder, sorted_partition_key, scope),
-           Grouping::FindRuns(builder, sorted_peer_key, scope)}, [sort](ValueId value) { return sort.Unsort(value); }};
+           Grouping::FindRuns(builder, sorted_peer_key, scope)},
+          [sort](ValueId value) { return sort.Unsort(value); }};
 }
 
 ValueId UndoDistribution(ProgramBuilder& builder, ValueId value, Shape shape) {
   const size_t partition_count = builder.GetShape(value).partition_count;
   if (partition_count != shape.partition_count) {
     const size_t cell_size = RoundUpToMultiple(shape.row_count, partition_count) / partition_count;
-    value = builder.AddExchange(SliceRows(builder, value, 0, cell_size * shape.partition_count), shape.partition_count);
+    value = builder.AddExchange(SliceRows(builder, value, 0, cell_size * shape.partition_count),
+                                shape.partition_count);
   }
   return SliceRows(builder, value, 0, shape.row_count);
 }
@@ -43,11 +45,13 @@ ValueId UndoDistribution(ProgramBuilder& builder, ValueId value, Shape shape) {
 Block KeepFirstRows(const WindowRequest& request, const Block& block) {
   SecureContext& context = request.context;
   const Window& window = *request.node->GetIf<Window>();
-  if (!request.row_limit || block.shape.partition_count == 1 || !std::ranges::all_of(window.partitions, IsColumn)) return block;
+  if (!request.row_limit || block.shape.partition_count == 1 ||
+      !std::ranges::all_of(window.partitions, IsColumn))
+    return block;
   const uint64_t row_limit = *request.row_limit;
-  const uint64_t capacity =
-      MultiplyBounds(std::max<uint64_t>(row_limit, 1),
-                     context.GetAnalyzer().GetDistinctBound(request.node, GetPlainColumns(window.partitions)));
+  const uint64_t capacity = MultiplyBounds(
+      std::max<uint64_t>(row_limit, 1),
+      context.GetAnalyzer().GetDistinctBound(request.node, GetPlainColumns(window.partitions)));
   if (capacity == 0 || capacity > block.shape.row_count / 2) return block;
   context.AddStep(
       std::format("secret: keep at most {} of {} rows in each partition", capacity, block.shape.row_count));
