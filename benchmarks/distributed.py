@@ -15,8 +15,9 @@ from pathlib import Path
 from typing import Any
 
 import timeline
+from answers import find_wrong_answers
 from deployment import HOST_SYNTAX, BenchmarkError, Deployment, run_command, write_deployment
-from nightly import DEFAULT_EXECUTABLE, clear_index_cache, find_wrong_answers, print_figures
+from nightly import DEFAULT_EXECUTABLE, clear_index_cache, print_figures
 
 POLL_SECONDS = 0.5
 SAMPLE_SECONDS = 1

@@ -10,44 +10,55 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from answers import find_wrong_answers
+
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 NIGHTLY_DIRECTORY = SOURCE_DIRECTORY / "examples" / "nightly"
+WORKLOADS_DIRECTORY = SOURCE_DIRECTORY / "tests" / "workloads"
 DEFAULT_EXECUTABLE = SOURCE_DIRECTORY / "build" / "release" / "bin" / "tercet"
 
 
-def list_queries(name_prefix: str = "") -> list[Path]:
-    return sorted((NIGHTLY_DIRECTORY / "queries").glob(f"{name_prefix}*.sql"))
+def get_night_directory(night: str) -> Path:
+    return NIGHTLY_DIRECTORY if night == "nightly" else WORKLOADS_DIRECTORY / night
 
 
-def run_script(name: str, *arguments: object) -> None:
-    command = [sys.executable, str(NIGHTLY_DIRECTORY / name), *map(str, arguments)]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+def list_queries(name_prefix: str = "", night: str = "nightly") -> list[Path]:
+    return sorted((get_night_directory(night) / "queries").glob(f"{name_prefix}*.sql"))
 
 
-def prepare_workload(directory: Path, row_count: int, seed: int, largest_share: float) -> tuple[Path, Path]:
+def run_script(path: Path, *arguments: object) -> None:
+    subprocess.run([sys.executable, path, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+
+
+def prepare_workload(
+    directory: Path, row_count: int, seed: int, largest_share: float = 0.7, night: str = "nightly"
+) -> tuple[Path, Path]:
     """Return the directories of the data and of DuckDB's answers, and create them unless they exist."""
-    workload_directory = directory / f"rows{row_count}-seed{seed}-share{largest_share}"
+    workload_directory = directory / f"{night}-rows{row_count}-seed{seed}-share{largest_share}"
     if not workload_directory.exists():
         directory.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
             partial_directory = Path(temporary_directory) / "workload"
-            options = [f"--rows={row_count}", f"--seed={seed}", f"--largest-share={largest_share}"]
-            run_script("generate.py", *options, "--output-directory", partial_directory / "data")
-            run_script("reference.py", partial_directory / "data", partial_directory / "expected")
+            directories = [partial_directory / "data", partial_directory / "expected"]
+            options = [f"--rows={row_count}", f"--seed={seed}", f"--output-directory={directories[0]}"]
+            if night == "nightly":
+                run_script(NIGHTLY_DIRECTORY / "generate.py", *options, f"--largest-share={largest_share}")
+                run_script(NIGHTLY_DIRECTORY / "reference.py", *directories)
+            else:
+                run_script(WORKLOADS_DIRECTORY / night / "generate.py", *options)
+                run_script(WORKLOADS_DIRECTORY / "reference.py", night, *directories)
             partial_directory.rename(workload_directory)
     return workload_directory / "data", workload_directory / "expected"
 
 
-def find_wrong_answers(
-    queries: Sequence[Path], output_directory: Path, expected_directory: Path
-) -> list[str]:
-    """Return the names of the queries whose CSV file is missing or differs from DuckDB's in any byte."""
-
-    def is_correct(file_name: str) -> bool:
-        path = output_directory / file_name
-        return path.exists() and path.read_bytes() == (expected_directory / file_name).read_bytes()
-
-    return [query.stem for query in queries if not is_correct(f"{query.stem}.csv")]
+def write_federation(directory: Path, night: str, policy: str, size_disclosure: str) -> Path:
+    """Copy a night's federation file and schema into `directory`, and return the path of the former."""
+    directory.mkdir(parents=True, exist_ok=True)
+    shutil.copy(get_night_directory(night) / "schema.sql", directory)
+    setting = "" if size_disclosure == "tables" else f'size_disclosure = "{size_disclosure}"\n'
+    path = directory / "federation.toml"
+    path.write_text(setting + (get_night_directory(night) / f"{policy}.toml").read_text())
+    return path
 
 
 def clear_index_cache(worker_state_directory: Path) -> None:
@@ -85,7 +96,9 @@ def print_summary(report: dict[str, Any], wrong_names: Sequence[str]) -> None:
 def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rows", type=int, default=240_000, help="loan and trade rows of all banks")
     parser.add_argument("--seed", type=int, default=1, help="of the data")
-    parser.add_argument("--largest-share", type=float, default=0.7, help="bank1's fraction of the rows")
+    parser.add_argument(
+        "--largest-share", type=float, default=0.7, help="bank1's fraction of the example's rows"
+    )
     parser.add_argument(
         "--policy", choices=["hybrid", "strict"], default="hybrid", help="the federation file"
     )
@@ -103,10 +116,17 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add_workload_arguments(parser)
+    parser.add_argument("--night", default="nightly", help="the example, or a directory of tests/workloads")
+    parser.add_argument(
+        "--size-disclosure",
+        choices=["tables", "approved_queries"],
+        default="tables",
+        help="as in the federation file",
+    )
     parser.add_argument("--query", default="", help="run only the queries with this name prefix")
     parser.add_argument("--output-directory", type=Path, help="keep the answers and report.json")
     arguments = parser.parse_args()
-    if not list_queries(arguments.query):
+    if not list_queries(arguments.query, arguments.night):
         parser.error(f"no query name starts with --query {arguments.query!r}")
     return arguments
 
@@ -115,14 +135,17 @@ def run_benchmark(arguments: argparse.Namespace, cache_directory: Path, output_d
     """Return whether every answer is right."""
     print(f"Preparing {arguments.rows:,} rows and DuckDB's answers", flush=True)
     data_directory, expected_directory = prepare_workload(
-        cache_directory, arguments.rows, arguments.seed, arguments.largest_share
+        cache_directory, arguments.rows, arguments.seed, arguments.largest_share, arguments.night
     )
-    queries = list_queries(arguments.query)
+    queries = list_queries(arguments.query, arguments.night)
     print(f"Running {len(queries)} reports under {arguments.policy}.toml", flush=True)
     report_path = output_directory / "report.json"
     report_path.unlink(missing_ok=True)
+    federation_path = write_federation(
+        output_directory / "policy", arguments.night, arguments.policy, arguments.size_disclosure
+    )
     options = [
-        f"--federation={NIGHTLY_DIRECTORY / arguments.policy}.toml",
+        f"--federation={federation_path}",
         f"--data={data_directory}",
         f"--output-directory={output_directory}",
         f"--workers={arguments.workers}",

@@ -12,11 +12,11 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from answers import find_wrong_answers
 from nightly import (
     NIGHTLY_DIRECTORY,
     add_workload_arguments,
     clear_index_cache,
-    find_wrong_answers,
     list_queries,
     prepare_workload,
 )

@@ -12,7 +12,8 @@ from pathlib import Path
 
 import duckdb
 
-from nightly import DEFAULT_EXECUTABLE, find_wrong_answers, print_summary
+from answers import find_wrong_answers
+from nightly import DEFAULT_EXECUTABLE, print_summary
 
 # A table without owners is public. Rows go to a random owner, so an order and its items rarely share one.
 OWNERS = {

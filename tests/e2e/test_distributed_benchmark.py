@@ -44,9 +44,11 @@ def configure_hosts(driver_command, directory, host_lines, expected_exit_code=0)
 
 def test_measures_and_checks_a_batch(driver_command, tmp_path):
     queries = nightly.list_queries("q01") + nightly.list_queries("q11")
-    nightly.run_script("generate.py", *DATA_OPTIONS, "--output-directory=union")
+    nightly.run_script(nightly.NIGHTLY_DIRECTORY / "generate.py", *DATA_OPTIONS, "--output-directory=union")
     for query in queries:
-        nightly.run_script("reference.py", "union", "expected", f"--query={query.stem}")
+        nightly.run_script(
+            nightly.NIGHTLY_DIRECTORY / "reference.py", "union", "expected", f"--query={query.stem}"
+        )
 
     with ExitStack() as stack, ThreadPoolExecutor(8) as executor:
         lines = [

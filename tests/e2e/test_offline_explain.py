@@ -7,7 +7,9 @@ def test_saved_manifests_give_the_same_plan(tercet, running_federation, tmp_path
     manifests = tmp_path / "manifests.json"
     query = running_federation.customers_query
     online = tercet.run("explain", query, "--save-manifests", manifests).stdout
-    offline = tercet.run("explain", query, "--federation", running_federation.federation_file, "--manifests", manifests)
+    offline = tercet.run(
+        "explain", query, "--federation", running_federation.federation_file, "--manifests", manifests
+    )
     assert "Plan hash" in online
     assert offline.stdout == online
 
@@ -17,7 +19,13 @@ def test_row_bounds_suffice_to_cost_a_query(tercet, running_federation, tmp_path
 
     def explain(parts, expected_exit_code=0):
         manifests.write_text(json.dumps({"format_version": 1, "manifests": {"sales": parts}}))
-        options = ["--federation", running_federation.federation_file, "--manifests", manifests, "--format=json"]
+        options = [
+            "--federation",
+            running_federation.federation_file,
+            "--manifests",
+            manifests,
+            "--format=json",
+        ]
         query = running_federation.customers_query
         return tercet.run("explain", query, *options, expected_exit_code=expected_exit_code)
 
