@@ -5,6 +5,7 @@
 #include "compiler/passes/owner_column.h"
 #include "plan/analysis/relation_signature.h"
 #include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -25,7 +26,7 @@ std::optional<Extreme> FindExtreme(PlanPtr build, EquiJoinKeys keys, const PassC
   }
   const auto* aggregate = build->GetIf<Aggregate>();
   if (aggregate == nullptr || !context.IsSecret(build) || !context.IsLocal(build->inputs.front()) ||
-      DependsOnTies(build))
+      DependsOnTies(context.analyzer, build))
     return std::nullopt;
   Extreme extreme{.input = build->inputs.front(), .groups = aggregate->groups};
   const auto add_probe_column = [&](size_t output) {
