@@ -6,6 +6,7 @@
 #include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "compiler/import/importer.h"
+#include "compiler/passes/fixed_point_sums.h"
 #include "compiler/passes/optimizer.h"
 #include "plan/analysis/relation_signature.h"
 #include "plan/canonical_plan.h"
@@ -269,7 +270,8 @@ std::vector<SizeStatistic> ListSizeStatistics(PlanAnalyzer& analyzer, const std:
   Check(analyzer.GetCatalog().size_bounds.empty(), "ListSizeStatistics needs a catalog without size_bounds");
   try {
     const Query query = ImportQuery(analyzer.GetDatabase(), analyzer.GetCatalog(), sql);
-    return StatisticLister(analyzer, floor).ListStatistics(OptimizeQuery(query, analyzer, {}).root);
+    return StatisticLister(analyzer, floor)
+        .ListStatistics(SumInFixedPoint(OptimizeQuery(query, analyzer, {}), analyzer).root);
   } catch (const UserError&) {
     return {};
   } catch (const std::logic_error&) {

@@ -1,12 +1,15 @@
 #include "plan/double_bounds.h"
 
 #include <algorithm>
+#include <bit>
+#include <climits>
 #include <cmath>
 
 namespace tercet {
 namespace {
 
 constexpr int kFractionBitCount = 52;
+constexpr uint64_t kCanonicalNan = 0x7ff8000000000000;
 
 // `bounds` holds for the exact result. Adds the effects of underflow and overflow.
 DoubleBounds ClampExponents(DoubleBounds bounds) {
@@ -15,16 +18,20 @@ DoubleBounds ClampExponents(DoubleBounds bounds) {
   bounds.may_have_nan_payload = bounds.may_be_nonfinite;
   for (int* exponent : {&bounds.min_exponent, &bounds.max_exponent})
     *exponent = std::clamp(*exponent, DoubleBounds::kMinExponent, DoubleBounds::kMaxExponent);
+  bounds.fraction_width = std::clamp(std::min(bounds.fraction_width, kFractionBitCount - bounds.min_exponent),
+                                     0, -DoubleBounds::kMinExponent);
+  bounds.min_exponent = std::max(bounds.min_exponent, -bounds.fraction_width);
   return bounds;
 }
 
-// A nonzero sum is at least half a unit in the last place of each nonzero operand.
+// A sum is a multiple of half a unit in the last place of each nonzero operand.
 DoubleBounds AddDoubleBounds(const DoubleBounds& left, const DoubleBounds& right) {
   DoubleBounds sum = UniteDoubleBounds(left, right);
   ++sum.max_exponent;
   for (const DoubleBounds* operand : {&left, &right}) {
     if (!operand->may_be_zero) sum.min_exponent = std::max(sum.min_exponent, operand->min_exponent);
   }
+  sum.fraction_width = std::min(sum.fraction_width, kFractionBitCount + 1 - sum.min_exponent);
   if (sum.may_be_negative) sum.min_exponent -= kFractionBitCount + 1;
   sum.may_be_zero = sum.may_be_negative || (left.may_be_zero && right.may_be_zero);
   return ClampExponents(sum);
@@ -34,6 +41,7 @@ DoubleBounds MultiplyDoubleBounds(const DoubleBounds& left, const DoubleBounds& 
   DoubleBounds product = UniteDoubleBounds(left, right);
   product.min_exponent = left.min_exponent + right.min_exponent;
   product.max_exponent = left.max_exponent + right.max_exponent + 1;
+  product.fraction_width = left.fraction_width + right.fraction_width;
   return ClampExponents(product);
 }
 
@@ -43,6 +51,7 @@ DoubleBounds DivideDoubleBounds(const DoubleBounds& dividend, const DoubleBounds
   quotient.max_exponent = dividend.max_exponent - divisor.min_exponent;
   quotient.may_be_zero = dividend.may_be_zero || divisor.may_be_nonfinite;
   quotient.may_be_nonfinite |= divisor.may_be_zero;
+  quotient.fraction_width = INT_MAX;
   return ClampExponents(quotient);
 }
 
@@ -52,9 +61,10 @@ DoubleBounds ComputeUnaryBounds(const std::string& function, DoubleBounds bounds
   } else if (function == "sqrt") {
     bounds.min_exponent >>= 1;
     bounds.max_exponent >>= 1;
+    bounds.fraction_width = INT_MAX;
   } else if (function == "round" || function == "trunc" || function == "floor" || function == "ceil") {
     bounds.may_be_zero |= bounds.min_exponent < 0;
-    bounds.min_exponent = std::max(bounds.min_exponent, 0);
+    bounds.fraction_width = 0;
     bounds.max_exponent = std::max(bounds.max_exponent + 1, 0);
   } else if (function == "ln" || function == "log" || function == "log10" || function == "log2") {
     // The extremes are log10(1 - 2^-53) and log2(2^-1074).
@@ -67,20 +77,22 @@ DoubleBounds ComputeUnaryBounds(const std::string& function, DoubleBounds bounds
 
 }  // namespace
 
-int DoubleBounds::GetFractionWidth() const {
-  return std::clamp(kFractionBitCount - min_exponent, 0, -kMinExponent);
-}
-
-int DoubleBounds::GetFixedPointWidth() const { return std::max(max_exponent + 1 + GetFractionWidth(), 1); }
+int DoubleBounds::GetFixedPointWidth() const { return std::max(max_exponent + 1 + fraction_width, 1); }
 
 DoubleBounds GetDoubleBounds(double value) {
   const bool is_regular = std::isfinite(value) && value != 0;
+  const auto bits = std::bit_cast<uint64_t>(value);
+  const int stored_width = std::max(kFractionBitCount - std::countr_zero(bits), 0);
   return {.min_exponent = is_regular ? std::ilogb(value) : DoubleBounds::kMaxExponent,
           .max_exponent = is_regular ? std::ilogb(value) : DoubleBounds::kMinExponent,
-          .may_be_negative = std::signbit(value),
+          .may_be_negative = std::signbit(value) && !std::isnan(value),
           .may_be_zero = value == 0,
           .may_be_nonfinite = !std::isfinite(value),
-          .may_have_nan_payload = std::isnan(value)};
+          .may_have_nan_payload = std::isnan(value) && bits != kCanonicalNan,
+          .fraction_width =
+              is_regular
+                  ? std::max(stored_width - std::max(std::ilogb(value), DoubleBounds::kMinNormalExponent), 0)
+                  : 0};
 }
 
 DoubleBounds GetCastBounds(const Range& range, int scale) {
@@ -91,7 +103,17 @@ DoubleBounds GetCastBounds(const Range& range, int scale) {
                          .max_exponent = get_length(range.GetMagnitude()) - unit_length + 1,
                          .may_be_negative = range.IsSigned(),
                          .may_be_zero = range.Contains({0, 0}),
-                         .may_be_nonfinite = false});
+                         .may_be_nonfinite = false,
+                         .fraction_width = scale == 0 ? 0 : INT_MAX});
+}
+
+DoubleBounds GetFixedPointBounds(const Range& range, int fraction_width) {
+  return ClampExponents(
+      {.min_exponent = -fraction_width,
+       .max_exponent = static_cast<int>(GetBitLength(range.GetMagnitude())) - fraction_width,
+       .may_be_negative = range.IsSigned(),
+       .may_be_nonfinite = false,
+       .fraction_width = fraction_width});
 }
 
 DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& right) {
@@ -100,7 +122,8 @@ DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& rig
           .may_be_negative = left.may_be_negative || right.may_be_negative,
           .may_be_zero = left.may_be_zero || right.may_be_zero,
           .may_be_nonfinite = left.may_be_nonfinite || right.may_be_nonfinite,
-          .may_have_nan_payload = left.may_have_nan_payload || right.may_have_nan_payload};
+          .may_have_nan_payload = left.may_have_nan_payload || right.may_have_nan_payload,
+          .fraction_width = std::max(left.fraction_width, right.fraction_width)};
 }
 
 DoubleBounds ComputeDoubleBounds(const std::string& function, const std::vector<DoubleBounds>& arguments) {

@@ -19,22 +19,23 @@ struct DoubleBounds {
   // Bounds of floor(log2 |x|) for finite x other than zero. Without such values, the minimum may be greater.
   int min_exponent = kMinExponent;
   int max_exponent = kMaxExponent;
-  bool may_be_negative = true;  // -0 included
+  bool may_be_negative = true;  // -0 included; the sign of a NaN does not count
   bool may_be_zero = true;
   bool may_be_nonfinite = true;
-  bool may_have_nan_payload = true;  // a NaN may differ from the word 0x7ff8000000000000
+  bool may_have_nan_payload = true;    // a NaN may differ from the word 0x7ff8000000000000
+  int fraction_width = -kMinExponent;  // every finite value is a multiple of 2^-fraction_width; at least 0
 
   bool operator==(const DoubleBounds&) const = default;
   bool MayBeSubnormal() const { return min_exponent < kMinNormalExponent; }
-  // Every finite value is an integer of GetFixedPointWidth() bits, apart from its sign, divided by
-  // 2^GetFractionWidth().
-  int GetFractionWidth() const;
+  // The bits of |x| * 2^fraction_width.
   int GetFixedPointWidth() const;
 };
 
 DoubleBounds GetDoubleBounds(double value);
 // Of the DOUBLE nearest to an unscaled integer of `range` divided by 10^scale, or any within 2^-40 relative.
 DoubleBounds GetCastBounds(const Range& range, int scale);
+// Of the DOUBLE nearest to an integer of `range` divided by 2^fraction_width.
+DoubleBounds GetFixedPointBounds(const Range& range, int fraction_width);
 DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& right);
 // Of the SQL `function` of DOUBLE `arguments`. The default for an unknown function. Arithmetic in cleartext
 // can produce a NaN with a payload; on shares it cannot.

@@ -31,6 +31,8 @@ using ExpressionPtr = std::shared_ptr<const Expression>;
 //   and, or (any number of arguments), not, =, <>, <, <=, >, >=, is_distinct_from, is_not_distinct_from,
 //   is_null, is_not_null, coalesce, in (value, then the list)
 //   exact_add, exact_multiply: on the unscaled integers of exact types, whatever their precision
+//   to_fixed_point(x, f, w): the DOUBLE x times 2^f, which is an integer of w bits and a sign; shares only
+//   from_fixed_point(n, f): the DOUBLE nearest to n / 2^f; shares only
 //   quantile_list: the list of its arguments, or NULL if they are
 //   try: NULL where its argument raises an error; cleartext only
 //   average(sum, count, NULL of AVG's argument type): AVG's final step, rounded as DuckDB rounds it

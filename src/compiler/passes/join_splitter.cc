@@ -31,6 +31,12 @@ bool IsBinaryArithmetic(const ExpressionPtr& expression, std::initializer_list<s
          std::ranges::all_of(expression->arguments, IsNumber);
 }
 
+// The exact number that `expression` casts to DOUBLE, or null.
+ExpressionPtr FindCastOperand(const ExpressionPtr& expression) {
+  const bool is_cast = expression->kind == ExpressionKind::kCast && expression->type == kDoubleType;
+  return is_cast && IsNumber(expression->arguments.front()) ? expression->arguments.front() : nullptr;
+}
+
 }  // namespace
 
 JoinSplitter::JoinSplitter(const PlanPtr& join, PassContext& context)
@@ -118,6 +124,7 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
     }
     return MakeCase(std::move(operands));
   }
+  if (ExpressionPtr quotient = side ? nullptr : SplitQuotient(measure)) return quotient;
   if (measure.function != "sum") return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
   return !side && IsBinaryArithmetic(argument, {"+", "-", "exact_add"}) ? SplitAddition(argument)
@@ -151,6 +158,89 @@ ExpressionPtr JoinSplitter::SplitProduct(const ExpressionPtr& product) {
         Multiply(result, demands_[side].AddMeasure({"sum", factors[side] ? factors[side] : MakeInteger(1)}));
   }
   return ConvertUnscaled(result, GetSumType(product->type));
+}
+
+bool JoinSplitter::IsFreeKey(const ExpressionPtr& expression) const {
+  const std::optional<size_t> side = FindSide(expression);
+  if (!side) return GetColumns(expression).empty();
+  const EquiJoinKeys keys =
+      GetEquiJoinKeys(join_->GetIf<Join>()->condition, join_->inputs[0], join_->inputs[1]);
+  const ColumnSet columns = GetPlainColumns(side == 0 ? keys.left : keys.right);
+  const PlanPtr& input = join_->inputs[*side];
+  return !context_.IsLocal(input) ? context_.analyzer.IsUnique(input, columns)
+                                  : context_.analyzer.IsUniquePerOwner(input, columns);
+}
+
+ExpressionPtr JoinSplitter::SplitQuotient(const DecomposableCall& measure) {
+  const ExpressionPtr& argument = measure.argument;
+  if (argument->type != kDoubleType || !IsBinaryArithmetic(argument, {"*", "/"}) ||
+      !ContainsCallOf(argument, "/") || CanFail(argument) || GetColumns(argument).empty())
+    return nullptr;
+  const std::vector<ExpressionPtr>& operands = argument->arguments;
+  if (argument->function == "/") {
+    const bool sums_reciprocals = measure.function == "sum" && IsFreeKey(operands[0]) &&
+                                  FindSide(operands[1]) && !IsFreeKey(operands[1]);
+    return sums_reciprocals ? SplitByDividend(argument) : SplitByDivisor(measure);
+  }
+  for (const size_t index : {0, 1}) {
+    if (measure.function != "sum" || !IsFreeKey(operands[index]) || FindSide(operands[1 - index])) continue;
+    const ExpressionPtr factor = SplitKey(operands[index]);
+    return MakeProduct(factor, SplitMeasure({"sum", operands[1 - index]}), kDoubleType);
+  }
+  return nullptr;
+}
+
+ExpressionPtr JoinSplitter::DivideByZero(const ExpressionPtr& dividend) const {
+  if (FindSide(dividend)) return MakeRealFunction("/", {dividend, MakeReal(0)});
+  const ExpressionPtr product = FindCastOperand(dividend);
+  if (!product || !IsBinaryArithmetic(product, {"*"})) return nullptr;
+  for (const size_t index : {0, 1}) {
+    const ExpressionPtr& other = product->arguments[1 - index];
+    if (IsFreeKey(product->arguments[index]) && FindSide(other))
+      return MakeProduct(product->arguments[index], DivideByZero(other), kDoubleType);
+  }
+  return nullptr;
+}
+
+// For a zero divisor, the measure of dividend / 0 tells which infinity or NaN results.
+ExpressionPtr JoinSplitter::SplitByDivisor(const DecomposableCall& measure) {
+  const ExpressionPtr& dividend = measure.argument->arguments[0];
+  const ExpressionPtr& divisor = measure.argument->arguments[1];
+  const DoubleBounds bounds = context_.analyzer.GetBounds(join_, divisor).real;
+  const bool is_sum = measure.function == "sum";
+  // An extreme needs a divisor that is finite and never -0. A negative one does not reverse the order of NaN.
+  const bool is_monotone =
+      FindCastOperand(divisor) &&
+      (!bounds.may_be_negative || !context_.analyzer.GetBounds(join_, dividend).real.may_be_nonfinite);
+  if ((!is_sum && !is_monotone) || IsFreeKey(dividend) ||
+      (!FindSide(divisor) && !GetColumns(divisor).empty()))
+    return nullptr;
+  const ExpressionPtr infinity = DivideByZero(dividend);
+  if (bounds.may_be_zero && !infinity) return nullptr;
+  const ExpressionPtr key = SplitKey(divisor);
+  std::vector<ExpressionPtr> branches;
+  if (bounds.may_be_zero)
+    branches = {MakePredicate("=", {key, MakeReal(0)}), SplitMeasure({measure.function, infinity})};
+  if (!is_sum && bounds.may_be_negative) {
+    branches.insert(branches.end(), {MakePredicate("<", {key, MakeReal(0)}),
+                                     SplitMeasure({measure.function == "max" ? "min" : "max", dividend})});
+  }
+  const ExpressionPtr exact = FindSide(dividend) || !is_sum ? nullptr : FindCastOperand(dividend);
+  branches.push_back(MakeCast(SplitMeasure({measure.function, exact ? exact : dividend}), kDoubleType));
+  return MakeRealFunction("/", {branches.size() == 1 ? branches.front() : MakeCase(branches), key});
+}
+
+// A single divisor, as in a group of one row, is applied as written, so that its quotient is exact.
+ExpressionPtr JoinSplitter::SplitByDividend(const ExpressionPtr& quotient) {
+  const ExpressionPtr& divisor = quotient->arguments[1];
+  if (!FindCastOperand(divisor)) return nullptr;
+  const ExpressionPtr key = SplitKey(quotient->arguments[0]);
+  const ExpressionPtr least = SplitMeasure({"min", divisor});
+  const ExpressionPtr is_single = MakePredicate("=", {least, SplitMeasure({"max", divisor})});
+  const ExpressionPtr count = SplitMeasure(ToMeasure({"count", {divisor}}).value());
+  const ExpressionPtr reciprocals = SplitMeasure({"sum", MakeRealFunction("/", {MakeReal(1), divisor})});
+  return MakeProduct(MakeRealFunction("/", {key, MakeCase({is_single, least, MakeReal(1)})}),
+                     MakeCase({is_single, MakeCast(count, kDoubleType), reciprocals}), kDoubleType);
 }
 
 ExpressionPtr JoinSplitter::SplitAddition(const ExpressionPtr& addition) {

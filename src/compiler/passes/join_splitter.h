@@ -20,7 +20,8 @@ class JoinSplitter {
   // Of a side for which it only matters whether some row matches, one inequality needs just the extremes of
   // its operand.
   ExpressionPtr SplitCondition(const ExpressionPtr& condition, const std::array<bool, 2>& tests_existence);
-  // Over the pairs, SUM(l.x) is SUM(x) * COUNT(r), and SUM(l.x * r.y) is SUM(x) * SUM(y).
+  // Over the pairs, SUM(l.x) is SUM(x) * COUNT(r), and SUM(l.x * r.y) is SUM(x) * SUM(y). With y as a key,
+  // SUM(l.x / r.y) is SUM(x) / y.
   ExpressionPtr SplitMeasure(const DecomposableCall& measure);
 
   Demand& GetDemand(size_t side) { return demands_[side]; }
@@ -35,6 +36,14 @@ class JoinSplitter {
   ExpressionPtr CompareExtremes(const ExpressionPtr& conjunct, std::array<bool, 2> tests_existence);
   void CollectFactors(const ExpressionPtr& expression, Factors& factors) const;
   ExpressionPtr SplitProduct(const ExpressionPtr& product);
+  // Whether `expression` is constant, or reads an input of which an owner has one row per join key.
+  bool IsFreeKey(const ExpressionPtr& expression) const;
+  // dividend / 0 in a form that SplitMeasure can split, or null.
+  ExpressionPtr DivideByZero(const ExpressionPtr& dividend) const;
+  // Null unless the argument is a DOUBLE quotient that reads both sides, or one scaled by a value of one row.
+  ExpressionPtr SplitQuotient(const DecomposableCall& measure);
+  ExpressionPtr SplitByDivisor(const DecomposableCall& measure);
+  ExpressionPtr SplitByDividend(const ExpressionPtr& quotient);
   ExpressionPtr SplitAddition(const ExpressionPtr& addition);
 
   PlanPtr join_;

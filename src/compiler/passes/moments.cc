@@ -4,6 +4,9 @@
 #include <array>
 #include <limits>
 
+#include "compiler/passes/fixed_point_sums.h"
+#include "plan/expression_traits.h"
+
 namespace tercet {
 namespace {
 
@@ -25,87 +28,93 @@ bool HasExactOperands(const AggregateCall& call) {
       call.arguments, [](const ExpressionPtr& argument) { return FindExactOperand(argument) != nullptr; });
 }
 
-// The sums over the rows in which no argument is NULL. Operand 0 is y and operand 1 is x, as in SQL.
+size_t CountOperands(const std::string& function) {
+  return function.starts_with("var_") || function.starts_with("stddev_") ? 1 : 2;
+}
+
+// The sums over the rows in which no operand is NULL. Operand 0 is y and operand 1 is x, as in SQL.
 class Moments {
  public:
-  Moments(const AggregateCall& call, CallRewriter& rewriter)
-      : rewriter_(rewriter),
-        arguments_(call.arguments),
-        type_(HasExactOperands(call) ? kHugeintType : kDoubleType) {
-    std::vector<ExpressionPtr> conditions;
-    if (call.filter) conditions.push_back(call.filter);
-    for (ExpressionPtr& argument : arguments_) {
-      if (type_ != kDoubleType) argument = FindExactOperand(argument);
-      if (arguments_.size() > 1) conditions.push_back(MakePredicate("is_not_null", {argument}));
+  Moments(AggregateCall call, CallRewriter& rewriter) : rewriter_(rewriter) {
+    const size_t operand_count = CountOperands(call.function);
+    if (call.arguments.size() > operand_count) {
+      weight_ = call.arguments[operand_count];
+      covariances_.assign(call.arguments.begin() + static_cast<ptrdiff_t>(operand_count) + 1,
+                          call.arguments.end());
+      call.arguments.resize(operand_count);
     }
-    if (!conditions.empty()) filter_ = MakeConjunction(std::move(conditions));
-    count_ = rewriter.AddCall({"count", {arguments_.front()}, false, filter_}, kBigintType);
+    filter_ = MakeMomentFilter(call);
+    for (const ExpressionPtr& argument : call.arguments) {
+      const ExpressionPtr exact = FindExactOperand(argument);
+      arguments_.push_back(exact ? exact : argument);
+      operands_.push_back(exact ? FixedPointValue{exact}
+                                : MakeFixedPoint(ApplyFilter(argument, filter_), rewriter));
+    }
+    const AggregateCall count{"count", {arguments_.front()}, false, filter_};
+    count_ = weight_ ? FinishCall(count, AddSum(MakeInteger(1)), kBigintType)
+                     : rewriter.AddCall(count, kBigintType);
   }
 
   const ExpressionPtr& GetCount() const { return count_; }
-  ExpressionPtr ComputeMean(size_t index) const { return Divide(AddSum(arguments_[index]), count_); }
+  ExpressionPtr ComputeMean(size_t index) const {
+    return Divide(ConvertSum(AddSum(operands_[index].integer), {index}), count_);
+  }
 
   // NULL unless there are more than `lost_degrees` rows.
   ExpressionPtr ComputeCovariance(size_t left_index, size_t right_index, int lost_degrees = 0) const {
-    const auto [left_sum, right_sum, product_sum] = type_ != kDoubleType || rewriter_.CoversPartition()
-                                                        ? SumOperands(left_index, right_index)
-                                                        : SumFrameOperands(left_index, right_index);
-    const ExpressionPtr co_moment = MakeSum(MakeProduct(count_, product_sum, type_),
-                                            MakeNegation(MakeProduct(left_sum, right_sum, type_)), type_);
+    const FixedPointValue& left = operands_[left_index];
+    const FixedPointValue& right = operands_[right_index];
+    ExpressionPtr product = MakeProduct(left.integer, right.integer, kHugeintType);
+    if (weight_) {
+      const FixedPointValue inner = MakeFixedPoint(covariances_[left_index + right_index], rewriter_,
+                                                   left.fraction_width + right.fraction_width);
+      product = MakeSum(product, inner.integer, kHugeintType);
+    }
+    const ExpressionPtr left_sum = AddSum(left.integer);
+    const ExpressionPtr right_sum = AddSum(right.integer);
+    const ExpressionPtr co_moment =
+        MakeSum(MakeProduct(count_, AddSum(product), kHugeintType),
+                MakeNegation(MakeProduct(left_sum, right_sum, kHugeintType)), kHugeintType);
     const ExpressionPtr degrees =
         lost_degrees == 0 ? count_ : MakeSum(count_, MakeInteger(-lost_degrees), kBigintType);
-    const ExpressionPtr unit = MakeReal(
-        GetPowerOfTen(arguments_[left_index]->type.scale + arguments_[right_index]->type.scale).get_d());
-    return ApplyFilter(
-        Divide(co_moment, MakeRealFunction("*", {MakeProduct(count_, degrees, kHugeintType), unit})),
-        MakePredicate(">", {degrees, MakeInteger(0)}));
+    const ExpressionPtr unit =
+        MakeReal(GetPowerOfTen(left.integer->type.scale + right.integer->type.scale).get_d());
+    return ApplyFilter(Divide(ConvertSum(co_moment, {left_index, right_index}),
+                              MakeRealFunction("*", {MakeProduct(count_, degrees, kHugeintType), unit})),
+                       MakePredicate(">", {degrees, MakeInteger(0)}));
   }
 
  private:
   ExpressionPtr AddSum(const ExpressionPtr& value) const {
-    return rewriter_.AddCall({"sum", {value}, false, filter_}, GetSumType(value->type));
+    return rewriter_.AddCall(
+        {"sum", {weight_ ? MakeProduct(weight_, value, kHugeintType) : value}, false, filter_},
+        GetSumType(value->type));
   }
 
-  // The sums of the left operand, of the right operand, and of their product.
-  std::array<ExpressionPtr, 3> SumOperands(size_t left_index, size_t right_index) const {
-    const ExpressionPtr left = GetShiftedOperand(left_index);
-    const ExpressionPtr right = GetShiftedOperand(right_index);
-    return {AddSum(left), AddSum(right), AddSum(MakeProduct(left, right, type_))};
-  }
-
-  // Likewise in a moving frame. Each frame has its own shift, so its rows are summed one by one.
-  std::array<ExpressionPtr, 3> SumFrameOperands(size_t left_index, size_t right_index) const {
-    const std::vector<ExpressionPtr> left = ListShiftedFrameValues(arguments_[left_index]);
-    const std::vector<ExpressionPtr> right =
-        left_index == right_index ? left : ListShiftedFrameValues(arguments_[right_index]);
-    std::array sums = {left[0], right[0], MakeProduct(left[0], right[0], type_)};
-    for (size_t row = 1; row < left.size(); ++row) {
-      sums = {MakeSum(sums[0], left[row], type_), MakeSum(sums[1], right[row], type_),
-              MakeSum(sums[2], MakeProduct(left[row], right[row], type_), type_)};
+  // The value of `sum`, whose terms are products of the operands `factors`. NaN if one of them is not finite.
+  ExpressionPtr ConvertSum(ExpressionPtr sum, const std::vector<size_t>& factors) const {
+    int fraction_width = 0;
+    std::vector<ExpressionPtr> reals;
+    for (const size_t index : factors) {
+      fraction_width += operands_[index].fraction_width;
+      if (arguments_[index]->type == kDoubleType) FindOrAppend(reals, arguments_[index]);
     }
-    return sums;
-  }
-
-  // Zero for a row that does not count.
-  std::vector<ExpressionPtr> ListShiftedFrameValues(const ExpressionPtr& argument) const {
-    const ExpressionPtr minimum = rewriter_.AddCall({"min", {argument}, false, filter_}, kDoubleType);
-    std::vector<ExpressionPtr> values = rewriter_.ListFrameValues(ApplyFilter(argument, filter_));
-    for (ExpressionPtr& value : values)
-      value = MakeRealFunction("coalesce", {MakeRealFunction("-", {value, minimum}), MakeReal(0)});
-    return values;
-  }
-
-  ExpressionPtr GetShiftedOperand(size_t index) const {
-    const ExpressionPtr& argument = arguments_[index];
-    if (type_ != kDoubleType) return argument;
-    const WindowCall minimum{{"min", {argument}, false, filter_}, kWholePartition};
-    return MakeRealFunction("-",
-                            {argument, rewriter_.AddInputWindow({}, {}, {minimum}, {kDoubleType}).front()});
+    if (reals.empty()) return sum;
+    if (weight_) reals.push_back(covariances_[factors.front() + factors.back()]);
+    for (ExpressionPtr& real : reals) real = MakePredicate("isfinite", {real});
+    const ExpressionPtr are_finite =
+        rewriter_.AddCall({"bool_and", {MakeConjunction(reals)}, false, filter_}, kBooleanType);
+    return MakeCase({are_finite, MakeRealFromFixedPoint({sum, fraction_width}),
+                     MakeReal(std::numeric_limits<double>::quiet_NaN())});
   }
 
   CallRewriter& rewriter_;
   std::vector<ExpressionPtr> arguments_;
-  SqlType type_;  // of products: HUGEINT, for unscaled integers of any size, or DOUBLE
+  std::vector<FixedPointValue> operands_;
+  // If each row stands for a partial group: its row count, and by the sum of two operands' indexes their
+  // covariance.
+  ExpressionPtr weight_;
+  std::vector<ExpressionPtr> covariances_;
   ExpressionPtr filter_;
   ExpressionPtr count_;
 };
@@ -173,6 +182,14 @@ ExpressionPtr DecomposeRegression(const std::string& function, const Moments& mo
       {TestZero(variances), not_a_number, Divide(covariance, MakeRealFunction("sqrt", {variances}))});
 }
 
+ExpressionPtr FinishMoment(const std::string& function, const Moments& moments) {
+  if (function == "regr_count") return moments.GetCount();
+  if (function == "corr" || function.starts_with("regr_")) return DecomposeRegression(function, moments);
+  const ExpressionPtr covariance =
+      moments.ComputeCovariance(0, CountOperands(function) - 1, function.ends_with("_samp") ? 1 : 0);
+  return function.starts_with("stddev") ? MakeRealFunction("sqrt", {covariance}) : covariance;
+}
+
 }  // namespace
 
 bool IsMoment(const AggregateCall& call) {
@@ -182,16 +199,25 @@ bool IsMoment(const AggregateCall& call) {
   return kFunctions.contains(call.function);
 }
 
+ExpressionPtr MakeMomentFilter(const AggregateCall& call) {
+  if (call.arguments.size() == 1) return call.filter;
+  std::vector<ExpressionPtr> conditions;
+  if (call.filter) conditions.push_back(call.filter);
+  for (const ExpressionPtr& argument : call.arguments)
+    conditions.push_back(
+        MakePredicate("is_not_null", {FindExactOperand(argument) ? FindExactOperand(argument) : argument}));
+  return MakeConjunction(std::move(conditions));
+}
+
 ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter) {
   const std::string& function = call.function;
   if (function == "skewness" || function == "kurtosis") return DecomposeShape(call, rewriter);
-  if (!HasExactOperands(call) && !rewriter.CoversPartition() && !rewriter.HasSmallFrame()) return nullptr;
-  const Moments moments(call, rewriter);
-  if (function == "regr_count") return moments.GetCount();
-  if (function == "corr" || function.starts_with("regr_")) return DecomposeRegression(function, moments);
-  const ExpressionPtr covariance =
-      moments.ComputeCovariance(0, call.arguments.size() - 1, function.ends_with("_samp") ? 1 : 0);
-  return function.starts_with("stddev") ? MakeRealFunction("sqrt", {covariance}) : covariance;
+  if (!HasExactOperands(call) && function != "regr_count") return nullptr;
+  return FinishMoment(function, Moments(call, rewriter));
+}
+
+ExpressionPtr DecomposeMomentInFixedPoint(const AggregateCall& call, CallRewriter& rewriter) {
+  return FinishMoment(call.function, Moments(call, rewriter));
 }
 
 }  // namespace tercet

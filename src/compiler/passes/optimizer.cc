@@ -11,6 +11,7 @@
 #include "compiler/passes/defer_filters.h"
 #include "compiler/passes/defer_lookups.h"
 #include "compiler/passes/expand_quantiles.h"
+#include "compiler/passes/hoist_denominators.h"
 #include "compiler/passes/join_partition_totals.h"
 #include "compiler/passes/limit_ranked_rows.h"
 #include "compiler/passes/match_owner_extremes.h"
@@ -76,6 +77,8 @@ constexpr std::array kPasses = {
     Pass{"match_owner_extremes", MatchOwnerExtremes},
     Pass{"decompose_calls", DecomposeCalls, false},
     Pass{"push_failing_expressions", PushFailingExpressions, false},
+    kInline,
+    Pass{"hoist_denominators", HoistDenominators},
     kInline,
     // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
     // removal.

@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "compiler/lowering/index_sharing.h"
+#include "compiler/passes/fixed_point_sums.h"
 #include "compiler/passes/optimizer.h"
 #include "plan/plan_rewriting.h"
 
@@ -51,7 +52,8 @@ KeyedQuery PlanQuery(PlanAnalyzer& analyzer, const Query& imported, const Compil
     }
     return earlier->query;
   }
-  const Query optimized = OptimizeQuery(imported, analyzer, options.disabled_passes, decisions);
+  const Query optimized =
+      SumInFixedPoint(OptimizeQuery(imported, analyzer, options.disabled_passes, decisions), analyzer);
   KeyedQuery query{SeparateResult(analyzer, optimized.root), optimized.column_names};
   query.indexes = PlanKeyIndexes(analyzer, query.result.rows, decisions);
   std::vector<PlannedIndex*> indexes;

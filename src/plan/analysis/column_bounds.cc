@@ -5,6 +5,7 @@
 #include "catalog/publisher_copy.h"
 #include "plan/analysis/expression_bounds.h"
 #include "plan/analysis/magnitude_sum.h"
+#include "plan/analysis/real_bounds.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -14,7 +15,9 @@ ValueBounds GetBoundsOfRows(const std::vector<SqlRow>& rows, size_t column_index
   std::vector<SqlValue> values;
   values.reserve(rows.size());
   for (const SqlRow& row : rows) values.push_back(row[column_index]);
-  return GetBoundsOfValues(std::move(values), type);
+  ValueBounds bounds = GetBoundsOfValues(values, type);
+  if (type == kDoubleType) bounds.real = GetRealBoundsOfValues(values);
+  return bounds;
 }
 
 ValueBounds GetBoundsOfStatistics(const PublicColumnStatistics& statistics, const SqlType& type) {
@@ -61,6 +64,7 @@ void IntersectBounds(ValueBounds& left, ValueBounds& right, const SqlType& type)
     common = GetBoundsOfValues(std::move(values), type);
   }
   common.range = ClampRange(left.range, right.range);
+  common.real = UniteDoubleBounds(left.real, right.real);  // -0 equals 0
   common.is_nullable = left.is_nullable && right.is_nullable;
   // Equal strings keep their own lengths, which determine their encoding.
   if (type == kVarcharType && !common.domain) return;
@@ -212,8 +216,15 @@ class BoundsDeriver {
                 .range = {1, std::clamp<BigInt>(argument.range.maximum, 1, row_count.maximum)}};
     } else if (function == "sum") {
       bounds.is_nullable = can_be_empty;
+      if (type == kDoubleType) bounds.real = GetDoubleSumBounds(argument.real, row_count.maximum);
       if (IsExactType(type))
         bounds.range = GetSumRange(call.arguments.front(), argument.range, row_count.maximum);
+    } else if (type == kDoubleType && (function == "avg" || function == "favg" || function == "covar_pop")) {
+      std::vector<DoubleBounds> operands;
+      operands.reserve(call.arguments.size());
+      for (const ExpressionPtr& operand : call.arguments)
+        operands.push_back(GetBounds(MakeCast(operand, type)).real);
+      bounds.real = GetMomentBounds(operands, row_count.maximum);
     } else if (kSelectingFunctions.contains(function) && call.arguments.front()->type == type) {
       bounds = argument;
       bounds.is_nullable = can_be_empty;

@@ -4,6 +4,7 @@
 
 #include "plan/analysis/calendar_bounds.h"
 #include "plan/analysis/function_ranges.h"
+#include "plan/analysis/real_bounds.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/public_database.h"
@@ -88,6 +89,8 @@ ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<Value
     return arguments.front();
   ValueBounds result = GetTypeBounds(call->type);
   result.is_nullable = IsResultNullable(call, arguments);
+  if (call->type == kDoubleType) result.real = ComputeRealBounds(*call, arguments);
+  if (IsCallOf(call, {"to_fixed_point"})) return {arguments[0].is_nullable, GetFixedPointRange(arguments)};
   if (!CanHaveDomain(call->type) || call->type == kBooleanType) return result;
   const std::optional<Range> range =
       IsExactType(call->type) ? ComputeResultRange(call, arguments) : std::nullopt;
@@ -200,7 +203,7 @@ ValueBounds GetBoundsOfValues(std::vector<SqlValue> values, const SqlType& type)
 }
 
 ValueBounds TightenBounds(ValueBounds bounds, const SqlType& type, bool is_cleartext) {
-  if (!CanHaveDomain(type)) return {.is_nullable = bounds.is_nullable};
+  if (!CanHaveDomain(type)) return {.is_nullable = bounds.is_nullable, .real = bounds.real};
   Range& range = bounds.range;
   if (IsExactType(type) && is_cleartext) range = ClampRange(range, GetTypeRange(type));
   std::vector<SqlValue> values;
@@ -221,6 +224,8 @@ ValueBounds TightenBounds(ValueBounds bounds, const SqlType& type, bool is_clear
 ValueBounds ComputeExpressionBounds(const ExpressionPtr& expression, const BoundsByColumn& columns,
                                     bool is_cleartext, PublicDatabase& database) {
   if (IsColumn(expression)) return columns.at(expression->column);
+  if (IsConstant(expression) && expression->type == kDoubleType)
+    return {.is_nullable = IsNull(expression->value), .real = GetRealBoundsOfValues({expression->value})};
   if (IsConstant(expression)) return GetBoundsOfValues({expression->value}, expression->type);
   std::vector<ValueBounds> arguments;
   arguments.reserve(expression->arguments.size());

@@ -188,13 +188,8 @@ DoubleTerm MakeDoubleTerm(const RowOperations& rows, const SecretValue& value) {
 
 DoubleTerm ConvertFixedPoint(const RowOperations& rows, const SecretValue& value, int fraction_width) {
   const Range& range = value.bounds.range;
-  const int max_exponent = static_cast<int>(GetBitLength(range.GetMagnitude())) - fraction_width;
-  const DoubleBounds bounds{
-      .min_exponent = std::max(-fraction_width, DoubleBounds::kMinExponent),
-      .max_exponent = std::clamp(max_exponent, DoubleBounds::kMinExponent, DoubleBounds::kMaxExponent),
-      .may_be_negative = range.IsSigned(),
-      .may_be_nonfinite = max_exponent > DoubleBounds::kMaxExponent};
-  if (IsNormalRange(-fraction_width, max_exponent) && !value.constant)
+  const DoubleBounds bounds = GetFixedPointBounds(range, fraction_width);
+  if (!bounds.MayBeSubnormal() && !bounds.may_be_nonfinite && !value.constant)
     return MakeSplitTerm(rows, ConvertToSplitFloat(rows, value, {}, fraction_width), bounds, value.not_null);
   return ApplyFloatCircuit(
       rows, std::format("from fixed point {}", fraction_width), {GetOperand(rows, value)},

@@ -10,6 +10,7 @@
 #include "secure/expressions/domain_lookup.h"
 #include "secure/expressions/double_functions.h"
 #include "secure/expressions/exact_functions.h"
+#include "secure/expressions/fixed_point_functions.h"
 #include "secure/expressions/logic_functions.h"
 #include "secure/expressions/string_functions.h"
 #include "secure/expressions/text_expansion.h"
@@ -36,6 +37,10 @@ bool IsCheap(const Expression& call) {
   return (IsComparison(function) || kCheapFunctions.contains(function)) &&
          are_arguments(
              [](const SqlType& type) { return IsExactType(type) || type.kind == TypeKind::kVarchar; });
+}
+
+int GetIntegerArgument(const Expression& call, size_t index) {
+  return static_cast<int>(std::get<BigInt>(call.arguments.at(index)->value).get_si());
 }
 
 std::string GetRemedy(const Expression& call) {
@@ -92,6 +97,10 @@ class Evaluator {
       RecordError({}, guard, exceeds_bound ? ErrorClass::kBoundExceeded : ErrorClass::kOutOfRange);
       return MakeConstantValue({}, call.type);
     }
+    if (call.function == "to_fixed_point") {
+      return ConvertToFixedPointValue(rows_, Evaluate(call.arguments[0], guard), GetIntegerArgument(call, 1),
+                                      GetIntegerArgument(call, 2), guard);
+    }
     if (auto value = LookUpSubtree(expression, guard)) {
       return *value;
     }
@@ -141,7 +150,7 @@ class Evaluator {
 
   // A lookup for the whole of `expression`, if its columns allow one and it has no cheaper form.
   std::optional<SecretValue> LookUpSubtree(const ExpressionPtr& expression, const Condition& guard) {
-    if (IsCheap(*expression)) {
+    if (IsCheap(*expression) || ContainsCallOf(expression, "from_fixed_point")) {
       return std::nullopt;
     }
     const ColumnSet columns = GetColumns(expression);
@@ -245,7 +254,7 @@ class Evaluator {
     if (call.kind == ExpressionKind::kCast) {
       return call.type.kind == TypeKind::kDouble && IsExactNumber(call.arguments[0]->type);
     }
-    return call.function == "average" || IsDoubleFunction(call);
+    return call.function == "average" || call.function == "from_fixed_point" || IsDoubleFunction(call);
   }
 
   // `expression` has type DOUBLE.
@@ -261,6 +270,9 @@ class Evaluator {
   DoubleTerm ExpandDoubleTerm(const Expression& call, const Condition& guard) {
     if (call.kind == ExpressionKind::kCast) {
       return MakeDoubleTerm(rows_, Evaluate(call.arguments[0], guard));
+    }
+    if (call.function == "from_fixed_point") {
+      return ConvertFixedPoint(rows_, Evaluate(call.arguments[0], guard), GetIntegerArgument(call, 1));
     }
     if (call.function == "average") {
       const std::vector<SecretValue> arguments = EvaluateArguments(call, guard);

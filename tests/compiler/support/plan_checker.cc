@@ -38,6 +38,8 @@ std::map<SqlRow, uint64_t> CountGroups(const RowSet& rows, const std::vector<siz
 
 bool IsWithinBounds(const SqlValue& value, const SqlType& type, const ValueBounds& bounds) {
   if (IsNull(value)) return bounds.is_nullable;
+  if (const auto* real = std::get_if<double>(&value); real != nullptr && type == kDoubleType)
+    return UniteDoubleBounds(bounds.real, GetDoubleBounds(*real)) == bounds.real;
   if (bounds.domain && !std::ranges::binary_search(*bounds.domain, value)) return false;
   return type.kind == TypeKind::kOther || EncodeValue(value, type, bounds).has_value();
 }

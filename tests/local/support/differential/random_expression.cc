@@ -60,9 +60,9 @@ const std::map<ValueKind, Strings> kPatterns = {
       "date_trunc('month', <t>)::DATE", "(<t> + INTERVAL 1 MONTH)::DATE"}},
     {kBoolean,
      {"(<a> = <a>)", "(<a> <> <a>)", "(<a> < <a>)", "(<a> >= <a>)", "(<n> > <n>)", "(<n> <= <n>)",
-      "(<r> > <n>)", "(<a> IS NULL)", "(<a> IS NOT NULL)", "(<a> IS DISTINCT FROM <a>)",
-      "(<a> IN (<a>, <a>))", "(<i> IN (1, 2, NULL))", "(<a> BETWEEN <a> AND <a>)", "(<b> AND <b>)",
-      "(<b> OR <b>)", "(NOT <b>)", "(<s> LIKE 'a%')"}}};
+      "(<r> > <n>)", "(<r> >= 0.5)", "(<r> - 1 < -0.1)", "(<a> IS NULL)", "(<a> IS NOT NULL)",
+      "(<a> IS DISTINCT FROM <a>)", "(<a> IN (<a>, <a>))", "(<i> IN (1, 2, NULL))",
+      "(<a> BETWEEN <a> AND <a>)", "(<b> AND <b>)", "(<b> OR <b>)", "(NOT <b>)", "(<s> LIKE 'a%')"}}};
 
 // Here <a> is the kind of the result.
 const Strings kGenericPatterns = {"CASE WHEN <b> THEN <a> ELSE <a> END",
@@ -91,12 +91,19 @@ const std::vector<CallPattern> kOrderedAggregates = {{"string_agg(DISTINCT $, ',
                                                      {"list($ ORDER BY $ DESC)::VARCHAR", 's'},
                                                      {"last($ ORDER BY $ NULLS FIRST)", 'a'},
                                                      {"mode($ ORDER BY $)", 'a'}};
-const std::vector<CallPattern> kInexactAggregates = {
-    {"var_samp(<i> % 1000)", 'x'},           {"stddev_pop(<f>)", 'x'},
-    {"var_pop(DISTINCT <d> % 100)", 'x'},    {"covar_samp(<f>, <i> % 1000)", 'x'},
-    {"corr(<i> % 1000, <d> % 100)", 'x'},    {"regr_slope(<f>, <f>)", 'x'},
-    {"regr_r2(<d> % 100, <i> % 1000)", 'x'}, {"regr_intercept(<i> % 1000, <i> % 1000)", 'x'},
-    {"quantile_cont(<i>, 0.3)", 'x'}};
+const std::vector<CallPattern> kInexactAggregates = {{"var_samp(<i> % 1000)", 'x'},
+                                                     {"stddev_pop(<f>)", 'x'},
+                                                     {"var_pop(DISTINCT <d> % 100)", 'x'},
+                                                     {"covar_samp(<f>, <i> % 1000)", 'x'},
+                                                     {"corr(<i> % 1000, <d> % 100)", 'x'},
+                                                     {"regr_slope(<f>, <f>)", 'x'},
+                                                     {"regr_r2(<d> % 100, <i> % 1000)", 'x'},
+                                                     {"regr_intercept(<i> % 1000, <i> % 1000)", 'x'},
+                                                     {"quantile_cont(<i>, 0.3)", 'x'},
+                                                     {"sum(abs(<n>) / abs(<n>))", 'x'},
+                                                     {"avg(abs(<r>))", 'x'},
+                                                     {"max(<n> / <n>)", 'x'},
+                                                     {"stddev(<n> % 100 / 7)", 'x'}};
 const std::vector<CallPattern> kPeerFunctions = {
     {"rank()", 'i'}, {"dense_rank()", 'i'}, {"percent_rank()", 'r'}, {"cume_dist()", 'r'}};
 const std::vector<CallPattern> kPositionFunctions = {{"row_number()", 'i'},

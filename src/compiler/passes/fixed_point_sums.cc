@@ -1,0 +1,82 @@
+#include "compiler/passes/fixed_point_sums.h"
+
+#include <limits>
+
+#include "compiler/passes/moments.h"
+#include "compiler/passes/owner_moments.h"
+#include "compiler/passes/push_expressions.h"
+#include "plan/canonical_plan.h"
+#include "plan/verifier.h"
+
+namespace tercet {
+namespace {
+
+// A conversion of this many bits costs about as much as two floating-point additions.
+constexpr int kMaxFixedPointWidth = 1024;
+
+ExpressionPtr RewriteSum(const AggregateCall& call, CallRewriter& rewriter) {
+  using Limits = std::numeric_limits<double>;
+  const ExpressionPtr value = ApplyFilter(call.arguments.front(), call.filter);
+  const DoubleBounds bounds = rewriter.GetBounds(value).real;
+  if (bounds.GetFixedPointWidth() > kMaxFixedPointWidth) return nullptr;
+  const auto [integer, fraction_width] = MakeFixedPoint(value, rewriter);
+  ExpressionPtr sum =
+      MakeRealFromFixedPoint({rewriter.AddCall({"sum", {integer}}, kHugeintType), fraction_width});
+  if (!bounds.may_be_nonfinite) return sum;
+
+  const auto test_any = [&](const ExpressionPtr& condition) {
+    return rewriter.AddCall({"bool_or", {MakePredicate("coalesce", {condition, MakeBoolean(false)})}},
+                            kBooleanType);
+  };
+  // A NaN has the effect of two infinities of opposite signs.
+  const auto test_infinity = [&](int sign) {
+    const ExpressionPtr has_sign =
+        MakePredicate("=", {MakeFunction("sign", {value}, kBigintType), MakeInteger(sign)});
+    return test_any(MakePredicate("or", {MakePredicate("isnan", {value}),
+                                         MakeConjunction({MakePredicate("isinf", {value}), has_sign})}));
+  };
+  const ExpressionPtr has_positive = test_infinity(1);
+  const ExpressionPtr has_negative = test_infinity(-1);
+  std::vector<ExpressionPtr> branches = {MakeConjunction({has_positive, has_negative}),
+                                         MakeReal(Limits::quiet_NaN()), has_positive,
+                                         MakeReal(Limits::infinity())};
+  if (bounds.may_be_negative) branches.insert(branches.end(), {has_negative, MakeReal(-Limits::infinity())});
+  branches.push_back(sum);
+  return MakeCase(std::move(branches));
+}
+
+ExpressionPtr RewriteCall(const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
+  if (call.is_distinct) return nullptr;
+  if (IsMoment(call)) return DecomposeMomentInFixedPoint(call, rewriter);
+  return call.function == "sum" && type == kDoubleType ? RewriteSum(call, rewriter) : nullptr;
+}
+
+}  // namespace
+
+FixedPointValue MakeFixedPoint(const ExpressionPtr& value, const CallRewriter& rewriter,
+                               std::optional<int> fraction_width) {
+  DoubleBounds bounds = rewriter.GetBounds(value).real;
+  bounds.fraction_width = fraction_width.value_or(bounds.fraction_width);
+  return {MakeFunction("to_fixed_point",
+                       {value, MakeInteger(bounds.fraction_width), MakeInteger(bounds.GetFixedPointWidth())},
+                       kHugeintType),
+          bounds.fraction_width};
+}
+
+ExpressionPtr MakeRealFromFixedPoint(const FixedPointValue& value) {
+  return MakeFunction("from_fixed_point", {value.integer, MakeInteger(value.fraction_width)}, kDoubleType);
+}
+
+Query SumInFixedPoint(Query query, PlanAnalyzer& analyzer) {
+  Decisions decisions;
+  PassContext context{analyzer, decisions, GetUnusedColumnId(query.root)};
+  PlanPtr result = ComputeMomentsAtOwners(query.root, context);
+  if (result != query.root)
+    result = PruneColumns(PushExpressions(result, context), GetColumnIds(query.root->columns));
+  result = CallRewriter::RewriteCalls(result, context, RewriteCall);
+  if (result != query.root) VerifyPlan(result, analyzer.GetCatalog(), "fixed_point_sums");
+  query.root = MakeProjection(result, query.root->columns, {});
+  return query;
+}
+
+}  // namespace tercet

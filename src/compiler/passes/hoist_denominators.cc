@@ -1,0 +1,202 @@
+#include "compiler/passes/hoist_denominators.h"
+
+#include <algorithm>
+
+#include "compiler/passes/call_rewriter.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kMinRowsPerGroup = 64;
+// Up to this scale, DuckDB's cast of a DECIMAL to DOUBLE never reverses an order.
+constexpr int kMaxMonotoneScale = 9;
+// With at most this many operands, each between 2^-128 and 2^128, no intermediate result overflows.
+constexpr size_t kMaxOperandCount = 7;
+constexpr double kMaxConstant = 0x1p128;
+
+// coefficient * the product of `factors` / denominator^degree. The expressions are casts from exact numbers.
+struct Monomial {
+  // Multiplies or divides by the DOUBLE `expression`. False if the result has another form.
+  bool Include(const ExpressionPtr& expression, bool is_divisor) {
+    const std::vector<ExpressionPtr>& operands = expression->arguments;
+    if (expression->type != kDoubleType) return false;
+    if (IsCallOf(expression, {"*", "/"}))
+      return Include(operands[0], is_divisor) &&
+             Include(operands[1], is_divisor != (expression->function == "/"));
+    if (IsCallOf(expression, {"pow"}) && IsConstant(operands[1]) && operands[1]->value == SqlValue(2.0))
+      return Include(MakeProduct(operands[0], operands[0], kDoubleType), is_divisor);
+    if (++operand_count > kMaxOperandCount) return false;
+    if (const auto* real = std::get_if<double>(&expression->value);
+        real != nullptr && *real > 1 / kMaxConstant && *real < kMaxConstant) {
+      coefficient = is_divisor ? mpq_class(coefficient / *real) : mpq_class(coefficient * *real);
+      return true;
+    }
+    if (expression->kind != ExpressionKind::kCast ||
+        (operands[0]->type.kind != TypeKind::kInteger && operands[0]->type.kind != TypeKind::kDecimal))
+      return false;
+    if (!is_divisor) {
+      factors.push_back(expression);
+      return true;
+    }
+    if (degree++ == 0) denominator = expression;
+    return AreEqual(denominator, expression);
+  }
+
+  mpq_class coefficient = 1;
+  std::vector<ExpressionPtr> factors;
+  ExpressionPtr denominator;
+  size_t degree = 0;
+  size_t operand_count = 0;
+};
+
+ExpressionPtr GetUnscaled(const ExpressionPtr& cast) {
+  return ConvertUnscaled(cast->arguments.front(), kHugeintType);
+}
+
+ExpressionPtr CompareWithZero(const char* comparison, const ExpressionPtr& value) {
+  return MakePredicate(comparison,
+                       {value, value->type == kDoubleType ? MakeReal(0) : MakeInteger(0, value->type)});
+}
+
+ExpressionPtr MultiplyAll(const std::vector<ExpressionPtr>& factors) {
+  ExpressionPtr product = factors.front();
+  for (size_t index = 1; index < factors.size(); ++index)
+    product = MakeProduct(product, factors[index], product->type);
+  return product;
+}
+
+class DenominatorHoister {
+ public:
+  DenominatorHoister(const AggregateCall& call, const Monomial& monomial, CallRewriter& rewriter)
+      : call_(call), monomial_(monomial), rewriter_(rewriter) {
+    const ExpressionPtr denominator = GetUnscaled(monomial.denominator);
+    filter_ = MakePredicate("is_not_null", {denominator});
+    if (call.filter) filter_ = MakeConjunction({call.filter, filter_});
+    // The mean of equal values is cheaper on shares than any_value.
+    const ExpressionPtr sum = rewriter.AddCall({"sum", {denominator}}, kHugeintType);
+    const ExpressionPtr count = rewriter.AddCall({"count_star"}, kBigintType);
+    denominator_ = MakeFunction("//", {sum, MakeCast(count, kHugeintType)}, kHugeintType);
+  }
+
+  // With `is_real` it multiplies DOUBLEs, which cannot overflow in an owner's cleartext.
+  ExpressionPtr HoistFromSum(bool is_real) const {
+    std::vector<ExpressionPtr> factors = monomial_.factors;
+    mpq_class coefficient = monomial_.coefficient;
+    if (!is_real) {
+      coefficient *= GetPowerOfTen(monomial_.degree * monomial_.denominator->arguments.front()->type.scale);
+      for (ExpressionPtr& factor : factors) {
+        coefficient /= GetPowerOfTen(factor->arguments.front()->type.scale);
+        factor = GetUnscaled(factor);
+      }
+    }
+    const ExpressionPtr numerator = MultiplyAll(factors);
+    const SqlType& type = numerator->type;
+    const auto scale = [&](const ExpressionPtr& value, const BigInt& factor) {
+      return MakeProduct(value, is_real ? MakeReal(factor.get_d()) : MakeInteger(factor, type), type);
+    };
+    const bool is_square = factors.size() == 2 && AreEqual(factors[0], factors[1]);
+    const ExpressionPtr is_nan =
+        MakeConjunction({CompareWithZero("=", denominator_),
+                         is_square ? TestAny("=", factors[0])
+                                   : MakeConjunction({TestAny("<=", numerator), TestAny(">=", numerator)})});
+    const ExpressionPtr sum = AddCall("sum", numerator, type);
+    const std::vector<ExpressionPtr> divisors(
+        monomial_.degree, is_real ? CastLike(monomial_.denominator, denominator_) : denominator_);
+    return MakeRealFunction("/", {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
+                                  scale(MultiplyAll(divisors), coefficient.get_den())});
+  }
+
+  // The monomial has one factor, and degree 1.
+  ExpressionPtr HoistFromExtreme() const {
+    const bool is_maximum = call_.function == "max";
+    const ExpressionPtr value = GetUnscaled(monomial_.factors.front());
+    const ExpressionPtr extreme = AddCall(call_.function, value, kHugeintType);
+    // 0 / 0 is NaN, which is greater than infinity.
+    const ExpressionPtr is_special =
+        is_maximum ? TestAny("=", value)
+                   : MakeConjunction({CompareWithZero("=", extreme), TestAny("<>", value)});
+    std::vector<ExpressionPtr> branches = {MakeConjunction({CompareWithZero("=", denominator_), is_special}),
+                                           MakeInteger(is_maximum ? 0 : 1, kHugeintType)};
+    if (rewriter_.GetBounds(monomial_.denominator).real.may_be_negative)
+      branches.insert(branches.end(), {CompareWithZero("<", denominator_),
+                                       AddCall(is_maximum ? "min" : "max", value, kHugeintType)});
+    branches.push_back(extreme);
+    return ReplaceOperands(call_.arguments.front(), MakeCase(std::move(branches)));
+  }
+
+ private:
+  static ExpressionPtr CastLike(const ExpressionPtr& cast, const ExpressionPtr& unscaled) {
+    return ReplaceArguments(cast, {ConvertUnscaled(unscaled, cast->arguments.front()->type)});
+  }
+
+  ExpressionPtr AddCall(const std::string& function, const ExpressionPtr& argument,
+                        const SqlType& type) const {
+    return rewriter_.AddCall({function, {argument}, false, filter_}, type);
+  }
+
+  ExpressionPtr TestAny(const char* comparison, const ExpressionPtr& value) const {
+    return AddCall("bool_or", CompareWithZero(comparison, value), kBooleanType);
+  }
+
+  ExpressionPtr ReplaceOperands(const ExpressionPtr& expression, const ExpressionPtr& factor) const {
+    if (AreEqual(expression, monomial_.denominator)) return CastLike(expression, denominator_);
+    if (AreEqual(expression, monomial_.factors.front())) return CastLike(expression, factor);
+    return MapArguments(expression,
+                        [&](const ExpressionPtr& argument) { return ReplaceOperands(argument, factor); });
+  }
+
+  const AggregateCall& call_;
+  const Monomial& monomial_;
+  CallRewriter& rewriter_;
+  ExpressionPtr filter_;
+  ExpressionPtr denominator_;  // of each group, unscaled
+};
+
+ExpressionPtr RewriteCall(const AggregateCall& call, CallRewriter& rewriter, PassContext& context) {
+  const PlanPtr& node = rewriter.GetNode();
+  const PlanPtr& input = node->inputs.front();
+  const bool is_sum = call.function == "sum";
+  if (rewriter.IsWindow() || call.is_distinct || !context.IsSecret(input) ||
+      (!is_sum && call.function != "min" && call.function != "max"))
+    return nullptr;
+  const ExpressionPtr& argument = call.arguments.front();
+  Monomial monomial;
+  if (CanFail(argument) || !monomial.Include(argument, false) || monomial.degree == 0 ||
+      monomial.factors.empty())
+    return nullptr;
+  PlanAnalyzer& analyzer = context.analyzer;
+  const uint64_t row_count = analyzer.GetRowBound(input);
+  const Range denominator_sum =
+      rewriter.GetBounds(GetUnscaled(monomial.denominator)).range * Range{1, row_count};
+  if (analyzer.GetRowBound(node) > row_count / kMinRowsPerGroup ||
+      !GetTypeRange(kHugeintType).Contains(denominator_sum) ||
+      !analyzer.IsDetermined(input, GetPlainColumns(node->GetIf<Aggregate>()->groups),
+                             GetColumns(monomial.denominator)))
+    return nullptr;
+  if (!is_sum) {
+    const ExpressionPtr& factor = monomial.factors.front();
+    const bool is_monotone = monomial.factors.size() == 1 && monomial.degree == 1 &&
+                             factor->arguments.front()->type.scale <= kMaxMonotoneScale &&
+                             !AreEqual(factor, monomial.denominator);
+    return is_monotone ? DenominatorHoister(call, monomial, rewriter).HoistFromExtreme() : nullptr;
+  }
+  const bool has_local_factor = std::ranges::any_of(ListNodes(input), [&](const PlanPtr& source) {
+    return !context.IsSecret(source) &&
+           std::ranges::any_of(monomial.factors, [&](const ExpressionPtr& factor) {
+             return ReadsOnly(factor, GetColumns(source));
+           });
+  });
+  return DenominatorHoister(call, monomial, rewriter).HoistFromSum(has_local_factor);
+}
+
+}  // namespace
+
+PlanPtr HoistDenominators(const PlanPtr& plan, PassContext& context) {
+  return CallRewriter::RewriteCalls(plan, context,
+                                    [&](const AggregateCall& call, const SqlType&, CallRewriter& rewriter) {
+                                      return RewriteCall(call, rewriter, context);
+                                    });
+}
+
+}  // namespace tercet

@@ -1,0 +1,154 @@
+#include "compiler/passes/owner_moments.h"
+
+#include <algorithm>
+
+#include "compiler/passes/moments.h"
+#include "compiler/passes/partial_aggregation.h"
+#include "compiler/passes/simplify.h"
+#include "plan/expression_traits.h"
+
+namespace tercet {
+namespace {
+
+// AggregatePartially knows only measures that can be aggregated again. The maximum of an operand therefore
+// marks the partial aggregate that reads its rows, and the other calls are added there.
+class PartialMoments {
+ public:
+  PartialMoments(PartialAggregate partial, PassContext& context)
+      : partial_(std::move(partial)), context_(context) {}
+
+  const PartialAggregate& GetPartial() const { return partial_; }
+
+  // The new arguments of a call. Empty unless one local aggregate computes the `maximums` of all `operands`.
+  std::vector<ExpressionPtr> AddMoments(const std::vector<ExpressionPtr>& operands,
+                                        std::vector<ExpressionPtr> maximums, const ExpressionPtr& weight) {
+    for (size_t index = 0; index < operands.size(); ++index) {
+      maximums[index] = partial_.Resolve(maximums[index]);
+      const PlanPtr source = FindSource(maximums[index], operands[index]);
+      if (!source || source != FindSource(maximums[0], operands[0])) return {};
+    }
+    const auto add_call = [&](const char* function, std::vector<ExpressionPtr> arguments) {
+      return AppendCall(FindSource(maximums[0], operands[0]), {function, std::move(arguments)});
+    };
+    std::vector<ExpressionPtr> arguments;
+    for (size_t index = 0; index < operands.size(); ++index) {
+      // The extremes make the mean of equal values exact.
+      const ExpressionPtr mean =
+          MakeRealFunction("least", {add_call("favg", {operands[index]}), maximums[index]});
+      arguments.push_back(MakeRealFunction("greatest", {mean, add_call("min", {operands[index]})}));
+    }
+    arguments.push_back(partial_.Resolve(weight));
+    for (size_t left = 0; left < operands.size(); ++left) {
+      for (size_t right = left; right < operands.size(); ++right)
+        arguments.push_back(add_call("covar_pop", {operands[left], operands[right]}));
+    }
+    // A Union or a Project above the source drops the new columns.
+    if (!ReadsOnly(arguments.back(), GetColumns(partial_.plan))) return {};
+    return arguments;
+  }
+
+ private:
+  PlanPtr FindSource(const ExpressionPtr& maximum, const ExpressionPtr& operand) const {
+    for (const PlanPtr& node : ListNodes(partial_.plan)) {
+      const auto* aggregate = node->GetIf<Aggregate>();
+      if (!IsColumn(maximum) || aggregate == nullptr || !context_.IsLocal(node)) continue;
+      for (size_t index = 0; index < aggregate->calls.size(); ++index) {
+        const AggregateCall& call = aggregate->calls[index];
+        if (GetCallColumn(node, index).id == maximum->column && call.function == "max" &&
+            AreEqual(call.arguments.front(), operand))
+          return node;
+      }
+    }
+    return nullptr;
+  }
+
+  ExpressionPtr AppendCall(const PlanPtr& source, AggregateCall call) {
+    Aggregate aggregate = *source->GetIf<Aggregate>();
+    aggregate.calls.push_back(std::move(call));
+    std::vector<PlanColumn> columns = source->columns;
+    columns.push_back(context_.MakeFreshColumn(kDoubleType));
+    const PlanPtr extended = MakeNode(std::move(aggregate), source->inputs, columns);
+    partial_.plan = TransformBottomUp(partial_.plan,
+                                      [&](const PlanPtr& node) { return node == source ? extended : node; });
+    return MakeColumn(columns.back());
+  }
+
+  PartialAggregate partial_;
+  PassContext& context_;
+};
+
+// What one call needs of the partial aggregate.
+struct CallDemand {
+  std::vector<ExpressionPtr> operands;  // of a moment: NULL in the rows that do not count
+  std::vector<ExpressionPtr> maximums;  // placeholders, one per operand
+  DecomposableCall measure;             // over a placeholder; for a moment, its count
+};
+
+CallDemand DemandCall(const AggregateCall& call, const PlanPtr& input, Demand& demand, PassContext& context) {
+  const auto simplify = [&](const ExpressionPtr& expression) {
+    return SimplifyWithBounds(expression, context.analyzer.GetColumnBounds(input), context);
+  };
+  CallDemand result;
+  if (IsMoment(call)) {
+    for (const ExpressionPtr& argument : call.arguments) {
+      result.operands.push_back(simplify(ApplyFilter(argument, MakeMomentFilter(call))));
+      result.maximums.push_back(demand.AddMeasure({"max", result.operands.back()}));
+    }
+  }
+  result.measure =
+      ToMeasure(IsMoment(call) ? AggregateCall{"count", {result.operands.front()}} : call).value();
+  result.measure.argument = demand.AddMeasure({result.measure.function, simplify(result.measure.argument)});
+  return result;
+}
+
+PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
+  const PlanPtr& input = plan->inputs.front();
+  const auto is_supported = [](const AggregateCall& call) {
+    return (IsMoment(call) && !call.is_distinct) || ToMeasure(call);
+  };
+  // A local many-to-many join is aggregated in two steps, of which the second lacks the rows' weights.
+  const auto is_aggregated_twice = [&](const PlanPtr& node) {
+    return context.IsLocal(node) && HasManyToManyJoin(node, context);
+  };
+  if (std::ranges::none_of(aggregate.calls, IsMoment) ||
+      !std::ranges::all_of(aggregate.calls, is_supported) ||
+      std::ranges::any_of(ListNodes(input), is_aggregated_twice))
+    return plan;
+  Demand demand(context);
+  demand.grouped_columns = GetPlainColumns(aggregate.groups);
+  std::vector<ExpressionPtr> groups = aggregate.groups;
+  for (ExpressionPtr& group : groups) group = demand.AddKey(group);
+  std::vector<CallDemand> calls;
+  calls.reserve(aggregate.calls.size());
+  for (const AggregateCall& call : aggregate.calls) calls.push_back(DemandCall(call, input, demand, context));
+
+  PartialMoments moments(AggregatePartially(input, demand, context), context);
+  for (ExpressionPtr& group : groups) group = moments.GetPartial().Resolve(group);
+  AggregateBuilder builder(context);
+  builder.AddGroupsOf(plan, groups);
+  Substitution results;
+  for (size_t index = 0; index < calls.size(); ++index) {
+    const auto& [operands, maximums, measure] = calls[index];
+    const PlanColumn& column = GetCallColumn(plan, index);
+    if (operands.empty()) {
+      results[column.id] =
+          FinishCall(aggregate.calls[index],
+                     builder.AddMeasure({measure.function, moments.GetPartial().Resolve(measure.argument)}),
+                     column.type);
+      continue;
+    }
+    std::vector<ExpressionPtr> arguments = moments.AddMoments(operands, maximums, measure.argument);
+    if (arguments.empty()) return plan;
+    results[column.id] =
+        builder.AddCall({aggregate.calls[index].function, std::move(arguments)}, column.type);
+  }
+  return MakeProjection(builder.Build(moments.GetPartial().plan), plan->columns, results);
+}
+
+}  // namespace
+
+PlanPtr ComputeMomentsAtOwners(const PlanPtr& plan, PassContext& context) {
+  return context.RewriteSecretNodes<Aggregate>(plan, RewriteAggregate);
+}
+
+}  // namespace tercet
