@@ -6,7 +6,8 @@ namespace tercet {
 
 size_t Decisions::Choose(Decision decision) {
   if (decision.alternative_count < 2) return 0;
-  const auto& [id, alternative_count, max_saved_bytes] = history_.emplace_back(std::move(decision));
+  const size_t alternative_count = decision.alternative_count;
+  const DecisionId& id = history_.emplace_back(std::move(decision)).id;
   if (const auto found = alternatives_.find(id); found != alternatives_.end())
     return found->second % alternative_count;
   if (!random_seed_) return 0;
@@ -14,8 +15,8 @@ size_t Decisions::Choose(Decision decision) {
          alternative_count;
 }
 
-bool Decisions::ChooseBoolean(DecisionId id, bool default_value, uint64_t max_saved_bytes) {
-  return (Choose({std::move(id), 2, max_saved_bytes}) == 0) == default_value;
+bool Decisions::ChooseBoolean(DecisionId id, bool default_value) {
+  return (Choose({std::move(id)}) == 0) == default_value;
 }
 
 }  // namespace tercet

@@ -26,8 +26,11 @@ struct DecisionId {
 
 struct Decision {
   DecisionId id;
-  size_t alternative_count = 2;           // in descending order of promise; alternative 0 is the default
-  uint64_t max_saved_bytes = UINT64_MAX;  // an estimate, by which the search skips unimportant decisions
+  size_t alternative_count = 2;  // in descending order of promise; alternative 0 is the default
+  // For a decision of the lowering: the index of its PhysicalOperator. The search skips it unless that
+  // operator and those above it send more than `added_bytes`, an estimate of what an alternative adds.
+  std::optional<size_t> operator_index;
+  uint64_t added_bytes = 0;
 };
 
 using Alternatives = std::map<DecisionId, size_t>;
@@ -44,7 +47,7 @@ class Decisions {
   // Returns an alternative below decision.alternative_count.
   size_t Choose(Decision decision);
   // For a decision between applying something and not applying it.
-  bool ChooseBoolean(DecisionId id, bool default_value, uint64_t max_saved_bytes = UINT64_MAX);
+  bool ChooseBoolean(DecisionId id, bool default_value);
 
   const Alternatives& GetAlternatives() const { return alternatives_; }
   // The arguments of Choose that had several alternatives, in order.

@@ -40,7 +40,8 @@ size_t SecureContext::ChooseMethod(const std::vector<MethodOption>& options) {
   std::iota(indexes.begin(), indexes.end(), 0);
   std::ranges::stable_sort(indexes, {}, get_bytes);
   const uint64_t max_bytes = MultiplyBounds(get_bytes(indexes.at(0)), kMaxEstimateError);
-  Decision decision{.id = {DecisionKind::kMethod}, .alternative_count = 0, .max_saved_bytes = max_bytes};
+  Decision decision{
+      .id = {DecisionKind::kMethod}, .alternative_count = 0, .operator_index = GetOpenOperator()};
   for (const size_t index : indexes) {
     if (get_bytes(index) == kUnaffordableCost.bytes) break;
     if (options[index].name == forced_method_) return index;

@@ -57,6 +57,7 @@ class SecureContext {
   // Steps and operations belong to the innermost open operator. Operator i has the builder's label i + 1.
   void OpenOperator(std::string description);
   void CloseOperator(uint64_t row_count);
+  size_t GetOpenOperator() const { return open_operators_.back(); }
   const std::vector<PhysicalOperator>& GetOperators() const { return operators_; }
 
  private:

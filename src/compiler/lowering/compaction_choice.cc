@@ -9,8 +9,8 @@
 namespace tercet {
 namespace {
 
-// No operator sends more for one row.
-constexpr uint64_t kMaxRowBytes = 20'000;
+// What a compaction costs per row: its permutations, and the alignment that later operators lose.
+constexpr uint64_t kCompactionBytesPerRow = 64;
 
 // The most secret joins and aggregates on a path to a leaf.
 size_t GetDepth(PlanAnalyzer& analyzer, const PlanPtr& plan) {
@@ -44,11 +44,14 @@ SecretTable ApplyCompaction(SecureContext& context, const PlanPtr& plan, SecretT
   const uint64_t row_bound = BoundValidRows(analyzer, plan, table.blocks);
   if (row_bound >= row_count) return table;
   const auto is_selected = [&] {
-    return CountCompactedRows(table, row_bound) < row_count / 5 * 4 &&
-           context.GetDecisions().ChooseBoolean(
-               {DecisionKind::kCompaction,
-                std::format("{} {} {}", GetDepth(analyzer, plan), row_count, row_bound)},
-               false, MultiplyBounds(row_count, kMaxRowBytes));
+    const uint64_t kept_percent = 100 * CountCompactedRows(table, row_bound) / row_count;
+    return kept_percent < 80 &&
+           context.GetDecisions().Choose(
+               {.id = {DecisionKind::kCompaction,
+                       std::format("{} {} {}", GetDepth(analyzer, plan), row_count, row_bound)},
+                .operator_index = context.GetOpenOperator(),
+                .added_bytes =
+                    MultiplyBounds(row_count, 100 * kCompactionBytesPerRow / (100 - kept_percent))}) == 1;
   };
   if (is_forced || is_selected()) return {.blocks = {CompactTable(context, table, row_bound)}};
   return table;

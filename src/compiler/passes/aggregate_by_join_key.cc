@@ -9,8 +9,7 @@
 namespace tercet {
 namespace {
 
-constexpr uint64_t kMaxRowsPerGroup = 1024;
-constexpr uint64_t kMinRowsPerKey = 4;
+// With many more keys than rows, the rewrite enlarges the input of the outer aggregate.
 constexpr uint64_t kMaxKeysPerRow = 4;
 
 bool ReadOnly(const std::vector<ExpressionPtr>& expressions, const PlanPtr& input) {
@@ -61,24 +60,21 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
   if (join == nullptr || join->type != JoinType::kInner || !context.IsSecret(input)) return plan;
   const bool is_decomposable = std::ranges::all_of(
       aggregate.calls, [](const AggregateCall& call) { return ToMeasure(call).has_value(); });
-  if (!is_decomposable || CountDomainCombinations(input, aggregate.groups, context) <= kMaxDotProductGroups)
-    return plan;
+  if (!is_decomposable || aggregate.groups.empty()) return plan;
   for (const size_t side : {0, 1}) {
     const PlanPtr& repeated = input->inputs[side];
     const PlanPtr& unique = input->inputs[1 - side];
     const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, repeated, unique);
     if (keys.left.empty() || DependsOnTies(context.analyzer, unique) || !ReadOnly(aggregate.groups, unique))
       continue;
-    // With few groups, each partition's own sort shrinks the input, and the rewrite pays only if rows repeat
-    // often, or if it avoids the sort because owners know the groups.
-    const uint64_t key_count = context.analyzer.GetRowBound(unique);
-    const uint64_t row_count = context.analyzer.GetRowBound(repeated);
-    const bool avoids_sort = context.IsLocal(unique) && key_count / kMaxKeysPerRow <= row_count;
-    if (!avoids_sort && context.analyzer.GetRowBound(plan) < key_count / kMaxRowsPerGroup &&
-        row_count / kMinRowsPerKey < key_count)
+    PlanAnalyzer& analyzer = context.analyzer;
+    if (!analyzer.IsUnique(unique, GetPlainColumns(keys.right)) ||
+        analyzer.IsUnique(repeated, GetPlainColumns(keys.left)))
       continue;
-    if (!context.analyzer.IsUnique(unique, GetPlainColumns(keys.right))) continue;
-    if (!context.analyzer.IsUnique(repeated, GetPlainColumns(keys.left)))
+    const bool saves_sort =
+        CountDomainCombinations(input, aggregate.groups, context) > kMaxDotProductGroups &&
+        analyzer.GetRowBound(unique) / kMaxKeysPerRow <= analyzer.GetRowBound(repeated);
+    if (context.ChooseRewrite("aggregate by join key", plan, saves_sort))
       return SplitAggregate(plan, repeated, unique, context);
   }
   return plan;

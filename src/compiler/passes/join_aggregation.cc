@@ -169,6 +169,14 @@ class JoinAggregator {
            std::ranges::any_of(splitter_.GetDemand(side).items, is_other_key);
   }
 
+  // A bound on the rows of `partial`, which stands for `side`, that have one value of the join key.
+  uint64_t BoundMatches(size_t side, const PartialAggregate& partial, const ExpressionPtr& condition) const {
+    const PartialAggregate& other = sides_[1 - side];
+    const EquiJoinKeys keys =
+        GetEquiJoinKeys(partial.Resolve(other.Resolve(condition)), partial.plan, other.plan);
+    return context_.analyzer.GetGroupSizeBound(partial.plan, GetPlainColumns(keys.left));
+  }
+
   // Combines a side's rows across owners before the join where that makes the aggregate above unnecessary, or
   // where the join would otherwise pair a row with several: an inner join can look up its unique side
   // instead.
@@ -183,8 +191,15 @@ class JoinAggregator {
       const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
       const bool is_looked_up =
           side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
-      if (is_grouped_above || is_looked_up || (!stays_with_owners && !has_lookup_side()))
-        sides_[side] = AggregateFully(sides_[side], demand, context_);
+      PartialAggregate combined = AggregateFully(sides_[side], demand, context_);
+      if (combined.plan == sides_[side].plan) continue;
+      const bool saves_rows =
+          is_grouped_above ||
+          ((is_looked_up || (!stays_with_owners && !has_lookup_side())) &&
+           BoundMatches(side, combined, condition) < BoundMatches(side, sides_[side], condition));
+      if (context_.ChooseRewrite(side == 0 ? "combine left owners" : "combine right owners",
+                                 plan_->inputs[side], saves_rows))
+        sides_[side] = std::move(combined);
     }
   }
 

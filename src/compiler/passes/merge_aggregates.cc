@@ -1,5 +1,7 @@
 #include "compiler/passes/merge_aggregates.h"
 
+#include <algorithm>
+
 #include "compiler/passes/aggregate_algebra.h"
 #include "plan/expression_traits.h"
 
@@ -55,10 +57,30 @@ PlanPtr MergeWithInput(const PlanPtr& plan, const Aggregate& outer, PassContext&
   return MakeProjection(builder.Build(inner_plan->inputs.front()), plan->columns, results);
 }
 
+// Whether the Aggregate `inner` has few rows, and `root` seems to have another copy of it. Reading that
+// copy's result costs less than aggregating its input again.
+bool IsSmallAndReused(const PlanPtr& inner, const PlanPtr& root, PassContext& context) {
+  constexpr uint64_t kMaxSmallRows = 65'536;
+  const auto is_copy = [&](const PlanPtr& node) {
+    const auto* aggregate = node->GetIf<Aggregate>();
+    return aggregate != nullptr && aggregate->groups.size() == inner->GetIf<Aggregate>()->groups.size() &&
+           context.analyzer.GetRowBound(node) == context.analyzer.GetRowBound(inner);
+  };
+  return context.IsSecret(inner->inputs.front()) && context.analyzer.GetRowBound(inner) <= kMaxSmallRows &&
+         std::ranges::count_if(ListNodes(root), is_copy) > 1;
+}
+
 }  // namespace
 
 PlanPtr MergeAggregates(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Aggregate>(plan, MergeWithInput);
+  return context.RewriteSecretNodes<Aggregate>(
+      plan, [&](const PlanPtr& node, const Aggregate& outer, PassContext& /*context*/) {
+        const PlanPtr merged = MergeWithInput(node, outer, context);
+        return merged != node && context.ChooseRewrite("merge aggregates", node,
+                                                       !IsSmallAndReused(node->inputs.front(), plan, context))
+                   ? merged
+                   : node;
+      });
 }
 
 }  // namespace tercet

@@ -37,10 +37,16 @@
 namespace tercet {
 namespace {
 
+enum class PassKind {
+  kRequired,   // the lowering refuses some plans without it
+  kImproving,  // never makes a plan dearer
+  kHeuristic,  // usually makes a plan cheaper, so the plan search also tries to omit it
+};
+
 struct Pass {
   std::string_view name;
   PlanPtr (*rewrite)(const PlanPtr& plan, PassContext& context);
-  bool is_optional = true;
+  PassKind kind = PassKind::kImproving;
 };
 
 PlanPtr PruneUnusedColumns(const PlanPtr& plan, PassContext& /*context*/) {
@@ -53,7 +59,7 @@ constexpr Pass kPrune{"prune_columns", PruneUnusedColumns};
 constexpr Pass kInline{"inline_projections", MergeProjections};
 constexpr Pass kSimplify{"simplify", SimplifyPlan};
 constexpr Pass kPushFilters{"push_filters", PushFilters};
-constexpr Pass kReadPublisherCopies{"read_publisher_copies", ReadPublisherCopies, false};
+constexpr Pass kReadPublisherCopies{"read_publisher_copies", ReadPublisherCopies, PassKind::kRequired};
 constexpr Pass kPreaggregate{"preaggregate", Preaggregate};
 
 constexpr std::array kPasses = {
@@ -63,7 +69,7 @@ constexpr std::array kPasses = {
     kSimplify,
     kPushFilters,
     kInline,
-    Pass{"join_partition_totals", JoinPartitionTotals},
+    Pass{"join_partition_totals", JoinPartitionTotals, PassKind::kHeuristic},
     Pass{"merge_aggregates", MergeAggregates},
     Pass{"remove_unique_aggregates", RemoveUniquePublicAggregates},
     kInline,
@@ -75,8 +81,8 @@ constexpr std::array kPasses = {
     Pass{"reorder_joins", ReorderJoins},
     kReadPublisherCopies,
     Pass{"match_owner_extremes", MatchOwnerExtremes},
-    Pass{"decompose_calls", DecomposeCalls, false},
-    Pass{"push_failing_expressions", PushFailingExpressions, false},
+    Pass{"decompose_calls", DecomposeCalls, PassKind::kRequired},
+    Pass{"push_failing_expressions", PushFailingExpressions, PassKind::kRequired},
     kInline,
     Pass{"hoist_denominators", HoistDenominators},
     kInline,
@@ -85,32 +91,32 @@ constexpr std::array kPasses = {
     Pass{"reduce_existence_joins", ReduceExistenceJoins},
     kPreaggregate,
     kInline,
-    Pass{"remove_distinct", RemoveDistinct, false},
+    Pass{"remove_distinct", RemoveDistinct, PassKind::kRequired},
     kInline,
     kPrune,
     // These rewrites leave aggregates that need fewer keys, so aggregate once more.
-    Pass{"separate_quantiles", SeparateQuantiles},
-    Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs},
+    Pass{"separate_quantiles", SeparateQuantiles, PassKind::kHeuristic},
+    Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs, PassKind::kHeuristic},
     Pass{"aggregate_by_join_key", AggregateByJoinKey},
     kPreaggregate,
     kInline,
     Pass{"remove_unique_aggregates", RemoveUniqueAggregates},
     kInline,
-    Pass{"compare_extremes_per_row", CompareExtremesPerRow},
-    Pass{"expand_quantiles", ExpandQuantiles, false},
+    Pass{"compare_extremes_per_row", CompareExtremesPerRow, PassKind::kHeuristic},
+    Pass{"expand_quantiles", ExpandQuantiles, PassKind::kRequired},
     kInline,
     kSimplify,
     kPrune,
     kInline,
     // Shrink the sorts that remain.
-    Pass{"defer_lookups", DeferLookups},
+    Pass{"defer_lookups", DeferLookups, PassKind::kHeuristic},
     Pass{"rank_at_owners", RankAtOwners},
     Pass{"limit_ranked_rows", LimitRankedRows},
     kReadPublisherCopies,
     // Leave to the owners what else they can compute, and share nothing more than is used.
     Pass{"push_expressions", PushExpressions},
-    Pass{"defer_filters", DeferFilters},
-    Pass{"reject_null_keys", RejectNullKeys, false},
+    Pass{"defer_filters", DeferFilters, PassKind::kHeuristic},
+    Pass{"reject_null_keys", RejectNullKeys, PassKind::kRequired},
     kPrune,
     Pass{"bound_needed_ranks", BoundNeededRanks},
 };
@@ -132,6 +138,9 @@ Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::str
     if (disabled_passes.contains(std::string(pass.name))) continue;
     const PlanPtr result = MakeProjection(pass.rewrite(query.root, context), outputs, {});
     if (result == query.root) continue;
+    if (pass.kind == PassKind::kHeuristic &&
+        !decisions.ChooseBoolean({DecisionKind::kRewrite, std::string(pass.name)}, true))
+      continue;
     VerifyPlan(result, analyzer.GetCatalog(), pass.name);
     VerifyVisibility(query.root, result, analyzer, pass.name);
     query.root = result;
@@ -142,7 +151,8 @@ Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::str
 std::vector<std::string> ListOptionalPasses() {
   std::vector<std::string> names;
   for (const Pass& pass : kPasses) {
-    if (pass.is_optional && std::ranges::count(names, pass.name) == 0) names.emplace_back(pass.name);
+    if (pass.kind != PassKind::kRequired && std::ranges::count(names, pass.name) == 0)
+      names.emplace_back(pass.name);
   }
   return names;
 }

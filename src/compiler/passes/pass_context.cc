@@ -1,8 +1,20 @@
 #include "compiler/passes/pass_context.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 #include "plan/expression_traits.h"
 
 namespace tercet {
+
+bool PassContext::ChooseRewrite(std::string_view name, const PlanPtr& plan, bool default_value) const {
+  const ScannedColumns tables = ListScannedColumns(plan);
+  return decisions.ChooseBoolean(
+      {DecisionKind::kRewrite, fmt::format("{} {} {}", name, std::views::keys(tables), default_value)},
+      default_value);
+}
 
 ExpressionPtr PassContext::AppendColumn(PlanPtr& plan, const ExpressionPtr& expression) {
   if (IsColumn(expression)) return expression;

@@ -24,6 +24,10 @@ struct PassContext {
     return analyzer.GetPlacement(plan).placement == Placement::kPublic;
   }
 
+  // Whether to apply the rewrite `name` to `plan`. The plan search also tries the opposite of
+  // `default_value`.
+  bool ChooseRewrite(std::string_view name, const PlanPtr& plan, bool default_value) const;
+
   // Returns a column of `plan` that holds `expression`, after adding it to `plan` if necessary.
   ExpressionPtr AppendColumn(PlanPtr& plan, const ExpressionPtr& expression);
   // Returns a copy of `plan` with fresh ColumnIds. `renaming` receives the copy of each output.

@@ -1,11 +1,20 @@
 #include "compiler/passes/reorder_joins.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <tuple>
 
 #include "plan/expression_traits.h"
+#include "plan/plan_formatter.h"
 
 namespace tercet {
 namespace {
+
+// A cleartext join that can repeat rows more often than this gives way to a secret lookup in one of its
+// inputs.
+constexpr uint64_t kMaxCleartextGrowth = 128;
 
 // Lower is better. A cleartext join without a unique key multiplies the row bound, so a lookup goes first.
 enum class JoinRank {
@@ -13,6 +22,7 @@ enum class JoinRank {
   kCleartextOnKey,
   kCleartextOnCondition,
   kOnUniqueKey,
+  kDeferredCleartext,
   kOnKey,
   kOnCondition,
   kDirected,
@@ -27,6 +37,7 @@ class JoinGraph {
   PlanPtr Reorder(const PlanPtr& plan) {
     Flatten(plan);
     for (PlanPtr& component : components_) component = ApplyFilters(component);
+    if (components_.size() + directed_joins_.size() > 1) SortCanonically(plan);
     while (components_.size() > 1 || !directed_joins_.empty()) ApplyStep(ChooseStep());
     return components_.front();
   }
@@ -39,6 +50,44 @@ class JoinGraph {
     size_t left = 0;
     size_t right = 0;
   };
+
+  // The columns that `plan` scans, and those that its outputs are equated with.
+  std::string DescribeInput(const PlanPtr& plan) const {
+    std::multiset<std::string> names;
+    for (const auto& [table, columns] : ListScannedColumns(plan))
+      names.insert(fmt::format("{}{}", table, columns));
+    const ColumnSet columns = GetColumns(plan);
+    const auto is_output = [&](const ExpressionPtr& member) { return columns.contains(member->column); };
+    for (const std::vector<ExpressionPtr>& members : equal_columns_) {
+      if (std::ranges::any_of(members, is_output)) names.insert(DescribeColumns(members));
+    }
+    return fmt::format("{} {}", names, ListNodes(plan).size());
+  }
+
+  std::string DescribeColumns(const std::vector<ExpressionPtr>& columns) const {
+    std::multiset<std::string> names;
+    for (const ExpressionPtr& column : columns)
+      names.insert(names_.contains(column->column) ? names_.at(column->column) : "");
+    return fmt::format("{}", names);
+  }
+
+  // A component with more rows comes first, and so becomes the left input, whose rows stay where they are.
+  void SortCanonically(const PlanPtr& plan) {
+    names_ = InferColumnNames(plan, context_.analyzer.GetCatalog().federation);
+    std::map<PlanPtr, std::tuple<uint64_t, std::string>> ranks;
+    for (const PlanPtr& component : components_)
+      ranks[component] = {UINT64_MAX - context_.analyzer.GetRowBound(component), DescribeInput(component)};
+    std::ranges::stable_sort(components_, {}, [&](const PlanPtr& component) { return ranks.at(component); });
+    std::map<ColumnId, size_t> component_indexes;
+    for (size_t index = 0; index < components_.size(); ++index) {
+      for (const PlanColumn& column : components_[index]->columns) component_indexes[column.id] = index;
+    }
+    for (std::vector<ExpressionPtr>& members : equal_columns_) {
+      std::ranges::stable_sort(members, {}, [&](const ExpressionPtr& member) {
+        return component_indexes.contains(member->column) ? component_indexes.at(member->column) : SIZE_MAX;
+      });
+    }
+  }
 
   void Flatten(const PlanPtr& plan) {
     const auto reorder = [&](const PlanPtr& input) { return JoinGraph(context_).Reorder(input); };
@@ -155,17 +204,74 @@ class JoinGraph {
                 join_index};
   }
 
-  Step ChooseStep() const {
-    std::optional<Step> best;
-    const auto consider = [&](std::optional<Step> step) {
-      if (step && (!best || step->rank < best->rank)) best = std::move(step);
+  // Stops at the first step of JoinRank::kCleartext.
+  std::vector<Step> ListSteps() const {
+    std::vector<Step> steps;
+    const auto add_step = [&](std::optional<Step> step) {
+      if (step) steps.push_back(std::move(*step));
+      return !steps.empty() && steps.back().rank == JoinRank::kCleartext;
     };
-    for (size_t left = 0; left < components_.size() && (!best || best->rank != JoinRank::kCleartext);
-         ++left) {
-      for (size_t right = left + 1; right < components_.size(); ++right) consider(MakeInnerStep(left, right));
-      for (size_t index = 0; index < directed_joins_.size(); ++index) consider(MakeDirectedStep(left, index));
+    for (size_t left = 0; left < components_.size(); ++left) {
+      for (size_t right = left + 1; right < components_.size(); ++right) {
+        if (add_step(MakeInnerStep(left, right))) return {steps.back()};
+      }
+      for (size_t index = 0; index < directed_joins_.size(); ++index) {
+        if (add_step(MakeDirectedStep(left, index))) return {steps.back()};
+      }
     }
-    return best.value();
+    return steps;
+  }
+
+  // Whether `step` is a secret join that finds at most one row of the component `index`.
+  bool LooksUp(const Step& step, size_t index) const {
+    if (step.rank != JoinRank::kOnUniqueKey || (step.left != index && step.right != index)) return false;
+    const EquiJoinKeys keys = GetEquiJoinKeys(step.join->GetIf<Join>()->condition, components_[index],
+                                              components_[step.left + step.right - index]);
+    return context_.analyzer.IsUnique(components_[index], GetPlainColumns(keys.left));
+  }
+
+  // Two lookups in one register whose results are compared must not become the register's join with itself.
+  bool DefersCleartextJoin(const Step& step, const std::vector<Step>& steps) const {
+    if (step.rank != JoinRank::kCleartextOnKey && step.rank != JoinRank::kCleartextOnCondition) return false;
+    const PlanPtr& left = step.join->inputs[0];
+    const PlanPtr& right = step.join->inputs[1];
+    const auto looks_up_input = [&](const Step& other) {
+      return LooksUp(other, step.left) || LooksUp(other, step.right);
+    };
+    if (std::ranges::none_of(steps, looks_up_input)) return false;
+    PlanAnalyzer& analyzer = context_.analyzer;
+    const bool multiplies_rows =
+        !context_.IsPublic(right) && analyzer.GetRowBound(step.join) / kMaxCleartextGrowth >
+                                         std::max(analyzer.GetRowBound(left), analyzer.GetRowBound(right));
+    return context_.decisions.ChooseBoolean({DecisionKind::kJoinOrder, "defer " + DescribeInput(step.join)},
+                                            multiplies_rows);
+  }
+
+  // Whether the join `step` is on a key by which a secret join has already aligned one of its inputs.
+  bool ContinuesAlignment(const Step& step) const {
+    const ColumnSet columns = GetColumns(step.join->GetIf<Join>()->condition);
+    return std::ranges::any_of(step.join->inputs, [&](const PlanPtr& input) {
+      const auto* join = input->GetIf<Join>();
+      return join != nullptr && context_.IsSecret(input) &&
+             std::ranges::find_first_of(columns, GetColumns(join->condition)) != columns.end();
+    });
+  }
+
+  Step ChooseStep() const {
+    std::vector<Step> steps = ListSteps();
+    for (Step& step : steps) {
+      if (DefersCleartextJoin(step, steps)) step.rank = JoinRank::kDeferredCleartext;
+    }
+    std::ranges::stable_sort(steps, {}, &Step::rank);
+    if (steps.size() == 1 || steps.front().rank < JoinRank::kOnUniqueKey ||
+        steps.front().rank == JoinRank::kCrossProduct)
+      return steps.front();
+    std::erase_if(steps, [](const Step& step) { return step.rank == JoinRank::kCrossProduct; });
+    std::ranges::stable_sort(steps, {}, [&](const Step& step) {
+      return std::tuple(step.rank, context_.analyzer.GetRowBound(step.join), !ContinuesAlignment(step));
+    });
+    return steps[context_.decisions.Choose(
+        {{DecisionKind::kJoinOrder, DescribeInput(steps.front().join)}, steps.size()})];
   }
 
   void ApplyStep(const Step& step) {
@@ -177,9 +283,10 @@ class JoinGraph {
   }
 
   PassContext& context_;
+  ColumnNames names_;
   std::vector<PlanPtr> components_;  // joined by inner joins
-  std::vector<PlanPtr>
-      directed_joins_;  // left, semi, anti and mark joins, whose left input is yet to be chosen
+  // Left, semi, anti and mark joins, whose left input is yet to be chosen.
+  std::vector<PlanPtr> directed_joins_;
   std::vector<ExpressionPtr> conjuncts_;
   std::vector<std::vector<ExpressionPtr>> equal_columns_;
 };

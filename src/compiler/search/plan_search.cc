@@ -10,8 +10,30 @@
 namespace tercet {
 namespace {
 
-// Other queries are likelier to share the operations of a default, so a change must save this fraction.
-constexpr uint64_t kMinSavingDivisor = 32;
+// Other queries are likelier to share the operations of a default, so a change must save at least this.
+uint64_t GetMinSaving(uint64_t bytes) { return std::min<uint64_t>(bytes / 32, 250'000'000); }
+
+// The bytes of the ancestors of operators[index], and with `includes_inputs` of its whole subtree.
+uint64_t CountAffectedBytes(const std::vector<PhysicalOperator>& operators, size_t index,
+                            bool includes_inputs) {
+  uint64_t bytes = includes_inputs ? operators[index].bytes : 0;
+  for (size_t next = index + 1;
+       includes_inputs && next < operators.size() && operators[next].depth > operators[index].depth; ++next)
+    bytes += operators[next].bytes;
+  for (size_t depth = operators[index].depth; index-- > 0;) {
+    if (operators[index].depth >= depth) continue;
+    depth = operators[index].depth;
+    bytes += operators[index].bytes;
+  }
+  return bytes;
+}
+
+bool CanSaveEnough(const Trial& trial, const Decision& decision) {
+  if (trial.refusal || !decision.operator_index) return true;
+  return CountAffectedBytes(trial.lowered.operators, *decision.operator_index,
+                            decision.id.kind != DecisionKind::kCompaction) >
+         AddBounds(decision.added_bytes, GetMinSaving(trial.cost->bytes));
+}
 
 }  // namespace
 
@@ -34,7 +56,7 @@ void PlanSearch::ImprovePlan(uint64_t work_budget, const KeyListUses& key_list_u
     spdlog::debug("alternative {} of decision \"{}\" scores {} bytes against {}, with work {}",
                   change->second, change->first.name, score, best_score, trial.work);
     if (std::pair(trial.refusal.has_value(), score) <
-        std::pair(best_.refusal.has_value(), best_score - best_score / kMinSavingDivisor)) {
+        std::pair(best_.refusal.has_value(), best_score - GetMinSaving(best_score))) {
       best_ = std::move(trial);
     } else {
       ++failure_counts_[change->first.kind];
@@ -52,7 +74,8 @@ std::set<std::string> PlanSearch::ListKeyLists() const {
 }
 
 // Kinds take turns, so that one with many useless alternatives cannot use up the budget. Within a kind, all
-// second alternatives precede the third ones, from the leaves up.
+// second alternatives precede the third ones, from the leaves up. Compactions start at the root, because a
+// low one takes the key index from the joins above it.
 std::optional<PlanSearch::Change> PlanSearch::FindNextChange() const {
   const auto get_rank = [&](const Change& change) {
     const DecisionKind kind = change.first.kind;
@@ -60,10 +83,12 @@ std::optional<PlanSearch::Change> PlanSearch::FindNextChange() const {
   };
   std::optional<Change> next;
   for (const Decision& decision : best_.decisions.GetHistory()) {
-    if (best_.cost && decision.max_saved_bytes < best_.cost->bytes / kMinSavingDivisor) continue;
+    if (!CanSaveEnough(best_, decision)) continue;
+    const bool prefers_later = decision.id.kind == DecisionKind::kCompaction;
     for (size_t alternative = 1; alternative < decision.alternative_count; ++alternative) {
       Change change{decision.id, alternative};
-      if (!tried_changes_.contains(change) && (!next || get_rank(change) < get_rank(*next)))
+      if (!tried_changes_.contains(change) && (!next || get_rank(change) < get_rank(*next) ||
+                                               (prefers_later && get_rank(change) == get_rank(*next))))
         next = std::move(change);
     }
   }

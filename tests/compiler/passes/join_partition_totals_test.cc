@@ -21,7 +21,7 @@ TEST(JoinPartitionTotalsTest, PreaggregatesBothSidesUnderAggregate) {
       "SELECT count(*) FROM (SELECT sum(days) OVER (PARTITION BY patient_id) total FROM visits) "
       "WHERE total > 5";
   EXPECT_EQ(OptimizeToOutline(sql),
-            "Aggregate(InnerJoin([Aggregate(visits)], Filter(Aggregate([Aggregate(visits)]))))");
+            "Aggregate(InnerJoin(Filter(Aggregate([Aggregate(visits)])), [Aggregate(visits)]))");
 }
 
 TEST(JoinPartitionTotalsTest, SkipsWindowThatSortsForAnotherCall) {

@@ -44,7 +44,7 @@ TEST(ReorderJoinsTest, PrefersPublicLookupToPublicJoinThatRepeatsRows) {
       "SELECT count(*) FROM patients p, visits v, diagnoses d WHERE p.patient_id = v.patient_id AND"
       " code = diagnosis AND severity < parent_id";
   EXPECT_EQ(OptimizeToOutline(sql),
-            "Aggregate(InnerJoin([patients], [Aggregate(InnerJoin(visits, diagnoses))]))");
+            "Aggregate(InnerJoin([Aggregate(InnerJoin(visits, diagnoses))], [patients]))");
 }
 
 TEST(ReorderJoinsTest, AvoidsCrossProduct) {
@@ -52,8 +52,8 @@ TEST(ReorderJoinsTest, AvoidsCrossProduct) {
       "SELECT count(*) FROM visits v, prescriptions r, patients p WHERE v.patient_id = p.patient_id"
       " AND r.patient_id = p.patient_id";
   EXPECT_EQ(OptimizeToOutline(sql),
-            "Aggregate(InnerJoin(InnerJoin([Aggregate(visits)], [patients]), "
-            "Aggregate([Aggregate(prescriptions)])))");
+            "Aggregate(InnerJoin([Aggregate(visits)], InnerJoin(Aggregate([Aggregate(prescriptions)]), "
+            "[patients])))");
 }
 
 TEST(ReorderJoinsTest, KeepsPublicJoinOnPaddedColumnAboveLeftJoin) {
@@ -61,8 +61,7 @@ TEST(ReorderJoinsTest, KeepsPublicJoinOnPaddedColumnAboveLeftJoin) {
       "SELECT count(*) FROM patients LEFT JOIN visits USING (patient_id) JOIN diagnoses ON code = "
       "coalesce(diagnosis, 'unseen')";
   EXPECT_EQ(OptimizeToOutline(sql),
-            "Aggregate(InnerJoin(LeftJoin([patients], Aggregate(Aggregate([Aggregate(visits)]))), "
-            "[diagnoses]))");
+            "Aggregate(InnerJoin(LeftJoin([patients], Aggregate([Aggregate(visits)])), [diagnoses]))");
 }
 
 }  // namespace
