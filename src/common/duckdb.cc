@@ -36,12 +36,20 @@ DuckDbErrorKind ClassifyError(std::string_view message) {
       {"Invalid type Error", kStatement},
       {"Not implemented Error", kStatement},
       {"INTERRUPT Error", kInterrupted},
+      {"Out of Memory Error: could not allocate block", kLimitExceeded},
+      {"Out of Memory Error: failed to allocate data", kLimitExceeded},
+      {"Out of Memory Error: failed to offload data block", kLimitExceeded},
+      {"Out of Memory Error: failed to pin block", kLimitExceeded},
+      {"Out of Memory Error: failed to reserve memory", kLimitExceeded},
       {"Out of Memory Error", kOutOfMemory},
+      {"IO Error", kEnvironment},
+      {"FATAL Error", kEnvironment},
+      {"ADBC Error", kEnvironment},
   });
   for (const auto& [prefix, kind] : kPrefixes) {
     if (message.starts_with(prefix)) return kind;
   }
-  return kEnvironment;
+  return kUnclassified;
 }
 
 // Calls an ADBC function, whose last parameter receives the error, and throws if it fails.
@@ -52,7 +60,8 @@ void CallAdbc(Function function, Arguments... arguments) {
   const std::string message = error.message != nullptr ? error.message : "";
   if (error.release != nullptr) error.release(&error);
   if (status == ADBC_STATUS_OK) return;
-  throw DuckDbError(message.empty() ? std::format("ADBC call failed with status {}", status) : message);
+  throw DuckDbError(message.empty() ? std::format("ADBC Error: a call failed with status {}", status)
+                                    : message);
 }
 
 const AdbcDriver& GetDriver() {
@@ -83,6 +92,7 @@ std::vector<std::pair<std::string, std::string>> ListSettings(const DuckDbOption
       {"autoload_known_extensions", "false"},
       {"arrow_lossless_conversion", "true"},
       {"arrow_large_buffer_size", "true"},
+      {"disable_database_invalidation", "true"},
       {"threads", std::to_string(options.thread_count)},
       {"temp_directory", options.temp_directory.string()},
       {"enable_external_access", options.enable_external_access ? "true" : "false"}};
@@ -137,6 +147,9 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
   for (const std::string& name : options.optimizers)
     Check(std::erase(disabled_optimizers, name) == 1, "options.optimizers has an unknown name");
   connection.Execute(fmt::format("SET disabled_optimizers = '{}'", fmt::join(disabled_optimizers, ",")));
+  // DuckDB 1.5.1 ignores this setting among the options of a new database.
+  if (options.spill_limit_bytes)
+    connection.Execute(std::format("SET max_temp_directory_size = '{}B'", *options.spill_limit_bytes));
 }
 
 struct ResultStream::State {
@@ -147,7 +160,7 @@ struct ResultStream::State {
   void CheckStatus(int status) {
     if (status == 0) return;
     const char* message = stream.get_last_error(&stream);
-    throw DuckDbError(message != nullptr ? message : "cannot convert a query result to Arrow");
+    throw DuckDbError(message != nullptr ? message : "ADBC Error: cannot convert a query result to Arrow");
   }
 
   AdbcHandle<AdbcStatement, &AdbcDriver::StatementRelease> statement;

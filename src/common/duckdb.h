@@ -17,11 +17,13 @@
 namespace tercet {
 
 enum class DuckDbErrorKind {
-  kData,         // a value caused it: conversion, overflow, invalid input, a violated constraint
-  kStatement,    // the SQL text caused it: parser, binder, catalog, permission
-  kInterrupted,  // DuckDbConnection::Cancel
-  kOutOfMemory,
-  kEnvironment,  // I/O, and every other failure of DuckDB
+  kData,           // a value caused it: conversion, overflow, invalid input, a violated constraint
+  kStatement,      // the SQL text caused it: parser, binder, catalog, permission
+  kInterrupted,    // DuckDbConnection::Cancel
+  kLimitExceeded,  // the statement needs more than memory_limit_bytes or spill_limit_bytes
+  kOutOfMemory,    // the operating system refused an allocation
+  kEnvironment,    // I/O
+  kUnclassified,   // such as a failed assertion of DuckDB
 };
 
 // what() is DuckDB's message. It may quote values, so it must not leave the organization (I6).
@@ -43,6 +45,7 @@ struct DuckDbOptions {
   size_t thread_count = 1;
   std::optional<uint64_t> memory_limit_bytes;  // default: 80% of the machine's memory
   std::filesystem::path temp_directory;        // empty: never spill to disk
+  std::optional<uint64_t> spill_limit_bytes;   // default: 90% of the free space of temp_directory
   bool enable_external_access = false;         // whether SQL may read and write files
   // The only optimizers that run, by their names in duckdb_optimizers(). Without any, DuckDB evaluates a
   // query as written, which defines the reference answer.

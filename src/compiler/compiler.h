@@ -18,7 +18,9 @@ struct QueryText {
 
 struct CompileOptions {
   std::string recipient;
-  uint64_t hash_seed = 0;
+  uint64_t hash_seed = 0;  // assigns keys to partitions
+  // Selects the hashes that stand for keys in equality tests. It must be unknown when the keys are chosen.
+  uint64_t fingerprint_seed = 0;
   // The rows of a key index per partition that the compiler aims for.
   uint64_t partition_rows = 32'768;
   std::set<std::string> disabled_passes;  // for tests

@@ -1,24 +1,36 @@
 #include "local/task_database.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <format>
-#include <utility>
+#include <mutex>
+#include <set>
 
 #include "common/error.h"
 
 namespace tercet {
+namespace {
+
+bool CanAllocate(size_t byte_count) {
+  void* address = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return address != MAP_FAILED && munmap(address, byte_count) == 0;
+}
+
+}  // namespace
 
 void ThrowIfStopped(const std::stop_token& stop_token) {
   if (stop_token.stop_requested()) throw EnvironmentError("the local task was cancelled");
 }
 
 TaskDatabase::TaskDatabase(const std::filesystem::path& parent_directory, const std::stop_token& stop_token,
-                           uint64_t memory_bytes)
-    : directory_(parent_directory),
+                           const TaskLimits& limits)
+    : limits_(limits),
+      directory_(parent_directory),
       connection_(DuckDbDatabase({.thread_count = 1,
-                                  .memory_limit_bytes = memory_bytes,
+                                  .memory_limit_bytes = limits.memory_bytes,
                                   .temp_directory = directory_.GetPath() / "spill",
+                                  .spill_limit_bytes = limits.spill_bytes,
                                   .enable_external_access = true,
                                   .optimizers = ListAllowedOptimizers()})),
       stop_token_(stop_token),
@@ -32,10 +44,51 @@ DuckDbConnection& TaskDatabase::GetConnection() {
   return connection_;
 }
 
-bool TaskDatabase::RaiseMemoryLimit() {
-  if (std::exchange(is_memory_limit_raised_, true)) return false;
-  GetConnection().Execute(std::format("SET memory_limit = '{}B'", kMaxLocalTaskMemoryBytes));
-  return true;
+std::optional<QueryError> TaskDatabase::CatchQueryError(const std::function<void()>& run_sql) {
+  std::set<DuckDbErrorKind> earlier_kinds;
+  while (true) {
+    using enum DuckDbErrorKind;
+    try {
+      if (earlier_kinds.contains(kLimitExceeded)) {
+        RunWithMaxMemory(run_sql);
+      } else {
+        run_sql();
+      }
+      return std::nullopt;
+    } catch (const DuckDbError& error) {
+      const DuckDbErrorKind kind = error.GetKind();
+      const std::string message = error.what();
+      // DuckDB reports a damaged temporary file as invalid input.
+      const bool names_file = message.find(directory_.GetPath().string()) != std::string::npos;
+      if (kind == kInterrupted || kind == kOutOfMemory || kind == kEnvironment ||
+          (names_file && kind == kData && message.starts_with("Invalid Input")))
+        throw;
+      // DuckDB's codecs report a failed allocation as an unclassified error.
+      if (kind == kUnclassified && !CanAllocate(limits_.memory_bytes)) throw;
+      const bool may_succeed = kind == kUnclassified ||
+                               (kind == kLimitExceeded && limits_.max_memory_bytes > limits_.memory_bytes);
+      if (!may_succeed || !earlier_kinds.insert(kind).second)
+        return QueryError{kind == kLimitExceeded, message};
+    }
+  }
+}
+
+void TaskDatabase::RunWithMaxMemory(const std::function<void()>& run_sql) {
+  static std::timed_mutex mutex;
+  std::unique_lock lock(mutex, std::defer_lock);
+  while (!lock.try_lock_until(std::chrono::system_clock::now() + std::chrono::milliseconds(100)))
+    ThrowIfStopped(stop_token_);
+  const auto set_limit = [&](uint64_t byte_count) {
+    GetConnection().Execute(std::format("SET memory_limit = '{}B'", byte_count));
+  };
+  set_limit(limits_.max_memory_bytes);
+  try {
+    run_sql();
+  } catch (const DuckDbError&) {
+    set_limit(limits_.memory_bytes);
+    throw;
+  }
+  set_limit(limits_.memory_bytes);
 }
 
 std::filesystem::path TaskDatabase::MakeTemporaryPath() {
@@ -43,10 +96,10 @@ std::filesystem::path TaskDatabase::MakeTemporaryPath() {
 }
 
 void RunWithDatabase(const std::filesystem::path& output_directory, const std::stop_token& stop_token,
-                     const std::function<void(TaskDatabase&)>& run_task, uint64_t memory_bytes) {
+                     const std::function<void(TaskDatabase&)>& run_task, const TaskLimits& limits) {
   try {
     std::filesystem::create_directories(output_directory);
-    TaskDatabase database(output_directory, stop_token, memory_bytes);
+    TaskDatabase database(output_directory, stop_token, limits);
     run_task(database);
   } catch (const std::filesystem::filesystem_error& error) {
     throw EnvironmentError(error.what());
@@ -55,7 +108,9 @@ void RunWithDatabase(const std::filesystem::path& output_directory, const std::s
     spdlog::error("event=duckdb_failed cause={:?}", error.what());
     Check(error.GetKind() != DuckDbErrorKind::kStatement,
           "DuckDB rejected the SQL of a local task; the worker's log has the cause");
-    throw EnvironmentError(error.GetKind() == DuckDbErrorKind::kOutOfMemory
+    if (error.GetKind() == DuckDbErrorKind::kOutOfMemory)
+      throw EnvironmentError("the worker is out of memory");
+    throw EnvironmentError(error.GetKind() == DuckDbErrorKind::kLimitExceeded
                                ? "a local task exceeded its memory limit"
                                : "a local task failed in DuckDB; the worker's log has the cause");
   }

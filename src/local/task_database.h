@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <stop_token>
 #include <string>
 
@@ -15,25 +16,44 @@ namespace tercet {
 // Throws EnvironmentError if a stop is requested.
 void ThrowIfStopped(const std::stop_token& stop_token);
 
-// Uses one thread, so that row order and floating-point sums repeat, and at first at most `memory_bytes`.
+// Equal for all attempts of a task, so that all exceed them or none does.
+struct TaskLimits {
+  uint64_t memory_bytes = kLocalTaskMemoryBytes;         // DuckDB spills above this
+  uint64_t max_memory_bytes = kMaxLocalTaskMemoryBytes;  // for operators that cannot spill, such as quantiles
+  std::optional<uint64_t> spill_bytes;
+};
+
+// A failure of a statement that follows from the query and the data alone.
+struct QueryError {
+  bool is_limit_exceeded = false;  // one of TaskLimits
+  std::string message;             // may quote values
+};
+
+// Uses one thread, so that row order and floating-point sums repeat.
 class TaskDatabase {
  public:
   // Temporary files go into a new subdirectory of `parent_directory`, which the destructor removes.
   TaskDatabase(const std::filesystem::path& parent_directory, const std::stop_token& stop_token,
-               uint64_t memory_bytes = kLocalTaskMemoryBytes);
+               const TaskLimits& limits = {});
 
   // Throws EnvironmentError once a stop is requested. A statement that is already running throws DuckDbError.
   DuckDbConnection& GetConnection();
   const std::stop_token& GetStopToken() const { return stop_token_; }
-  // For operators that cannot spill, such as quantiles. Returns false if the limit is at its maximum already.
-  bool RaiseMemoryLimit();
+  const TaskLimits& GetLimits() const { return limits_; }
+  // Returns the error of `run_sql` if every attempt of the task would have it. A failure of the environment
+  // propagates. May call `run_sql` again, with TaskLimits::max_memory_bytes or to see whether an error
+  // repeats.
+  std::optional<QueryError> CatchQueryError(const std::function<void()>& run_sql);
   // A temporary path that does not exist yet.
   std::filesystem::path MakeTemporaryPath();
 
  private:
+  // One task of the process at a time does this, so that the raised limits do not add up.
+  void RunWithMaxMemory(const std::function<void()>& run_sql);
+
+  TaskLimits limits_;
   TemporaryDirectory directory_;
   size_t path_count_ = 0;
-  bool is_memory_limit_raised_ = false;
   DuckDbConnection connection_;
   std::stop_token stop_token_;
   std::stop_callback<std::function<void()>> stop_callback_;
@@ -42,7 +62,6 @@ class TaskDatabase {
 // Calls `run_task` with a new database. Turns a DuckDbError that escapes it into the exceptions of
 // LocalJob::RunTask, without DuckDB's text, which may quote values and goes to the log only (I6).
 void RunWithDatabase(const std::filesystem::path& output_directory, const std::stop_token& stop_token,
-                     const std::function<void(TaskDatabase&)>& run_task,
-                     uint64_t memory_bytes = kLocalTaskMemoryBytes);
+                     const std::function<void(TaskDatabase&)>& run_task, const TaskLimits& limits = {});
 
 }  // namespace tercet

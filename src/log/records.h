@@ -128,6 +128,7 @@ struct BatchRecord {
   std::string plan_hash;
   std::string business_date;            // empty: the latest deliveries
   std::set<std::string> absent_owners;  // their private tables count as empty
+  uint64_t fingerprint_seed = 0;
 };
 
 struct StoredOutput {

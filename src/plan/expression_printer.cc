@@ -45,6 +45,15 @@ std::optional<std::string> PrintPredicate(const std::string& function,
                      fmt::join(arguments.begin() + 1, arguments.end(), ", "));
 }
 
+// The binder passes an omitted bound as an empty list, which it accepts only from this syntax.
+std::string PrintSlice(const Expression& call, std::vector<std::string> arguments) {
+  for (const size_t index : {1, 2}) {
+    if (call.arguments.at(index)->type.kind == TypeKind::kOther)
+      arguments[index] = index == 2 && arguments.size() == 4 ? "-" : "";
+  }
+  return fmt::format("({})[{}]", arguments.front(), fmt::join(arguments.begin() + 1, arguments.end(), " : "));
+}
+
 std::string PrintFunction(const Expression& call, const std::vector<std::string>& arguments) {
   // The lambda hides the argument from DuckDB's common subexpression elimination, which would move it out of
   // TRY. It also copies the selected rows: inside a CASE branch, the TRY of DuckDB 1.5.1 returns values of
@@ -57,6 +66,8 @@ std::string PrintFunction(const Expression& call, const std::vector<std::string>
     text = PrintExactArithmetic(call, arguments);
   } else if (call.function == "quantile_list") {
     text = fmt::format("CASE WHEN {} IS NOT NULL THEN [{}] END", arguments.at(0), fmt::join(arguments, ", "));
+  } else if (call.function == "array_slice") {
+    text = PrintSlice(call, arguments);
   } else if (call.function == "average") {
     text = PrintAverage(call, arguments);
   } else {

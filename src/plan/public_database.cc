@@ -56,7 +56,9 @@ struct PublicDatabase::State {
     try {
       return connection.QueryRows(sql).rows;
     } catch (const DuckDbError& error) {
-      if (error.GetKind() == DuckDbErrorKind::kEnvironment) throw EnvironmentError(error.what());
+      if (error.GetKind() == DuckDbErrorKind::kEnvironment ||
+          error.GetKind() == DuckDbErrorKind::kOutOfMemory)
+        throw EnvironmentError(error.what());
       // The lines after the first quote generated SQL, which the user has never seen.
       const std::string message = error.what();
       throw UserError(message.substr(0, message.find('\n')));

@@ -189,9 +189,11 @@ class PlanPrinter {
   }
 
   static std::string PrintOperator(const Window& window, const PlanNode& node, const Strings& inputs) {
-    const std::string partitions =
-        window.partitions.empty() ? ""
-                                  : "PARTITION BY " + JoinWithCommas(PrintExpressions(window.partitions));
+    // Without both clauses, DuckDB 1.5.1 streams the window and repeats rows of a UNION ALL (its issue
+    // 25995).
+    Strings keys = PrintExpressions(window.partitions);
+    if (keys.empty()) keys.emplace_back("TRUE");
+    const std::string partitions = "PARTITION BY " + JoinWithCommas(keys);
     Strings items = PrintColumns(node.inputs[0]->columns);
     for (const auto& [call, frame] : window.calls) {
       items.push_back(std::format("{} OVER ({}{} {} BETWEEN {} AND {}{})", PrintCall(call), partitions,

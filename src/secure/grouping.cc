@@ -126,11 +126,11 @@ size_t Grouping::GetMaxGroupSize() const {
   return scope_ == RowScope::kTable ? GetShape().GetTotalRowCount() : max_group_size_;
 }
 
-Grouping Grouping::Cache(const CacheKey& key) const {
+std::pair<Grouping, ValueId> Grouping::Cache(const CacheKey& key, ValueId input_errors) const {
   Check(sort_ && scope_ == RowScope::kPartition, "only a sort within partitions can be cached");
-  const std::vector<ValueId> values =
-      builder_->AddCachedValues(key, {sort_->GetPermutations().front(), is_group_end_, compaction_});
-  return {*builder_, values[0], values[1], values[2], max_group_size_};
+  const std::vector<ValueId> values = builder_->AddCachedValues(
+      key, {sort_->GetPermutations().front(), is_group_end_, compaction_, input_errors});
+  return {{*builder_, values[0], values[1], values[2], max_group_size_}, values[3]};
 }
 
 Grouping Grouping::SelectRows(std::vector<RowSegment> segments, size_t max_group_size) const {

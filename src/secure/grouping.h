@@ -40,7 +40,8 @@ class Grouping {
 
   // An equivalent grouping, which may be that of an earlier batch with the same `key`. Its order of the
   // groups is arbitrary. Needs a sort, in RowScope::kPartition.
-  Grouping Cache(const CacheKey& key) const;
+  // The second result is the Boolean `input_errors` of the batch that built the grouping.
+  std::pair<Grouping, ValueId> Cache(const CacheKey& key, ValueId input_errors) const;
 
   Shape GetShape() const { return builder_->GetShape(is_group_end_); }
   // RowScope::kPartition if there is one partition.

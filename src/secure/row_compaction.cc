@@ -18,9 +18,8 @@ RowCompaction::RowCompaction(SecureContext& context, Shape shape, const Conditio
   permutation_ = BuildCompaction(builder, marks);
   is_marked_ = builder.AddPermute(permutation_, marks);
   if (options.capacity >= builder.GetShape(marks).row_count) return;
-  context.AddError({options.overflow_error,
-                    {shape.partition_count, 1},
-                    {.terms = {SliceRows(builder, is_marked_, options.capacity, 1)}}});
+  has_overflow_ = {.terms = {SliceRows(builder, is_marked_, options.capacity, 1)}};
+  context.AddError({options.overflow_error, {shape.partition_count, 1}, has_overflow_});
   is_marked_ = SliceRows(builder, is_marked_, 0, options.capacity);
 }
 

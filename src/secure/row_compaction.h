@@ -24,6 +24,8 @@ class RowCompaction {
   Block Compact(const Block& block) const;
   // Returns each row of `value` to the row that it came from. Rows that were not marked get arbitrary values.
   ValueId Expand(ValueId value) const;
+  // One row per partition: its marked rows exceed the capacity.
+  const Condition& TestOverflow() const { return has_overflow_; }
 
  private:
   ValueId Deal(ValueId value) const;
@@ -33,6 +35,7 @@ class RowCompaction {
   std::optional<ValueId> before_dealing_;  // a permutation
   ValueId permutation_ = 0;
   ValueId is_marked_ = 0;  // in the compacted rows
+  Condition has_overflow_ = kFalseCondition;
 };
 
 }  // namespace tercet

@@ -22,8 +22,8 @@ inline Catalog MakeCatalog(const Federation& federation, const CatalogContent& c
   return {federation, content.manifests, content.public_rows, content.size_bounds, content.public_statistics};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, partition_rows, disabled_passes,
-                                   absent_owners)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, fingerprint_seed, partition_rows,
+                                   disabled_passes, absent_owners)
 
 struct CompileInput {
   CatalogContent catalog;

@@ -74,7 +74,7 @@ TEST_F(DuckDbTest, ClassifiesErrors) {
   EXPECT_EQ(GetErrorKind("SELEC 1"), DuckDbErrorKind::kStatement);
   EXPECT_EQ(GetErrorKind("SELECT * FROM missing"), DuckDbErrorKind::kStatement);
   EXPECT_EQ(GetErrorKind("SELECT * FROM read_csv('input.csv')"), DuckDbErrorKind::kStatement);
-  EXPECT_EQ(GetErrorKind("SELECT list(i) FROM range(100000000) t(i)"), DuckDbErrorKind::kOutOfMemory);
+  EXPECT_EQ(GetErrorKind("SELECT list(i) FROM range(100000000) t(i)"), DuckDbErrorKind::kLimitExceeded);
   EXPECT_EQ(GetErrorKind("SELECT 1; SELECT 2"), std::nullopt);
 }
 

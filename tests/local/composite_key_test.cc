@@ -48,10 +48,10 @@ TEST_P(CompositeKeyTest, MatchesTheReference) {
 }
 
 // The index is a function of the keys that the regulator receives, and shows how often each occurs (I3).
-TEST_P(CompositeKeyTest, HidesHowManyKeysShareTheFirstColumn) {
+TEST_P(CompositeKeyTest, HidesTheOtherColumnsAndTheirErrors) {
   TestFederation federation(GetDataSet().catalog.federation);
   AddSnapshots(GetDataSet(), federation);
-  const BatchPlan plan = CompileBatch(federation.GetCatalog(), {{"query", kQueries[0]}}, options_);
+  BatchPlan plan = CompileBatch(federation.GetCatalog(), {{"query", kQueries[0]}}, options_);
   const auto compute_index = [&](const std::string& hour) {
     federation.AddQuery("calls", "east",
                         "SELECT 1, 'n' || i // 8, " + hour + ", true, 1 FROM range(400) t(i)");
@@ -67,6 +67,12 @@ TEST_P(CompositeKeyTest, HidesHowManyKeysShareTheFirstColumn) {
   const auto with_one_hour = compute_index("5");
   EXPECT_FALSE(with_one_hour.empty());
   EXPECT_EQ(compute_index("i % 8"), with_one_hour);
+  // As if a public table had lost the hours from 8 on, which fails the list of whole keys.
+  for (InputSource& source : plan.inputs) {
+    auto* input = std::get_if<ColumnInput>(&source);
+    if (input != nullptr && input->bounds.range.maximum == 23) input->bounds.range.maximum = 7;
+  }
+  EXPECT_EQ(compute_index("20"), with_one_hour);
 }
 
 INSTANTIATE_TEST_SUITE_P(OneAndSeveralPartitions, CompositeKeyTest, testing::Values(32768, 300));

@@ -2,6 +2,7 @@
 // queries.
 #include <gmock/gmock.h>
 
+#include "local/exchange.h"
 #include "tests/local/support/sql_batch.h"
 
 namespace tercet {
@@ -21,6 +22,23 @@ TEST(DeferredErrorsTest, FailsEvenIfHavingRemovesEveryGroup) {
     ASSERT_EQ(result.refusal, std::nullopt);
     EXPECT_THAT(result.answer.error, testing::Optional(testing::HasSubstr("out of range")));
   }
+}
+
+// The filter keeps about 250 of 4,000 keys. The first form keeps them in one partition.
+TEST(DeferredErrorsTest, TellsAnUnevenResultFromOneWithTooManyRows) {
+  const SqlDataSet& data_set = GetSqlDataSet("boundaries");
+  TestFederation federation(data_set.catalog.federation);
+  AddSnapshots(data_set, federation);
+  federation.AddQuery("postings", "north", "SELECT range, 1, 1, '2026-01-01' FROM range(4000)");
+  Catalog catalog = federation.GetCatalog();
+  const auto get_error = [&](const std::string& bucket, uint64_t max_result_rows) {
+    catalog.federation.limits.max_result_rows = max_result_rows;
+    const std::string sql = "SELECT count(*) FROM postings WHERE " + bucket + " = 0 GROUP BY account";
+    return RunSqlBatch(federation, catalog, {sql}, {.partition_rows = 256}).front().answer.error.value_or("");
+  };
+  EXPECT_THAT(get_error(FormatHashBucket({"account"}, 16), 320), testing::HasSubstr("partition overflowed"));
+  EXPECT_THAT(get_error(FormatHashBucket({"account"}, 16), 150), testing::HasSubstr("more rows"));
+  EXPECT_EQ(get_error("account % 16", 320), "");
 }
 
 }  // namespace

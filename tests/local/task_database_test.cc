@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <format>
 #include <future>
 
 #include "common/error.h"
@@ -37,16 +38,56 @@ TEST(TaskDatabaseTest, KeepsValuesOutOfExceptions) {
               ThrowsMessage<EnvironmentError>(Not(HasSubstr("marker"))));
 }
 
-TEST(TaskDatabaseTest, RaisesTheMemoryLimitOnce) {
+TEST(TaskDatabaseTest, RaisesTheMemoryLimitForOneStatement) {
+  const TemporaryDirectory directory;
+  TaskDatabase database(directory.GetPath(), {}, {.memory_bytes = 16 << 20, .max_memory_bytes = 128 << 20});
+  const auto collect = [&](int row_count) {
+    return database.CatchQueryError([&] {
+      database.GetConnection().Execute(std::format("SELECT len(list(range)) FROM range({})", row_count));
+    });
+  };
+  EXPECT_FALSE(collect(4'000'000));
+  EXPECT_TRUE(collect(100'000'000).value().is_limit_exceeded);
+  EXPECT_EQ(database.GetConnection().QueryRows("SELECT current_setting('memory_limit')").rows[0][0],
+            SqlValue("16.0 MiB"));
+}
+
+TEST(TaskDatabaseTest, LimitsTheSpilledBytes) {
+  const TemporaryDirectory directory;
+  TaskDatabase database(directory.GetPath(), {}, {16 << 20, 16 << 20, 8 << 20});
+  const std::optional<QueryError> error = database.CatchQueryError([&] {
+    database.GetConnection().Execute("CREATE TABLE t AS SELECT hash(range) FROM range(100000000)");
+  });
+  ASSERT_TRUE(error);
+  EXPECT_TRUE(error->is_limit_exceeded);
+  EXPECT_THAT(error->message, HasSubstr("max_temp_directory_size"));
+}
+
+TEST(TaskDatabaseTest, NeverBlamesTheQueryForAFailureOfTheEnvironment) {
   const TemporaryDirectory directory;
   TaskDatabase database(directory.GetPath(), {});
-  const auto get_limit = [&] {
-    return database.GetConnection().QueryRows("SELECT current_setting('memory_limit')").rows[0][0];
+  for (const char* message : {"Out of Memory Error: Allocation failure", "IO Error: Could not write file",
+                              "Out of Memory Error: Failed to allocate block of 8 bytes (bad allocation)"}) {
+    EXPECT_THROW(database.CatchQueryError([&] { throw DuckDbError(message); }), DuckDbError) << message;
+  }
+  const std::filesystem::path path = database.MakeTemporaryPath();
+  WriteFileAtomically(path, "a truncated temporary file");
+  const auto read_file = [&] {
+    database.GetConnection().Execute("FROM read_parquet(" + QuoteString(path.string()) + ")");
   };
-  EXPECT_EQ(get_limit(), SqlValue("512.0 MiB"));
-  EXPECT_TRUE(database.RaiseMemoryLimit());
-  EXPECT_EQ(get_limit(), SqlValue("3.0 GiB"));
-  EXPECT_FALSE(database.RaiseMemoryLimit());
+  EXPECT_THROW(database.CatchQueryError(read_file), DuckDbError);
+}
+
+TEST(TaskDatabaseTest, BlamesTheQueryForAnUnclassifiedErrorOnlyIfItRepeats) {
+  const TemporaryDirectory directory;
+  TaskDatabase database(directory.GetPath(), {});
+  const auto fail = [&](int failure_count) {
+    return database.CatchQueryError([&] {
+      if (failure_count-- > 0) throw DuckDbError("INTERNAL Error: an assertion failed");
+    });
+  };
+  EXPECT_FALSE(fail(1));
+  EXPECT_TRUE(fail(2));
 }
 
 }  // namespace

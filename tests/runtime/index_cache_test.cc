@@ -11,8 +11,8 @@ namespace tercet {
 namespace {
 
 constexpr const char* kSchema = R"(
-CREATE TABLE sales (customer_id INTEGER NOT NULL, amount INTEGER NOT NULL);
-CREATE TABLE refunds (customer_id INTEGER NOT NULL, amount INTEGER NOT NULL);)";
+CREATE TABLE sales (customer_id VARCHAR NOT NULL, amount INTEGER NOT NULL);
+CREATE TABLE refunds (customer_id VARCHAR NOT NULL, amount INTEGER NOT NULL);)";
 constexpr const char* kFederation = R"(
 schema = "schema.sql"
 computing_parties = ["office", "north", "south"]
@@ -103,6 +103,25 @@ TEST_F(IndexCacheTest, NewQueriesReuseTheSortedAndTheDerivedIndexOfAnEarlierBatc
   EXPECT_GT(RunBatch({kNewQuery}), 2 * cached_bytes);
   ++spec_.options.hash_seed;
   EXPECT_GT(RunBatch({kNewJoinQuery}), 2 * cached_join_bytes);
+}
+
+TEST_F(IndexCacheTest, AnIndexOfAFailedKeyListGivesNoAnswer) {
+  const auto run_failing_batch = [&] {
+    spec_.batch_id += "+";
+    spec_.queries = {{"query", kNewQuery}};
+    cluster_->StartBatch(spec_);
+    const std::optional<std::string> error = cluster_->WaitForResult(spec_.batch_id, 0).answer.error;
+    cluster_->ReleaseBatch(spec_.batch_id);
+    return error.value_or("");
+  };
+  size_t& max_length = spec_.catalog.manifests.at("sales").at("north").columns[0].max_length;
+  size_t& other_max_length = spec_.catalog.manifests.at("sales").at("south").columns[0].max_length;
+  const size_t true_length = std::exchange(max_length, other_max_length = 1);
+  EXPECT_THAT(run_failing_batch(), testing::HasSubstr("exceeds"));
+  max_length = other_max_length = true_length;
+  EXPECT_THAT(run_failing_batch(), testing::HasSubstr("partition overflowed"));
+  ++spec_.options.hash_seed;
+  RunBatch({kNewQuery});
 }
 
 TEST_F(IndexCacheTest, LostOrCorruptSharesAreRepairedOrRecomputed) {

@@ -151,8 +151,7 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
                                       bool is_input_ordered) {
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "aggregate_type", "filter", "order_bys"});
-  const std::string function =
-      IsSubqueryCheck(json, "first") ? "min" : ResolveAggregateFunction(GetString(json, "name"));
+  const std::string function = ResolveAggregateFunction(GetString(json, "name"));
   AggregateCall call{function,
                      {},
                      json.at("aggregate_type") == "DISTINCT",
@@ -166,7 +165,9 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
     return ImportExtremeOfRow(json, std::move(call), importer);
   const bool has_order = HasValue(json, "order_bys");
   if (DependsOnRowOrder(function) || (function == "any_value" && has_order)) {
-    if (!has_order && function != "mode" && is_input_ordered)
+    // DuckDB wraps a scalar subquery in a call of first() that has no position.
+    const bool is_in_query_text = json.value("query_location", UINT64_MAX) != UINT64_MAX;
+    if (!has_order && function != "mode" && is_input_ordered && is_in_query_text)
       RefuseConstruct("aggregate " + function + " that relies on the ORDER BY of a subquery",
                       "repeat the ORDER BY inside the call, as in " + function + "(x ORDER BY y)");
     return ImportOrderedCall(

@@ -288,7 +288,11 @@ PlanPtr FindDomainSource(const PlanPtr& outer, const CorrelationDomain& domain) 
 
 PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const CorrelationDomain& domain,
                            const PlanPtr& subquery) {
-  const PlanPtr values = builder.AddProject(FindDomainSource(outer, domain), domain.values);
+  PlanPtr source = FindDomainSource(outer, domain);
+  for (const ExpressionPtr& filter : domain.filters) {
+    if (ReadsOnly(filter, GetColumns(source)) && !CanFail(filter)) source = MakeFilter(source, filter);
+  }
+  const PlanPtr values = builder.AddProject(source, domain.values);
   return TransformBottomUp(subquery, [&](const PlanPtr& node) {
     if (!IsPlaceholder(node, domain)) return node;
     const PlanPtr distinct = RemoveDuplicates(builder, builder.CopyPlan(values));

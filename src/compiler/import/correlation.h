@@ -23,6 +23,9 @@ namespace tercet::importer {
 struct CorrelationDomain {
   size_t id = 0;                      // unique within the query
   std::vector<ExpressionPtr> values;  // over the outer plan; empty for an uncorrelated subquery
+  // Over the outer plan. The query discards the outer rows that fail one, so the subquery need not run for
+  // them.
+  std::vector<ExpressionPtr> filters;
 };
 
 // A leaf with one column per value of `domain`. It must not survive the import.

@@ -5,8 +5,19 @@
 #include "compiler/import/subquery_joins.h"
 
 namespace tercet::importer {
+namespace {
 
-Relation OperatorImporter::ImportJoin(const Json& json, const RequiredMarks& required) {
+bool ReadsOnlyFirstColumns(const Json& json, size_t column_count) {
+  if (!json.is_structured()) return true;
+  if (json.is_object() && json.value("expression_class", "") == "BOUND_REF")
+    return json.at("index").get<size_t>() < column_count;
+  return std::ranges::all_of(json,
+                             [&](const Json& member) { return ReadsOnlyFirstColumns(member, column_count); });
+}
+
+}  // namespace
+
+Relation OperatorImporter::ImportJoin(const Json& json, const Requirements& required) {
   static const std::map<std::string, JoinType> kTypes = {
       {"INNER", JoinType::kInner}, {"LEFT", JoinType::kLeft}, {"RIGHT", JoinType::kLeft},
       {"FULL", JoinType::kFull},   {"SEMI", JoinType::kSemi}, {"ANTI", JoinType::kAnti}};
@@ -15,7 +26,7 @@ Relation OperatorImporter::ImportJoin(const Json& json, const RequiredMarks& req
   const std::string name = json.value("join_type", "INNER");
   const bool extends_left = name == "RIGHT" || name == "FULL";
   // The left columns keep their indexes, so a filter on one of them applies to the left input too.
-  Relation left = ImportUnorderedChild(json, 0, extends_left ? RequiredMarks() : required);
+  Relation left = ImportUnorderedChild(json, 0, extends_left ? Requirements() : required);
   if (json.at("type") == "LOGICAL_DELIM_JOIN" || name == "MARK")
     return ImportSubqueryJoin(json, std::move(left), required);
   if (!kTypes.contains(name)) RefuseUnknown(name + " join");
@@ -52,12 +63,16 @@ Relation OperatorImporter::ImportAsofJoin(const Json& json) {
 }
 
 Relation OperatorImporter::ImportSubqueryJoin(const Json& json, Relation outer,
-                                              const RequiredMarks& required) {
+                                              const Requirements& required) {
   CheckKeys(json, {"join_type", "mark_index", "mark_types", "conditions", "duplicate_eliminated_columns"});
   Subquery subquery{.outer = std::move(outer)};
   subquery.domain = {domain_count_++,
                      MakeImporter(subquery.outer).ImportExpressions(json.at("duplicate_eliminated_columns"))};
   const bool is_correlated = !subquery.domain.values.empty();
+  for (const Json* conjunct : required.conjuncts) {
+    if (is_correlated && ReadsOnlyFirstColumns(*conjunct, subquery.outer.columns.size()))
+      subquery.domain.filters.push_back(MakeImporter(subquery.outer).ImportExpression(*conjunct));
+  }
   if (is_correlated) domains_.push_back(subquery.domain);
   subquery.inner = builder_.Materialize(ImportUnorderedChild(json, 1));
   if (is_correlated) domains_.pop_back();
@@ -68,9 +83,9 @@ Relation OperatorImporter::ImportSubqueryJoin(const Json& json, Relation outer,
 
   const std::string& name = GetString(json, "join_type");
   if (name == "MARK") {
-    const auto mark = required.find(subquery.outer.columns.size());
+    const auto mark = required.marks.find(subquery.outer.columns.size());
     return BuildMarkJoin(builder_, subquery,
-                         mark != required.end() ? std::optional(mark->second) : std::nullopt);
+                         mark != required.marks.end() ? std::optional(mark->second) : std::nullopt);
   }
   if (name == "SINGLE" && subquery.comparisons.empty()) return BuildScalarJoin(builder_, subquery);
   if (name != "INNER" && name != "LEFT") RefuseUnknown("lateral " + name + " join");

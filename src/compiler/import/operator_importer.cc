@@ -96,7 +96,7 @@ PlanPtr OperatorImporter::ImportPlan(const Json& json) {
   return ProjectColumns(result);
 }
 
-Relation OperatorImporter::ImportOperator(const Json& json, const RequiredMarks& required) {
+Relation OperatorImporter::ImportOperator(const Json& json, const Requirements& required) {
   static const std::map<std::string, Relation (OperatorImporter::*)(const Json&)> kImporters = {
       {"LOGICAL_GET", &OperatorImporter::ImportScan},
       {"LOGICAL_DUMMY_SCAN", &OperatorImporter::ImportDummyScan},
@@ -126,7 +126,7 @@ Relation OperatorImporter::ImportOperator(const Json& json, const RequiredMarks&
 }
 
 Relation OperatorImporter::ImportUnorderedChild(const Json& json, size_t index,
-                                                const RequiredMarks& required) {
+                                                const Requirements& required) {
   Relation child = ImportOperator(json.at("children").at(index), required);
   child.plan = RemoveOrder(child.plan);
   return child;
@@ -221,11 +221,12 @@ Relation OperatorImporter::ImportProjection(const Json& json) {
 
 Relation OperatorImporter::ImportFilter(const Json& json) {
   CheckKeys(json, {"expressions", "projection_map"});
-  RequiredMarks required;
+  Requirements required;
   for (const Json& conjunct : json.at("expressions")) {
     const bool is_negated = conjunct.at("type") == "OPERATOR_NOT";
     const Json& operand = is_negated ? conjunct.at("children").at(0) : conjunct;
-    if (operand.at("type") == "BOUND_REF") required[operand.at("index").get<size_t>()] = !is_negated;
+    if (operand.at("type") == "BOUND_REF") required.marks[operand.at("index").get<size_t>()] = !is_negated;
+    required.conjuncts.push_back(&conjunct);
   }
   Relation result = ImportUnorderedChild(json, 0, required);
   const ExpressionPtr predicate =

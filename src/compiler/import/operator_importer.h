@@ -20,12 +20,15 @@ class OperatorImporter {
   PlanPtr ImportPlan(const Json& json);
 
  private:
-  // The Boolean columns, by index, that a filter above requires to be TRUE or FALSE.
-  using RequiredMarks = std::map<size_t, bool>;
+  // What a filter above an operator requires of its rows.
+  struct Requirements {
+    std::map<size_t, bool> marks;  // the values of Boolean columns, by index
+    std::vector<const Json*> conjuncts;
+  };
 
-  Relation ImportOperator(const Json& json, const RequiredMarks& required = {});
+  Relation ImportOperator(const Json& json, const Requirements& required = {});
   // A child of `json`, without an ORDER BY that has no effect.
-  Relation ImportUnorderedChild(const Json& json, size_t index, const RequiredMarks& required = {});
+  Relation ImportUnorderedChild(const Json& json, size_t index, const Requirements& required = {});
   PlanPtr ProjectColumns(const Relation& relation);
   ExpressionImporter MakeImporter(const Relation& input) const { return {database_, input.columns}; }
 
@@ -45,9 +48,9 @@ class OperatorImporter {
   Relation ImportRecursiveCte(const Json& json);
   Relation ImportCteReference(const Json& json);
 
-  Relation ImportJoin(const Json& json, const RequiredMarks& required);
+  Relation ImportJoin(const Json& json, const Requirements& required);
   Relation ImportAsofJoin(const Json& json);
-  Relation ImportSubqueryJoin(const Json& json, Relation outer, const RequiredMarks& required);
+  Relation ImportSubqueryJoin(const Json& json, Relation outer, const Requirements& required);
   Relation ImportDomainReference(const Json& json);
   std::vector<ExpressionPtr> ImportComparisons(const Json& json, const Relation& left,
                                                const Relation& right) const;

@@ -10,7 +10,7 @@ namespace tercet {
 
 LoweredQuery BatchLowering::LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery& query,
                                        Decisions& decisions) {
-  SecureContext context(builder_, analyzer, decisions, options_.hash_seed);
+  SecureContext context(builder_, analyzer, decisions, options_.hash_seed ^ options_.fingerprint_seed);
   context.ForceMethod(options_.forced_method);
   LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
   SecretOutput output = QueryLowering(context, local_tables, options_.forces_compaction)

@@ -9,6 +9,7 @@
 #include "compiler/disclosures.h"
 #include "plan/canonical_plan.h"
 #include "plan/hash_seed.h"
+#include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
@@ -30,15 +31,7 @@ uint64_t CountDeclaredKeys(const Catalog& catalog, const PlanPtr& key_list) {
   return key_count;
 }
 
-}  // namespace
-
-uint64_t ChooseStableKeyCount(const Catalog& catalog, const PlanPtr& key_list, uint64_t key_count) {
-  const uint64_t declared_count = CountDeclaredKeys(catalog, key_list);
-  const bool is_similar =
-      declared_count / kMaxShrinkFactor <= key_count && key_count / kMaxGrowthFactor <= declared_count;
-  return is_similar ? declared_count : key_count;
-}
-
+// Identifies the grouping by key of the concatenated rows of `layouts`, in any plan.
 CacheKey MakeIndexCacheKey(const Federation& federation, const BatchPlan& plan,
                            const std::vector<size_t>& layouts) {
   std::string text = std::format("key index {} {} {} {}\n", TERCET_VERSION, kPartitioningVersion,
@@ -50,8 +43,59 @@ CacheKey MakeIndexCacheKey(const Federation& federation, const BatchPlan& plan,
     text += std::format("{} {} {} {} {}\n", GetFingerprint(key_list), layout.owner, layout.hashed_key_count,
                         layout.shape.partition_count, layout.shape.row_count);
     std::ranges::copy(ListInputTables(federation, key_list), std::inserter(tables, tables.end()));
+    // A key list fails while a public table lacks one of its values.
+    for (const auto& [table, columns] : ListScannedColumns(key_list)) {
+      for (const size_t column : columns) {
+        if (const auto& source = federation.tables.at(table).columns[column].domain_source)
+          tables.insert(source->table);
+      }
+    }
   }
   return {ComputeSha256Hex(text), {tables.begin(), tables.end()}};
+}
+
+}  // namespace
+
+uint64_t ChooseStableKeyCount(const Catalog& catalog, const PlanPtr& key_list, uint64_t key_count) {
+  const uint64_t declared_count = CountDeclaredKeys(catalog, key_list);
+  const bool is_similar =
+      declared_count / kMaxShrinkFactor <= key_count && key_count / kMaxGrowthFactor <= declared_count;
+  return is_similar ? declared_count : key_count;
+}
+
+Grouping IndexCache::CacheGrouping(const Grouping& grouping, const std::vector<size_t>& layouts) {
+  // An index of one partition is too cheap to be worth a stage of its own.
+  if (grouping.GetShape().partition_count == 1) return grouping;
+  const RowOperations rows = context_.GetRows({grouping.GetShape().partition_count, 1});
+  std::vector<ValueId> errors;
+  errors.reserve(layouts.size());
+  for (const size_t layout : layouts)
+    errors.push_back(
+        rows.GetBit(cached_errors_.contains(layout) ? cached_errors_.at(layout) : TestKeyListError(layout)));
+  const CacheKey key =
+      MakeIndexCacheKey(context_.GetAnalyzer().GetCatalog().federation, registry_.GetPlan(), layouts);
+  const auto [cached_grouping, cached_errors] = grouping.Cache(key, rows.ConcatenateBits(errors));
+  for (size_t index = 0; index < layouts.size(); ++index)
+    cached_errors_[layouts[index]] = {.terms = {rows.SliceBits(cached_errors, index, 1)}};
+  return cached_grouping;
+}
+
+void IndexCache::RecordStaleErrors(const std::vector<size_t>& layouts) {
+  for (const size_t layout : layouts) {
+    if (!cached_errors_.contains(layout)) continue;
+    const Shape shape{registry_.GetPlan().layouts[layout].shape.partition_count, 1};
+    const Condition is_valid = context_.GetRows(shape).Negate(TestKeyListError(layout));
+    context_.AddError({ErrorClass::kPartitionOverflow, shape, Conjoin(cached_errors_.at(layout), is_valid)});
+  }
+}
+
+Condition IndexCache::TestKeyListError(size_t layout) {
+  const ValueId error_word = registry_.AddErrorWord({layout});
+  const RowOperations rows = context_.GetRows(context_.GetBuilder().GetShape(error_word));
+  std::vector<Condition> classes(kErrorClassCount);
+  for (size_t plane = 0; plane < kErrorClassCount; ++plane)
+    classes[plane].terms = {rows.SliceBits(error_word, plane, 1)};
+  return rows.Disjoin(classes);
 }
 
 }  // namespace tercet

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "plan/batch_plan.h"
+#include "compiler/lowering/input_registry.h"
+#include "secure/grouping.h"
+#include "secure/secure_context.h"
 
 namespace tercet {
 
@@ -14,8 +17,25 @@ namespace tercet {
 // the same for every batch.
 uint64_t ChooseStableKeyCount(const Catalog& catalog, const PlanPtr& key_list, uint64_t key_count);
 
-// Identifies the grouping by key of the concatenated rows of `layouts`, in any plan.
-CacheKey MakeIndexCacheKey(const Federation& federation, const BatchPlan& plan,
-                           const std::vector<size_t>& layouts);
+// Caches a grouping, and then those derived from it, together with the errors of the key lists that they were
+// built from. The arguments must outlive the object.
+class IndexCache {
+ public:
+  IndexCache(SecureContext& context, InputRegistry& registry) : context_(context), registry_(registry) {}
+
+  // `grouping` groups the concatenated rows of `layouts` by key. The result may be that of an earlier batch.
+  Grouping CacheGrouping(const Grouping& grouping, const std::vector<size_t>& layouts);
+  // If one of `layouts` had an error in that batch and has none in this one, records a partition overflow.
+  // The query then runs again under a new hash seed, for which no index is cached.
+  void RecordStaleErrors(const std::vector<size_t>& layouts);
+
+ private:
+  // One row per partition: whether the key list of `layout` has an error in this batch.
+  Condition TestKeyListError(size_t layout);
+
+  SecureContext& context_;
+  InputRegistry& registry_;
+  std::map<size_t, Condition> cached_errors_;  // by layout
+};
 
 }  // namespace tercet

@@ -35,7 +35,9 @@ std::optional<KeyPrefix> FindVisiblePrefix(PlanAnalyzer& analyzer,
           std::max(prefix.max_keys_per_value, CountSuffixValues(analyzer, relation.key_list, column_count));
       if (relation.origins.empty() || prefix.max_keys_per_value > kMaxKeysPerValue) return std::nullopt;
       for (KeyOrigin& origin : relation.origins) origin.column_indexes.resize(column_count);
-      relation.key_list = ListUnfilteredKeys(analyzer.GetCatalog().federation, relation.origins);
+      PlanPtr& prefix_list = prefix.key_lists[GetFingerprint(relation.key_list)];
+      prefix_list = ListUnfilteredKeys(analyzer.GetCatalog().federation, relation.origins);
+      relation.key_list = prefix_list;
     }
     if (std::optional<std::string> organization = FindIndexBuilder(analyzer, prefixes)) {
       prefix.organization = std::move(*organization);

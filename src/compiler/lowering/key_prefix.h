@@ -2,6 +2,7 @@
 // Their index extends a hybrid index of the leading columns (secure/composite_grouping.h).
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +15,8 @@ struct KeyPrefix {
   size_t column_count = 0;
   uint64_t max_keys_per_value = 1;  // at one owner
   std::string organization;         // may see the prefix
+  // By the fingerprint of each list of whole keys: the unfiltered list of their prefixes.
+  std::map<std::string, PlanPtr> key_lists;
 };
 
 // Nothing if `relations` have no such prefix, or if an organization may see their whole key.

@@ -155,13 +155,9 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
 
 // Sorts all `keys`, and groups the rows of the parts of `layouts`.
 Grouping LocalTables::SortKeys(const SharedKeys& keys, const std::vector<size_t>& layouts) {
-  // An index of one partition is too cheap to be worth a stage of its own.
-  const auto cache = [&](const Grouping& grouping, const std::vector<size_t>& parts) {
-    if (grouping.GetShape().partition_count == 1) return grouping;
-    return grouping.Cache(MakeIndexCacheKey(analyzer_.GetCatalog().federation, registry_.GetPlan(), parts));
-  };
-  const Grouping grouping =
-      cache(BuildObliviousIndex(context_, keys.parts, keys.parts.size(), "")->GetGrouping(), keys.layouts);
+  Grouping grouping = BuildObliviousIndex(context_, keys.parts, keys.parts.size(), "")->GetGrouping();
+  IndexCache cache(context_, registry_);
+  grouping = cache.CacheGrouping(grouping, keys.layouts);
   std::vector<RowSegment> segments;
   size_t start = 0;
   for (size_t part = 0; part < keys.parts.size(); ++part) {
@@ -170,11 +166,16 @@ Grouping LocalTables::SortKeys(const SharedKeys& keys, const std::vector<size_t>
       segments.push_back({.count = row_count, .start = start});
     start += row_count;
   }
-  return layouts == keys.layouts ? grouping : cache(grouping.SelectRows(segments, layouts.size()), layouts);
+  if (layouts != keys.layouts)
+    grouping = cache.CacheGrouping(grouping.SelectRows(segments, layouts.size()), layouts);
+  cache.RecordStaleErrors(layouts);
+  return grouping;
 }
 
 Grouping LocalTables::ExtendHybridGrouping(const SharedKeys& keys, const KeyPrefix& prefix) {
   std::vector<ValueId> is_prefix_end;
+  // An error in a hidden column empties the list of whole keys, so the builder gets a list of its own (I3).
+  std::vector<size_t> prefix_layouts;
   for (const size_t layout : keys.layouts) {
     const PlanPtr key_list = registry_.GetPlan().relations[registry_.GetPlan().layouts[layout].keys].plan;
     const PlanPtr ranks = RankKeysInReverse(key_list, prefix.column_count);
@@ -184,6 +185,11 @@ Grouping LocalTables::ExtendHybridGrouping(const SharedKeys& keys, const KeyPref
                                                             MakeConstant(BigInt(1), kBigintType)})};
     is_prefix_end.push_back(*ShareColumn(context_, registry_, MakePresenceInput(input)).bits);
     RecordOwnerErrors(context_, registry_, {layout, {input.relation}});
+    RowLayout prefix_layout = registry_.GetPlan().layouts[layout];
+    prefix_layout.keys =
+        registry_.AddRelation(prefix.key_lists.at(GetFingerprint(key_list)), prefix.column_count);
+    prefix_layouts.push_back(registry_.AddLayout(prefix_layout));
+    RecordOwnerErrors(context_, registry_, {prefix_layouts.back()});
   }
   ProgramBuilder& builder = context_.GetBuilder();
   const Block all_keys = ConcatenateBlocks(builder, keys.parts);
@@ -192,7 +198,8 @@ Grouping LocalTables::ExtendHybridGrouping(const SharedKeys& keys, const KeyPref
   std::vector<ValueBounds> prefix_bounds = keys.bounds;
   prefix_bounds.resize(prefix.column_count);
   prefix_bounds.push_back(keys.bounds.back());
-  return GroupByCompositeKey(builder, RequestHybridGrouping(prefix.organization, keys.layouts, prefix_bounds),
+  return GroupByCompositeKey(builder,
+                             RequestHybridGrouping(prefix.organization, prefix_layouts, prefix_bounds),
                              is_prefix_end, BuildEqualityKey(context_, all_keys, suffix_columns));
 }
 

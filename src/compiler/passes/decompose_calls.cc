@@ -52,13 +52,14 @@ ExpressionPtr DecomposeAverage(const AggregateCall& call, CallRewriter& rewriter
   return MakeFunction("average", {sum, count, MakeConstant({}, type)}, kDoubleType);
 }
 
-// DuckDB skips the rows in which either argument is NULL.
+// DuckDB skips the rows in which either argument is NULL. Of rows that tie, the smallest value counts,
+// whatever its owner.
 ExpressionPtr DecomposeArgumentOfExtreme(AggregateCall call, CallRewriter& rewriter) {
   if (!rewriter.CoversPartition()) return nullptr;
   const ExpressionPtr value = call.arguments.at(0);
   RestrictCall(call, MakePredicate("is_not_null", {value}));
   const ExpressionPtr key = ApplyFilter(call.arguments.at(1), call.filter);
-  const ExpressionPtr position = rewriter.AddPosition({}, {{key, call.function == "arg_max"}});
+  const ExpressionPtr position = rewriter.AddPosition({}, {{key, call.function == "arg_max"}, {value}});
   const ExpressionPtr is_first =
       MakeConjunction({TestPosition(position, MakeInteger(1)), MakePredicate("is_not_null", {key})});
   return rewriter.AddCall({"max", {value}, false, is_first}, value->type);

@@ -6,6 +6,7 @@
 
 #include "compiler/passes/aggregate_by_join_key.h"
 #include "compiler/passes/bound_needed_ranks.h"
+#include "compiler/passes/break_window_ties.h"
 #include "compiler/passes/compare_extremes_per_row.h"
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_filters.h"
@@ -28,6 +29,7 @@
 #include "compiler/passes/reorder_joins.h"
 #include "compiler/passes/separate_quantiles.h"
 #include "compiler/passes/simplify.h"
+#include "compiler/passes/split_wide_sums.h"
 #include "compiler/passes/subtract_same_owner_pairs.h"
 #include "plan/canonical_plan.h"
 #include "plan/projection_inlining.h"
@@ -83,11 +85,15 @@ constexpr std::array kPasses = {
     Pass{"match_owner_extremes", MatchOwnerExtremes},
     Pass{"decompose_calls", DecomposeCalls, PassKind::kRequired},
     Pass{"push_failing_expressions", PushFailingExpressions, PassKind::kRequired},
+    Pass{"break_window_ties", BreakWindowTies, false},
+    Pass{"decompose_calls", DecomposeCalls, false},
+    Pass{"push_failing_expressions", PushFailingExpressions, false},
     kInline,
     Pass{"hoist_denominators", HoistDenominators},
     kInline,
     // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
     // removal.
+    Pass{"split_wide_sums", SplitWideSums, false},
     Pass{"reduce_existence_joins", ReduceExistenceJoins},
     kPreaggregate,
     kInline,

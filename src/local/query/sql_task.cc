@@ -105,25 +105,13 @@ class SqlTask {
     errors_.AddError(relations, error_class);
   }
 
-  // DuckDB's message if `run_sql` fails in a way that another attempt would repeat.
-  std::optional<std::string> CatchQueryError(const std::function<void()>& run_sql) {
-    while (true) {
-      try {
-        run_sql();
-        return std::nullopt;
-      } catch (const DuckDbError& error) {
-        const DuckDbErrorKind kind = error.GetKind();
-        if (kind == DuckDbErrorKind::kInterrupted || kind == DuckDbErrorKind::kEnvironment) throw;
-        if (kind != DuckDbErrorKind::kOutOfMemory || !database_.RaiseMemoryLimit()) return error.what();
-      }
-    }
-  }
-
-  // Returns false, and fails `relations`, if `run_sql` fails in that way.
+  // Returns false, and fails `relations`, if `run_sql` has a QueryError.
   bool TrySql(const std::set<size_t>& relations, const std::function<void()>& run_sql) {
-    const std::optional<std::string> error = CatchQueryError(run_sql);
-    if (error) FailRelations(relations, ErrorClass::kOutOfRange, *error);
-    return !error;
+    const std::optional<QueryError> error = database_.CatchQueryError(run_sql);
+    if (!error) return true;
+    FailRelations(relations, error->is_limit_exceeded ? ErrorClass::kBoundExceeded : ErrorClass::kOutOfRange,
+                  error->message);
+    return false;
   }
 
   void LoadPublicTable(const std::string& table) {
@@ -157,7 +145,7 @@ class SqlTask {
   // After an error, finds the members that cause it by running each alone, and then runs the others.
   bool StoreSharedScan(const std::string& table, const Materialization& narrow) {
     for (const PlanPtr& plan : {TuneNarrowPlan(narrow.plan), narrow.plan}) {
-      if (!CatchQueryError([&] { StoreQuery(table, FormatQuery(plan)); })) return true;
+      if (!database_.CatchQueryError([&] { StoreQuery(table, FormatQuery(plan)); })) return true;
     }
     const SharedScan& scan = plan_.shared_scans[*narrow.shared_scan];
     const auto store_members = [&](const std::set<size_t>& members) {

@@ -55,7 +55,9 @@ void ReportReadErrors(const std::filesystem::path& path, const std::function<voi
     read_file();
   } catch (const DuckDbError& error) {
     const DuckDbErrorKind kind = error.GetKind();
-    if (kind == DuckDbErrorKind::kInterrupted || kind == DuckDbErrorKind::kOutOfMemory) throw;
+    if (kind == DuckDbErrorKind::kInterrupted || kind == DuckDbErrorKind::kOutOfMemory ||
+        kind == DuckDbErrorKind::kLimitExceeded)
+      throw;
     throw UserError(std::format("{}: the file is truncated, corrupt or not {}", path.string(),
                                 IsCsvFile(path) ? "CSV: " + DescribeCsvError(error.what())
                                                 : "Parquet: " + DescribeParquetError(error.what(), path)));

@@ -6,6 +6,7 @@
 
 #include "secure/partition_capacity.h"
 #include "secure/row_compaction.h"
+#include "secure/vectors.h"
 
 namespace tercet {
 namespace {
@@ -19,6 +20,23 @@ Block SortPartitions(SecureContext& context, const Block& block, const std::vect
       builder.AddSort(BuildSortKey(context, block, keys),
                       row_count < block.shape.row_count ? std::optional(row_count) : std::nullopt);
   return SelectRows(builder, PermuteRows(builder, block, permutation), {.count = row_count});
+}
+
+// Dropped rows are the fault of the hash seed if all of `block` has at most `row_bound` valid rows.
+void RecordUnevenPartitions(SecureContext& context, const Block& block, const Condition& has_dropped_rows,
+                            uint64_t row_bound) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const RowOperations one_row = context.GetRows({});
+  const auto compare_count = [&](Shape shape, const Condition& condition, const std::string& comparison,
+                                 uint64_t limit) {
+    const ValueId count = SumPartitions(builder, builder.AddRowSum(context.GetIndicator(shape, condition)));
+    return one_row.TestTrue(
+        one_row.Compare(comparison, MakeArithmeticValue(count, kBigintType, {0, shape.GetTotalRowCount()}),
+                        MakeConstantValue(BigInt(limit), kBigintType)));
+  };
+  const Condition is_within_bound = compare_count(block.shape, block.is_valid, "<=", row_bound);
+  const Condition has_overflow = compare_count({block.shape.partition_count, 1}, has_dropped_rows, ">", 0);
+  context.AddError({ErrorClass::kPartitionOverflow, {}, Conjoin(is_within_bound, has_overflow)});
 }
 
 }  // namespace
@@ -73,8 +91,11 @@ std::vector<Block> CompactBlocks(SecureContext& context, const SecretTable& tabl
     const size_t block_capacity = table.index ? GetPartitionCapacity(row_bound, block.shape.partition_count,
                                                                      table.index->GetKeysPerHash())
                                               : GetPartitionCapacity(row_bound, 1);
-    if (block_capacity < block.shape.row_count / 2)
-      block = CompactPartitions(context, block, block_capacity, error_class);
+    if (block_capacity >= block.shape.row_count / 2) continue;
+    const RowCompaction compaction(context, block.shape, block.is_valid, {block_capacity, error_class});
+    if (error_class == ErrorClass::kTooManyRows && block_capacity < row_bound)
+      RecordUnevenPartitions(context, block, compaction.TestOverflow(), row_bound);
+    block = compaction.Compact(block);
   }
   return blocks;
 }

@@ -108,6 +108,19 @@ uint64_t SelectHashSeed(const CoordinatorContext& context) {
   });
 }
 
+// Nobody can predict it before the inputs and queries are fixed, so nobody can choose keys that collide. It
+// is equal for a repeated batch, which therefore finds its plan in the cache.
+uint64_t DeriveFingerprintSeed(const BatchRecord& batch) {
+  static const std::string kSecret = [] {
+    std::string bytes(32, '\0');
+    FillRandomBytes(std::as_writable_bytes(std::span(bytes)));
+    return bytes;
+  }();
+  std::string text = kSecret + nlohmann::json(batch.versions).dump();
+  for (const BatchQuery& query : batch.queries) text += ComputeSha256(query.sql);
+  return std::stoull(ComputeSha256Hex(text).substr(0, 16), nullptr, 16);
+}
+
 SnapshotVersions SelectBatchVersions(const CoordinatorContext& context, const BatchRequest& request) {
   SnapshotVersions versions = SelectVersions(context, request.versions, request.business_date);
   for (auto& [table, parts] : versions) {
@@ -157,6 +170,7 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
   if (const auto missing = ListMissingInputs(context, request, batch.versions); !missing.empty())
     throw UserError(
         fmt::format("deliveries for {} are missing: {}", request.business_date, fmt::join(missing, ", ")));
+  batch.fingerprint_seed = DeriveFingerprintSeed(batch);
   for (bool is_final = false; !is_final;) is_final = PlanQueries(context, batch);
   for (size_t index = 0; index < batch.queries.size(); ++index) {
     BatchQuery& query = batch.queries[index];
@@ -220,6 +234,28 @@ void ServeBatchAnnouncements(const CoordinatorContext& context) {
     if (batch.policy_hash == context.federation.policy_hash && HasOnlyReviewedTexts(context, batch))
       CompileWithWorkers(context, batch);
   });
+}
+
+std::optional<LoggedBatch> RerunBatch(const CoordinatorContext& context, const LoggedBatch& original) {
+  static const std::string kPrefix = "rerun-of-entry-";
+  if (original.record->request_hash.starts_with(kPrefix)) return std::nullopt;
+  BatchRecord batch = *original.record;
+  batch.batch_id = batch.request_hash = kPrefix + std::to_string(original.log_index);
+  if (!context.FindBatch(batch.batch_id)) {
+    batch.hash_seed = SelectHashSeed(context);
+    for (size_t query = 0; query < batch.queries.size(); ++query) {
+      if (!original.outcomes[query].message.empty())
+        batch.queries[query].refusal = original.outcomes[query].message;
+    }
+    try {
+      for (bool is_final = false; !is_final;) is_final = PlanQueries(context, batch);
+      context.log.CommitRecord(batch, kLogTimeout);
+    } catch (const UserError& error) {
+      spdlog::warn("event=rerun_refused batch={} cause={:?}", original.record->batch_id, error.what());
+    }
+  }
+  const std::optional<LoggedBatch> rerun = context.FindBatch(batch.batch_id);
+  return rerun && rerun->record->request_hash == batch.request_hash ? rerun : std::nullopt;
 }
 
 Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user_request) {

@@ -20,4 +20,8 @@ struct Admission {
 // business date throws UserError, and leaves the ID unused.
 Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& request);
 
+// The batch that runs the queries of `original` on the same inputs under a new hash seed, which it logs
+// unless the log has it. std::nullopt if the log refuses it, or if `original` is itself a rerun.
+std::optional<LoggedBatch> RerunBatch(const CoordinatorContext& context, const LoggedBatch& original);
+
 }  // namespace tercet

@@ -8,6 +8,7 @@
 
 #include "common/threads.h"
 #include "mpc/shares.h"
+#include "server/coordinator/admission.h"
 #include "server/coordinator/release_protocol.h"
 #include "server/request_validation.h"
 
@@ -44,7 +45,9 @@ void Answers::OpenCommittedOutputs() {
     const auto [batch, query] = outputs[index];
     std::optional<std::string> error;
     try {
-      error = LoadAnswer(*batch, query).error;
+      const std::optional<PackedAnswer> answer = LoadAnswer(*batch, query);
+      if (!answer) return;
+      error = answer->error;
     } catch (const UserError& loss) {
       error = loss.what();
     } catch (const std::exception& failure) {
@@ -62,18 +65,18 @@ void Answers::OpenCommittedOutputs() {
   stall_reason_.clear();
 }
 
-PackedAnswer Answers::LoadAnswer(const LoggedBatch& batch, size_t query) {
+std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query) {
   const std::string key = std::format("{}-{}", batch.log_index, query);
   if (auto bytes = store_.ReadValue(key))
     return ConvertBody<PackedAnswer>(DecodeBody(Payload(std::move(*bytes))));
-  const Answer opened = OpenOutput(batch, query);
-  PackedAnswer answer{opened.error, opened.rows};
-  store_.WriteValue(key, EncodeBody(answer).payload.GetBytes());
+  std::optional<PackedAnswer> answer = OpenOutput(batch, query);
+  if (!answer) return std::nullopt;
+  store_.WriteValue(key, EncodeBody(*answer).payload.GetBytes());
   spdlog::info("event=answer_stored batch={} query={}", batch.record->batch_id, query);
   return answer;
 }
 
-Answer Answers::OpenOutput(const LoggedBatch& batch, size_t query) const {
+std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t query) {
   std::array<Shares, 3> shares;
   std::vector<OutputColumn> columns;
   RunInParallel(shares.size(), [&](size_t party) {
@@ -89,13 +92,18 @@ Answer Answers::OpenOutput(const LoggedBatch& batch, size_t query) const {
     }
   });
   const ClearColumn output = OpenShares(shares);
-  // Before the failure is visible, so that a second submission gets another seed.
-  if (HasPartitionOverflow(output) && !context_.log.ReadState([&](const LogState& state) {
-        return state.IsHashSeedRetired(batch.record->hash_seed);
-      })) {
+  const Answer opened = DecodeAnswer(columns, output);
+  const PackedAnswer answer{opened.error, opened.rows};
+  if (!HasPartitionOverflow(output)) return answer;
+  if (!context_.log.ReadState(
+          [&](const LogState& state) { return state.IsHashSeedRetired(batch.record->hash_seed); })) {
     context_.log.CommitRecord(OverflowRecord{batch.record->batch_id}, kLogTimeout);
   }
-  return DecodeAnswer(columns, output);
+  const std::optional<LoggedBatch> rerun = RerunBatch(context_, batch);
+  if (!rerun) return answer;
+  const QueryOutcome::Kind outcome = rerun->outcomes.at(query).kind;
+  if (outcome == QueryOutcome::Kind::kPending) return std::nullopt;
+  return outcome == QueryOutcome::Kind::kCommitted ? LoadAnswer(*rerun, query) : answer;
 }
 
 void Answers::FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const {
@@ -126,16 +134,17 @@ PackedRows Answers::FetchAnswer(const FetchRequest& request) {
   ValidateFetchingOrganization(context_.organization, batch.record->recipient, request.batch_id);
   const size_t query = GetQueryIndex(*batch.record, request.query_name);
   const QueryOutcome& outcome = batch.outcomes[query];
-  if (outcome.kind == QueryOutcome::Kind::kPending) {
+  const bool is_committed = outcome.kind == QueryOutcome::Kind::kCommitted;
+  if (!is_committed && outcome.kind != QueryOutcome::Kind::kPending) {
+    throw UserError(std::format("{} has no answer: {}", request.query_name, outcome.message));
+  }
+  std::optional<PackedAnswer> answer = is_committed ? LoadAnswer(batch, query) : std::nullopt;
+  if (!answer) {
     throw UserError(
         std::format("{} is still running; see `tercet status {}`", request.query_name, request.batch_id));
   }
-  if (outcome.kind != QueryOutcome::Kind::kCommitted) {
-    throw UserError(std::format("{} has no answer: {}", request.query_name, outcome.message));
-  }
-  PackedAnswer answer = LoadAnswer(batch, query);
-  if (answer.error) throw UserError(std::format("{} has no answer: {}", request.query_name, *answer.error));
-  return std::move(answer.rows);
+  if (answer->error) throw UserError(std::format("{} has no answer: {}", request.query_name, *answer->error));
+  return std::move(answer->rows);
 }
 
 }  // namespace tercet

@@ -43,8 +43,9 @@ class Answers {
 
  private:
   bool IsOpened(const LoggedBatch& batch, size_t query) const;  // requires mutex_
-  PackedAnswer LoadAnswer(const LoggedBatch& batch, size_t query);
-  Answer OpenOutput(const LoggedBatch& batch, size_t query) const;
+  // After a partition overflow, the answer is that of RerunBatch. Both return std::nullopt while that runs.
+  std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query);
+  std::optional<PackedAnswer> OpenOutput(const LoggedBatch& batch, size_t query);
 
   const CoordinatorContext& context_;
   ChecksummedStore store_;

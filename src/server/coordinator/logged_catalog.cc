@@ -107,7 +107,9 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
     throw UserError("the batch names no recipient");
   }
   CompileInput input{.catalog = LoadCatalogContent(context, batch.versions),
-                     .options = {.recipient = batch.recipient, .hash_seed = batch.hash_seed}};
+                     .options = {.recipient = batch.recipient,
+                                 .hash_seed = batch.hash_seed,
+                                 .fingerprint_seed = batch.fingerprint_seed}};
   input.options.absent_owners = batch.absent_owners;
   for (const size_t query : ListPlannedQueries(batch)) {
     if (batch.queries[query].absent_owners !=

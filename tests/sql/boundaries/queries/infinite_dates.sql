@@ -1,0 +1,27 @@
+-- query: parts_after_sort
+SELECT month(d), quarter(d), day(d), year(d), week(d), dayofweek(d), dayofyear(d), hour(ts), month(ts) FROM events ORDER BY d;
+
+-- query: parts_are_null
+SELECT count(month(d)), count(*) FILTER (WHERE quarter(d) IS NULL), sum(coalesce(day(d), 100)), count(minute(ts)) FROM events;
+
+-- query: parts_as_groups
+SELECT month(d), isodow(d), count(*) FROM events GROUP BY ALL;
+
+-- query: argument_of_extreme
+SELECT arg_min(quarter(d), d), arg_max(month(d), d), arg_min(hour(ts), ts) FROM events;
+
+-- query: parts_on_shares
+SELECT account, month(min(d)), quarter(max(d)), year(min(d)), week(max(d)), dayofweek(min(d)), second(max(ts)),
+       monthname(min(d)), dayname(max(d)), last_day(max(d)), epoch(min(d)), yearweek(max(d))
+FROM events GROUP BY account;
+
+-- query: text_on_shares
+SELECT account, strftime(min(d), '%Y-%m'), max(d)::VARCHAR, strftime(max(ts), '%H:%M') FROM events GROUP BY account;
+
+-- query: arithmetic_on_shares
+SELECT account, min(d) + 30, max(d) - INTERVAL 1 MONTH, date_trunc('month', min(d)), max(ts)::DATE, max(d) - min(d),
+       date_diff('day', min(d), max(d)), date_diff('week', min(d), max(d)), date_sub('month', min(d), max(d))
+FROM events GROUP BY account;
+
+-- query: parts_in_window
+SELECT id, rank() OVER (ORDER BY month(d)), count(*) OVER (PARTITION BY quarter(d)) FROM events;
