@@ -62,6 +62,9 @@ foreach(source IN LISTS benchmark_sources)
   target_link_libraries(${name} PRIVATE tercet_cli_support benchmark::benchmark_main)
 endforeach()
 
+add_executable(local_profile benchmarks/local_profile.cc)
+target_link_libraries(local_profile PRIVATE tercet_local_support CLI11::CLI11)
+
 add_executable(differential_tester tests/local/differential_tester.cc)
 target_link_libraries(differential_tester PRIVATE tercet_local_support CLI11::CLI11)
 

@@ -77,7 +77,7 @@ SELECT site, arg_max(patient_id, cost), arg_min(diagnosis, admitted) FROM visits
 SELECT arg_max(patient_id, cost), arg_min(diagnosis, admitted) FROM visits;
 
 -- query: arg_max_skips_nulls
-SELECT patient_id, arg_max(diagnosis, days * 100 + visit_id + site * 20), arg_min(cost, admitted + visit_id) FILTER (days > 0) FROM visits GROUP BY 1;
+SELECT patient_id, arg_max(diagnosis, days * 100 + visit_id + site * 20), arg_min(cost, admitted + visit_id + site * 20) FILTER (days > 0) FROM visits GROUP BY 1;
 
 -- query: variance_of_distinct_values
 SELECT diagnosis, var_pop(DISTINCT days), stddev_samp(DISTINCT cost) FILTER (site = 1) FROM visits GROUP BY 1;

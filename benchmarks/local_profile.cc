@@ -1,0 +1,140 @@
+// Runs one owner's local stage of a batch, and prints the CPU time of each stage and the CPU time after which
+// each query has all of that owner's inputs. docs/local_stage.md shows how to use it.
+#include <fmt/format.h>
+#include <spdlog/cfg/env.h>
+
+#include <CLI/CLI.hpp>
+#include <ctime>
+#include <numeric>
+
+#include "compiler/compiler.h"
+#include "local/job_runner.h"
+#include "tests/local/support/batch_inputs.h"
+#include "tests/local/support/size_bounds.h"
+
+namespace tercet {
+namespace {
+
+struct Options {
+  std::filesystem::path federation_path;
+  std::filesystem::path data_directory;
+  std::vector<std::filesystem::path> query_paths;
+  std::string owner;
+  size_t thread_count = 4;
+  bool uses_size_bounds = false;
+};
+
+double GetThreadSeconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+class TimedJob : public LocalJob {
+ public:
+  // `task_seconds` receives the CPU time of each task.
+  TimedJob(const LocalJob& job, std::vector<double>& task_seconds) : job_(job), task_seconds_(task_seconds) {
+    task_seconds.resize(job.GetTasks().size());
+  }
+
+  const std::vector<LocalTask>& GetTasks() const override { return job_.GetTasks(); }
+  void RunTask(size_t task, const LocalTaskFiles& files, std::stop_token stop_token) const override {
+    const double start_seconds = GetThreadSeconds();
+    job_.RunTask(task, files, stop_token);
+    task_seconds_[task] = GetThreadSeconds() - start_seconds;
+  }
+
+ private:
+  const LocalJob& job_;
+  std::vector<double>& task_seconds_;
+};
+
+void PrintStages(const LocalJob& job, const std::vector<double>& task_seconds,
+                 const std::filesystem::path& directory) {
+  struct StageCost {
+    size_t task_count = 0;
+    size_t file_count = 0;
+    double megabytes = 0;
+    double seconds = 0;
+  };
+  std::map<std::string, StageCost> costs;
+  for (size_t index = 0; index < task_seconds.size(); ++index) {
+    const LocalTask& task = job.GetTasks()[index];
+    for (const std::string& name : {task.name.substr(0, task.name.find('.')), std::string("total")}) {
+      StageCost& cost = costs[name];
+      ++cost.task_count;
+      cost.file_count += task.output_count;
+      cost.seconds += task_seconds[index];
+      for (size_t output = 0; output < task.output_count; ++output)
+        cost.megabytes += 1e-6 * static_cast<double>(file_size(GetJobOutputPath(directory, {index, output})));
+    }
+  }
+  for (const auto& [name, cost] : costs) {
+    fmt::print("{:16} {:6} tasks {:8} files {:9.1f} MB {:8.2f} s\n", name, cost.task_count, cost.file_count,
+               cost.megabytes, cost.seconds);
+  }
+}
+
+// The number of first tasks of `job` that include all that `query` needs.
+size_t CountRequiredTasks(const BatchPlan& plan, const QueryPlan& query, const QueryJob& job) {
+  const std::vector<size_t> layouts = job.GetLayouts();
+  size_t task_count = 0;
+  for (std::set<ValueId> values = {plan.program.outputs[query.output].value}; !values.empty();) {
+    const Operation& operation = plan.program.operations[values.extract(std::prev(values.end())).value()];
+    values.insert(operation.operands.begin(), operation.operands.end());
+    const auto* input = std::get_if<operation::Input>(&operation.parameters);
+    if (input == nullptr || std::holds_alternative<IndexInput>(plan.inputs[input->input_id])) continue;
+    const size_t layout = GetInputLayout(plan.inputs[input->input_id]);
+    if (!std::ranges::binary_search(layouts, layout)) continue;
+    const size_t last_partition = plan.layouts[layout].shape.partition_count - 1;
+    task_count = std::max(task_count, job.GetPartitionOutput(layout, last_partition).task + 1);
+  }
+  return task_count;
+}
+
+void ProfileBatch(const Options& options) {
+  TestFederation federation(LoadFederation(options.federation_path), 1, options.thread_count);
+  federation.AddDirectory(options.data_directory);
+  std::vector<QueryText> queries;
+  std::vector<std::string> texts;
+  for (const std::filesystem::path& path : options.query_paths) {
+    texts.push_back(ReadFile(path));
+    queries.push_back({path.stem(), texts.back()});
+  }
+  Catalog catalog = federation.GetCatalog();
+  Limits& limits = catalog.federation.limits;
+  limits.max_bytes = limits.max_rounds = limits.max_shared_rows = INT64_MAX;
+  if (options.uses_size_bounds) catalog = AddExactSizeBounds(federation, catalog, texts);
+  const BatchPlan plan = CompileBatch(catalog, queries, {.recipient = catalog.federation.recipients.front()});
+  const QueryJob job(plan, GetInputIds(plan.program), catalog, options.owner,
+                     federation.GetSnapshots(options.owner));
+
+  const TemporaryDirectory directory;
+  std::vector<double> task_seconds;
+  spdlog::cfg::load_env_levels();
+  RunJob(TimedJob(job, task_seconds), &federation.GetStore(), directory.GetPath(), options.thread_count);
+  PrintStages(job, task_seconds, directory.GetPath());
+  for (const QueryPlan& query : plan.queries) {
+    if (query.refusal) continue;
+    const auto end = task_seconds.begin() + static_cast<ptrdiff_t>(CountRequiredTasks(plan, query, job));
+    fmt::print("{:48} ready after {:8.2f} s {:9.1f} MB of shares\n", query.name,
+               std::reduce(task_seconds.begin(), end), 1e-6 * static_cast<double>(query.cost.bytes));
+  }
+}
+
+}  // namespace
+}  // namespace tercet
+
+int main(int argc, char** argv) {
+  tercet::Options options;
+  CLI::App app("Profiles one owner's local stage");
+  app.add_option("--federation", options.federation_path)->required();
+  app.add_option("--data-directory", options.data_directory, "Holds OWNER/TABLE/* and public/TABLE/*")
+      ->required();
+  app.add_option("--owner", options.owner)->required();
+  app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
+  app.add_flag("--size-bounds", options.uses_size_bounds, "Plan with size_disclosure = \"approved_queries\"");
+  app.add_option("queries", options.query_paths)->required();
+  CLI11_PARSE(app, argc, argv);
+  tercet::ProfileBatch(options);
+}
