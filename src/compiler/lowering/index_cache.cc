@@ -9,7 +9,6 @@
 #include "compiler/disclosures.h"
 #include "plan/canonical_plan.h"
 #include "plan/hash_seed.h"
-#include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
@@ -43,13 +42,6 @@ CacheKey MakeIndexCacheKey(const Federation& federation, const BatchPlan& plan,
     text += std::format("{} {} {} {} {}\n", GetFingerprint(key_list), layout.owner, layout.hashed_key_count,
                         layout.shape.partition_count, layout.shape.row_count);
     std::ranges::copy(ListInputTables(federation, key_list), std::inserter(tables, tables.end()));
-    // A key list fails while a public table lacks one of its values.
-    for (const auto& [table, columns] : ListScannedColumns(key_list)) {
-      for (const size_t column : columns) {
-        if (const auto& source = federation.tables.at(table).columns[column].domain_source)
-          tables.insert(source->table);
-      }
-    }
   }
   return {ComputeSha256Hex(text), {tables.begin(), tables.end()}};
 }

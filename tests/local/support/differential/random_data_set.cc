@@ -168,8 +168,8 @@ class DataSetGenerator {
       if (!key_viewers_.empty() && random_.DrawPercent(description.is_key ? 85 : 15)) {
         toml += fmt::format("visible_to.{} = {}\n", name, FormatArray(key_viewers_));
       }
-      if (pool.kind == ValueKind::kDyadic) continue;
-      if (random_.DrawPercent(description.is_key ? 15 : 40) && !(description.is_key && options_.IsLarge())) {
+      if (pool.kind == ValueKind::kDyadic || (description.is_key && options_.IsLarge())) continue;
+      if (random_.DrawPercent(description.is_key ? 15 : 40)) {
         toml += fmt::format("domains.{} = {}\n", name,
                             description.is_key ? "'lookup.k'" : FormatArray(pool.values));
       }
