@@ -165,9 +165,7 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
     return ImportExtremeOfRow(json, std::move(call), importer);
   const bool has_order = HasValue(json, "order_bys");
   if (DependsOnRowOrder(function) || (function == "any_value" && has_order)) {
-    // DuckDB wraps a scalar subquery in a call of first() that has no position.
-    const bool is_in_query_text = json.value("query_location", UINT64_MAX) != UINT64_MAX;
-    if (!has_order && function != "mode" && is_input_ordered && is_in_query_text)
+    if (!has_order && function != "mode" && is_input_ordered)
       RefuseConstruct("aggregate " + function + " that relies on the ORDER BY of a subquery",
                       "repeat the ORDER BY inside the call, as in " + function + "(x ORDER BY y)");
     return ImportOrderedCall(

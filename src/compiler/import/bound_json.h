@@ -31,7 +31,7 @@ ExpressionPtr ImportValue(const Json& value);
 
 // True for the call of `function` in CASE WHEN count(*) > 1 THEN error(...) ELSE first(x) END, in which
 // DuckDB wraps an uncorrelated scalar subquery. Unlike a call that the user wrote, it was not looked up in a
-// catalog.
+// catalog. That cannot identify first(), whose binder drops the catalog of any call.
 bool IsSubqueryCheck(const Json& call, std::string_view function);
 
 }  // namespace tercet::importer

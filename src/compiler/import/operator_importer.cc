@@ -247,9 +247,13 @@ Relation OperatorImporter::ImportAggregate(const Json& json) {
   const ExpressionImporter importer = MakeImporter(input);
   GroupingSets grouping{.groups = importer.ImportOutputs(json.at("groups"))};
   PlanPtr rows = RemoveOrder(input.plan);
+  const bool is_ordered =
+      IsOrdered(input.plan) && std::ranges::none_of(json.at("expressions"), [](const Json& call) {
+        return IsSubqueryCheck(call, "count_star");
+      });
   std::vector<ImportedAggregate> aggregates;
   for (const Json& call : json.at("expressions")) {
-    aggregates.push_back(ImportAggregateCall(call, importer, IsOrdered(input.plan)));
+    aggregates.push_back(ImportAggregateCall(call, importer, is_ordered));
     std::ranges::copy(aggregates.back().calls, std::back_inserter(grouping.calls));
     if (!IsDistinctRowCount(call)) continue;
     if (json.at("grouping_sets").size() > 1) {
