@@ -85,15 +85,13 @@ constexpr std::array kPasses = {
     Pass{"match_owner_extremes", MatchOwnerExtremes},
     Pass{"decompose_calls", DecomposeCalls, PassKind::kRequired},
     Pass{"push_failing_expressions", PushFailingExpressions, PassKind::kRequired},
-    Pass{"break_window_ties", BreakWindowTies, false},
-    Pass{"decompose_calls", DecomposeCalls, false},
-    Pass{"push_failing_expressions", PushFailingExpressions, false},
+    Pass{"break_window_ties", BreakWindowTies, PassKind::kRequired},
     kInline,
     Pass{"hoist_denominators", HoistDenominators},
     kInline,
     // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
     // removal.
-    Pass{"split_wide_sums", SplitWideSums, false},
+    Pass{"split_wide_sums", SplitWideSums, PassKind::kRequired},
     Pass{"reduce_existence_joins", ReduceExistenceJoins},
     kPreaggregate,
     kInline,
