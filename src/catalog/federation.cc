@@ -126,7 +126,7 @@ void ReadSchema(const TomlEntry& entry, const std::filesystem::path& directory, 
 
 Limits ReadLimits(const TomlEntry& entry) {
   entry.CheckKeys({"max_shared_rows", "max_bytes", "max_rounds", "max_result_rows", "max_task_rows",
-                   "max_recursion_depth"});
+                   "max_recursion_depth", "max_join_expansion"});
   Limits limits;
   const auto read_limit = [&entry](std::string_view key, uint64_t& limit) {
     if (const auto member = entry.FindMember(key)) limit = member->GetPositiveInteger();
@@ -137,6 +137,7 @@ Limits ReadLimits(const TomlEntry& entry) {
   read_limit("max_result_rows", limits.max_result_rows);
   read_limit("max_task_rows", limits.max_task_rows);
   read_limit("max_recursion_depth", limits.max_recursion_depth);
+  read_limit("max_join_expansion", limits.max_join_expansion);
   return limits;
 }
 

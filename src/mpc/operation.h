@@ -93,6 +93,8 @@ struct DivideAddends {
   uint64_t divisor = 1;
   int exponent = 0;
 };
+// The operands are the selectors and the value.
+struct SelectTiles {};
 struct RowSum {};
 struct PrefixSum {};
 struct Addends {};
@@ -144,7 +146,7 @@ using OperationParameters =
                  operation::Addends, operation::ToArithmetic, operation::Rows, operation::Sort,
                  operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
                  operation::Broadcast, operation::DivideAddends, operation::BitProduct, operation::RandomBits,
-                 operation::RouteKnownGroups, operation::Store, operation::Load>;
+                 operation::RouteKnownGroups, operation::Store, operation::Load, operation::SelectTiles>;
 
 struct Operation {
   OperationParameters parameters;

@@ -294,6 +294,20 @@ ValueId ProgramBuilder::AddDotProducts(const std::vector<ValueId>& weights, Valu
   return AddRows(segments);
 }
 
+ValueId ProgramBuilder::AddTileSelection(ValueId selectors, ValueId value) {
+  const Shape shape = GetShape(value);
+  Check(GetBitWidth(selectors) == 1 && shape.row_count % kTileRowCount == 0,
+        "a tile selection needs selectors of one plane, and whole tiles");
+  const size_t tile_count = shape.row_count / kTileRowCount;
+  const size_t selection_count = GetShape(selectors).row_count / tile_count;
+  state_->CheckOperand(selectors, ShareKind::kBoolean, {shape.partition_count, selection_count * tile_count});
+  return state_->InternOperation({operation::SelectTiles{},
+                                  {selectors, value},
+                                  ShareKind::kBoolean,
+                                  {shape.partition_count, selection_count * kTileRowCount},
+                                  GetBitWidth(value)});
+}
+
 ValueId ProgramBuilder::AddPrefixSum(ValueId value) {
   state_->CheckVector(value);
   if (GetShape(value).row_count == 1) return value;

@@ -27,6 +27,8 @@ struct RoutingCells;
 
 using ValueId = uint32_t;
 
+inline constexpr size_t kTileRowCount = 64;
+
 enum class ShareKind { kArithmetic, kBoolean, kPermutation };
 
 // Every value has `partition_count` partitions of `row_count` rows. Only AddExchange and AddBroadcast
@@ -111,6 +113,10 @@ class ProgramBuilder {
   ValueId AddRowSum(ValueId value, size_t row_count = 1);
   // Row i of the result is the dot product of weights[i] and `value`: one ring element per weight.
   ValueId AddDotProducts(const std::vector<ValueId>& weights, ValueId value);
+  // A tile is kTileRowCount consecutive rows of the Boolean `value`. The one-plane `selectors` has n rows per
+  // tile, and tile j of the result is the XOR of the tiles t for which row t * n + j is 1. Costs one word per
+  // row of the result.
+  ValueId AddTileSelection(ValueId selectors, ValueId value);
   // Inclusive prefix sum (arithmetic) or prefix XOR (Boolean). Local.
   ValueId AddPrefixSum(ValueId value);
 

@@ -203,6 +203,21 @@ Block SelectRows(ProgramBuilder& builder, const Block& block, RowSegment segment
                  });
 }
 
+Block KeepBooleanForms(ProgramBuilder& builder, Block block) {
+  for (auto& [column, value] : block.columns) {
+    if (!value.arithmetic) continue;
+    value.bits = RowOperations(builder, block.shape).GetBits(value);
+    value.arithmetic.reset();
+  }
+  return block;
+}
+
+Block PairBlocks(Block probe, const Block& build) {
+  probe.is_valid = Conjoin(probe.is_valid, build.is_valid);
+  probe.columns.insert(build.columns.begin(), build.columns.end());
+  return probe;
+}
+
 Block PermuteRows(ProgramBuilder& builder, const Block& block, ValueId permutation) {
   return MapRows(builder, {block}, block.shape, [&](const std::vector<ValueId>& values) {
     return builder.AddPermute(permutation, values.front());

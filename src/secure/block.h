@@ -49,6 +49,11 @@ Block MapRows(ProgramBuilder& builder, const std::vector<Block>& blocks, Shape s
 // zeroes the invalid rows first. With `is_exact`, the map has no output rows other than such sums.
 Block SumExclusiveRows(ProgramBuilder& builder, const std::vector<Block>& blocks, Shape shape,
                        const RowMap& map, bool is_exact);
+// `block` without the arithmetic forms of its columns.
+Block KeepBooleanForms(ProgramBuilder& builder, Block block);
+// The columns of two blocks of one shape, valid where both are.
+Block PairBlocks(Block probe, const Block& build);
+
 // The rows of `block` that `segment` selects; its `source` is ignored.
 Block SelectRows(ProgramBuilder& builder, const Block& block, RowSegment segment);
 Block PermuteRows(ProgramBuilder& builder, const Block& block, ValueId permutation);

@@ -76,7 +76,8 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
 
 void ShareObliviousSorts(PlanAnalyzer& analyzer, std::vector<PlannedIndex*> indexes) {
   std::erase_if(indexes, [&](const PlannedIndex* index) {
-    return FindIndexBuilder(analyzer, index->relations) || FindVisiblePrefix(analyzer, index->relations);
+    return index->is_only_searched || FindIndexBuilder(analyzer, index->relations) ||
+           FindVisiblePrefix(analyzer, index->relations);
   });
   for (const RelatedIndexes& group : GroupRelatedIndexes(indexes)) {
     for (PlannedIndex* index : group.indexes) {

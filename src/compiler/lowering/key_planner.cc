@@ -4,6 +4,7 @@
 #include <format>
 
 #include "compiler/lowering/key_list_choice.h"
+#include "compiler/lowering/search_indexes.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
@@ -354,7 +355,7 @@ const PlannedSecondaryKey* FindPlannedSecondaryKey(const std::vector<PlannedInde
 }
 
 std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan, Decisions& decisions) {
-  return KeyPlanner(analyzer, decisions).Run(plan);
+  return AddSearchIndexes(analyzer, plan, KeyPlanner(analyzer, decisions).Run(plan));
 }
 
 }  // namespace tercet

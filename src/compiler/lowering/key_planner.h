@@ -30,6 +30,7 @@ struct PlannedIndex {
   // Key lists of other queries that are sorted together with those of `relations`.
   std::vector<PlanPtr> other_key_lists;
   std::vector<PlannedSecondaryKey> secondary_keys;
+  bool is_only_searched = false;  // no operator needs the grouping of its keys
 };
 
 // Null if `node` has none.

@@ -126,6 +126,7 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
   const std::string name = fmt::format("{} key index of {}", organization || prefix ? "hybrid" : "oblivious",
                                        FormatColumns(first.plan, first.key, federation));
   const auto build_grouping = [&] {
+    if (planned.is_only_searched) return SortKeys(keys, keys.layouts);
     if (organization) {
       context_.AddStep(fmt::format("hybrid: {} sorts {} padded keys in cleartext and shares the {}",
                                    *organization, CountRows(keys.parts), name));

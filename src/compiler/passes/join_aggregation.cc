@@ -6,10 +6,10 @@
 
 #include "compiler/passes/join_splitter.h"
 #include "compiler/passes/null_padding.h"
-#include "compiler/passes/sweep_condition.h"
 #include "compiler/passes/sweep_residuals.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/sweep_condition.h"
 
 namespace tercet {
 namespace {

@@ -11,7 +11,9 @@
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_filters.h"
 #include "compiler/passes/defer_lookups.h"
+#include "compiler/passes/enumerate_attributes.h"
 #include "compiler/passes/expand_quantiles.h"
+#include "compiler/passes/fetch_columns_late.h"
 #include "compiler/passes/hoist_denominators.h"
 #include "compiler/passes/join_partition_totals.h"
 #include "compiler/passes/limit_ranked_rows.h"
@@ -20,6 +22,7 @@
 #include "compiler/passes/preaggregate.h"
 #include "compiler/passes/push_expressions.h"
 #include "compiler/passes/push_filters.h"
+#include "compiler/passes/push_lookups.h"
 #include "compiler/passes/rank_at_owners.h"
 #include "compiler/passes/read_publisher_copies.h"
 #include "compiler/passes/reduce_existence_joins.h"
@@ -83,7 +86,12 @@ constexpr std::array kPasses = {
     Pass{"reorder_joins", ReorderJoins},
     kReadPublisherCopies,
     Pass{"match_owner_extremes", MatchOwnerExtremes},
+    Pass{"fetch_columns_late", FetchColumnsLate},
+    Pass{"push_lookups", PushLookups},
+    kPushFilters,
+    kInline,
     Pass{"decompose_calls", DecomposeCalls, PassKind::kRequired},
+    Pass{"enumerate_attributes", EnumerateAttributes},
     Pass{"push_failing_expressions", PushFailingExpressions, PassKind::kRequired},
     Pass{"break_window_ties", BreakWindowTies, PassKind::kRequired},
     kInline,

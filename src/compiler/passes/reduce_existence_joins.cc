@@ -5,6 +5,7 @@
 #include "compiler/passes/join_splitter.h"
 #include "compiler/passes/sweep_residuals.h"
 #include "plan/expression_traits.h"
+#include "plan/sweep_condition.h"
 
 namespace tercet {
 namespace {
@@ -20,6 +21,16 @@ PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& c
                                                               : MakePredicate("not", {swept->is_matched}));
 }
 
+// True if secure/joins/band_join.cc applies to `plan`, which unlike a sweep moves no probe column.
+bool IsBandJoin(const PlanPtr& plan, PassContext& context) {
+  ColumnSet owner_columns;
+  for (const PlanPtr& input : plan->inputs) {
+    for (const auto& [column, values] : context.analyzer.GetPlacement(input).owner_columns)
+      owner_columns.insert(column);
+  }
+  return ParseBandCondition(plan, owner_columns).has_value();
+}
+
 PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const PlanPtr& right = plan->inputs[1];
   if (join.type <= JoinType::kFull || context.IsPublic(right)) return plan;
@@ -30,7 +41,9 @@ PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) 
                           return IsCallOf(conjunct, {"or"}) ||
                                  (IsOrderComparison(conjunct) && IsConstant(conjunct->arguments[1]));
                         });
-  if (PlanPtr swept = is_range ? SweepExistenceJoin(plan, join, context) : nullptr) return swept;
+  if (PlanPtr swept =
+          is_range && !IsBandJoin(plan, context) ? SweepExistenceJoin(plan, join, context) : nullptr)
+    return swept;
   JoinSplitter splitter(plan, context);
   const ExpressionPtr condition = splitter.SplitCondition(join.condition, {false, true});
   const Demand& demand = splitter.GetDemand(1);

@@ -3,7 +3,7 @@
 //
 //   EXISTS (r.key = l.key AND l.x < r.y)  ->  EXISTS (r.key = l.key AND l.x < MAX(r.y) per key)
 //
-// A range condition uses SweepJoin.
+// A range condition uses SweepJoin, unless the lowering can evaluate it as a band join.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "compiler/passes/sweep_condition.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/sweep_condition.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {

@@ -104,7 +104,8 @@ class SharingPlanner {
     const Operation& operation = graph_.operations[value];
     // IsolateKnownValues has given a one-party value all its Reshare operations.
     if (operation.sharing.IsOneParty()) return {};
-    if (operation.Is<operation::Products>() || operation.Is<operation::BitProduct>())
+    if (operation.Is<operation::Products>() || operation.Is<operation::BitProduct>() ||
+        operation.Is<operation::SelectTiles>())
       return {Form::kThreeParty};
     if (operation.Is<operation::DivideAddends>()) {
       // Depends only on the operand, so that quotients and remainders are those of the same addends.

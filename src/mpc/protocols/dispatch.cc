@@ -7,6 +7,7 @@
 #include "mpc/protocols/permute.h"
 #include "mpc/protocols/reshare.h"
 #include "mpc/protocols/sort.h"
+#include "mpc/protocols/tile_selection.h"
 
 namespace tercet {
 namespace {
@@ -91,6 +92,9 @@ Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& op
                                       operation.bit_width));
   }
   if (operation.Is<operation::RandomBits>()) co_return DrawRandomBits(context, operation);
+  if (operation.Is<operation::SelectTiles>())
+    co_return BooleanShares{
+        SelectTiles(operands[0].GetShares<BitPlanes>(), operands[1].GetShares<BitPlanes>()), {}};
   if (operation.Is<operation::Products>())
     co_return ArithmeticShares{EvaluateProducts(operation, operands), {}};
   co_return EvaluateLinearOperation(context, operation, operands);

@@ -77,28 +77,6 @@ void AddLocalBounds(const PlanPtr& plan, PlanAnalyzer& analyzer, DependencyGraph
     AddStatistic(statistic, variables, owners, graph);
 }
 
-// A bound on the Euclidean norm of the row counts per value of `key`. By the triangle inequality it is at
-// most the sum of the owners' norms.
-uint64_t BoundGroupSizeNorm(const PlanPtr& plan, const std::vector<ExpressionPtr>& key,
-                            PlanAnalyzer& analyzer) {
-  uint64_t best_norm = kUnbounded;
-  for (const PublishedStatistic& statistic : ListPublishedStatistics(plan, analyzer)) {
-    if (statistic.kind != SizeKind::kPairCount ||
-        !std::ranges::includes(std::views::keys(NameKey(plan, key, analyzer)), statistic.key_names))
-      continue;
-    uint64_t norm = 0;
-    for (const std::string& owner : analyzer.GetPlacement(plan).owners) {
-      uint64_t owner_norm = analyzer.GetRowBound(plan, owner);
-      if (const auto pairs = statistic.bounds->find(owner);
-          pairs != statistic.bounds->end() && pairs->second != kUnbounded)
-        owner_norm = std::min<uint64_t>(owner_norm, BigInt(sqrt(BigInt(pairs->second)) + 1).get_ui());
-      norm = AddBounds(norm, owner_norm);
-    }
-    best_norm = std::min(best_norm, norm);
-  }
-  return best_norm;
-}
-
 // By the Cauchy-Schwarz inequality, an equi-join has at most the product of its inputs' norms as matches.
 void AddJoinBound(const PlanPtr& plan, const Join& join, PlanAnalyzer& analyzer, DependencyGraph& graph) {
   if (join.type > JoinType::kFull) return;
@@ -115,6 +93,27 @@ void AddJoinBound(const PlanPtr& plan, const Join& join, PlanAnalyzer& analyzer,
 }
 
 }  // namespace
+
+uint64_t BoundGroupSizeNorm(const PlanPtr& plan, const std::vector<ExpressionPtr>& key,
+                            PlanAnalyzer& analyzer, const std::optional<std::string>& only_owner) {
+  uint64_t best_norm = kUnbounded;
+  for (const PublishedStatistic& statistic : ListPublishedStatistics(plan, analyzer)) {
+    if (statistic.kind != SizeKind::kPairCount ||
+        !std::ranges::includes(std::views::keys(NameKey(plan, key, analyzer)), statistic.key_names))
+      continue;
+    uint64_t norm = 0;
+    for (const std::string& owner : analyzer.GetPlacement(plan).owners) {
+      if (only_owner && owner != *only_owner) continue;
+      uint64_t owner_norm = analyzer.GetRowBound(plan, owner);
+      if (const auto pairs = statistic.bounds->find(owner);
+          pairs != statistic.bounds->end() && pairs->second != kUnbounded)
+        owner_norm = std::min<uint64_t>(owner_norm, BigInt(sqrt(BigInt(pairs->second)) + 1).get_ui());
+      norm = AddBounds(norm, owner_norm);
+    }
+    best_norm = std::min(best_norm, norm);
+  }
+  return best_norm;
+}
 
 void AddPublishedBounds(const PlanPtr& plan, PlanAnalyzer& analyzer, DependencyGraph& graph) {
   if (analyzer.GetCatalog().size_bounds.empty()) return;

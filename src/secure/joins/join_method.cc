@@ -79,11 +79,6 @@ uint64_t JoinRequest::CountPairs(uint64_t candidate_count) const {
   return MultiplyBounds(CountRows(probe.blocks), IsBuildUnique(equalities) ? 1 : candidate_count);
 }
 
-bool JoinRequest::FitsNestedLoop() const {
-  return GetConcatenatedShape(probe.blocks).row_count <=
-         kMaxNestedLoopPairs / GetConcatenatedShape(build.blocks).GetTotalRowCount();
-}
-
 JoinCandidates JoinRequest::MakeCandidates(const std::vector<KeyPair>& key, std::string method) const {
   JoinCandidates result{.residuals = SplitConjunction(node->GetIf<Join>()->condition),
                         .has_one_match_at_most = IsBuildUnique(equalities),

@@ -16,12 +16,15 @@
 
 namespace tercet {
 
-// The pairs of one partition must fit in the memory of one task.
-inline constexpr size_t kMaxNestedLoopPairs = size_t{1} << 23;
+// The most FormedPairs of one join.
+inline constexpr uint64_t kMaxJoinPairs = uint64_t{1} << 34;
 // Every later operator emits its operations once per block.
 inline constexpr size_t kMaxJoinOutputBlocks = size_t{1} << 13;
 // The most pairs of a probe block and a candidate, including those that constants rule out.
 inline constexpr size_t kMaxCandidateBlocks = size_t{1} << 17;
+
+// The most probe rows of a search, whose bytes and CPU time grow with the product of both sides.
+inline constexpr size_t kMaxSearchedKeyCount = 2048;
 
 struct ProbeBlock {
   Block probe;
@@ -29,10 +32,15 @@ struct ProbeBlock {
   std::vector<Block> candidates;
 };
 
+// Rows of their own, with the columns of both sides.
+struct FormedPairs {
+  Block rows;
+  std::function<ValueId(ValueId)> sum_by_probe_row;  // of an arithmetic value of `rows`
+};
+
 struct JoinCandidates {
   std::vector<ProbeBlock> blocks;
-  // For a nested loop, instead of ProbeBlock::candidates: the whole build side in each partition.
-  std::optional<Block> nested_build;
+  std::optional<FormedPairs> pairs;  // instead of the candidates of the one probe block
   // What a probe row and a candidate must still satisfy to match.
   std::vector<ExpressionPtr> residuals;
   bool has_one_match_at_most = false;
@@ -81,8 +89,6 @@ struct JoinRequest {
   uint64_t GetPayloadBitWidth() const;
   // JoinEstimate::pair_count for `candidate_count` candidate blocks per probe block.
   uint64_t CountPairs(uint64_t candidate_count) const;
-  // True if no partition has more than kMaxNestedLoopPairs pairs of a probe row and a build row.
-  bool FitsNestedLoop() const;
   // The result, without blocks, of a method that enforces the equalities `key`.
   JoinCandidates MakeCandidates(const std::vector<KeyPair>& key, std::string method) const;
 
@@ -118,8 +124,10 @@ class JoinMethod {
 std::unique_ptr<JoinMethod> PlanIndexJoin(const JoinRequest& request);
 std::unique_ptr<JoinMethod> PlanSecondaryKeyJoin(const JoinRequest& request);
 std::unique_ptr<JoinMethod> PlanBroadcastJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanSearchJoin(const JoinRequest& request);
 std::unique_ptr<JoinMethod> PlanSortJoin(const JoinRequest& request);
-std::unique_ptr<JoinMethod> PlanRankedJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanBandJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanExpansionJoin(const JoinRequest& request);
 std::unique_ptr<JoinMethod> PlanNestedLoopJoin(const JoinRequest& request);
 
 struct JoinMethodEntry {
@@ -132,8 +140,10 @@ inline constexpr std::array kJoinMethods = {
     JoinMethodEntry{"index_join", PlanIndexJoin},
     JoinMethodEntry{"secondary_key_join", PlanSecondaryKeyJoin},
     JoinMethodEntry{"broadcast_join", PlanBroadcastJoin},
+    JoinMethodEntry{"search_join", PlanSearchJoin},
     JoinMethodEntry{"sort_join", PlanSortJoin},
-    JoinMethodEntry{"ranked_join", PlanRankedJoin},
+    JoinMethodEntry{"band_join", PlanBandJoin},
+    JoinMethodEntry{"expansion_join", PlanExpansionJoin},
     JoinMethodEntry{"nested_loop_join", PlanNestedLoopJoin},
 };
 

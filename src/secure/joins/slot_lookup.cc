@@ -61,7 +61,8 @@ std::map<size_t, Block> MoveToSpaces(ProgramBuilder& builder, const KeyIndex& in
   return results;
 }
 
-// False if `conjuncts` that read only constants of the two blocks reject all their pairs.
+}  // namespace
+
 bool CanMatch(SecureContext& context, const Block& probe, const Block& build,
               std::vector<ExpressionPtr> conjuncts) {
   Block constants{.shape = probe.shape, .is_valid = probe.is_valid};
@@ -77,8 +78,6 @@ bool CanMatch(SecureContext& context, const Block& probe, const Block& build,
   });
   return !context.TestConjuncts(constants, conjuncts).is_false;
 }
-
-}  // namespace
 
 std::vector<Slot> SlotPlan::FormSlots(const SecureContext& context, std::vector<Block> build_blocks) const {
   std::vector<Slot> slots;

@@ -12,6 +12,10 @@
 
 namespace tercet {
 
+// False if `conjuncts` that read only constants of the two blocks reject all their pairs.
+bool CanMatch(SecureContext& context, const Block& probe, const Block& build,
+              std::vector<ExpressionPtr> conjuncts);
+
 // Build blocks among which each key has at most one valid row.
 using Slot = std::vector<Block>;
 

@@ -25,12 +25,6 @@ struct Matches {
   std::optional<Block> only_match;
 };
 
-Block PairBlocks(Block probe, const Block& build) {
-  probe.is_valid = Conjoin(probe.is_valid, build.is_valid);
-  probe.columns.insert(build.columns.begin(), build.columns.end());
-  return probe;
-}
-
 Matches MatchCandidates(SecureContext& context, const ProbeBlock& block, const JoinCandidates& join) {
   std::vector<Block> matching;
   std::vector<Condition> conditions;
@@ -53,25 +47,11 @@ Matches MatchCandidates(SecureContext& context, const ProbeBlock& block, const J
   return matches;
 }
 
-Matches MatchAllPairs(SecureContext& context, const PlanPtr& node, const Block& probe,
-                      const JoinCandidates& join) {
-  const size_t probe_row_count = probe.shape.row_count;
-  const size_t build_row_count = join.nested_build->shape.row_count;
-  if (probe_row_count > kMaxNestedLoopPairs / build_row_count) {
-    throw UserError(
-        std::format("the join on {} has no equality between its sides and would pair {} shared rows with {}, "
-                    "above the limit of {} pairs; add an equality, or aggregate one side to fewer rows first",
-                    FormatJoinCondition(node, context.GetAnalyzer().GetCatalog().federation),
-                    probe.shape.GetTotalRowCount(), build_row_count, kMaxNestedLoopPairs));
-  }
-  ProgramBuilder& builder = context.GetBuilder();
-  const size_t pair_count = probe_row_count * build_row_count;
-  Block pairs =
-      PairBlocks(SelectRows(builder, probe, {.count = pair_count, .period = probe_row_count}),
-                 SelectRows(builder, *join.nested_build, {.count = pair_count, .repeat = probe_row_count}));
+Matches MatchFormedPairs(SecureContext& context, const Block& probe, const JoinCandidates& join,
+                         size_t build_row_count) {
+  Block pairs = join.pairs->rows;
   pairs.is_valid = context.TestConjuncts(pairs, join.residuals);
-  const ValueId match_count =
-      builder.AddRowSum(context.GetIndicator(pairs.shape, pairs.is_valid), probe_row_count);
+  const ValueId match_count = join.pairs->sum_by_probe_row(context.GetIndicator(pairs.shape, pairs.is_valid));
   return {.pairs = {pairs},
           .has_match = context.GetRows(probe.shape).TestNonzero(match_count, {0, build_row_count})};
 }
@@ -121,8 +101,9 @@ SecretTable MatchSide(SecureContext& context, JoinType type, const PlanPtr& node
   context.AddStep("secret: join " + join.method);
   SecretTable result;
   for (const ProbeBlock& block : join.blocks) {
-    Matches matches = join.nested_build ? MatchAllPairs(context, node, block.probe, join)
-                                        : MatchCandidates(context, block, join);
+    Matches matches =
+        join.pairs ? MatchFormedPairs(context, block.probe, join, CountRows(inputs[1 - probe_side].blocks))
+                   : MatchCandidates(context, block, join);
     std::ranges::move(
         BuildOutput(context, type, node, node->inputs[1 - probe_side], block.probe, std::move(matches)),
         std::back_inserter(result.blocks));

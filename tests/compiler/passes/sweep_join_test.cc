@@ -50,12 +50,11 @@ TEST(SweepJoinTest, KeepsUnmatchedRowsOfLeftJoin) {
             "Aggregate(Filter(Window([Union(Aggregate(visits), Aggregate(prescriptions))])))");
 }
 
-TEST(SweepJoinTest, TestsExistenceInInterval) {
+TEST(SweepJoinTest, LeavesExistenceInIntervalToTheBandJoin) {
   const std::string sql =
       "SELECT drug, issued FROM prescriptions WHERE NOT EXISTS (FROM visits WHERE issued BETWEEN "
       "admitted AND admitted + days)";
-  EXPECT_EQ(OptimizeToOutline(sql),
-            "Filter(Filter(Window([Union(prescriptions, Filter(visits), Filter(visits))])))");
+  EXPECT_EQ(OptimizeToOutline(sql), "AntiJoin([prescriptions], [Aggregate(visits)])");
 }
 
 TEST(SweepJoinTest, SortsTwiceForIntervalOfProbeRow) {

@@ -1,8 +1,7 @@
-#include "compiler/passes/sweep_condition.h"
+#include "plan/sweep_condition.h"
 
 #include <algorithm>
 
-#include "compiler/passes/aggregate_algebra.h"
 #include "plan/expression_simplifier.h"
 
 namespace tercet {
@@ -39,17 +38,22 @@ std::vector<ExpressionPtr> ExpandDistanceBound(const ExpressionPtr& conjunct,
   const bool is_absolute = IsCallOf(distance, {"abs"}) && IsLess(conjunct);
   if (is_absolute) distance = distance->arguments.front();
   const std::optional<Operands> operands = SplitDistance(distance);
-  if (!operands || !IsConstant(limit) ||
+  if (!operands || !IsConstant(limit) || !std::holds_alternative<BigInt>(limit->value) ||
       ReadsOnly((*operands)[0], build_columns) == ReadsOnly((*operands)[1], build_columns))
     return {};
-  const SqlType type = GetSumType(limit->type);
+  const SqlType type =
+      limit->type.kind == TypeKind::kDecimal ? MakeDecimalType(38, limit->type.scale) : kHugeintType;
+  const auto add_limit = [&](const ExpressionPtr& value, int sign) {
+    return MakeFunction("exact_add",
+                        {value, MakeConstant(BigInt(sign * std::get<BigInt>(limit->value)), type)}, type);
+  };
   // The limit moves to the build value, so that both bounds of an interval have the same probe value.
   const auto compare = [&](size_t minuend) {
     const ExpressionPtr left = MakeCast((*operands)[minuend], type);
     const ExpressionPtr right = MakeCast((*operands)[1 - minuend], type);
     return ReplaceArguments(conjunct, ReadsOnly(left, build_columns)
-                                          ? std::vector{MakeSum(left, MakeNegation(limit), type), right}
-                                          : std::vector{left, MakeSum(right, limit, type)});
+                                          ? std::vector{add_limit(left, -1), right}
+                                          : std::vector{left, add_limit(right, 1)});
   };
   return is_absolute ? std::vector{compare(0), compare(1)} : std::vector{compare(0)};
 }
@@ -109,6 +113,16 @@ std::optional<SweepCondition> ParseSweepCondition(const std::vector<ExpressionPt
   const bool has_one_build_value = AreEqual(inequalities[0]->arguments[0], inequalities[1]->arguments[0]);
   return result.HasOneProbeValue() || (has_one_build_value && !result.is_endless) ? std::optional(result)
                                                                                   : std::nullopt;
+}
+
+std::optional<BandCondition> ParseBandCondition(const PlanPtr& node, const ColumnSet& residual_columns) {
+  std::vector<ExpressionPtr> conjuncts;
+  std::vector<ExpressionPtr> residuals;
+  for (const ExpressionPtr& conjunct : SplitConjunction(node->GetIf<Join>()->condition))
+    (ReadsOnly(conjunct, residual_columns) && !CanFail(conjunct) ? residuals : conjuncts).push_back(conjunct);
+  std::optional<SweepCondition> sweep = ParseSweepCondition(conjuncts, node->inputs[0], node->inputs[1]);
+  if (!sweep || !sweep->IsInterval() || sweep->is_endless) return std::nullopt;
+  return BandCondition{std::move(*sweep), std::move(residuals)};
 }
 
 }  // namespace tercet

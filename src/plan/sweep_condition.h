@@ -29,4 +29,13 @@ bool IsInclusive(const ExpressionPtr& inequality);
 std::optional<SweepCondition> ParseSweepCondition(const std::vector<ExpressionPtr>& conjuncts,
                                                   const PlanPtr& probe, const PlanPtr& build);
 
+struct BandCondition {
+  SweepCondition sweep;  // an interval with two ends
+  std::vector<ExpressionPtr> residuals;
+};
+
+// Parses the condition of the Join `node`, with its left input as the probe side. The residuals cannot fail,
+// and read only `residual_columns`.
+std::optional<BandCondition> ParseBandCondition(const PlanPtr& node, const ColumnSet& residual_columns);
+
 }  // namespace tercet

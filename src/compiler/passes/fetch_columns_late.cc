@@ -1,0 +1,203 @@
+#include "compiler/passes/fetch_columns_late.h"
+
+#include <algorithm>
+
+#include "compiler/passes/column_path.h"
+#include "plan/canonical_plan.h"
+#include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
+#include "secure/joins/join_method.h"
+
+namespace tercet {
+namespace {
+
+// A join and a selection send a carried bit about this many times.
+constexpr uint64_t kTransfersPerCarriedBit = 8;
+// A search sends this many bits for each pair of a selected row and a row of the relation.
+constexpr uint64_t kSearchBitsPerPair = 2;
+constexpr uint64_t kMinRowsPerSelectedRow = 16;
+
+// A local relation in which a secret join finds at most one row for each row of its other input.
+struct Lookup {
+  PlanPtr relation;
+  bool is_outer = false;
+  // Equalities between outputs of the selection and the key of `relation`.
+  std::vector<std::pair<ColumnId, ColumnId>> keys;
+  std::map<ColumnId, ColumnId> columns;  // of `relation`, by the output of the selection that carries them
+};
+
+// The path of `column` down to the secret join that has it from a local input. Empty if there is none.
+std::vector<ColumnStep> TraceToSecretJoin(const PlanPtr& plan, ColumnId column, PassContext& context) {
+  std::vector<ColumnStep> path = TraceColumnPath(plan, column);
+  std::erase_if(path, [&](const ColumnStep& step) { return !context.IsSecret(step.node); });
+  if (path.empty() || path.back().node->GetIf<Join>() == nullptr ||
+      !context.IsLocal(path.back().node->inputs[path.back().input]))
+    return {};
+  return path;
+}
+
+// `permitted_keys` are the outputs of the selection that may serve as keys.
+std::optional<Lookup> FindLookup(const std::vector<ColumnStep>& path, const ColumnSet& permitted_keys,
+                                 PassContext& context) {
+  const auto& [node, column, side, source] = path.back();
+  const Join& join = *node->GetIf<Join>();
+  Lookup lookup{node->inputs[side], join.type == JoinType::kLeft && side == 1};
+  const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, node->inputs[1 - side], lookup.relation);
+  if ((join.type != JoinType::kInner && !lookup.is_outer) || keys.left.empty() ||
+      GetColumns(join.condition).contains(source) ||
+      (lookup.is_outer && keys.left.size() < SplitConjunction(join.condition).size()) ||
+      !context.analyzer.IsUnique(lookup.relation, GetPlainColumns(keys.right)) ||
+      DependsOnTies(context.analyzer, lookup.relation))
+    return std::nullopt;
+  for (size_t index = 0; index < keys.left.size(); ++index) {
+    if (keys.conjuncts[index]->function != "=" || !IsColumn(keys.right[index]) ||
+        keys.left[index]->type != keys.right[index]->type)
+      return std::nullopt;
+    for (const ExpressionPtr& key : {keys.left[index], keys.right[index]}) {
+      const std::optional<ColumnId> output =
+          IsColumn(key) ? FindCarryingOutput(path, key->column) : std::nullopt;
+      if (output && permitted_keys.contains(*output) && lookup.keys.size() == index)
+        lookup.keys.emplace_back(*output, keys.right[index]->column);
+    }
+    if (lookup.keys.size() == index) return std::nullopt;
+  }
+  return lookup;
+}
+
+std::vector<Lookup> ListLookups(const PlanPtr& selection, const ColumnSet& permitted_keys,
+                                PassContext& context) {
+  std::vector<Lookup> lookups;
+  for (const PlanColumn& column : selection->columns) {
+    const std::vector<ColumnStep> path = TraceToSecretJoin(selection, column.id, context);
+    const std::optional<Lookup> lookup =
+        path.empty() || IsReadOnPath(path) ? std::nullopt : FindLookup(path, permitted_keys, context);
+    if (!lookup) continue;
+    auto entry = std::ranges::find(lookups, lookup->relation, &Lookup::relation);
+    if (entry == lookups.end()) entry = lookups.insert(entry, *lookup);
+    entry->columns[column.id] = path.back().input_column;
+  }
+  return lookups;
+}
+
+bool IsSearchCheaper(const PlanPtr& selection, const Lookup& lookup, PlanAnalyzer& analyzer) {
+  uint64_t bit_width = 0;
+  for (const auto& [output, column] : lookup.columns) {
+    bit_width +=
+        GetEncodedRange(FindColumn(selection, output).type, analyzer.GetColumnBounds(selection).at(output))
+            .GetBitWidth();
+  }
+  return kTransfersPerCarriedBit * bit_width >
+         kSearchBitsPerPair * (analyzer.GetRowBound(selection) + kTileRowCount);
+}
+
+// The lookups of `selection` that are cheaper above it.
+std::vector<Lookup> ChooseLookups(const PlanPtr& selection, const ColumnSet& permitted_keys,
+                                  PassContext& context) {
+  std::vector<Lookup> lookups = ListLookups(selection, permitted_keys, context);
+  std::erase_if(lookups,
+                [&](const Lookup& lookup) { return !IsSearchCheaper(selection, lookup, context.analyzer); });
+  return lookups;
+}
+
+// `selection` without the columns of `lookup`, and without its left join if that supplies nothing else.
+PlanPtr RemoveLookupColumns(PlanPtr selection, const Lookup& lookup, PassContext& context) {
+  for (const auto& [output, column] : lookup.columns) {
+    const std::vector<ColumnStep> path = TraceToSecretJoin(selection, output, context);
+    const PlanPtr& relation = path.back().node->inputs[path.back().input];
+    std::vector<ColumnId> remaining = GetColumnIds(relation->columns);
+    std::erase(remaining, column);
+    selection = RemoveColumnFromPath(path, SelectColumns(relation, remaining));
+  }
+  const auto is_lookup_join = [&](const PlanPtr& node) {
+    return node->GetIf<Join>() != nullptr && context.IsSecret(node) && context.IsLocal(node->inputs[1]) &&
+           GetColumns(node->inputs[1]).contains(lookup.keys.front().second);
+  };
+  ColumnSet used = GetColumns(selection);
+  for (const PlanPtr& node : ListNodes(selection)) {
+    if (context.IsSecret(node) && !is_lookup_join(node)) used.merge(GetReferencedColumns(node->op));
+  }
+  const auto is_used = [&](const PlanColumn& column) { return used.contains(column.id); };
+  if (!lookup.is_outer || std::ranges::any_of(lookup.relation->columns, is_used)) return selection;
+  return TransformBottomUp(
+      selection, [&](const PlanPtr& node) { return is_lookup_join(node) ? node->inputs[0] : node; });
+}
+
+PlanPtr MoveLookupsAbove(const PlanPtr& selection, const std::vector<Lookup>& lookups, PassContext& context) {
+  PlanPtr result = selection;
+  for (const Lookup& lookup : lookups) result = RemoveLookupColumns(result, lookup, context);
+  Substitution definitions;
+  for (const Lookup& lookup : lookups) {
+    Substitution renaming;
+    const PlanPtr copy = context.CopyPlan(lookup.relation, renaming);
+    std::vector<ExpressionPtr> equalities;
+    equalities.reserve(lookup.keys.size());
+    for (const auto& [output, key] : lookup.keys)
+      equalities.push_back(MakePredicate("=", {MakeColumn(FindColumn(selection, output)), renaming.at(key)}));
+    for (const auto& [output, column] : lookup.columns) definitions[output] = renaming.at(column);
+    result = MakeJoin(JoinType::kLeft, result, copy, MakeConjunction(std::move(equalities)));
+  }
+  return MakeProjection(result, selection->columns, definitions);
+}
+
+// The projection below `plan` moves above the lookups too, so that it runs on the selected rows only.
+PlanPtr FetchAboveLimit(const PlanPtr& plan, Sort sort, PassContext& context) {
+  const PlanPtr& input = plan->inputs.front();
+  const PlanPtr project =
+      input->GetIf<Project>() != nullptr ? input : SelectColumns(input, GetColumnIds(input->columns));
+  Substitution definitions = GetDefinitions(project);
+  const ColumnSet outputs = GetPlainColumns(GetExpressions(project->op));
+  PlanPtr rows = project->inputs.front();
+  for (SortKey& key : sort.keys) {
+    const ExpressionPtr column = context.AppendColumn(rows, Substitute(key.expression, definitions));
+    if (IsColumn(key.expression)) definitions[key.expression->column] = column;
+    key.expression = column;
+  }
+  ColumnSet required = GetReferencedColumns(sort);
+  for (const auto& [column, definition] : definitions) required.merge(GetColumns(definition));
+  rows = PruneColumns(rows, {required.begin(), required.end()});
+  const auto make_selection = [&] { return MakeNode(sort, {rows}, rows->columns); };
+
+  // Only outputs may decide which of two tied rows is selected (I5).
+  std::vector<ColumnId> tie_breakers(outputs.begin(), outputs.end());
+  for (const Lookup& lookup : ChooseLookups(make_selection(), required, context)) {
+    std::erase_if(tie_breakers, [&](ColumnId column) { return lookup.columns.contains(column); });
+    std::ranges::stable_partition(tie_breakers,
+                                  [&](ColumnId column) { return column == lookup.keys.front().first; });
+  }
+  for (auto next = tie_breakers.begin(); !context.analyzer.IsUnique(rows, GetReferencedColumns(sort));
+       ++next) {
+    if (next == tie_breakers.end()) return plan;
+    if (!GetReferencedColumns(sort).contains(*next))
+      sort.keys.push_back({MakeColumn(FindColumn(rows, *next))});
+  }
+  const PlanPtr selection = make_selection();
+  const std::vector<Lookup> lookups = ChooseLookups(selection, required, context);
+  if (lookups.empty()) return plan;
+  const PlanPtr fetched = MoveLookupsAbove(selection, lookups, context);
+  return MakeProjection(MakeNode(Sort{sort.keys}, {fetched}, fetched->columns), plan->columns, definitions);
+}
+
+PlanPtr FetchAboveSelection(const PlanPtr& plan, PassContext& context) {
+  const auto* sort = plan->GetIf<Sort>();
+  if ((sort == nullptr && plan->GetIf<Filter>() == nullptr) || !context.IsSecret(plan->inputs.front()))
+    return plan;
+  const uint64_t row_count = context.analyzer.GetRowBound(plan);
+  if (row_count > kMaxSearchedKeyCount ||
+      context.analyzer.GetRowBound(plan->inputs.front()) <= kMinRowsPerSelectedRow * row_count)
+    return plan;
+  if (sort != nullptr) return FetchAboveLimit(plan, *sort, context);
+  return MoveLookupsAbove(plan, ChooseLookups(plan, GetColumns(plan), context), context);
+}
+
+}  // namespace
+
+PlanPtr FetchColumnsLate(const PlanPtr& plan, PassContext& context) {
+  const PlanPtr rewritten =
+      TransformBottomUp(plan, [&](const PlanPtr& node) { return FetchAboveSelection(node, context); });
+  return rewritten != plan &&
+                 context.decisions.ChooseBoolean({DecisionKind::kRewrite, "fetch columns late"}, true)
+             ? rewritten
+             : plan;
+}
+
+}  // namespace tercet

@@ -1,0 +1,82 @@
+#include "secure/sorted_gather.h"
+
+#include "secure/vectors.h"
+
+namespace tercet {
+namespace {
+
+// RepartitionRows for one vector, padded with zeros.
+ValueId Distribute(ProgramBuilder& builder, ValueId value, size_t partition_count) {
+  const Shape shape = builder.GetShape(value);
+  if (shape.partition_count == partition_count) return value;
+  return builder.AddExchange(PadRows(builder, value, RoundUpToMultiple(shape.row_count, partition_count)),
+                             partition_count);
+}
+
+// The inverse of Distribute for a vector of `shape`, whose rows begin at `first_row` of `value`.
+ValueId Undistribute(ProgramBuilder& builder, ValueId value, size_t first_row, Shape shape) {
+  const size_t partition_count = builder.GetShape(value).partition_count;
+  if (shape.partition_count == partition_count) return SliceRows(builder, value, first_row, shape.row_count);
+  const size_t row_count =
+      RoundUpToMultiple(shape.row_count, partition_count) / partition_count * shape.partition_count;
+  const ValueId padded =
+      builder.AddExchange(SliceRows(builder, value, first_row, row_count), shape.partition_count);
+  return SliceRows(builder, padded, 0, shape.row_count);
+}
+
+// `low_bit` sorts a target after the sources that start at its index.
+Block MakeIndexKeys(const SecureContext& context, ValueId indexes, int low_bit, uint64_t max_index) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const SecretValue key = MakeArithmeticValue(builder.AddLinear({{2, indexes}}, low_bit), kBigintType,
+                                              {0, BigInt(max_index) * 2 + 1});
+  return KeepBooleanForms(builder, {.shape = builder.GetShape(indexes), .columns = {{0, key}}});
+}
+
+}  // namespace
+
+InterleavedRows::InterleavedRows(const SecureContext& context, const std::vector<Block>& parts,
+                                 const std::function<ValueId(const Block&)>& build_key)
+    : builder_(&context.GetBuilder()) {
+  const std::vector<Block> distributed = DistributeForSort(context, parts);
+  std::ranges::transform(parts, std::back_inserter(part_shapes_), &Block::shape);
+  std::ranges::transform(distributed, std::back_inserter(distributed_shapes_), &Block::shape);
+  sort_.emplace(*builder_, build_key(ConcatenateBlocks(*builder_, distributed)), RowScope::kTable);
+}
+
+ValueId InterleavedRows::SumEarlierRows(const std::map<size_t, ValueId>& values, size_t target) const {
+  ProgramBuilder& builder = *builder_;
+  std::vector<RowSegment> segments;
+  size_t first_target_row = 0;
+  for (size_t part = 0; part < part_shapes_.size(); ++part) {
+    const auto [partition_count, row_count] = distributed_shapes_[part];
+    segments.push_back({.count = row_count});
+    if (values.contains(part))
+      segments.back().source =
+          PadRows(builder, Distribute(builder, values.at(part), partition_count), row_count);
+    if (part < target) first_target_row += row_count;
+  }
+  const ValueId sums = SumPrefixes(builder, sort_->Sort(builder.AddRows(segments)), RowScope::kTable);
+  return Undistribute(builder, sort_->Unsort(sums), first_target_row, part_shapes_[target]);
+}
+
+SortedGather::SortedGather(const SecureContext& context, ValueId starts, ValueId indexes, uint64_t max_index)
+    : builder_(&context.GetBuilder()),
+      order_(context,
+             {MakeIndexKeys(context, starts, 0, max_index), MakeIndexKeys(context, indexes, 1, max_index)},
+             [&](const Block& rows) { return context.GetRows(rows.shape).GetBits(rows.columns.at(0)); }) {}
+
+ValueId SortedGather::CopyToTargets(ValueId source_value) const {
+  const ValueId previous = ShiftRows(*builder_, source_value, -1, RowScope::kTable);
+  return order_.SumEarlierRows({{0, SubtractVectors(*builder_, source_value, previous)}}, 1);
+}
+
+ValueId SortedGather::SumToSources(ValueId target_value) const {
+  ProgramBuilder& builder = *builder_;
+  const ValueId prefixes = order_.SumEarlierRows({{1, target_value}}, 0);
+  const ValueId total = SumPartitions(builder, builder.AddRowSum(target_value));
+  const ValueId suffixes =
+      SubtractVectors(builder, RepeatScalar(builder, total, builder.GetShape(prefixes)), prefixes);
+  return SubtractVectors(builder, suffixes, ShiftRows(builder, suffixes, 1, RowScope::kTable));
+}
+
+}  // namespace tercet

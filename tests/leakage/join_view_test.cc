@@ -1,0 +1,43 @@
+// The search, band and expansion joins show a computing party neither keys nor numbers of matches (I2, I4).
+#include <gmock/gmock.h>
+
+#include "tests/leakage/support/local_workload.h"
+#include "tests/leakage/support/party_view.h"
+
+namespace tercet {
+namespace {
+
+void ExpectIndependentViews(const std::string& method, const std::string& step, const std::string& sql) {
+  const BatchPlan plan = CompileQueries(Policy::kStrict, {{method, sql}}, kMaxOwnerRowCount,
+                                        {.recipient = "auditor", .forced_method = method});
+  ASSERT_THAT(plan.queries.front().steps, testing::Contains(testing::HasSubstr(step)));
+  for (int observer = 0; observer < kPartyCount; ++observer) {
+    const DataSet other_data = MakeOtherData(Policy::kStrict, kPartyNames[observer]);
+    EXPECT_EQ(FindViewDifference(plan.program, ComputeInputs(plan, kVariedData),
+                                 ComputeInputs(plan, other_data), {.observer = observer}),
+              std::nullopt);
+  }
+}
+
+TEST(JoinViewTest, SearchIsIndependentOfTheData) {
+  ExpectIndependentViews(
+      "search_join", "by a search",
+      "SELECT sum(n) FROM (SELECT max(customer_id) AS id FROM customers) "
+      "JOIN (SELECT customer_id, count(*) AS n FROM sales GROUP BY 1 HAVING n < 3) ON id = customer_id");
+}
+
+TEST(JoinViewTest, BandJoinIsIndependentOfTheData) {
+  ExpectIndependentViews("band_join", "sorted interval ends",
+                         "SELECT count(*) FROM sales s WHERE EXISTS "
+                         "(FROM customers c WHERE c.customer_id BETWEEN s.region AND s.customer_id)");
+}
+
+TEST(JoinViewTest, ExpansionIsIndependentOfTheData) {
+  ExpectIndependentViews(
+      "expansion_join", "by an expansion",
+      "SELECT count(*) FROM sales s JOIN customers c ON length(s.note) % 2 = length(c.segment) % 2 "
+      "AND s.customer_id <> c.customer_id");
+}
+
+}  // namespace
+}  // namespace tercet

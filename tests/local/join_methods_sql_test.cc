@@ -1,0 +1,125 @@
+// The search, band and expansion joins against DuckDB, in one task and across partitions.
+#include <gmock/gmock.h>
+
+#include <format>
+
+#include "tests/compiler/support/reference_comparison.h"
+#include "tests/local/support/sql_batch.h"
+
+namespace tercet {
+namespace {
+
+using testing::HasSubstr;
+
+class JoinMethodSqlTest : public testing::Test {
+ protected:
+  JoinMethodSqlTest() : federation_(GetSqlDataSet("clinics").catalog.federation) {
+    AddSnapshots(GetSqlDataSet("clinics"), federation_);
+    catalog_ = federation_.GetCatalog();
+  }
+
+  // `step` is a part of the description of options.forced_method.
+  void ExpectReferenceAnswers(const std::vector<std::string>& queries, CompileOptions options,
+                              const std::string& step) {
+    options.recipient = "registry";
+    const std::vector<SqlResult> results = RunSqlBatch(federation_, catalog_, queries, options);
+    for (size_t index = 0; index < queries.size(); ++index) {
+      SCOPED_TRACE(queries[index]);
+      ASSERT_EQ(results[index].refusal, std::nullopt);
+      EXPECT_THAT(CompileBatch(catalog_, {{"query", queries[index]}}, options).queries.front().steps,
+                  testing::Contains(HasSubstr(step)));
+      EXPECT_EQ(results[index].answer.error, std::nullopt);
+      EXPECT_TRUE(
+          CompareWithReference({.data_set = "clinics", .sql = queries[index]}, results[index].answer.rows));
+    }
+  }
+
+  // No table part of the data set has more rows.
+  void SetRowBounds(uint64_t row_bound) {
+    for (auto& [table, manifests] : catalog_.manifests) {
+      for (auto& [owner, manifest] : manifests) {
+        manifest.row_bound = row_bound;
+        std::ranges::fill(manifest.key_bounds, row_bound);
+        for (ColumnBounds& column : manifest.columns) column.has_few_values = false;
+      }
+    }
+  }
+
+  TestFederation federation_;
+  Catalog catalog_;
+};
+
+const std::string kManyToManyCondition = "v.patient_id = p.patient_id AND (v.days + p.dose) % 3 <> 0";
+
+TEST_F(JoinMethodSqlTest, ExpansionMatchesDuckDb) {
+  std::vector<std::string> queries = {
+      "SELECT a.site, b.site, count(*), sum(least(a.cost, b.cost)) FROM visits a JOIN visits b "
+      "ON a.patient_id = b.patient_id AND a.site > b.site GROUP BY ALL",
+      "SELECT v.visit_id, p.patient_id, dose FROM visits v JOIN prescriptions p "
+      "ON v.patient_id IS NOT DISTINCT FROM p.patient_id",
+      "SELECT cost FROM visits v ANTI JOIN prescriptions p ON " + kManyToManyCondition,
+      "SELECT site, visit_id, drug, dose FROM visits v FULL JOIN prescriptions p ON " + kManyToManyCondition};
+  SetRowBounds(16);
+  ExpectReferenceAnswers(queries, {.forced_method = "expansion_join"}, "by an expansion");
+  catalog_.federation.limits.max_task_rows = 128;
+  queries.erase(queries.begin() + 1);
+  queries.pop_back();
+  ExpectReferenceAnswers(queries, {.partition_rows = 16, .forced_method = "expansion_join"},
+                         "by an expansion");
+}
+
+TEST_F(JoinMethodSqlTest, UnboundedManyToManyJoinNeedsAnExpansionLimit) {
+  SetRowBounds(1'000'000);
+  const auto compile = [&] {
+    const std::string sql = "SELECT sum(cost % dose) FROM visits JOIN prescriptions USING (patient_id)";
+    return CompileBatch(catalog_, {{"query", sql}}, {.recipient = "registry"}).queries.front();
+  };
+  EXPECT_THAT(compile().refusal.value_or(""), HasSubstr("limits.max_join_expansion"));
+  catalog_.federation.limits.max_join_expansion = 2;
+  EXPECT_THAT(compile().steps, testing::Contains(HasSubstr("more pairs fail the query")));
+}
+
+TEST_F(JoinMethodSqlTest, BandJoinMatchesDuckDb) {
+  std::vector<std::string> queries;
+  for (const char* band : {"b.days BETWEEN a.days - 1 AND a.days + 2 AND a.site <> b.site",
+                           "b.visit_id > a.days AND b.visit_id < a.visit_id",
+                           "b.visit_id >= a.days AND b.visit_id < a.patient_id",
+                           "a.visit_id > b.days AND a.visit_id <= b.visit_id",
+                           "a.cost >= b.cost - 1 AND a.cost < b.cost + 1 AND a.site < b.site",
+                           "abs(a.visit_id - b.days) <= 1"}) {
+    queries.push_back(
+        std::format("SELECT site, visit_id, EXISTS (FROM visits b WHERE a.patient_id = b.patient_id AND {}) "
+                    "FROM visits a",
+                    band));
+  }
+  queries.emplace_back(
+      "SELECT cost FROM visits WHERE NOT EXISTS (FROM prescriptions WHERE dose BETWEEN days AND days + 3)");
+  SetRowBounds(64);
+  ExpectReferenceAnswers(queries, {.forced_method = "band_join"}, "sorted interval ends");
+  catalog_.federation.limits.max_task_rows = 256;
+  ExpectReferenceAnswers(queries, {.partition_rows = 64, .forced_method = "band_join"},
+                         "sorted interval ends");
+}
+
+TEST_F(JoinMethodSqlTest, SearchMatchesDuckDb) {
+  const std::string winners =
+      "(SELECT patient_id, days, diagnosis FROM visits ORDER BY visit_id, site LIMIT 16) w";
+  const std::string numbers =
+      "(SELECT n * 3 + birth_year % 2 AS id, min(name) AS label FROM (FROM patients WHERE patient_id = 1), "
+      "range(-700, 700) t(n) GROUP BY id)";
+  const std::vector<std::string> queries = {
+      "SELECT w.*, name, weight FROM " + winners + " LEFT JOIN patients USING (patient_id)",
+      "SELECT w.*, label FROM " + winners + " JOIN " + numbers + " ON id = days * 20 - 100 + patient_id",
+      "SELECT w.*, total FROM " + winners +
+          " JOIN (SELECT patient_id AS id, sum(dose) AS total FROM prescriptions GROUP BY id) ON id IS NOT "
+          "DISTINCT FROM patient_id",
+      "SELECT drug, sum(dose * days) FROM " + winners +
+          " JOIN prescriptions USING (patient_id) GROUP BY drug",
+      "SELECT w.* FROM " + winners +
+          " WHERE EXISTS (FROM patients WHERE name = if(days > 2, 'Ada', diagnosis))"};
+  SetRowBounds(1024);
+  ExpectReferenceAnswers(queries, {.partition_rows = 500, .forced_method = "search_join"}, "by a search");
+}
+
+}  // namespace
+}  // namespace tercet
