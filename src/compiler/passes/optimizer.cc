@@ -32,6 +32,7 @@
 #include "compiler/passes/reorder_joins.h"
 #include "compiler/passes/separate_quantiles.h"
 #include "compiler/passes/simplify.h"
+#include "compiler/passes/simplify_windows.h"
 #include "compiler/passes/split_wide_sums.h"
 #include "compiler/passes/subtract_same_owner_pairs.h"
 #include "plan/canonical_plan.h"
@@ -74,6 +75,7 @@ constexpr std::array kPasses = {
     kSimplify,
     kPushFilters,
     kInline,
+    Pass{"merge_window_calls", MergeWindowCalls},
     Pass{"join_partition_totals", JoinPartitionTotals, PassKind::kHeuristic},
     Pass{"merge_aggregates", MergeAggregates},
     Pass{"remove_unique_aggregates", RemoveUniquePublicAggregates},
@@ -130,6 +132,7 @@ constexpr std::array kPasses = {
     Pass{"defer_filters", DeferFilters, PassKind::kHeuristic},
     Pass{"reject_null_keys", RejectNullKeys, PassKind::kRequired},
     kPrune,
+    Pass{"remove_tie_breakers", RemoveTieBreakers},
     Pass{"bound_needed_ranks", BoundNeededRanks},
 };
 

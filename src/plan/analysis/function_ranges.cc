@@ -68,6 +68,25 @@ std::optional<Range> ComputeSumRange(const ExpressionPtr& call, const std::vecto
   return call->function == "-" ? left - arguments.back().range : left + arguments.back().range;
 }
 
+size_t ComputeFormattedDateLength(std::string_view format) {
+  // As long as "September", "Wednesday" and the digits of a nanosecond, and longer than any year.
+  constexpr size_t kMaxFieldLength = std::string_view("-infinity").size();
+  size_t length = 0;
+  for (size_t index = 0; index < format.size(); ++index) {
+    if (format[index] != '%' || index + 1 == format.size()) {
+      ++length;
+      continue;
+    }
+    const auto is_among = [specifier = format[++index]](std::string_view specifiers) {
+      return specifiers.find(specifier) != std::string_view::npos;
+    };
+    length += is_among("mdHIMSpUWVuw%")  ? 2
+              : is_among("YyGjaAbBfgn-") ? kMaxFieldLength
+                                         : kMaxFormattedLength;
+  }
+  return std::max(length, kMaxFieldLength);
+}
+
 }  // namespace
 
 std::string GetUnitName(const ExpressionPtr& call) {
@@ -120,6 +139,12 @@ std::optional<size_t> ComputeResultLength(const ExpressionPtr& call,
     if (type.kind == TypeKind::kInteger) return arguments[index].range.GetMagnitude().get_str().size() + 1;
     return type == kVarcharType ? arguments[index].max_length : kMaxFormattedLength;
   };
+  if (IsCallOf(call, {"strftime"})) {
+    for (const ExpressionPtr& argument : call->arguments) {
+      if (const auto* format = std::get_if<std::string>(&argument->value))
+        return ComputeFormattedDateLength(*format);
+    }
+  }
   const std::optional<size_t> length = get_length(0);
   if (!length || call->kind == ExpressionKind::kCast || IsCallOf(call, {"trim", "ltrim", "rtrim", "reverse"}))
     return length;

@@ -16,3 +16,7 @@ WHERE admitted >= TIMESTAMP '2024-01-03 12:00:00' AND admitted < DATE '2024-01-3
 -- query: filter_on_a_partition_expression
 SELECT * FROM (SELECT year(admitted) AS y, days, rank() OVER (PARTITION BY year(admitted) ORDER BY days) FROM visits)
 WHERE y = 2024 AND days > 2;
+
+-- query: longest_formatted_dates
+SELECT strftime(d, '%Y'), strftime(d, '%-d %B %y, %A %j'), count(*)
+FROM (SELECT CASE days % 3 WHEN 0 THEN DATE '-infinity' WHEN 1 THEN admitted - 90000000 ELSE admitted END AS d FROM visits) GROUP BY ALL;

@@ -1,0 +1,25 @@
+"""The independently written nights of tests/workloads."""
+
+import pytest
+
+import nightly
+from answers import find_wrong_answers
+
+
+@pytest.mark.parametrize(
+    ("night", "policy", "size_disclosure"),
+    [
+        ("credit", "hybrid", "tables"),
+        ("payments", "strict", "tables"),
+        ("insurance", "hybrid", "approved_queries"),
+    ],
+)
+def test_answers_equal_duckdb(tercet, tmp_path, night, policy, size_disclosure):
+    data_directory, expected_directory = nightly.prepare_workload(tmp_path, 240_000, 21, night=night)
+    federation_path = nightly.write_federation(tmp_path, night, policy, size_disclosure)
+    queries = nightly.list_queries(night=night)
+    options = [f"--federation={federation_path}", f"--data={data_directory}", "--output-directory=answers"]
+    tercet.run("dev", "run", *options, *queries)
+
+    assert len(queries) == 30
+    assert find_wrong_answers(queries, tmp_path / "answers", expected_directory) == []
