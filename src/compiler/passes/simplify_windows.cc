@@ -70,16 +70,17 @@ PlanPtr RemoveTieBreakers(const PlanPtr& plan, PassContext& context) {
     const ColumnId tie_breaker = window.order.back().expression->column;
     window.order.pop_back();
     const PlanPtr& input = node->inputs.front();
-    ColumnSet other_columns = GetColumns(input);
-    other_columns.erase(tie_breaker);
+    ColumnSet read_columns = GetColumns(input);
+    std::erase_if(read_columns, [&](ColumnId column) {
+      return !GetReferencedColumns(window).contains(column) &&
+             !IsReadAbove(plan, node->columns.back().id, column);
+    });
     const ColumnSet keys = GetPlainColumns(GetExpressions(Window{window.partitions, window.order}));
-    if (GetReferencedColumns(window).contains(tie_breaker) ||
-        IsReadAbove(plan, node->columns.back().id, tie_breaker) ||
-        !context.analyzer.IsDetermined(input, keys, other_columns) ||
+    if (read_columns.contains(tie_breaker) || !context.analyzer.IsDetermined(input, keys, read_columns) ||
         !std::ranges::all_of(window.calls, IgnorePeers))
       return node;
     return RebuildNode(node, std::move(window),
-                       {SelectColumns(input, {other_columns.begin(), other_columns.end()})});
+                       {SelectColumns(input, {read_columns.begin(), read_columns.end()})});
   });
 }
 

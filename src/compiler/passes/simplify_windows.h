@@ -9,11 +9,10 @@ namespace tercet {
 PlanPtr MergeWindowCalls(const PlanPtr& plan, PassContext& context);
 
 // Removes the last key of an order without ties, if nothing else reads that column and the other keys
-// determine all other columns. Rows that then tie are interchangeable, and a sort compares fewer bits:
+// determine all columns that are read. Rows that then tie are interchangeable, and a sort compares fewer
+// bits:
 //
 //   SUM(x) OVER (ORDER BY x, id)  ->  SUM(x) OVER (ORDER BY x ROWS UNBOUNDED PRECEDING)
-//
-// The plan must have no unused columns.
 PlanPtr RemoveTieBreakers(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet
