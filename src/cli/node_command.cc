@@ -25,7 +25,7 @@ void RunNode(const std::filesystem::path& config_path) {
 
   const NodeConfig config = LoadNodeConfig(config_path);
   SetLogfmtPattern(std::format("{}/{}", config.organization, config.name));
-  const std::unique_ptr<Node> node = StartNode(config);
+  const std::unique_ptr<Node> node = StartNode(config, {.owns_process = true});
   int signal_number = 0;
   sigwait(&signals, &signal_number);
   spdlog::info("event=node_stopping signal={}", signal_number);

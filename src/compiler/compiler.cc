@@ -12,9 +12,9 @@
 #include "common/threads.h"
 #include "compiler/disclosures.h"
 #include "compiler/import/importer.h"
-#include "compiler/long_queries.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/passes/release_policy.h"
+#include "compiler/query_tiers.h"
 #include "compiler/search/plan_search.h"
 #include "compiler/search/work_budget.h"
 
@@ -144,8 +144,10 @@ class BatchCompiler {
         layouts.merge(lowered.layouts);
       });
     }
-    Program program =
-        FinishBatch(lowering.GetBuilder(), outputs, queries_, catalog_.federation.network.GetBytesPerRound());
+    Program program = lowering.GetBuilder().Finish(
+        outputs, options_.decision_seed
+                     ? DrawQueryTiers(outputs.size(), *options_.decision_seed)
+                     : AssignQueryTiers(queries_, catalog_.federation.network.GetBytesPerRound()));
     return lowering.TakePlan(std::move(program), std::move(queries_), layouts);
   }
 
@@ -160,8 +162,10 @@ class BatchCompiler {
 
 BatchPlan CompileBatch(const Catalog& catalog, const std::vector<QueryText>& queries,
                        const CompileOptions& options) {
-  return BatchCompiler(AddPublisherCopies(RemoveOwners(catalog, options.absent_owners)), options)
-      .Compile(queries);
+  Catalog batch_catalog = AddPublisherCopies(RemoveOwners(catalog, options.absent_owners));
+  uint64_t& max_task_rows = batch_catalog.federation.limits.max_task_rows;
+  max_task_rows = (max_task_rows + options.sort_divisor - 1) / options.sort_divisor;
+  return BatchCompiler(batch_catalog, options).Compile(queries);
 }
 
 }  // namespace tercet

@@ -23,6 +23,7 @@ struct CompileOptions {
   uint64_t fingerprint_seed = 0;
   // The rows of a key index per partition that the compiler aims for.
   uint64_t partition_rows = 32'768;
+  uint64_t sort_divisor = 1;              // of limits.max_task_rows, for workers with little memory
   std::set<std::string> disabled_passes;  // for tests
   std::set<std::string> absent_owners;    // the tables consist of the other owners' parts
   std::string forced_method;              // for tests: wins wherever it applies

@@ -30,7 +30,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchQuery, name, sql, refusal, 
                                                 template_sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_hash, policy_hash, recipient,
                                                 hash_seed, versions, queries, plan_hash, business_date,
-                                                absent_owners, fingerprint_seed)
+                                                absent_owners, fingerprint_seed, sort_divisor,
+                                                partition_divisor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredOutput, query, attempt_id, rounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminationRecord, batch_id, queries, failure)

@@ -129,6 +129,9 @@ struct BatchRecord {
   std::string business_date;            // empty: the latest deliveries
   std::set<std::string> absent_owners;  // their private tables count as empty
   uint64_t fingerprint_seed = 0;
+  // They divide limits.max_task_rows and the rows of a partition, so that the tasks fit the workers' memory.
+  uint64_t sort_divisor = 1;
+  uint64_t partition_divisor = 1;
 };
 
 struct StoredOutput {

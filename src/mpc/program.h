@@ -44,6 +44,8 @@ struct Stage {
   uint64_t task_bytes = 0;         // among the parties, without input sharing
   uint64_t round_count = 0;
   std::vector<uint64_t> round_bytes;  // task_bytes, by round
+  // Of all tasks, with the inputs that computing parties supply. Zero for a stage with little traffic.
+  LinkBytes link_bytes{};
 };
 
 // The index of `value` in stage.operations, which contains it.

@@ -470,10 +470,10 @@ std::vector<ValueId> ProgramBuilder::AddCachedValues(const CacheKey& key,
 }
 
 Program ProgramBuilder::Finish(const std::vector<ValueId>& outputs,
-                               const std::vector<size_t>& separate_outputs) const {
+                               const std::vector<uint32_t>& output_tiers) const {
   for (const ValueId output : outputs)
     state_->CheckOperand(output, ShareKind::kBoolean, {1, GetShape(output).row_count});
-  return PlanProgram(state_->operations, outputs, separate_outputs);
+  return PlanProgram(state_->operations, outputs, output_tiers);
 }
 
 }  // namespace tercet

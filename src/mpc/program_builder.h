@@ -162,9 +162,9 @@ class ProgramBuilder {
   std::vector<ValueId> AddCachedValues(const CacheKey& key, const std::vector<ValueId>& values);
 
   // The operations that `outputs` depend on, with ring widths assigned, cut into stages. Each output is
-  // Boolean with one partition. May be called repeatedly, with different outputs. The outputs at the indexes
-  // `separate_outputs` share no operation or input with the others, except for cached values.
-  Program Finish(const std::vector<ValueId>& outputs, const std::vector<size_t>& separate_outputs = {}) const;
+  // Boolean with one partition. May be called repeatedly, with different outputs. `output_tiers` is empty, or
+  // parallel to `outputs` (planning/tiers.h).
+  Program Finish(const std::vector<ValueId>& outputs, const std::vector<uint32_t>& output_tiers = {}) const;
 
   // From now on, the Add functions throw UserError after `operation_limit` operations, equal ones included,
   // or after `gate_limit` gates of new circuits. Initially there is no limit.

@@ -10,6 +10,7 @@
 
 #include "common/error.h"
 #include "common/files.h"
+#include "common/system_memory.h"
 #include "net/address.h"
 
 namespace tercet {
@@ -157,10 +158,6 @@ void SaveTable(const toml::table& table, const fs::path& path) {
 
 }  // namespace
 
-uint64_t GetPhysicalMemoryBytes() {
-  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-}
-
 size_t GetCoreCount() { return std::max(1U, std::thread::hardware_concurrency()); }
 
 NodeConfig LoadNodeConfig(const fs::path& path) {
@@ -184,7 +181,7 @@ NodeConfig LoadNodeConfig(const fs::path& path) {
   if (reader.HasKey("import_directory")) config.import_directory = reader.ReadPath("import_directory");
   config.thread_count = reader.ReadCount("thread_count", kMaxThreadCount, GetCoreCount());
   config.memory_budget_bytes = kMebibyte * reader.ReadCount("memory_budget_mib", kMaxMemoryBudgetMib,
-                                                            GetPhysicalMemoryBytes() / kMebibyte * 3 / 4);
+                                                            GetMemoryLimitBytes() / kMebibyte * 3 / 4);
   config.avoids_secret_tasks = reader.ReadFlag("avoids_secret_tasks");
   config.proxies = reader.ReadAddressTable("proxies");
   config.metrics_listen_address = reader.ReadOptionalAddress("metrics_listen_address");

@@ -24,7 +24,7 @@ struct NodeConfig {
   std::filesystem::path state_directory;
   std::filesystem::path import_directory;      // optional: where a worker may read files for a snapshot
   size_t thread_count = 1;                     // threads for tasks; default: the machine's cores
-  uint64_t memory_budget_bytes = 0;            // key memory_budget_mib; default: 3/4 of the machine's memory
+  uint64_t memory_budget_bytes = 0;            // key memory_budget_mib; default: 3/4 of GetMemoryLimitBytes
   bool avoids_secret_tasks = false;            // runs them only while no other worker of the organization can
   std::map<std::string, std::string> proxies;  // by organization: dial it through this HTTP CONNECT proxy
   // A coordinator's listeners for the organization's users (net/access_token.h). Empty: disabled.
@@ -42,9 +42,8 @@ struct ClientConfig {
   CredentialFiles credentials;  // of a Role::kOwner or Role::kAnalyst
 };
 
-// This machine's resources, from which the defaults derive.
+// The default of NodeConfig::thread_count.
 size_t GetCoreCount();
-uint64_t GetPhysicalMemoryBytes();
 
 // Both throw UserError naming the file and key of any unknown, missing or invalid entry.
 NodeConfig LoadNodeConfig(const std::filesystem::path& path);

@@ -7,7 +7,7 @@
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, fingerprint_seed, partition_rows,
-                                   disabled_passes, absent_owners)
+                                   sort_divisor, disabled_passes, absent_owners)
 
 std::string SerializeBatchSpec(const BatchSpec& spec) {
   nlohmann::json json;

@@ -26,6 +26,8 @@ using RunId = uint64_t;
 using AttemptId = RunId;
 
 inline constexpr int kNoParty = -1;
+// Beyond WorkerReport::thread_count, for jobs that have no other local run on the worker.
+inline constexpr size_t kExtraLocalThreadCount = 4;
 
 // One process. A run is bound to one incarnation in each organization, which executes it at most once.
 struct WorkerId {
@@ -100,13 +102,18 @@ struct WorkerReport {
   uint64_t memory_budget_bytes = 0;
   bool avoids_secret_tasks = false;
   bool is_disk_full = false;  // a write has recently failed for lack of space
+  bool is_disk_low = false;   // less than half of `disk_budget_bytes` is free
+  // The free disk space when the worker last had no job, so that it reveals nothing about running queries.
+  uint64_t disk_budget_bytes = 0;
+  uint64_t resident_bytes = 0;  // rounded down; zero unless the process is this worker alone
   std::set<std::string> segments;
   std::map<std::string, JobReport> jobs;
 
   using Self = WorkerReport;
   static constexpr auto kFields =
       std::tuple(&Self::id, &Self::thread_count, &Self::memory_budget_bytes, &Self::avoids_secret_tasks,
-                 &Self::is_disk_full, &Self::segments, &Self::jobs);
+                 &Self::is_disk_full, &Self::is_disk_low, &Self::disk_budget_bytes, &Self::resident_bytes,
+                 &Self::segments, &Self::jobs);
   bool operator==(const WorkerReport&) const = default;
 };
 

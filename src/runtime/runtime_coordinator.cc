@@ -43,7 +43,8 @@ class RuntimeCoordinator::Implementation {
   }
 
   void StartBatch(BatchSpec spec, std::shared_ptr<const BatchPlan> plan) {
-    auto graph = std::make_shared<const TaskGraph>(std::move(plan), federation_.computing_parties);
+    auto graph = std::make_shared<const TaskGraph>(std::move(plan), federation_.computing_parties,
+                                                   federation_.network);
     const auto lock = LockForChange();
     if (leader_) leader_->AddBatch(spec.batch_id, graph);
     batches_.AddBatch(std::move(spec), std::move(graph));
@@ -153,6 +154,7 @@ class RuntimeCoordinator::Implementation {
     LiveWorkers workers = workers_.GetLiveWorkers(cutoff);
     for (StandaloneJob& job : std::views::values(local_jobs_)) job.ObserveWorkers(workers, now);
     batches_.ObserveWorkers(schedule_.GetState(), workers_.GetWorkerCount(), workers, now);
+    for (LiveWorker& worker : std::views::values(workers)) worker.AddUnreservedMemory();
 
     report_publisher_->PublishState(std::make_shared<const OrganizationReport>(
         batches_.AssignRuns(schedule_.GetState(), workers_.ListSilentWorkers(), workers, now)));

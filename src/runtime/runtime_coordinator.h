@@ -27,6 +27,8 @@ struct WorkerStatus {
   bool is_live = false;
   size_t thread_count = 0;
   uint64_t memory_budget_bytes = 0;
+  uint64_t disk_budget_bytes = 0;
+  bool avoids_secret_tasks = false;
   std::set<std::string> segments;  // IDs, as of the last heartbeat
   size_t local_run_count = 0;      // active runs; zero unless it is live
   size_t secret_run_count = 0;
@@ -55,7 +57,7 @@ struct StageProgress {
   std::vector<uint64_t> running_rounds;  // that the running tasks are in; known only at a computing party
 };
 
-// Public metadata only, but for `local_run_count`.
+// Public metadata only, but for `local_run_count` and the failures of this organization's local tasks.
 struct BatchProgress {
   uint64_t finished_task_count = 0;
   uint64_t task_count = 0;

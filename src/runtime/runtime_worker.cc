@@ -7,6 +7,7 @@
 
 #include "common/crypto.h"
 #include "common/files.h"
+#include "common/system_memory.h"
 #include "runtime/execution/worker_job.h"
 #include "runtime/protocol.h"
 #include "runtime/support/allocator.h"
@@ -21,6 +22,9 @@ namespace {
 constexpr std::chrono::seconds kEarlyMessageTimeout{30};
 // After a write fails for lack of space, other workers are preferred for this long.
 constexpr std::chrono::seconds kDiskFullDuration{30};
+// Smaller changes cause no report.
+constexpr uint64_t kResidentStepBytes = uint64_t{16} << 20;
+constexpr uint64_t kDiskStepBytes = uint64_t{64} << 20;
 constexpr uint64_t kCheckpointResponseBytes = uint64_t{16} << 20;
 
 // Job IDs are chosen by users, so they are not used as file names.
@@ -36,6 +40,7 @@ class RuntimeWorker::Implementation {
                      std::move(options),
                      {config.organization, config.coordinator_address},
                      config.state_directory / "runtime" / "cache"},
+        state_directory_(config.state_directory),
         checkpoint_directory_(config.state_directory / "runtime" / "checkpoints"),
         run_directory_(config.state_directory / "runtime" / "runs"),
         report_{.id = {config.name,
@@ -47,8 +52,8 @@ class RuntimeWorker::Implementation {
                 .avoids_secret_tasks = config.avoids_secret_tasks},
         publisher_(std::make_shared<StatePublisher<WorkerReport>>(
             transport, environment_.coordinator, kUpdateWorkerReport, environment_.options.timeouts)),
-        services_(transport, report_.id, run_directory_, config.thread_count, segments,
-                  [this] { loop_.RequestPass(); }) {
+        services_(transport, environment_.federation, report_.id, run_directory_, config.thread_count,
+                  segments, [this] { loop_.RequestPass(); }) {
     ConfigureAllocator();
     transport.RegisterHandler(kUpdateWorkerAssignment, [this](const Request& request) {
       const std::lock_guard lock(mutex_);
@@ -103,12 +108,24 @@ class RuntimeWorker::Implementation {
     const std::vector<std::string> segments = services_.segments.ListSegments();
     report_.segments = {segments.begin(), segments.end()};
     report_.is_disk_full = services_.runs.WasDiskFullSince(now - kDiskFullDuration);
+    MeasureResources();
     services_.router.ExpireMessages(now - kEarlyMessageTimeout);
+    for (LinkQueue& queue : std::views::values(services_.link_queues)) queue.ExpireMessages();
     {
       const std::lock_guard lock(mutex_);
       if (const WorkerAssignment* assignment = FindAssignment()) ApplyAssignment(*assignment);
     }
     publisher_->PublishState(std::make_shared<const WorkerReport>(report_));
+  }
+
+  void MeasureResources() {
+    if (environment_.options.owns_process)
+      report_.resident_bytes = GetResidentBytes() / kResidentStepBytes * kResidentStepBytes;
+    std::error_code error;
+    const uint64_t free_bytes = std::filesystem::space(state_directory_, error).available;
+    if (error) return;
+    if (jobs_.empty()) report_.disk_budget_bytes = free_bytes / kDiskStepBytes * kDiskStepBytes;
+    report_.is_disk_low = free_bytes < report_.disk_budget_bytes / 2;
   }
 
   void ApplyAssignment(const WorkerAssignment& assignment) {
@@ -160,6 +177,7 @@ class RuntimeWorker::Implementation {
   }
 
   const JobEnvironment environment_;
+  const std::filesystem::path state_directory_;
   const std::filesystem::path checkpoint_directory_;
   const std::filesystem::path run_directory_;
   WorkerReport report_;  // only RunPass changes it

@@ -28,6 +28,7 @@ struct RuntimeWorkerOptions {
       compile_batch = CompileBatch;
   FileSystem* checkpoint_file_system = &GetSystemFileSystem();  // must outlive the worker
   RuntimeTimeouts timeouts;
+  bool owns_process = false;  // so its resident memory counts against the budget
 };
 
 // Keeps its files in "runtime" below the state directory. Stop the transport before destroying this object.

@@ -17,6 +17,12 @@ uint64_t EstimateSerializedBytes(const Operation& value) {
   return 2 * ((value.shape.row_count * value.bit_width + 7) / 8);
 }
 
+uint64_t CountTaskLinkBytes(const Stage& stage) {
+  uint64_t byte_count = 0;
+  for (const auto& row : stage.link_bytes) byte_count += row[0] + row[1] + row[2];
+  return std::max(stage.task_bytes, byte_count / stage.partition_count);
+}
+
 void AppendToChunks(size_t input_index, uint64_t byte_count, std::vector<InputChunk>& chunks) {
   if (chunks.empty() || chunks.back().byte_count >= kChunkBytes) chunks.emplace_back();
   chunks.back().inputs.push_back(input_index);
@@ -25,13 +31,18 @@ void AppendToChunks(size_t input_index, uint64_t byte_count, std::vector<InputCh
 
 }  // namespace
 
-TaskGraph::TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::string, kPartyCount> parties)
-    : plan_(std::move(plan)), parties_(std::move(parties)), organizations_(parties_.begin(), parties_.end()) {
+TaskGraph::TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::string, kPartyCount> parties,
+                     Network network)
+    : plan_(std::move(plan)),
+      parties_(std::move(parties)),
+      network_(network),
+      organizations_(parties_.begin(), parties_.end()) {
   for (const Stage& stage : plan_->program.stages) {
     const size_t index = stages_.size();
     stages_.push_back({.first_task = task_stages_.size(),
                        .task_count = stage.partition_count,
-                       .memory_bytes = stage.peak_memory_bytes});
+                       .memory_bytes = stage.peak_memory_bytes,
+                       .task_link_bytes = CountTaskLinkBytes(stage)});
     task_stages_.insert(task_stages_.end(), stage.partition_count, index);
     // The sections of a cached stage do not depend on its consumers.
     for (size_t position = 0; stage.cache_key && position < stage.exports.size(); ++position)
@@ -40,13 +51,8 @@ TaskGraph::TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::stri
     AddImports(index);
   }
   AddOutputs();
-  for (size_t index = stages_.size(); index-- > 0;) {
-    const uint64_t round_count = plan_->program.stages[index].round_count + stages_[index].later_round_count;
-    for (const StageDependency& dependency : stages_[index].dependencies) {
-      uint64_t& later_round_count = stages_[dependency.stage].later_round_count;
-      later_round_count = std::max(later_round_count, round_count);
-    }
-  }
+  // A repair holds a checkpoint and its components.
+  for (StageNode& node : stages_) node.memory_bytes = std::max(node.memory_bytes, 2 * node.checkpoint_bytes);
 }
 
 void TaskGraph::AddSupplies(size_t stage) {

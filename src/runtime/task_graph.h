@@ -15,6 +15,10 @@
 
 namespace tercet {
 
+// From the end of a task to the first round of its consumer: the hops of scheduling and of the inputs, and
+// their queues.
+inline constexpr uint64_t kStartRoundCount = 10;
+
 struct StageDependency {
   size_t stage = 0;
   bool reads_all_partitions = false;  // otherwise only the consumer's own partition
@@ -69,8 +73,8 @@ struct StageNode {
   bool has_output = false;
   uint64_t supply_round_count = 0;  // hops before the inputs are shared
   uint64_t memory_bytes = 0;        // of one task at one party, with its inputs
-  uint64_t later_round_count = 0;   // of the longest chain of stages that depends on this one
-  uint64_t checkpoint_bytes = 0;    // estimated
+  uint64_t task_link_bytes = 0;   // of one task among the computing parties, with the inputs that they supply
+  uint64_t checkpoint_bytes = 0;  // estimated
 };
 
 // Where a query's output shares are.
@@ -82,10 +86,12 @@ struct OutputLocation {
 // Tasks are numbered by stage, then partition, which is a topological order. Immutable.
 class TaskGraph {
  public:
-  TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::string, kPartyCount> parties);
+  TaskGraph(std::shared_ptr<const BatchPlan> plan, std::array<std::string, kPartyCount> parties,
+            Network network = {});
 
   const BatchPlan& GetPlan() const { return *plan_; }
   const std::array<std::string, kPartyCount>& GetParties() const { return parties_; }
+  const Network& GetNetwork() const { return network_; }
   // kNoParty unless `organization` is a computing party.
   int FindParty(const std::string& organization) const;
   // The computing parties and the suppliers.
@@ -115,6 +121,7 @@ class TaskGraph {
 
   const std::shared_ptr<const BatchPlan> plan_;
   const std::array<std::string, kPartyCount> parties_;
+  const Network network_;
   std::set<std::string> organizations_;
   std::vector<StageNode> stages_;
   std::vector<size_t> task_stages_;

@@ -23,7 +23,7 @@ inline Catalog MakeCatalog(const Federation& federation, const CatalogContent& c
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, fingerprint_seed, partition_rows,
-                                   disabled_passes, absent_owners)
+                                   sort_divisor, disabled_passes, absent_owners)
 
 struct CompileInput {
   CatalogContent catalog;

@@ -16,6 +16,7 @@ struct NodeOptions {
   RuntimeTimeouts runtime_timeouts;
   std::chrono::milliseconds repair_interval{2000};   // between checks of the snapshots' replicas
   std::chrono::milliseconds scrub_interval{10'000};  // between checks of one segment, or one batch's outputs
+  bool owns_process = false;                         // as in RuntimeWorkerOptions
   EgressTap tap;
   FileSystem* file_system = &GetSystemFileSystem();     // for a coordinator's ChecksummedStores
   std::chrono::milliseconds list_loss_timeout{15'000};  // until a segment list that no node has is lost

@@ -10,6 +10,7 @@
 #include "cli/organization_directory.h"
 #include "common/error.h"
 #include "common/files.h"
+#include "common/system_memory.h"
 #include "common/threads.h"
 #include "net/sockets.h"
 
@@ -40,7 +41,7 @@ size_t ChooseThreadCount(const DevFederationOptions& options) {
 
 uint64_t ChooseMemoryBudgetMib(const DevFederationOptions& options, size_t organization_count) {
   const uint64_t share =
-      GetPhysicalMemoryBytes() / kMebibyte * 3 / 4 / (organization_count * options.worker_count);
+      GetMemoryLimitBytes() / kMebibyte * 3 / 4 / (organization_count * options.worker_count);
   return std::clamp(share, kMinDefaultMemoryBudgetMib, kMaxDefaultMemoryBudgetMib);
 }
 

@@ -70,6 +70,8 @@ class LinkBalancer {
     }
   }
 
+  const LinkBytes& GetLoads() const { return loads_; }
+
  private:
   ProtocolCost Declare(ValueId value, size_t partition) const {
     const Operation& operation = program_.operations[value];
@@ -95,8 +97,13 @@ class LinkBalancer {
 
 }  // namespace
 
-void BalanceLinks(Program& program, const Stage& stage) {
-  if (stage.task_bytes * stage.partition_count < kMinimumStageBytes) return;
+void BalanceLinks(Program& program, Stage& stage) {
+  uint64_t task_bytes = stage.task_bytes;
+  for (const StageInput& input : stage.inputs) {
+    if (input.source == StageInput::Source::kSupplier)
+      task_bytes += DeclareInput(program.operations[input.value], 0).GetTotalBytes();
+  }
+  if (task_bytes * stage.partition_count < kMinimumStageBytes) return;
   LinkBalancer balancer(program, stage);
   const std::map<ValueId, ValueId> reshares = FindFreeConversions(program, stage);
   std::vector<bool> is_computed_elsewhere(stage.operations.size());
@@ -113,6 +120,7 @@ void BalanceLinks(Program& program, const Stage& stage) {
     const auto reshare = reshares.find(value);
     balancer.ReassignRoles(value, reshare == reshares.end() ? std::nullopt : std::optional(reshare->second));
   }
+  stage.link_bytes = balancer.GetLoads();
 }
 
 }  // namespace tercet

@@ -38,8 +38,8 @@ std::string HashStores(const Program& program, const std::vector<ValueId>& store
   return ComputeSha256Hex(encoding);
 }
 
-}  // namespace
-
+// Appends a copy of `values` and of what they depend on, except for cached groups. Returns the copies of
+// `values`.
 std::vector<ValueId> CopyDependencies(std::vector<Operation>& operations, std::vector<ValueId> values) {
   std::map<ValueId, ValueId> copies;
   for (std::vector<ValueId> pending = values; !pending.empty();) {
@@ -58,6 +58,8 @@ std::vector<ValueId> CopyDependencies(std::vector<Operation>& operations, std::v
   for (ValueId& value : values) value = copies.at(value);
   return values;
 }
+
+}  // namespace
 
 std::vector<ValueId> AppendCachedGroup(std::vector<Operation>& operations, const CacheKey& key,
                                        const std::vector<ValueId>& values) {

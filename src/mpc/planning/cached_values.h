@@ -12,10 +12,6 @@
 
 namespace tercet {
 
-// Appends a copy of `values` and of what they depend on, except for cached groups. Returns the copies of
-// `values`.
-std::vector<ValueId> CopyDependencies(std::vector<Operation>& operations, std::vector<ValueId> values);
-
 // Appends a group to `operations`, and returns its Load operations, parallel to `values`.
 std::vector<ValueId> AppendCachedGroup(std::vector<Operation>& operations, const CacheKey& key,
                                        const std::vector<ValueId>& values);

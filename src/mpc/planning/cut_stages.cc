@@ -10,6 +10,7 @@
 #include "mpc/planning/assign_phases.h"
 #include "mpc/planning/cached_values.h"
 #include "mpc/planning/plan_program.h"
+#include "mpc/planning/tiers.h"
 #include "mpc/protocols/dispatch.h"
 
 namespace tercet {
@@ -19,6 +20,9 @@ namespace {
 constexpr uint64_t kSmallInputBytes = 4096;
 // A partitioned component with less traffic per task joins another one instead of adding tasks.
 constexpr uint64_t kSmallTaskBytes = uint64_t{256} << 10;
+// A tier's operations fall into many components once its shared values are inputs. They are packed into
+// stages with up to this much traffic per task.
+constexpr uint64_t kPackedTaskBytes = uint64_t{64} << 20;
 
 bool IsLocalAndReplicated(const Operation& operation) {
   return IsLocalOperation(operation) && operation.sharing.IsReplicated();
@@ -59,16 +63,19 @@ std::vector<ValueId> ListOwnValues(const Program& program, const Stage& stage) {
 }
 
 // Refines each level into phases. Returns whether any stage has several.
-bool AddPhases(const Program& program, std::vector<uint32_t>& levels) {
+bool AddPhases(const Program& program, const std::vector<uint32_t>& groups, std::vector<uint32_t>& levels) {
   for (uint32_t& level : levels) level *= kMaxPhaseCount;
   bool has_phases = false;
   for (const Stage& stage : program.stages) {
     std::vector<ValueId> values = ListOwnValues(program, stage);
-    // A one-party value of an earlier level takes its phase from the stage of that level.
-    uint32_t stage_level = 0;
-    for (const ValueId value : values) stage_level = std::max(stage_level, levels[value] / kMaxPhaseCount);
+    // A one-party value of an earlier group or level takes its phase from the stage of that one.
+    const auto get_rank = [&](ValueId value) {
+      return std::pair(groups[value], levels[value] / kMaxPhaseCount);
+    };
+    std::pair<uint32_t, uint32_t> stage_rank;
+    for (const ValueId value : values) stage_rank = std::max(stage_rank, get_rank(value));
     std::erase_if(values, [&](ValueId value) {
-      return program.operations[value].sharing.IsOneParty() && levels[value] / kMaxPhaseCount < stage_level;
+      return program.operations[value].sharing.IsOneParty() && get_rank(value) < stage_rank;
     });
     const std::vector<uint32_t> phases = AssignPhases(program.operations, values);
     for (size_t index = 0; index < values.size(); ++index) {
@@ -93,10 +100,12 @@ class StageCutter {
     std::iota(parents_.begin(), parents_.end(), 0);
   }
 
-  Program Cut() && {
+  // `groups` is the result of AssignTierGroups.
+  Program Cut(const std::vector<uint32_t>& groups) && {
     SinkInputs(program_.operations, levels_);
+    const bool has_tiers = SeparateGroups(groups);
     PinOperations();
-    CreateStages(MergeSmallComponents());
+    CreateStages(MergeSmallComponents(has_tiers));
     for (const Operation& operation : program_.operations) {
       if (!operation.Is<operation::Load>()) continue;
       for (const ValueId store : operation.operands) ExportValue(store);
@@ -115,6 +124,18 @@ class StageCutter {
   ValueId FindRoot(ValueId value) {
     while (parents_[value] != value) value = parents_[value] = parents_[parents_[value]];
     return value;
+  }
+
+  // Raises the levels of each group above those of all earlier groups. Returns whether any level changes.
+  bool SeparateGroups(const std::vector<uint32_t>& groups) {
+    if (groups.empty() || std::ranges::max(groups) == 0) return false;
+    std::map<std::pair<uint32_t, uint32_t>, uint32_t> ranks;
+    for (ValueId value = 0; value < levels_.size(); ++value)
+      ranks.try_emplace({groups[value], levels_[value]});
+    for (uint32_t next_rank = 0; auto& [key, rank] : ranks) rank = next_rank++;
+    for (ValueId value = 0; value < levels_.size(); ++value)
+      levels_[value] = ranks[{groups[value], levels_[value]}];
+    return true;
   }
 
   void PinOperations() {
@@ -138,7 +159,7 @@ class StageCutter {
   }
 
   // Components of one level do not depend on each other, so merging them creates no cycle.
-  ComponentGroups MergeSmallComponents() {
+  ComponentGroups MergeSmallComponents(bool has_tiers) {
     ComponentGroups groups;
     std::vector<uint64_t> task_bytes(levels_.size());
     std::set<uint32_t> store_levels;  // a cached group needs a stage of its own
@@ -153,8 +174,17 @@ class StageCutter {
     for (auto& [key, roots] : groups) {
       if (key.second == 1 || store_levels.contains(key.first)) continue;
       const ValueId largest = std::ranges::max(roots, {}, [&](ValueId root) { return task_bytes[root]; });
+      ValueId open_root = largest;
       for (const ValueId root : roots) {
-        if (task_bytes[root] < kSmallTaskBytes) parents_[root] = largest;
+        if (root == largest) continue;
+        if (task_bytes[root] < kSmallTaskBytes) {
+          parents_[root] = largest;
+        } else if (has_tiers && task_bytes[open_root] + task_bytes[root] <= kPackedTaskBytes) {
+          parents_[root] = open_root;
+          task_bytes[open_root] += task_bytes[root];
+        } else {
+          open_root = root;
+        }
       }
       std::erase_if(roots, [&](ValueId root) { return parents_[root] != root; });
     }
@@ -237,13 +267,14 @@ class StageCutter {
 }  // namespace
 
 // Cuts twice: the phases of the first cut's stages refine the levels of the second.
-Program CutStages(OperationGraph graph) {
+Program CutStages(OperationGraph graph, const std::vector<uint32_t>& output_tiers) {
+  const std::vector<uint32_t> groups = AssignTierGroups(graph, output_tiers);
   std::vector<uint32_t> levels = ComputeLevels(graph.operations);
   SeparateCachedLevels(graph.operations, levels);
   const std::vector<ValueId> outputs = graph.outputs;
-  Program program = StageCutter(std::move(graph), levels).Cut();
-  if (AddPhases(program, levels))
-    program = StageCutter({std::move(program.operations), outputs}, std::move(levels)).Cut();
+  Program program = StageCutter(std::move(graph), levels).Cut(groups);
+  if (AddPhases(program, groups, levels))
+    program = StageCutter({std::move(program.operations), outputs}, std::move(levels)).Cut(groups);
   AssignCacheKeys(program);
   return program;
 }

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "mpc/circuit_schedule.h"
-#include "mpc/planning/cached_values.h"
 #include "mpc/planning/converted_bits.h"
 #include "mpc/protocols/conversion.h"
 #include "mpc/task_scheduler.h"
@@ -36,16 +35,6 @@ OperationGraph ExtractGraph(std::span<const Operation> operations, const std::ve
     graph.outputs.push_back(new_ids[output]);
   }
   return graph;
-}
-
-OperationGraph SeparateOutputs(OperationGraph graph, const std::vector<size_t>& indexes) {
-  std::vector<ValueId> values;
-  values.reserve(indexes.size());
-  for (const size_t index : indexes) values.push_back(graph.outputs.at(index));
-  values = CopyDependencies(graph.operations, std::move(values));
-  for (size_t position = 0; position < indexes.size(); ++position)
-    graph.outputs[indexes[position]] = values[position];
-  return ExtractGraph(graph.operations, graph.outputs);
 }
 
 // Re-randomizes each output (I5).
@@ -117,9 +106,8 @@ std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
 }
 
 Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs,
-                    const std::vector<size_t>& separate_outputs) {
+                    const std::vector<uint32_t>& output_tiers) {
   OperationGraph graph = ExtractGraph(operations, outputs);
-  if (!separate_outputs.empty()) graph = SeparateOutputs(std::move(graph), separate_outputs);
   const auto rewrite = [&](bool (*pass)(std::vector<Operation>&)) {
     if (pass(graph.operations)) graph = ExtractGraph(graph.operations, graph.outputs);
   };
@@ -135,7 +123,7 @@ Program PlanProgram(std::span<const Operation> operations, const std::vector<Val
   graph = AssignSharings(std::move(graph));
   AssignRingWidths(graph.operations);  // of the new Reshare operations
   AssignConversionAdders(graph.operations);
-  Program program = CutStages(std::move(graph));
+  Program program = CutStages(std::move(graph), output_tiers);
   for (Stage& stage : program.stages) {
     EstimateStage(program, stage);
     BalanceLinks(program, stage);

@@ -16,7 +16,7 @@ struct OperationGraph {
 };
 
 Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs,
-                    const std::vector<size_t>& separate_outputs);
+                    const std::vector<uint32_t>& output_tiers);
 
 // The ring width that `operation` needs of its arithmetic operands.
 size_t GetOperandRingWidth(const Operation& operation);
@@ -44,13 +44,13 @@ void AssignFactorPairs(std::vector<Operation>& operations);
 // further permutations accept; a value is replicated where that is estimated to send the fewest bytes.
 OperationGraph AssignSharings(OperationGraph graph);
 
-// Groups operations into stages, by level, phase (assign_phases.h) and connected component, and links the
-// stages. Sets no estimates.
-Program CutStages(OperationGraph graph);
+// Groups operations into stages, by tier (tiers.h), level, phase (assign_phases.h) and connected component,
+// and links the stages. Sets no estimates.
+Program CutStages(OperationGraph graph, const std::vector<uint32_t>& output_tiers);
 
 // Greedily gives the operations and inputs of an estimated stage the roles that use the least loaded links.
 // Rotation alone leaves an imbalance: a computing party's permutations load only the links between the other
-// two.
-void BalanceLinks(Program& program, const Stage& stage);
+// two. Sets Stage::link_bytes.
+void BalanceLinks(Program& program, Stage& stage);
 
 }  // namespace tercet

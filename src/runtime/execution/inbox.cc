@@ -7,6 +7,9 @@
 namespace tercet {
 namespace {
 
+// 2 ms of a link of 1 Gbit/s.
+constexpr size_t kFragmentBytes = size_t{256} << 10;
+
 void RefuseMessage(const Responder& responder) {
   responder.SendError(
       std::make_exception_ptr(EnvironmentError("this worker does not have the message's run")));
@@ -14,22 +17,46 @@ void RefuseMessage(const Responder& responder) {
 
 }  // namespace
 
-Inbox::Inbox(ThreadPool& pool, const std::stop_token& stop_token)
-    : pool_(pool), stop_callback_(stop_token, [this] { CloseInbox(); }) {}
+Inbox::Inbox(ThreadPool& pool, uint64_t ticket, const std::stop_token& stop_token)
+    : pool_(pool), ticket_(ticket), stop_callback_(stop_token, [this] { CloseInbox(); }) {}
 
-Message EncodeRunMessage(RunId run, const std::string& slot, RunMessage message) {
-  Message encoded{.payload = std::move(message.payload)};
-  encoded.header = nlohmann::json::array({run, slot, message.words});
-  return encoded;
+std::vector<Message> EncodeRunMessage(RunId run, const std::string& slot, const RunMessage& message) {
+  std::vector<Message> fragments;
+  const size_t byte_count = message.payload.size();
+  for (size_t offset = 0; offset < byte_count || offset == 0; offset += kFragmentBytes) {
+    Message& fragment = fragments.emplace_back();
+    fragment.payload = message.payload.GetSlice(offset, std::min(kFragmentBytes, byte_count - offset));
+    fragment.header = nlohmann::json::array({run, slot, message.words, offset, byte_count});
+  }
+  return fragments;
 }
 
-void Inbox::AddMessage(const Request& request) {
-  const Address address(request.peer.organization, request.header.at(1).get<std::string>());
-  RunMessage message{request.header.at(2).get<std::vector<uint64_t>>(), request.payload};
+void Inbox::AddFragment(const Request& request) {
+  const nlohmann::json& header = request.header;
+  const Address address(request.peer.organization, header.at(1).get<std::string>());
   const std::lock_guard lock(mutex_);
   if (is_closed_) return;
-  messages_.emplace(address, std::move(message));
-  if (const auto waiter = waiters_.extract(address)) pool_.PostFunction(waiter.mapped());
+  std::optional<Payload> payload =
+      AssemblePayload(address, request.payload, header.at(3).get<size_t>(), header.at(4).get<size_t>());
+  if (!payload) return;
+  messages_.emplace(address, RunMessage{header.at(2).get<std::vector<uint64_t>>(), std::move(*payload)});
+  if (const auto waiter = waiters_.extract(address)) pool_.PostFunction(waiter.mapped(), ticket_);
+}
+
+// The transport delivers a fragment at most once, so the received bytes are distinct.
+std::optional<Payload> Inbox::AssemblePayload(const Address& address, const Payload& fragment, size_t offset,
+                                              size_t byte_count) {
+  if (fragment.size() == byte_count) return fragment;
+  PartialMessage& partial = partial_messages_[address];
+  if (partial.bytes == nullptr) partial = {std::make_unique_for_overwrite<char[]>(byte_count), byte_count};
+  if (offset > partial.byte_count || fragment.size() > partial.byte_count - offset)
+    throw EnvironmentError("a fragment's offset and size exceed its message");
+  std::ranges::copy(fragment.GetBytes(), partial.bytes.get() + offset);
+  partial.received_byte_count += fragment.size();
+  if (partial.received_byte_count < partial.byte_count) return std::nullopt;
+  Payload payload({partial.bytes.get(), partial.byte_count}, partial.bytes);
+  partial_messages_.erase(address);
+  return payload;
 }
 
 bool Inbox::AddWaiter(const Address& address, std::coroutine_handle<> coroutine) {
@@ -48,6 +75,7 @@ RunMessage Inbox::TakeMessage(const Address& address) {
 void Inbox::CloseInbox() {
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
+  partial_messages_.clear();
   messages_.clear();
   for (const std::coroutine_handle<> waiter : std::views::values(waiters_)) pool_.PostFunction(waiter);
   waiters_.clear();
@@ -72,7 +100,7 @@ void MessageRouter::RouteMessage(Request request, const Responder& responder) {
   const std::shared_ptr<Inbox> inbox = entry == nullptr ? nullptr : entry->lock();
   lock.unlock();
   if (inbox == nullptr) return RefuseMessage(responder);
-  inbox->AddMessage(request);
+  inbox->AddFragment(request);
   responder.SendResponse();
 }
 

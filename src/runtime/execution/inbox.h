@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <unordered_set>
@@ -28,7 +29,7 @@ struct RunMessage {
 // Of one run. Thread-safe.
 class Inbox {
  public:
-  Inbox(ThreadPool& pool, const std::stop_token& stop_token);
+  Inbox(ThreadPool& pool, uint64_t ticket, const std::stop_token& stop_token);
 
   // `co_await` yields the message, on a thread of the pool unless it is already there. Throws
   // EnvironmentError once the run is stopped. Each slot is received once.
@@ -44,24 +45,37 @@ class Inbox {
     return Awaiter{{}, this, {std::move(sender), std::move(slot)}};
   }
 
-  void AddMessage(const Request& request);
+  // A message becomes available with its last fragment.
+  void AddFragment(const Request& request);
 
  private:
   using Address = std::pair<std::string, std::string>;
 
+  struct PartialMessage {
+    std::shared_ptr<char[]> bytes;
+    size_t byte_count = 0;
+    size_t received_byte_count = 0;
+  };
+
+  // Requires mutex_. Returns the whole payload if `fragment` completes it.
+  std::optional<Payload> AssemblePayload(const Address& address, const Payload& fragment, size_t offset,
+                                         size_t byte_count);
   bool AddWaiter(const Address& address, std::coroutine_handle<> coroutine);
   RunMessage TakeMessage(const Address& address);
   void CloseInbox();
 
   ThreadPool& pool_;
+  const uint64_t ticket_;
   std::mutex mutex_;
   bool is_closed_ = false;
+  std::map<Address, PartialMessage> partial_messages_;
   std::map<Address, RunMessage> messages_;
   std::map<Address, std::coroutine_handle<>> waiters_;
   const std::stop_callback<std::function<void()>> stop_callback_;
 };
 
-Message EncodeRunMessage(RunId run, const std::string& slot, RunMessage message);
+// The fragments of `message`. They can take different connections, and let an earlier ticket pass.
+std::vector<Message> EncodeRunMessage(RunId run, const std::string& slot, const RunMessage& message);
 
 // Routes messages to inboxes. Thread-safe.
 class MessageRouter {

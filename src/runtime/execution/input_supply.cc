@@ -76,7 +76,7 @@ LayoutPartitions LoadPartitions(const SecretRun& context) {
 }
 
 Routine SupplyOwnedInputs(std::shared_ptr<SecretRun> context, const StageSupply& supply) {
-  co_await context->services.blocking_pool.SwitchThread();
+  co_await context->services.blocking_pool.SwitchThread(context->assignment.run.ticket);
   const auto partitions = std::make_shared<const LayoutPartitions>(LoadPartitions(*context));
   const BatchPlan& plan = context->graph.GetPlan();
   for (const IndexPart& part : supply.key_parts) {
@@ -106,7 +106,7 @@ ClearColumn SelectIndexColumn(const ClearIndex& index, const IndexInput& input, 
 
 Routine SupplyIndexInputs(std::shared_ptr<SecretRun> context, size_t hybrid_index,
                           const std::vector<InputChunk>& chunks) {
-  co_await context->services.compute_pool.SwitchThread();
+  co_await context->services.compute_pool.SwitchThread(context->assignment.run.ticket);
   const BatchPlan& plan = context->graph.GetPlan();
   std::vector<std::vector<ClearColumn>> keys;
   for (const HybridIndex::Part& part : plan.hybrid_indexes[hybrid_index].parts) {

@@ -20,7 +20,8 @@ LoadedBatch::LoadedBatch(const JobDescription& description, const Federation& fe
                          const std::filesystem::path& checkpoint_directory,
                          const std::filesystem::path& cache_directory)
     : spec(ParseBatchSpec(description.parameters, federation)),
-      graph(CompilePlan(spec, description.plan_hash, options), federation.computing_parties),
+      graph(CompilePlan(spec, description.plan_hash, options), federation.computing_parties,
+            federation.network),
       query_job(CreateQueryJob(graph, spec, organization, description.worker_count)),
       checkpoints(checkpoint_directory, description.plan_hash, *options.checkpoint_file_system),
       cache(cache_directory, graph, spec) {

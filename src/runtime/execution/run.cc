@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-#include <array>
 #include <system_error>
+
+#include "runtime/support/resource_errors.h"
 
 namespace tercet {
 namespace {
@@ -25,13 +25,6 @@ std::pair<RunState, std::string> ClassifyError(const std::exception_ptr& excepti
   } catch (const std::exception& error) {
     return {RunState::kBroken, error.what()};
   }
-}
-
-// DuckDB reports the cause of a failed write only as text.
-bool IsDiskFullError(const std::string& error) {
-  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int code) {
-    return error.find(std::generic_category().message(code)) != std::string::npos;
-  });
 }
 
 double GetSecondsSince(RuntimeClock::time_point time) {

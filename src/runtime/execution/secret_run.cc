@@ -1,8 +1,16 @@
 #include "runtime/execution/secret_run.h"
 
+#include <algorithm>
+
+#include "common/threads.h"
 #include "runtime/protocol.h"
 
 namespace tercet {
+namespace {
+
+constexpr size_t kMaxConcurrentReads = 4;
+
+}  // namespace
 
 SecretRun::SecretRun(WorkerServices& services, std::shared_ptr<LoadedBatch> batch,
                      SecretAssignment assignment, std::shared_ptr<Run> run)
@@ -10,7 +18,8 @@ SecretRun::SecretRun(WorkerServices& services, std::shared_ptr<LoadedBatch> batc
       batch(std::move(batch)),
       assignment(std::move(assignment)),
       run(std::move(run)),
-      inbox(std::make_shared<Inbox>(services.compute_pool, this->run->GetStopToken())),
+      inbox(std::make_shared<Inbox>(services.compute_pool, this->assignment.run.ticket,
+                                    this->run->GetStopToken())),
       graph(this->batch->graph),
       program(graph.GetPlan().program),
       stage_index(graph.GetStageIndex(this->assignment.task)),
@@ -19,31 +28,46 @@ SecretRun::SecretRun(WorkerServices& services, std::shared_ptr<LoadedBatch> batc
       partition(graph.GetPartition(this->assignment.task)),
       party(graph.FindParty(services.organization)) {}
 
-void SecretRun::SendShares(int receiver_party, const std::string& slot, RunMessage message,
-                           SendWindow::Permit permit) {
-  SendMessage(kDeliverShares, graph.GetParties()[receiver_party], GetStageLabel(stage_index),
-              EncodeRunMessage(assignment.run.id, slot, std::move(message)), std::move(permit));
+void SecretRun::SendShares(int receiver_party, const std::string& slot, const RunMessage& message,
+                           const SendWindow::Permit& permit) {
+  SendFragments(kDeliverShares, graph.GetParties()[receiver_party], GetStageLabel(stage_index),
+                EncodeRunMessage(assignment.run.id, slot, message), permit);
 }
 
-void SecretRun::SendIndexKeys(size_t hybrid_index, const std::string& slot, RunMessage message) {
-  SendMessage(kDeliverIndexKeys, graph.GetPlan().hybrid_indexes[hybrid_index].organization,
-              GetIndexLabel(hybrid_index), EncodeRunMessage(assignment.run.id, slot, std::move(message)), {});
+void SecretRun::SendIndexKeys(size_t hybrid_index, const std::string& slot, const RunMessage& message) {
+  SendFragments(kDeliverIndexKeys, graph.GetPlan().hybrid_indexes[hybrid_index].organization,
+                GetIndexLabel(hybrid_index), EncodeRunMessage(assignment.run.id, slot, message), {});
 }
 
 // The recipient comes from this worker's own plan, and TLS authenticates it. The leader supplies only its
 // address.
-void SecretRun::SendMessage(const MessageType& type, const std::string& recipient, const std::string& label,
-                            Message message, SendWindow::Permit permit) {
-  message.batch_id = batch->spec.batch_id;
-  message.label = label;
+void SecretRun::SendFragments(const MessageType& type, const std::string& recipient, const std::string& label,
+                              std::vector<Message> fragments, const SendWindow::Permit& permit) {
   const Endpoint endpoint{recipient, assignment.run.participants.at(recipient).address};
-  auto callback = [complete = run->BeginOperation(), permit = std::move(permit)](
-                      const std::exception_ptr& error, const Message&) mutable {
-    permit = nullptr;
-    complete(error);
-  };
-  services.transport.CallAsync(endpoint, type, std::move(message), std::move(callback),
-                               {.stop_token = run->GetStopToken()});
+  for (Message& fragment : fragments) {
+    fragment.batch_id = batch->spec.batch_id;
+    fragment.label = label;
+    const size_t byte_count = fragment.payload.size();
+    auto send = [&transport = services.transport, &type, endpoint, fragment = std::move(fragment),
+                 permit = permit, stop_token = run->GetStopToken(),
+                 complete = run->BeginOperation()](LinkQueue::Completion finish) mutable {
+      auto callback = [finish = std::move(finish), complete = std::move(complete),
+                       permit = std::move(permit)](const std::exception_ptr& error, const Message&) mutable {
+        permit = nullptr;
+        finish(error == nullptr);
+        complete(error);
+      };
+      if (stop_token.stop_requested())
+        return callback(std::make_exception_ptr(EnvironmentError("the run was stopped")), {});
+      transport.CallAsync(endpoint, type, std::move(fragment), std::move(callback),
+                          {.stop_token = stop_token});
+    };
+    if (LinkQueue* queue = FindValue(services.link_queues, recipient)) {
+      queue->EnqueueMessage(assignment.run.ticket, byte_count, run->GetStopToken(), std::move(send));
+    } else {
+      send([](bool) {});
+    }
+  }
 }
 
 std::vector<Payload> SecretRun::ReadSections(const std::vector<SectionAddress>& sections) const {
@@ -53,16 +77,22 @@ std::vector<Payload> SecretRun::ReadSections(const std::vector<SectionAddress>& 
     indexes_by_address[assignment.checkpoints.at(sections[index].task).address].push_back(index);
   }
   std::vector<Payload> contents(sections.size());
-  for (const auto& [address, indexes] : indexes_by_address) {
-    SectionRequest request{.job_id = GetBatchJobId(batch->spec.batch_id)};
-    for (const size_t index : indexes) request.sections.push_back(sections[index]);
-    const std::vector<Payload> received =
-        address == services.address
-            ? batch->checkpoints.ReadSections(request.sections)
-            : FetchSections(services.transport, address, request, run->GetStopToken());
-    for (size_t position = 0; position < indexes.size(); ++position)
-      contents[indexes[position]] = received[position];
-  }
+  RunInParallel(
+      indexes_by_address.size(),
+      [&](size_t worker) {
+        auto& [address, indexes] = *std::next(indexes_by_address.begin(), static_cast<ptrdiff_t>(worker));
+        // Consecutive sections of one task share an open file.
+        std::ranges::stable_sort(indexes, {}, [&](size_t index) { return sections[index].task; });
+        SectionRequest request{.job_id = GetBatchJobId(batch->spec.batch_id)};
+        for (const size_t index : indexes) request.sections.push_back(sections[index]);
+        const std::vector<Payload> received =
+            address == services.address
+                ? batch->checkpoints.ReadSections(request.sections)
+                : FetchSections(services.transport, address, request, run->GetStopToken());
+        for (size_t position = 0; position < indexes.size(); ++position)
+          contents[indexes[position]] = received[position];
+      },
+      kMaxConcurrentReads);
   if (!sections.empty()) run->LogStep("checkpoints_read", start_time);
   return contents;
 }

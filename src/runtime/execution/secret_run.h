@@ -18,9 +18,9 @@ class SecretRun {
 
   // These do not block. The run stays incomplete until the message is acknowledged, and fails if it is lost.
   // `permit` is held until then.
-  void SendShares(int receiver_party, const std::string& slot, RunMessage message,
-                  SendWindow::Permit permit = {});
-  void SendIndexKeys(size_t hybrid_index, const std::string& slot, RunMessage message);
+  void SendShares(int receiver_party, const std::string& slot, const RunMessage& message,
+                  const SendWindow::Permit& permit = {});
+  void SendIndexKeys(size_t hybrid_index, const std::string& slot, const RunMessage& message);
 
   auto ReceiveFromParty(int sender_party, std::string slot) {
     return inbox->ReceiveMessage(graph.GetParties()[sender_party], std::move(slot));
@@ -46,8 +46,8 @@ class SecretRun {
   const int party;  // or kNoParty
 
  private:
-  void SendMessage(const MessageType& type, const std::string& recipient, const std::string& label,
-                   Message message, SendWindow::Permit permit);
+  void SendFragments(const MessageType& type, const std::string& recipient, const std::string& label,
+                     std::vector<Message> fragments, const SendWindow::Permit& permit);
 };
 
 }  // namespace tercet

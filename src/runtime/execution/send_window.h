@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "runtime/support/thread_pool.h"
 
@@ -19,8 +20,9 @@ class SendWindow {
 
   SendWindow(ThreadPool& pool, uint64_t byte_limit) : pool_(pool), byte_limit_(byte_limit) {}
 
-  // `co_await` yields a Permit, on a thread of the pool, once less than the limit is in use. The lowest
-  // ticket goes first, so that the oldest run starts evaluating while later ones still receive their inputs.
+  // `co_await` yields a Permit, on a thread of the pool, once the tickets up to `ticket` use less than the
+  // limit, and all tickets less than twice the limit. Later tickets wait for the links (link_queue.h), so
+  // they must not exclude an earlier one: it always gets an eighth of the limit.
   auto AcquirePermit(uint64_t ticket, uint64_t byte_count) {
     struct Awaiter : std::suspend_always {
       SendWindow* window;
@@ -29,7 +31,7 @@ class SendWindow {
       void await_suspend(std::coroutine_handle<> coroutine) const {
         window->AddWaiter(ticket, {coroutine, byte_count});
       }
-      Permit await_resume() const { return window->CreatePermit(byte_count); }
+      Permit await_resume() const { return window->CreatePermit(ticket, byte_count); }
     };
     return Awaiter{{}, this, ticket, byte_count};
   }
@@ -41,13 +43,14 @@ class SendWindow {
   };
 
   void AddWaiter(uint64_t ticket, Waiter waiter);
-  Permit CreatePermit(uint64_t byte_count);
+  Permit CreatePermit(uint64_t ticket, uint64_t byte_count);
+  bool HasRoom(uint64_t ticket) const;
   void AdmitWaiters();
 
   ThreadPool& pool_;
   const uint64_t byte_limit_;
   std::mutex mutex_;
-  uint64_t used_byte_count_ = 0;
+  std::multiset<std::pair<uint64_t, uint64_t>> permits_;  // tickets and byte counts
   std::multimap<uint64_t, Waiter> waiters_;
 };
 

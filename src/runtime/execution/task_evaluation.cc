@@ -114,10 +114,11 @@ ShareMessage ParseRoundMessage(RunMessage message, uint64_t input_digest) {
 Routine EvaluateTask(std::shared_ptr<SecretRun> context) {
   const int previous_party = GetPreviousParty(context->party);
   const int next_party = GetNextParty(context->party);
+  const uint64_t ticket = context->assignment.run.ticket;
   const RunMessage key_message{.payload = Payload(GenerateRandomBytes(sizeof(PairKey)))};
   context->SendShares(next_party, "key", key_message);
 
-  co_await context->services.blocking_pool.SwitchThread();
+  co_await context->services.blocking_pool.SwitchThread(ticket);
   CheckpointRecord record = SummarizeUpstream(*context);
   TaskInputs inputs(*context);
   inputs.ReadImports();
@@ -142,7 +143,7 @@ Routine EvaluateTask(std::shared_ptr<SecretRun> context) {
                                    .next_key = ParsePairKey(key_message),
                                    .load_input = std::bind_front(&TaskInputs::TakeInput, &inputs),
                                    .parallel_for = std::bind_front(&ThreadPool::RunInParallel, &pool)});
-  co_await pool.SwitchThread();
+  co_await pool.SwitchThread(ticket);
   std::optional<RoundMessages> sent = evaluator->RunRound({});
   // A task without rounds exchanges empty messages, to compare the digests.
   for (size_t round = 0; sent || round == 0; ++round) {
@@ -162,7 +163,7 @@ Routine EvaluateTask(std::shared_ptr<SecretRun> context) {
   const std::vector<Shares> exports = evaluator->TakeExports();
   evaluator.reset();
 
-  co_await context->services.blocking_pool.SwitchThread();
+  co_await context->services.blocking_pool.SwitchThread(ticket);
   context->WriteCheckpoint(record,
                            [&](CheckpointWriter& writer) { WriteSections(context->node, exports, writer); });
 }

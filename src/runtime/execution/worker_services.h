@@ -6,6 +6,7 @@
 #include "local/snapshot/segment_store.h"
 #include "runtime/execution/file_service.h"
 #include "runtime/execution/inbox.h"
+#include "runtime/execution/link_queue.h"
 #include "runtime/execution/run.h"
 #include "runtime/execution/send_window.h"
 #include "runtime/support/thread_pool.h"
@@ -18,8 +19,9 @@ struct WorkerServices {
   static constexpr uint64_t kSendWindowBytes = uint64_t{32} << 20;
   static constexpr size_t kBlockingThreadCount = 16;
 
-  WorkerServices(Transport& transport, const WorkerId& id, const std::filesystem::path& run_directory,
-                 size_t thread_count, SegmentStore& segments, std::function<void()> on_change)
+  WorkerServices(Transport& transport, const Federation& federation, const WorkerId& id,
+                 const std::filesystem::path& run_directory, size_t thread_count, SegmentStore& segments,
+                 std::function<void()> on_change)
       : transport(transport),
         organization(transport.GetIdentity().GetPeer().organization),
         address(id.address),
@@ -29,8 +31,12 @@ struct WorkerServices {
         runs(std::move(on_change)),
         send_window(compute_pool, kSendWindowBytes),
         compute_pool(thread_count),
-        local_pool(thread_count),
-        blocking_pool(kBlockingThreadCount) {}
+        local_pool(thread_count + kExtraLocalThreadCount),
+        blocking_pool(kBlockingThreadCount) {
+    for (const auto& [name, peer] : federation.organizations) {
+      if (name != organization) link_queues.try_emplace(name, federation.network);
+    }
+  }
 
   Transport& transport;
   const std::string organization;
@@ -39,6 +45,7 @@ struct WorkerServices {
   const FileService files;
   MessageRouter router;
   RunGroup runs;
+  std::map<std::string, LinkQueue> link_queues;  // by other organization; the keys never change
   SendWindow send_window;
   ThreadPool compute_pool;   // short steps of secret runs, which must not wait behind a local task
   ThreadPool local_pool;     // local tasks

@@ -1,9 +1,11 @@
 #include "runtime/scheduling/batch_dispatcher.h"
 
 #include <algorithm>
+#include <format>
 #include <ranges>
 
 #include "net/identity.h"
+#include "runtime/memory_limits.h"
 
 namespace tercet {
 namespace {
@@ -11,22 +13,14 @@ namespace {
 // Added to each run's estimate, for its messages and bookkeeping.
 constexpr uint64_t kRunOverheadBytes = uint64_t{1} << 20;
 
-// Four times what six links of 1 Gbit/s carry in a round of 30 ms, so that each link always has a queue
-// (journal/link_utilization.md).
-constexpr uint64_t kMaxBytesPerRound = uint64_t{96} << 20;
-
-// Further runs would then add no throughput. They would only slow the others down, so that a crash loses more
-// unfinished work.
-bool AreLinksAndCoresFull(const LiveWorkers& workers) {
-  uint64_t bytes_per_round = 0;
+bool AreThreadsBusy(const LiveWorkers& workers) {
   size_t run_count = 0;
   size_t thread_count = 0;
   for (const LiveWorker& worker : std::views::values(workers)) {
-    bytes_per_round += worker.secret_load.bytes_per_round;
     run_count += worker.secret_load.run_count;
     if (!worker.report->avoids_secret_tasks) thread_count += worker.report->thread_count;
   }
-  return bytes_per_round >= kMaxBytesPerRound && run_count >= thread_count;
+  return run_count >= thread_count;
 }
 
 }  // namespace
@@ -40,7 +34,8 @@ BatchDispatcher::BatchDispatcher(JobKey key, std::shared_ptr<const TaskGraph> gr
       query_job_(std::move(query_job)),
       is_outstanding_(graph_->GetTaskCount(), true) {
   if (query_job_ != nullptr) local_scheduler_.emplace(key_, query_job_, std::vector<std::string>());
-  for (const Stage& stage : graph_->GetPlan().program.stages) link_loads_.emplace_back(stage.round_bytes);
+  for (const Stage& stage : graph_->GetPlan().program.stages)
+    link_loads_.emplace_back(stage, graph_->GetStages()[link_loads_.size()]);
 }
 
 void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers& workers,
@@ -62,6 +57,21 @@ void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers&
     const bool is_known = old_run != nullptr && old_run->participation.run == directive.run.id;
     StartedRun& run = started_runs_[task] = is_known ? std::move(*old_run) : CreateRun(task, directive.run);
     ObserveRun(task, run, workers);
+  }
+  ReportFailures(workers);
+}
+
+// The work of a computing party does not depend on private values, so the causes of its failures are public.
+void BatchDispatcher::ReportFailures(LiveWorkers& workers) {
+  std::erase_if(failure_histories_, [&](const auto& entry) { return !is_outstanding_[entry.first]; });
+  bool is_reported = false;
+  for (auto& [task, history] : failure_histories_) {
+    history.RecordLostWorkers(workers);
+    const std::string failures = history.DescribeFailures();
+    if (failures.empty() || std::exchange(is_reported, true)) continue;
+    report_.waiting_for.insert(
+        std::format("a task of stage {} (estimated at {} MiB) at {}, {}", graph_->GetStageIndex(task),
+                    graph_->GetStage(task).memory_bytes >> 20, organization_, failures));
   }
 }
 
@@ -135,6 +145,12 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
   if (IsActive(state)) {
     const RunStatus* status = job == nullptr ? nullptr : FindValue(job->secret_runs, run.participation.run);
     if (status != nullptr) std::tie(state, run.round) = std::pair(status->state, status->round);
+    if (party_ != kNoParty && worker != nullptr) {
+      FailureHistory& history = failure_histories_[task];
+      history.AddWorker(worker->GetId());
+      if (status != nullptr && state == RunState::kFailed)
+        history.RecordError(worker->GetId(), status->error);
+    }
     const bool has_lost_source = std::ranges::any_of(
         run.sources, [&](const WorkerId& source) { return FindLiveWorker(workers, source) == nullptr; });
     if (job == nullptr || (state == RunState::kStarted && has_lost_source)) state = RunState::kFailed;
@@ -149,8 +165,14 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
   report_.runs[task] = run.participation;
   if (worker == nullptr || state > RunState::kDone) return;
   worker->assignment.jobs[key_.id].secret_runs[run.participation.run] = run.assignment;
-  if (IsActive(state) && party_ != kNoParty)
-    worker->AddSecretRun(EstimateLoad(task, run.assignment.run, run.round));
+  if (IsActive(state) && party_ != kNoParty) worker->AddSecretRun(EstimateLoad(task, run.assignment.run));
+}
+
+void BatchDispatcher::AddLinkLoads(LinkAdmission& links) const {
+  for (const auto& [task, run] : started_runs_) {
+    if (IsActive(run.participation.state))
+      links.AddRun(run.assignment.run.ticket, EstimateLinkLoad(task, run.assignment.run, run.round));
+  }
 }
 
 std::optional<uint64_t> BatchDispatcher::FindRound(TaskIndex task) const {
@@ -168,11 +190,15 @@ std::map<uint64_t, TaskIndex> BatchDispatcher::ListProposals() const {
   return proposals;
 }
 
-bool BatchDispatcher::OfferWorker(TaskIndex task, LiveWorkers& workers) {
+bool BatchDispatcher::OfferWorker(TaskIndex task, LiveWorkers& workers, LinkAdmission& links,
+                                  bool is_behind_queued_task) {
+  const bool is_alone = graph_->GetStage(task).task_count == 1;
+  if (is_behind_queued_task && !is_alone) return ReportQueuedTask();
   const RunDirective& run = FindDirective(task)->run;
-  const SecretLoad load = EstimateLoad(task, run, 0);
-  // A task that is alone in its stage is on a chain of rounds, so it does not wait for the links.
-  if (graph_->GetStage(task).task_count > 1 && AreLinksAndCoresFull(workers)) return true;
+  const SecretLoad load = EstimateLoad(task, run);
+  const LinkLoad link_load = EstimateLinkLoad(task, run, 0);
+  // A further run would add no throughput, but more unfinished work for a crash to lose.
+  if (!links.CanAdmitRun(run.ticket, link_load, graph_->GetNetwork()) && AreThreadsBusy(workers)) return true;
   const Participation* previous = FindValue(previous_runs_, task);
   const bool was_offered = previous != nullptr && previous->run == run.id;
   const std::string preferred_worker = FindPreferredWorker(task);
@@ -183,23 +209,45 @@ bool BatchDispatcher::OfferWorker(TaskIndex task, LiveWorkers& workers) {
                       worker->secret_load.memory_bytes / worker->report->thread_count,
                       worker->GetId().name != preferred_worker);
   };
-  std::vector<LiveWorker*> candidates = ListLoadedWorkers(workers);
-  PreferWorkersWithDiskSpace(candidates);
-  // An idle worker admits any run, so a large task must not reach a small worker.
-  PreferWorkers(candidates,
-                [&](const WorkerReport& report) { return report.memory_budget_bytes >= load.memory_bytes; });
-  PreferWorkers(candidates, [](const WorkerReport& report) { return !report.avoids_secret_tasks; });
-  std::erase_if(candidates,
-                [&](const LiveWorker* worker) { return !worker->CanAdmitSecretRun(load.memory_bytes); });
-  if (candidates.empty()) return false;
+  std::vector<LiveWorker*> candidates = ListCandidates(load, workers);
+  if (candidates.empty()) return true;
+  LiveWorker* least_loaded_worker = std::ranges::min(candidates, {}, get_rank);
+  std::erase_if(candidates, [&](const LiveWorker* worker) {
+    if (is_alone && worker->CanAdmitSmallSecretRun(load.memory_bytes)) return false;
+    return is_behind_queued_task || !worker->CanAdmitSecretRun(load.memory_bytes);
+  });
+  if (candidates.empty()) {
+    // Only local runs hold that worker's memory. The reservation keeps further ones from replacing them.
+    if (!is_behind_queued_task && least_loaded_worker->secret_load.run_count == 0)
+      least_loaded_worker->queued_memory_bytes = load.memory_bytes;
+    return ReportQueuedTask();
+  }
   LiveWorker* best_worker = std::ranges::min(candidates, {}, get_rank);
   best_worker->AddSecretRun(load);
+  links.AddRun(run.ticket, link_load);
   report_.runs[task] = {run.id, RunState::kOffered, best_worker->GetId()};
   return true;
 }
 
-void BatchDispatcher::ReportQueuedTask() {
+std::vector<LiveWorker*> BatchDispatcher::ListCandidates(const SecretLoad& load, LiveWorkers& workers) {
+  std::vector<LiveWorker*> candidates = ListLoadedWorkers(workers);
+  const uint64_t memory_bytes = load.memory_bytes - kRunOverheadBytes;
+  std::erase_if(candidates, [&](const LiveWorker* worker) {
+    return GetTaskMemoryLimit(worker->report->memory_budget_bytes) < memory_bytes;
+  });
+  if (candidates.empty() && report_.is_ready) {
+    report_.waiting_for.insert(
+        std::format("a worker of {} whose memory_budget_mib suffices for a task of {} MiB", organization_,
+                    memory_bytes >> 20));
+  }
+  PreferWorkersWithDiskSpace(candidates);
+  PreferWorkers(candidates, [](const WorkerReport& report) { return !report.avoids_secret_tasks; });
+  return candidates;
+}
+
+bool BatchDispatcher::ReportQueuedTask() {
   if (report_.is_ready) report_.waiting_for.insert("free memory at " + organization_);
+  return false;
 }
 
 BatchReport BatchDispatcher::AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now) {
@@ -289,13 +337,22 @@ std::vector<LiveWorker*> BatchDispatcher::ListLoadedWorkers(LiveWorkers& workers
   return loaded_workers;
 }
 
-SecretLoad BatchDispatcher::EstimateLoad(TaskIndex task, const RunDirective& run, uint64_t round) const {
+SecretLoad BatchDispatcher::EstimateLoad(TaskIndex task, const RunDirective& run) const {
   const StageNode& stage = graph_->GetStage(task);
-  if (run.IsRepair()) return {1, kRunOverheadBytes + 2 * stage.checkpoint_bytes, stage.checkpoint_bytes};
-  // A task that is alone in its stage is bound by one worker, and leaves the links idle for most of a round.
-  const uint64_t bytes_per_round =
-      stage.task_count > 1 ? link_loads_[graph_->GetStageIndex(task)].GetBytesPerRound(round) : 0;
-  return {1, kRunOverheadBytes + stage.memory_bytes, bytes_per_round};
+  return {1, kRunOverheadBytes + (run.IsRepair() ? 2 * stage.checkpoint_bytes : stage.memory_bytes)};
+}
+
+LinkLoad BatchDispatcher::EstimateLinkLoad(TaskIndex task, const RunDirective& run, uint64_t round) const {
+  const StageNode& stage = graph_->GetStage(task);
+  LinkLoad load{};
+  if (run.IsRepair()) {
+    load.fill(static_cast<double>(stage.checkpoint_bytes) / kLinkCount);
+  } else if (stage.task_count > 1 &&
+             stage.task_count * stage.task_link_bytes > graph_->GetNetwork().GetBytesPerRound()) {
+    // Any other stage is bound by its rounds or by one worker, so it does not wait for the links.
+    load = link_loads_[graph_->GetStageIndex(task)].GetLoad(round);
+  }
+  return load;
 }
 
 }  // namespace tercet

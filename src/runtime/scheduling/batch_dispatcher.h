@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/records.h"
+#include "runtime/scheduling/failure_history.h"
 #include "runtime/scheduling/link_load.h"
 #include "runtime/scheduling/live_worker.h"
 #include "runtime/scheduling/local_scheduler.h"
@@ -17,8 +18,8 @@
 
 namespace tercet {
 
-// Does no I/O. Not thread-safe. Each pass calls ObserveWorkers, then OfferWorker for the proposals of all
-// batches in the order of their tickets, then AssignRuns.
+// Does no I/O. Not thread-safe. Each pass calls ObserveWorkers and AddLinkLoads, then OfferWorker for the
+// proposals of all batches in the order of their tickets, then AssignRuns.
 class BatchDispatcher {
  public:
   // `query_job` is null if `organization` has no local stage.
@@ -28,19 +29,22 @@ class BatchDispatcher {
   // Adds the started runs to the workers' load. `schedule` is null if the leader has none for an equal plan,
   // and must stay valid during the pass.
   void ObserveWorkers(const BatchSchedule* schedule, LiveWorkers& workers, RuntimeClock::time_point now);
+  void AddLinkLoads(LinkAdmission& links) const;
   // The tasks for which this computing party is to offer a worker, by ticket.
   std::map<uint64_t, TaskIndex> ListProposals() const;
-  // False if no worker has the memory; no later ticket may then get an offer. Makes no offer either while
-  // enough runs are in flight. Offers last for one pass, so an earlier ticket can displace them.
-  bool OfferWorker(TaskIndex task, LiveWorkers& workers);
-  // Notes that a proposal waits for memory.
-  void ReportQueuedTask();
+  // False if no worker has the memory; all later tickets must then pass `is_behind_queued_task`, and only
+  // small tasks get an offer. Makes no offer either while enough runs are in flight, or if the task exceeds
+  // every worker's budget. Offers last for one pass, so an earlier ticket can displace them.
+  bool OfferWorker(TaskIndex task, LiveWorkers& workers, LinkAdmission& links,
+                   bool is_behind_queued_task = false);
   BatchReport AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now);
 
   // The checkpoint of the task's completed attempt, as of the last pass.
   std::optional<CheckpointSource> FindCompletedCheckpoint(TaskIndex task) const;
   // The round of the task's run, if this computing party has started it.
   std::optional<uint64_t> FindRound(TaskIndex task) const;
+  // Null if the organization has no local stage.
+  const LocalScheduler* FindLocalScheduler() const { return local_scheduler_ ? &*local_scheduler_ : nullptr; }
 
  private:
   struct HeldCheckpoint {
@@ -59,6 +63,9 @@ class BatchDispatcher {
   void ObserveCheckpoints(LiveWorker& worker);
   void ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& workers);
   StartedRun CreateRun(TaskIndex task, const RunDirective& directive) const;
+  // Notes that a proposal waits for memory, and returns false.
+  bool ReportQueuedTask();
+  void ReportFailures(LiveWorkers& workers);
   void ReportSupply(TaskIndex task, const std::vector<LiveWorker*>& loaded_workers);
 
   const TaskDirective* FindDirective(TaskIndex task) const;
@@ -70,7 +77,10 @@ class BatchDispatcher {
   std::map<size_t, LocalOutput> ListPartitionOutputs(TaskIndex task) const;
   std::string FindPreferredWorker(TaskIndex task) const;
   std::vector<LiveWorker*> ListLoadedWorkers(LiveWorkers& workers) const;
-  SecretLoad EstimateLoad(TaskIndex task, const RunDirective& run, uint64_t round) const;
+  // The preferred workers among those whose budget suffices for `load`.
+  std::vector<LiveWorker*> ListCandidates(const SecretLoad& load, LiveWorkers& workers);
+  SecretLoad EstimateLoad(TaskIndex task, const RunDirective& run) const;
+  LinkLoad EstimateLinkLoad(TaskIndex task, const RunDirective& run, uint64_t round) const;
 
   const JobKey key_;
   const std::shared_ptr<const TaskGraph> graph_;
@@ -78,10 +88,11 @@ class BatchDispatcher {
   const int party_;
   const std::shared_ptr<const QueryJob> query_job_;
   std::optional<LocalScheduler> local_scheduler_;
-  std::vector<LinkLoad> link_loads_;  // by stage
+  std::vector<LinkLoadProfile> link_loads_;  // by stage
 
   std::vector<bool> is_outstanding_;  // by task; kept while the leader restarts
   std::map<TaskIndex, StartedRun> started_runs_;
+  std::map<TaskIndex, FailureHistory> failure_histories_;  // of outstanding tasks, at a computing party
   // Rebuilt in each pass.
   const BatchSchedule* schedule_ = nullptr;
   std::map<TaskIndex, HeldCheckpoint> checkpoints_;

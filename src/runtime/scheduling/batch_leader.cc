@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <numeric>
 #include <ranges>
 
+#include "runtime/scheduling/task_order.h"
 #include "runtime/support/random_id.h"
 
 namespace tercet {
@@ -32,11 +32,17 @@ BatchLeader::Summary BatchLeader::Task::GetSummary() const {
 
 BatchLeader::BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket)
     : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()) {
-  std::vector<TaskIndex> order(tasks_.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater(),
-                           [&](TaskIndex index) { return graph_->GetStage(index).later_round_count; });
-  for (const TaskIndex index : order) tasks_[index].ticket = first_ticket++;
+  const std::vector<uint64_t> offsets = ComputeTicketOffsets(*graph_);
+  for (TaskIndex index = 0; index < tasks_.size(); ++index)
+    tasks_[index].ticket = first_ticket + offsets[index];
+}
+
+std::optional<uint64_t> BatchLeader::FindFirstActiveTicket() const {
+  std::optional<uint64_t> ticket;
+  for (const Task& task : tasks_) {
+    if (task.directive.run.id != 0) ticket = std::min(ticket.value_or(task.ticket), task.ticket);
+  }
+  return ticket;
 }
 
 BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,

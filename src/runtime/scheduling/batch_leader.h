@@ -11,6 +11,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -27,12 +28,13 @@ using BatchReports = std::map<std::string, const BatchReport*>;
 // Does no I/O. Not thread-safe.
 class BatchLeader {
  public:
-  // The tasks get consecutive tickets from `first_ticket`. Those with the most rounds after them come first,
-  // so that those rounds overlap with other stages' traffic.
+  // A task's ticket is `first_ticket` plus its offset (task_order.h).
   BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket);
 
   BatchSchedule UpdateSchedule(const BatchReports& reports, const std::set<size_t>& finished_queries,
                                RuntimeClock::time_point now);
+  // The least ticket of a proposed or started run.
+  std::optional<uint64_t> FindFirstActiveTicket() const;
 
  private:
   // The conjunction, and XOR of the attempts, of a set of tasks.

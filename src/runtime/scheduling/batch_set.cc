@@ -63,6 +63,9 @@ std::optional<BatchProgress> BatchSet::GetProgress(const std::string& batch_id,
     }
     progress.waiting_for.assign(batch_schedule->waiting_for.begin(), batch_schedule->waiting_for.end());
   }
+  const LocalScheduler* scheduler = batch->dispatcher ? batch->dispatcher->FindLocalScheduler() : nullptr;
+  if (scheduler != nullptr && !scheduler->GetFailureDescription().empty())
+    progress.waiting_for.push_back(scheduler->GetFailureDescription());
   return progress;
 }
 
@@ -95,20 +98,34 @@ void BatchSet::CreateDispatcher(Batch& batch, size_t worker_count) {
   }
 }
 
-// Stops at the first ticket that does not fit. The earliest ticket therefore gets memory at all three
-// parties.
+// Only small tasks pass the first ticket that does not fit. The earliest ticket therefore gets memory at all
+// three parties.
 void BatchSet::OfferWorkers(LiveWorkers& workers) {
-  std::map<uint64_t, std::pair<BatchDispatcher*, TaskIndex>> proposals;
+  // Equal tickets of different batches are in the order of their batch IDs at every party.
+  std::multimap<uint64_t, std::pair<BatchDispatcher*, TaskIndex>> proposals;
+  LinkAdmission links;
   for (Batch& batch : std::views::values(batches_)) {
     if (!batch.dispatcher) continue;
+    batch.dispatcher->AddLinkLoads(links);
     for (const auto& [ticket, task] : batch.dispatcher->ListProposals())
-      proposals[ticket] = {&*batch.dispatcher, task};
+      proposals.emplace(ticket, std::pair(&*batch.dispatcher, task));
   }
   bool has_memory = true;
   for (const auto& [dispatcher, task] : std::views::values(proposals)) {
-    has_memory = has_memory && dispatcher->OfferWorker(task, workers);
-    if (!has_memory) dispatcher->ReportQueuedTask();
+    has_memory &= dispatcher->OfferWorker(task, workers, links, !has_memory);
   }
+}
+
+// A free thread goes to the batch with the fewest active local runs, and then the fewest started ones.
+std::vector<BatchSet::Batch*> BatchSet::SortByLocalService() {
+  std::vector<Batch*> batches;
+  for (Batch& batch : std::views::values(batches_)) batches.push_back(&batch);
+  std::ranges::stable_sort(batches, {}, [](const Batch* batch) {
+    const LocalScheduler* scheduler = batch->dispatcher ? batch->dispatcher->FindLocalScheduler() : nullptr;
+    return scheduler == nullptr ? std::pair<size_t, size_t>()
+                                : std::pair(scheduler->CountActiveRuns(), scheduler->CountStartedRuns());
+  });
+  return batches;
 }
 
 OrganizationReport BatchSet::AssignRuns(const Schedule& schedule,
@@ -116,7 +133,9 @@ OrganizationReport BatchSet::AssignRuns(const Schedule& schedule,
                                         RuntimeClock::time_point now) {
   OfferWorkers(workers);
   OrganizationReport reports;
-  for (auto& [batch_id, batch] : batches_) {
+  for (Batch* entry : SortByLocalService()) {
+    Batch& batch = *entry;
+    const std::string& batch_id = batch.spec.batch_id;
     BatchReport& report = reports[batch_id];
     report = batch.dispatcher
                  ? batch.dispatcher->AssignRuns(workers, now)

@@ -46,6 +46,7 @@ class BatchSet {
 
   void CreateDispatcher(Batch& batch, size_t worker_count);
   void OfferWorkers(LiveWorkers& workers);
+  std::vector<Batch*> SortByLocalService();
 
   Transport& transport_;
   const RuntimeCoordinatorOptions& options_;

@@ -39,8 +39,18 @@ Message Leader::ApplyReport(const Request& request, const std::function<void()>&
 void Leader::AddBatch(const std::string& batch_id, const std::shared_ptr<const TaskGraph>& graph) {
   if (std::ranges::count(batches_, batch_id, &Batch::id) > 0) return;
   LogStages(batch_id, *graph);
-  batches_.push_back({batch_id, graph->GetPlan().hash, BatchLeader(graph, next_ticket_)});
-  next_ticket_ += graph->GetTaskCount();
+  AdvanceVirtualTime();
+  batches_.push_back({batch_id, graph->GetPlan().hash, BatchLeader(graph, ++virtual_time_)});
+}
+
+// The oldest active batch keeps the first ticket, so a stream of new batches cannot starve it.
+void Leader::AdvanceVirtualTime() {
+  for (const Batch& batch : batches_) {
+    if (const std::optional<uint64_t> ticket = batch.leader.FindFirstActiveTicket()) {
+      virtual_time_ = *ticket;
+      return;
+    }
+  }
 }
 
 void Leader::FinishQuery(const std::string& batch_id, size_t query) {

@@ -44,9 +44,13 @@ class Leader {
     std::set<size_t> finished_queries;
   };
 
+  void AdvanceVirtualTime();
+
   std::map<std::string, Follower> followers_;  // by organization, this one included
   std::list<Batch> batches_;                   // in the order of AddBatch
-  uint64_t next_ticket_ = 0;
+  // Start-time fair queuing (Goyal, Vin and Cheng, SIGCOMM 1996): a ticket is this value at the batch's
+  // start, plus the bytes of its earlier tasks. Concurrent batches therefore get equal shares of the links.
+  uint64_t virtual_time_ = 0;
 };
 
 }  // namespace tercet

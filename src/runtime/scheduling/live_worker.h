@@ -19,7 +19,6 @@ struct JobKey {
 struct SecretLoad {
   size_t run_count = 0;
   uint64_t memory_bytes = 0;
-  uint64_t bytes_per_round = 0;
 };
 
 struct LiveWorker {
@@ -29,6 +28,8 @@ struct LiveWorker {
   size_t local_run_count = 0;
   uint64_t local_memory_bytes = 0;
   SecretLoad secret_load;
+  uint64_t queued_memory_bytes = 0;      // of a secret run that waits for local runs to end
+  uint64_t unreserved_memory_bytes = 0;  // resident beyond the estimates of the started runs
 
   const WorkerId& GetId() const { return report->id; }
 
@@ -49,19 +50,19 @@ struct LiveWorker {
   void AddSecretRun(const SecretLoad& load) {
     secret_load.run_count += load.run_count;
     secret_load.memory_bytes += load.memory_bytes;
-    secret_load.bytes_per_round += load.bytes_per_round;
   }
 
-  // One run of each kind is admitted whatever the budget, so that neither stage can stop the other.
-  bool CanAdmitLocalRun(const LocalTask& task) const {
-    return local_run_count == 0 || (local_run_count < report->thread_count && HasMemory(task.memory_bytes));
-  }
-  bool CanAdmitSecretRun(uint64_t memory_bytes) const {
-    return secret_load.run_count == 0 || HasMemory(memory_bytes);
-  }
-  bool HasMemory(uint64_t memory_bytes) const {
-    return local_memory_bytes + secret_load.memory_bytes + memory_bytes <= report->memory_budget_bytes;
-  }
+  // Call it once all started runs are added.
+  void AddUnreservedMemory();
+
+  // `job_run_count` is the number of active local runs of the task's job on this worker. A job without any
+  // gets an extra thread, so that long tasks of other jobs cannot exclude it.
+  bool CanAdmitLocalRun(const LocalTask& task, size_t job_run_count) const;
+  bool CanAdmitSecretRun(uint64_t memory_bytes) const;
+  // For a task that is alone in its stage, so that large batches do not delay small queries.
+  bool CanAdmitSmallSecretRun(uint64_t memory_bytes) const;
+  // Whether the estimates stay within the budget plus `excess_bytes`, and the resident memory near it.
+  bool HasMemory(uint64_t memory_bytes, uint64_t excess_bytes = 0) const;
 };
 
 using LiveWorkers = std::map<std::string, LiveWorker>;  // by name

@@ -38,6 +38,7 @@ LocalScheduler::LocalScheduler(JobKey key, std::shared_ptr<const LocalJob> job,
 
 void LocalScheduler::ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now) {
   for (const LiveWorker& worker : std::views::values(workers)) AdoptRuns(worker, now);
+  active_workers_.clear();
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     Task& task = tasks_[index];
     std::vector<Run> runs;
@@ -46,8 +47,15 @@ void LocalScheduler::ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_poi
     }
     task.runs = std::move(runs);
     KeepFinishedRun(index, now);
-    if (task.IsDone()) continue;
-    for (const Run& run : task.runs) workers.at(run.worker.name).AddLocalRun(job_->GetTasks()[index]);
+    if (task.IsDone()) {
+      task.failure_history = {};
+      continue;
+    }
+    task.failure_history.RecordLostWorkers(workers);
+    for (const Run& run : task.runs) {
+      workers.at(run.worker.name).AddLocalRun(job_->GetTasks()[index]);
+      active_workers_.insert(run.worker.name);
+    }
     for (const TaskIndex input : task.input_tasks) {
       if (task.fatal_error == nullptr) task.fatal_error = tasks_[input].fatal_error;
     }
@@ -93,6 +101,7 @@ bool LocalScheduler::ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers,
   }
   if (const RunStatus* status = FindValue(report->local_runs, run.id)) {
     if (status->state > RunState::kDone) {
+      tasks_[index].failure_history.RecordError(run.worker, status->error);
       HandleFailure(index, *status, now);
       return false;
     }
@@ -142,11 +151,11 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
   }
 
   obstacle_.clear();
+  failure_description_.clear();
   const auto is_ready = [&](TaskIndex index) {
     return is_needed[index] && tasks_[index].retry_delay.IsElapsed(now) &&
-           std::ranges::any_of(
-               std::views::values(workers),
-               [&](const LiveWorker& worker) { return worker.CanAdmitLocalRun(job_->GetTasks()[index]); }) &&
+           std::ranges::any_of(std::views::values(workers),
+                               [&](const LiveWorker& worker) { return CanAdmitRun(index, worker); }) &&
            std::ranges::all_of(tasks_[index].input_tasks,
                                [&](TaskIndex input) { return tasks_[input].IsDone(); });
   };
@@ -154,10 +163,19 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
     const Task& task = tasks_[index];
     if ((task.runs.empty() || IsSlow(index, now)) && is_ready(index)) StartRun(index, workers, now);
     if (is_needed[index] && task.retry_delay.GetFailureCount() > 1) obstacle_ = "a retry of a local task";
+    if (const std::string failures = task.failure_history.DescribeFailures();
+        is_needed[index] && !failures.empty())
+      failure_description_ = "a local task of this organization, " + failures;
     for (const Run& run : task.runs) {
       workers.at(run.worker.name).assignment.jobs[key_.id].local_runs[run.id] = run.assignment;
     }
   }
+}
+
+// A duplicate gets no extra thread.
+bool LocalScheduler::CanAdmitRun(TaskIndex index, const LiveWorker& worker) const {
+  return worker.CanAdmitLocalRun(job_->GetTasks()[index],
+                                 active_workers_.count(worker.GetId().name) + tasks_[index].runs.size());
 }
 
 bool LocalScheduler::IsSlow(TaskIndex index, RuntimeClock::time_point now) const {
@@ -198,7 +216,7 @@ LiveWorker* LocalScheduler::ChooseWorker(TaskIndex index, LiveWorkers& workers,
   if (const std::set<std::string>* names = FindValue(preferred_workers_, index))
     PreferWorkers(candidates, [&](const WorkerReport& report) { return names->contains(report.id.name); });
   std::erase_if(candidates, [&](const LiveWorker* worker) {
-    return !worker->CanAdmitLocalRun(definition) || worker->FindLoadedJob(key_) == nullptr ||
+    return !CanAdmitRun(index, *worker) || worker->FindLoadedJob(key_) == nullptr ||
            (!task.runs.empty() && task.runs[0].worker == worker->GetId());
   });
   if (candidates.empty()) return nullptr;
@@ -233,6 +251,8 @@ void LocalScheduler::StartRun(TaskIndex index, LiveWorkers& workers, RuntimeCloc
   for (const LocalOutput& input : definition.inputs) run.assignment.inputs.push_back(FindOutput(input)->file);
   for (const TaskIndex input : tasks_[index].input_tasks) run.sources.push_back(tasks_[input].runs[0].worker);
   worker->AddLocalRun(definition);
+  active_workers_.insert(run.worker.name);
+  tasks_[index].failure_history.AddWorker(run.worker);
   known_runs_.insert(run.id);
   tasks_[index].runs.push_back(std::move(run));
 }

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "local/job.h"
+#include "runtime/scheduling/failure_history.h"
 #include "runtime/scheduling/live_worker.h"
 #include "runtime/support/retry_delay.h"
 
@@ -44,6 +45,11 @@ class LocalScheduler {
   void DiscardOutputs(TaskIndex task);
   // Why the last AssignRuns could not start a ready task, as a phrase without private values, or empty.
   const std::string& GetObstacle() const { return obstacle_; }
+  // Why a needed task keeps failing, or empty. It can depend on private values, so it stays in the
+  // organization.
+  const std::string& GetFailureDescription() const { return failure_description_; }
+  size_t CountActiveRuns() const { return active_workers_.size(); }
+  size_t CountStartedRuns() const { return known_runs_.size(); }
 
  private:
   struct Run {
@@ -59,6 +65,7 @@ class LocalScheduler {
     std::vector<TaskIndex> input_tasks;
     std::vector<Run> runs;  // once one is done, only that one
     RetryDelay retry_delay;
+    FailureHistory failure_history;
     std::shared_ptr<const RunStatus> fatal_error;
 
     bool IsDone() const { return !runs.empty() && runs[0].state == RunState::kDone; }
@@ -74,6 +81,7 @@ class LocalScheduler {
   bool ObserveRun(TaskIndex index, Run& run, LiveWorkers& workers, RuntimeClock::time_point now);
   void HandleFailure(TaskIndex index, const RunStatus& status, RuntimeClock::time_point now);
   void KeepFinishedRun(TaskIndex index, RuntimeClock::time_point now);
+  bool CanAdmitRun(TaskIndex index, const LiveWorker& worker) const;
   bool IsSlow(TaskIndex index, RuntimeClock::time_point now) const;
   LiveWorker* ChooseWorker(TaskIndex index, LiveWorkers& workers, RuntimeClock::time_point now);
   void StartRun(TaskIndex index, LiveWorkers& workers, RuntimeClock::time_point now);
@@ -86,7 +94,9 @@ class LocalScheduler {
   std::set<RunId> known_runs_;  // a worker's report of a run that was dropped must not revive it
   std::map<size_t, KindStatistics> statistics_;                       // by kind
   std::map<std::string, RuntimeClock::time_point> slow_until_times_;  // by worker name
+  std::multiset<std::string> active_workers_;                         // the worker name of each active run
   std::string obstacle_;
+  std::string failure_description_;
 };
 
 }  // namespace tercet

@@ -30,6 +30,8 @@ std::vector<WorkerStatus> WorkerRegistry::ListWorkers(RuntimeClock::time_point c
                         .is_live = worker.report.IsUpdatedSince(cutoff),
                         .thread_count = report.thread_count,
                         .memory_budget_bytes = report.memory_budget_bytes,
+                        .disk_budget_bytes = report.disk_budget_bytes,
+                        .avoids_secret_tasks = report.avoids_secret_tasks,
                         .segments = report.segments});
     if (!statuses.back().is_live) continue;
     for (const auto& [job_id, job] : report.jobs) {

@@ -5,6 +5,7 @@
 #include <asio/thread_pool.hpp>
 #include <atomic>
 #include <latch>
+#include <map>
 #include <mutex>
 
 namespace tercet {
@@ -45,6 +46,14 @@ class ParallelLoop {
 
 struct ThreadPool::State : asio::thread_pool {
   using asio::thread_pool::thread_pool;
+
+  std::function<void()> TakeFirstFunction() {
+    const std::lock_guard lock(mutex);
+    return std::move(functions.extract(functions.begin()).mapped());
+  }
+
+  std::mutex mutex;
+  std::multimap<uint64_t, std::function<void()>> functions;  // by ticket
 };
 
 ThreadPool::ThreadPool(size_t thread_count)
@@ -52,8 +61,13 @@ ThreadPool::ThreadPool(size_t thread_count)
 
 ThreadPool::~ThreadPool() { state_->join(); }
 
-void ThreadPool::PostFunction(std::function<void()> function) {
-  asio::post(state_->get_executor(), std::move(function));
+void ThreadPool::PostFunction(std::function<void()> function, uint64_t ticket) {
+  // The last step cannot throw, so each queued function has one handler.
+  std::multimap<uint64_t, std::function<void()>> entry;
+  entry.emplace(ticket, std::move(function));
+  const std::lock_guard lock(state_->mutex);
+  asio::post(state_->get_executor(), [state = state_.get()] { state->TakeFirstFunction()(); });
+  state_->functions.merge(entry);
 }
 
 void ThreadPool::RunInParallel(size_t count, const std::function<void(size_t)>& body) {

@@ -1,8 +1,10 @@
-// A fixed number of threads with a first-in, first-out queue.
+// A fixed number of threads with a priority queue. The lowest ticket runs first; equal tickets run in the
+// order of their arrival.
 #pragma once
 
 #include <coroutine>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 
@@ -15,18 +17,19 @@ class ThreadPool {
   ~ThreadPool();
 
   // `function` must not throw.
-  void PostFunction(std::function<void()> function);
+  void PostFunction(std::function<void()> function, uint64_t ticket = 0);
   // Calls `body(i)` for each i in [0, count), on the calling thread and on idle threads of the pool.
   // Rethrows an exception of `body` after the last call.
   void RunInParallel(size_t count, const std::function<void(size_t)>& body);
 
   // `co_await pool.SwitchThread()` continues a coroutine on the pool.
-  auto SwitchThread() {
+  auto SwitchThread(uint64_t ticket = 0) {
     struct Awaiter : std::suspend_always {
       ThreadPool* pool;
-      void await_suspend(std::coroutine_handle<> coroutine) const { pool->PostFunction(coroutine); }
+      uint64_t ticket;
+      void await_suspend(std::coroutine_handle<> coroutine) const { pool->PostFunction(coroutine, ticket); }
     };
-    return Awaiter{{}, this};
+    return Awaiter{{}, this, ticket};
   }
 
  private:

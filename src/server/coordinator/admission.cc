@@ -10,6 +10,7 @@
 #include "plan/hash_seed.h"
 #include "server/coordinator/business_dates.h"
 #include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/party_capacity.h"
 #include "server/coordinator/release_history.h"
 #include "server/request_validation.h"
 #include "server/template_parser.h"
@@ -31,16 +32,6 @@ void SendHint(const CoordinatorContext& context, const Endpoint& endpoint, const
               const Message& message) {
   context.transport.CallAsync(endpoint, type, message, [](const std::exception_ptr&, const Message&) {},
                               {kCallTimeout, context.stop_token});
-}
-
-std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& context,
-                                                    const BatchRecord& batch) {
-  const CompileInput input = MakeCompileInput(context, batch);
-  const Message message = EncodeBody(input);
-  for (const WorkerAddress& worker : context.ListLiveWorkers()) {
-    SendHint(context, {context.organization, worker.address}, kPrecompilePlan.type, message);
-  }
-  return context.plan_cache.CompilePlan(input);
 }
 
 std::shared_ptr<const BatchPlan> CompileWithFederation(const CoordinatorContext& context,
@@ -67,8 +58,8 @@ void RefuseUnlessApproved(const CoordinatorContext& context, const BatchRecord& 
   }
 }
 
-// Compiles the queries that are not refused yet. Returns false if it refused another one, so that the plan,
-// which must be a function of the accepted queries alone, is obsolete.
+// Compiles the queries that are not refused yet. Returns false if it refused another one or divided the
+// tasks, so that the plan, which must be a function of the accepted queries alone, is obsolete.
 bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
   const std::vector<size_t> planned_queries = ListPlannedQueries(batch);
   batch.plan_hash.clear();
@@ -84,7 +75,10 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
     if (!query.refusal) RefuseUnlessApproved(context, batch, query);
     query.shared_rows = query.refusal ? 0 : query_plan.cost.shared_rows;
   }
-  return ListPlannedQueries(batch) == planned_queries;
+  if (ListPlannedQueries(batch) == planned_queries && FitBatchToParties(context, plan, batch)) return true;
+  // The other queries may fit without the division.
+  if (ListPlannedQueries(batch) != planned_queries) batch.sort_divisor = batch.partition_divisor = 1;
+  return false;
 }
 
 // Which owners must approve a query is known only after its compilation, so any one approval counts here.
@@ -228,6 +222,16 @@ std::optional<Admission> RepeatBatch(const CoordinatorContext& context, const Lo
 }
 
 }  // namespace
+
+std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& context,
+                                                    const BatchRecord& batch) {
+  const CompileInput input = MakeCompileInput(context, batch);
+  const Message message = EncodeBody(input);
+  for (const WorkerAddress& worker : context.ListLiveWorkers()) {
+    SendHint(context, {context.organization, worker.address}, kPrecompilePlan.type, message);
+  }
+  return context.plan_cache.CompilePlan(input);
+}
 
 void ServeBatchAnnouncements(const CoordinatorContext& context) {
   ServeMethod(context.transport, kAnnounceBatch, [&context](const BatchRecord& batch) {

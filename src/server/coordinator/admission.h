@@ -24,4 +24,8 @@ Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& requ
 // unless the log has it. std::nullopt if the log refuses it, or if `original` is itself a rerun.
 std::optional<LoggedBatch> RerunBatch(const CoordinatorContext& context, const LoggedBatch& original);
 
+// The plan of `batch`. This organization's live workers compile it at the same time, instead of afterwards.
+std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& context,
+                                                    const BatchRecord& batch);
+
 }  // namespace tercet

@@ -6,6 +6,7 @@
 #include <format>
 
 #include "runtime/scheduling/leader.h"
+#include "server/coordinator/admission.h"
 #include "server/coordinator/batch_queue.h"
 #include "server/coordinator/logged_catalog.h"
 
@@ -150,7 +151,7 @@ void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
 void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
   const BatchRecord& batch = *logged_batch.record;
   const CompileInput input = MakeCompileInput(context_, batch);
-  const std::shared_ptr<const BatchPlan> plan = context_.plan_cache.CompilePlan(input);
+  const std::shared_ptr<const BatchPlan> plan = CompileWithWorkers(context_, batch);
   VerifyPlan(batch, *plan);
   BatchSpec spec{batch.batch_id, MakeCatalog(context_.federation, input.catalog), input.queries,
                  input.options};

@@ -16,6 +16,7 @@
 #include "server/coordinator/diagnostics.h"
 #include "server/coordinator/ledger_registry.h"
 #include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/party_capacity.h"
 #include "server/coordinator/public_segments.h"
 #include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/snapshot_import.h"
@@ -124,6 +125,10 @@ class Coordinator : public Node {
       });
     }
     ServeBatchAnnouncements(context_);
+    ServeMethod(transport_, kGetPartyCapacity, [this](NoBody) {
+      std::this_thread::sleep_until(worker_discovery_end_);
+      return ComputePartyCapacity(context_.organization, runtime_->ListWorkers());
+    });
     ServePublicSegments(context_, replicas_);
     ServeNodeDescription(transport_, federation_, context_.state_directory);
   }
@@ -237,7 +242,13 @@ class Coordinator : public Node {
   }
 
   void StartLoops(const NodeOptions& options) {
-    StartLoop("the update of batches", false, kLoopInterval, [this] { executor_.UpdateBatches(); });
+    StartLoop("the update of batches", false, kLoopInterval, [this] {
+      // Workers that are known by then compile a resumed batch together with this coordinator.
+      if (!std::exchange(has_updated_batches_, true) &&
+          log_.ReadState([](const LogState& state) { return !state.GetUnfinishedBatchIds().empty(); }))
+        std::this_thread::sleep_until(worker_discovery_end_);
+      executor_.UpdateBatches();
+    });
     StartLoop("the release of committed outputs", true, kLoopInterval,
               [this] { answers_.OpenCommittedOutputs(); });
     StartLoop("the registration of egress ledgers", false, kLoopInterval,
@@ -298,6 +309,7 @@ class Coordinator : public Node {
   LedgerRegistry ledger_registry_;
   BatchExecutor executor_;
   BatchStatusService status_service_;
+  bool has_updated_batches_ = false;
   std::list<Loop> loops_;
   std::optional<CoordinatorMonitor> monitor_;
   std::optional<postgres::Server> postgres_server_;

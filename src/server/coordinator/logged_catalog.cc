@@ -111,6 +111,12 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
                                  .hash_seed = batch.hash_seed,
                                  .fingerprint_seed = batch.fingerprint_seed}};
   input.options.absent_owners = batch.absent_owners;
+  for (const uint64_t divisor : {batch.sort_divisor, batch.partition_divisor}) {
+    if (divisor == 0 || divisor > input.options.partition_rows)
+      throw UserError("a divisor of the batch is out of range");
+  }
+  input.options.sort_divisor = batch.sort_divisor;
+  input.options.partition_rows /= batch.partition_divisor;
   for (const size_t query : ListPlannedQueries(batch)) {
     if (batch.queries[query].absent_owners !=
         ListAbsentOwners(context.federation, batch, batch.queries[query].tables))

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "common/error.h"
+#include "common/system_memory.h"
 
 namespace tercet {
 namespace {
@@ -25,13 +26,6 @@ std::string SerializeMetrics(const std::vector<Metric>& metrics) {
     }
   }
   return prometheus::TextSerializer().Serialize(families);
-}
-
-double GetResidentBytes() {
-  double total_pages = 0;
-  double resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
-  return resident_pages * static_cast<double>(sysconf(_SC_PAGESIZE));
 }
 
 Metric MeasureEgress(EgressLedger& ledger) {
@@ -81,7 +75,7 @@ struct MetricsHandler {
         {"process_cpu_seconds_total",
          "User and system CPU time",
          {{static_cast<double>(std::clock()) / CLOCKS_PER_SEC}}},
-        {"process_resident_memory_bytes", "Resident memory", {{GetResidentBytes()}}},
+        {"process_resident_memory_bytes", "Resident memory", {{static_cast<double>(GetResidentBytes())}}},
         MeasureEgress(*ledger)};
     if (probes.collect_metrics) std::ranges::move(probes.collect_metrics(), std::back_inserter(metrics));
     return metrics;

@@ -40,7 +40,8 @@ class Worker : public Node {
 
  private:
   RuntimeWorkerOptions MakeRuntimeOptions(const NodeOptions& options) {
-    RuntimeWorkerOptions runtime_options{.timeouts = options.runtime_timeouts};
+    RuntimeWorkerOptions runtime_options{.timeouts = options.runtime_timeouts,
+                                         .owns_process = options.owns_process};
     runtime_options.job_factories[std::string(kSnapshotJobKind)] = [this](const std::string& bytes) {
       const auto parameters = ConvertBody<SnapshotJobParameters>(DecodeBody(Payload(bytes)));
       return std::make_shared<const SnapshotJob>(MakeCatalog(federation_, parameters.catalog),

@@ -27,6 +27,23 @@ TEST(CutStagesTest, SharedConstantsInputsAndLocalOperationsDoNotJoinTails) {
   program.ExpectCorrectRun();
 }
 
+TEST(CutStagesTest, TiersShareAValueThroughACheckpointWithoutMoreTraffic) {
+  CheckedProgram program(7);
+  const ValueId input = program.AddRandomInput(kArithmetic, {4, 100}, 10);
+  const ValueId square = program.AddProducts({{input, input}});
+  for (const ValueId factor : {square, input})
+    program.AddOutput(program.AddRowSum(program.AddProducts({{square, factor}})), 60);
+  const Program undivided = program.Finish();
+  EXPECT_EQ(ListPartitionCounts(undivided), (std::vector<size_t>{4, 1, 1}));
+  program.SetOutputTiers({1, 0});
+  const Program divided = program.Finish();
+  EXPECT_EQ(ListPartitionCounts(divided), (std::vector<size_t>{4, 4, 1, 4, 1}));
+  EXPECT_LT(divided.outputs[1].stage, divided.outputs[0].stage);
+  for (const StageInput& stage_input : divided.stages[3].inputs) EXPECT_EQ(stage_input.source_stage, 0);
+  EXPECT_EQ(ComputeProgramCost(divided).total_bytes, ComputeProgramCost(undivided).total_bytes);
+  program.ExpectCorrectRun();
+}
+
 TEST(CutStagesTest, BroadcastTotalReturnsToTheSamePartitions) {
   CheckedProgram program(2);
   const ValueId input = program.AddRandomInput(kArithmetic, {3, 10}, 20);

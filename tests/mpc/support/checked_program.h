@@ -49,7 +49,8 @@ class CheckedProgram {
 
   // Adds all rows of `value` to the outputs; an arithmetic value modulo 2^bit_width.
   void AddOutput(ValueId value, size_t bit_width = 0);
-  Program Finish() const { return builder_.Finish(outputs_); }
+  void SetOutputTiers(std::vector<uint32_t> tiers) { output_tiers_ = std::move(tiers); }
+  Program Finish() const { return builder_.Finish(outputs_, output_tiers_); }
   InputProvider GetInputProvider() const;
   // Runs the program, and expects the reference's outputs and, unless it has a comparison sort, exactly the
   // declared bytes on each link and the declared rounds. Returns the measured cost.
@@ -65,6 +66,7 @@ class CheckedProgram {
   std::map<ValueId, Rows> expected_rows_;
   std::vector<ValueId> inputs_;
   std::vector<ValueId> outputs_;
+  std::vector<uint32_t> output_tiers_;
 };
 
 }  // namespace tercet

@@ -13,6 +13,7 @@ std::shared_ptr<const TaskGraph> MakeGraph() {
   BatchPlan plan;
   plan.program.stages.push_back({.partition_count = kTaskCount,
                                  .peak_memory_bytes = kTaskMemoryBytes,
+                                 .task_bytes = (uint64_t{400} << 20) + 2,
                                  .round_bytes = {uint64_t{400} << 20, 1, 1}});
   return std::make_shared<const TaskGraph>(std::make_shared<const BatchPlan>(std::move(plan)),
                                            std::array<std::string, kPartyCount>{"a", "b", "c"});
@@ -42,8 +43,10 @@ class BatchDispatcherTest : public testing::Test {
     workers_.clear();
     for (const auto& [name, report] : reports_) workers_[name].report = &report;
     dispatcher_.ObserveWorkers(&schedule_, workers_, {});
+    LinkAdmission links;
+    dispatcher_.AddLinkLoads(links);
     for (const auto& [ticket, task] : dispatcher_.ListProposals()) {
-      if (!dispatcher_.OfferWorker(task, workers_)) break;
+      if (!dispatcher_.OfferWorker(task, workers_, links)) break;
     }
     return dispatcher_.AssignRuns(workers_, {});
   }
@@ -71,10 +74,37 @@ TEST_F(BatchDispatcherTest, OffersNoMoreRunsThanFillTheLinksOrTheThreads) {
 
 TEST_F(BatchDispatcherTest, RunThatHasSentMostOfItsBytesAdmitsAnother) {
   for (auto& [name, report] : reports_) report.memory_budget_bytes = 10 * kTaskMemoryBytes;
-  for (TaskIndex task = 0; task + 1 < kTaskCount; ++task) StartRun(task, "first");
+  for (TaskIndex task = 1; task < kTaskCount; ++task) StartRun(task, "first");
   EXPECT_EQ(RunPass().runs.size(), kTaskCount - 1);
-  GetJob("first").secret_runs[1] = {.state = RunState::kEvaluating, .round = 1};
+  GetJob("first").secret_runs[2] = {.state = RunState::kEvaluating, .round = 1};
   EXPECT_EQ(RunPass().runs.size(), kTaskCount);
+}
+
+TEST_F(BatchDispatcherTest, TaskBeyondEveryBudgetWaitsForALargerWorker) {
+  for (auto& [name, report] : reports_) report.memory_budget_bytes = kTaskMemoryBytes;
+  const BatchReport report = RunPass();
+  EXPECT_THAT(report.runs, testing::IsEmpty());
+  EXPECT_THAT(report.waiting_for, testing::ElementsAre(testing::HasSubstr("suffices for a task of 100 MiB")));
+}
+
+TEST_F(BatchDispatcherTest, ReportsWhyATaskKeepsFailing) {
+  for (size_t restart = 0; restart < 2; ++restart) {
+    schedule_.tasks[0].run.id += kTaskCount;
+    StartRun(0, "first");
+    EXPECT_THAT(RunPass().waiting_for, testing::Not(testing::Contains(testing::HasSubstr("failed"))));
+    // The leader abandons the run before this coordinator notices the loss.
+    schedule_.tasks[0].run.participants.clear();
+    RunPass();
+    ++reports_["first"].id.incarnation;
+  }
+  EXPECT_THAT(RunPass().waiting_for,
+              testing::Contains(testing::HasSubstr(
+                  "(estimated at 100 MiB) at b, which has failed 2 times: worker first stopped")));
+  StartRun(0, "second");
+  GetJob("second").secret_runs[schedule_.tasks[0].run.id] = {.state = RunState::kFailed,
+                                                             .error = std::bad_alloc().what()};
+  EXPECT_THAT(RunPass().waiting_for,
+              testing::Contains(testing::HasSubstr("3 times: worker second ran out of memory")));
 }
 
 TEST_F(BatchDispatcherTest, RunDoesNotMoveToARestartedWorker) {

@@ -70,6 +70,17 @@ class LocalSchedulerTest : public testing::Test {
   RuntimeClock::time_point now_;
 };
 
+TEST_F(LocalSchedulerTest, DescribesATaskWhoseWorkerKeepsStopping) {
+  for (size_t restart = 0; restart < 2; ++restart) {
+    RunPass();
+    EXPECT_THAT(scheduler_->GetFailureDescription(), IsEmpty());
+    reports_["first"].jobs[kJob.id].local_runs.clear();
+    ++reports_["first"].id.incarnation;
+  }
+  RunPass();
+  EXPECT_THAT(scheduler_->GetFailureDescription(), testing::HasSubstr("2 times: worker first stopped"));
+}
+
 TEST_F(LocalSchedulerTest, RunsTasksAtTheirSegmentsAndAdoptsThemAfterARestart) {
   EXPECT_THAT(RunPass(), ElementsAre("first 0", "second 1"));
   FinishRuns("first");

@@ -1,0 +1,11 @@
+// Recognizes exhausted resources in the text of an error. DuckDB reports their causes only as text.
+#pragma once
+
+#include <string_view>
+
+namespace tercet {
+
+bool IsDiskFullError(std::string_view error);
+bool IsOutOfMemoryError(std::string_view error);
+
+}  // namespace tercet
