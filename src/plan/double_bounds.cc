@@ -69,6 +69,13 @@ DoubleBounds ComputeUnaryBounds(const std::string& function, DoubleBounds bounds
   } else if (function == "ln" || function == "log" || function == "log10" || function == "log2") {
     // The extremes are log10(1 - 2^-53) and log2(2^-1074).
     bounds = {.min_exponent = -55, .max_exponent = 10, .may_be_nonfinite = bounds.may_be_nonfinite};
+  } else if (function == "exp" && bounds.max_exponent < 8) {
+    const int limit = 4 << std::max(bounds.max_exponent, 0);
+    bounds = {.min_exponent = -limit,
+              .max_exponent = limit,
+              .may_be_negative = false,
+              .may_be_zero = bounds.may_be_nonfinite,
+              .may_be_nonfinite = bounds.may_be_nonfinite};
   } else if (function != "+") {
     return {};
   }

@@ -233,4 +233,11 @@ bool IsNullSupplying(JoinType type, size_t input_index) {
   return type == JoinType::kFull || (type == JoinType::kLeft && input_index == 1);
 }
 
+ExpressionPtr FindCastOperand(const ExpressionPtr& expression) {
+  if (expression->kind != ExpressionKind::kCast || expression->type != kDoubleType) return nullptr;
+  const ExpressionPtr& operand = expression->arguments.front();
+  return operand->type.kind == TypeKind::kInteger || operand->type.kind == TypeKind::kDecimal ? operand
+                                                                                              : nullptr;
+}
+
 }  // namespace tercet

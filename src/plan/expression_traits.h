@@ -77,4 +77,7 @@ ColumnSet GetPlainColumns(const std::vector<ExpressionPtr>& expressions);
 // True if a join of `type` can output rows in which the columns of input `input_index` are padded with NULL.
 bool IsNullSupplying(JoinType type, size_t input_index);
 
+// The integer or DECIMAL that `expression` casts to DOUBLE, or null.
+ExpressionPtr FindCastOperand(const ExpressionPtr& expression);
+
 }  // namespace tercet

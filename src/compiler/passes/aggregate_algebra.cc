@@ -151,4 +151,14 @@ const PlanColumn& GetCallColumn(const PlanPtr& plan, size_t call_index) {
   return plan->columns[std::get<Aggregate>(plan->op).groups.size() + call_index];
 }
 
+void ExtractFilter(AggregateCall& call) {
+  const ExpressionPtr argument = call.arguments.front();
+  const std::vector<ExpressionPtr>& operands = argument->arguments;
+  if (argument->kind != ExpressionKind::kCase || operands.size() != 3 || !IsNullConstant(operands[2]) ||
+      CanFail(argument))
+    return;
+  call.filter = call.filter ? MakeConjunction({call.filter, operands[0]}) : operands[0];
+  call.arguments.front() = operands[1];
+}
+
 }  // namespace tercet

@@ -34,6 +34,8 @@ ExpressionPtr MakeInteger(const BigInt& value, const SqlType& type = kBigintType
 ExpressionPtr MakeReal(double value);
 // `value` where `filter`, which may be null, holds, and NULL elsewhere.
 ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filter);
+// Moves the condition of a first argument CASE WHEN condition THEN value END into the FILTER.
+void ExtractFilter(AggregateCall& call);
 // Exact unless `type` is DOUBLE, and then not limited by the precision of the operands' types.
 ExpressionPtr MakeProduct(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);
 ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);

@@ -8,17 +8,6 @@
 namespace tercet {
 namespace {
 
-// Moves the condition of a first argument CASE WHEN condition THEN value END into the FILTER.
-void ExtractFilter(AggregateCall& call) {
-  const ExpressionPtr argument = call.arguments.front();
-  const std::vector<ExpressionPtr>& operands = argument->arguments;
-  if (argument->kind != ExpressionKind::kCase || operands.size() != 3 || !IsNullConstant(operands[2]) ||
-      CanFail(argument))
-    return;
-  call.filter = call.filter ? MakeConjunction({call.filter, operands[0]}) : operands[0];
-  call.arguments.front() = operands[1];
-}
-
 void RestrictCall(AggregateCall& call, const ExpressionPtr& condition) {
   call.filter = call.filter ? MakeConjunction({call.filter, condition}) : condition;
 }

@@ -6,6 +6,7 @@
 #include "compiler/passes/call_rewriter.h"
 #include "compiler/passes/partial_aggregation.h"
 #include "plan/expression_traits.h"
+#include "plan/monotone_chain.h"
 
 namespace tercet {
 namespace {
@@ -52,13 +53,14 @@ class QuantileExpander {
 
   ExpressionPtr ExpandCall(const AggregateCall& call, const SqlType& type) {
     const Fraction fraction(call);
-    const ExpressionPtr value = ApplyFilter(call.arguments.front(), call.filter);
+    argument_ = call.arguments.front();
+    const ExpressionPtr value = ApplyFilter(StripMonotoneSteps(argument_), call.filter);
     const Ordering ordering = !rewriter_.CoversPartition() ? GetFrameOrdering(value)
                               : call.arguments.size() == 3 ? GetWeightedOrdering(value, call.arguments.back())
                                                            : GetOrdering(value);
     return call.function == "quantile_cont"
                ? ExpandContinuous(ordering, fraction, type)
-               : MakeCast(PickValue(ordering.value, TestDiscretePosition(ordering, fraction)), type);
+               : MakeCast(PickArgument(ordering, TestDiscretePosition(ordering, fraction)), type);
   }
 
  private:
@@ -97,6 +99,12 @@ class QuantileExpander {
       frame_rows_.push_back({{ordering.value->column, values[row]}, {ordering.position->column, position}});
     }
     return ordering;
+  }
+
+  // Monotone steps, such as the - 1 of a growth rate, are applied to the selected rows only.
+  ExpressionPtr PickArgument(const Ordering& ordering, const ExpressionPtr& is_selected) {
+    return ReplaceMonotoneOperand(argument_, StripMonotoneSteps(argument_),
+                                  PickValue(ordering.value, is_selected));
   }
 
   // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than
@@ -165,8 +173,8 @@ class QuantileExpander {
           ordering,
           MakeRealFunction("+", {MakeRealFunction(rounding, {make_offset(ordering.count)}), MakeReal(1)}));
     };
-    const ExpressionPtr low = PickValue(ordering.value, test_position("floor"));
-    const ExpressionPtr high = PickValue(ordering.value, test_position("ceil"));
+    const ExpressionPtr low = PickArgument(ordering, test_position("floor"));
+    const ExpressionPtr high = PickArgument(ordering, test_position("ceil"));
     const ExpressionPtr offset =
         make_offset(frame_rows_.empty() ? PickValue(ordering.count, test_position("floor")) : ordering.count);
     const ExpressionPtr weight = MakeRealFunction("-", {offset, MakeRealFunction("floor", {offset})});
@@ -201,6 +209,7 @@ class QuantileExpander {
 
   CallRewriter& rewriter_;
   PassContext& context_;
+  ExpressionPtr argument_;
   std::vector<Substitution> frame_rows_;  // empty unless the frame moves
 };
 

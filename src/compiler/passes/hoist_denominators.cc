@@ -32,9 +32,7 @@ struct Monomial {
       coefficient = is_divisor ? mpq_class(coefficient / *real) : mpq_class(coefficient * *real);
       return true;
     }
-    if (expression->kind != ExpressionKind::kCast ||
-        (operands[0]->type.kind != TypeKind::kInteger && operands[0]->type.kind != TypeKind::kDecimal))
-      return false;
+    if (!FindCastOperand(expression)) return false;
     if (!is_divisor) {
       factors.push_back(expression);
       return true;
@@ -153,13 +151,14 @@ class DenominatorHoister {
   ExpressionPtr denominator_;  // of each group, unscaled
 };
 
-ExpressionPtr RewriteCall(const AggregateCall& call, CallRewriter& rewriter, PassContext& context) {
+ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContext& context) {
   const PlanPtr& node = rewriter.GetNode();
   const PlanPtr& input = node->inputs.front();
   const bool is_sum = call.function == "sum";
   if (rewriter.IsWindow() || call.is_distinct || !context.IsSecret(input) ||
       (!is_sum && call.function != "min" && call.function != "max"))
     return nullptr;
+  ExtractFilter(call);
   const ExpressionPtr& argument = call.arguments.front();
   Monomial monomial;
   if (CanFail(argument) || !monomial.Include(argument, false) || monomial.degree == 0 ||

@@ -31,12 +31,6 @@ bool IsBinaryArithmetic(const ExpressionPtr& expression, std::initializer_list<s
          std::ranges::all_of(expression->arguments, IsNumber);
 }
 
-// The exact number that `expression` casts to DOUBLE, or null.
-ExpressionPtr FindCastOperand(const ExpressionPtr& expression) {
-  const bool is_cast = expression->kind == ExpressionKind::kCast && expression->type == kDoubleType;
-  return is_cast && IsNumber(expression->arguments.front()) ? expression->arguments.front() : nullptr;
-}
-
 }  // namespace
 
 JoinSplitter::JoinSplitter(const PlanPtr& join, PassContext& context)

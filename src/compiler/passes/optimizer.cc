@@ -8,12 +8,14 @@
 #include "compiler/passes/bound_needed_ranks.h"
 #include "compiler/passes/break_window_ties.h"
 #include "compiler/passes/compare_extremes_per_row.h"
+#include "compiler/passes/compare_quotients.h"
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_filters.h"
 #include "compiler/passes/defer_lookups.h"
 #include "compiler/passes/enumerate_attributes.h"
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/fetch_columns_late.h"
+#include "compiler/passes/group_by_bucket_numbers.h"
 #include "compiler/passes/hoist_denominators.h"
 #include "compiler/passes/join_partition_totals.h"
 #include "compiler/passes/limit_ranked_rows.h"
@@ -66,6 +68,7 @@ constexpr Pass kInline{"inline_projections", MergeProjections};
 constexpr Pass kSimplify{"simplify", SimplifyPlan};
 constexpr Pass kPushFilters{"push_filters", PushFilters};
 constexpr Pass kReadPublisherCopies{"read_publisher_copies", ReadPublisherCopies, PassKind::kRequired};
+constexpr Pass kHoistDenominators{"hoist_denominators", HoistDenominators};
 constexpr Pass kPreaggregate{"preaggregate", Preaggregate};
 
 constexpr std::array kPasses = {
@@ -97,7 +100,7 @@ constexpr std::array kPasses = {
     Pass{"push_failing_expressions", PushFailingExpressions, PassKind::kRequired},
     Pass{"break_window_ties", BreakWindowTies, PassKind::kRequired},
     kInline,
-    Pass{"hoist_denominators", HoistDenominators},
+    kHoistDenominators,
     kInline,
     // Aggregate at the owners. That makes the arguments of many DISTINCT calls unique, so it precedes their
     // removal.
@@ -108,10 +111,12 @@ constexpr std::array kPasses = {
     Pass{"remove_distinct", RemoveDistinct, PassKind::kRequired},
     kInline,
     kPrune,
+    Pass{"group_by_bucket_numbers", GroupByBucketNumbers},
     // These rewrites leave aggregates that need fewer keys, so aggregate once more.
     Pass{"separate_quantiles", SeparateQuantiles, PassKind::kHeuristic},
     Pass{"subtract_same_owner_pairs", SubtractSameOwnerPairs, PassKind::kHeuristic},
     Pass{"aggregate_by_join_key", AggregateByJoinKey},
+    kHoistDenominators,
     kPreaggregate,
     kInline,
     Pass{"remove_unique_aggregates", RemoveUniqueAggregates},
@@ -122,6 +127,7 @@ constexpr std::array kPasses = {
     kSimplify,
     kPrune,
     kInline,
+    Pass{"compare_quotients", CompareQuotients},
     // Shrink the sorts that remain.
     Pass{"defer_lookups", DeferLookups, PassKind::kHeuristic},
     Pass{"rank_at_owners", RankAtOwners},

@@ -58,6 +58,13 @@ uint32_t& CircuitBuilder::FindGateSlot(NodeKind kind, Wire left, Wire right) {
   }
 }
 
+uint32_t CircuitBuilder::AppendGate(NodeKind kind, Wire left, Wire right) {
+  Check(nodes_.size() < kMaxNodeCount, "a circuit exceeds kMaxNodeCount gates");
+  nodes_.push_back(
+      {kind, left, right, std::max(GetDepth(left), GetDepth(right)) + (kind == NodeKind::kAnd ? 1 : 0)});
+  return nodes_.size() - 1;
+}
+
 Wire CircuitBuilder::InternGate(NodeKind kind, Wire left, Wire right) {
   if (2 * nodes_.size() > gate_slots_.size()) {
     gate_slots_.assign(std::bit_ceil(8 * nodes_.size()), 0);
@@ -69,12 +76,7 @@ Wire CircuitBuilder::InternGate(NodeKind kind, Wire left, Wire right) {
     }
   }
   uint32_t& slot = FindGateSlot(kind, left, right);
-  if (slot == 0) {
-    Check(nodes_.size() < kMaxNodeCount, "a circuit exceeds kMaxNodeCount gates");
-    slot = nodes_.size();
-    nodes_.push_back(
-        {kind, left, right, std::max(GetDepth(left), GetDepth(right)) + (kind == NodeKind::kAnd ? 1 : 0)});
-  }
+  if (slot == 0) slot = AppendGate(kind, left, right);
   return 2 * slot;
 }
 
@@ -121,6 +123,15 @@ Wire CircuitBuilder::Majority(Wire first, Wire second, Wire third) {
     return sorted[0] == kTrueWire ? Or(sorted[1], sorted[2]) : And(sorted[1], sorted[2]);
   }
   return Select(Xor(first, second), third, first);
+}
+
+Wire CircuitBuilder::SumProducts(std::span<const Wire> left, std::span<const Wire> right) {
+  Wire sum = kFalseWire;
+  for (size_t index = 0; index < left.size(); ++index) {
+    const auto [first, second] = std::minmax(left[index], right[index]);
+    sum = Xor(sum, first <= kTrueWire ? And(first, second) : 2 * AppendGate(NodeKind::kAnd, first, second));
+  }
+  return sum;
 }
 
 Wire CircuitBuilder::AndAll(std::span<const Wire> wires) {

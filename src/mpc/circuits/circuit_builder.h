@@ -51,6 +51,8 @@ class CircuitBuilder {
   Wire Select(Wire condition, Wire if_true, Wire if_false);
   Wire Majority(Wire first, Wire second, Wire third);
 
+  // The XOR of left[i] AND right[i]. Its gates are its own, so that it always sends one bit.
+  Wire SumProducts(std::span<const Wire> left, std::span<const Wire> right);
   // Trees of minimum depth, given the depths of `wires`.
   Wire AndAll(std::span<const Wire> wires);
   Wire OrAll(std::span<const Wire> wires);
@@ -72,6 +74,7 @@ class CircuitBuilder {
   };
 
   uint32_t& FindGateSlot(NodeKind kind, Wire left, Wire right);
+  uint32_t AppendGate(NodeKind kind, Wire left, Wire right);
   Wire InternGate(NodeKind kind, Wire left, Wire right);
   std::vector<bool> MarkLiveNodes(const Word& outputs) const;
 

@@ -232,17 +232,4 @@ Word DivideWords(CircuitBuilder& builder, const Word& dividend, const Word& divi
   return SliceWord(shifted, fraction_width, dividend.size());
 }
 
-FlooredWord ComputeSquareRoot(CircuitBuilder& builder, const Word& radicand) {
-  Word root;
-  Word remainder;
-  for (size_t pair = (radicand.size() + 1) / 2; pair-- > 0;) {
-    remainder = ConcatenateWords({SliceWord(radicand, 2 * pair, 2), remainder});
-    const Word trial = ResizeWord(ConcatenateWords({{kTrueWire, kFalseWire}, root}), remainder.size());
-    const Word difference = AddWithCarry(builder, remainder, InvertWord(trial), kTrueWire);
-    root.insert(root.begin(), difference.back());
-    remainder = ResizeWord(SelectWord(builder, difference.back(), difference, remainder), root.size() + 1);
-  }
-  return {root, builder.OrAll(remainder)};
-}
-
 }  // namespace tercet

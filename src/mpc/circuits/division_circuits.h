@@ -1,4 +1,4 @@
-// Exact division and square root of integer words (journal/division_on_shares.md).
+// Exact division of integer words (journal/division_on_shares.md).
 #pragma once
 
 #include <cstddef>
@@ -35,8 +35,5 @@ FlooredWord DivideNormalized(CircuitBuilder& builder, const Word& dividend, cons
                              size_t fraction_width);
 // The floor of the quotient of unsigned words, as wide as `dividend`. Arbitrary if `divisor` is zero.
 Word DivideWords(CircuitBuilder& builder, const Word& dividend, const Word& divisor);
-
-// The square root of an unsigned word, by one subtraction per bit of the result.
-FlooredWord ComputeSquareRoot(CircuitBuilder& builder, const Word& radicand);
 
 }  // namespace tercet

@@ -157,20 +157,4 @@ Float ComputeFloatRemainder(CircuitBuilder& builder, const Float& dividend, cons
       remainder);
 }
 
-Float ComputeFloatSquareRoot(CircuitBuilder& builder, const Float& value) {
-  const size_t precision = value.significand.size();
-  // An odd exponent doubles the radicand. The root has precision + 1 bits.
-  const Word radicand = ConcatenateWords({Word(precision + 1, kFalseWire), value.significand, {kFalseWire}});
-  const FlooredWord digits =
-      ComputeSquareRoot(builder, ShiftLeft(builder, radicand, {value.exponent.front()}));
-  Float root = value;
-  root.is_nan = builder.Or(value.is_nan, builder.And(value.sign, CircuitBuilder::Not(value.is_zero)));
-  root.is_infinite = builder.And(value.is_infinite, CircuitBuilder::Not(value.sign));
-  root.significand = ConcatenateWords({{digits.is_inexact}, digits.value});
-  root.exponent = ResizeWord(SliceWord(value.exponent, 1, kExponentWidth - 1), kExponentWidth, true);
-  root.min_exponent = value.min_exponent >> 1;
-  root.max_exponent = value.max_exponent >> 1;
-  return RoundFloat(builder, root, precision);
-}
-
 }  // namespace tercet

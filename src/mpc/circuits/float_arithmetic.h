@@ -16,6 +16,5 @@ Float MultiplyFloats(CircuitBuilder& builder, const Float& left, const Float& ri
 Float DivideFloats(CircuitBuilder& builder, const Float& dividend, const Float& divisor);
 // C's fmod, which is exact.
 Float ComputeFloatRemainder(CircuitBuilder& builder, const Float& dividend, const Float& divisor);
-Float ComputeFloatSquareRoot(CircuitBuilder& builder, const Float& value);
 
 }  // namespace tercet

@@ -78,18 +78,27 @@ Word LookUpWord(CircuitBuilder& builder, const Word& key, const std::vector<Look
     }
   }
   Word result = MakeConstantWord(base, value_width);
+  // Apply the high half to each entry or to each value bit, whichever are fewer.
+  Word high_matches;
+  std::vector<Word> columns(value_width, Word(groups.size(), kFalseWire));
+  const bool is_applied_to_entries = entries.size() <= value_width;
   for (const auto& [high_match, group] : groups) {
-    // Apply the high half to each entry or to each value bit, whichever are fewer.
-    const bool is_applied_to_entries = group.size() <= value_width;
-    Word difference;
     for (const LookupEntry* entry : group) {
       const Wire match = builder.And(MatchKey(builder, key, entry->key, low_positions),
                                      is_applied_to_entries ? high_match : kTrueWire);
-      difference = XorWords(builder, difference,
-                            MaskWord(builder, match, MakeConstantWord(entry->value ^ base, value_width)));
+      const BigInt difference = entry->value ^ base;
+      for (size_t bit = 0; bit < value_width; ++bit) {
+        Wire& sum = columns[bit][high_matches.size()];
+        if (GetBit(difference, bit)) sum = builder.Xor(sum, match);
+      }
     }
-    result = XorWords(builder, result,
-                      MaskWord(builder, is_applied_to_entries ? kTrueWire : high_match, difference));
+    high_matches.push_back(is_applied_to_entries ? kTrueWire : high_match);
+  }
+  std::map<Word, Wire> sums;
+  for (size_t bit = 0; bit < value_width; ++bit) {
+    const auto [sum, is_new] = sums.try_emplace(columns[bit]);
+    if (is_new) sum->second = builder.SumProducts(high_matches, columns[bit]);
+    result[bit] = builder.Xor(result[bit], sum->second);
   }
   return result;
 }

@@ -19,7 +19,7 @@ struct LookupEntry {
 Word DecodeWord(CircuitBuilder& builder, const Word& word);
 
 // The value of the entry whose key is `key`; arbitrary if there is none. The keys are distinct. For n dense
-// keys, costs about min(n, sqrt(n) * value_width) gates and log2(log2(n)) + 1 levels. Key bits that are
+// keys, costs about 2 sqrt(n) + min(n, value_width) bits and log2(log2(n)) + 1 levels. Key bits that are
 // not needed to tell the entries apart are ignored.
 Word LookUpWord(CircuitBuilder& builder, const Word& key, const std::vector<LookupEntry>& entries,
                 size_t value_width);

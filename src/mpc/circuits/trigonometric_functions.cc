@@ -1,11 +1,12 @@
 // The trigonometric functions of float_functions.h.
+#include "mpc/circuits/trigonometric_functions.h"
+
 #include <array>
 
 #include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/fixed_point.h"
 #include "mpc/circuits/float_arithmetic.h"
 #include "mpc/circuits/float_conversion.h"
-#include "mpc/circuits/float_functions.h"
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/circuits/shift_circuits.h"
 

@@ -18,6 +18,11 @@ Circuit BuildCorrectionCircuit(const BigInt& divisor, const BigInt& wrap_remaind
   const Word first = circuit.AddInput(bit_width + 1);
   const Word second = circuit.AddInput(bit_width + 1);
   const Wire wraps = circuit.Or(first.back(), second.back());
+  if (divisor == GetPowerOfTwo(bit_width - 1) && wrap_remainder == 0) {
+    return circuit.Finish(
+        {wraps, kFalseWire,
+         ComputeCarryOut(circuit, SliceWord(first, 0, bit_width - 1), SliceWord(second, 0, bit_width - 1))});
+  }
   const Word sum = AddWithCarry(circuit, SliceWord(first, 0, bit_width), SliceWord(second, 0, bit_width));
   const auto test_below = [&](const BigInt& bound) {
     return TestLess(circuit, sum,

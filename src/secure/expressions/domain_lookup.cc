@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "plan/analysis/real_bounds.h"
 #include "secure/expressions/row_circuit.h"
 
 namespace tercet {
@@ -127,7 +128,7 @@ class LookupTable {
  private:
   static ValueBounds GetResultBounds(const SqlType& type, std::vector<SqlValue> results) {
     if (type.kind == TypeKind::kDouble) {
-      return {};
+      return {.real = GetRealBoundsOfValues(results)};
     }
     std::ranges::sort(results);
     results.erase(std::unique(results.begin(), results.end()), results.end());

@@ -86,37 +86,8 @@ SplitFloat RoundInteger(const RowOperations& rows, const SecretValue& value, siz
   const Range& range = value.bounds.range;
   const Float rounded = ConvertToFloat(constant_folder, MakeConstantWord(range.minimum, range.GetBitWidth()),
                                        range.IsSigned(), precision);
-  return {
-      {.constant = GetConstantValue(WriteFloatHeader(rounded)).value(), .constant_width = kFloatHeaderWidth},
-      MakeInteger(GetConstantValue(rounded.significand).value()),
-      precision};
-}
-
-// A number before its rounding to binary64.
-struct UnroundedFloat {
-  CircuitOperand header;
-  int min_exponent = 0;  // of the header
-  int max_exponent = 0;
-  SecretValue significand;  // positive
-  int fraction_width = 0;
-};
-
-DoubleTerm RoundToDouble(const RowOperations& rows, const UnroundedFloat& number, const DoubleBounds& bounds,
-                         const Condition& not_null) {
-  const Range& range = number.significand.bounds.range;
-  const size_t max_shift = range.GetBitWidth() - GetBitLength(range.minimum);
-  const int top_exponent = static_cast<int>(range.GetBitWidth()) - 1 - number.fraction_width;
-  const DoubleBounds top_bounds{number.min_exponent + top_exponent, number.max_exponent + top_exponent};
-  return ApplyFloatCircuit(
-      rows, std::format("round to double {} {}{}", max_shift, top_exponent, FormatDoubleBounds(top_bounds)),
-      {number.header, GetOperand(rows, number.significand)},
-      [&](CircuitBuilder& builder, auto words) {
-        Float value = ReadFloatHeader(words[0], top_bounds);
-        value.exponent = AddWords(builder, value.exponent, MakeExponent(top_exponent));
-        value.significand = words[1];
-        return RoundFloat(builder, NormalizeFloat(builder, value, max_shift), kDoublePrecision);
-      },
-      bounds, not_null);
+  return {MakeConstantOperand(WriteFloatHeader(rounded)),
+          MakeInteger(GetConstantValue(rounded.significand).value()), precision};
 }
 
 CircuitOperand DivideHeaders(const RowOperations& rows, const SplitFloat& dividend, const SplitFloat& divisor,
@@ -199,6 +170,24 @@ DoubleTerm ConvertFixedPoint(const RowOperations& rows, const SecretValue& value
       bounds, value.not_null);
 }
 
+DoubleTerm RoundToDouble(const RowOperations& rows, const UnroundedFloat& number, const DoubleBounds& bounds,
+                         const Condition& not_null) {
+  const Range& range = number.significand.bounds.range;
+  const size_t max_shift = range.GetBitWidth() - GetBitLength(range.minimum);
+  const int top_exponent = static_cast<int>(range.GetBitWidth()) - 1 - number.fraction_width;
+  const DoubleBounds top_bounds{number.min_exponent + top_exponent, number.max_exponent + top_exponent};
+  return ApplyFloatCircuit(
+      rows, std::format("round to double {} {}{}", max_shift, top_exponent, FormatDoubleBounds(top_bounds)),
+      {number.header, GetOperand(rows, number.significand)},
+      [&](CircuitBuilder& builder, auto words) {
+        Float value = ReadFloatHeader(words[0], top_bounds);
+        value.exponent = AddWords(builder, value.exponent, MakeExponent(top_exponent));
+        value.significand = words[1];
+        return RoundFloat(builder, NormalizeFloat(builder, value, max_shift), kDoublePrecision);
+      },
+      bounds, not_null);
+}
+
 DoubleTerm MultiplyDoubleTerms(const RowOperations& rows, const DoubleTerm& left, const DoubleTerm& right) {
   if (left.constant && !right.constant) return MultiplyDoubleTerms(rows, right, left);
   const DoubleBounds bounds = ComputeDoubleBounds("*", {left.bounds, right.bounds});
@@ -267,6 +256,51 @@ DoubleTerm DivideDoubleTerms(const RowOperations& rows, const DoubleTerm& divide
                                                 kHugeintType);
   return RoundToDouble(rows, {header, min_exponent, max_exponent, significand, kDoublePrecision + 1}, bounds,
                        not_null);
+}
+
+// The rounded quotient reaches `threshold` where the exact one exceeds the midpoint to the previous DOUBLE,
+// which it never equals.
+SecretValue TestQuotientAtLeast(const RowOperations& rows, const DoubleTerm& dividend,
+                                const DoubleTerm& divisor, double threshold) {
+  const double inner = threshold > 0 ? std::nextafter(threshold, 0.0) : -threshold;
+  if (!std::isnormal(inner)) {
+    return rows.Compare(">=", PackDoubleTerm(rows, DivideDoubleTerms(rows, dividend, divisor)),
+                        MakeConstantValue(threshold, kDoubleType));
+  }
+  const BigInt midpoint = 2 * MakeConstantTerm(inner).split.significand.bounds.range.minimum + 1;
+  const SecretValue& left = dividend.split.significand;
+  const SecretValue& right = divisor.split.significand;
+  // The quotient of the significands lies in [1/2, 2] and the midpoint in (1, 2), so they decide only if the
+  // exponent is that of `inner`, or one more. Its lowest bit tells which.
+  const CircuitOperand header = DivideHeaders(rows, dividend.split, divisor.split, kFalseCondition);
+  const int exponent = std::ilogb(inner);
+  const ValueId is_doubled =
+      ApplyCircuit(rows, std::format("exponent parity {}", exponent & 1), {header},
+                   [&](CircuitBuilder& builder, auto words) {
+                     return Word{builder.Xor(ReadFloatHeader(words[0], {}).exponent.front(),
+                                             MakeExponent(exponent).front())};
+                   });
+  const BigInt unit = GetPowerOfTwo(kDoublePrecision);
+  const SecretValue excess = CombineLinear(
+      rows,
+      {{unit, left}, {unit, rows.Select({.terms = {is_doubled}}, left, MakeInteger(0))}, {-midpoint, right}},
+      kHugeintType);
+  const ValueId result = ApplyCircuit(
+      rows, std::format("quotient at least {} {}", exponent, threshold > 0),
+      {header, GetOperand(rows, rows.TestLessValues(excess, MakeInteger(0)))},
+      [&](CircuitBuilder& builder, auto words) {
+        const Float quotient = ReadFloatHeader(words[0], {});
+        const Wire is_inside = TestLess(
+            builder, quotient.exponent,
+            SelectWord(builder, words[1][0], MakeExponent(exponent + 2), MakeExponent(exponent)), true);
+        const Wire is_outside =
+            builder.Or(quotient.is_infinite, CircuitBuilder::Not(builder.Or(quotient.is_zero, is_inside)));
+        const Wire is_at_least = threshold > 0 ? builder.And(CircuitBuilder::Not(quotient.sign), is_outside)
+                                               : CircuitBuilder::Not(builder.And(quotient.sign, is_outside));
+        return Word{builder.Or(quotient.is_nan, is_at_least)};
+      });
+  return rows.Restrict(MakeBooleanValue(rows.GetBuilder(), {.terms = {result}}),
+                       Conjoin(dividend.not_null, divisor.not_null));
 }
 
 DoubleTerm MakeAverageTerm(const RowOperations& rows, const SecretValue& sum, const SecretValue& count,

@@ -11,9 +11,24 @@ DoubleTerm MakeDoubleTerm(const RowOperations& rows, const SecretValue& value);
 // The DOUBLE nearest to the integer `value` divided by 2^fraction_width.
 DoubleTerm ConvertFixedPoint(const RowOperations& rows, const SecretValue& value, int fraction_width);
 
+// A number before its rounding to binary64.
+struct UnroundedFloat {
+  CircuitOperand header;
+  int min_exponent = 0;  // of the header
+  int max_exponent = 0;
+  SecretValue significand;  // positive
+  int fraction_width = 0;
+};
+
+DoubleTerm RoundToDouble(const RowOperations& rows, const UnroundedFloat& number, const DoubleBounds& bounds,
+                         const Condition& not_null);
+
 DoubleTerm MultiplyDoubleTerms(const RowOperations& rows, const DoubleTerm& left, const DoubleTerm& right);
 DoubleTerm DivideDoubleTerms(const RowOperations& rows, const DoubleTerm& dividend,
                              const DoubleTerm& divisor);
+// The BOOLEAN dividend / divisor >= threshold. Where possible, it multiplies crosswise instead of dividing.
+SecretValue TestQuotientAtLeast(const RowOperations& rows, const DoubleTerm& dividend,
+                                const DoubleTerm& divisor, double threshold);
 // The function `average`.
 DoubleTerm MakeAverageTerm(const RowOperations& rows, const SecretValue& sum, const SecretValue& count,
                            const SqlType& argument_type);

@@ -7,7 +7,8 @@
 #include <variant>
 
 #include "mpc/circuits/float_arithmetic.h"
-#include "mpc/circuits/float_functions.h"
+#include "mpc/circuits/trigonometric_functions.h"
+#include "secure/expressions/elementary_functions.h"
 #include "secure/expressions/exact_functions.h"
 
 namespace tercet {
@@ -44,16 +45,6 @@ FloatOperation AdaptBinary(Float (*operation)(CircuitBuilder&, const Float&, con
   };
 }
 
-Float DivideLogarithms(CircuitBuilder& builder, const Float& base, const Float& value) {
-  return DivideFloats(builder, ComputeLogarithm(builder, value), ComputeLogarithm(builder, base));
-}
-
-FloatOperation MakeLogarithm(int base) {
-  return [base](CircuitBuilder& builder, const Floats& values) {
-    return ComputeLogarithmToBase(builder, values[0], base);
-  };
-}
-
 Float ClearSign(CircuitBuilder&, const Floats& values) {
   Float result = values[0];
   result.sign = kFalseWire;
@@ -79,6 +70,23 @@ TermOperation AdaptBinary(DoubleTerm (*operation)(const RowOperations&, const Do
   };
 }
 
+TermOperation AdaptUnary(DoubleTerm (*operation)(const RowOperations&, const DoubleTerm&)) {
+  return [operation](const RowOperations& rows, const std::vector<DoubleTerm>& terms) {
+    return operation(rows, terms[0]);
+  };
+}
+
+TermOperation MakeLogarithm(std::optional<int> base) {
+  return [base](const RowOperations& rows, const std::vector<DoubleTerm>& terms) {
+    return ComputeLogarithm(rows, terms[0], base);
+  };
+}
+
+DoubleTerm DivideLogarithms(const RowOperations& rows, const DoubleTerm& base, const DoubleTerm& value) {
+  const DoubleTerm dividend = ComputeLogarithm(rows, value, 10);
+  return DivideDoubleTerms(rows, dividend, ComputeLogarithm(rows, base, 10));
+}
+
 TermOperation MakeScaling(double factor) {
   return [factor](const RowOperations& rows, const std::vector<DoubleTerm>& terms) {
     return MultiplyDoubleTerms(rows, terms[0], MakeConstantTerm(factor));
@@ -92,7 +100,7 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"-", 1}, {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
       {{"abs", 1}, {ClearSign}},
 
-      {{"sqrt", 1}, {AdaptUnary(ComputeFloatSquareRoot), TestInvalidRoot}},
+      {{"sqrt", 1}, {AdaptUnary(ComputeSquareRoot), TestInvalidRoot}},
       {{"cbrt", 1}, {AdaptUnary(ComputeCubeRoot)}},
       {{"degrees", 1}, {MakeScaling(180 / std::numbers::pi)}},
       {{"radians", 1}, {MakeScaling(std::numbers::pi / 180)}},
@@ -100,7 +108,7 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
       {{"cos", 1}, {AdaptUnary(ComputeCosine), TestInfinite}},
       {{"tan", 1}, {AdaptUnary(ComputeTangent), TestInfinite}},
       {{"exp", 1}, {AdaptUnary(ComputeExponential)}},
-      {{"ln", 1}, {AdaptUnary(ComputeLogarithm), TestInvalidLogarithm}},
+      {{"ln", 1}, {MakeLogarithm({}), TestInvalidLogarithm}},
       {{"log", 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
       {{"log10", 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
       {{"log2", 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
@@ -135,8 +143,6 @@ DoubleTerm ApplyOperation(const RowOperations& rows, const std::string& name, co
                           const std::vector<DoubleTerm>& arguments) {
   if (const auto* operation = std::get_if<TermOperation>(&function.operation))
     return (*operation)(rows, arguments);
-  if (name == "pow" && arguments[1].constant == 2 && arguments[1].not_null.IsTrue())
-    return MultiplyDoubleTerms(rows, arguments[0], arguments[0]);
   std::vector<DoubleBounds> bounds;
   bounds.reserve(arguments.size());
   for (const DoubleTerm& argument : arguments) bounds.push_back(argument.bounds);

@@ -21,10 +21,6 @@ Float ReadFloat(const Word& planes, const DoubleBounds& bounds) {
   return value;
 }
 
-CircuitOperand MakeConstantOperand(const Word& word) {
-  return {.constant = GetConstantValue(word).value(), .constant_width = word.size()};
-}
-
 DoubleTerm MakePlaneTerm(const RowOperations& rows, ValueId planes, const DoubleBounds& bounds,
                          const Condition& not_null) {
   const BigInt leading_one = GetPowerOfTwo(kFractionWidth);

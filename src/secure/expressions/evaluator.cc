@@ -5,8 +5,10 @@
 
 #include "common/error.h"
 #include "plan/expression_traits.h"
+#include "plan/monotone_chain.h"
 #include "secure/expressions/date_expansion.h"
 #include "secure/expressions/date_functions.h"
+#include "secure/expressions/date_parts.h"
 #include "secure/expressions/domain_lookup.h"
 #include "secure/expressions/double_functions.h"
 #include "secure/expressions/exact_functions.h"
@@ -37,6 +39,16 @@ bool IsCheap(const Expression& call) {
   return (IsComparison(function) || kCheapFunctions.contains(function)) &&
          are_arguments(
              [](const SqlType& type) { return IsExactType(type) || type.kind == TypeKind::kVarchar; });
+}
+
+bool HasLargeCircuit(const Expression& call) {
+  static const std::set<std::string> kCalendarFunctions = {
+      "year", "quarter", "month", "week", "day", "date_part", "date_trunc", "last_day", "strftime"};
+  const auto is_large = [](const ExpressionPtr& argument) { return HasLargeCircuit(*argument); };
+  const auto* text = call.type.name == "INTERVAL" ? std::get_if<std::string>(&call.value) : nullptr;
+  return call.type == kDoubleType || kCalendarFunctions.contains(call.function) ||
+         (text != nullptr && ParseInterval(*text).months != 0) ||
+         std::ranges::any_of(call.arguments, is_large);
 }
 
 int GetIntegerArgument(const Expression& call, size_t index) {
@@ -113,6 +125,11 @@ class Evaluator {
     if (call.kind == ExpressionKind::kCase || call.function == "coalesce") {
       return EvaluateBranches(call, guard);
     }
+    if (call.function == ">=" && IsCallOf(call.arguments[0], {"/"}) && GetFiniteConstant(call.arguments[1])) {
+      const DoubleTerm dividend = EvaluateDoubleTerm(call.arguments[0]->arguments[0], guard);
+      const DoubleTerm divisor = EvaluateDoubleTerm(call.arguments[0]->arguments[1], guard);
+      return TestQuotientAtLeast(rows_, dividend, divisor, std::get<double>(call.arguments[1]->value));
+    }
     if (IsDoubleTerm(call)) {
       return PackDoubleTerm(rows_, ExpandDoubleTerm(call, guard));
     }
@@ -163,7 +180,11 @@ class Evaluator {
     if (is_selection && (is_constant_subtree || std::ranges::any_of(columns, lacks_bits))) {
       return std::nullopt;
     }
-    const auto result = LookUpExpression(rows_, database_, expression, columns_, false);
+    // With many rows, a table over small ranges sends fewer bytes than a circuit for dates or DOUBLEs.
+    const bool enumerates_ranges =
+        !is_selection && ChooseCircuitForm(rows_.GetShape().GetTotalRowCount()) <= CircuitForm::kCarrySkip &&
+        HasLargeCircuit(*expression);
+    const auto result = LookUpExpression(rows_, database_, expression, columns_, enumerates_ranges);
     return result ? std::optional(RecordFailure(*result, guard)) : std::nullopt;
   }
 

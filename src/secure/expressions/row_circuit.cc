@@ -89,4 +89,8 @@ ValueId ResizeOperand(const RowOperations& rows, const CircuitOperand& operand, 
   });
 }
 
+CircuitOperand MakeConstantOperand(const Word& word) {
+  return {.constant = GetConstantValue(word).value(), .constant_width = word.size()};
+}
+
 }  // namespace tercet

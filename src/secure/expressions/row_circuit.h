@@ -21,6 +21,8 @@ struct CircuitOperand {
   size_t constant_width = 0;
 };
 
+// All wires of `word` are constants.
+CircuitOperand MakeConstantOperand(const Word& word);
 // The encoding of `value`.
 CircuitOperand GetOperand(const RowOperations& rows, const SecretValue& value);
 // The encoding of `value` under other bounds, which admit it.

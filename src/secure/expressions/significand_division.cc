@@ -77,20 +77,13 @@ class Divider {
     constexpr size_t kTopWidth = 1 + kIndexWidth + kIndexGuardWidth;
     const Word top = AddWords(builder, SliceWord(addends, addends.size() / 2 - kTopWidth, kTopWidth),
                               SliceWord(addends, addends.size() - kTopWidth, kTopWidth));
-    const Word low = DecodeWord(builder, SliceWord(top, kIndexGuardWidth, kIndexWidth / 2));
-    const Word high = DecodeWord(
-        builder, SliceWord(top, kIndexGuardWidth + kIndexWidth / 2, kIndexWidth - kIndexWidth / 2));
+    std::vector<LookupEntry> entries(1U << kIndexWidth);
+    for (int index = 0; index < std::ssize(entries); ++index) entries[index] = {index, GetSeedEntry(index)};
+    const Word entry =
+        LookUpWord(builder, SliceWord(top, kIndexGuardWidth, kIndexWidth), entries, kSeedWidth - 1);
     // For b = 2 the other index bits are 0, and the entry is 0.
-    Word entry = MaskWord(builder, top.back(), MakeConstantWord(GetSeedEntry(0), kSeedWidth - 1));
-    int index = 0;
-    for (const Wire high_match : high) {
-      Word row;
-      for (const Wire low_match : low)
-        row = XorWords(builder, row,
-                       MaskWord(builder, low_match, MakeConstantWord(GetSeedEntry(index++), entry.size())));
-      entry = XorWords(builder, entry, MaskWord(builder, high_match, row));
-    }
-    return entry;
+    return XorWords(builder, entry,
+                    MaskWord(builder, top.back(), MakeConstantWord(GetSeedEntry(0), entry.size())));
   }
 
   // 1 / b with kSeedWidth, within 1.375 * 2^-10 relative.

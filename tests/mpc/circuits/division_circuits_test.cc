@@ -90,13 +90,5 @@ TEST(DivisionCircuitsTest, DividesAllNormalizedWordsOfSixBits) {
   }
 }
 
-TEST(DivisionCircuitsTest, ComputesSquareRoots) {
-  const TestCircuit circuit(
-      {41}, [](auto& builder, auto& words) { return ComputeSquareRoot(builder, words[0]).value; });
-  for (const BigInt& radicand : MakeTestIntegers(41, false, 200)) {
-    ASSERT_EQ(circuit.Evaluate({radicand}), sqrt(radicand));
-  }
-}
-
 }  // namespace
 }  // namespace tercet

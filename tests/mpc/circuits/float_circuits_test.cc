@@ -9,8 +9,8 @@
 #include "mpc/circuits/clear_evaluator.h"
 #include "mpc/circuits/float_arithmetic.h"
 #include "mpc/circuits/float_conversion.h"
-#include "mpc/circuits/float_functions.h"
 #include "mpc/circuits/integer_circuits.h"
+#include "mpc/circuits/trigonometric_functions.h"
 #include "tests/mpc/support/circuit_testing.h"
 
 namespace tercet {
@@ -93,16 +93,10 @@ TEST(FloatCircuitsTest, ComputesRemainders) {
   ExpectBinary(ComputeFloatRemainder,
                [](double dividend, double divisor) { return std::fmod(dividend, divisor); });
 }
-TEST(FloatCircuitsTest, ComputesSquareRoots) { ExpectUnary(ComputeFloatSquareRoot, std::sqrt); }
-TEST(FloatCircuitsTest, ComputesLogarithms) { ExpectUnary(ComputeLogarithm, std::log, 1e-13); }
-TEST(FloatCircuitsTest, ComputesExponentials) { ExpectUnary(ComputeExponential, std::exp, 1e-13); }
 TEST(FloatCircuitsTest, ComputesTrigonometricFunctions) {
   ExpectUnary(ComputeSine, std::sin, 1e-13);
   ExpectUnary(ComputeCosine, std::cos, 1e-13);
   ExpectUnary(ComputeTangent, std::tan, 1e-13);
-}
-TEST(FloatCircuitsTest, ComputesPowers) {
-  ExpectBinary(ComputePower, [](double base, double exponent) { return std::pow(base, exponent); }, 1e-13);
 }
 
 TEST(FloatCircuitsTest, DividesByAConstant) {

@@ -47,3 +47,12 @@ WITH totals AS (SELECT is_urgent, patient_id, sum(days) AS days FROM visits GROU
 SELECT is_urgent, sum(days / divisor), sum((days + 1) / divisor), sum(excess / divisor), sum(power(excess / divisor, 2)),
        max(days / divisor), max(excess / divisor), min(days / divisor), min(excess / divisor), min(days / divisor) FILTER (days = 0)
 FROM scaled GROUP BY 1;
+
+-- query: quotients_against_constants
+SELECT patient_id, cost / peak > 1, cost / peak >= 2, cost / peak = 1, 0 < cost / days, days / visits <= 1.5, visits / (days - 9) < -0.25,
+       100 * (cost / peak - 1) >= 30, abs(days / visits - 3) > 1.5, floor(days / visits * 10) <> 45, nullif(cost, 0) / 1000 / days > 0.05
+FROM (SELECT patient_id, sum(cost) AS cost, max(cost) AS peak, sum(days) AS days, count(*) AS visits FROM visits GROUP BY 1);
+
+-- query: ratio_buckets
+SELECT least(floor(days / visits * 2), 10) / 2, greatest(least(round(cost / days / 20), 4), -1)::INTEGER, count(*), median(100 * (cost / visits - 1))
+FROM (SELECT patient_id, sum(cost) AS cost, sum(days) AS days, count(*) AS visits FROM visits GROUP BY 1) GROUP BY 1, 2;

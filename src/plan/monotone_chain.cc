@@ -1,0 +1,59 @@
+#include "plan/monotone_chain.h"
+
+#include <cmath>
+
+#include "plan/expression_traits.h"
+
+namespace tercet {
+
+std::optional<double> GetFiniteConstant(const ExpressionPtr& expression) {
+  const auto* value = IsConstant(expression) && expression->type == kDoubleType
+                          ? std::get_if<double>(&expression->value)
+                          : nullptr;
+  return value != nullptr && std::isfinite(*value) ? std::optional(*value) : std::nullopt;
+}
+
+ExpressionPtr FindMonotoneOperand(const ExpressionPtr& expression) {
+  const std::vector<ExpressionPtr>& operands = expression->arguments;
+  if (expression->type != kDoubleType) return nullptr;
+  if (operands.size() == 1 && IsCallOf(expression, {"floor", "ceil", "trunc", "round"})) return operands[0];
+  if (operands.size() != 2) return nullptr;
+  const std::optional<double> left = GetFiniteConstant(operands[0]);
+  const std::optional<double> right = GetFiniteConstant(operands[1]);
+  if ((right && IsCallOf(expression, {"+", "-"})) || (right > 0.0 && IsCallOf(expression, {"*", "/"})))
+    return operands[0];
+  if ((left && IsCallOf(expression, {"+"})) || (left > 0.0 && IsCallOf(expression, {"*"})))
+    return operands[1];
+  return nullptr;
+}
+
+ExpressionPtr StripMonotoneSteps(ExpressionPtr expression) {
+  while (ExpressionPtr operand = FindMonotoneOperand(expression)) expression = std::move(operand);
+  return expression;
+}
+
+double EvaluateMonotoneSteps(const ExpressionPtr& expression, const ExpressionPtr& operand, double value) {
+  if (expression == operand) return value;
+  if (const std::optional<double> constant = GetFiniteConstant(expression)) return *constant;
+  // `volatile` keeps the C++ compiler from fusing a product and a sum into one rounding.
+  const volatile double left = EvaluateMonotoneSteps(expression->arguments.front(), operand, value);
+  const std::string& function = expression->function;
+  if (function == "floor") return std::floor(left);
+  if (function == "ceil") return std::ceil(left);
+  if (function == "trunc") return std::trunc(left);
+  if (function == "round") return std::round(left);
+  const volatile double right = EvaluateMonotoneSteps(expression->arguments.back(), operand, value);
+  if (function == "+") return left + right;
+  if (function == "-") return left - right;
+  return function == "*" ? left * right : left / right;
+}
+
+ExpressionPtr ReplaceMonotoneOperand(const ExpressionPtr& expression, const ExpressionPtr& operand,
+                                     const ExpressionPtr& replacement) {
+  if (expression == operand) return replacement;
+  return MapArguments(expression, [&](const ExpressionPtr& argument) {
+    return ReplaceMonotoneOperand(argument, operand, replacement);
+  });
+}
+
+}  // namespace tercet
