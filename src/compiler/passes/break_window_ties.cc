@@ -31,7 +31,8 @@ std::vector<PlanColumn> ListTieBreakers(const PlanPtr& input, PassContext& conte
 }
 
 PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& context) {
-  if (std::ranges::none_of(window.calls, DependsOnOrderOfPeers)) return plan;
+  if (!window.quantile_fractions.empty() || std::ranges::none_of(window.calls, DependsOnOrderOfPeers))
+    return plan;
   PlanPtr result = plan->inputs.front();
   std::vector<SortKey> total_order = window.order;
   ColumnSet keys = GetPlainColumns(GetExpressions(Window{window.partitions, window.order}));

@@ -9,6 +9,7 @@
 #include "compiler/passes/break_window_ties.h"
 #include "compiler/passes/compare_extremes_per_row.h"
 #include "compiler/passes/compare_quotients.h"
+#include "compiler/passes/compare_with_quantiles.h"
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_filters.h"
 #include "compiler/passes/defer_lookups.h"
@@ -87,6 +88,8 @@ constexpr std::array kPasses = {
     kPrune,
     kPushFilters,
     kInline,
+    Pass{"compare_with_quantiles", CompareWithQuantiles},
+    kPrune,
     // Place. From here on it is settled which operators are secret.
     Pass{"reorder_joins", ReorderJoins},
     kReadPublisherCopies,
