@@ -115,8 +115,7 @@ Federation ReadOrganizations(const TomlEntry& root, const std::filesystem::path&
   return federation;
 }
 
-void ReadSchema(const TomlEntry& entry, const std::filesystem::path& directory, Federation& federation) {
-  federation.schema_sql = ReadReferencedFile(entry, directory);
+void ReadSchema(const TomlEntry& entry, Federation& federation) {
   try {
     federation.tables = ParseSchema(federation.schema_sql);
   } catch (const UserError& error) {
@@ -183,6 +182,23 @@ std::string ComputePolicyHash(toml::table document, const Federation& federation
   return ComputeSha256Hex(text.str());
 }
 
+void CheckRootKeys(const TomlEntry& root) {
+  root.CheckKeys(
+      {"schema", "computing_parties", "recipients", "organizations", "tables", "size_disclosure", "limits"});
+}
+
+// Completes `federation`, which has its organizations and the text of its schema.
+void ReadPolicy(const toml::table& document, const TomlEntry& root, Federation& federation) {
+  ReadRoles(root, federation);
+  ReadSchema(root.GetMember("schema"), federation);
+  ReadTableDeclarations(root.GetMember("tables"), federation);
+  if (const auto entry = root.FindMember("size_disclosure"))
+    federation.size_disclosure = ReadSizeDisclosure(*entry);
+  if (const auto limits = root.FindMember("limits")) federation.limits = ReadLimits(*limits);
+  if (const auto network = root.FindMember("network")) federation.network = ReadNetwork(*network);
+  federation.policy_hash = ComputePolicyHash(document, federation);
+}
+
 }  // namespace
 
 std::optional<std::string> FindOrganizationNameError(const std::string& name) {
@@ -209,19 +225,35 @@ Federation LoadOrganizations(const std::filesystem::path& path) {
 }
 
 Federation LoadFederation(const std::filesystem::path& path) {
-  const toml::table document = ParseToml(ReadUserFile(path), path.string());
+  const std::string text = ReadUserFile(path);
+  const toml::table document = ParseToml(text, path.string());
   const TomlEntry root(document, path.string());
-  root.CheckKeys(
-      {"schema", "computing_parties", "recipients", "organizations", "tables", "size_disclosure", "limits"});
+  CheckRootKeys(root);
   Federation federation = ReadOrganizations(root, path.parent_path());
-  ReadRoles(root, federation);
-  ReadSchema(root.GetMember("schema"), path.parent_path(), federation);
-  ReadTableDeclarations(root.GetMember("tables"), federation);
-  if (const auto entry = root.FindMember("size_disclosure"))
-    federation.size_disclosure = ReadSizeDisclosure(*entry);
-  if (const auto limits = root.FindMember("limits")) federation.limits = ReadLimits(*limits);
-  if (const auto network = root.FindMember("network")) federation.network = ReadNetwork(*network);
-  federation.policy_hash = ComputePolicyHash(document, federation);
+  federation.policy_text = text;
+  federation.schema_sql = ReadReferencedFile(root.GetMember("schema"), path.parent_path());
+  ReadPolicy(document, root, federation);
+  return federation;
+}
+
+PolicyDocument MakePolicyDocument(const Federation& federation) {
+  return {federation.policy_hash, federation.policy_text, federation.schema_sql, federation.organizations};
+}
+
+Federation ParsePolicyDocument(const PolicyDocument& document) {
+  const std::string name = "the logged federation file";
+  const toml::table table = ParseToml(document.policy_text, name);
+  const TomlEntry root(table, name);
+  CheckRootKeys(root);
+  for (const auto& [key, organization] : document.organizations) {
+    if (key != organization.name || FindOrganizationNameError(key))
+      root.Fail("an organization has an invalid name");
+  }
+  Federation federation{.schema_sql = document.schema_sql,
+                        .organizations = document.organizations,
+                        .policy_text = document.policy_text};
+  ReadPolicy(table, root, federation);
+  if (federation.policy_hash != document.policy_hash) root.Fail("it does not have the stated policy hash");
   return federation;
 }
 

@@ -101,7 +101,19 @@ struct Federation {
   SizeDisclosure size_disclosure = SizeDisclosure::kTables;
   // SHA-256, in hexadecimal, of the schema and every declaration; addresses and certificates excluded.
   std::string policy_hash;
+  std::string policy_text;  // the federation file
 };
+
+// A federation that refers to no file, as the log holds it.
+struct PolicyDocument {
+  std::string policy_hash;
+  std::string policy_text;
+  std::string schema_sql;
+  std::map<std::string, Organization> organizations;  // instead of those in `policy_text`
+};
+PolicyDocument MakePolicyDocument(const Federation& federation);
+// Reads no file. Throws UserError if `document` is invalid or has another hash than it states.
+Federation ParsePolicyDocument(const PolicyDocument& document);
 
 // Why `name` cannot name an organization, whose name becomes a directory name and a certificate subject.
 std::optional<std::string> FindOrganizationNameError(const std::string& name);

@@ -19,9 +19,11 @@ void AddNodeCommand(CLI::App& app);
 void AddStartCommand(CLI::App& app);
 void AddSnapshotCommands(CLI::App& app);
 void AddExplainCommand(CLI::App& app);
-void AddReviewCommands(CLI::App& app);      // explain, approve, revoke
+void AddReviewCommands(CLI::App& app);      // approve, revoke, approvals
 void AddBatchCommands(CLI::App& app);       // submit, status, cancel, fetch, run
 void AddInspectionCommands(CLI::App& app);  // audit, doctor
+void AddPurgeCommand(CLI::App& app);
+void AddPolicyCommands(CLI::App& app);
 void AddTokenCommand(CLI::App& app);
 void AddDevCommands(CLI::App& app);
 

@@ -26,6 +26,7 @@ struct InitOptions {
   std::string coordinator_address;
   std::vector<std::string> worker_addresses;
   std::vector<std::string> analysts;
+  std::vector<std::string> loaders;
   std::set<std::string> revoked_names;
   fs::path policy_file;
   std::optional<uint16_t> postgres_port;
@@ -33,18 +34,28 @@ struct InitOptions {
   std::string metrics_host = "127.0.0.1";
 };
 
+std::map<std::string, Role> ListFurtherUsers(const InitOptions& options) {
+  std::map<std::string, Role> users;
+  for (const std::string& name : options.analysts) users[name] = Role::kAnalyst;
+  for (const std::string& name : options.loaders) {
+    if (users.emplace(name, Role::kLoader).first->second != Role::kLoader)
+      throw UserError(std::format("'{}' is both an --analyst and a --loader", name));
+  }
+  return users;
+}
+
 void ValidateOptions(const InitOptions& options) {
   if (const auto cause = FindOrganizationNameError(options.organization)) {
     throw UserError(std::format("invalid --organization '{}': {}", options.organization, *cause));
   }
-  const std::regex analyst_pattern(
+  const std::regex user_pattern(
       "(?!(ca|coordinator|federation|user|worker[0-9]+)$)[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
-  for (const std::string& name : options.analysts) {
-    if (!std::regex_match(name, analyst_pattern)) {
+  for (const auto& [name, role] : ListFurtherUsers(options)) {
+    if (!std::regex_match(name, user_pattern)) {
       throw UserError(
-          std::format("invalid --analyst '{}': use up to 64 letters, digits, '.', '_' or '-', and none of "
+          std::format("invalid --{} '{}': use up to 64 letters, digits, '.', '_' or '-', and none of "
                       "ca, coordinator, federation, user and workerN",
-                      name));
+                      GetRoleName(role), name));
     }
   }
   std::set<std::string> addresses(options.worker_addresses.begin(), options.worker_addresses.end());
@@ -78,7 +89,7 @@ void ValidateExistingFiles(const InitOptions& options) {
   for (size_t index = 0; index < options.worker_addresses.size(); ++index)
     check_node(Role::kWorker, GetWorkerName(index), options.worker_addresses[index]);
   check_credentials(Role::kOwner, std::string(kOwnerUserName));
-  for (const std::string& name : options.analysts) check_credentials(Role::kAnalyst, name);
+  for (const auto& [name, role] : ListFurtherUsers(options)) check_credentials(role, name);
 }
 
 // All interfaces, since a machine's public name need not be one of its own addresses.
@@ -161,7 +172,7 @@ void InitializeOrganization(InitOptions options) {
       options.federation_file.empty() ? fs::path(kFederationFileName) : fs::absolute(options.federation_file);
   const OrganizationDirectory directory(options.directory, options.organization, options.coordinator_address,
                                         federation_file);
-  if (policy) CopyFederationFile(options.policy_file, *policy, options.directory);
+  if (policy) WriteFederationFile(*policy, options.directory);
   for (const std::string& name : options.revoked_names) directory.RevokeCredentials(name);
   const std::string member_lines = directory.WriteMemberFile();
   AddNode(options, directory, Role::kCoordinator, std::string(kCoordinatorName), options.coordinator_address);
@@ -169,7 +180,7 @@ void InitializeOrganization(InitOptions options) {
     AddNode(options, directory, Role::kWorker, GetWorkerName(index), options.worker_addresses[index]);
   }
   AddUser(options, directory, Role::kOwner, std::string(kOwnerUserName));
-  for (const std::string& name : options.analysts) AddUser(options, directory, Role::kAnalyst, name);
+  for (const auto& [name, role] : ListFurtherUsers(options)) AddUser(options, directory, role, name);
   const fs::path members_directory = (options.directory / federation_file).parent_path() / "members";
   std::cerr << std::format("Send {}, printed below, to every other organization, and save theirs in {}/:\n",
                            GetMemberFilePath(options.directory, options.organization).string(),
@@ -193,6 +204,8 @@ void AddInitCommand(CLI::App& app) {
       ->required()
       ->delimiter(',');
   command->add_option("--analyst", options->analysts, "Names of users who may only submit and fetch")
+      ->delimiter(',');
+  command->add_option("--loader", options->loaders, "Names of users who may only add and drop snapshots")
       ->delimiter(',');
   command->add_option("--postgres-port", options->postgres_port,
                       "The coordinator's port for PostgreSQL clients; 0: none; default: its port + 1000");

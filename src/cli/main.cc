@@ -25,6 +25,8 @@ void AddCommands(CLI::App& app) {
   AddExplainCommand(app);
   AddReviewCommands(app);
   AddBatchCommands(app);
+  AddPurgeCommand(app);
+  AddPolicyCommands(app);
   AddInspectionCommands(app);
   AddTokenCommand(app);
   AddDevCommands(app);

@@ -84,8 +84,8 @@ NodeSpecification DescribeNodeProcess(const fs::path& directory, const std::stri
           .state_directory = config.state_directory};
 }
 
-void CopyFederationFile(const fs::path& source, const Federation& federation, const fs::path& directory) {
-  toml::table document = toml::parse(ReadFile(source));
+void WriteFederationFile(const Federation& federation, const fs::path& directory) {
+  toml::table document = toml::parse(federation.policy_text);
   toml::table sections;
   for (const auto& [name, organization] : federation.organizations)
     sections.insert(name, FormatSection(organization));

@@ -34,10 +34,9 @@ std::optional<std::string> FormatPostgresUrl(const std::filesystem::path& direct
 std::vector<std::string> ListNodeNames(const std::filesystem::path& directory);
 // The `tercet node` process of a node in `directory`, which logs to NAME.log.
 NodeSpecification DescribeNodeProcess(const std::filesystem::path& directory, const std::string& name);
-// Writes the federation file `source`, whose content is `federation`, and its schema into `directory`. The
-// copy has the addresses and certificates of `federation` in its own sections.
-void CopyFederationFile(const std::filesystem::path& source, const Federation& federation,
-                        const std::filesystem::path& directory);
+// Writes the federation file and the schema of `federation` into `directory`. The file has the addresses and
+// certificates in its own sections.
+void WriteFederationFile(const Federation& federation, const std::filesystem::path& directory);
 
 // Throws UserError if `directory` has credentials under the name of `expected_peer` that identify another
 // peer.

@@ -77,7 +77,7 @@ class ApprovalCheck {
 
   // A delivery for a later business date leaves an earlier date open to the approvals that preceded it.
   bool IsSuperseded(uint64_t version) const {
-    return std::ranges::any_of(state_.ListSuccessors(version, batch_.policy_hash), [&](uint64_t successor) {
+    return std::ranges::any_of(state_.ListSuccessors(version), [&](uint64_t successor) {
       const LoggedSnapshot& snapshot = state_.GetSnapshots().at(successor);
       return batch_.business_date.empty() || snapshot.record->business_date <= batch_.business_date ||
              state_.GetSnapshots().at(version).record->business_date > batch_.business_date ||

@@ -33,6 +33,7 @@ void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record)
     const bool is_continued = approval.first_index != 0 && !approval.IsExpiredAt(entry.unix_time);
     approval = {.owner = owner,
                 .recipient = record.recipient,
+                .policy_hash = record.policy_hash,
                 .query = std::move(query),
                 .terms = record.terms,
                 .base_index = record.base_index,
@@ -45,6 +46,16 @@ void Approvals::ApplyRecord(const LogEntry& entry, const RevocationRecord& recor
   for (const std::string& sql_hash : record.sql_hashes) {
     Decision& decision = decisions_[{entry.statement.author, sql_hash, record.recipient}];
     if (decision.base_index <= record.base_index) decision = {.base_index = record.base_index};
+  }
+}
+
+void Approvals::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record) {
+  const std::string& owner = entry.statement.author;
+  for (const auto& [sql_hash, recipient, policy_hash] : record.approvals) {
+    const Approval* source = FindApproval(owner, sql_hash, recipient, policy_hash);
+    if (source == nullptr || source->base_index != GetDecisionIndex(owner, sql_hash, recipient)) continue;
+    Approval& copy = decisions_.at({owner, sql_hash, recipient}).approvals[record.policy_hash] = *source;
+    copy.policy_hash = record.policy_hash;
   }
 }
 

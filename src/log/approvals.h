@@ -15,6 +15,7 @@ namespace tercet {
 struct Approval {
   std::string owner;
   std::string recipient;
+  std::string policy_hash;
   ApprovedQuery query;
   ApprovalTerms terms;
   uint64_t base_index = 0;   // the owner knew the log up to this entry
@@ -34,6 +35,9 @@ class Approvals {
   // UserError, and changes nothing, if a revocation overrides the record.
   void ApplyRecord(const LogEntry& entry, const ApprovalRecord& record);
   void ApplyRecord(const LogEntry& entry, const RevocationRecord& record);
+  // Skips an approval that has been revoked or replaced. A copy is no new decision, so it is no consent
+  // either.
+  void ApplyRecord(const LogEntry& entry, const CarryOverRecord& record);
 
   const Approval* FindApproval(const std::string& owner, const std::string& sql_hash,
                                const std::string& recipient, const std::string& policy_hash) const;

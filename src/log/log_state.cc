@@ -113,7 +113,8 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
                            .unix_time = entry.unix_time,
                            .record = shared_record,
                            .log_index = entry.position.index,
-                           .list_id = shared_record->snapshot_id};
+                           .list_id = shared_record->snapshot_id,
+                           .policy_hashes = {shared_record->policy_hash}};
   }
 }
 
@@ -157,6 +158,8 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
   }
   CheckVersions(record.versions, record.policy_hash);
   CheckOneBindingPerTemplate(record);
+  if (policy_changes_.IsReplaced(parties_[0], record.policy_hash))
+    throw UserError("the policy has been replaced");
   LoggedBatch batch{
       .log_index = entry.position.index, .submitter = entry.statement.author, .unix_time = entry.unix_time};
   for (const BatchQuery& query : record.queries) {
@@ -240,6 +243,34 @@ void LogState::ApplyRecord(const LogEntry& entry, const OverflowRecord& record) 
   if (hash_seed_ == batch.hash_seed) hash_seed_.reset();
 }
 
+void LogState::ApplyRecord(const LogEntry& entry, const PolicyRecord& record) {
+  policy_changes_.ApplyRecord(entry, record);
+}
+
+void LogState::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record) {
+  for (const uint64_t version : record.versions) {
+    const auto snapshot = snapshots_.find(version);
+    if (snapshot != snapshots_.end() && snapshot->second.owner == entry.statement.author)
+      snapshot->second.policy_hashes.insert(record.policy_hash);
+  }
+  approvals_.ApplyRecord(entry, record);
+  policy_changes_.CompleteCarryOver(entry.statement.author, record.policy_hash);
+}
+
+void LogState::ApplyRecord(const LogEntry& entry, const PurgeRecord& record) {
+  for (const std::string& batch_id : record.batch_ids) {
+    const LoggedBatch& batch = GetBatch(batch_id);
+    if (entry.statement.author != batch.record->recipient)
+      throw UserError(std::format("only the recipient of batch {} may purge it", batch_id));
+    if (!batch.IsFinished())
+      throw UserError(std::format("batch {} is running; wait for it or cancel it", batch_id));
+  }
+  for (const std::string& batch_id : record.batch_ids) {
+    GetBatch(batch_id).is_purged = true;
+    purged_indexes_.insert(GetBatch(batch_id).log_index);
+  }
+}
+
 LoggedBatch& LogState::GetBatch(const std::string& batch_id) {
   const auto batch = batches_.find(batch_id);
   if (batch == batches_.end()) throw UserError(std::format("there is no batch {}", batch_id));
@@ -277,15 +308,11 @@ std::optional<std::string> LogState::FindPinningBatch(uint64_t version) const {
   return std::nullopt;
 }
 
-std::vector<uint64_t> LogState::SortSnapshots(const std::set<uint64_t>& versions,
-                                              const std::string& policy_hash) const {
+std::vector<uint64_t> LogState::SortSnapshots(const std::set<uint64_t>& versions) const {
   const auto get_date = [&](uint64_t version) -> const std::string& {
     return snapshots_.at(version).record->business_date;
   };
-  std::vector<uint64_t> sorted;
-  std::ranges::copy_if(versions, std::back_inserter(sorted), [&](uint64_t version) {
-    return snapshots_.at(version).record->policy_hash == policy_hash;
-  });
+  std::vector<uint64_t> sorted(versions.begin(), versions.end());
   // A snapshot without a date keeps its position.
   for (auto start = sorted.begin(); start != sorted.end();) {
     const auto end =
@@ -300,18 +327,20 @@ SnapshotVersions LogState::GetLatestVersions(const std::string& policy_hash,
                                              const std::string& business_date) const {
   SnapshotVersions latest;
   for (const auto& [part, versions] : live_versions_) {
-    for (const uint64_t version : SortSnapshots(versions, policy_hash)) {
+    uint64_t last_version = 0;
+    for (const uint64_t version : SortSnapshots(versions)) {
       if (business_date.empty() || snapshots_.at(version).record->business_date <= business_date)
-        latest[part.first][part.second] = version;
+        last_version = version;
     }
+    if (last_version != 0 && snapshots_.at(last_version).policy_hashes.contains(policy_hash))
+      latest[part.first][part.second] = last_version;
   }
   return latest;
 }
 
-std::vector<uint64_t> LogState::ListSuccessors(uint64_t version, const std::string& policy_hash) const {
+std::vector<uint64_t> LogState::ListSuccessors(uint64_t version) const {
   const LoggedSnapshot& snapshot = snapshots_.at(version);
-  std::vector<uint64_t> sorted =
-      SortSnapshots(live_versions_.at({snapshot.record->table, snapshot.owner}), policy_hash);
+  std::vector<uint64_t> sorted = SortSnapshots(live_versions_.at({snapshot.record->table, snapshot.owner}));
   const auto position = std::ranges::find(sorted, version);
   if (position != sorted.end()) sorted.erase(sorted.begin(), position + 1);
   return sorted;
@@ -325,7 +354,7 @@ void LogState::CheckVersions(const SnapshotVersions& versions, const std::string
         throw UserError(std::format("{} has no snapshot {} of table {}", owner, version, table));
       }
       if (found->second.is_dropped) throw UserError(std::format("snapshot {} was dropped", version));
-      if (found->second.record->policy_hash != policy_hash) {
+      if (!found->second.policy_hashes.contains(policy_hash)) {
         throw UserError(std::format("snapshot {} was validated under another policy", version));
       }
     }

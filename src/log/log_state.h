@@ -16,6 +16,7 @@
 
 #include "log/approvals.h"
 #include "log/entry.h"
+#include "log/policy_changes.h"
 #include "log/records.h"
 
 namespace tercet {
@@ -27,6 +28,7 @@ struct LoggedSnapshot {
   bool is_dropped = false;
   uint64_t log_index = 0;  // equal for the snapshots of one delivery
   std::string list_id;     // names its segment list at the owner: the snapshot ID, until a compaction
+  std::set<std::string> policy_hashes;  // under which it was validated, or to which it was carried over
 };
 
 // A query's one outcome (I12), or kPending.
@@ -48,6 +50,7 @@ struct LoggedBatch {
   std::shared_ptr<const BatchRecord> record;
   std::vector<QueryOutcome> outcomes;  // parallel to record->queries
   int64_t unix_time = 0;
+  bool is_purged = false;
 
   std::vector<size_t> ListQueries(QueryOutcome::Kind kind) const;
   bool IsFinished() const { return ListQueries(QueryOutcome::Kind::kPending).empty(); }
@@ -94,13 +97,13 @@ class LogState {
   std::optional<std::string> FindPinningBatch(uint64_t version) const;
   // The versions that any owner's approval under `policy_hash` requires now. They can still be dropped.
   std::set<uint64_t> ListVersionsPinnedByApprovals(const std::string& policy_hash) const;
-  // Of each table part, the snapshot under `policy_hash` that has no successor. With `business_date`,
-  // deliveries for later dates are ignored.
+  // Of each table part, the snapshot that has no successor, if it is valid under `policy_hash`. With
+  // `business_date`, deliveries for later dates are ignored.
   SnapshotVersions GetLatestVersions(const std::string& policy_hash,
                                      const std::string& business_date = "") const;
-  // The snapshots under `policy_hash` that replace `version`: those of its table part that are not dropped
-  // and have a later business date or, if the dates are equal or one is missing, a later version.
-  std::vector<uint64_t> ListSuccessors(uint64_t version, const std::string& policy_hash) const;
+  // The snapshots that replace `version`: those of its table part that are not dropped and have a later
+  // business date or, if the dates are equal or one is missing, a later version.
+  std::vector<uint64_t> ListSuccessors(uint64_t version) const;
   // Throws UserError unless each version exists, is not dropped, and has its table, owner and policy.
   void CheckVersions(const SnapshotVersions& versions, const std::string& policy_hash) const;
 
@@ -119,6 +122,9 @@ class LogState {
   const std::map<std::string, LoggedBatch>& GetBatches() const { return batches_; }  // by ID
   const std::set<std::string>& GetUnfinishedBatchIds() const { return unfinished_batch_ids_; }
   uint64_t GetLastBatchIndex() const { return last_batch_index_; }
+  // The log indexes of the purged batches.
+  const std::set<uint64_t>& GetPurgedIndexes() const { return purged_indexes_; }
+  const PolicyChanges& GetPolicyChanges() const { return policy_changes_; }
 
  private:
   using SnapshotKey = std::pair<std::string, std::string>;  // owner, snapshot ID
@@ -136,11 +142,13 @@ class LogState {
   void ApplyRecord(const LogEntry& entry, const OutputRecord& record);
   void ApplyRecord(const LogEntry& entry, const TerminationRecord& record);
   void ApplyRecord(const LogEntry& entry, const OverflowRecord& record);
+  void ApplyRecord(const LogEntry& entry, const PolicyRecord& record);
+  void ApplyRecord(const LogEntry& entry, const CarryOverRecord& record);
+  void ApplyRecord(const LogEntry& entry, const PurgeRecord& record);
 
   void AddRuns(const LoggedBatch& batch);
-  // The snapshots of one table part under `policy_hash`, each followed by its successors.
-  std::vector<uint64_t> SortSnapshots(const std::set<uint64_t>& versions,
-                                      const std::string& policy_hash) const;
+  // The snapshots of one table part, each followed by its successors.
+  std::vector<uint64_t> SortSnapshots(const std::set<uint64_t>& versions) const;
   LoggedBatch& GetBatch(const std::string& batch_id);
   void UpdateUnfinishedBatches(const LoggedBatch& batch);
 
@@ -153,6 +161,8 @@ class LogState {
   std::set<SnapshotKey> dropped_snapshots_;
   std::map<std::pair<std::string, std::string>, std::set<uint64_t>> live_versions_;  // by table and owner
   Approvals approvals_;
+  PolicyChanges policy_changes_;
+  std::set<uint64_t> purged_indexes_;
   std::map<RunKey, std::vector<QueryRun>> runs_;
   uint64_t last_batch_index_ = 0;
   std::map<std::string, LoggedBatch> batches_;

@@ -37,4 +37,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecord, batch_id, outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TerminationRecord, batch_id, queries, failure)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OverflowRecord, batch_id)
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Organization, name, coordinator_address, ca_certificate,
+                                   retired_ca_certificates, revoked_certificates)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyDocument, policy_hash, policy_text, schema_sql, organizations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyRecord, change_id, previous_hash, document, voters, base_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarriedApproval, sql_hash, recipient, policy_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CarryOverRecord, policy_hash, versions, approvals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PurgeRecord, batch_ids)
+
 }  // namespace tercet

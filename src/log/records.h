@@ -158,9 +158,36 @@ struct OverflowRecord {
   std::string batch_id;
 };
 
-using Record =
-    std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord, OutputRecord,
-                 TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord>;
+// The author's vote for a change of the policy. It replaces the author's open vote.
+struct PolicyRecord {
+  std::string change_id;  // empty: for no change
+  std::string previous_hash;
+  PolicyDocument document;
+  std::set<std::string> voters;  // the organizations of both policies
+  uint64_t base_index = 0;
+};
+
+struct CarriedApproval {
+  std::string sql_hash;
+  std::string recipient;
+  std::string policy_hash;  // under which it stands
+};
+
+// These snapshots and approvals of the author hold under `policy_hash` too.
+struct CarryOverRecord {
+  std::string policy_hash;
+  std::set<uint64_t> versions;
+  std::vector<CarriedApproval> approvals;
+};
+
+// The recipient of these finished batches no longer needs their answers. Their output shares are deleted too.
+struct PurgeRecord {
+  std::vector<std::string> batch_ids;
+};
+
+using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord,
+                            OutputRecord, TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord,
+                            PolicyRecord, CarryOverRecord, PurgeRecord>;
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);

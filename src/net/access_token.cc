@@ -51,7 +51,7 @@ Peer VerifyAccessToken(const TrustStore& trust_store, const std::string& organiz
 }
 
 void CheckOrganizationUser(const Peer& peer, const std::string& organization) {
-  if (peer.organization != organization || IsNodeRole(peer.role))
+  if (peer.organization != organization || (peer.role != Role::kOwner && peer.role != Role::kAnalyst))
     throw UserError(std::format("{} is not a user of {}", DescribePeer(peer), organization));
 }
 

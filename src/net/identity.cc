@@ -17,7 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 using DigestContextPtr = OpenSslPtr<EVP_MD_CTX, EVP_MD_CTX_free>;
 
-constexpr std::array<std::string_view, 4> kRoleNames = {"coordinator", "worker", "owner", "analyst"};
+constexpr std::array<std::string_view, 5> kRoleNames = {"coordinator", "worker", "owner", "analyst",
+                                                        "loader"};
 constexpr size_t kSignatureBytes = 64;
 
 // The same key signs TLS handshakes, whose signed content starts with 64 spaces (RFC 8446, section 4.4.3).
@@ -53,7 +54,8 @@ Role ParseRole(std::string_view name) {
   for (size_t index = 0; index < kRoleNames.size(); ++index) {
     if (kRoleNames[index] == name) return static_cast<Role>(index);
   }
-  throw UserError(std::format("unknown role '{}'; expected coordinator, worker, owner or analyst", name));
+  throw UserError(
+      std::format("unknown role '{}'; expected coordinator, worker, owner, analyst or loader", name));
 }
 
 std::string DescribePeer(const Peer& peer) {

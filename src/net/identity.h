@@ -17,6 +17,7 @@ enum class Role {
   kWorker,
   kOwner,    // a user who adds snapshots, approves queries, audits and operates the organization
   kAnalyst,  // a user who submits queries and fetches answers
+  kLoader,   // a job that only adds and drops snapshots
 };
 
 inline bool IsNodeRole(Role role) { return role == Role::kCoordinator || role == Role::kWorker; }

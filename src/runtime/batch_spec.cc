@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/serialization.h"
+#include "common/error.h"
 
 namespace tercet {
 
@@ -12,6 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, fingerp
 std::string SerializeBatchSpec(const BatchSpec& spec) {
   nlohmann::json json;
   json["batch_id"] = spec.batch_id;
+  json["policy_hash"] = spec.catalog.federation.policy_hash;
   json["manifests"] = spec.catalog.manifests;
   json["size_bounds"] = spec.catalog.size_bounds;
   json["public_statistics"] = spec.catalog.public_statistics;
@@ -29,6 +31,8 @@ std::string SerializeBatchSpec(const BatchSpec& spec) {
 BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation) {
   nlohmann::json json = nlohmann::json::from_cbor(bytes);
   BatchSpec spec;
+  if (json.at("policy_hash") != federation.policy_hash)
+    throw EnvironmentError("the worker has yet to restart with the policy of the batch");
   spec.catalog.federation = federation;
   json.at("batch_id").get_to(spec.batch_id);
   json.at("manifests").get_to(spec.catalog.manifests);

@@ -142,6 +142,7 @@ struct BatchStatus {
   // The business dates of the inputs that have one, by table, then owner.
   std::map<std::string, std::map<std::string, std::string>> input_dates;
   std::vector<std::string> warnings;  // what a reader of the answers must know
+  bool is_purged = false;
 
   bool IsFinished() const;
 };
@@ -184,6 +185,24 @@ struct AuditReport {
   std::vector<std::string> unreachable_nodes;  // their ledgers are missing from `egress`
   std::vector<MissingLedger> missing_ledgers;  // of those nodes, and lost ones
   std::vector<Release> releases;
+};
+
+struct PolicyVote {
+  std::string id;  // of a proposal; empty: for `document`
+  PolicyDocument document;
+  bool is_dry_run = false;
+};
+
+struct PolicyChangeInfo {
+  std::string id;
+  std::vector<std::string> differences;
+  std::set<std::string> missing_voters;  // empty once it is adopted
+};
+
+struct PolicyStatus {
+  PolicyDocument document;  // the running policy
+  std::vector<PolicyChangeInfo> proposals;
+  std::optional<std::string> delay;  // what an adopted change is waiting for
 };
 
 // The result of one check of `tercet doctor`.

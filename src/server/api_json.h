@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryStatus, name, state, error, shared_rows,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchStatus, batch_id, recipient, log_index, versions, queries, rounds,
                                    finished_task_count, task_count, waiting_for, finished_fraction,
                                    remaining_seconds, submitter, unix_time, business_date, input_dates,
-                                   warnings)
+                                   warnings, is_purged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EgressRow, node, batch_id, egress_class, label, recipient, message_count,
                                    byte_count, queries, rule)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MissingLedger, node, is_lost, last_log_index)
@@ -42,6 +42,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Release, batch_id, log_index, unix_time, quer
                                    previous_batch_id, changed_inputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AuditReport, entry_count, last_hash, egress, unreachable_nodes,
                                    missing_ledgers, releases)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyVote, id, document, is_dry_run)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyChangeInfo, id, differences, missing_voters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PolicyStatus, document, proposals, delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnosis, subject, is_healthy, detail)
 
 }  // namespace tercet

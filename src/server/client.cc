@@ -39,7 +39,11 @@ struct Client::State {
         transport(MakeTransportOptions(config, organizations)) {}
 
   const Federation& GetFederation() {
-    std::call_once(federation_flag, [this] { federation = LoadFederation(federation_file); });
+    std::call_once(federation_flag, [this] {
+      federation = LoadFederation(federation_file);
+      if (const auto successor = CallCoordinator(kFindPolicySuccessor, federation.policy_hash))
+        federation = ParsePolicyDocument(*successor);
+    });
     return federation;
   }
 
@@ -88,7 +92,7 @@ const Federation& Client::GetFederation() const { return state_->GetFederation()
 const std::string& Client::GetOrganization() const { return state_->coordinator.organization; }
 
 std::string Client::ResolveRecipient(const std::string& recipient) const {
-  return tercet::ResolveRecipient(state_->organizations, recipient);
+  return state_->CallCoordinator(kResolveRecipient, recipient);
 }
 
 void Client::WaitUntilReady(size_t worker_count) {
@@ -199,11 +203,23 @@ PackedRows Client::Fetch(const std::string& batch_id, const std::string& query_n
   return state_->CallCoordinator(kFetch, {batch_id, query_name});
 }
 
+void Client::PurgeBatches(const std::vector<std::string>& batch_ids) {
+  state_->CallCoordinator(kPurge, batch_ids);
+}
+
+PolicyStatus Client::GetPolicyStatus() { return state_->CallCoordinator(kGetPolicyStatus, nullptr); }
+
+PolicyChangeInfo Client::VoteForPolicy(const PolicyVote& vote) {
+  return state_->CallCoordinator(kVoteForPolicy, vote);
+}
+
+void Client::WithdrawPolicyVote() { state_->CallCoordinator(kWithdrawPolicyVote, nullptr); }
+
 AuditReport Client::Audit() { return state_->CallCoordinator(kAudit, nullptr); }
 
 std::vector<Diagnosis> Client::Diagnose() {
-  return CallMethod(state_->transport, state_->coordinator, kDiagnose, state_->GetFederation().policy_hash,
-                    {.timeout = state_->timeout});
+  return CallMethod(state_->transport, state_->coordinator, kDiagnose,
+                    LoadFederation(state_->federation_file).policy_hash, {.timeout = state_->timeout});
 }
 
 std::vector<QueryText> ReadQueryFiles(const std::vector<std::filesystem::path>& paths) {

@@ -72,9 +72,17 @@ class Client {
   // Checks the organization's nodes, and its links to the other coordinators.
   std::vector<Diagnosis> Diagnose();
 
+  // Deletes the answers and the output shares of finished batches, for good.
+  void PurgeBatches(const std::vector<std::string>& batch_ids);
+
+  PolicyStatus GetPolicyStatus();
+  PolicyChangeInfo VoteForPolicy(const PolicyVote& vote);
+  void WithdrawPolicyVote();
+
+  // That of the user's federation file, with the changes that were adopted before the first call.
   const Federation& GetFederation() const;
   const std::string& GetOrganization() const;
-  // As the function of request_validation.h, without loading the schema.
+  // As the function of request_validation.h, under the coordinator's policy.
   std::string ResolveRecipient(const std::string& recipient) const;
 
  private:

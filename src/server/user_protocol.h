@@ -16,6 +16,12 @@ constexpr MessageType MakeOwnerMessageType(std::string_view name) {
 constexpr MessageType MakeUserMessageType(std::string_view name) {
   return {.name = name, .sender_roles = {Role::kOwner, Role::kAnalyst}};
 }
+constexpr MessageType MakeLoaderMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kOwner, Role::kLoader}};
+}
+constexpr MessageType MakeMetadataMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kOwner, Role::kAnalyst, Role::kLoader}};
+}
 
 struct WorkerAddress {
   std::string name;
@@ -82,17 +88,17 @@ struct FetchRequest {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FetchRequest, batch_id, query_name)
 
 // To a worker.
-inline constexpr MessageType kUploadChunk = MakeOwnerMessageType("user.upload_chunk");
-inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeOwnerMessageType("user.remove_upload")};
+inline constexpr MessageType kUploadChunk = MakeLoaderMessageType("user.upload_chunk");
+inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeLoaderMessageType("user.remove_upload")};
 
 // To the coordinator. All but kDiagnose throw EnvironmentError until it has caught up.
 inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{
-    MakeUserMessageType("user.list_workers")};
+    MakeMetadataMessageType("user.list_workers")};
 inline constexpr Method<std::vector<SnapshotImport>, std::vector<AddedSnapshot>> kAddSnapshots{
-    MakeOwnerMessageType("user.add_snapshots")};
+    MakeLoaderMessageType("user.add_snapshots")};
 inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{
-    MakeUserMessageType("user.list_snapshots")};
-inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeOwnerMessageType("user.drop_snapshot")};
+    MakeMetadataMessageType("user.list_snapshots")};
+inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeLoaderMessageType("user.drop_snapshot")};
 inline constexpr Method<CatalogRequest, CatalogContent> kGetCatalog{MakeUserMessageType("user.get_catalog")};
 inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
     MakeOwnerMessageType("user.approve")};
@@ -111,7 +117,22 @@ inline constexpr Method<std::string, std::vector<QueryText>> kListQueryTexts{
 inline constexpr Method<CancelRequest, BatchStatus> kCancel{MakeUserMessageType("user.cancel")};
 inline constexpr Method<FetchRequest, PackedRows> kFetch{MakeUserMessageType("user.fetch")};
 inline constexpr Method<NoBody, AuditReport> kAudit{MakeOwnerMessageType("user.audit")};
+inline constexpr Method<std::vector<std::string>, NoBody> kPurge{MakeOwnerMessageType("user.purge")};
+inline constexpr Method<NoBody, PolicyStatus> kGetPolicyStatus{
+    MakeMetadataMessageType("user.get_policy_status")};
+inline constexpr Method<PolicyVote, PolicyChangeInfo> kVoteForPolicy{
+    MakeOwnerMessageType("user.vote_for_policy")};
+inline constexpr Method<NoBody, NoBody> kWithdrawPolicyVote{
+    MakeOwnerMessageType("user.withdraw_policy_vote")};
+// The request is the client's policy hash. The response is the policy that has replaced it through the log,
+// if any.
+inline constexpr Method<std::string, std::optional<PolicyDocument>> kFindPolicySuccessor{
+    MakeMetadataMessageType("user.find_policy_successor")};
+// The request is a recipient, or empty for the default.
+inline constexpr Method<std::string, std::string> kResolveRecipient{
+    MakeUserMessageType("user.resolve_recipient")};
 // The request is the client's policy hash.
-inline constexpr Method<std::string, std::vector<Diagnosis>> kDiagnose{MakeUserMessageType("user.diagnose")};
+inline constexpr Method<std::string, std::vector<Diagnosis>> kDiagnose{
+    MakeMetadataMessageType("user.diagnose")};
 
 }  // namespace tercet

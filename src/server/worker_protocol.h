@@ -108,6 +108,10 @@ inline constexpr Method<LedgerRequest, std::vector<EgressRow>> kReadLedger{
 
 inline constexpr Method<NoBody, std::string> kGetLedgerId{MakeWorkerMessageType("worker.get_ledger_id")};
 
+// From a worker to its coordinator. The response is the coordinator's policy, unless the request is its hash.
+inline constexpr Method<std::string, std::optional<PolicyDocument>> kFindOtherPolicy{
+    {.name = "coordinator.find_other_policy", .sender_roles = {Role::kWorker}}};
+
 struct NodeDescription {
   std::string program_version;
   std::string policy_hash;

@@ -106,7 +106,7 @@ DevFederation::DevFederation(const DevFederationOptions& options,
     std::ranges::move(WriteOrganization(organization, {addresses[name].begin(), addresses[name].end()}),
                       std::back_inserter(nodes));
   }
-  CopyFederationFile(options_.federation_file, federation_, options_.state_directory);
+  WriteFederationFile(federation_, options_.state_directory);
   supervisor_.emplace(std::move(nodes), std::move(report_failure));
 }
 

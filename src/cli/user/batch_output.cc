@@ -235,6 +235,8 @@ void ValidateAnswerOptions(const AnswerOptions& options, size_t query_count) {
 bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<std::string> query_names,
                        const AnswerOptions& options) {
   ValidateFetchingOrganization(client.GetOrganization(), status.recipient, status.batch_id);
+  // The files in the output directory may be the only copies.
+  if (status.is_purged) throw UserError(std::format("the answers of batch {} were purged", status.batch_id));
   if (query_names.empty()) {
     for (const QueryStatus& query : status.queries) query_names.push_back(query.name);
   }

@@ -11,6 +11,7 @@
 #include "server/coordinator/business_dates.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/party_capacity.h"
+#include "server/coordinator/policy_service.h"
 #include "server/coordinator/release_history.h"
 #include "server/request_validation.h"
 #include "server/template_parser.h"
@@ -278,6 +279,8 @@ Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user
       request.batch_id = QualifyBatchId(request.batch_id, context.organization);
       continue;
     }
+    CheckPolicyIsCurrent(context);
+    CheckCarryOvers(context, request.absent_owners);
     const BatchRecord record = MakeBatchRecord(context, request, request_hash);
     // A delivery during the compilation supersedes an input, which must not refuse a query for good.
     const auto is_outdated = [&] { return record.versions != SelectBatchVersions(context, request); };

@@ -133,6 +133,7 @@ PackedRows Answers::FetchAnswer(const FetchRequest& request) {
   const LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
   ValidateFetchingOrganization(context_.organization, batch.record->recipient, request.batch_id);
   const size_t query = GetQueryIndex(*batch.record, request.query_name);
+  if (batch.is_purged) throw UserError(std::format("the answers of batch {} were purged", request.batch_id));
   const QueryOutcome& outcome = batch.outcomes[query];
   const bool is_committed = outcome.kind == QueryOutcome::Kind::kCommitted;
   if (!is_committed && outcome.kind != QueryOutcome::Kind::kPending) {

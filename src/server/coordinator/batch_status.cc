@@ -52,7 +52,8 @@ QueryStatus BatchStatusService::DescribeQuery(const LoggedBatch& batch, size_t q
                      .absent_owners = batch.record->queries[query].absent_owners};
   if (outcome.kind == QueryOutcome::Kind::kCommitted) {
     status.rounds = std::ranges::max(outcome.outputs, {}, &StoredOutput::rounds).rounds;
-    if (batch.record->recipient == context_.organization) answers_.FillStatus(batch, query, status);
+    if (batch.record->recipient == context_.organization && !batch.is_purged)
+      answers_.FillStatus(batch, query, status);
   } else if (outcome.kind != QueryOutcome::Kind::kPending) {
     status.error = outcome.message;
   }
@@ -64,6 +65,8 @@ BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
   BatchStatus status{record.batch_id, record.recipient, batch.log_index, record.versions};
   status.submitter = batch.submitter;
   status.unix_time = batch.unix_time;
+  status.is_purged = batch.is_purged;
+  if (batch.is_purged) status.warnings.emplace_back("the answers were purged");
   DescribeInputs(context_, record, status);
   for (size_t query = 0; query < record.queries.size(); ++query) {
     status.queries.push_back(DescribeQuery(batch, query));

@@ -58,6 +58,7 @@ std::vector<LoggedBatch> CoordinatorContext::ListBatches(
 std::vector<CommittedOutput> ListCommittedOutputs(const std::vector<LoggedBatch>& batches) {
   std::vector<CommittedOutput> outputs;
   for (const LoggedBatch& batch : batches) {
+    if (batch.is_purged) continue;
     for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted))
       outputs.push_back({&batch, query});
   }

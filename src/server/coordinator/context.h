@@ -65,7 +65,7 @@ struct CommittedOutput {
   const LoggedBatch* batch = nullptr;
   size_t query = 0;
 };
-// The results point into `batches`.
+// Without those of purged batches. The results point into `batches`.
 std::vector<CommittedOutput> ListCommittedOutputs(const std::vector<LoggedBatch>& batches);
 
 // Throws UserError if the batch has no query of that name.

@@ -19,10 +19,13 @@
 #include "server/coordinator/party_capacity.h"
 #include "server/coordinator/public_segments.h"
 #include "server/coordinator/snapshot_compaction.h"
+#include "server/coordinator/policy_service.h"
+#include "server/coordinator/purged_outputs.h"
 #include "server/coordinator/snapshot_import.h"
 #include "server/monitoring/coordinator_monitor.h"
 #include "server/node_report.h"
 #include "server/postgres/server.h"
+#include "server/request_validation.h"
 
 namespace tercet {
 namespace {
@@ -57,7 +60,7 @@ LogContext MakeLogContext(Transport& transport, const Federation& federation, co
 class Coordinator : public Node {
  public:
   Coordinator(const NodeConfig& config, Federation federation, TransportOptions transport_options,
-              const NodeOptions& options)
+              const NodeOptions& options, const PolicySource& policy_source)
       : federation_(std::move(federation)),
         worker_discovery_end_(std::chrono::steady_clock::now() +
                               kStartupHeartbeatCount * options.runtime_timeouts.heartbeat_interval),
@@ -85,10 +88,12 @@ class Coordinator : public Node {
         answers_(context_),
         egress_attribution_(context_),
         ledger_registry_(context_),
+        policy_service_(context_, policy_source),
         executor_(context_, replicas_, output_shares_, egress_attribution_),
         status_service_(context_, executor_, answers_) {
     ServeCoordinators();
     ServeUsers();
+    ServePolicy();
     // Before the loops start, since it may throw.
     monitor_.emplace(
         config,
@@ -137,6 +142,7 @@ class Coordinator : public Node {
     ServeWhenReady(kListLiveWorkers, [this](NoBody) { return context_.ListLiveWorkers(); });
     ServeWhenReady(kAddSnapshots, [this](const std::vector<SnapshotImport>& requests) {
       std::this_thread::sleep_until(worker_discovery_end_);
+      CheckWorkerPolicies(context_);
       return AddSnapshots(context_, replicas_, requests);
     });
     ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
@@ -163,15 +169,34 @@ class Coordinator : public Node {
                    [this](const std::string& batch_id) { return status_service_.ListQueryTexts(batch_id); });
     ServeWhenReady(kCancel,
                    [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
+    ServeWhenReady(kPurge, [this](std::vector<std::string> batch_ids) {
+      for (std::string& batch_id : batch_ids) batch_id = context_.ResolveBatchId(batch_id);
+      log_.CommitRecord(PurgeRecord{std::move(batch_ids)}, kLogTimeout);
+    });
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
     ServeWhenReady(kAudit, [this](NoBody) {
       return AuditOrganization(context_, egress_attribution_, ledger_registry_);
     });
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
-      std::vector<Diagnosis> diagnoses =
-          DiagnoseOrganization(context_, replicas_, output_shares_, policy_hash);
+      std::vector<Diagnosis> diagnoses = DiagnoseOrganization(
+          context_, replicas_, output_shares_,
+          policy_service_.FindSuccessor(policy_hash) ? federation_.policy_hash : policy_hash);
       std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
       return diagnoses;
+    });
+  }
+
+  void ServePolicy() {
+    ServeWhenReady(kResolveRecipient,
+                   [this](const std::string& name) { return ResolveRecipient(federation_, name); });
+    ServeWhenReady(kGetPolicyStatus, [this](NoBody) { return policy_service_.GetStatus(); });
+    ServeWhenReady(kVoteForPolicy,
+                   [this](const PolicyVote& vote) { return policy_service_.VoteForChange(vote); });
+    ServeWhenReady(kWithdrawPolicyVote, [this](NoBody) { policy_service_.WithdrawVote(); });
+    ServeWhenReady(kFindPolicySuccessor,
+                   [this](const std::string& hash) { return policy_service_.FindSuccessor(hash); });
+    ServeWhenReady(kFindOtherPolicy, [this](const std::string& hash) {
+      return hash == federation_.policy_hash ? std::nullopt : std::optional(MakePolicyDocument(federation_));
     });
   }
 
@@ -236,6 +261,7 @@ class Coordinator : public Node {
                                          context_.organization, reason));
     };
     if (!log_.IsReady()) fail(log_.GetStallReason());
+    if (policy_service_.IsRestartDue()) fail("its restart with the new policy");
     for (const Loop& loop : loops_) {
       if (loop.is_recovery && !loop.has_completed) fail(loop.name);
     }
@@ -253,6 +279,11 @@ class Coordinator : public Node {
               [this] { answers_.OpenCommittedOutputs(); });
     StartLoop("the registration of egress ledgers", false, kLoopInterval,
               [this] { ledger_registry_.UpdateLedgers(/*asks_all=*/false); });
+    StartLoop("the update of the policy", true, kLoopInterval, [this] { policy_service_.FollowAdoptions(); });
+    StartLoop("the removal of purged outputs", false, kLoopInterval,
+              [this, removed_count = size_t{0}]() mutable {
+                removed_count = RemovePurgedOutputs(context_, removed_count);
+              });
     StartLoop("the repair of snapshots", false, milliseconds(0), [this, interval = options.repair_interval] {
       if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
     });
@@ -307,6 +338,7 @@ class Coordinator : public Node {
   Answers answers_;
   EgressAttribution egress_attribution_;
   LedgerRegistry ledger_registry_;
+  PolicyService policy_service_;
   BatchExecutor executor_;
   BatchStatusService status_service_;
   bool has_updated_batches_ = false;
@@ -318,8 +350,10 @@ class Coordinator : public Node {
 }  // namespace
 
 std::unique_ptr<Node> StartCoordinator(const NodeConfig& config, const Federation& federation,
-                                       TransportOptions transport_options, const NodeOptions& options) {
-  return std::make_unique<Coordinator>(config, federation, std::move(transport_options), options);
+                                       TransportOptions transport_options, const NodeOptions& options,
+                                       const PolicySource& policy_source) {
+  return std::make_unique<Coordinator>(config, federation, std::move(transport_options), options,
+                                       policy_source);
 }
 
 }  // namespace tercet

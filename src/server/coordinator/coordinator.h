@@ -2,10 +2,12 @@
 #pragma once
 
 #include "server/node.h"
+#include "server/policy_store.h"
 
 namespace tercet {
 
 std::unique_ptr<Node> StartCoordinator(const NodeConfig& config, const Federation& federation,
-                                       TransportOptions transport_options, const NodeOptions& options);
+                                       TransportOptions transport_options, const NodeOptions& options,
+                                       const PolicySource& policy_source);
 
 }  // namespace tercet

@@ -2,6 +2,7 @@
 
 #include <format>
 
+#include "catalog/policy_change.h"
 #include "server/request_validation.h"
 
 namespace tercet {
@@ -20,7 +21,7 @@ bool IsValidSnapshot(const Federation& federation, const LoggedSnapshot& snapsho
            });
   }
   return !record.IsPublic() && record.manifest.key_bounds.size() == table.keys.size() &&
-         record.manifest.columns.size() == table.columns.size();
+         record.manifest.columns.size() <= table.columns.size();
 }
 
 }  // namespace
@@ -68,7 +69,8 @@ CatalogContent LoadCatalogContent(const CoordinatorContext& context, const Snaps
         } else if (record.public_segments) {
           content.public_statistics[table] = record.public_segments->statistics;
         } else {
-          content.manifests[table][owner] = record.manifest;
+          content.manifests[table][owner] =
+              WidenManifest(record.manifest, context.federation.tables.at(record.table));
         }
       }
     }

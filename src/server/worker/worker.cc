@@ -1,6 +1,11 @@
 #include "server/worker/worker.h"
 
 #include "local/snapshot/snapshot_job.h"
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "common/threads.h"
 #include "runtime/runtime_worker.h"
 #include "server/monitoring/metrics_service.h"
 #include "server/node_report.h"
@@ -12,10 +17,13 @@
 namespace tercet {
 namespace {
 
+constexpr std::chrono::seconds kPolicyPollInterval{1};
+constexpr std::chrono::seconds kPolicyPollTimeout{10};
+
 class Worker : public Node {
  public:
   Worker(const NodeConfig& config, Federation federation, TransportOptions transport_options,
-         const NodeOptions& options)
+         const NodeOptions& options, const PolicySource& policy_source)
       : federation_(std::move(federation)),
         transport_(std::move(transport_options)),
         plan_cache_(federation_),
@@ -34,11 +42,27 @@ class Worker : public Node {
       if (!runtime_.IsConnected()) throw EnvironmentError("waiting for the coordinator at " + address);
     };
     metrics_server_ = StartMetricsServer(config, federation_, transport_, {check_readiness});
+    policy_thread_ = std::jthread(
+        [this, policy_source, coordinator = Endpoint{config.organization, config.coordinator_address}](
+            const std::stop_token& stop_token) { FollowPolicy(coordinator, policy_source, stop_token); });
   }
 
   ~Worker() override { transport_.Stop(); }
 
  private:
+  void FollowPolicy(const Endpoint& coordinator, const PolicySource& source,
+                    const std::stop_token& stop_token) {
+    do {
+      try {
+        if (const auto document = CallMethod(transport_, coordinator, kFindOtherPolicy,
+                                             federation_.policy_hash, {kPolicyPollTimeout, stop_token}))
+          source.request_restart(*document);
+      } catch (const std::exception& error) {
+        spdlog::debug("event=policy_unavailable cause={:?}", error.what());
+      }
+    } while (SleepFor(kPolicyPollInterval, stop_token));
+  }
+
   RuntimeWorkerOptions MakeRuntimeOptions(const NodeOptions& options) {
     RuntimeWorkerOptions runtime_options{.timeouts = options.runtime_timeouts,
                                          .owns_process = options.owns_process};
@@ -64,13 +88,15 @@ class Worker : public Node {
   SourceFileService source_files_;
   RuntimeWorker runtime_;
   std::unique_ptr<HttpServer> metrics_server_;
+  std::jthread policy_thread_;
 };
 
 }  // namespace
 
 std::unique_ptr<Node> StartWorker(const NodeConfig& config, const Federation& federation,
-                                  TransportOptions transport_options, const NodeOptions& options) {
-  return std::make_unique<Worker>(config, federation, std::move(transport_options), options);
+                                  TransportOptions transport_options, const NodeOptions& options,
+                                  const PolicySource& policy_source) {
+  return std::make_unique<Worker>(config, federation, std::move(transport_options), options, policy_source);
 }
 
 }  // namespace tercet

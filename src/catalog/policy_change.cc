@@ -1,0 +1,145 @@
+#include "catalog/policy_change.h"
+
+#include <algorithm>
+#include <format>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "catalog/toml_entry.h"
+#include "common/crypto.h"
+
+namespace tercet {
+namespace {
+
+bool HasSameNameAndType(const ColumnDefinition& before, const ColumnDefinition& after) {
+  return before.name == after.name && before.type == after.type;
+}
+
+bool AdmitsAllValues(const ColumnDefinition& before, const ColumnDefinition& after) {
+  if (!HasSameNameAndType(before, after) || (before.is_nullable && !after.is_nullable)) return false;
+  if (after.range && (!before.range || !after.range->Contains(*before.range))) return false;
+  if (after.domain_source && after.domain_source != before.domain_source) return false;
+  if (!after.domain_values) return true;
+  const std::set<SqlValue> values(after.domain_values->begin(), after.domain_values->end());
+  return before.domain_values && std::ranges::all_of(*before.domain_values, [&](const SqlValue& value) {
+           return values.contains(value);
+         });
+}
+
+bool KeepsOwnerValue(const TableDefinition& before, const TableDefinition& after, const std::string& owner) {
+  if (!after.owner_column) return true;
+  return before.owner_column && before.owner_column->column == after.owner_column->column &&
+         before.owner_column->values.at(owner) == after.owner_column->values.at(owner);
+}
+
+bool HasPart(const Federation& federation, const std::string& name, const std::string& owner) {
+  const auto table = federation.tables.find(name);
+  return table != federation.tables.end() &&
+         (table->second.is_public ? table->second.publisher == owner
+                                  : std::ranges::count(table->second.owners, owner) > 0);
+}
+
+void AddSettings(const std::string& key, const nlohmann::json& value, std::set<std::string>& lines) {
+  if (value.is_object()) {
+    for (const auto& [name, member] : value.items())
+      AddSettings(key.empty() ? name : std::format("{}.{}", key, name), member, lines);
+  } else if (value.is_array() && key.find(".domains.") != std::string::npos) {
+    for (const nlohmann::json& element : value) lines.insert(std::format("{} has {}", key, element.dump()));
+  } else {
+    lines.insert(std::format("{} = {}", key, value.dump()));
+  }
+}
+
+// Only a new organization's address and CA take effect, so those of the `known` ones are left out.
+std::set<std::string> ListSettings(const Federation& federation, const Federation& known) {
+  std::stringstream text;
+  const toml::table document = ParseToml(federation.policy_text, "the federation file");
+  text << toml::json_formatter(document);
+  nlohmann::json settings = nlohmann::json::parse(text);
+  settings.erase("schema");
+  settings.erase("organizations");
+  std::set<std::string> lines;
+  AddSettings("", settings, lines);
+  for (const auto& [name, organization] : federation.organizations) {
+    lines.insert(known.organizations.contains(name)
+                     ? "organization " + name
+                     : std::format("organization {} at {}, whose CA certificate file has the SHA-256 {}",
+                                   name, organization.coordinator_address,
+                                   ComputeSha256Hex(organization.ca_certificate)));
+  }
+  for (const auto& [name, table] : federation.tables) {
+    for (size_t index = 0; index < table.columns.size(); ++index) {
+      const ColumnDefinition& column = table.columns[index];
+      lines.insert(std::format("column {} of {}: {} {}{}", index + 1, name, column.name, column.type.name,
+                               column.is_nullable ? "" : " NOT NULL"));
+    }
+  }
+  return lines;
+}
+
+}  // namespace
+
+bool KeepsSnapshots(const Federation& before, const Federation& after, const std::string& table,
+                    const std::string& owner) {
+  if (!HasPart(before, table, owner) || !HasPart(after, table, owner)) return false;
+  const TableDefinition& old_table = before.tables.at(table);
+  const TableDefinition& new_table = after.tables.at(table);
+  const auto was_unique = [&](const std::vector<size_t>& key) {
+    return std::ranges::count(old_table.unique_keys, key) > 0;
+  };
+  if (old_table.is_public != new_table.is_public || old_table.keys != new_table.keys ||
+      !std::ranges::all_of(new_table.unique_keys, was_unique) ||
+      !KeepsOwnerValue(old_table, new_table, owner)) {
+    return false;
+  }
+  const auto [old_end, appended] =
+      std::ranges::mismatch(old_table.columns, new_table.columns, AdmitsAllValues);
+  return old_end == old_table.columns.end() &&
+         std::all_of(appended, new_table.columns.end(), [&](const ColumnDefinition& column) {
+           return column.is_nullable && !new_table.is_public;
+         });
+}
+
+bool KeepsApproval(const Federation& before, const Federation& after,
+                   const std::map<std::string, std::set<size_t>>& columns) {
+  if (before.computing_parties != after.computing_parties || before.size_disclosure != after.size_disclosure)
+    return false;
+  for (const auto& [name, indexes] : columns) {
+    if (!before.tables.contains(name)) return false;
+    const TableDefinition& old_table = before.tables.at(name);
+    const TableDefinition& new_table = after.tables.at(name);
+    if (old_table.is_public != new_table.is_public || old_table.publisher != new_table.publisher ||
+        (new_table.allow_row_level_release && !old_table.allow_row_level_release)) {
+      return false;
+    }
+    for (const size_t index : indexes) {
+      if (index >= old_table.columns.size() ||
+          !HasSameNameAndType(old_table.columns[index], new_table.columns[index]) ||
+          !std::ranges::includes(old_table.columns[index].visible_to, new_table.columns[index].visible_to)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+Manifest WidenManifest(Manifest manifest, const TableDefinition& table) {
+  if (manifest.columns.size() < table.columns.size())
+    manifest.columns.resize(table.columns.size(), {.has_few_values = true});
+  return manifest;
+}
+
+std::vector<std::string> DescribePolicyChange(const Federation& before, const Federation& after) {
+  const std::set<std::string> old_lines = ListSettings(before, before);
+  const std::set<std::string> new_lines = ListSettings(after, before);
+  std::vector<std::string> changes;
+  for (const std::string& line : old_lines) {
+    if (!new_lines.contains(line)) changes.push_back("- " + line);
+  }
+  for (const std::string& line : new_lines) {
+    if (!old_lines.contains(line)) changes.push_back("+ " + line);
+  }
+  return changes;
+}
+
+}  // namespace tercet

@@ -1,0 +1,89 @@
+// policy show, accept and withdraw.
+#include <spdlog/fmt/ranges.h>
+
+#include <format>
+#include <iostream>
+
+#include "cli/commands.h"
+#include "cli/organization_directory.h"
+#include "cli/user/client_options.h"
+#include "common/text_table.h"
+#include "server/api_json.h"
+
+namespace tercet {
+namespace {
+
+struct PolicyOptions {
+  ClientOptions client;
+  std::filesystem::path federation_file;
+  std::filesystem::path output_directory;
+  std::string id;
+  std::string format;
+  bool is_dry_run = false;
+};
+
+std::string FormatChange(const PolicyChangeInfo& change) {
+  std::string text = change.missing_voters.empty() ? std::format("change {}: adopted\n", change.id)
+                                                   : fmt::format("change {}: waiting for {}\n", change.id,
+                                                                 fmt::join(change.missing_voters, ", "));
+  for (const std::string& line : change.differences)
+    text += std::format("  {}\n", EscapeControlCharacters(line));
+  return text;
+}
+
+void RunShow(const PolicyOptions& options) {
+  const PolicyStatus status = options.client.MakeClient()->GetPolicyStatus();
+  if (!options.output_directory.empty())
+    WriteFederationFile(ParsePolicyDocument(status.document),
+                        std::filesystem::absolute(options.output_directory));
+  if (options.format == "json") {
+    std::cout << FormatJson(status);
+    return;
+  }
+  std::cout << std::format("policy {}\n", status.document.policy_hash);
+  if (status.delay) std::cout << EscapeControlCharacters(*status.delay) << '\n';
+  for (const PolicyChangeInfo& change : status.proposals) std::cout << FormatChange(change);
+}
+
+void RunAccept(const PolicyOptions& options) {
+  if (options.federation_file.empty() && options.id.empty()) throw CLI::RequiredError("file or --id");
+  PolicyVote vote{.id = options.id, .is_dry_run = options.is_dry_run};
+  if (options.id.empty()) vote.document = MakePolicyDocument(LoadFederation(options.federation_file));
+  const PolicyChangeInfo change = options.client.MakeClient()->VoteForPolicy(vote);
+  std::cout << (options.format == "json" ? FormatJson(change) : FormatChange(change));
+}
+
+void RunWithdraw(const PolicyOptions& options) { options.client.MakeClient()->WithdrawPolicyVote(); }
+
+}  // namespace
+
+void AddPolicyCommands(CLI::App& app) {
+  CLI::App& policy =
+      *app.add_subcommand("policy", "Change the federation file and the schema while the nodes run");
+  policy.require_subcommand(1);
+
+  auto [show, show_options] =
+      AddClientCommand(policy, "show", "Show the running policy, and the proposed changes", RunShow);
+  show.add_option("-o,--output-directory", show_options.output_directory,
+                  "Also write its federation.toml and schema.sql")
+      ->type_name("DIRECTORY");
+  AddReportFormatOption(show, show_options.format);
+
+  auto [accept, accept_options] =
+      AddClientCommand(policy, "accept", "Propose a change, or vote for one", RunAccept);
+  accept.footer(
+      "A change takes effect once every organization that remains has accepted it, and the running\nbatches "
+      "have ended. A later vote replaces this one.");
+  CLI::Option* file =
+      accept.add_option("file", accept_options.federation_file, "The new federation file")->type_name("FILE");
+  accept.add_option("--id", accept_options.id, "A change that `tercet policy show` lists, instead of a file")
+      ->type_name("ID")
+      ->excludes(file);
+  accept.add_flag("--dry-run", accept_options.is_dry_run, "Show the differences, and accept nothing");
+  AddReportFormatOption(accept, accept_options.format);
+
+  AddClientCommand(policy, "withdraw",
+                   "Withdraw this organization's vote for a change that is not adopted yet", RunWithdraw);
+}
+
+}  // namespace tercet

@@ -1,0 +1,71 @@
+#include <algorithm>
+#include <format>
+#include <iostream>
+
+#include "cli/commands.h"
+#include "cli/user/client_options.h"
+#include "common/text_table.h"
+
+namespace tercet {
+namespace {
+
+constexpr int64_t kSecondsPerDay = 86'400;
+
+struct PurgeOptions {
+  ClientOptions client;
+  std::vector<std::string> batch_ids;
+  std::optional<uint32_t> kept_count;
+  std::optional<uint32_t> min_age_days;
+  bool is_dry_run = false;
+};
+
+std::vector<std::string> SelectOldBatches(Client& client, const PurgeOptions& options) {
+  if (!options.kept_count && !options.min_age_days)
+    throw CLI::RequiredError("batch-ids, --keep-last or --keep-days");
+  std::vector<BatchStatus> batches = client.ListBatches();
+  std::erase_if(batches, [&](const BatchStatus& batch) {
+    const auto has_output = [](const QueryStatus& query) {
+      return query.state == QueryState::kReleased || query.state == QueryState::kFailed;
+    };
+    return batch.recipient != client.GetOrganization() || batch.is_purged || !batch.IsFinished() ||
+           std::ranges::none_of(batch.queries, has_output);
+  });
+  batches.resize(batches.size() - std::min<size_t>(batches.size(), options.kept_count.value_or(0)));
+  std::vector<std::string> batch_ids;
+  for (const BatchStatus& batch : batches) {
+    if (!options.min_age_days ||
+        std::time(nullptr) - batch.unix_time >= *options.min_age_days * kSecondsPerDay)
+      batch_ids.push_back(batch.batch_id);
+  }
+  return batch_ids;
+}
+
+void RunPurge(const PurgeOptions& options) {
+  const std::unique_ptr<Client> client = options.client.MakeClient();
+  const std::vector<std::string> batch_ids =
+      options.batch_ids.empty() ? SelectOldBatches(*client, options) : options.batch_ids;
+  if (!options.is_dry_run && !batch_ids.empty()) client->PurgeBatches(batch_ids);
+  for (const std::string& batch_id : batch_ids)
+    std::cout << std::format("{} batch {}\n", options.is_dry_run ? "would purge" : "purged",
+                             EscapeControlCharacters(batch_id));
+}
+
+}  // namespace
+
+void AddPurgeCommand(CLI::App& app) {
+  auto [command, options] = AddClientCommand(
+      app, "purge", "Delete old answers, and their shares at the computing parties", RunPurge);
+  command.footer(
+      "Only an owner of the recipient may purge. The batches stay in the log and in `tercet audit`.\nWith "
+      "both options, a batch must be old by each.");
+  CLI::Option* ids = command.add_option("batch-ids", options.batch_ids, "Finished batches")->type_name("ID");
+  command.add_option("--keep-last", options.kept_count, "Purge all but this many of the newest batches")
+      ->type_name("COUNT")
+      ->excludes(ids);
+  command.add_option("--keep-days", options.min_age_days, "Purge all but the batches of this many days")
+      ->type_name("DAYS")
+      ->excludes(ids);
+  command.add_flag("--dry-run", options.is_dry_run, "List the batches, and purge nothing");
+}
+
+}  // namespace tercet
