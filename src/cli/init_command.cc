@@ -28,6 +28,7 @@ struct InitOptions {
   std::vector<std::string> analysts;
   std::vector<std::string> loaders;
   std::set<std::string> revoked_names;
+  bool renews_certificates = false;
   fs::path policy_file;
   std::optional<uint16_t> postgres_port;
   std::optional<uint16_t> web_port;
@@ -132,6 +133,7 @@ void AddNode(const InitOptions& options, const OrganizationDirectory& directory,
              const std::string& name, const std::string& address) {
   const fs::path path = GetConfigPath(options.directory, name);
   if (!fs::exists(path)) directory.WriteNode(MakeNodeConfig(options, role, name, address));
+  directory.RemoveCredentialsToRenew(name, options.renews_certificates);
   directory.IssueMissingCredentials(role, name);
   std::cerr << std::format("on {}: tercet node --config {}\n", ParseAddress(address).host, path.string());
 }
@@ -140,6 +142,7 @@ void AddUser(const InitOptions& options, const OrganizationDirectory& directory,
              const std::string& name) {
   const fs::path path = GetConfigPath(options.directory, name);
   if (!fs::exists(path)) directory.WriteUser(role, name);
+  directory.RemoveCredentialsToRenew(name, options.renews_certificates);
   directory.IssueMissingCredentials(role, name);
   std::cerr << std::format("as {}: export TERCET_CONFIG={}\n", GetRoleName(role), path.string());
   if (const auto url = FormatPostgresUrl(options.directory, name))
@@ -220,6 +223,8 @@ void AddInitCommand(CLI::App& app) {
       ->add_option("--revoke", options->revoked_names,
                    "Revoke the certificates of these nodes or users; those still listed get new ones")
       ->delimiter(',');
+  command->add_flag("--renew", options->renews_certificates,
+                    "Give the listed nodes and users new keys now; default: 90 days before they expire");
   CLI::Option* policy = command
                             ->add_option("--policy", options->policy_file,
                                          "The agreed federation file, which is copied with its schema")

@@ -1,3 +1,4 @@
+#include <openssl/crypto.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -5,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <cstdlib>
 #include <iostream>
 #include <system_error>
 
@@ -77,6 +79,8 @@ int main(int argument_count, char** arguments) {
   // Standard output carries only results. The variable SPDLOG_LEVEL sets the log level.
   spdlog::set_default_logger(spdlog::stderr_color_mt("tercet"));
   spdlog::cfg::load_env_levels();
+  // The library's default configuration file is in the directory where it was built.
+  if (secure_getenv("OPENSSL_CONF") == nullptr) OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
   tercet::RaiseOpenFileLimit();
   std::signal(SIGXFSZ, SIG_IGN);  // a file size limit fails the write, as a full disk does
   return tercet::RunCommandLine(argument_count, arguments);

@@ -157,7 +157,20 @@ CredentialFiles OrganizationDirectory::IssueMissingCredentials(Role role, const 
   return {.certificate = files.certificate.filename(), .private_key = files.private_key.filename()};
 }
 
+void OrganizationDirectory::RemoveCredentialsToRenew(const std::string& name, bool is_forced) const {
+  const CredentialFiles files = GetCredentialFiles(directory_, name);
+  if (!fs::exists(files.certificate)) return;
+  const std::string certificate = ReadFile(files.certificate);
+  if (!is_forced && !IsRenewalDue(certificate)) return;
+  WriteFileAtomically(directory_ / "renewed" / name / (ComputeCertificateFingerprint(certificate) + ".crt"),
+                      certificate);
+  fs::remove(files.certificate);
+}
+
 void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
+  for (const std::string& file_name : GetSystemFileSystem().ListDirectory(directory_ / "renewed" / name))
+    WriteFileAtomically(directory_ / "revoked" / file_name,
+                        ReadFile(directory_ / "renewed" / name / file_name));
   const CredentialFiles files = GetCredentialFiles(directory_, name);
   const std::string certificate = ReadFile(files.certificate);
   WriteFileAtomically(directory_ / "revoked" / (ComputeCertificateFingerprint(certificate) + ".crt"),

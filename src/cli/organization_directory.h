@@ -5,6 +5,7 @@
 //   federation.toml, schema.sql     a copy of the agreed policy
 //   members/ORGANIZATION.toml       each organization's address and CA certificate
 //   revoked/FINGERPRINT.crt         a revoked certificate
+//   renewed/NAME/FINGERPRINT.crt    an earlier certificate, which a revocation of NAME includes
 //   state/NAME/                     a node's state
 //
 // The configurations use relative paths, so the files NAME.* can be copied to another machine.
@@ -44,7 +45,7 @@ void CheckExistingCredentials(const std::filesystem::path& directory, const Peer
 // Throws UserError unless `directory` has the certificate of a node or user `name`.
 void CheckRevocable(const std::filesystem::path& directory, const std::string& name);
 
-// Existing keys are never replaced. Methods throw UserError if one belongs to another organization or role.
+// Methods throw UserError if one belongs to another organization or role.
 class OrganizationDirectory {
  public:
   // Creates `directory` and the CA unless they exist. `federation_file` is absolute or relative to
@@ -60,6 +61,8 @@ class OrganizationDirectory {
   void WriteUser(Role role, const std::string& name) const;
   // Returns paths relative to the directory.
   CredentialFiles IssueMissingCredentials(Role role, const std::string& name) const;
+  // Deletes the credentials of `name` if `is_forced` or IsRenewalDue, so that new ones are issued.
+  void RemoveCredentialsToRenew(const std::string& name, bool is_forced) const;
   // Moves the certificate to revoked/, and deletes its key. `name` must have passed CheckRevocable.
   void RevokeCredentials(const std::string& name) const;
   // Writes this organization's member file, and returns its content.

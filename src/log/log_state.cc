@@ -93,6 +93,7 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
     if (IsSnapshotDropped(owner, snapshot.snapshot_id))
       throw UserError("the snapshot was dropped or abandoned; add it again");
     if (FindSnapshotVersion(owner, snapshot.snapshot_id)) return;
+    if (!snapshot.business_date.empty()) ParseIsoDate(snapshot.business_date);
     if (!tables.insert(snapshot.table).second)
       throw UserError("the delivery has two snapshots of table " + snapshot.table);
     for (const auto& [version, later] : std::views::reverse(snapshots_)) {

@@ -41,9 +41,9 @@ void AddSubjectAttribute(X509& certificate, int nid, std::string_view value) {
   }
 }
 
-void AddExtension(X509& certificate, int nid, const char* value) {
+void AddExtension(X509& certificate, int nid, const char* value, X509V3_CTX* context = nullptr) {
   const OpenSslPtr<X509_EXTENSION, X509_EXTENSION_free> extension(
-      X509V3_EXT_nconf_nid(nullptr, nullptr, nid, value));
+      X509V3_EXT_nconf_nid(nullptr, context, nid, value));
   CheckOpenSsl(extension && X509_add_ext(&certificate, extension.get(), -1), "X509_add_ext");
 }
 
@@ -52,7 +52,13 @@ void AddHostName(X509& certificate, const std::string& host) {
   AddExtension(certificate, NID_subject_alt_name, ((ip_address ? "IP:" : "DNS:") + host).c_str());
 }
 
-void SignCertificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_key) {
+void SignCertificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key) {
+  // Strict verification requires key identifiers (RFC 5280, section 4.2.1). A CA of release 0.1.0 has none.
+  X509V3_CTX context;
+  X509V3_set_ctx(&context, &issuer, &certificate, nullptr, nullptr, 0);
+  AddExtension(certificate, NID_subject_key_identifier, "hash", &context);
+  if (X509_get_ext_by_NID(&issuer, NID_subject_key_identifier, -1) >= 0)
+    AddExtension(certificate, NID_authority_key_identifier, "keyid:always", &context);
   CheckOpenSsl(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)), "X509_set_issuer_name");
   CheckOpenSsl(X509_sign(&certificate, &issuer_key, nullptr), "X509_sign");
 }

@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 
 #include <array>
+#include <chrono>
 #include <ctime>
 #include <format>
 
@@ -89,6 +90,11 @@ std::string GetCertificateOrganization(const std::string& certificate) {
 
 int64_t GetCertificateExpiry(const std::string& certificate) {
   return ReadExpiry(*ParsePemCertificate(certificate));
+}
+
+bool IsRenewalDue(const std::string& certificate) {
+  constexpr std::chrono::seconds kRenewalPeriod = std::chrono::days(90);
+  return GetCertificateExpiry(certificate) - std::time(nullptr) < kRenewalPeriod.count();
 }
 
 Identity::Identity(Credentials credentials) : credentials_(std::move(credentials)) {

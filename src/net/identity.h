@@ -59,6 +59,9 @@ std::string GetCertificateOrganization(const std::string& certificate);
 // The Unix time at which a PEM certificate expires. Throws UserError if it is malformed.
 int64_t GetCertificateExpiry(const std::string& certificate);
 
+// Whether it expires within 90 days, or has expired. `tercet doctor` then warns, and `tercet init` renews it.
+bool IsRenewalDue(const std::string& certificate);
+
 struct Signer {
   Peer peer;
   int64_t certificate_expiry = 0;  // Unix time

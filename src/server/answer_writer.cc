@@ -41,16 +41,25 @@ void AppendCsvField(std::string& csv, const std::string& text) {
   csv += text.empty() || std::ranges::any_of(text, is_special) ? QuoteIdentifier(text) : text;
 }
 
-std::string FormatCsv(const PackedRows& answer) {
+// A spreadsheet may split unquoted text at a semicolon or a tab, so text is always quoted.
+void AppendSpreadsheetText(std::string& csv, const std::string& text) {
+  const size_t start = text.find_first_not_of(' ');
+  const bool is_formula = start != std::string::npos && text.find_first_of("=+-@\t\r\n") == start;
+  csv += QuoteIdentifier(is_formula ? "'" + text : text);
+}
+
+std::string FormatCsv(const PackedRows& answer, decltype(&AppendCsvField) append_text = AppendCsvField) {
   std::string csv;
   for (const std::string& name : answer.column_names) {
-    AppendCsvField(csv, name);
+    append_text(csv, name);
     csv += ',';
   }
   csv.back() = '\n';
   answer.VisitRows([&](const SqlRow& row) {
     for (size_t column = 0; column < row.size(); ++column) {
-      if (!IsNull(row[column])) AppendCsvField(csv, FormatValue(row[column], answer.column_types[column]));
+      const auto append_field =
+          answer.column_types[column].kind == TypeKind::kVarchar ? append_text : AppendCsvField;
+      if (!IsNull(row[column])) append_field(csv, FormatValue(row[column], answer.column_types[column]));
       csv += ',';
     }
     csv.back() = '\n';
@@ -161,6 +170,8 @@ std::string FormatAnswer(const PackedRows& answer, AnswerFormat format, const st
       return FormatTable(answer);
     case AnswerFormat::kCsv:
       return FormatCsv(answer);
+    case AnswerFormat::kSpreadsheet:
+      return "\xEF\xBB\xBF" + FormatCsv(answer, AppendSpreadsheetText);
     case AnswerFormat::kJson:
       return FormatJsonArray(answer);
     case AnswerFormat::kParquet:

@@ -35,4 +35,8 @@ std::string FormatUnixTime(int64_t unix_time) {
   return fmt::format("{:%F %T} UTC", time);
 }
 
+std::string DescribeExpiry(int64_t unix_time) {
+  return "its certificate expires at " + FormatUnixTime(unix_time) + "; repeat `tercet init` to renew it";
+}
+
 }  // namespace tercet

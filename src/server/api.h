@@ -52,6 +52,9 @@ struct SnapshotInfo {
   int64_t unix_time = 0;
   bool is_pinned = false;  // by an unfinished batch, or by an approval of that version
   bool is_dropped = false;
+  std::string business_date;
+  bool is_usable = true;    // under the running policy
+  bool is_current = false;  // batches read it by default
 };
 
 struct AddedSnapshot {
@@ -211,5 +214,8 @@ struct Diagnosis {
   bool is_healthy = false;
   std::string detail;
 };
+
+// Diagnosis::detail for a certificate that expires at `unix_time`.
+std::string DescribeExpiry(int64_t unix_time);
 
 }  // namespace tercet

@@ -10,11 +10,14 @@ bool IsDiskAlmostFull(const std::filesystem::path& directory) {
 
 void ServeNodeDescription(Transport& transport, const Federation& federation,
                           const std::filesystem::path& state_directory) {
-  ServeMethod(transport, kDescribeNode,
-              [policy_hash = federation.policy_hash, state_directory](const std::string& /*filler*/) {
-                return NodeDescription{TERCET_VERSION, policy_hash, std::time(nullptr),
-                                       IsDiskAlmostFull(state_directory)};
-              });
+  ServeMethod(
+      transport, kDescribeNode,
+      [policy_hash = federation.policy_hash, state_directory,
+       certificate = transport.GetIdentity().GetCredentials().certificate](const std::string& /*filler*/) {
+        return NodeDescription{TERCET_VERSION, policy_hash, std::time(nullptr),
+                               IsDiskAlmostFull(state_directory),
+                               IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
+      });
 }
 
 std::vector<EgressRow> ReadEgressRows(Transport& transport, const std::optional<std::string>& batch_id) {

@@ -117,10 +117,11 @@ struct NodeDescription {
   std::string policy_hash;
   int64_t unix_time = 0;
   bool is_disk_almost_full = false;
+  int64_t imminent_expiry = 0;  // the Unix time at which its certificate expires, if IsRenewalDue
 };
 // With defaults, so that a node of another version can still report that version.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeDescription, program_version, policy_hash, unix_time,
-                                                is_disk_almost_full)
+                                                is_disk_almost_full, imminent_expiry)
 
 // Also between coordinators. The request is filler that measures the link's bandwidth.
 inline constexpr Method<std::string, NodeDescription> kDescribeNode{

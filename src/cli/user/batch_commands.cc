@@ -169,7 +169,7 @@ void AddQuerySelection(CLI::App& command, BatchOptions& options) {
 
 void AddAnswerOptions(CLI::App& command, AnswerOptions& options) {
   command.add_option("--format", options.format, "Default: csv with --output-directory, else table")
-      ->check(CLI::IsMember({"table", "csv", "json", "parquet"}));
+      ->check(CLI::IsMember({"table", "csv", "spreadsheet", "json", "parquet"}));
   command
       .add_option("-o,--output-directory", options.output_directory,
                   "Write one file per answer, and BATCH.provenance.json")

@@ -121,8 +121,9 @@ std::string GetFormatName(const AnswerOptions& options) {
 std::filesystem::path GetAnswerPath(const AnswerOptions& options, const std::string& name, bool is_partial,
                                     const std::string& format) {
   ValidateQueryName(name);  // another organization may have chosen it
+  const std::string extension = format == "spreadsheet" ? "csv" : format;
   return options.output_directory /
-         (name + (is_partial ? ".partial." : ".") + (format == "table" ? "txt" : format));
+         (name + (is_partial ? ".partial." : ".") + (format == "table" ? "txt" : extension));
 }
 
 // An earlier batch's file must not pass for the answer of a query that has none, or whose fetch fails.
@@ -148,6 +149,7 @@ void WriteOneAnswer(const PackedRows& answer, const std::string& name, const std
                     const AnswerOptions& options, bool has_heading, bool is_partial) {
   static const std::map<std::string, AnswerFormat> kFormats = {{"table", AnswerFormat::kTable},
                                                                {"csv", AnswerFormat::kCsv},
+                                                               {"spreadsheet", AnswerFormat::kSpreadsheet},
                                                                {"json", AnswerFormat::kJson},
                                                                {"parquet", AnswerFormat::kParquet}};
   const std::string format = GetFormatName(options);

@@ -19,7 +19,7 @@ std::string FormatBatchList(const std::vector<BatchStatus>& statuses);
 BatchStatus WaitWithProgress(Client& client, const std::string& batch_id);
 
 struct AnswerOptions {
-  std::string format;  // "table", "csv", "json" or "parquet"; empty: "csv" in a directory, else "table"
+  std::string format;                      // a value of --format; empty: "csv" in a directory, else "table"
   std::filesystem::path output_directory;  // empty: standard output
 };
 

@@ -9,6 +9,7 @@
 #include "cli/user/client_options.h"
 #include "common/error.h"
 #include "common/text_table.h"
+#include "net/node_config.h"
 #include "server/api_json.h"
 
 namespace tercet {
@@ -126,6 +127,9 @@ std::vector<Diagnosis> CollectDiagnoses(const ClientOptions& options) {
     const std::unique_ptr<Client> client = options.MakeClient();
     diagnoses.push_back(
         {std::exchange(subject, "coordinator"), true, "the federation file, certificate and key agree"});
+    const Credentials user = LoadCredentials(LoadClientConfig(options.GetConfigPath()).credentials);
+    if (IsRenewalDue(user.certificate))
+      diagnoses.push_back({"user", false, DescribeExpiry(GetCertificateExpiry(user.certificate))});
     std::ranges::move(client->Diagnose(), std::back_inserter(diagnoses));
   } catch (const std::runtime_error& error) {
     diagnoses.push_back({subject, false, error.what()});

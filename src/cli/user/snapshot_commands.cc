@@ -133,7 +133,7 @@ void RunAdd(const AddOptions& options) {
   if (options.table_directories.empty() && options.paths.empty() && !options.is_empty) {
     throw UserError("name the snapshot's files, or pass --empty for a snapshot without rows");
   }
-  if (!options.request.business_date.empty()) ParseDate("--as-of", options.request.business_date);
+  if (!options.request.business_date.empty()) ParseIsoDate(options.request.business_date);
   const std::unique_ptr<Client> client = options.client.MakeClient();
   const std::vector<AddSnapshotRequest> requests = MakeAddRequests(options, *client);
   const std::vector<AddedSnapshot> added = client->AddSnapshots(requests);
@@ -165,14 +165,21 @@ void RunList(const ListOptions& options) {
     std::cout << FormatJson(snapshots);
     return;
   }
-  TextTable table{
-      {{"version", true}, {"table"}, {"owner"}, {"row bound", true}, {"added (UTC)"}, {"pinned"}}};
+  TextTable table{{{"version", true},
+                   {"table"},
+                   {"owner"},
+                   {"row bound", true},
+                   {"added (UTC)"},
+                   {"pinned"},
+                   {"usable"},
+                   {"as of"}}};
   for (const SnapshotInfo& snapshot : snapshots) {
     table.rows.push_back(
         {std::to_string(snapshot.version), snapshot.table, snapshot.owner,
          std::to_string(snapshot.manifest.row_bound),
          std::format("{:%F %T}", std::chrono::sys_seconds(std::chrono::seconds(snapshot.unix_time))),
-         snapshot.is_pinned ? "yes" : "no"});
+         snapshot.is_pinned ? "yes" : "no", snapshot.is_usable ? "yes" : "no: other policy",
+         snapshot.business_date});
   }
   std::cout << FormatTextTable(table);
 }

@@ -16,7 +16,8 @@ std::vector<SnapshotInfo> ListExpiredSnapshots(const std::vector<SnapshotInfo>& 
     if (snapshot.owner != owner || (!table.empty() && snapshot.table != table)) continue;
     const bool is_recent = rule.kept_days > 0 && std::chrono::seconds(unix_time - snapshot.unix_time) <
                                                      std::chrono::days(rule.kept_days);
-    if (newer_counts[snapshot.table]++ >= std::max<size_t>(rule.kept_count, 1) && !is_recent)
+    if (newer_counts[snapshot.table]++ >= std::max<size_t>(rule.kept_count, 1) && !is_recent &&
+        !snapshot.is_current)
       expired.push_back(snapshot);
   }
   std::ranges::reverse(expired);

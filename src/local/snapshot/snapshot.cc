@@ -4,6 +4,7 @@
 #include <bit>
 #include <format>
 
+#include "catalog/policy_change.h"
 #include "common/error.h"
 #include "local/snapshot/snapshot_json.h"
 #include "local/snapshot/table_columns.h"
@@ -23,7 +24,12 @@ void UpgradeSnapshot(nlohmann::json& json) {
 std::string FormatSegmentQuery(const TableDefinition& table, const Segment& segment,
                                const std::vector<std::filesystem::path>& paths,
                                std::optional<IndexRange> rows) {
-  std::string query = "FROM " + FormatParquetSource(paths, GetSegmentColumns(table), rows);
+  std::vector<NamedColumn> columns = GetSegmentColumns(table);
+  std::string query = "SELECT *";
+  for (const NamedColumn& column : std::span(columns).last(segment.missing_column_count))
+    query += std::format(", NULL::{} AS {}", column.type.name, QuoteIdentifier(column.name));
+  columns.resize(columns.size() - segment.missing_column_count);
+  query += " FROM " + FormatParquetSource(paths, columns, rows);
   std::vector<std::string> conditions;
   for (const auto& [column, dates] : segment.deleted_dates) {
     for (const int64_t date : dates) {
@@ -36,6 +42,20 @@ std::string FormatSegmentQuery(const TableDefinition& table, const Segment& segm
 }
 
 }  // namespace
+
+Snapshot WidenSnapshot(Snapshot snapshot, const TableDefinition& table) {
+  if (table.is_public || snapshot.manifest.columns.size() >= table.columns.size()) return snapshot;
+  for (Bucket& bucket : snapshot.buckets) {
+    for (Segment& segment : bucket)
+      segment.missing_column_count += table.columns.size() - snapshot.manifest.columns.size();
+  }
+  snapshot.manifest = WidenManifest(std::move(snapshot.manifest), table);
+  // Without summaries, the next append rewrites all rows.
+  snapshot.key_counts.clear();
+  snapshot.columns.clear();
+  snapshot.append_count = 0;
+  return snapshot;
+}
 
 std::vector<Segment> ListSegments(const Snapshot& snapshot) {
   std::vector<Segment> segments;
@@ -61,7 +81,9 @@ std::string FormatBucketSource(const TableDefinition& table, const Bucket& bucke
                                const std::vector<std::filesystem::path>& paths,
                                std::optional<IndexRange> rows) {
   Check(paths.size() == bucket.size(), "paths is not parallel to the bucket's segments");
-  const auto is_complete = [](const Segment& segment) { return segment.deleted_dates.empty(); };
+  const auto is_complete = [](const Segment& segment) {
+    return segment.deleted_dates.empty() && segment.missing_column_count == 0;
+  };
   if ((!rows || bucket.size() == 1) && std::ranges::all_of(bucket, is_complete))
     return FormatParquetSource(paths, GetSegmentColumns(table), rows);
   std::vector<std::string> queries;

@@ -25,6 +25,7 @@ struct Segment {
   // The file's rows with one of these dates are not part of the snapshot.
   DatesByColumn deleted_dates;
   uint64_t deleted_row_count = 0;
+  size_t missing_column_count = 0;  // the table's last columns were added after the file, and are NULL
 
   bool operator==(const Segment&) const = default;
 };
@@ -65,6 +66,9 @@ struct Snapshot {
   uint64_t append_count = 0;         // since all rows were last written
   std::set<uint64_t> source_hashes;  // SourceFile::content_hash of the files that its rows came from
 };
+
+// `snapshot` with NULL in the columns that were appended to `table` since.
+Snapshot WidenSnapshot(Snapshot snapshot, const TableDefinition& table);
 
 std::vector<Segment> ListSegments(const Snapshot& snapshot);
 // Includes deleted rows, as the row ranges of FormatBucketSource do.

@@ -17,10 +17,10 @@
 #include "server/coordinator/ledger_registry.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/party_capacity.h"
-#include "server/coordinator/public_segments.h"
-#include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/policy_service.h"
+#include "server/coordinator/public_segments.h"
 #include "server/coordinator/purged_outputs.h"
+#include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/snapshot_import.h"
 #include "server/monitoring/coordinator_monitor.h"
 #include "server/node_report.h"
@@ -95,10 +95,10 @@ class Coordinator : public Node {
     ServeUsers();
     ServePolicy();
     // Before the loops start, since it may throw.
-    monitor_.emplace(
-        config,
-        WebSources{context_, executor_, status_service_, egress_attribution_, [this] { CheckReadiness(); }},
-        replicas_);
+    monitor_.emplace(config,
+                     WebSources{context_, executor_, status_service_, egress_attribution_, ledger_registry_,
+                                [this] { CheckReadiness(); }},
+                     replicas_);
     StartLoops(options);
     transport_.StartServing();
     log_.Start();

@@ -113,6 +113,7 @@ std::optional<std::string> FindNodeProblem(const NodeDescription& node, const st
   if (const int64_t skew = node.unix_time - unix_time; std::abs(skew) > kMaxClockSkewSeconds)
     return std::format("its clock differs by {} s from this coordinator's", skew);
   if (node.is_disk_almost_full) return DescribeFullDisk();
+  if (node.imminent_expiry != 0) return DescribeExpiry(node.imminent_expiry);
   return std::nullopt;
 }
 
@@ -173,6 +174,16 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
            ? policy_hash
            : "the client's federation file or schema differs from the coordinator's"},
       DiagnoseLog(context)};
+
+  if (const std::string& own = context.transport.GetIdentity().GetCredentials().certificate;
+      IsRenewalDue(own))
+    diagnoses.push_back({"certificate", false, DescribeExpiry(GetCertificateExpiry(own))});
+  for (const auto& [name, organization] : context.federation.organizations) {
+    if (!IsRenewalDue(organization.ca_certificate)) continue;
+    diagnoses.push_back({"CA of " + name, false,
+                         std::format("it expires at {}; see \"Key rotation\" in docs/log.md",
+                                     FormatUnixTime(GetCertificateExpiry(organization.ca_certificate)))});
+  }
 
   std::vector<std::pair<std::string, Endpoint>> nodes;
   const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();

@@ -38,14 +38,14 @@ LedgerRegistry::Content LedgerRegistry::LoadContent(uint64_t last_batch_index) c
 }
 
 void LedgerRegistry::UpdateLedgers(bool asks_all) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock update_lock(update_mutex_);
   if (const auto now = std::chrono::steady_clock::now(); now >= next_poll_time_) {
     next_poll_time_ = now + kPollInterval;
     asks_all = true;
   }
   const uint64_t last_batch_index =
       context_.log.ReadState([](const LogState& state) { return state.GetLastBatchIndex(); });
-  Content& content = content_ ? *content_ : content_.emplace(LoadContent(last_batch_index));
+  Content content = content_ ? *content_ : LoadContent(last_batch_index);
   const std::vector<WorkerAddress> workers = context_.ListLiveWorkers();
   std::vector<std::string> ids(workers.size());
   RunInParallel(workers.size(), [&](size_t index) {
@@ -63,6 +63,10 @@ void LedgerRegistry::UpdateLedgers(bool asks_all) {
       if (!previous_id.empty() && previous_id != ids[index]) content.losses[name] = last_batch_index;
     }
     if (content.workers.contains(name)) content.workers[name].last_log_index = last_batch_index;
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    content_ = content;
   }
   if (content == stored_content_) return;
   try {
@@ -86,6 +90,16 @@ std::vector<MissingLedger> LedgerRegistry::ListMissingLedgers(
   for (const auto& [name, index] : unreachable) missing.push_back({name, /*is_lost=*/false, index});
   for (const auto& [name, index] : content.losses) missing.push_back({name, /*is_lost=*/true, index});
   return missing;
+}
+
+std::vector<WorkerStatus> LedgerRegistry::ListKnownWorkers() const {
+  std::vector<WorkerStatus> workers = context_.runtime.ListWorkers();
+  const std::scoped_lock lock(mutex_);
+  if (!content_) return workers;
+  for (const auto& [name, ledger] : content_->workers) {
+    if (std::ranges::count(workers, name, &WorkerStatus::name) == 0) workers.push_back({.name = name});
+  }
+  return workers;
 }
 
 }  // namespace tercet

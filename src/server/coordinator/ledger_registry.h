@@ -24,6 +24,9 @@ class LedgerRegistry {
   // The ledgers that were lost, and those of `unreachable_workers` and of registered workers that are down.
   std::vector<MissingLedger> ListMissingLedgers(const std::vector<std::string>& unreachable_workers) const;
 
+  // RuntimeCoordinator::ListWorkers, and the registered workers that have been silent since this start.
+  std::vector<WorkerStatus> ListKnownWorkers() const;
+
  private:
   struct Ledger {
     std::string id;
@@ -44,6 +47,7 @@ class LedgerRegistry {
 
   const CoordinatorContext& context_;
   ChecksummedStore store_;
+  std::mutex update_mutex_;  // locked before mutex_, which guards content_ and is not held during calls
   mutable std::mutex mutex_;
   std::optional<Content> content_;
   std::optional<Content> stored_content_;

@@ -30,7 +30,8 @@ SnapshotInfo DescribeSnapshot(const LogState& state, uint64_t version) {
           snapshot.record->manifest,
           snapshot.unix_time,
           state.FindPinningBatch(version).has_value(),
-          snapshot.is_dropped};
+          snapshot.is_dropped,
+          snapshot.record->business_date};
 }
 
 // Each attempt of a request has its own snapshot ID, which starts with the request's ID.
@@ -177,6 +178,12 @@ class TableImporter {
                       "--append or --replace",
                       context_.organization, request_.table));
     }
+    if (!request_.business_date.empty() && request_.business_date < previous_->record->business_date) {
+      throw UserError(
+          std::format("{} already holds the delivery for {}, so --as-of {} needs all of its rows, without "
+                      "--append or --replace",
+                      request_.table, previous_->record->business_date, request_.business_date));
+    }
     replicas_.RequireSegments(*previous_);
     return replicas_.LoadSnapshot(previous_->record->snapshot_id);
   }
@@ -305,9 +312,13 @@ std::vector<SnapshotInfo> ListSnapshots(const CoordinatorContext& context) {
     snapshots.reserve(state.GetSnapshots().size());
     const std::set<uint64_t> approved_versions =
         state.ListVersionsPinnedByApprovals(context.federation.policy_hash);
+    const SnapshotVersions latest_versions = state.GetLatestVersions(context.federation.policy_hash);
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       snapshots.push_back(DescribeSnapshot(state, version));
       snapshots.back().is_pinned |= approved_versions.contains(version);
+      snapshots.back().is_usable = snapshot.policy_hashes.contains(context.federation.policy_hash);
+      snapshots.back().is_current =
+          FindVersion(latest_versions, snapshot.record->table, snapshot.owner) == version;
     }
     return snapshots;
   });

@@ -109,7 +109,9 @@ Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
     }
     return state.GetSnapshots().at(found.value());
   };
-  return LoadList(context_.log.ReadState(find_snapshot)).snapshot;
+  const Snapshot snapshot = LoadList(context_.log.ReadState(find_snapshot)).snapshot;
+  const auto table = context_.federation.tables.find(snapshot.table);
+  return table == context_.federation.tables.end() ? snapshot : WidenSnapshot(snapshot, table->second);
 }
 
 SnapshotReplicas::StoredList SnapshotReplicas::LoadList(const LoggedSnapshot& snapshot) {

@@ -13,6 +13,7 @@ namespace tercet {
 namespace {
 
 constexpr std::chrono::milliseconds kSampleInterval{100};
+constexpr double kMaxStartDelaySeconds = 2;  // the log has whole seconds
 // Part of each key, so that a release with another format ignores the stored values.
 constexpr int kFormatVersion = 1;
 
@@ -49,7 +50,13 @@ void BatchHistory::SampleBatches() {
       context_.log.ReadState([](const LogState& state) { return state.GetUnfinishedBatchIds(); });
   {
     const std::scoped_lock lock(mutex_);
-    for (const std::string& batch_id : batch_ids) timelines_.try_emplace(batch_id, time);
+    for (const std::string& batch_id : batch_ids) {
+      if (timelines_.contains(batch_id)) continue;
+      // After a restart, the batch is older than its first sample.
+      const auto acceptance_time = static_cast<double>(context_.GetBatch(batch_id).unix_time);
+      const bool is_resumed = time - acceptance_time > kMaxStartDelaySeconds;
+      timelines_.try_emplace(batch_id, is_resumed ? acceptance_time : time).first->second.SkipTo(time);
+    }
     for (const std::string& batch_id : std::views::keys(timelines_)) batch_ids.insert(batch_id);
   }
   for (const std::string& batch_id : batch_ids) SampleBatch(batch_id, time);

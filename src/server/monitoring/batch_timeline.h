@@ -1,6 +1,7 @@
 // When each part of a batch ran and what the batch waited for, as one coordinator observed it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
@@ -19,6 +20,8 @@ class BatchTimeline {
 
   explicit BatchTimeline(double start_time) : start_time_(start_time), end_time_(start_time) {}
 
+  // Attributes the period since the previous sample to nothing.
+  void SkipTo(double time) { end_time_ = std::max(end_time_, time); }
   // Attributes the period since the previous sample to what `progress` shows. Times are Unix times in
   // seconds.
   void AddSample(double time, const BatchProgress& progress);

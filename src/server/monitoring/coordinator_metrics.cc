@@ -28,6 +28,20 @@ void AddLogMetrics(const LogState& state, std::vector<Metric>& metrics) {
        outcomes});
 }
 
+Metric MakeBusinessDateMetric(const LogState& state, const std::string& policy_hash) {
+  Metric metric{"tercet_input_business_date_seconds",
+                "The business date of the latest delivery, as a Unix time"};
+  for (const auto& [table, parts] : state.GetLatestVersions(policy_hash)) {
+    for (const auto& [owner, version] : parts) {
+      const std::string& date = state.GetSnapshots().at(version).record->business_date;
+      if (date.empty()) continue;
+      const std::chrono::duration<double> time = std::chrono::days(ParseIsoDate(date));
+      metric.samples.push_back({time.count(), {{"table", table}, {"owner", owner}}});
+    }
+  }
+  return metric;
+}
+
 void AddWorkerMetrics(const std::vector<WorkerStatus>& workers, std::vector<Metric>& metrics) {
   Metric liveness{"tercet_worker_up", "Whether the worker sends heartbeats"};
   Metric tasks{"tercet_worker_running_tasks", "Tasks that the worker is running"};
@@ -55,14 +69,15 @@ void AddBatchMetrics(const std::set<std::string>& batch_ids, const BatchExecutor
 }  // namespace
 
 std::vector<Metric> CollectCoordinatorMetrics(const CoordinatorContext& context,
-                                              const BatchExecutor& executor,
-                                              const SnapshotReplicas& replicas) {
+                                              const BatchExecutor& executor, const SnapshotReplicas& replicas,
+                                              const std::vector<WorkerStatus>& workers) {
   std::vector<Metric> metrics;
   const std::set<std::string> batch_ids = context.log.ReadState([&](const LogState& state) {
     AddLogMetrics(state, metrics);
+    metrics.push_back(MakeBusinessDateMetric(state, context.federation.policy_hash));
     return state.GetUnfinishedBatchIds();
   });
-  AddWorkerMetrics(context.runtime.ListWorkers(), metrics);
+  AddWorkerMetrics(workers, metrics);
   AddBatchMetrics(batch_ids, executor, metrics);
   if (const auto count = replicas.GetHealth().min_replica_count) {
     metrics.push_back({"tercet_snapshot_min_replicas",

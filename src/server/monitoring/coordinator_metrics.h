@@ -10,7 +10,7 @@ namespace tercet {
 
 // Query outcomes are the log's: a data-dependent error counts as released, also at the recipient (I6).
 std::vector<Metric> CollectCoordinatorMetrics(const CoordinatorContext& context,
-                                              const BatchExecutor& executor,
-                                              const SnapshotReplicas& replicas);
+                                              const BatchExecutor& executor, const SnapshotReplicas& replicas,
+                                              const std::vector<WorkerStatus>& workers);
 
 }  // namespace tercet

@@ -15,7 +15,8 @@ CoordinatorMonitor::CoordinatorMonitor(const NodeConfig& config, const WebSource
   metrics_server_ =
       StartMetricsServer(config, sources.context.federation, sources.context.transport,
                          {sources.check_readiness, [sources, &replicas] {
-                            return CollectCoordinatorMetrics(sources.context, sources.executor, replicas);
+                            return CollectCoordinatorMetrics(sources.context, sources.executor, replicas,
+                                                             sources.ledger_registry.ListKnownWorkers());
                           }});
   diagnoses_.push_back({"metrics", metrics_server_ != nullptr,
                         metrics_server_

@@ -10,6 +10,7 @@
 
 #include "common/error.h"
 #include "net/address.h"
+#include "net/openssl.h"
 
 namespace tercet {
 namespace {
@@ -29,6 +30,17 @@ const httplib::Headers kResponseHeaders = {
     {"Referrer-Policy", "no-referrer"},
     {"Cache-Control", "no-store"}};
 
+// The library loads only the first certificate of `pem`.
+void AddIntermediateCertificates(SSL_CTX* context, const std::string& pem) {
+  constexpr std::string_view kHeader = "-----BEGIN CERTIFICATE-----";
+  for (size_t offset = pem.find(kHeader, pem.find(kHeader) + 1); offset != std::string::npos;
+       offset = pem.find(kHeader, offset + 1)) {
+    const CertificatePtr certificate = ParsePemCertificate(std::string_view(pem).substr(offset));
+    if (SSL_CTX_add1_chain_cert(context, certificate.get()) != 1)
+      throw UserError("an intermediate certificate is unusable: " + TakeOpenSslError());
+  }
+}
+
 std::unique_ptr<httplib::Server> CreateServer(const std::optional<Credentials>& credentials) {
   if (!credentials) return std::make_unique<httplib::Server>();
   auto server = std::make_unique<httplib::SSLServer>(
@@ -39,6 +51,7 @@ std::unique_ptr<httplib::Server> CreateServer(const std::optional<Credentials>& 
   if (!server->is_valid())
     throw UserError("the certificate or its private key is malformed, or they do not match");
   SSL_CTX_set_min_proto_version(static_cast<SSL_CTX*>(server->tls_context()), TLS1_3_VERSION);
+  AddIntermediateCertificates(static_cast<SSL_CTX*>(server->tls_context()), credentials->certificate);
   return server;
 }
 

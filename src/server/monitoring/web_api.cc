@@ -1,5 +1,6 @@
 #include "server/monitoring/web_api.h"
 
+#include <charconv>
 #include <format>
 #include <ranges>
 
@@ -34,13 +35,23 @@ std::string GetParameter(const HttpRequest& request, const std::string& name) {
   return parameter->second;
 }
 
+// The list holds the batches that were accepted before this log entry.
+uint64_t GetListEnd(const HttpRequest& request) {
+  if (!request.parameters.contains("before")) return UINT64_MAX;
+  const std::string text = GetParameter(request, "before");
+  uint64_t log_index = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), log_index);
+  if (error != std::errc() || end != text.data() + text.size())
+    throw UserError("the parameter before is not a log index");
+  return log_index;
+}
+
 nlohmann::json SummarizeBatch(const BatchStatus& status) {
   std::map<std::string, size_t> query_counts;
   for (const QueryStatus& query : status.queries) ++query_counts[FormatQueryState(query.state)];
-  return {{"batch_id", status.batch_id},
-          {"query_counts", query_counts},
-          {"task_count", status.task_count},
-          {"finished_task_count", status.finished_task_count}};
+  return {{"batch_id", status.batch_id},     {"log_index", status.log_index},
+          {"unix_time", status.unix_time},   {"query_counts", query_counts},
+          {"task_count", status.task_count}, {"finished_task_count", status.finished_task_count}};
 }
 
 }  // namespace
@@ -55,7 +66,9 @@ HttpResponse WebApi::HandleRequest(const HttpRequest& request) {
   } catch (const UserError& error) {
     return {.status = 401, .body = error.what()};
   }
-  if (request.path == "/api/organization") return MakeJsonResponse(DescribeOrganization(user));
+  if (request.path == "/api/organization")
+    return MakeJsonResponse(DescribeOrganization(user, GetListEnd(request)));
+  sources_.check_readiness();  // until then, a finished batch may look unfinished
 
   const auto get_batch = [&] {
     const std::string batch_id = GetParameter(request, "batch");
@@ -76,7 +89,7 @@ HttpResponse WebApi::HandleRequest(const HttpRequest& request) {
   return MakeJsonResponse(DescribeEgress(get_batch()));
 }
 
-nlohmann::json WebApi::DescribeOrganization(const Peer& user) const {
+nlohmann::json WebApi::DescribeOrganization(const Peer& user, uint64_t end_log_index) const {
   const CoordinatorContext& context = sources_.context;
   nlohmann::json result = {{"organization", context.organization},
                            {"user", user.name},
@@ -90,13 +103,18 @@ nlohmann::json WebApi::DescribeOrganization(const Peer& user) const {
   } catch (const EnvironmentError& error) {
     result["problem"] = error.what();
   }
-  for (const WorkerStatus& worker : context.runtime.ListWorkers()) {
+  for (const WorkerStatus& worker : sources_.ledger_registry.ListKnownWorkers()) {
     result["workers"].push_back({{"name", worker.name},
                                  {"is_live", worker.is_live},
                                  {"local_task_count", worker.local_run_count},
                                  {"secret_task_count", worker.secret_run_count}});
   }
-  const std::vector<LoggedBatch> batches = context.ListBatches([](const LoggedBatch&) { return true; });
+  if (!result["problem"].is_null()) return result;
+  if (const std::string reason = context.log.GetStallReason(); !reason.empty())
+    result["problem"] = "This page may be out of date: the log is waiting for " + reason;
+  const std::vector<LoggedBatch> batches =
+      context.ListBatches([&](const LoggedBatch& batch) { return batch.log_index < end_log_index; });
+  result["has_older_batches"] = batches.size() > kMaxListedBatchCount;
   for (const LoggedBatch& batch : batches | std::views::reverse | std::views::take(kMaxListedBatchCount)) {
     result["batches"].push_back(SummarizeBatch(sources_.status_service.DescribeBatch(batch)));
   }
@@ -105,7 +123,6 @@ nlohmann::json WebApi::DescribeOrganization(const Peer& user) const {
 
 nlohmann::json WebApi::DescribeBatch(const LoggedBatch& batch) const {
   nlohmann::json result = sources_.status_service.DescribeBatch(batch);
-  result["submitter"] = batch.submitter;
   result["timeline"] = history_.LoadTimeline(batch);
   return result;
 }
@@ -123,7 +140,11 @@ nlohmann::json WebApi::DescribeEgress(const LoggedBatch& batch) const {
     rows.push_back(
         {{"class", egress_class}, {"recipient", recipient}, {"rule", rule}, {"bytes", byte_count}});
   }
-  return {{"rows", std::move(rows)}, {"unreachable_nodes", report.unreachable_nodes}};
+  std::set<std::string> missing_nodes;
+  for (const MissingLedger& ledger : sources_.ledger_registry.ListMissingLedgers(report.unreachable_nodes)) {
+    if (ledger.last_log_index >= batch.log_index) missing_nodes.insert(ledger.node);
+  }
+  return {{"rows", std::move(rows)}, {"unreachable_nodes", missing_nodes}};
 }
 
 }  // namespace tercet

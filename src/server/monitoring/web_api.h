@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "server/coordinator/ledger_registry.h"
 #include "server/monitoring/batch_history.h"
 #include "server/monitoring/http_server.h"
 
@@ -15,6 +16,7 @@ struct WebSources {
   const BatchExecutor& executor;
   const BatchStatusService& status_service;
   EgressAttribution& egress_attribution;
+  const LedgerRegistry& ledger_registry;
   std::function<void()> check_readiness;  // throws EnvironmentError with the reason
 };
 
@@ -27,7 +29,7 @@ class WebApi {
   HttpResponse HandleRequest(const HttpRequest& request);
 
  private:
-  nlohmann::json DescribeOrganization(const Peer& user) const;
+  nlohmann::json DescribeOrganization(const Peer& user, uint64_t end_log_index) const;
   nlohmann::json DescribeBatch(const LoggedBatch& batch) const;
   nlohmann::json DescribeEgress(const LoggedBatch& batch) const;
 

@@ -90,6 +90,7 @@ constexpr std::string_view kFunctions = R"sql(
 CREATE MACRO regexp_full_match(text, pattern) AS regexp_matches(text, pattern);
 CREATE MACRO current_database() AS 'tercet';
 CREATE MACRO current_schema() AS 'public';
+CREATE MACRO current_schemas(includes_implicit) AS if(includes_implicit, ['pg_catalog', 'public'], ['public']);
 CREATE MACRO current_setting(setting_name) AS
   if(setting_name = 'default_table_access_method', 'heap', error('current_setting is not supported; use SHOW'));
 CREATE MACRO format_type(type_oid, modifier) AS

@@ -21,6 +21,8 @@ class Executor {
 
   // The result's columns, if it has any; rows are ignored. Admits no query, and changes no setting.
   virtual std::optional<RowSet> DescribeStatement(const std::string& sql) = 0;
+  // The type that the context of the parameter in `sql`, which has exactly one, requires; VARCHAR if none.
+  virtual SqlType InferParameterType(const std::string& /*sql*/) { return kVarcharType; }
   virtual StatementResult ExecuteStatement(const std::string& sql) = 0;
 };
 

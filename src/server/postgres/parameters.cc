@@ -5,6 +5,7 @@
 #include <charconv>
 #include <format>
 #include <limits>
+#include <regex>
 
 #include "server/postgres/error.h"
 #include "server/postgres/messages.h"
@@ -179,6 +180,11 @@ size_t GetParameterNumber(const SqlToken& token) {
 
 std::string FormatParameter(TypeOid type, bool is_binary, std::optional<std::string_view> value) {
   if (!value) return "NULL";
+  // JDBC's setDate appends the offset of the time zone, which PostgreSQL ignores in a date.
+  static const std::regex kZonedDate(R"(\d{4}-\d\d-\d\d [+-]\d\d(:\d\d){0,2})");
+  if (!is_binary && (type == kUnspecified || type == kDate) &&
+      std::regex_match(value->begin(), value->end(), kZonedDate))
+    return ConvertTextValue(kDate, value->substr(0, value->find(' ')));
   if (IsStringType(type)) return QuoteText(*value);
   if (!is_binary) return ConvertTextValue(type, *value);
   FieldReader reader(*value);

@@ -61,6 +61,22 @@ std::vector<std::string> ReadParameterLiterals(FieldReader& reader, const std::v
   return literals;
 }
 
+// Clients such as asyncpg leave the types open, and encode their values as the server describes them.
+void InferParameterTypes(Executor& executor, const std::string& sql, std::vector<TypeOid>& types) {
+  constexpr size_t kMaxInferredCount = 64;  // each takes one binding of the statement
+  if (std::ranges::count(types, TypeOid::kUnspecified) == 0) return;
+  std::vector<std::string> literals(types.size());
+  std::ranges::transform(types, literals.begin(), FormatPlaceholder);
+  if (!executor.DescribeStatement(BindParameters(sql, literals))) return;
+  for (size_t index = 0; index < std::min(types.size(), kMaxInferredCount); ++index) {
+    if (types[index] != TypeOid::kUnspecified) continue;
+    const std::string placeholder = std::exchange(literals[index], "$1");
+    const SqlType type = executor.InferParameterType(BindParameters(sql, literals));
+    if (IsExactType(type) || type.kind == TypeKind::kDouble) types[index] = GetResultType(type).oid;
+    literals[index] = placeholder;
+  }
+}
+
 // The body of Describe and Close: whether it names a statement rather than a portal, and the name.
 std::pair<bool, std::string> ReadTarget(FieldReader& reader) {
   const char kind = reader.ReadBytes(1)[0];
@@ -206,6 +222,7 @@ void Session::HandleDescribe(FieldReader reader) {
     return;
   }
   PreparedStatement& statement = GetStatement(name);
+  InferParameterTypes(executor_, statement.sql, statement.parameter_types);
   std::string description;
   std::vector<std::string> placeholders;
   AppendInteger(description, static_cast<uint16_t>(statement.parameter_types.size()));

@@ -23,6 +23,7 @@ class StatementExecutor : public Executor {
         batch_runner_(services, settings, client) {}
 
   std::optional<RowSet> DescribeStatement(const std::string& sql) override;
+  SqlType InferParameterType(const std::string& sql) override { return catalog_.InferParameterType(sql); }
   StatementResult ExecuteStatement(const std::string& sql) override;
 
  private:

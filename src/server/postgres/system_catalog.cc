@@ -39,6 +39,7 @@ bool IsAllowedFunction(const std::string& name) {
                                                "count_star",
                                                "current_database",
                                                "current_schema",
+                                               "current_schemas",
                                                "current_setting",
                                                "format_type",
                                                "generate_subscripts",
@@ -95,6 +96,8 @@ std::string TranslateCatalogSyntax(const std::string& sql, const std::string& us
       translated += "1259";
     } else if (is_at(0, "'pg_catalog.pg_constraint'")) {
       translated += "2606";
+    } else if (is_at(0, "'pg_class'") && is_at(1, ":") && is_at(3, "regclass")) {
+      translated += "1259";
     } else if (is_at(0, "current_user") || is_at(0, "session_user")) {
       translated += QuoteString(user_name);
     } else {
@@ -115,11 +118,19 @@ std::string GetLowerCaseName(const Json& node, const char* key) {
   return SqlToken{.kind = SqlToken::Kind::kWord, .text = name}.GetValue();
 }
 
+// Nested calls of `replace` can grow a string exponentially, unlike this one in JDBC's getSchemas.
+bool IsSchemaNameReplacement(const Json& call) {
+  return GetLowerCaseName(call, "function_name") == "replace" &&
+         call.value(Json::json_pointer("/children/1/value/value"), Json()) == "pg_temp_" &&
+         call.value(Json::json_pointer("/children/2/value/value"), Json()) == "pg_toast_temp_";
+}
+
 bool IsAllowedCall(const Json& call) {
   // Another qualifier would reach a built-in function in place of the macro of the same name.
   const std::string qualifier = call.value("catalog", "") + call.value("schema", "");
   return (qualifier.empty() || qualifier == "main") &&
-         (call.value("is_operator", false) || IsAllowedFunction(GetLowerCaseName(call, "function_name")));
+         (call.value("is_operator", false) || IsSchemaNameReplacement(call) ||
+          IsAllowedFunction(GetLowerCaseName(call, "function_name")));
 }
 
 References CollectReferences(const Json& syntax_tree) {
@@ -225,6 +236,24 @@ RowSet SystemCatalog::DescribeFederationQuery(const std::string& sql) const {
   RowSet columns{query.column_names};
   for (const PlanColumn& column : query.root->columns) columns.column_types.push_back(column.type);
   return columns;
+}
+
+SqlType SystemCatalog::InferParameterType(const std::string& sql) const {
+  const Catalog catalog{federation_};
+  const Json plan =
+      Json::parse(PublicDatabase(catalog).SerializePlan(sql), nullptr, /*allow_exceptions=*/false);
+  for (std::vector<const Json*> pending = {&plan}; !pending.empty();) {
+    const Json& node = *pending.back();
+    pending.pop_back();
+    if (node.is_object() && node.value("expression_class", Json()) == "BOUND_PARAMETER") {
+      const std::string name = node.at("return_type").at("id");
+      return name == "DECIMAL" ? MakeDecimalType(38, 0) : ParseType(name);
+    }
+    for (const Json& child : node) {
+      if (child.is_structured()) pending.push_back(&child);
+    }
+  }
+  return kVarcharType;
 }
 
 }  // namespace tercet::postgres

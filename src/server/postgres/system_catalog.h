@@ -28,6 +28,8 @@ class SystemCatalog {
   std::optional<RowSet> RunLocalQuery(const std::string& sql, const std::string& user_name);
   // The columns of the answer to a query on the federation's tables.
   RowSet DescribeFederationQuery(const std::string& sql) const;
+  // See Executor::InferParameterType.
+  SqlType InferParameterType(const std::string& sql) const;
 
  private:
   // The first call creates the database.

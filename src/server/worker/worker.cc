@@ -1,11 +1,11 @@
 #include "server/worker/worker.h"
 
-#include "local/snapshot/snapshot_job.h"
 #include <spdlog/spdlog.h>
 
 #include <thread>
 
 #include "common/threads.h"
+#include "local/snapshot/snapshot_job.h"
 #include "runtime/runtime_worker.h"
 #include "server/monitoring/metrics_service.h"
 #include "server/node_report.h"

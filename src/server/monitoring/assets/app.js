@@ -53,12 +53,12 @@ function showSignIn(isShown) {
   getElement("dashboard").hidden = getElement("sign-out").hidden = getElement("user").hidden = isShown;
 }
 
-function renderOrganization(organization, selectedId) {
+function renderOrganization(organization, selectedId, page) {
   document.title = `${organization.organization} · Tercet`;
   getElement("organization").textContent = organization.organization;
   getElement("user").textContent = `${organization.user} (${organization.role})`;
   getElement("parties").textContent = organization.computing_parties.join(", ");
-  renderIfChanged("batches", { batches: organization.batches, selectedId }, createBatchList);
+  renderIfChanged("batches", { batches: organization.batches, hasOlder: organization.has_older_batches, selectedId, page }, createBatchList);
   renderIfChanged("workers", organization.workers, createWorkerList);
 }
 
@@ -81,18 +81,22 @@ async function refreshEgress(batchId, isCurrent) {
 // A response is dropped unless `isCurrent()`: the user may have selected something else in the meantime.
 async function refreshDashboard(isCurrent) {
   const selection = new URLSearchParams(location.hash.slice(1));
-  const organization = await fetchJson("organization");
+  const page = selection.has("before") ? { before: selection.get("before") } : {};
+  const organization = await fetchJson("organization", page);
   const batchId = selection.get("batch") ?? organization.batches[0]?.batch_id;
   if (!isCurrent()) return;
   showSignIn(false);
-  renderOrganization(organization, batchId);
+  renderOrganization(organization, batchId, page);
   if (batchId !== undefined) {
-    const batch = await fetchJson("batch", { batch: batchId });
+    const batch = await fetchJson("batch", { batch: batchId }).catch((error) => {
+      if (isCurrent()) getElement("batch").hidden = getElement("queries").hidden = true;
+      throw error;
+    });
     if (!isCurrent()) return;
     const query = batch.queries.find(({ name }) => name === selection.get("query")) ?? batch.queries[0];
     renderIfChanged("summary", batch, createSummary);
-    renderIfChanged("queries", { batchId, queries: batch.queries, selectedName: query.name }, createQueryList);
-    getElement("batch").hidden = false;
+    renderIfChanged("queries", { batchId, queries: batch.queries, selectedName: query.name, page }, createQueryList);
+    getElement("batch").hidden = getElement("queries").hidden = false;
     await Promise.all([refreshPlan(batch, query, isCurrent), refreshEgress(batchId, isCurrent)]);
   }
   if (isCurrent()) showProblem(organization.problem);

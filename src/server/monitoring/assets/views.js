@@ -22,17 +22,25 @@ function createProgressBar(batch) {
   return createElement("progress", { value: batch.finished_fraction });
 }
 
-export function createBatchList({ batches, selectedId }) {
-  if (batches.length === 0) return createNote("No batch has been submitted.");
-  return batches.map((batch) => {
-    const state = STATE_PRIORITY.find((name) => batch.query_counts[name]);
-    return createLink(
-      { batch: batch.batch_id },
-      batch.batch_id === selectedId,
-      createElement("span", { title: batch.batch_id }, batch.batch_id),
-      createBadge(state, `${batch.query_counts[state]} ${state}`),
-    );
-  });
+export function createBatchList({ batches, hasOlder, selectedId, page }) {
+  if (batches.length === 0) return createNote("There is no batch to show.");
+  const formatDate = (batch) => batch && new Date(1000 * batch.unix_time).toLocaleDateString();
+  return [
+    page.before ? createLink({}, false, "Newest batches") : null,
+    ...batches.flatMap((batch, index) => {
+      const state = STATE_PRIORITY.find((name) => batch.query_counts[name]);
+      return [
+        formatDate(batch) === formatDate(batches[index - 1]) ? null : createNote(formatDate(batch)),
+        createLink(
+          { batch: batch.batch_id, ...page },
+          batch.batch_id === selectedId,
+          createElement("span", { title: batch.batch_id }, batch.batch_id),
+          createBadge(state, `${batch.query_counts[state]} ${state}`),
+        ),
+      ];
+    }),
+    hasOlder ? createLink({ before: batches.at(-1).log_index }, false, "Older batches") : null,
+  ];
 }
 
 export function createWorkerList(workers) {
@@ -53,6 +61,12 @@ function createFigure(label, value) {
   return createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, String(value)));
 }
 
+// One date, or each owner's if they differ.
+function formatInputDates(datesByOwner) {
+  const entries = Object.entries(datesByOwner);
+  return entries.every(([, date]) => date === entries[0][1]) ? entries[0][1] : entries.map(([owner, date]) => `${owner} ${date}`).join(", ");
+}
+
 export function createSummary(batch) {
   const countQueries = (state) => batch.queries.filter((query) => query.state === state).length;
   const isRunning = countQueries("running") > 0;
@@ -64,19 +78,21 @@ export function createSummary(batch) {
       createFigure("Submitted by", batch.submitter),
       createFigure("Recipient", batch.recipient),
       createFigure("Log entry", batch.log_index),
+      ...Object.entries(batch.input_dates).map(([table, dates]) => createFigure(`${table} as of`, formatInputDates(dates))),
       batch.timeline && createFigure("Started", new Date(1000 * batch.timeline.start_time).toLocaleString()),
       batch.timeline && createFigure(isRunning ? "Elapsed" : "Duration", formatDuration(batch.timeline.seconds)),
       isRunning ? createFigure("Tasks", `${batch.finished_task_count} of ${batch.task_count}`) : createFigure("Rounds", batch.rounds),
       batch.remaining_seconds ? createFigure("Remaining, about", formatDuration(batch.remaining_seconds)) : null,
     ),
     isRunning ? createProgressBar(batch) : null,
+    ...batch.warnings.map((warning) => createElement("p", { class: "alert" }, `Warning: ${warning}`)),
     batch.waiting_for.length ? createElement("p", { id: "waiting", class: "alert" }, `Waiting for ${batch.waiting_for.join("; ")}`) : null,
   ];
 }
 
-export function createQueryList({ batchId, queries, selectedName }) {
+export function createQueryList({ batchId, queries, selectedName, page }) {
   return queries.map(({ name, state }) =>
-    createLink({ batch: batchId, query: name }, name === selectedName, createElement("span", { title: name }, name), createBadge(state)),
+    createLink({ batch: batchId, query: name, ...page }, name === selectedName, createElement("span", { title: name }, name), createBadge(state)),
   );
 }
 
