@@ -95,7 +95,8 @@ class Month(ExitStack):
             f'recipients = ["office"]\n[tables.loans]\nowners = {self.banks}\nunique = [["loan_id"]]\n'
             f'keys = [["customer"]]\ndomains.product = {self.products}\n'
             '[tables.registry]\nowners = ["office"]\nunique = [["customer"]]\nkeys = [["customer"]]\n'
-            "[tables.weights]\npublic = true\nmax_age_days = 90\n"
+            "[tables.weights]\npublic = true\n"
+            + ("max_age_days = 90\n" if self.list_date_options() else "")
             + "".join(f"[organizations.{name}]\n" for name in self.organizations)
         )
 
@@ -238,6 +239,7 @@ class Month(ExitStack):
                 self.start_nodes(name)
             assert self.run_as("office", "fetch", batch_id) == answers
             assert self.run_as("office", "run", *self.reports) == answers
+            self.change_policy(self.banks)  # adds max_age_days
             self.deliver_weights()  # with a date
         self.approve_report("overdue", TEMPLATE)
         self.run_ordinary_night()

@@ -324,3 +324,21 @@ def test_parameters_bind_an_approved_template(
             assert connection.execute(statement, [minimum, "EU", day]).fetchall() == expected_rows
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="minimum"):
             connection.execute(statement, [501, "EU", day])
+
+
+def test_a_described_statement_has_inferred_parameter_types(connection: psycopg.Connection[Any]) -> None:
+    sql = b"SELECT 1 FROM sales WHERE sale_id > $1 AND amount < $2 AND region = $3 AND year($4::DATE) = 1"
+    connection.pgconn.prepare(b"untyped", sql)
+    description = connection.pgconn.describe_prepared(b"untyped")
+    names = [psycopg.postgres.types[description.param_type(index)].name for index in range(4)]
+    assert names == ["int8", "numeric", "text", "date"]
+
+
+def test_the_constructs_of_jdbc_work(connection: psycopg.Connection[Any]) -> None:
+    sql = (
+        "SELECT replace((pg_catalog.current_schemas(true))[1], 'pg_temp_', 'pg_toast_temp_'), "
+        "'pg_class'::regclass, %s"
+    )
+    assert connection.execute(sql, ["2027-01-08 +01"]).fetchall() == [
+        ("pg_catalog", 1259, datetime.date(2027, 1, 8))
+    ]

@@ -108,5 +108,17 @@ TEST(ParquetAnswerTest, KeepsWideTypesWhateverTheirValues) {
   EXPECT_EQ(actual.column_types, expected.column_types);
 }
 
+TEST_F(AnswerWriterTest, JsonHasNoBareInfinity) {
+  const RowSet rows{{"ratio"}, {kDoubleType}, {{-std::numeric_limits<double>::infinity()}}};
+  EXPECT_EQ(FormatAnswer(rows, AnswerFormat::kJson), "[\n\t{\"ratio\":\"-Infinity\"}\n]\n");
+}
+
+TEST_F(AnswerWriterTest, SpreadsheetTextIsNoFormula) {
+  const RowSet rows{
+      {"@name", "n"}, {kVarcharType, kBigintType}, {{" =1+1", BigInt(-5)}, {"a;=1", {}}, {"", {}}}};
+  EXPECT_EQ(FormatAnswer(rows, AnswerFormat::kSpreadsheet).substr(3),
+            "\"'@name\",\"n\"\n\"' =1+1\",-5\n\"a;=1\",\n\"\",\n");
+}
+
 }  // namespace
 }  // namespace tercet

@@ -37,7 +37,8 @@ CREATE TABLE pg_class AS SELECT oid, relname, 2200 AS relnamespace, 'r' AS relki
   false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition, NULL::TEXT AS relpartbound,
   NULL::TEXT[] AS reloptions FROM pg_tercet_table;
 CREATE TABLE pg_attribute AS SELECT *, false AS attisdropped, false AS atthasdef, 0 AS attcollation,
-  '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, -1 AS attstattarget
+  '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, -1 AS attstattarget,
+  (SELECT typlen FROM pg_tercet_type t WHERE t.oid = atttypid) AS attlen
   FROM pg_tercet_column;
 CREATE TABLE pg_description AS SELECT oid AS objoid, 1259 AS classoid, 0 AS objsubid,
   description FROM pg_tercet_table;
@@ -102,6 +103,7 @@ CREATE MACRO obj_description(object_oid, catalog_name) AS
   (SELECT description FROM pg_description WHERE objoid = object_oid);
 CREATE MACRO json_build_object(k1, v1, k2, v2) AS NULL::TEXT,
   (k1, v1, k2, v2, k3, v3, k4, v4, k5, v5, k6, v6, k7, v7) AS NULL::TEXT;
+CREATE MACRO _pg_expandarray(index_columns) AS {'x': 0, 'n': 0};
 CREATE MACRO col_description(table_oid, column_number) AS NULL::TEXT;
 CREATE MACRO pg_encoding_to_char(encoding_id) AS 'UTF8';
 CREATE MACRO pg_get_function_result(function_oid) AS NULL::TEXT;

@@ -25,7 +25,8 @@ constexpr std::string_view kTableListQuery =
 
 bool IsAllowedFunction(const std::string& name) {
   // None reads the environment, or returns much more than it is given.
-  static const std::set<std::string> kNames = {"abs",
+  static const std::set<std::string> kNames = {"_pg_expandarray",
+                                               "abs",
                                                "array_agg",
                                                "array_length",
                                                "array_to_string",
@@ -83,7 +84,7 @@ std::string TranslateCatalogSyntax(const std::string& sql, const std::string& us
       return index + offset < tokens.size() && tokens[index + offset].Matches(text);
     };
     translated += tokens[index].separator;
-    if (is_at(0, "pg_catalog") && is_at(1, ".")) {
+    if ((is_at(0, "pg_catalog") || is_at(2, "_pg_expandarray")) && is_at(1, ".")) {
       index += 1;
     } else if (is_at(0, "collate") && is_at(1, "pg_catalog")) {
       index += 3;

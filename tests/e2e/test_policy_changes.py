@@ -1,0 +1,66 @@
+"""Changes of the policy: votes, running batches, and what stays valid. month.py has the routine ones."""
+
+import json
+from typing import Any
+
+from harness import OWNERS, SCHEMA, SmallFederation, Tercet, wait_until
+
+
+def run_json(tercet: Tercet, *arguments: object) -> Any:
+    return json.loads(tercet.run(*arguments, "--format=json").stdout)
+
+
+def edit_policy(federation: SmallFederation, old_text: str, new_text: str) -> None:
+    path = federation.federation_file
+    path.write_text(path.read_text().replace(old_text, new_text))
+
+
+def test_a_change_needs_every_vote_and_waits_for_running_batches(
+    tercet: Tercet, running_federation: SmallFederation
+) -> None:
+    query = running_federation.totals_query
+    star_query = running_federation.write_query("star", "SELECT count(*) FROM (SELECT DISTINCT * FROM sales)")
+    for owner in OWNERS:
+        tercet.run("approve", f"--as={owner}", star_query)
+    (running_federation.directory / "schema.sql").write_text(SCHEMA.replace(");", ", note VARCHAR);"))
+    change = run_json(tercet, "policy", "accept", running_federation.federation_file)
+    assert change["differences"] == ["+ column 5 of sales: note VARCHAR"]
+    accept = ["policy", "accept", f"--id={change['id']}"]
+    tercet.run(*accept, "--as=north")
+    tercet.run("policy", "withdraw", "--as=north")
+    assert "waiting for north" in tercet.run(*accept, "--as=south").stdout
+
+    tercet.run("dev", "kill", "south/worker1", "south/worker2")
+    tercet.run("submit", query, "--batch-id=before")
+    assert "adopted" in tercet.run(*accept, "--as=north").stdout
+    assert "batch before" in tercet.run("run", query, "--timeout=1", expected_exit_code=3).stderr
+    tercet.run("dev", "restart", "south/worker1", "south/worker2")
+    expected_csv = running_federation.compute_expected_csv(query)
+    assert tercet.run("run", query, "--format=csv", "--timeout=600").stdout == expected_csv
+    assert tercet.run("fetch", "before", "--format=csv").stdout == expected_csv
+
+    states = {approval["name"]: approval["state"] for approval in run_json(tercet, "approvals", "--as=north")}
+    assert states == {"totals": "approved", "customers": "approved", "star": "outdated"}
+    tercet.run("dev", "wipe", "north/worker1")
+    assert tercet.run("run", query, "--format=csv").stdout == expected_csv
+    wait_until(lambda: tercet.run("doctor", "--as=north", expected_exit_code=None).returncode == 0)
+
+    edit_policy(running_federation, '["office", "north", "south"]', '["north", "office", "south"]')
+    result = tercet.run("policy", "accept", running_federation.federation_file, expected_exit_code=1)
+    assert "computing_parties cannot change" in result.stderr
+
+
+def test_an_edited_file_invalidates_only_what_it_affects(
+    tercet: Tercet, running_federation: SmallFederation
+) -> None:
+    def restart_with_domain(old_text: str, new_text: str) -> None:
+        tercet.run("dev", "down")
+        edit_policy(running_federation, old_text, new_text)
+        tercet.run("dev", "up", f"--federation={running_federation.federation_file}")
+
+    query = running_federation.totals_query
+    restart_with_domain('"EU"', '"ANTARCTICA", "EU"')
+    assert tercet.run("run", query, "--format=csv").stdout == running_federation.compute_expected_csv(query)
+    restart_with_domain(', "US"', "")
+    assert not any(snapshot["is_usable"] for snapshot in run_json(tercet, "snapshot", "list"))
+    assert "no snapshot" in tercet.run("run", query, expected_exit_code=1).stderr
