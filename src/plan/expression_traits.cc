@@ -148,6 +148,8 @@ bool PropagatesNull(const ExpressionPtr& expression) {
 
 bool PreservesNotNull(const ExpressionPtr& expression) {
   if (expression->kind == ExpressionKind::kCast) return expression->function != "try";
+  // A DOUBLE divided by zero is infinite or NaN.
+  if (expression->type == kDoubleType && IsCallOf(expression, {"/", "pow", "exp"})) return true;
   return IsCallIn(expression, kTotalFunctions) || IsCallOf(expression, {"and", "or", "in"});
 }
 

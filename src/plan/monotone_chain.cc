@@ -1,5 +1,6 @@
 #include "plan/monotone_chain.h"
 
+#include <cfloat>
 #include <cmath>
 
 #include "plan/expression_traits.h"
@@ -18,6 +19,10 @@ ExpressionPtr FindMonotoneOperand(const ExpressionPtr& expression) {
   if (expression->type != kDoubleType) return nullptr;
   if (operands.size() == 1 && IsCallOf(expression, {"floor", "ceil", "trunc", "round"})) return operands[0];
   if (operands.size() != 2) return nullptr;
+  if (IsCallOf(expression, {"round"})) {
+    const auto* digit_count = IsConstant(operands[1]) ? std::get_if<BigInt>(&operands[1]->value) : nullptr;
+    return digit_count != nullptr && *digit_count >= 0 && *digit_count <= DBL_DIG ? operands[0] : nullptr;
+  }
   const std::optional<double> left = GetFiniteConstant(operands[0]);
   const std::optional<double> right = GetFiniteConstant(operands[1]);
   if ((right && IsCallOf(expression, {"+", "-"})) || (right > 0.0 && IsCallOf(expression, {"*", "/"})))
@@ -41,7 +46,13 @@ double EvaluateMonotoneSteps(const ExpressionPtr& expression, const ExpressionPt
   if (function == "floor") return std::floor(left);
   if (function == "ceil") return std::ceil(left);
   if (function == "trunc") return std::trunc(left);
-  if (function == "round") return std::round(left);
+  if (function == "round") {
+    const size_t digit_count =
+        expression->arguments.size() == 1 ? 0 : std::get<BigInt>(expression->arguments[1]->value).get_ui();
+    const double factor = GetPowerOfTen(digit_count).get_d();
+    const double rounded = std::round(left * factor) / factor;
+    return std::isfinite(rounded) ? rounded : left;
+  }
   const volatile double right = EvaluateMonotoneSteps(expression->arguments.back(), operand, value);
   if (function == "+") return left + right;
   if (function == "-") return left - right;

@@ -7,6 +7,9 @@
 
 namespace tercet {
 
+// Up to this scale, DuckDB's cast of a DECIMAL to DOUBLE never reverses an order.
+inline constexpr int kMaxMonotoneCastScale = 9;
+
 // The value of a DOUBLE constant that is finite.
 std::optional<double> GetFiniteConstant(const ExpressionPtr& expression);
 

@@ -422,6 +422,13 @@ TEST(SecretExpressionTest, ComputesDoublesBitForBit) {
                    "i / n > 0.001"});
 }
 
+TEST(SecretExpressionTest, SearchesTheStepsOfBuckets) {
+  ExpectAgreement({"floor(log10(total))", "floor(log10(n))",
+                   "ceil(log2(greatest(price, 1)::DOUBLE))::INTEGER", "round(ln(weight + 1) * 2) / 2",
+                   "least(floor(weight / 0.02), 20)", "greatest(least(trunc(price / 0.5), 3), -3)",
+                   "(i / 300)::TINYINT", "(i / 200)::TINYINT", "floor(i / 7)"});
+}
+
 TEST(SecretExpressionTest, ApproximatesTranscendentalFunctions) {
   ExpectAgreement({"ln(x)", "log10(n)", "log2(x)", "log(j, x)", "cbrt(x)", "sin(x)", "tan(i)", "exp(x)",
                    "power(x, y)", "power(i, 2)"},

@@ -1,12 +1,10 @@
 #include "compiler/passes/compare_quotients.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
-#include <limits>
-#include <numeric>
 
 #include "compiler/passes/aggregate_algebra.h"
+#include "compiler/passes/rounding_boundary.h"
 #include "plan/analysis/expression_bounds.h"
 #include "plan/expression_traits.h"
 #include "plan/monotone_chain.h"
@@ -14,69 +12,46 @@
 namespace tercet {
 namespace {
 
-using Limits = std::numeric_limits<double>;
+// A quotient, an average, or a cast, which divides by a power of ten.
+bool IsQuotient(const ExpressionPtr& expression) {
+  return IsCallOf(expression, {"/", "average"}) || FindCastOperand(expression);
+}
 
-// Two different quotients of integers of this many bits stay apart after three roundings.
-constexpr size_t kMaxSeparatedWidth = 50;
-
-// A comparison of a constant with monotone steps of a quotient, or of its absolute value.
+// A comparison of a constant with monotone steps of a value, or of its absolute value.
 struct QuotientTest {
   ExpressionPtr comparison;  // with the constant on the right
   ExpressionPtr operand;     // of the steps
-  ExpressionPtr quotient;
+  ExpressionPtr quotient;    // that value
 };
 
-std::optional<QuotientTest> MatchQuotientTest(const ExpressionPtr& expression) {
+std::optional<QuotientTest> MatchTest(const ExpressionPtr& expression) {
   if (!IsComparison(expression)) return std::nullopt;
   const ExpressionPtr comparison =
       IsConstant(expression->arguments[0]) ? MirrorComparison(expression) : expression;
   if (!GetFiniteConstant(comparison->arguments[1])) return std::nullopt;
   const ExpressionPtr operand = StripMonotoneSteps(comparison->arguments[0]);
-  const ExpressionPtr quotient =
-      IsCallOf(operand, {"abs"}) ? StripMonotoneSteps(operand->arguments[0]) : operand;
-  if (!IsCallOf(quotient, {"/"})) return std::nullopt;
-  return QuotientTest{comparison, operand, quotient};
+  return QuotientTest{comparison, operand,
+                      IsCallOf(operand, {"abs"}) ? StripMonotoneSteps(operand->arguments[0]) : operand};
 }
 
-// The least value of `operand` for which `steps` is at least `limit`, or above it if `is_strict`.
-double FindThreshold(const ExpressionPtr& steps, const ExpressionPtr& operand, double limit, bool is_strict) {
-  const auto get_value = [](int64_t rank) {
-    return rank < 0 ? -std::bit_cast<double>(-rank) : std::bit_cast<double>(rank);
-  };
-  auto high = std::bit_cast<int64_t>(Limits::infinity());
-  for (int64_t low = -high; low < high;) {
-    const int64_t middle = std::midpoint(low, high);
-    const double value = EvaluateMonotoneSteps(steps, operand, get_value(middle));
-    if (is_strict ? value > limit : value >= limit) {
-      high = middle;
-    } else {
-      low = middle + 1;
-    }
+// Moves each such comparison into the branches of a CASE or COALESCE that has a quotient.
+ExpressionPtr DistributeTests(const ExpressionPtr& expression) {
+  const std::optional<QuotientTest> test = MatchTest(expression);
+  const bool is_case = test && test->operand->kind == ExpressionKind::kCase;
+  if (!test || (!is_case && !IsCallOf(test->operand, {"coalesce"})) || !ContainsCallOf(test->operand, "/"))
+    return MapArguments(expression, DistributeTests);
+  std::vector<ExpressionPtr> arguments = test->operand->arguments;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const bool is_condition = is_case && index % 2 == 0 && index + 1 < arguments.size();
+    arguments[index] = DistributeTests(
+        is_condition ? arguments[index]
+                     : ReplaceMonotoneOperand(test->comparison, test->operand, arguments[index]));
   }
-  return get_value(high);
+  return is_case ? MakeCase(std::move(arguments)) : MakePredicate("coalesce", std::move(arguments));
 }
 
-// The DOUBLE quotient reaches a threshold where the exact one is at least `value`, or above it if
-// `is_strict`.
-struct Boundary {
-  mpq_class value;
-  bool is_strict = false;
-};
-
-// For exact operands of at most `bit_width` bits, apart from their signs.
-std::optional<Boundary> FindBoundary(double threshold, int dividend_scale, int divisor_scale,
-                                     size_t bit_width) {
-  const double previous = std::nextafter(threshold, -Limits::infinity());
-  if (!std::isfinite(threshold) || !std::isfinite(previous)) return std::nullopt;
-  for (const double candidate : {threshold, previous}) {
-    // Operands that differ by a power of two have the same relative error in their casts.
-    const bool is_exact = std::isnormal(candidate) &&
-                          std::abs(candidate) == std::ldexp(1.0, std::ilogb(candidate)) &&
-                          dividend_scale == divisor_scale && bit_width <= kMaxSeparatedWidth;
-    if (candidate == 0 || is_exact) return Boundary{candidate, candidate == previous};
-  }
-  if (dividend_scale != 0 || divisor_scale != 0 || bit_width > Limits::digits) return std::nullopt;
-  return Boundary{(mpq_class(previous) + threshold) / 2};
+ExpressionPtr TestSign(const char* comparison, const ExpressionPtr& value) {
+  return MakePredicate(comparison, {value, MakeInteger(0, value->type)});
 }
 
 class QuotientComparer {
@@ -86,8 +61,8 @@ class QuotientComparer {
       : node_(node), computed_quotients_(computed_quotients), context_(context) {}
 
   ExpressionPtr Rewrite(const ExpressionPtr& expression) const {
-    const std::optional<QuotientTest> test = MatchQuotientTest(expression);
-    if (!test)
+    const std::optional<QuotientTest> test = MatchTest(expression);
+    if (!test || !IsQuotient(test->quotient))
       return MapArguments(expression, [&](const ExpressionPtr& argument) { return Rewrite(argument); });
     ExpressionPtr is_at_least = TestLimit(*test, false);
     ExpressionPtr is_above = TestLimit(*test, true);
@@ -117,46 +92,60 @@ class QuotientComparer {
   }
 
   ExpressionPtr TestAtLeast(const ExpressionPtr& quotient, double threshold) const {
-    if (std::ranges::any_of(computed_quotients_,
-                            [&](const ExpressionPtr& other) { return AreEqual(quotient, other); }))
-      return Negate(MakePredicate("<", {quotient, MakeReal(threshold)}));
-    const ExpressionPtr exact = CrossMultiply(FindCastOperand(quotient->arguments[0]),
-                                              FindCastOperand(quotient->arguments[1]), threshold);
+    const bool is_computed = std::ranges::any_of(
+        computed_quotients_, [&](const ExpressionPtr& other) { return AreEqual(quotient, other); });
+    if (is_computed) return Negate(MakePredicate("<", {quotient, MakeReal(threshold)}));
+    const ExpressionPtr exact = TestExactOperands(quotient, threshold);
     return exact ? exact : MakePredicate(">=", {quotient, MakeReal(threshold)});
   }
 
-  // Null unless both operands are exact numbers for which a Boundary exists.
-  ExpressionPtr CrossMultiply(const ExpressionPtr& dividend, const ExpressionPtr& divisor,
-                              double threshold) const {
+  // Null unless a comparison of exact numbers is equivalent.
+  ExpressionPtr TestExactOperands(const ExpressionPtr& quotient, double threshold) const {
+    const std::vector<ExpressionPtr>& operands = quotient->arguments;
+    if (const ExpressionPtr value = FindCastOperand(quotient)) {
+      const BigInt least = FindCastBoundary(threshold, value->type, GetRange(value));
+      const bool is_exact =
+          value->type.scale <= kMaxMonotoneCastScale && GetTypeRange(value->type).Contains({least, least});
+      return is_exact ? MakePredicate(">=", {value, MakeInteger(least, value->type)}) : nullptr;
+    }
+    if (quotient->function == "average" && operands[0]->type == kDoubleType) return nullptr;
+    if (quotient->function == "average") {
+      const ExpressionPtr test =
+          CrossMultiply(operands[0], operands[1],
+                        FindAverageBoundary(threshold, operands[2]->type, GetRange(operands[1]).maximum));
+      return test ? ApplyFilter(test, TestSign(">", operands[1])) : nullptr;
+    }
+    const ExpressionPtr dividend = FindCastOperand(operands[0]);
+    const ExpressionPtr divisor = FindCastOperand(operands[1]);
     if (!dividend || !divisor) return nullptr;
-    const Range dividend_range = GetRange(dividend);
-    const Range divisor_range = GetRange(divisor);
-    const std::optional<Boundary> boundary =
-        FindBoundary(threshold, dividend->type.scale, divisor->type.scale,
-                     GetBitLength(UniteRanges(dividend_range, divisor_range).GetMagnitude()));
+    return CrossMultiply(dividend, divisor,
+                         FindQuotientBoundary(threshold, GetRange(dividend), dividend->type.scale,
+                                              GetRange(divisor), divisor->type.scale));
+  }
+
+  ExpressionPtr CrossMultiply(const ExpressionPtr& dividend, const ExpressionPtr& divisor,
+                              const std::optional<Boundary>& boundary) const {
     if (!boundary) return nullptr;
     const BigInt& numerator = boundary->value.get_num();
     const BigInt& denominator = boundary->value.get_den();
+    const Range divisor_range = GetRange(divisor);
     // An owner, or a lookup table, may evaluate the products in DuckDB.
-    if ((dividend_range.GetMagnitude() + 1) * denominator +
+    if ((GetRange(dividend).GetMagnitude() + 1) * denominator +
             (divisor_range.GetMagnitude() + 1) * abs(numerator) >
         GetTypeRange(kHugeintType).maximum)
       return nullptr;
     const auto scale = [](const ExpressionPtr& value, const BigInt& factor) {
       return MakeFunction("exact_multiply", {value, MakeInteger(factor, kHugeintType)}, kHugeintType);
     };
-    const auto test_sign = [](const char* comparison, const ExpressionPtr& value) {
-      return MakePredicate(comparison, {value, MakeInteger(0, value->type)});
-    };
     const ExpressionPtr excess =
         MakeSum(scale(dividend, denominator), scale(divisor, -numerator), kHugeintType);
     std::vector<ExpressionPtr> branches;
     if (divisor_range.IsSigned())
-      branches = {test_sign("<", divisor), test_sign(boundary->is_strict ? "<" : "<=", excess)};
-    // 0 / 0 is NaN, which is above every number.
-    if (boundary->is_strict)
-      branches.insert(branches.end(), {test_sign(">", divisor), test_sign(">", excess)});
-    branches.push_back(test_sign(">=", excess));
+      branches = {TestSign("<", divisor), TestSign(boundary->is_strict ? "<" : "<=", excess)};
+    // 0 / 0 is NaN, which is above every number. The factor 0 keeps a NULL divisor.
+    if (boundary->is_strict) branches.insert(branches.end(), {TestSign(">", divisor), TestSign(">", excess)});
+    branches.push_back(TestSign(
+        ">=", boundary->is_strict ? MakeSum(scale(dividend, 1), scale(divisor, 0), kHugeintType) : excess));
     return branches.size() == 1 ? branches.front() : MakeCase(std::move(branches));
   }
 
@@ -174,9 +163,9 @@ class QuotientComparer {
 
 // Appends the quotients of `expression` that are not only compared with a constant.
 void ListComputedQuotients(const ExpressionPtr& expression, std::vector<ExpressionPtr>& quotients) {
-  const std::optional<QuotientTest> test = MatchQuotientTest(expression);
+  const std::optional<QuotientTest> test = MatchTest(expression);
   if (IsCallOf(expression, {"is_null", "is_not_null"})) return;
-  if (IsCallOf(expression, {"/"})) FindOrAppend(quotients, expression);
+  if (IsCallOf(expression, {"/", "average"})) FindOrAppend(quotients, expression);
   for (const ExpressionPtr& argument : (test ? test->quotient : expression)->arguments)
     ListComputedQuotients(argument, quotients);
 }
@@ -187,14 +176,14 @@ PlanPtr CompareQuotients(const PlanPtr& plan, PassContext& context) {
   std::vector<ExpressionPtr> computed_quotients;
   for (const PlanPtr& node : ListNodes(plan)) {
     for (const ExpressionPtr& expression : GetExpressions(node->op))
-      ListComputedQuotients(expression, computed_quotients);
+      ListComputedQuotients(DistributeTests(expression), computed_quotients);
   }
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
     if (!context.IsSecret(node)) return node;
     const QuotientComparer comparer(node, computed_quotients, context);
     bool has_changed = false;
     Operator op = MapExpressions(node->op, [&](const ExpressionPtr& expression) {
-      ExpressionPtr result = comparer.Rewrite(expression);
+      ExpressionPtr result = comparer.Rewrite(DistributeTests(expression));
       has_changed |= result != expression;
       return result;
     });

@@ -4,6 +4,7 @@
 
 #include "compiler/passes/moments.h"
 #include "compiler/passes/owner_moments.h"
+#include "compiler/passes/place_real_expressions.h"
 #include "compiler/passes/push_expressions.h"
 #include "plan/canonical_plan.h"
 #include "plan/verifier.h"
@@ -73,7 +74,7 @@ Query SumInFixedPoint(Query query, PlanAnalyzer& analyzer) {
   PlanPtr result = ComputeMomentsAtOwners(query.root, context);
   if (result != query.root)
     result = PruneColumns(PushExpressions(result, context), GetColumnIds(query.root->columns));
-  result = CallRewriter::RewriteCalls(result, context, RewriteCall);
+  result = FilterBeforeRealExpressions(CallRewriter::RewriteCalls(result, context, RewriteCall), context);
   if (result != query.root) VerifyPlan(result, analyzer.GetCatalog(), "fixed_point_sums");
   query.root = MakeProjection(result, query.root->columns, {});
   return query;

@@ -70,6 +70,12 @@ class BucketFinder {
               EvaluateMonotoneSteps(expression, operand, maximum)};
     }
     if (IsCallOf(expression, {"least", "greatest", "coalesce"})) return GetSelectionInterval(*expression);
+    if (IsCallOf(expression, {"log", "log10"}) && expression->arguments.size() == 1) {
+      // A decimal digit has more than three bits.
+      const DoubleBounds operand = analyzer_.GetBounds(input_, expression->arguments.front()).real;
+      if (!operand.may_be_nonfinite)
+        return {std::min(operand.min_exponent, 0) / 3.0, std::max(operand.max_exponent + 1, 0) / 3.0};
+    }
     const DoubleBounds bounds = analyzer_.GetBounds(input_, expression).real;
     const double magnitude = bounds.may_be_nonfinite ? HUGE_VAL : std::ldexp(1.0, bounds.max_exponent + 1);
     return {bounds.may_be_negative ? -magnitude : 0, magnitude};

@@ -4,13 +4,12 @@
 
 #include "compiler/passes/call_rewriter.h"
 #include "plan/expression_traits.h"
+#include "plan/monotone_chain.h"
 
 namespace tercet {
 namespace {
 
 constexpr uint64_t kMinRowsPerGroup = 64;
-// Up to this scale, DuckDB's cast of a DECIMAL to DOUBLE never reverses an order.
-constexpr int kMaxMonotoneScale = 9;
 // With at most this many operands, each between 2^-128 and 2^128, no intermediate result overflows.
 constexpr size_t kMaxOperandCount = 7;
 constexpr double kMaxConstant = 0x1p128;
@@ -71,6 +70,8 @@ class DenominatorHoister {
     const ExpressionPtr denominator = GetUnscaled(monomial.denominator);
     filter_ = MakePredicate("is_not_null", {denominator});
     if (call.filter) filter_ = MakeConjunction({call.filter, filter_});
+    denominator_ = denominator;
+    if (monomial.degree == 0) return;
     // The mean of equal values is cheaper on shares than any_value.
     const ExpressionPtr sum = rewriter.AddCall({"sum", {denominator}}, kHugeintType);
     const ExpressionPtr count = rewriter.AddCall({"count_star"}, kBigintType);
@@ -100,7 +101,8 @@ class DenominatorHoister {
                                    : MakeConjunction({TestAny("<=", numerator), TestAny(">=", numerator)})});
     const ExpressionPtr sum = AddCall("sum", numerator, type);
     const std::vector<ExpressionPtr> divisors(
-        monomial_.degree, is_real ? CastLike(monomial_.denominator, denominator_) : denominator_);
+        std::max<size_t>(monomial_.degree, 1),
+        is_real ? CastLike(monomial_.denominator, denominator_) : denominator_);
     return MakeRealFunction("/", {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
                                   scale(MultiplyAll(divisors), coefficient.get_den())});
   }
@@ -161,9 +163,8 @@ ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContex
   ExtractFilter(call);
   const ExpressionPtr& argument = call.arguments.front();
   Monomial monomial;
-  if (CanFail(argument) || !monomial.Include(argument, false) || monomial.degree == 0 ||
-      monomial.factors.empty())
-    return nullptr;
+  monomial.denominator = MakeCast(MakeInteger(1), kDoubleType);
+  if (CanFail(argument) || !monomial.Include(argument, false) || monomial.factors.empty()) return nullptr;
   PlanAnalyzer& analyzer = context.analyzer;
   const uint64_t row_count = analyzer.GetRowBound(input);
   const Range denominator_sum =
@@ -176,7 +177,7 @@ ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContex
   if (!is_sum) {
     const ExpressionPtr& factor = monomial.factors.front();
     const bool is_monotone = monomial.factors.size() == 1 && monomial.degree == 1 &&
-                             factor->arguments.front()->type.scale <= kMaxMonotoneScale &&
+                             factor->arguments.front()->type.scale <= kMaxMonotoneCastScale &&
                              !AreEqual(factor, monomial.denominator);
     return is_monotone ? DenominatorHoister(call, monomial, rewriter).HoistFromExtreme() : nullptr;
   }
@@ -186,6 +187,7 @@ ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContex
              return ReadsOnly(factor, GetColumns(source));
            });
   });
+  if (has_local_factor && monomial.degree == 0) return nullptr;
   return DenominatorHoister(call, monomial, rewriter).HoistFromSum(has_local_factor);
 }
 

@@ -108,6 +108,13 @@ ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition,
 ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
   const ExpressionPtr& argument = measure.argument;
   const std::optional<size_t> side = FindSide(argument);
+  if (!side && IsCallOf(argument, {"coalesce"}) && argument->arguments.size() == 2 &&
+      ContainsCallOf(argument, "/") && !CanFail(argument)) {
+    const std::vector<ExpressionPtr>& operands = argument->arguments;
+    const ExpressionPtr is_defined = SimplifyWithBounds(MakePredicate("is_not_null", {operands[0]}),
+                                                        context_.analyzer.GetColumnBounds(join_), context_);
+    return SplitMeasure({measure.function, MakeCase({is_defined, operands[0], operands[1]})});
+  }
   if (!side && argument->kind == ExpressionKind::kCase) {
     // The conditions become keys, so all pairs of two partial rows take the same branch.
     std::vector<ExpressionPtr> operands = argument->arguments;

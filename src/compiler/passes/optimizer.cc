@@ -22,6 +22,7 @@
 #include "compiler/passes/limit_ranked_rows.h"
 #include "compiler/passes/match_owner_extremes.h"
 #include "compiler/passes/merge_aggregates.h"
+#include "compiler/passes/place_real_expressions.h"
 #include "compiler/passes/preaggregate.h"
 #include "compiler/passes/push_expressions.h"
 #include "compiler/passes/push_filters.h"
@@ -138,6 +139,7 @@ constexpr std::array kPasses = {
     kReadPublisherCopies,
     // Leave to the owners what else they can compute, and share nothing more than is used.
     Pass{"push_expressions", PushExpressions},
+    Pass{"place_real_expressions", PlaceRealExpressions},
     Pass{"defer_filters", DeferFilters, PassKind::kHeuristic},
     Pass{"reject_null_keys", RejectNullKeys, PassKind::kRequired},
     kPrune,

@@ -225,6 +225,13 @@ class BoundsDeriver {
       for (const ExpressionPtr& operand : call.arguments)
         operands.push_back(GetBounds(MakeCast(operand, type)).real);
       bounds.real = GetMomentBounds(operands, row_count.maximum);
+      // The sum of exact numbers does not cancel to less than their unit.
+      if (const SqlType& operand_type = call.arguments.front()->type; IsExactType(operand_type))
+        bounds.real = ComputeDoubleBounds(
+            "/", {GetCastBounds(argument.range * Range{1, row_count.maximum}, operand_type.scale),
+                  GetCastBounds({1, row_count.maximum}, 0)});
+      if (function != "covar_pop")
+        bounds.real.max_exponent = std::min(bounds.real.max_exponent, operands.front().max_exponent + 1);
     } else if (kSelectingFunctions.contains(function) && call.arguments.front()->type == type) {
       bounds = argument;
       bounds.is_nullable = can_be_empty;

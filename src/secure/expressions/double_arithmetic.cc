@@ -105,14 +105,6 @@ CircuitOperand DivideHeaders(const RowOperations& rows, const SplitFloat& divide
       })};
 }
 
-// DuckDB averages arguments of up to 16 bits in double, and all others in long double.
-size_t GetAveragePrecision(const SqlType& argument_type) {
-  const bool is_narrow = argument_type.kind == TypeKind::kDecimal
-                             ? argument_type.precision <= kMaxInt16Precision
-                             : Range{INT16_MIN, INT16_MAX}.Contains(GetTypeRange(argument_type));
-  return is_narrow ? kDoublePrecision : kExtendedPrecision;
-}
-
 DoubleTerm AverageExactSum(const RowOperations& rows, const SecretValue& sum, const SecretValue& count,
                            const SqlType& argument_type) {
   const size_t precision = GetAveragePrecision(argument_type);

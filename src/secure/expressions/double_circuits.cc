@@ -1,7 +1,7 @@
 #include "secure/expressions/double_circuits.h"
 
 #include <algorithm>
-#include <bit>
+#include <cmath>
 #include <string>
 
 #include "mpc/circuits/float_arithmetic.h"
@@ -11,6 +11,9 @@ namespace tercet {
 namespace {
 
 constexpr size_t kLimbWidth = 64;
+// The widest DECIMALs that DuckDB stores in 16 and in 64 bits.
+constexpr int kMaxInt16Precision = 4;
+constexpr int kMaxInt64Precision = 18;
 
 // DuckDB converts the two 64-bit halves of a HUGEINT separately and adds them, which rounds twice. If the
 // upper half is -1, it computes -(double(~lower) + 1) instead.
@@ -85,11 +88,19 @@ bool IsStoredAsHugeint(const SqlType& type) {
 
 double CastConstantToDouble(const BigInt& value, const SqlType& type) {
   if (GetBitLength(value) <= kDoublePrecision) return value.get_d() / GetDoublePowerOfTen(type.scale);
-  CircuitBuilder constant_folder;
-  const Float result =
-      CastToDouble(constant_folder, {MakeConstantWord(value, GetBitLength(value) + 1), true}, type);
-  return std::bit_cast<double>(
-      uint64_t{GetConstantValue(PackDouble(constant_folder, result)).value().get_ui()});
+  const auto cast_integer = [&](const BigInt& integer) {
+    if (!IsStoredAsHugeint(type))
+      return integer < 0 ? static_cast<double>(integer.get_si()) : static_cast<double>(integer.get_ui());
+    const BigInt upper = integer >> kLimbWidth;
+    const uint64_t lower = BigInt(integer - (upper << kLimbWidth)).get_ui();
+    if (upper == -1) return -static_cast<double>(~lower) - 1;
+    // Exact arithmetic on shares can exceed 128 bits.
+    const double rounded_upper =
+        GetBitLength(upper) <= kDoublePrecision ? upper.get_d() : std::stod(upper.get_str());
+    return static_cast<double>(lower) + std::ldexp(rounded_upper, kLimbWidth);
+  };
+  const BigInt unit = GetPowerOfTen(type.scale);
+  return cast_integer(value / unit) + cast_integer(value % unit) / GetDoublePowerOfTen(type.scale);
 }
 
 Float CastToDouble(CircuitBuilder& builder, const IntegerWord& value, const SqlType& type) {
@@ -113,6 +124,13 @@ CheckedWord CastFromDouble(CircuitBuilder& builder, const Float& value, const Sq
   result.is_valid =
       builder.And(result.is_valid, ConvertToInteger(builder, value, floor_range, Rounding::kFloor).is_valid);
   return result;
+}
+
+size_t GetAveragePrecision(const SqlType& argument_type) {
+  const bool is_narrow = argument_type.kind == TypeKind::kDecimal
+                             ? argument_type.precision <= kMaxInt16Precision
+                             : Range{INT16_MIN, INT16_MAX}.Contains(GetTypeRange(argument_type));
+  return is_narrow ? kDoublePrecision : kExtendedPrecision;
 }
 
 }  // namespace tercet

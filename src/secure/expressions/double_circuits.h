@@ -7,11 +7,9 @@
 
 namespace tercet {
 
-// The widest DECIMALs that DuckDB stores in 16 and in 64 bits.
-inline constexpr int kMaxInt16Precision = 4;
-inline constexpr int kMaxInt64Precision = 18;
-
 bool IsStoredAsHugeint(const SqlType& type);
+// DuckDB averages arguments of up to 16 bits in double, and all others in long double.
+size_t GetAveragePrecision(const SqlType& argument_type);
 // The value of the literal 1e`exponent`.
 double GetDoublePowerOfTen(int exponent);
 

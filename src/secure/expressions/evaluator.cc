@@ -14,6 +14,7 @@
 #include "secure/expressions/exact_functions.h"
 #include "secure/expressions/fixed_point_functions.h"
 #include "secure/expressions/logic_functions.h"
+#include "secure/expressions/step_functions.h"
 #include "secure/expressions/string_functions.h"
 #include "secure/expressions/text_expansion.h"
 #include "secure/value_operations.h"
@@ -115,6 +116,10 @@ class Evaluator {
     }
     if (auto value = LookUpSubtree(expression, guard)) {
       return *value;
+    }
+    if (const ExpressionPtr argument = FindStepArgument(expression)) {
+      if (const auto result = EvaluateSteps(rows_, expression, Evaluate(argument, guard)))
+        return RecordFailure(*result, guard);
     }
     // These look into the arguments, of which an INTERVAL or a list has no form on shares.
     for (const auto expand : {ExpandIntervalFunction, ExpandTextCast}) {

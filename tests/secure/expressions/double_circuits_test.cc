@@ -58,6 +58,8 @@ TEST_F(DoubleCircuitsTest, CastsToDouble) {
     const std::vector<BigInt> values = StoreSamples(type, 1500);
     const std::vector<BigInt> expected = QueryDoubleBits("SELECT x::DOUBLE FROM samples ORDER BY row_index");
     for (size_t row = 0; row < values.size(); ++row) {
+      ASSERT_EQ(std::bit_cast<uint64_t>(CastConstantToDouble(values[row], type)), expected[row])
+          << values[row] << " as " << name;
       ASSERT_EQ(circuit.Evaluate({values[row]}), expected[row]) << values[row] << " as " << name;
     }
   }

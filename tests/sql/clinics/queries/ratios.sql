@@ -53,6 +53,25 @@ SELECT patient_id, cost / peak > 1, cost / peak >= 2, cost / peak = 1, 0 < cost 
        100 * (cost / peak - 1) >= 30, abs(days / visits - 3) > 1.5, floor(days / visits * 10) <> 45, nullif(cost, 0) / 1000 / days > 0.05
 FROM (SELECT patient_id, sum(cost) AS cost, max(cost) AS peak, sum(days) AS days, count(*) AS visits FROM visits GROUP BY 1);
 
+-- query: averages_and_casts_against_constants
+SELECT patient_id, avg(days) > 3, avg(days) >= 3, avg(cost) = 123.9625, avg(cost) <= 0, avg(site) < 1.5, sum(cost) / 1000 >= 0.49585,
+       CASE WHEN sum(days) > 0 THEN sum(cost) / sum(days) ELSE 50 END > 41.3, coalesce(round(sum(days) / nullif(count(cost), 0), 1), 9) >= 7.7
+FROM visits GROUP BY 1;
+
+-- query: scaled_sums
+SELECT sum(cost / 1000), avg(cost * 0.08::DOUBLE), sum(power(cost, 2)) FROM (SELECT greatest(sum(cost), 1) AS cost FROM visits GROUP BY patient_id);
+
 -- query: ratio_buckets
 SELECT least(floor(days / visits * 2), 10) / 2, greatest(least(round(cost / days / 20), 4), -1)::INTEGER, count(*), median(100 * (cost / visits - 1))
 FROM (SELECT patient_id, sum(cost) AS cost, sum(days) AS days, count(*) AS visits FROM visits GROUP BY 1) GROUP BY 1, 2;
+
+-- query: logarithmic_buckets
+SELECT floor(log10(cost)), least(floor(days / 5), 2), count(*)
+FROM (SELECT sum(cost) AS cost, sum(days) AS days FROM visits GROUP BY patient_id) WHERE cost > 0 GROUP BY 1, 2;
+
+-- query: thresholds_of_a_small_input
+WITH norms AS (SELECT is_urgent, avg(cost) AS mean, sum(cost) AS cost, sum(days) AS days FROM visits GROUP BY 1)
+SELECT visit_id, v.cost < mean - 1, coalesce(n.cost / n.days, 7) > v.days FROM visits v LEFT JOIN norms n USING (is_urgent);
+
+-- query: deviations_of_filtered_groups
+SELECT avg(deviation) FROM (SELECT stddev(cost / (days + 1)) AS deviation FROM visits GROUP BY patient_id HAVING count(*) > 2);

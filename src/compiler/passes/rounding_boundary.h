@@ -1,0 +1,33 @@
+// The exact values at which DuckDB's DOUBLE arithmetic reaches a threshold.
+#pragma once
+
+#include <optional>
+
+#include "plan/expression.h"
+
+namespace tercet {
+
+// The least value of `operand` for which its monotone `steps` are at least `limit`, or above it if
+// `is_strict`.
+double FindThreshold(const ExpressionPtr& steps, const ExpressionPtr& operand, double limit, bool is_strict);
+
+// The least unscaled integer of `range` whose cast from `type` is at least `threshold`; else range.maximum
+// + 1.
+BigInt FindCastBoundary(double threshold, const SqlType& type, const Range& range);
+
+// The DOUBLE result is at least a threshold exactly where the quotient of the unscaled operands is at least
+// `value`, or above it if `is_strict`.
+struct Boundary {
+  mpq_class value;
+  bool is_strict = false;
+};
+
+// For the quotient of two casts. std::nullopt if the rounding errors of the casts can affect the outcome.
+std::optional<Boundary> FindQuotientBoundary(double threshold, const Range& dividend, int dividend_scale,
+                                             const Range& divisor, int divisor_scale);
+// For the function `average` of at most `max_count` values of `argument_type`. std::nullopt if the sum is
+// rounded near the threshold.
+std::optional<Boundary> FindAverageBoundary(double threshold, const SqlType& argument_type,
+                                            const BigInt& max_count);
+
+}  // namespace tercet

@@ -1,0 +1,106 @@
+// The passes that move, remove or replace divisions. tests/sql/clinics/queries/ratios.sql has their edge
+// cases.
+#include <gmock/gmock.h>
+
+#include "compiler/passes/fixed_point_sums.h"
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
+#include "tests/compiler/support/plan_checker.h"
+#include "tests/compiler/support/plan_outline.h"
+
+namespace tercet {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const std::string kTotals =
+    " FROM (SELECT is_urgent, patient_id, sum(cost) AS cost, max(cost) AS peak, sum(days) AS days, count(*) "
+    "AS visits FROM visits GROUP BY ALL) ";
+
+// The kinds of the secret operators whose expressions call `function`, inputs first. Also checks the answer.
+std::vector<std::string> FindSecretCalls(const std::string& sql, const std::string& function,
+                                         const std::set<std::string>& disabled_passes = {}) {
+  static PlanChecker checker("clinics");
+  OptimizeToOutline(sql, disabled_passes);
+  std::vector<std::string> kinds;
+  for (const PlanPtr& node :
+       ListNodes(SumInFixedPoint(checker.Optimize(sql, disabled_passes), checker.GetAnalyzer()).root)) {
+    const auto has_call = [&](const ExpressionPtr& expression) {
+      return ContainsCallOf(expression, function);
+    };
+    if (checker.GetAnalyzer().GetPlacement(node).placement != Placement::kSecret ||
+        std::ranges::none_of(GetExpressions(node->op), has_call))
+      continue;
+    kinds.emplace_back(node->GetIf<Aggregate>() != nullptr ? "Aggregate"
+                       : node->GetIf<Join>() != nullptr    ? "Join"
+                       : node->GetIf<Project>() != nullptr ? "Project"
+                                                           : "other");
+  }
+  return kinds;
+}
+
+TEST(QuotientPassesTest, HoistsADenominatorThatTheGroupsDetermine) {
+  const std::string sql =
+      "SELECT sum(power(cost / (is_urgent::INTEGER + 2), 2)), max(days / is_urgent::INTEGER)" + kTotals +
+      "GROUP BY is_urgent";
+  EXPECT_THAT(FindSecretCalls(sql, "/"), ElementsAre("Project"));
+  EXPECT_THAT(FindSecretCalls(sql, "/", {"hoist_denominators"}), ElementsAre("Aggregate"));
+  EXPECT_THAT(FindSecretCalls("SELECT sum(cost / visits)" + kTotals + "GROUP BY is_urgent", "/"),
+              ElementsAre("Aggregate"));
+}
+
+TEST(QuotientPassesTest, ComparesIntegersWhereRoundingCannotMatter) {
+  for (const char* condition :
+       {"days / visits > 0.7", "100 * (days / visits - 1) <= 5", "cost / peak >= 2", "cost / days = 0",
+        "coalesce(round(days / nullif(visits, 0), 1), 0) >= 4.5", "cost / 1000 > 0.1"}) {
+    const std::string sql = "SELECT count(*)" + kTotals + "WHERE " + condition;
+    EXPECT_THAT(FindSecretCalls(sql, "/"), IsEmpty()) << condition;
+    EXPECT_THAT(FindSecretCalls(sql, "/", {"compare_quotients"}), ElementsAre("other")) << condition;
+  }
+  EXPECT_THAT(FindSecretCalls("SELECT count(*)" + kTotals + "WHERE cost / peak > 0.7", "/"),
+              ElementsAre("other"));
+}
+
+TEST(QuotientPassesTest, GroupsByBoundedBucketsOnly) {
+  const std::string sql = "SELECT least(floor(days / visits), 9) * 10, count(*)" + kTotals + "GROUP BY 1";
+  EXPECT_THAT(FindSecretCalls(sql, "*"), ElementsAre("Project"));
+  EXPECT_THAT(FindSecretCalls(sql, "*", {"group_by_bucket_numbers"}), ElementsAre("Aggregate"));
+  EXPECT_THAT(FindSecretCalls("SELECT floor(visits / days) * 10, count(*)" + kTotals + "GROUP BY 1", "*"),
+              ElementsAre("Aggregate"));
+}
+
+TEST(QuotientPassesTest, DividesAtTheSmallerInputOfAJoin) {
+  const std::string sql =
+      "SELECT count(*) FROM visits JOIN (SELECT is_urgent, sum(cost) / sum(days) AS rate FROM visits GROUP "
+      "BY 1) USING (is_urgent) WHERE cost > rate";
+  EXPECT_THAT(FindSecretCalls(sql, "/"), ElementsAre("Project"));
+  EXPECT_THAT(FindSecretCalls(sql, "/", {"place_real_expressions"}), ElementsAre("Join"));
+}
+
+TEST(QuotientPassesTest, SumsInFixedPointOnlyWithBoundedExponents) {
+  EXPECT_THAT(FindSecretCalls("SELECT sum(cost / visits)" + kTotals, "to_fixed_point"),
+              ElementsAre("Aggregate"));
+  EXPECT_THAT(FindSecretCalls("SELECT sum(exp(days / visits))" + kTotals, "to_fixed_point"), IsEmpty());
+}
+
+// The two groups of the partial aggregate are the owner column and the join key.
+TEST(QuotientPassesTest, OwnersShareOneRowPerKey) {
+  PlanChecker checker("clinics");
+  PlanAnalyzer& analyzer = checker.GetAnalyzer();
+  for (const std::string call : {"avg(100 * cost / birth_year)", "max(cost / (birth_year - 1980))",
+                                 "sum(birth_year / cost)", "stddev(cost / 7)", "corr(cost / 7, days)"}) {
+    const Query query = SumInFixedPoint(
+        checker.Optimize("SELECT " + call + " FROM visits JOIN patients USING (patient_id) GROUP BY region"),
+        analyzer);
+    const auto is_partial_aggregate = [&](const PlanPtr& node) {
+      const auto* aggregate = node->GetIf<Aggregate>();
+      return aggregate != nullptr && analyzer.GetPlacement(node).placement == Placement::kLocal &&
+             aggregate->groups.size() == 2;
+    };
+    EXPECT_TRUE(std::ranges::any_of(ListNodes(query.root), is_partial_aggregate)) << call;
+  }
+}
+
+}  // namespace
+}  // namespace tercet
