@@ -46,7 +46,8 @@ class OperationEncoder {
     EncodeAll(schedule != nullptr, schedule ? number_circuit_(*schedule) : 0);
   }
   void Encode(const RowSegment& segment) {
-    EncodeAll(segment.source, segment.count, segment.start, segment.stride, segment.repeat, segment.period);
+    EncodeAll(segment.source, segment.count, segment.start, segment.stride, segment.repeat, segment.period,
+              segment.period_stride);
   }
 
   void Encode(const operation::Input& input) { EncodeAll(input.input_id, input.supplier_party); }

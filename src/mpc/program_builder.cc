@@ -27,7 +27,8 @@ void CheckSegmentBounds(const RowSegment& segment, size_t source_row_count) {
   const auto last_step =
       static_cast<int64_t>(std::min((segment.count - 1) / segment.repeat, segment.period - 1));
   const int64_t last_row = static_cast<int64_t>(segment.start) + last_step * segment.stride;
-  Check(segment.start < source_row_count && last_row >= 0 && static_cast<size_t>(last_row) < source_row_count,
+  const size_t last_offset = (segment.count - 1) / segment.repeat / segment.period * segment.period_stride;
+  Check(last_row >= 0 && std::max<size_t>(last_row, segment.start) + last_offset < source_row_count,
         "a row segment reads outside its source");
 }
 
@@ -111,6 +112,7 @@ struct ProgramBuilder::State {
   }
 
   std::vector<Operation> operations;
+  std::vector<int> knowers;  // of a prefix of `operations`
   std::unordered_map<std::string, ValueId> operation_index;
   // By name and input widths. `circuits` has those that this builder has used.
   using CircuitMap = std::unordered_map<std::string, std::shared_ptr<const CircuitSchedule>>;
@@ -132,7 +134,8 @@ size_t ProgramBuilder::GetBitWidth(ValueId boolean) const {
 }
 
 std::optional<int> ProgramBuilder::FindKnowingParty(ValueId value) const {
-  const int knower = FindKnowers(std::span(state_->operations).first(value + 1)).back();
+  state_->knowers = FindKnowers(state_->operations, std::move(state_->knowers));
+  const int knower = state_->knowers.at(value);
   return knower >= 0 ? std::optional(knower) : std::nullopt;
 }
 

@@ -41,7 +41,8 @@ struct Shape {
   size_t GetTotalRowCount() const { return partition_count * row_count; }
 };
 
-// `count` rows; the i-th is row start + (i / repeat % period) * stride of `source`, or zero without one.
+// `count` rows; the i-th is row start + (i / repeat % period) * stride + (i / repeat / period) *
+// period_stride of `source`, or zero without one.
 struct RowSegment {
   std::optional<ValueId> source;
   size_t count = 0;
@@ -49,6 +50,7 @@ struct RowSegment {
   int64_t stride = 1;
   size_t repeat = 1;
   size_t period = SIZE_MAX;
+  size_t period_stride = 0;
 };
 
 // For two addends a and b in [0, 2^ring_width), whose sum is a value modulo 2^ring_width. Each is first
@@ -83,7 +85,6 @@ class ProgramBuilder {
   Shape GetShape(ValueId value) const;
   size_t GetBitWidth(ValueId boolean) const;
   // The computing party on whose inputs alone `value` depends, and which therefore computes it in cleartext.
-  // Takes time linear in the number of operations.
   std::optional<int> FindKnowingParty(ValueId value) const;
 
   // A value that one organization supplies. `input_id` is the caller's name for it. `supplier_party` is

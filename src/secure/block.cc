@@ -161,6 +161,20 @@ ValueBounds UniteColumnBounds(const std::vector<Block>& blocks, ColumnId column)
   return bounds;
 }
 
+std::optional<int> FindPartyKnowingColumns(const ProgramBuilder& builder, const std::vector<Block>& blocks,
+                                           const std::vector<ColumnId>& columns) {
+  std::set<std::optional<int>> parties;
+  for (const Block& block : blocks) {
+    for (const ColumnId column : columns) {
+      const SecretValue& value = block.columns.at(column);
+      if (value.constant) continue;
+      parties.insert(builder.FindKnowingParty(value.bits ? *value.bits : value.arithmetic.value()));
+      for (const ValueId term : value.not_null.terms) parties.insert(builder.FindKnowingParty(term));
+    }
+  }
+  return parties.size() == 1 ? *parties.begin() : std::nullopt;
+}
+
 std::vector<std::vector<size_t>> GroupByConstants(const std::vector<Block>& blocks,
                                                   const std::vector<ColumnId>& columns) {
   std::map<SqlRow, size_t> group_indexes;

@@ -34,6 +34,9 @@ size_t CountRows(const std::vector<Block>& blocks);
 // True if `column` is a constant in each of `blocks`, not necessarily the same.
 bool IsConstantPerBlock(const std::vector<Block>& blocks, ColumnId column);
 ValueBounds UniteColumnBounds(const std::vector<Block>& blocks, ColumnId column);
+// The computing party that knows `columns` in all `blocks`, apart from their constants.
+std::optional<int> FindPartyKnowingColumns(const ProgramBuilder& builder, const std::vector<Block>& blocks,
+                                           const std::vector<ColumnId>& columns);
 // The indexes of `blocks`, grouped by the values of `columns`, which are constant per block.
 std::vector<std::vector<size_t>> GroupByConstants(const std::vector<Block>& blocks,
                                                   const std::vector<ColumnId>& columns);

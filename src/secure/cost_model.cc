@@ -35,6 +35,16 @@ uint64_t GetRowBitWidth(const std::vector<Block>& blocks, const ColumnSet& exclu
   return bit_width;
 }
 
+uint64_t GetColumnBitWidth(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) {
+  uint64_t bit_width = 0;
+  for (const ColumnId column : columns) {
+    const ValueBounds bounds = UniteColumnBounds(blocks, column);
+    bit_width += GetEncodedRange(blocks.front().columns.at(column).type, bounds).GetBitWidth() +
+                 (bounds.is_nullable ? 1 : 0);
+  }
+  return bit_width;
+}
+
 Cost EstimateTransfer(uint64_t word_count, uint64_t bit_width, uint64_t round_count) {
   return {MultiplyBounds(word_count, bit_width) / 8, round_count};
 }
@@ -57,6 +67,13 @@ Cost EstimateSort(uint64_t row_count, uint64_t key_bit_width) {
   const Cost pass = EstimateComparison(row_count, key_bit_width + index_bit_width);
   const Cost comparison_sort{MultiplyBounds(pass.bytes, index_bit_width + 2), pass.rounds * index_bit_width};
   return std::ranges::min(radix_sort, comparison_sort, {}, &Cost::bytes);
+}
+
+Cost EstimateGrouping(uint64_t row_count, uint64_t key_bit_width) {
+  // GroupByEquality sorts by a hash of a wider key. The validity and the compaction cost as much as two
+  // planes.
+  constexpr uint64_t kMaxSortedBitWidth = 54;
+  return EstimateSort(row_count, std::min(key_bit_width, kMaxSortedBitWidth) + 2);
 }
 
 }  // namespace tercet

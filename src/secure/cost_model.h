@@ -31,6 +31,9 @@ uint64_t ConvertToBytes(Cost cost, const Network& network);
 // `excluded_columns`.
 uint64_t GetRowBitWidth(const std::vector<Block>& blocks, const ColumnSet& excluded_columns = {});
 
+// The planes of `columns`, with one for each that is nullable.
+uint64_t GetColumnBitWidth(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns);
+
 // `word_count` words of `bit_width` bits.
 Cost EstimateTransfer(uint64_t word_count, uint64_t bit_width, uint64_t round_count = 1);
 // Applies a permutation that no computing party knows.
@@ -40,5 +43,7 @@ Cost EstimateMask(uint64_t row_count, uint64_t bit_width);
 Cost EstimateComparison(uint64_t row_count, uint64_t bit_width);
 // Builds the permutation that sorts by a key of `key_bit_width` planes.
 Cost EstimateSort(uint64_t row_count, uint64_t key_bit_width);
+// Builds a Grouping of the valid rows with equal keys.
+Cost EstimateGrouping(uint64_t row_count, uint64_t key_bit_width);
 
 }  // namespace tercet

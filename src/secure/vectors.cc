@@ -76,13 +76,11 @@ ValueId SumPartitions(ProgramBuilder& builder, ValueId value) {
 
 ValueId TransposeRows(ProgramBuilder& builder, ValueId value, size_t column_count) {
   const size_t count = builder.GetShape(value).row_count / column_count;
-  std::vector<RowSegment> segments;
-  segments.reserve(column_count);
-  for (size_t column = 0; column < column_count; ++column) {
-    segments.push_back(
-        {.source = value, .count = count, .start = column, .stride = static_cast<int64_t>(column_count)});
-  }
-  return builder.AddRows(segments);
+  return builder.AddRows({{.source = value,
+                           .count = count * column_count,
+                           .stride = static_cast<int64_t>(column_count),
+                           .period = count,
+                           .period_stride = 1}});
 }
 
 }  // namespace tercet

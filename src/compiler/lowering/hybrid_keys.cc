@@ -24,17 +24,16 @@ std::map<ValueId, ValueId> AddKeyCopies(InputRegistry& registry, size_t index) {
 
 }  // namespace
 
-void UseHybridKeys(InputRegistry& registry, const Federation& federation, SecretTable& table) {
-  if (table.index == nullptr) return;
-  const std::optional<size_t> index = registry.FindHybridIndex(table.index->GetGrouping().GetGroupEnds());
+void UseHybridKeys(InputRegistry& registry, const Federation& federation, const Grouping& grouping,
+                   std::vector<Block>& parts) {
+  const std::optional<size_t> index = registry.FindHybridIndex(grouping.GetGroupEnds());
   if (!index || std::ranges::count(federation.computing_parties,
                                    registry.GetPlan().hybrid_indexes[*index].organization) == 0)
     return;
   const std::map<ValueId, ValueId> copies = AddKeyCopies(registry, *index);
   const auto get_copy = [&](ValueId value) { return copies.contains(value) ? copies.at(value) : value; };
-  for (Block& block : table.blocks) {
-    for (const ColumnSet& aliases : table.key_columns) {
-      SecretValue& key = block.columns.at(*aliases.begin());
+  for (Block& part : parts) {
+    for (auto& [position, key] : part.columns) {
       if (key.bits) key.bits = get_copy(*key.bits);
       if (key.not_null.terms.size() != 1) continue;
       key.not_null.terms = {get_copy(*key.not_null.terms.begin())};

@@ -6,9 +6,10 @@
 
 namespace tercet {
 
-// `table` is the shares of a local plan. If a computing party builds its index in cleartext, that party
-// supplies the Boolean form of the other owners' key columns. This costs half the bytes, and lets it compute
-// in cleartext what depends on them. Nobody learns anything.
-void UseHybridKeys(InputRegistry& registry, const Federation& federation, SecretTable& table);
+// `parts` are the keys that `grouping` groups. If a computing party builds that index in cleartext, that
+// party supplies the Boolean form of the other owners' key columns. This costs half the bytes, and lets it
+// compute in cleartext what depends on them. Nobody learns anything.
+void UseHybridKeys(InputRegistry& registry, const Federation& federation, const Grouping& grouping,
+                   std::vector<Block>& parts);
 
 }  // namespace tercet

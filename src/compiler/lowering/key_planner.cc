@@ -200,7 +200,8 @@ class KeyPlanner {
     for (size_t input = 0; input < CountAlignedInputs(key.node); ++input) {
       const std::optional<std::vector<ColumnId>> columns = TraceToInput(key.node, input, key.columns);
       if (!columns) continue;
-      if (key.node->GetIf<Join>() != nullptr) trace.probe_sides[key.node] = input;
+      if (key.node->GetIf<Join>() != nullptr || key.node->GetIf<Aggregate>() != nullptr)
+        trace.probe_sides[key.node] = input;
       if (!TraceToLocalNodes({key.node->inputs[input], *columns}, trace)) return false;
       if (!needs_all_inputs) return true;
     }
@@ -352,6 +353,16 @@ const PlannedSecondaryKey* FindPlannedSecondaryKey(const std::vector<PlannedInde
     if (key != index.secondary_keys.end()) return &*key;
   }
   return nullptr;
+}
+
+std::optional<size_t> FindNeededInput(const std::vector<PlannedIndex>& indexes, const PlanPtr& node) {
+  std::optional<size_t> input;
+  for (const PlannedIndex& index : indexes) {
+    for (const PlannedSecondaryKey& key : index.secondary_keys) {
+      if (key.probe_sides.contains(node)) input = key.probe_sides.at(node);
+    }
+  }
+  return input;
 }
 
 std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan, Decisions& decisions) {

@@ -20,7 +20,7 @@ struct PlannedSecondaryKey {
   size_t input = 0;
   std::vector<ColumnId> columns;  // of that input
   PlanPtr keys;                   // each owner's distinct values of `columns`; a relation of the index
-  // For the joins below `node`, the input whose rows have `columns`.
+  // For the joins and aggregates below `node`, the input whose rows have `columns`.
   std::map<PlanPtr, size_t> probe_sides;
 };
 
@@ -36,6 +36,9 @@ struct PlannedIndex {
 // Null if `node` has none.
 const PlannedSecondaryKey* FindPlannedSecondaryKey(const std::vector<PlannedIndex>& indexes,
                                                    const PlanPtr& node);
+
+// The input of `node` whose rows a secondary key above it needs where they are.
+std::optional<size_t> FindNeededInput(const std::vector<PlannedIndex>& indexes, const PlanPtr& node);
 
 // A local subplan occurs in at most one of the results.
 std::vector<PlannedIndex> PlanKeyIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan, Decisions& decisions);

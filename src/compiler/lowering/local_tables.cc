@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "common/error.h"
+#include "compiler/lowering/hybrid_keys.h"
 #include "compiler/lowering/index_cache.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/owner_blocks.h"
@@ -146,8 +147,11 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
     return SortKeys(planned.other_key_lists.empty() ? keys : ShareKeys(key_lists, partitioning),
                     keys.layouts);
   };
+  const Grouping grouping = build_grouping();
+  std::vector<Block> parts = keys.parts;
+  UseHybridKeys(registry_, federation, grouping, parts);
   const BuiltIndex& built = built_indexes_[&planned] = {
-      std::make_shared<const KeyIndex>(context_.GetBuilder(), keys.parts, build_grouping(), name,
+      std::make_shared<const KeyIndex>(context_.GetBuilder(), parts, grouping, name,
                                        partitioning.prefix.max_keys_per_value),
       keys.layouts, partitioning};
   context_.CloseOperator(CountRows(keys.parts));

@@ -28,6 +28,12 @@ class OwnerGroupings {
                                                    const std::vector<ColumnId>& columns,
                                                    size_t max_group_rows);
 
+  // For AggregateOptions::count_suppliers.
+  size_t CountSuppliers(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) const {
+    const auto sources = FindSources(blocks, columns);
+    return sources ? sources->size() : 0;
+  }
+
   // `key` with its `share_routes`, if the owners supply its columns in `table` and in its key lists. The
   // result must not outlive this object.
   std::optional<SecondaryKey> FindSecondaryKey(const SecretTable& table, SecondaryKey key);

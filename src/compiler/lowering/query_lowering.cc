@@ -5,7 +5,6 @@
 
 #include "common/error.h"
 #include "compiler/lowering/compaction_choice.h"
-#include "compiler/lowering/hybrid_keys.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/public_database.h"
 #include "plan/refusal_context.h"
@@ -71,10 +70,7 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
   SecretTable table = placement == Placement::kSecret  ? LowerSecret(plan)
                       : placement == Placement::kLocal ? local_tables_.ShareRelation(plan)
                                                        : LowerPublic(plan);
-  if (placement == Placement::kLocal) {
-    UseHybridKeys(local_tables_.GetRegistry(), context_.GetAnalyzer().GetCatalog().federation, table);
-    owner_groupings_.AddTable(plan, table);
-  }
+  if (placement == Placement::kLocal) owner_groupings_.AddTable(plan, table);
   std::erase_if(table.blocks, [](const Block& block) { return block.is_valid.is_false; });
   if (table.blocks.empty()) table = {.blocks = {MakeEmptyBlock(plan->columns)}};
   if (placement == Placement::kSecret)
@@ -90,9 +86,12 @@ SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
     return ProjectTable(context_, input, project->expressions, plan->columns);
   if (plan->GetIf<Join>() != nullptr) return LowerJoin(plan);
   if (plan->GetIf<Aggregate>() != nullptr) {
-    return AggregateTable(context_, plan, input,
-                          std::bind_front(&OwnerGroupings::ShareGrouping, &owner_groupings_),
-                          LowerSecondaryKey(plan));
+    return AggregateTable(
+        context_, plan, input,
+        {.share_owner_grouping = std::bind_front(&OwnerGroupings::ShareGrouping, &owner_groupings_),
+         .count_suppliers = std::bind_front(&OwnerGroupings::CountSuppliers, &owner_groupings_),
+         .secondary_key = LowerSecondaryKey(plan),
+         .keeps_owner_rows = FindNeededInput(local_tables_.GetPlannedIndexes(), plan).has_value()});
   }
   if (plan->GetIf<Window>() != nullptr) return EvaluateWindow(context_, plan, input, plan);
   if (plan->GetIf<Union>() != nullptr) return LowerUnion(plan);
@@ -103,11 +102,7 @@ SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
 SecretTable QueryLowering::LowerJoin(const PlanPtr& plan) {
   const std::array<SecretTable, 2> inputs = {Lower(plan->inputs.front()), Lower(plan->inputs.back())};
   JoinOptions options{.secondary_key = LowerSecondaryKey(plan)};
-  for (const PlannedIndex& index : local_tables_.GetPlannedIndexes()) {
-    for (const PlannedSecondaryKey& key : index.secondary_keys) {
-      if (key.probe_sides.contains(plan)) options.preferred_probe_side = key.probe_sides.at(plan);
-    }
-  }
+  options.preferred_probe_side = FindNeededInput(local_tables_.GetPlannedIndexes(), plan);
   return JoinTables(context_, plan, inputs, options);
 }
 

@@ -32,10 +32,9 @@ int FindKnower(const Operation& operation, const std::vector<int>& knowers) {
 
 }  // namespace
 
-std::vector<int> FindKnowers(std::span<const Operation> operations) {
-  std::vector<int> knowers;
-  knowers.reserve(operations.size());
-  for (const Operation& operation : operations) knowers.push_back(FindKnower(operation, knowers));
+std::vector<int> FindKnowers(std::span<const Operation> operations, std::vector<int> knowers) {
+  for (const Operation& operation : operations.subspan(knowers.size()))
+    knowers.push_back(FindKnower(operation, knowers));
   return knowers;
 }
 

@@ -19,7 +19,7 @@ template <typename Vector>
 void CopySegment(Vector& target, size_t target_row, const Vector& source, const RowSegment& segment) {
   constexpr size_t kMinimumRunLength = 64;
   const size_t run_length = std::min(segment.period, segment.count);
-  if (segment.stride == 1 && segment.repeat == 1 &&
+  if (segment.stride == 1 && segment.repeat == 1 && segment.period_stride == 0 &&
       run_length >= std::min(segment.count, kMinimumRunLength)) {
     for (size_t row = 0; row < segment.count; row += run_length) {
       CopyRows(target, target_row + row, source, segment.start, std::min(run_length, segment.count - row));
@@ -27,11 +27,13 @@ void CopySegment(Vector& target, size_t target_row, const Vector& source, const 
     return;
   }
   std::vector<uint32_t> indexes(segment.count);
+  size_t start = segment.start;
   size_t step = 0;
   for (size_t row = 0; row < segment.count; row += segment.repeat) {
-    std::fill_n(&indexes[row], std::min(segment.repeat, segment.count - row),
-                segment.start + step * segment.stride);
-    if (++step == segment.period) step = 0;
+    std::fill_n(&indexes[row], std::min(segment.repeat, segment.count - row), start + step * segment.stride);
+    if (++step < segment.period) continue;
+    step = 0;
+    start += segment.period_stride;
   }
   CopyRows(target, target_row, GatherRows(source, indexes), 0, segment.count);
 }

@@ -18,21 +18,6 @@ SecretValue CombineAll(Shape shape, std::span<const SecretValue> values, const C
   return combine(shape, earlier, CombineAll(shape, values.subspan(half), combine));
 }
 
-// Combines all rows of each partition of a block whose only column is 0.
-Block CombineRows(ProgramBuilder& builder, Block block, const Combiner& combine) {
-  while (block.shape.row_count > 1) {
-    const size_t half = block.shape.row_count / 2;
-    Block next = SelectRows(builder, block, {.count = half});
-    const Block later = SelectRows(builder, block, {.count = half, .start = half});
-    next.columns[0] = combine(next.shape, next.columns[0], later.columns.at(0));
-    if (2 * half < block.shape.row_count) {
-      next = ConcatenateBlocks(builder, {next, SelectRows(builder, block, {.count = 1, .start = 2 * half})});
-    }
-    block = std::move(next);
-  }
-  return block;
-}
-
 class DenseReducer final : public Reducer {
  public:
   DenseReducer(const SecureContext& context, const std::vector<Block>& blocks,
@@ -253,6 +238,20 @@ class SortReducer final : public Reducer {
 };
 
 }  // namespace
+
+Block CombineRows(ProgramBuilder& builder, Block block, const Combiner& combine, size_t row_count) {
+  while (block.shape.row_count > row_count) {
+    const size_t half = block.shape.row_count / row_count / 2 * row_count;
+    Block next = SelectRows(builder, block, {.count = half});
+    const Block later = SelectRows(builder, block, {.count = half, .start = half});
+    next.columns[0] = combine(next.shape, next.columns[0], later.columns.at(0));
+    if (2 * half < block.shape.row_count)
+      next = ConcatenateBlocks(builder,
+                               {next, SelectRows(builder, block, {.count = row_count, .start = 2 * half})});
+    block = std::move(next);
+  }
+  return block;
+}
 
 size_t CountDenseGroups(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) {
   size_t group_count = 1;

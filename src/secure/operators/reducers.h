@@ -28,6 +28,10 @@ class Reducer {
   virtual SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const = 0;
 };
 
+// Row i of the result combines the rows of `block` that are congruent to i modulo `row_count`, which divides
+// their number. `block` has only the column 0, and `combine` is commutative.
+Block CombineRows(ProgramBuilder& builder, Block block, const Combiner& combine, size_t row_count = 1);
+
 // The number of combinations of the possible values of `columns`; SIZE_MAX if one has no domain.
 size_t CountDenseGroups(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns);
 // One public row for each of those combinations, in lexicographic order.

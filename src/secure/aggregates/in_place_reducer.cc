@@ -1,4 +1,4 @@
-#include "secure/operators/in_place_reducer.h"
+#include "secure/aggregates/in_place_reducer.h"
 
 #include "secure/equality_grouping.h"
 

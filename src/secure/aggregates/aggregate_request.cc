@@ -1,0 +1,226 @@
+#include "secure/aggregates/aggregate_request.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "secure/operators/row_operators.h"
+
+namespace tercet {
+namespace {
+
+// Equal for blocks whose corresponding rows belong to the same group.
+using Alignment = std::pair<Shape, std::vector<std::tuple<std::optional<ValueId>, std::optional<ValueId>,
+                                                          Condition, std::optional<SqlValue>, Domain>>>;
+
+Alignment GetAlignment(const Block& block, const std::vector<ColumnId>& secret_columns) {
+  Alignment alignment{block.shape, {}};
+  for (const ColumnId column : secret_columns) {
+    const SecretValue& value = block.columns.at(column);
+    alignment.second.emplace_back(value.arithmetic, value.bits, value.not_null, value.constant,
+                                  value.bounds.domain);
+  }
+  return alignment;
+}
+
+// Splits the blocks in which `column` is secret by its value, if that at most doubles the table's rows.
+bool MakeConstantPerBlock(const SecureContext& context, std::vector<Block>& blocks, ColumnId column) {
+  std::vector<Block> secret_blocks;
+  std::ranges::copy_if(blocks, std::back_inserter(secret_blocks),
+                       [&](const Block& block) { return !block.columns.at(column).constant; });
+  if (secret_blocks.empty()) return true;
+  const size_t value_count = CountDenseGroups(secret_blocks, {column});
+  if (value_count > kMaxSplitCount || value_count * CountRows(secret_blocks) > CountRows(blocks))
+    return false;
+  blocks = SplitByValue(context, blocks, column);
+  return true;
+}
+
+uint64_t GetBitWidth(const Measure& measure, const std::vector<Block>& blocks) {
+  return measure.kind == MeasureKind::kCombining
+             ? GetEncodedRange(measure.column.type, UniteColumnBounds(blocks, measure.column.id))
+                   .GetBitWidth()
+             : measure.bounds.range.GetBitWidth();
+}
+
+}  // namespace
+
+AggregateRequest::AggregateRequest(SecureContext& context, const PlanPtr& node, const SecretTable& input,
+                                   const AggregateOptions& options)
+    : context(context), node(node), options(options) {
+  const Aggregate& aggregate = *node->GetIf<Aggregate>();
+  const PlanProperties& properties = context.GetAnalyzer().GetProperties(node);
+  for (size_t index = 0; index < node->columns.size(); ++index) {
+    const PlanColumn& column = node->columns[index];
+    if (index < aggregate.groups.size()) {
+      group_columns.push_back(column);
+    } else {
+      measures.push_back(MakeMeasure(aggregate.calls[index - aggregate.groups.size()], column,
+                                     properties.columns.at(column.id).bounds));
+    }
+  }
+  table = ProjectTable(context, input, aggregate.groups, group_columns);
+  for (size_t block = 0; block < input.blocks.size(); ++block) {
+    for (size_t call = 0; call < measures.size(); ++call) {
+      table.blocks[block].columns[measures[call].column.id] =
+          EvaluateContribution(context, input.blocks[block], aggregate.calls[call], measures[call]);
+    }
+  }
+  for (const PlanColumn& column : group_columns) {
+    // Constants are compared by representation, which differs from equality for DOUBLE.
+    const bool is_constant =
+        column.type.kind != TypeKind::kDouble && MakeConstantPerBlock(context, table.blocks, column.id);
+    (is_constant ? constant_columns : secret_columns).push_back(column.id);
+  }
+  CarryDependentColumns(IsKeyed() ? table.key_columns : std::vector<ColumnSet>{});
+}
+
+void AggregateRequest::CarryDependentColumns(const std::vector<ColumnSet>& key) {
+  ColumnSet determinants(constant_columns.begin(), constant_columns.end());
+  for (const ColumnSet& aliases : key) determinants.insert(aliases.begin(), aliases.end());
+  if (!context.GetAnalyzer().IsDetermined(node, determinants, {secret_columns.begin(), secret_columns.end()}))
+    return;
+  std::erase_if(secret_columns, [&](ColumnId column) {
+    if (determinants.contains(column)) return false;
+    measures.push_back({MeasureKind::kCombining, "any_value", FindColumn(node, column), {}});
+    return true;
+  });
+}
+
+std::vector<ColumnId> AggregateRequest::ListNonKeyColumns() const {
+  std::vector<ColumnId> columns = secret_columns;
+  for (const ColumnSet& aliases : table.key_columns) {
+    std::erase_if(columns, [&](ColumnId column) { return aliases.contains(column); });
+  }
+  return columns;
+}
+
+void AggregateRequest::SplitNonKeyColumns() {
+  for (const ColumnId column : ListNonKeyColumns()) {
+    table.blocks = SplitByValue(context, table.blocks, column);
+    constant_columns.push_back(column);
+  }
+}
+
+uint64_t AggregateRequest::GetGroupBound() const {
+  return context.GetAnalyzer().GetDistinctBound(node, {secret_columns.begin(), secret_columns.end()});
+}
+
+uint64_t AggregateRequest::CountDistinctKeyRows(bool is_per_class) const {
+  uint64_t row_count = 0;
+  for (const std::vector<size_t>& indexes :
+       GroupByConstants(table.blocks, is_per_class ? constant_columns : std::vector<ColumnId>{})) {
+    std::set<Alignment> alignments;
+    for (const size_t index : indexes) {
+      if (alignments.insert(GetAlignment(table.blocks[index], secret_columns)).second)
+        row_count += table.blocks[index].shape.GetTotalRowCount();
+    }
+  }
+  return row_count;
+}
+
+std::optional<int> AggregateRequest::FindKnowingParty() const {
+  return FindPartyKnowingColumns(context.GetBuilder(), table.blocks, secret_columns);
+}
+
+uint64_t AggregateRequest::GetTotalMeasureBitWidth() const {
+  uint64_t bit_width = 0;
+  for (const Measure& measure : measures) bit_width += GetBitWidth(measure, table.blocks);
+  return std::max(bit_width, GetMaxMeasureBitWidth());
+}
+
+// A count tells whether a group has rows.
+uint64_t AggregateRequest::GetMaxMeasureBitWidth() const {
+  uint64_t bit_width = std::bit_width(CountRows(table.blocks));
+  for (const Measure& measure : measures) bit_width = std::max(bit_width, GetBitWidth(measure, table.blocks));
+  return bit_width;
+}
+
+Cost AggregateRequest::EstimateMasks() const {
+  Cost cost;
+  for (const Block& block : table.blocks) {
+    Condition unapplied = block.is_valid;
+    for (const ColumnId column : secret_columns)
+      unapplied = GetMissingTerms(unapplied, block.columns.at(column).zero_unless);
+    for (const Measure& measure : measures) {
+      const SecretValue& value = block.columns.at(measure.column.id);
+      if (value.constant || GetMissingTerms(unapplied, value.zero_unless).IsTrue()) continue;
+      cost.bytes += EstimateMask(block.shape.GetTotalRowCount(), measure.bounds.range.GetBitWidth()).bytes;
+    }
+  }
+  return cost;
+}
+
+std::vector<Block> AggregateRequest::ReduceEachClass(
+    const std::vector<Block>& blocks, const std::function<Block(const std::vector<Block>&)>& reduce) const {
+  std::vector<Block> results;
+  for (const std::vector<size_t>& indexes : GroupByConstants(blocks, constant_columns)) {
+    std::vector<Block> members;
+    members.reserve(indexes.size());
+    for (const size_t index : indexes) members.push_back(blocks[index]);
+    Block& result = results.emplace_back(reduce(members));
+    for (const ColumnId column : constant_columns)
+      result.columns[column] = members.front().columns.at(column);
+  }
+  return results;
+}
+
+std::vector<Block> AggregateRequest::MergeAlignedBlocks(const std::vector<Block>& blocks) const {
+  std::vector<std::vector<Block>> classes;
+  std::vector<Alignment> alignments;
+  for (const Block& block : blocks) {
+    const Alignment alignment = GetAlignment(block, secret_columns);
+    const size_t index = std::ranges::find(alignments, alignment) - alignments.begin();
+    if (index == alignments.size()) {
+      alignments.push_back(alignment);
+      classes.emplace_back();
+    }
+    classes[index].push_back(block);
+  }
+  std::vector<Block> merged;
+  for (const std::vector<Block>& members : classes) {
+    Block groups = members.front();
+    groups.is_valid = {};
+    merged.push_back(members.size() == 1
+                         ? members.front()
+                         : Reduce(members, *MakeRowReducer(context, groups, members.size()), true));
+  }
+  return merged;
+}
+
+Block AggregateRequest::Reduce(const std::vector<Block>& blocks, const Reducer& reducer,
+                               bool drops_empty_groups) const {
+  Block result = reducer.GetGroups();
+  Summation summation{.output_shape = result.shape,
+                      .max_row_count = reducer.GetMaxGroupSize(),
+                      .has_one_row_per_input = reducer.HasOneRowPerBlock(),
+                      .is_row_by_row = reducer.IsRowByRow(),
+                      .sum = [&](const std::vector<ValueId>& values) { return reducer.Sum(values); }};
+  std::vector<std::tuple<Alignment, size_t, Condition>> alignments;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const Block& block = blocks[index];
+    const Condition applied = reducer.GetAppliedCondition(index);
+    alignments.emplace_back(GetAlignment(block, secret_columns), block.space, applied);
+    const size_t first_aligned = std::ranges::find(alignments, alignments.back()) - alignments.begin();
+    summation.inputs.push_back({block.shape, GetMissingTerms(block.is_valid, applied), first_aligned});
+  }
+  if (drops_empty_groups) {
+    result.is_valid =
+        Conjoin(result.is_valid, summation.TestAny(context, std::vector<Condition>(blocks.size())));
+  }
+  for (const Measure& measure : measures) {
+    const bool is_combining = measure.kind == MeasureKind::kCombining;
+    std::vector<SecretValue> values;
+    values.reserve(blocks.size());
+    for (const Block& block : blocks) {
+      values.push_back(
+          context.GetRows(block.shape)
+              .Restrict(block.columns.at(measure.column.id), is_combining ? block.is_valid : Condition{}));
+    }
+    result.columns[measure.column.id] =
+        is_combining ? reducer.Combine(values, MakeCombiner(context, measure))
+                     : SumMeasure(context, measure, values, summation, !group_columns.empty());
+  }
+  return result;
+}
+
+}  // namespace tercet

@@ -1,0 +1,91 @@
+// Aggregates by permutations that bring each group's rows together. An organization that knows the groups
+// supplies them, and otherwise the parties sort. It applies to every aggregate with groups (I8).
+
+#include <algorithm>
+#include <format>
+
+#include "plan/analysis/dependency_graph.h"
+#include "secure/aggregates/aggregate_method.h"
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kOwnerGroupingRounds = 8;
+constexpr size_t kSmallInputRows = 4096;
+// With fewer groups than rows by this factor, most groups have rows in every partition.
+constexpr size_t kFewGroupsFactor = 1024;
+
+std::optional<Block> ReduceAtOwner(const AggregateRequest& request, const std::vector<Block>& blocks,
+                                   size_t max_group_rows) {
+  std::optional<SharedOwnerGrouping> grouping =
+      request.options.share_owner_grouping(blocks, request.secret_columns, max_group_rows);
+  if (!grouping) return std::nullopt;
+  Block groups = request.Reduce(blocks, *MakeOwnerReducer(request.context, std::move(*grouping)), true);
+  // The result may be concatenated with blocks that were not reduced.
+  for (const ColumnId column : request.constant_columns)
+    groups.columns[column] = blocks.front().columns.at(column);
+  return groups;
+}
+
+Block ReduceBySort(const AggregateRequest& request, std::vector<Block> blocks) {
+  ProgramBuilder& builder = request.context.GetBuilder();
+  const uint64_t group_bound = request.GetGroupBound();
+  const auto reduce = [&](const std::vector<Block>& parts, RowScope scope) {
+    const Block block = ConcatenateBlocks(builder, parts);
+    return request.Reduce(
+        {block}, *MakeSortReducer(request.context, block, request.secret_columns, group_bound, scope), false);
+  };
+  request.context.AddStep(std::format("secret: aggregate {} rows by an oblivious sort", CountRows(blocks)));
+  if (request.IsKeyed()) return reduce(blocks, RowScope::kPartition);
+  const Shape shape = ConcatenateBlocks(builder, blocks).shape;
+  if (shape.partition_count > 1 && group_bound < shape.row_count / 2)
+    blocks = {reduce(blocks, RowScope::kPartition)};
+  return reduce(DistributeForSort(request.context, blocks), RowScope::kTable);
+}
+
+// No group of a keyed table spans two partitions.
+SecretTable AggregateByPermutations(const AggregateRequest& request) {
+  return {.blocks = request.ReduceEachClass(request.table.blocks, [&](const std::vector<Block>& blocks) {
+    std::vector<Block> merged = request.MergeAlignedBlocks(blocks);
+    if (request.IsKeyed()) return ReduceBySort(request, merged);
+    // A sort leaves few groups in few rows; a grouping by known keys keeps all rows.
+    const size_t row_count = CountRows(merged);
+    const bool has_few_groups =
+        row_count > kSmallInputRows && request.GetGroupBound() < row_count / kFewGroupsFactor;
+    if (std::optional<Block> groups =
+            ReduceAtOwner(request, merged, has_few_groups ? row_count / 2 : SIZE_MAX))
+      return std::move(*groups);
+    // Several owners may have rows of one group, so a sort combines their results.
+    for (Block& block : merged)
+      block = ReduceAtOwner(request, {block}, block.shape.GetTotalRowCount() / 2).value_or(block);
+    return ReduceBySort(request, merged);
+  })};
+}
+
+}  // namespace
+
+std::optional<AggregateMethod> PlanSortAggregate(const AggregateRequest& request) {
+  if (request.secret_columns.empty() || (request.IsKeyed() && request.ListNonKeyColumns().empty()))
+    return std::nullopt;
+  const std::vector<Block>& blocks = request.table.blocks;
+  const uint64_t row_count = request.CountDistinctKeyRows(true);
+  const uint64_t group_count =
+      std::min(row_count, MultiplyBounds(request.GetGroupBound(), request.CountClasses()));
+  Cost cost = 2 * EstimatePermutation(row_count, request.GetTotalMeasureBitWidth());
+  uint64_t sorted_row_count = row_count;
+  const size_t owner_count = request.options.count_suppliers(blocks, request.secret_columns);
+  if (!request.IsKeyed() && owner_count > 0) {
+    sorted_row_count = owner_count == 1 ? 0 : std::min(row_count, owner_count * group_count);
+  } else if (!request.IsKeyed() && request.FindKnowingParty()) {
+    sorted_row_count = 0;
+  }
+  if (sorted_row_count < row_count)
+    cost = cost + request.EstimateMasks() + Cost{.rounds = kOwnerGroupingRounds};
+  if (sorted_row_count > 0)
+    cost = cost + EstimateGrouping(sorted_row_count, GetColumnBitWidth(blocks, request.secret_columns));
+  return AggregateMethod{.cost = cost,
+                         .output_row_count = request.IsKeyed() ? row_count : group_count,
+                         .emit = [&request] { return AggregateByPermutations(request); }};
+}
+
+}  // namespace tercet
