@@ -137,7 +137,7 @@ class BatchCompiler {
         Trial trial = std::move(searches_[index].GetBestTrial());
         lowering.GetBuilder().ImportCircuits(trial.lowering->GetBuilder());
         LoweredQuery lowered =
-            lowering.LowerQuery(searches_[index].GetAnalyzer(), trial.query, trial.decisions);
+            lowering.LowerQuery(searches_[index].GetAnalyzer(), trial.query, trial.decisions, &trial.lowered);
         queries_[index].output = outputs.size();
         queries_[index].columns = lowered.output.columns;
         outputs.push_back(lowered.output.value);

@@ -31,6 +31,31 @@ Condition SecureContext::TestConjuncts(const Block& block, std::vector<Expressio
 }
 
 size_t SecureContext::ChooseMethod(const std::vector<MethodOption>& options) {
+  std::vector<std::pair<std::string_view, size_t>> ids;
+  ids.reserve(options.size());
+  std::map<std::string_view, size_t> name_counts;
+  for (const MethodOption& option : options) ids.emplace_back(option.name, name_counts[option.name]++);
+  auto& chosen = choices_.methods[GetOpenOperator()];
+  size_t index = options.size();
+  if (repeated_choices_) {
+    const auto& repeated = repeated_choices_->methods[GetOpenOperator()];
+    if (chosen.size() < repeated.size())
+      index = std::ranges::find(ids, repeated[chosen.size()]) - ids.begin();
+  }
+  if (index == options.size() || options[index].cost.bytes == kUnaffordableCost.bytes)
+    index = FindBestMethod(options);
+  chosen.push_back(ids[index]);
+  return index;
+}
+
+bool SecureContext::ChooseCompaction(const std::function<bool()>& decide) {
+  const bool compacts =
+      repeated_choices_ ? repeated_choices_->compactions.contains(GetOpenOperator()) : decide();
+  if (compacts) choices_.compactions.insert(GetOpenOperator());
+  return compacts;
+}
+
+size_t SecureContext::FindBestMethod(const std::vector<MethodOption>& options) {
   // Estimates ignore what a computing party knows, and most of what later operators need.
   constexpr uint64_t kMaxEstimateError = 4;
   const auto get_bytes = [&](size_t index) {

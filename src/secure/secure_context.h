@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +20,14 @@ namespace tercet {
 struct MethodOption {
   std::string_view name;
   Cost cost;
+};
+
+// What a lowering has chosen, by the index of each PhysicalOperator. A batch has other partition counts than
+// its queries alone, and so other estimates; it repeats their choices.
+struct OperatorChoices {
+  // In order of ChooseMethod's calls: the method's name, and the number of earlier options with that name.
+  std::map<size_t, std::vector<std::pair<std::string_view, size_t>>> methods;
+  std::set<size_t> compactions;
 };
 
 // The reference arguments must outlive the context. Several contexts may share them.
@@ -46,6 +56,10 @@ class SecureContext {
   // The index of the first cheapest of `options`, among those of the forced method if one is affordable. The
   // plan search also tries those with similar estimates.
   size_t ChooseMethod(const std::vector<MethodOption>& options);
+  // Whether the open operator's output is compacted. `decide` is called unless choices are being repeated.
+  bool ChooseCompaction(const std::function<bool()>& decide);
+  const OperatorChoices& GetChoices() const { return choices_; }
+  void RepeatChoices(OperatorChoices choices) { repeated_choices_ = std::move(choices); }
   void ForceMethod(std::string name) { forced_method_ = std::move(name); }
 
   void AddError(RowError error) { errors_.push_back(std::move(error)); }
@@ -61,11 +75,15 @@ class SecureContext {
   const std::vector<PhysicalOperator>& GetOperators() const { return operators_; }
 
  private:
+  size_t FindBestMethod(const std::vector<MethodOption>& options);
+
   ProgramBuilder& builder_;
   PlanAnalyzer& analyzer_;
   Decisions& decisions_;
   uint64_t hash_seed_;
   std::string forced_method_;
+  OperatorChoices choices_;
+  std::optional<OperatorChoices> repeated_choices_;
   std::map<ValueId, ValueId> consequences_;
   std::vector<RowError> errors_;
   std::vector<std::string> steps_;

@@ -16,7 +16,8 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 
-const CompileOptions kOptions{.recipient = "maker", .hash_seed = 11, .partition_rows = 40};
+const CompileOptions kOptions{
+    .recipient = "maker", .hash_seed = 11, .partition_rows = 40, .forced_method = "sort_aggregate"};
 constexpr const char* kSortStep = "rows by an oblivious sort";
 
 const SqlDataSet& GetDataSet() { return GetSqlDataSet("retail"); }

@@ -8,15 +8,16 @@
 
 namespace tercet {
 
-LoweredQuery BatchLowering::LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery& query,
-                                       Decisions& decisions) {
+LoweredQuery BatchLowering::LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery& query, Decisions& decisions,
+                                       const LoweredQuery* earlier) {
   SecureContext context(builder_, analyzer, decisions, options_.hash_seed ^ options_.fingerprint_seed);
   context.ForceMethod(options_.forced_method);
+  if (earlier != nullptr) context.RepeatChoices(earlier->choices);
   LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
   SecretOutput output = QueryLowering(context, local_tables, options_.forces_compaction)
                             .LowerResult(query.result, query.column_names);
-  return {std::move(output), local_tables.GetLayouts(), context.GetSteps(), context.GetOperators(),
-          local_tables.GetIndexOperators()};
+  return {std::move(output),  local_tables.GetLayouts(), context.GetChoices(),
+          context.GetSteps(), context.GetOperators(),    local_tables.GetIndexOperators()};
 }
 
 QueryCost BatchLowering::ComputeCost(const Program& program, const std::set<size_t>& layouts) const {

@@ -24,6 +24,7 @@ struct KeyedQuery {
 struct LoweredQuery {
   SecretOutput output;
   std::set<size_t> layouts;
+  OperatorChoices choices;
   std::vector<std::string> steps;
   std::vector<PhysicalOperator> operators;   // without their bytes
   std::map<size_t, size_t> index_operators;  // indexes in `operators`, by index in KeyedQuery::indexes
@@ -38,8 +39,10 @@ class BatchLowering {
         plan_{.recipient = options.recipient, .hash_seed = options.hash_seed},
         registry_(catalog.federation, builder_, plan_) {}
 
-  // Throws UserError if an operator has no affordable form on shares.
-  LoweredQuery LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery& query, Decisions& decisions);
+  // Repeats the choices of an `earlier` lowering of `query`, if there is one. Throws UserError if an operator
+  // has no affordable form on shares.
+  LoweredQuery LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery& query, Decisions& decisions,
+                          const LoweredQuery* earlier = nullptr);
   QueryCost ComputeCost(const Program& program, const std::set<size_t>& layouts) const;
   // Completes the plan with its cost and its hash. The object is unusable afterwards.
   BatchPlan TakePlan(Program program, std::vector<QueryPlan> queries, const std::set<size_t>& layouts);

@@ -53,7 +53,8 @@ SecretTable ApplyCompaction(SecureContext& context, const PlanPtr& plan, SecretT
                 .added_bytes =
                     MultiplyBounds(row_count, 100 * kCompactionBytesPerRow / (100 - kept_percent))}) == 1;
   };
-  if (is_forced || is_selected()) return {.blocks = {CompactTable(context, table, row_bound)}};
+  if (is_forced || context.ChooseCompaction(is_selected))
+    return {.blocks = {CompactTable(context, table, row_bound)}};
   return table;
 }
 
