@@ -96,7 +96,18 @@ Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::pat
   return organization;
 }
 
+SizeDisclosure ReadSizeDisclosure(const TomlEntry& entry) {
+  const std::string value = entry.GetString();
+  if (value == "approved_queries") return SizeDisclosure::kApprovedQueries;
+  if (value != "tables")
+    entry.Fail(std::format(R"(expected "tables" or "approved_queries", not "{}")", value));
+  return SizeDisclosure::kTables;
+}
+
+// What clients need besides the organizations.
 void ReadRoles(const TomlEntry& root, Federation& federation) {
+  if (const auto entry = root.FindMember("size_disclosure"))
+    federation.size_disclosure = ReadSizeDisclosure(*entry);
   const TomlEntry parties = root.GetMember("computing_parties");
   const std::vector<std::string> names = ReadOrganizationNames(parties, federation);
   if (names.size() != federation.computing_parties.size()) {
@@ -155,14 +166,6 @@ Network ReadNetwork(const TomlEntry& entry) {
   return network;
 }
 
-SizeDisclosure ReadSizeDisclosure(const TomlEntry& entry) {
-  const std::string value = entry.GetString();
-  if (value == "approved_queries") return SizeDisclosure::kApprovedQueries;
-  if (value != "tables")
-    entry.Fail(std::format(R"(expected "tables" or "approved_queries", not "{}")", value));
-  return SizeDisclosure::kTables;
-}
-
 // Hashes parsed content, so that comments, key order and line endings make no difference.
 std::string ComputePolicyHash(toml::table document, const Federation& federation) {
   toml::table schema;
@@ -192,8 +195,6 @@ void ReadPolicy(const toml::table& document, const TomlEntry& root, Federation& 
   ReadRoles(root, federation);
   ReadSchema(root.GetMember("schema"), federation);
   ReadTableDeclarations(root.GetMember("tables"), federation);
-  if (const auto entry = root.FindMember("size_disclosure"))
-    federation.size_disclosure = ReadSizeDisclosure(*entry);
   if (const auto limits = root.FindMember("limits")) federation.limits = ReadLimits(*limits);
   if (const auto network = root.FindMember("network")) federation.network = ReadNetwork(*network);
   federation.policy_hash = ComputePolicyHash(document, federation);

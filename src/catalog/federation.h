@@ -120,7 +120,8 @@ std::optional<std::string> FindOrganizationNameError(const std::string& name);
 
 // Throws UserError naming the file and key of any unknown, missing or inconsistent entry.
 Federation LoadFederation(const std::filesystem::path& path);
-// Reads only the organizations and their roles. It does not start DuckDB to parse the schema.
+// Reads only the organizations, their roles and size_disclosure. It does not start DuckDB to parse the
+// schema.
 Federation LoadOrganizations(const std::filesystem::path& path);
 
 // The optional file that supplies the keys of [organizations.NAME] to a federation file in `directory`.

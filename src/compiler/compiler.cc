@@ -54,6 +54,7 @@ class BatchCompiler {
     ForEachAcceptedQuery(
         [&](size_t index) { searches_[index].RunFirstTrial(ImportAndCheck(texts[index].sql, index)); });
     SearchPlans();
+    if (options_.defers_plan_refusals) return {.queries = std::move(queries_)};
     if (texts.size() != 1 || queries_.front().refusal) return LowerBatch();
     Trial& trial = searches_.front().GetBestTrial();
     queries_.front().columns = trial.lowered.output.columns;
@@ -109,6 +110,13 @@ class BatchCompiler {
     ForEachAcceptedQuery([&](size_t index) {
       PlanSearch& search = searches_[index];
       const Trial& trial = search.GetBestTrial();
+      if (trial.refusal && options_.defers_plan_refusals) {
+        queries_[index].cost = trial.cost.value_or(QueryCost());
+        queries_[index].disclosures.push_back(
+            "Unless further size bounds lower its cost, a batch can refuse it: " +
+            trial.refusal->substr(0, trial.refusal->find_first_of(";\n")));
+        return;
+      }
       // Whether a query is refused must not depend on the rest of the batch.
       if (!options_.decision_seed)
         search.ImprovePlan(trial.refusal ? kMaxQueryWork : budgets[index],

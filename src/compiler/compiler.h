@@ -29,6 +29,9 @@ struct CompileOptions {
   std::string forced_method;              // for tests: wins wherever it applies
   bool forces_compaction = false;         // for tests: wherever a bound is below the padded rows
   std::optional<uint64_t> decision_seed;  // for tests: replaces the plan search by pseudorandom alternatives
+  // For an approval that precedes the size bounds: only BatchPlan::queries is set, and a query without an
+  // affordable plan gets a disclosure that says why, instead of a refusal.
+  bool defers_plan_refusals = false;
 };
 
 // A query that is unsupported, forbidden, over the limits, or reads a table part without a snapshot gets

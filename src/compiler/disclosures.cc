@@ -99,8 +99,11 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
   for (size_t index = 0; index < lineage.sources.size(); ++index)
     disclosures.push_back(DescribeOutput(federation, query.column_names[index], lineage.sources[index]));
   disclosures.push_back(fmt::format(
-      "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests.",
-      fmt::join(federation.computing_parties, ", ")));
+      "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests{}.",
+      fmt::join(federation.computing_parties, ", "),
+      federation.size_disclosure == SizeDisclosure::kTables
+          ? ""
+          : " and from the size bounds that each owner publishes for this query, also for later snapshots"));
   // A line feed in an alias must not start a sentence of the analyst's own.
   for (std::string& disclosure : disclosures) disclosure = EscapeControlCharacters(disclosure);
   return disclosures;

@@ -151,6 +151,8 @@ void LogState::ApplyRecord(const LogEntry& entry, const RevocationRecord& record
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
+  if (record.size_index >= entry.position.index)
+    throw UserError(std::format("size_index {} does not precede the batch", record.size_index));
   if (batches_.contains(record.batch_id)) throw UserError(std::format("batch {} exists", record.batch_id));
   if (const size_t offset = record.batch_id.find('@');
       offset != std::string::npos &&

@@ -18,6 +18,7 @@
 #include "log/entry.h"
 #include "log/policy_changes.h"
 #include "log/records.h"
+#include "log/size_records.h"
 
 namespace tercet {
 
@@ -107,6 +108,7 @@ class LogState {
   // Throws UserError unless each version exists, is not dropped, and has its table, owner and policy.
   void CheckVersions(const SnapshotVersions& versions, const std::string& policy_hash) const;
 
+  const SizeRecords& GetSizeRecords() const { return size_records_; }
   const Approvals& GetApprovals() const { return approvals_; }
   // The owners of the private tables that `query` reads.
   std::set<std::string> ListOwners(const BatchRecord& batch, const BatchQuery& query) const;
@@ -145,6 +147,9 @@ class LogState {
   void ApplyRecord(const LogEntry& entry, const PolicyRecord& record);
   void ApplyRecord(const LogEntry& entry, const CarryOverRecord& record);
   void ApplyRecord(const LogEntry& entry, const PurgeRecord& record);
+  void ApplyRecord(const LogEntry& entry, SizeRecord record) {
+    size_records_.ApplyRecord(entry, std::move(record));
+  }
 
   void AddRuns(const LoggedBatch& batch);
   // The snapshots of one table part, each followed by its successors.
@@ -163,6 +168,7 @@ class LogState {
   Approvals approvals_;
   PolicyChanges policy_changes_;
   std::set<uint64_t> purged_indexes_;
+  SizeRecords size_records_;
   std::map<RunKey, std::vector<QueryRun>> runs_;
   uint64_t last_batch_index_ = 0;
   std::map<std::string, LoggedBatch> batches_;

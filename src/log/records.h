@@ -132,6 +132,7 @@ struct BatchRecord {
   // They divide limits.max_task_rows and the rows of a partition, so that the tasks fit the workers' memory.
   uint64_t sort_divisor = 1;
   uint64_t partition_divisor = 1;
+  uint64_t size_index = 0;  // the plan uses the size records up to this entry
 };
 
 struct StoredOutput {
@@ -185,9 +186,23 @@ struct PurgeRecord {
   std::vector<std::string> batch_ids;
 };
 
+struct PublishedSize {
+  std::string statistic_id;
+  std::vector<std::string> tables;  // the author's private tables that it reads
+  uint64_t bound = 0;
+};
+
+// Bounds of the statistics of the queries that the author had approved by `base_index`. It omits those that
+// earlier records have for the same snapshots.
+struct SizeRecord {
+  std::map<std::string, uint64_t> versions;  // the author's latest snapshots, by table
+  std::vector<PublishedSize> sizes;
+  uint64_t base_index = 0;
+};
+
 using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord,
                             OutputRecord, TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord,
-                            PolicyRecord, CarryOverRecord, PurgeRecord>;
+                            PolicyRecord, CarryOverRecord, PurgeRecord, SizeRecord>;
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "plan/arithmetic_printer.h"
+#include "plan/expression_traits.h"
 #include "plan/sql_printer.h"
 
 namespace tercet {
@@ -54,12 +55,28 @@ std::string PrintSlice(const Expression& call, std::vector<std::string> argument
   return fmt::format("({})[{}]", arguments.front(), fmt::join(arguments.begin() + 1, arguments.end(), " : "));
 }
 
+// DuckDB 1.5.1 crashes if an argument of a COALESCE under TRY raises an error.
+ExpressionPtr ExpandCoalesce(const ExpressionPtr& original) {
+  ExpressionPtr expression = MapArguments(original, ExpandCoalesce);
+  if (!IsCallOf(expression, {"coalesce"})) return expression;
+  std::vector<ExpressionPtr> branches;
+  for (const ExpressionPtr& argument : expression->arguments) {
+    branches.push_back(MakePredicate("is_not_null", {argument}));
+    branches.push_back(argument);
+  }
+  branches.push_back(MakeConstant({}, expression->type));
+  return MakeCase(std::move(branches));
+}
+
 std::string PrintFunction(const Expression& call, const std::vector<std::string>& arguments) {
   // The lambda hides the argument from DuckDB's common subexpression elimination, which would move it out of
   // TRY. It also copies the selected rows: inside a CASE branch, the TRY of DuckDB 1.5.1 returns values of
   // other rows.
   if (call.function == "try")
-    return std::format("list_transform([0], lambda unused: TRY({}))[1]", arguments.at(0));
+    return std::format("list_transform([0], lambda unused: TRY({}))[1]",
+                       ContainsCallOf(call.arguments.at(0), "coalesce")
+                           ? PrintExpression(ExpandCoalesce(call.arguments[0]))
+                           : arguments.at(0));
   if (std::optional<std::string> predicate = PrintPredicate(call.function, arguments)) return *predicate;
   std::string text;
   if (call.function == "exact_add" || call.function == "exact_multiply") {

@@ -19,16 +19,16 @@ namespace {
 
 // Both are parallel to SizeKind. The IDs are stored in the log.
 constexpr std::array<std::string_view, 4> kKindIds = {"rows", "distinct", "max", "pairs"};
-constexpr std::array<std::string_view, 4> kKindDescriptions = {"rows", "distinct", "maximum rows per",
+constexpr std::array<std::string_view, 4> kKindDescriptions = {"rows", "distinct", "rows per",
                                                                "pairs of rows with equal"};
 
-// Unlike CanFail, this includes overflows.
+// Unlike CanFail, this includes every operation that can overflow for some bounds.
 bool CanRaiseError(const ExpressionPtr& expression) {
   if (IsCallOf(expression, {"try"})) return false;
-  const bool is_total = IsColumn(expression) || IsConstant(expression) || IsComparison(expression) ||
-                        IsCallOf(expression, {"and", "or", "not", "in", "is_null", "is_not_null", "coalesce",
-                                              "is_distinct_from", "is_not_distinct_from"});
-  return !is_total || std::ranges::any_of(expression->arguments, CanRaiseError);
+  return CanFail(expression) || std::ranges::any_of(expression->arguments, CanRaiseError) ||
+         (expression->kind == ExpressionKind::kCast && expression->type.kind != TypeKind::kDate) ||
+         IsCallOf(expression, {"+", "-", "*", "//", "%", "abs", "round", "exact_add", "exact_multiply",
+                               "date_diff", "datediff", "date_sub", "epoch_us", "date_trunc", "last_day"});
 }
 
 ExpressionPtr SuppressErrors(const ExpressionPtr& expression) {
@@ -37,7 +37,7 @@ ExpressionPtr SuppressErrors(const ExpressionPtr& expression) {
 
 ExpressionPtr SelectFailingRows(const ExpressionPtr& conjunct) {
   if (!CanRaiseError(conjunct)) return conjunct;
-  const ExpressionPtr is_selected = MakePredicate("coalesce", {conjunct, MakeBoolean(false)});
+  const ExpressionPtr is_selected = MakePredicate("is_not_distinct_from", {conjunct, MakeBoolean(true)});
   return MakePredicate("coalesce", {SuppressErrors(is_selected), MakeBoolean(true)});
 }
 

@@ -76,6 +76,11 @@ struct ApprovalRequest {
   ApprovalTerms terms;
 };
 
+struct SizeBoundInfo {
+  std::string description;  // of what is counted
+  uint64_t bound = 0;
+};
+
 struct ApprovalReport {
   std::string name;
   std::string recipient;
@@ -88,6 +93,7 @@ struct ApprovalReport {
   bool is_approved = false;        // by this request or an earlier one
   std::vector<std::string> terms;  // of this request, one phrase each
   QueryCost cost;
+  std::vector<SizeBoundInfo> size_bounds;  // that this organization publishes for the query
 };
 
 // One of this organization's approvals, or a query that was refused for lack of it.

@@ -20,8 +20,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count, t
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryCost, shared_rows, bytes, rounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalInfo, id, name, recipient, state, unix_time, terms, sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRequest, queries, recipient, pinned_inputs, is_dry_run, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeBoundInfo, description, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalReport, name, recipient, refusal, is_required, disclosures, inputs,
-                                   id, sql, is_approved, terms, cost)
+                                   id, sql, is_approved, terms, cost, size_bounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchRequest, batch_id, queries, recipient, versions, arguments,
                                    business_date, absent_owners)
 NLOHMANN_JSON_SERIALIZE_ENUM(QueryState, {{QueryState::kRunning, FormatQueryState(QueryState::kRunning)},

@@ -1,5 +1,7 @@
 #include "server/client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <format>
 #include <mutex>
 #include <thread>
@@ -73,6 +75,19 @@ struct Client::State {
         Clock::now() + timeout);
   }
 
+  bool PublishesSizeBounds() const {
+    return organizations.size_disclosure == SizeDisclosure::kApprovedQueries;
+  }
+
+  // The coordinator also publishes them unasked, so a failure here only delays them.
+  void WaitForSizeBounds() {
+    try {
+      if (PublishesSizeBounds()) CallMethod(transport, coordinator, kPublishSizeBounds, nullptr, {});
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("the coordinator will publish the size bounds later: {}", error.what());
+    }
+  }
+
   const std::filesystem::path federation_file;
   const Federation organizations;  // without tables
   std::once_flag federation_flag;
@@ -115,7 +130,7 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
     imports.push_back({request, EncodeHex(GenerateRandomBytes(16)), {}, MakePinnedManifest(table, request)});
     imports.back().table = table.name;
   }
-  return state_->RetryCall([&] {
+  std::vector<AddedSnapshot> snapshots = state_->RetryCall([&] {
     std::vector<WorkerAddress> workers = state_->CallCoordinator(kListLiveWorkers, nullptr);
     if (workers.empty())
       throw EnvironmentError("waiting for a worker of " + state_->coordinator.organization);
@@ -124,6 +139,8 @@ std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotReq
     // Validation takes as long as the data needs.
     return CallMethod(state_->transport, state_->coordinator, kAddSnapshots, imports, {});
   });
+  state_->WaitForSizeBounds();
+  return snapshots;
 }
 
 std::vector<SnapshotInfo> Client::ListSnapshots(bool includes_dropped) {
@@ -144,7 +161,22 @@ Catalog Client::GetCatalog(const SnapshotVersions& versions) {
 }
 
 std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
-  return state_->CallCoordinator(kApprove, request);
+  std::vector<ApprovalReport> reports = state_->CallCoordinator(kApprove, request);
+  if (!state_->PublishesSizeBounds()) return reports;
+  std::vector<QueryText> queries = request.queries;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (reports[index].refusal || !reports[index].is_required) queries.at(index).sql.clear();
+  }
+  std::vector<std::vector<SizeBoundInfo>> bounds = DescribeSizeBounds(queries);
+  for (size_t index = 0; index < reports.size(); ++index)
+    reports[index].size_bounds = std::move(bounds.at(index));
+  if (!request.is_dry_run) state_->WaitForSizeBounds();
+  return reports;
+}
+
+std::vector<std::vector<SizeBoundInfo>> Client::DescribeSizeBounds(const std::vector<QueryText>& queries) {
+  return state_->RetryCall(
+      [&] { return CallMethod(state_->transport, state_->coordinator, kDescribeSizeBounds, queries, {}); });
 }
 
 std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
@@ -159,12 +191,19 @@ std::vector<std::string> Client::ListMissingInputs(const BatchRequest& request) 
 }
 
 BatchStatus Client::Submit(const BatchRequest& request) {
-  try {
-    return state_->CallCoordinator(kSubmit, request);
-  } catch (const EnvironmentError& error) {
-    throw EnvironmentError(
-        std::format("{}; batch {} may still be accepted, so submit it again with the same ID", error.what(),
-                    request.batch_id));
+  while (true) {
+    try {
+      return state_->CallCoordinator(kSubmit, request);
+    } catch (const EnvironmentError& error) {
+      // The coordinator limits this wait.
+      if (std::string_view(error.what()).find(kSizeBoundWaitMessage) != std::string_view::npos) {
+        spdlog::warn("{}", error.what());
+        continue;
+      }
+      throw EnvironmentError(
+          std::format("{}; batch {} may still be accepted, so submit it again with the same ID", error.what(),
+                      request.batch_id));
+    }
   }
 }
 

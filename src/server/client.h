@@ -43,6 +43,8 @@ class Client {
   // Logs this organization's approval of each query that needs it and can run. A refused query is
   // reported, and does not affect the others.
   std::vector<ApprovalReport> Approve(const ApprovalRequest& request);
+  // By query: the bounds that this organization would publish for it. Measures them, and logs nothing.
+  std::vector<std::vector<SizeBoundInfo>> DescribeSizeBounds(const std::vector<QueryText>& queries);
   // Withdraws the approvals for batches that are accepted later.
   // Returns the names and IDs of the queries that had none.
   std::vector<std::string> Revoke(const std::vector<QueryText>& queries, const std::string& recipient,

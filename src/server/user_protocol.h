@@ -87,6 +87,9 @@ struct FetchRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FetchRequest, batch_id, query_name)
 
+// Starts the EnvironmentError of kSubmit while owners measure their snapshots.
+inline constexpr std::string_view kSizeBoundWaitMessage = "waiting for the size bounds of ";
+
 // To a worker.
 inline constexpr MessageType kUploadChunk = MakeLoaderMessageType("user.upload_chunk");
 inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeLoaderMessageType("user.remove_upload")};
@@ -102,6 +105,10 @@ inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeLoaderMessageType("u
 inline constexpr Method<CatalogRequest, CatalogContent> kGetCatalog{MakeUserMessageType("user.get_catalog")};
 inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
     MakeOwnerMessageType("user.approve")};
+// Both take as long as their measurement does.
+inline constexpr Method<std::vector<QueryText>, std::vector<std::vector<SizeBoundInfo>>> kDescribeSizeBounds{
+    MakeOwnerMessageType("user.describe_size_bounds")};
+inline constexpr Method<NoBody, NoBody> kPublishSizeBounds{MakeOwnerMessageType("user.publish_size_bounds")};
 inline constexpr Method<RevocationRequest, std::vector<std::string>> kRevoke{
     MakeOwnerMessageType("user.revoke")};
 inline constexpr Method<NoBody, std::vector<ApprovalInfo>> kListApprovals{

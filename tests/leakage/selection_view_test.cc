@@ -16,6 +16,7 @@ Program BuildZoneProgram() {
   PublicDatabase database(catalog);
   PlanAnalyzer analyzer(catalog, database);
   ProgramBuilder builder;
+  Decisions decisions;
   const auto add_input = [&](InputId id, size_t bit_width) {
     return builder.AddInput(id, std::nullopt, ShareKind::kBoolean, kShape, bit_width);
   };
@@ -23,7 +24,8 @@ Program BuildZoneProgram() {
   const RankBrackets brackets{.sampling_interval = 4,
                               .boundaries = {{kRankDenominator / 2, -1}, {kRankDenominator / 2, 2}},
                               .tie_breaker_width = 4};
-  return builder.Finish({builder.AddExchange(ComputeZones({builder, analyzer, 0}, rows, brackets).zone, 1)});
+  return builder.Finish(
+      {builder.AddExchange(ComputeZones({builder, analyzer, decisions, 0}, rows, brackets).zone, 1)});
 }
 
 // Distinct keys in two groups, or a few valid rows with one key in one group.
@@ -53,6 +55,7 @@ TEST_P(SelectionViewTest, DependsOnTheRowsOnlyWithAPlantedKnownKey) {
 // Each party lacks one of the three keys.
 TEST_P(SelectionViewTest, RandomBitsDependOnEveryPairKey) {
   ProgramBuilder builder;
+  Decisions decisions;
   const ValueId model = builder.AddInput(kKey, std::nullopt, ShareKind::kBoolean, {1, kShape.row_count}, 8);
   const Program program = builder.Finish({builder.AddRandomBits(model, 16)});
   const auto draw_bits = [&](uint8_t key_change, bool is_varied) {

@@ -73,6 +73,8 @@ std::string FormatApprovalReport(const ApprovalReport& report) {
       std::format("{}: {} (recipient: {})\n{}", report.name, state, report.recipient, QuoteLines(report.sql));
   for (const std::string& disclosure : report.disclosures)
     text += std::format("  - {}\n", EscapeControlCharacters(disclosure));
+  for (const auto& [description, bound] : report.size_bounds)
+    text += std::format("  published size: at most {} {}\n", bound, EscapeControlCharacters(description));
   return text + FormatInputs(report.inputs) + FormatTerms(report.terms) +
          std::format("  cost: {} shared rows, {} bytes, {} rounds\n  ID: {}\n", report.cost.shared_rows,
                      report.cost.bytes, report.cost.rounds, report.id);

@@ -42,7 +42,7 @@ std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<Ke
         EstimateBytes(analyzer, unfiltered, is_shared ? kSharedSortBytes : kOwnSortBytes);
     oblivious_relations.push_back(own_bytes < unfiltered_bytes ? own : unfiltered);
     const bool is_much_shorter =
-        CountListedKeys(analyzer, own.key_list) < CountListedKeys(analyzer, unfiltered.key_list) / 2;
+        CountListedKeys(analyzer, own.key_list) < CountListedKeys(analyzer, unfiltered.key_list) / 4 * 3;
     shortest_relations.push_back(is_much_shorter ? own : unfiltered);
     oblivious_bytes = AddBounds(oblivious_bytes, std::min(own_bytes, unfiltered_bytes));
     hybrid_bytes = AddBounds(hybrid_bytes, EstimateBytes(analyzer, unfiltered, kHybridIndexBytes));

@@ -80,7 +80,9 @@ class SignatureDeriver {
       source = HashParts("scan", scan.table, GetFingerprint(MakeNode(std::move(content), {}, {})));
     }
     for (size_t index = 0; index < scan.column_indexes.size(); ++index)
-      NameOutput(index, std::to_string(scan.column_indexes[index]));
+      NameOutput(
+          index,
+          analyzer_.GetCatalog().federation.tables.at(scan.table).columns[scan.column_indexes[index]].name);
     MakeSource(source);
   }
 

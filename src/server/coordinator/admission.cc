@@ -13,6 +13,7 @@
 #include "server/coordinator/party_capacity.h"
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/release_history.h"
+#include "server/coordinator/size_publisher.h"
 #include "server/request_validation.h"
 #include "server/template_parser.h"
 #include "server/worker_protocol.h"
@@ -165,6 +166,10 @@ BatchRecord MakeBatchRecord(const CoordinatorContext& context, const BatchReques
   if (const auto missing = ListMissingInputs(context, request, batch.versions); !missing.empty())
     throw UserError(
         fmt::format("deliveries for {} are missing: {}", request.business_date, fmt::join(missing, ", ")));
+  if (const auto owners = ListMeasuringOwners(context, &batch); !owners.empty())
+    throw EnvironmentError(fmt::format("{}{}", kSizeBoundWaitMessage, fmt::join(owners, ", ")));
+  if (context.federation.size_disclosure == SizeDisclosure::kApprovedQueries)
+    batch.size_index = context.log.GetIndex();
   batch.fingerprint_seed = DeriveFingerprintSeed(batch);
   for (bool is_final = false; !is_final;) is_final = PlanQueries(context, batch);
   for (size_t index = 0; index < batch.queries.size(); ++index) {

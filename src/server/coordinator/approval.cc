@@ -159,10 +159,12 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
   ValidateTerms(context, request.terms);
   record.base_index = context.log.GetIndex();
   const SnapshotVersions versions = SelectVersions(context);
-  Catalog catalog = MakeCatalog(context.federation, LoadCatalogContent(context, versions));
+  Catalog catalog = MakeCatalog(context.federation, LoadCatalogContent(context, versions, record.base_index));
   AddPlaceholderManifests(catalog);
-  const BatchPlan plan =
-      CompileBatch(catalog, BindValidTemplates(request.queries), {.recipient = record.recipient});
+  const BatchPlan plan = CompileBatch(
+      catalog, BindValidTemplates(request.queries),
+      {.recipient = record.recipient,
+       .defers_plan_refusals = context.federation.size_disclosure == SizeDisclosure::kApprovedQueries});
 
   PublicDatabase database(Catalog{});
   auto approved_hashes = ListApprovedHashes(context, record.recipient);

@@ -20,6 +20,7 @@
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/public_segments.h"
 #include "server/coordinator/purged_outputs.h"
+#include "server/coordinator/size_publisher.h"
 #include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/snapshot_import.h"
 #include "server/monitoring/coordinator_monitor.h"
@@ -83,6 +84,7 @@ class Coordinator : public Node {
                  plan_cache_,
                  stop_source_.get_token()},
         replicas_(context_, options.list_loss_timeout),
+        size_publisher_(context_, replicas_),
         compactor_(context_, replicas_, options.compaction_delay),
         output_shares_(context_, options.scrub_interval),
         answers_(context_),
@@ -151,6 +153,10 @@ class Coordinator : public Node {
                    [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
     ServeWhenReady(kApprove,
                    [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
+    ServeWhenReady(kDescribeSizeBounds, [this](const std::vector<QueryText>& queries) {
+      return size_publisher_.DescribeBounds(queries);
+    });
+    ServeWhenReady(kPublishSizeBounds, [this](NoBody) { size_publisher_.PublishBounds(); });
     ServeWhenReady(kRevoke,
                    [this](const RevocationRequest& request) { return RevokeQueries(context_, request); });
     ServeWhenReady(kListApprovals, [this](NoBody) { return ListApprovals(context_); });
@@ -284,6 +290,9 @@ class Coordinator : public Node {
               [this, removed_count = size_t{0}]() mutable {
                 removed_count = RemovePurgedOutputs(context_, removed_count);
               });
+    if (federation_.size_disclosure == SizeDisclosure::kApprovedQueries)
+      StartLoop("the publication of size bounds", false, kLoopInterval,
+                [this] { size_publisher_.PublishBounds(); });
     StartLoop("the repair of snapshots", false, milliseconds(0), [this, interval = options.repair_interval] {
       if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
     });
@@ -333,6 +342,7 @@ class Coordinator : public Node {
   PlanCache plan_cache_;
   const CoordinatorContext context_;
   SnapshotReplicas replicas_;
+  SizePublisher size_publisher_;
   SnapshotCompactor compactor_;
   OutputShares output_shares_;
   Answers answers_;

@@ -53,9 +53,12 @@ std::optional<LoggedSnapshot> FindLatestSnapshot(const CoordinatorContext& conte
       [&](const LogState& state) { return state.GetSnapshots().at(parts.at(owner)); });
 }
 
-CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions) {
+CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions,
+                                  uint64_t size_index) {
   return context.log.ReadState([&](const LogState& state) {
     CatalogContent content;
+    if (context.federation.size_disclosure == SizeDisclosure::kApprovedQueries)
+      content.size_bounds = state.GetSizeRecords().SelectBounds(versions, size_index);
     for (const auto& [table, parts] : versions) {
       for (const auto& [owner, version] : parts) {
         const auto snapshot = state.GetSnapshots().find(version);
@@ -83,7 +86,7 @@ CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogR
     throw UserError("the client's federation file or schema differs from the coordinator's");
   }
   context.log.CatchUp(kLogTimeout);
-  return LoadCatalogContent(context, SelectVersions(context, request.versions));
+  return LoadCatalogContent(context, SelectVersions(context, request.versions), context.log.GetIndex());
 }
 
 std::vector<size_t> ListPlannedQueries(const BatchRecord& batch) {
@@ -108,7 +111,7 @@ CompileInput MakeCompileInput(const CoordinatorContext& context, const BatchReco
   if (ResolveRecipient(context.federation, batch.recipient) != batch.recipient) {
     throw UserError("the batch names no recipient");
   }
-  CompileInput input{.catalog = LoadCatalogContent(context, batch.versions),
+  CompileInput input{.catalog = LoadCatalogContent(context, batch.versions, batch.size_index),
                      .options = {.recipient = batch.recipient,
                                  .hash_seed = batch.hash_seed,
                                  .fingerprint_seed = batch.fingerprint_seed}};

@@ -16,7 +16,9 @@ std::optional<LoggedSnapshot> FindLatestSnapshot(const CoordinatorContext& conte
                                                  const std::string& owner);
 
 // Throws UserError if a version is unknown, or if the policy does not let its author publish it.
-CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions);
+// The size bounds are those of the log entries up to `size_index`.
+CatalogContent LoadCatalogContent(const CoordinatorContext& context, const SnapshotVersions& versions,
+                                  uint64_t size_index = 0);
 // The catalog that a submission would be compiled against now.
 CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogRequest& request);
 

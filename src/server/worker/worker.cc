@@ -10,6 +10,7 @@
 #include "server/monitoring/metrics_service.h"
 #include "server/node_report.h"
 #include "server/plan_cache.h"
+#include "server/size_measurement.h"
 #include "server/worker/snapshot_storage.h"
 #include "server/worker/source_files.h"
 #include "server/worker_protocol.h"
@@ -70,6 +71,9 @@ class Worker : public Node {
       const auto parameters = ConvertBody<SnapshotJobParameters>(DecodeBody(Payload(bytes)));
       return std::make_shared<const SnapshotJob>(MakeCatalog(federation_, parameters.catalog),
                                                  parameters.request);
+    };
+    runtime_options.job_factories[std::string(kSizeJobKind)] = [this](const std::string& bytes) {
+      return MakeSizeJob(federation_, ConvertBody<SizeJobParameters>(DecodeBody(Payload(bytes))));
     };
     runtime_options.compile_batch = [this](const Catalog& catalog, const std::vector<QueryText>& queries,
                                            const CompileOptions& compile_options) {

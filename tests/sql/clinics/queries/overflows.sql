@@ -100,3 +100,7 @@ SELECT count(*) FROM visits v JOIN patients p ON v.patient_id = p.patient_id WHE
 -- query: filter_implied_by_disjunction
 SELECT count(*) FROM visits v JOIN patients USING (patient_id)
 WHERE (v.patient_id * 100000000 > 5 AND birth_year > 1960) OR (days > 3 AND birth_year < 1960);
+
+-- query: failing_coalesce_below_secret_join
+SELECT sum(coalesce(CAST(v.diagnosis || v.visit_id AS INTEGER), 0))
+FROM visits v JOIN recalls r ON r.patient_id = v.patient_id;

@@ -1,0 +1,312 @@
+#include "server/coordinator/size_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <thread>
+
+#include "catalog/publisher_copy.h"
+#include "common/crypto.h"
+#include "common/threads.h"
+#include "compiler/size_statistics.h"
+#include "plan/plan_rewriting.h"
+#include "plan/public_database.h"
+#include "server/coordinator/logged_catalog.h"
+#include "server/size_measurement.h"
+#include "server/template_parser.h"
+
+namespace tercet {
+namespace {
+
+constexpr int64_t kMeasurementTimeoutSeconds = 1800;
+constexpr std::chrono::milliseconds kWatchdogInterval{200};
+
+// By table: the newest public snapshot in the entries up to `log_index`. The log keeps dropped ones too.
+SnapshotVersions SelectPublicVersions(const LogState& state, const Federation& federation,
+                                      uint64_t log_index) {
+  SnapshotVersions versions;
+  for (const auto& [version, snapshot] : state.GetSnapshots()) {
+    const auto table = federation.tables.find(snapshot.record->table);
+    if (snapshot.log_index <= log_index && snapshot.record->IsPublic() && table != federation.tables.end() &&
+        snapshot.owner == table->second.publisher && snapshot.policy_hashes.contains(federation.policy_hash))
+      versions[table->first][snapshot.owner] = version;
+  }
+  return versions;
+}
+
+// The current manifests, with the public tables that the owner saw when it approved. A publisher therefore
+// cannot choose what later measurements count. A late owner's part is assumed to resemble another one.
+CatalogContent LoadListingCatalog(const CoordinatorContext& context, const SnapshotVersions& versions,
+                                  SnapshotVersions public_versions) {
+  for (const auto& [table, parts] : versions) {
+    if (!context.federation.tables.at(table).is_public) public_versions[table] = parts;
+  }
+  CatalogContent content = LoadCatalogContent(context, public_versions);
+  constexpr uint64_t kAssumedRowCount = 1 << 24;
+  constexpr uint64_t kAssumedStringLength = 16;
+  for (const auto& [name, table] : context.federation.tables) {
+    Manifest assumed{kAssumedRowCount, std::vector(table.keys.size(), kAssumedRowCount),
+                     std::vector(table.columns.size(), ColumnBounds{.max_length = kAssumedStringLength})};
+    if (content.manifests.contains(name)) assumed = content.manifests.at(name).begin()->second;
+    for (const std::string& owner : table.owners) content.manifests[name].emplace(owner, assumed);
+  }
+  return content;
+}
+
+// The SQL that is measured for the approved text `sql`. A recipient must not choose what is counted, so a
+// template is measured only with the owner's own business date as its one argument. Empty for any other
+// template.
+std::string BindBusinessDate(const std::string& sql, const std::map<uint64_t, LoggedSnapshot>& snapshots) {
+  std::string business_date;
+  for (const auto& [version, snapshot] : snapshots)
+    business_date = std::max(business_date, snapshot.record->business_date);
+  try {
+    const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
+    return query_template ? query_template->BindArguments({{"as_of", business_date}}) : sql;
+  } catch (const UserError&) {
+    return "";
+  }
+}
+
+SizeNoise DrawNoise() {
+  SizeNoise noise;
+  FillRandomBytes(std::as_writable_bytes(std::span(&noise, 1)));
+  return noise;
+}
+
+}  // namespace
+
+std::map<uint64_t, LoggedSnapshot> SizePublisher::ListReadableSnapshots() const {
+  const OwnerVersions versions = SelectOwnerVersions(SelectVersions(context_), context_.organization);
+  const std::set<std::string> lost_ids = replicas_.GetHealth().lost_snapshot_ids;
+  return context_.log.ReadState([&](const LogState& state) {
+    std::map<uint64_t, LoggedSnapshot> snapshots;
+    for (const auto& [table, version] : versions) {
+      const LoggedSnapshot& snapshot = state.GetSnapshots().at(version);
+      if (!snapshot.record->IsPublic() && !lost_ids.contains(snapshot.record->snapshot_id))
+        snapshots[version] = snapshot;
+    }
+    return snapshots;
+  });
+}
+
+std::vector<SizePublisher::OwnStatistic> SizePublisher::ListOwnStatistics(
+    const CatalogContent& content, const SnapshotVersions& versions,
+    const std::set<std::string>& queries) const {
+  const std::string& owner = context_.organization;
+  const OwnerVersions own_versions = SelectOwnerVersions(versions, owner);
+  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
+  // Empty if this organization has no part of the relation, or cannot read one.
+  const auto select_inputs = [&](const PlanPtr& relation) -> OwnerVersions {
+    OwnerVersions inputs;
+    for (const auto& [table, columns] : ListScannedColumns(relation)) {
+      if (GetSchemaTableName(table) != table) return {};
+      if (std::ranges::count(context_.federation.tables.at(table).owners, owner) == 0) continue;
+      if (!own_versions.contains(table) || !snapshots.contains(own_versions.at(table))) return {};
+      inputs[table] = own_versions.at(table);
+    }
+    return inputs;
+  };
+  const Catalog catalog = AddPublisherCopies(MakeCatalog(context_.federation, content));
+  PublicDatabase database(catalog);
+  PlanAnalyzer analyzer(catalog, database);
+  std::vector<OwnStatistic> statistics;
+  for (const std::string& sql : queries) {
+    for (const SizeStatistic& statistic : ListSizeStatistics(analyzer, sql)) {
+      OwnerVersions inputs = select_inputs(statistic.relation);
+      if (inputs.empty() || DeriveSizeBound(statistic, owner, analyzer) <= GetSizeBoundFloor(statistic.kind))
+        continue;
+      statistics.push_back(
+          {statistic.id, statistic.kind, std::move(inputs), sql,
+           DescribeSizeStatistic(statistic, catalog.federation),
+           MakeSizeStatistic(SizeKind::kPairCount, statistic.relation, statistic.key, analyzer).id});
+    }
+  }
+  return statistics;
+}
+
+std::vector<std::optional<uint64_t>> SizePublisher::RunJob(const CatalogContent& content,
+                                                           const std::vector<OwnStatistic>& statistics) {
+  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
+  SizeJobParameters parameters{.catalog = content,
+                               .owner = context_.organization,
+                               .worker_count = std::max<size_t>(context_.ListLiveWorkers().size(), 1)};
+  std::map<uint64_t, std::string> list_ids;  // by version
+  for (const OwnStatistic& statistic : statistics) {
+    parameters.statistic_ids.push_back(statistic.id);
+    if (std::ranges::count(parameters.queries, statistic.sql) == 0)
+      parameters.queries.push_back(statistic.sql);
+    for (const auto& [table, version] : statistic.versions) {
+      if (!snapshots.contains(version))
+        throw EnvironmentError("a snapshot of table " + table + " was replaced during its measurement");
+      if (list_ids.emplace(version, snapshots.at(version).list_id).second)
+        parameters.snapshots[table] =
+            SerializeSnapshot(replicas_.LoadSnapshot(snapshots.at(version).record->snapshot_id));
+    }
+  }
+  const std::shared_ptr<const SizeJob> job = MakeSizeJob(context_.federation, parameters);
+  const LocalJobRequest request{.job_id = "sizes." + EncodeHex(GenerateRandomBytes(8)),
+                                .job = job,
+                                .kind = std::string(kSizeJobKind),
+                                .parameters = std::string(EncodeBody(parameters).payload.GetBytes()),
+                                .outputs = {job->GetOutput()}};
+  // The job would wait indefinitely for the segments of a snapshot that is dropped, compacted or lost.
+  std::stop_source job_stop;
+  const std::stop_callback forward_stop(context_.stop_token, [&] { job_stop.request_stop(); });
+  const std::jthread watchdog([&](const std::stop_token& stop_token) {
+    while (SleepFor(kWatchdogInterval, stop_token)) {
+      std::map<uint64_t, LoggedSnapshot> current = ListReadableSnapshots();
+      for (const auto& [version, list_id] : list_ids) {
+        if (current[version].list_id != list_id) job_stop.request_stop();
+      }
+    }
+  });
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "counts";
+  try {
+    CopyWorkerFile(context_.transport, context_.runtime.RunLocalJob(request, job_stop.get_token()).front(),
+                   path, job_stop.get_token());
+  } catch (const std::exception&) {
+    context_.runtime.ReleaseLocalJob(request.job_id);
+    throw;
+  }
+  context_.runtime.ReleaseLocalJob(request.job_id);
+  return job->ReadCounts(path);
+}
+
+void SizePublisher::MeasureBounds(const CatalogContent& content, const SnapshotVersions& versions,
+                                  const std::vector<OwnStatistic>& statistics) {
+  const std::string& owner = context_.organization;
+  SizeBounds published = context_.log.ReadState(
+      [&](const LogState& state) { return state.GetSizeRecords().SelectBounds(versions, state.GetIndex()); });
+  std::vector<OwnStatistic> missing;
+  for (const OwnStatistic& statistic : statistics) {
+    const MeasurementKey key{statistic.id, statistic.versions};
+    if (published[statistic.id].contains(owner)) bounds_[key] = published[statistic.id][owner];
+    if (!bounds_.contains(key) && std::ranges::count(missing, statistic.id, &OwnStatistic::id) == 0)
+      missing.push_back(statistic);
+  }
+  if (missing.empty()) return;
+  const auto start_time = std::chrono::steady_clock::now();
+  const std::vector<std::optional<uint64_t>> counts = RunJob(content, missing);
+  for (size_t index = 0; index < missing.size(); ++index) {
+    const OwnStatistic& statistic = missing[index];
+    const uint64_t previous_bound = context_.log.ReadState(
+        [&](const LogState& state) { return state.GetSizeRecords().GetLargestBound(owner, statistic.id); });
+    std::optional<uint64_t>& bound = bounds_[{statistic.id, statistic.versions}];
+    if (const std::optional<uint64_t> count = counts[index])
+      bound = ChooseSizeBound(statistic.kind, *count, previous_bound, DrawNoise());
+  }
+  // In a small relation, the largest group could be that of one selected customer.
+  for (const OwnStatistic& statistic : missing) {
+    if (statistic.kind != SizeKind::kMaxGroupSize) continue;
+    const auto pair_bound = bounds_.find({statistic.pair_count_id, statistic.versions});
+    if (pair_bound == bounds_.end() || pair_bound->second <= kSizeBoundFloor)
+      bounds_[{statistic.id, statistic.versions}].reset();
+  }
+  spdlog::info("event=sizes_measured statistic_count={} seconds={:.1f}", missing.size(),
+               std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+}
+
+void SizePublisher::PublishBounds() {
+  if (context_.federation.size_disclosure != SizeDisclosure::kApprovedQueries) return;
+  const std::scoped_lock lock(mutex_);
+  const std::string& owner = context_.organization;
+  SizeRecord record;
+  const SnapshotVersions versions = SelectVersions(context_);
+  record.versions = SelectOwnerVersions(versions, owner);
+  std::map<SnapshotVersions, std::set<std::string>> texts;  // by the public snapshots at their approval
+  std::vector<Manifest> manifests;
+  uint64_t approval_index = 0;
+  context_.log.ReadState([&](const LogState& state) {
+    std::map<uint64_t, std::set<std::string>> texts_by_index;
+    for (const Approval* approval : state.GetApprovals().ListApprovals(context_.federation.policy_hash)) {
+      if (approval->owner != owner || approval->IsExpiredAt(std::time(nullptr))) continue;
+      approval_index = std::max(approval_index, approval->first_index);
+      if (!approval->query.sql.empty()) texts_by_index[approval->base_index].insert(approval->query.sql);
+    }
+    for (auto& [log_index, group] : texts_by_index)
+      texts[SelectPublicVersions(state, context_.federation, log_index)].merge(group);
+    for (const auto& [part_owner, version] : versions | std::views::values | std::views::join)
+      manifests.push_back(state.GetSnapshots().at(version).record->manifest);
+    record.base_index = state.GetIndex();
+  });
+  std::string state_text = nlohmann::json::array({record.versions, texts, manifests, approval_index}).dump();
+  if (approval_index == 0 || state_text == published_state_) return;
+
+  SizeBounds published = context_.log.ReadState(
+      [&](const LogState& state) { return state.GetSizeRecords().SelectBounds(versions, state.GetIndex()); });
+  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
+  for (const auto& [public_versions, group] : texts) {
+    std::set<std::string> queries;
+    for (const std::string& sql : group) queries.insert(BindBusinessDate(sql, snapshots));
+    const CatalogContent content = LoadListingCatalog(context_, versions, public_versions);
+    const std::vector<OwnStatistic> statistics = ListOwnStatistics(content, versions, queries);
+    MeasureBounds(content, versions, statistics);
+    for (const OwnStatistic& statistic : statistics) {
+      const std::optional<uint64_t> bound = bounds_.at({statistic.id, statistic.versions});
+      if (!bound || !published[statistic.id].emplace(owner, *bound).second) continue;
+      const auto tables = std::views::keys(statistic.versions);
+      record.sizes.push_back({statistic.id, {tables.begin(), tables.end()}, *bound});
+    }
+  }
+  const bool is_measured = context_.log.ReadState([&](const LogState& state) {
+    return state.GetSizeRecords().IsMeasured(owner, versions, approval_index);
+  });
+  if (!is_measured || !record.sizes.empty()) context_.log.CommitRecord(record, kLogTimeout);
+  published_state_ = std::move(state_text);
+  std::erase_if(bounds_, [&](const auto& entry) {
+    return !std::ranges::includes(record.versions, entry.first.second);
+  });
+}
+
+std::vector<std::vector<SizeBoundInfo>> SizePublisher::DescribeBounds(const std::vector<QueryText>& queries) {
+  if (queries.empty()) return {};
+  const std::scoped_lock lock(mutex_);
+  const SnapshotVersions versions = SelectVersions(context_);
+  const CatalogContent content =
+      LoadListingCatalog(context_, versions, context_.log.ReadState([&](const LogState& state) {
+        return SelectPublicVersions(state, context_.federation, state.GetIndex());
+      }));
+  const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
+  std::vector<std::string> texts;
+  texts.reserve(queries.size());
+  for (const QueryText& query : queries) texts.push_back(BindBusinessDate(query.sql, snapshots));
+  const std::vector<OwnStatistic> statistics =
+      ListOwnStatistics(content, versions, {texts.begin(), texts.end()});
+  MeasureBounds(content, versions, statistics);
+  std::vector<std::vector<SizeBoundInfo>> infos(queries.size());
+  for (size_t index = 0; index < queries.size(); ++index) {
+    for (const OwnStatistic& statistic : statistics) {
+      const std::optional<uint64_t> bound = bounds_.at({statistic.id, statistic.versions});
+      if (bound && statistic.sql == texts[index]) infos[index].push_back({statistic.description, *bound});
+    }
+  }
+  return infos;
+}
+
+std::set<std::string> ListMeasuringOwners(const CoordinatorContext& context, const BatchRecord* batch) {
+  if (context.federation.size_disclosure != SizeDisclosure::kApprovedQueries) return {};
+  std::set<std::string> sql_hashes;
+  if (batch != nullptr)
+    std::ranges::transform(batch->queries, std::inserter(sql_hashes, sql_hashes.end()), ComputeApprovalHash);
+  const SnapshotVersions versions = SelectVersions(context);
+  const int64_t now = std::time(nullptr);
+  return context.log.ReadState([&](const LogState& state) {
+    std::set<std::string> owners;
+    for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
+      const bool is_needed = batch == nullptr || (sql_hashes.contains(approval->query.sql_hash) &&
+                                                  !batch->absent_owners.contains(approval->owner));
+      if (!is_needed || approval->IsExpiredAt(now) ||
+          state.GetSizeRecords().IsMeasured(approval->owner, versions, approval->first_index))
+        continue;
+      int64_t start_time = approval->unix_time;
+      for (const auto& [table, version] : SelectOwnerVersions(versions, approval->owner))
+        start_time = std::max(start_time, state.GetSnapshots().at(version).unix_time);
+      if (now < start_time + kMeasurementTimeoutSeconds) owners.insert(approval->owner);
+    }
+    return owners;
+  });
+}
+
+}  // namespace tercet

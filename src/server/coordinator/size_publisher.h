@@ -1,0 +1,64 @@
+// Under size_disclosure = "approved_queries": measures this organization's snapshots for the queries that it
+// has approved, and logs the bounds (docs/size_disclosure.md). All durable state is in the log.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/size_bound.h"
+#include "server/coordinator/snapshot_replicas.h"
+
+namespace tercet {
+
+// Thread-safe.
+class SizePublisher {
+ public:
+  SizePublisher(const CoordinatorContext& context, SnapshotReplicas& replicas)
+      : context_(context), replicas_(replicas) {}
+
+  // Returns once the log has the bounds of the latest snapshots for all standing approvals. Throws
+  // EnvironmentError if a snapshot is replaced in the meantime.
+  void PublishBounds();
+  // By query: the bounds that an approval publishes, or has published. Logs nothing.
+  std::vector<std::vector<SizeBoundInfo>> DescribeBounds(const std::vector<QueryText>& queries);
+
+ private:
+  using OwnerVersions = std::map<std::string, uint64_t>;  // by table
+  struct OwnStatistic {
+    std::string id;
+    SizeKind kind = SizeKind::kRowCount;
+    OwnerVersions versions;  // of the private tables that it reads
+    std::string sql;         // of a query that has the statistic
+    std::string description;
+    std::string pair_count_id;  // of the same relation and key
+  };
+  using MeasurementKey = std::pair<std::string, OwnerVersions>;  // statistic ID and versions
+
+  // The statistics of `queries` that this organization can bound more tightly than its manifests do.
+  std::vector<OwnStatistic> ListOwnStatistics(const CatalogContent& content, const SnapshotVersions& versions,
+                                              const std::set<std::string>& queries) const;
+  // Sets the entries of `bounds_` for `statistics`, from the log if it has them.
+  void MeasureBounds(const CatalogContent& content, const SnapshotVersions& versions,
+                     const std::vector<OwnStatistic>& statistics);
+  std::vector<std::optional<uint64_t>> RunJob(const CatalogContent& content,
+                                              const std::vector<OwnStatistic>& statistics);
+  // By version: this organization's latest snapshots that are not lost.
+  std::map<uint64_t, LoggedSnapshot> ListReadableSnapshots() const;
+
+  const CoordinatorContext& context_;
+  SnapshotReplicas& replicas_;
+  std::mutex mutex_;
+  // Keeps the noise of a dry run for the approval. std::nullopt where nothing is published.
+  std::map<MeasurementKey, std::optional<uint64_t>> bounds_;
+  std::string published_state_;  // identifies the inputs of the last complete PublishBounds
+};
+
+// The owners whose approvals of `batch`'s queries still lack the bounds for their latest snapshots. A null
+// `batch` stands for all queries. An owner is omitted after a timeout, so that its failure cannot block other
+// queries.
+std::set<std::string> ListMeasuringOwners(const CoordinatorContext& context, const BatchRecord* batch);
+
+}  // namespace tercet
