@@ -9,13 +9,11 @@ namespace tercet {
 namespace {
 
 constexpr int kFractionBitCount = 52;
-constexpr uint64_t kCanonicalNan = 0x7ff8000000000000;
 
 // `bounds` holds for the exact result. Adds the effects of underflow and overflow.
 DoubleBounds ClampExponents(DoubleBounds bounds) {
   bounds.may_be_zero |= bounds.min_exponent < DoubleBounds::kMinExponent;
   bounds.may_be_nonfinite |= bounds.max_exponent > DoubleBounds::kMaxExponent;
-  bounds.may_have_nan_payload = bounds.may_be_nonfinite;
   for (int* exponent : {&bounds.min_exponent, &bounds.max_exponent})
     *exponent = std::clamp(*exponent, DoubleBounds::kMinExponent, DoubleBounds::kMaxExponent);
   bounds.fraction_width = std::clamp(std::min(bounds.fraction_width, kFractionBitCount - bounds.min_exponent),
@@ -95,7 +93,6 @@ DoubleBounds GetDoubleBounds(double value) {
           .may_be_negative = std::signbit(value) && !std::isnan(value),
           .may_be_zero = value == 0,
           .may_be_nonfinite = !std::isfinite(value),
-          .may_have_nan_payload = std::isnan(value) && bits != kCanonicalNan,
           .fraction_width =
               is_regular
                   ? std::max(stored_width - std::max(std::ilogb(value), DoubleBounds::kMinNormalExponent), 0)
@@ -129,7 +126,6 @@ DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& rig
           .may_be_negative = left.may_be_negative || right.may_be_negative,
           .may_be_zero = left.may_be_zero || right.may_be_zero,
           .may_be_nonfinite = left.may_be_nonfinite || right.may_be_nonfinite,
-          .may_have_nan_payload = left.may_have_nan_payload || right.may_have_nan_payload,
           .fraction_width = std::max(left.fraction_width, right.fraction_width)};
 }
 

@@ -22,7 +22,6 @@ struct DoubleBounds {
   bool may_be_negative = true;  // -0 included; the sign of a NaN does not count
   bool may_be_zero = true;
   bool may_be_nonfinite = true;
-  bool may_have_nan_payload = true;    // a NaN may differ from the word 0x7ff8000000000000
   int fraction_width = -kMinExponent;  // every finite value is a multiple of 2^-fraction_width; at least 0
 
   bool operator==(const DoubleBounds&) const = default;
@@ -37,8 +36,7 @@ DoubleBounds GetCastBounds(const Range& range, int scale);
 // Of the DOUBLE nearest to an integer of `range` divided by 2^fraction_width.
 DoubleBounds GetFixedPointBounds(const Range& range, int fraction_width);
 DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& right);
-// Of the SQL `function` of DOUBLE `arguments`. The default for an unknown function. Arithmetic in cleartext
-// can produce a NaN with a payload; on shares it cannot.
+// Of the SQL `function` of DOUBLE `arguments`. The default for an unknown function.
 DoubleBounds ComputeDoubleBounds(const std::string& function, const std::vector<DoubleBounds>& arguments);
 // Of a sum of 1 to `row_count` values, in any order.
 DoubleBounds GetDoubleSumBounds(const DoubleBounds& summand, const BigInt& row_count);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstdint>
+#include <limits>
 
 #include "common/error.h"
 
@@ -77,7 +79,10 @@ Range GetEncodedRange(const SqlType& type, const ValueBounds& bounds) {
 
 std::optional<BigInt> EncodeValue(const SqlValue& value, const SqlType& type, const ValueBounds& bounds) {
   if (IsNull(value)) return 0;
-  if (type.kind == TypeKind::kDouble) return std::bit_cast<uint64_t>(std::get<double>(value));
+  if (type.kind == TypeKind::kDouble) {
+    const double real = std::get<double>(value);
+    return std::bit_cast<uint64_t>(std::isnan(real) ? std::numeric_limits<double>::quiet_NaN() : real);
+  }
   if (IsExactType(type)) {
     const auto& exact = std::get<BigInt>(value);
     return bounds.range.Contains({exact, exact}) ? std::optional(exact) : std::nullopt;

@@ -13,6 +13,23 @@ namespace {
 // Guard, round and sticky bits.
 constexpr size_t kGuardWidth = 3;
 
+// Of a binary64 word. A subnormal significand is not normalized.
+struct DoubleFields {
+  Word significand;  // with guard bits
+  Word scale;        // the biased exponent, but at least 1
+  Wire is_nonfinite = kFalseWire;
+};
+
+DoubleFields SplitDoubleWord(CircuitBuilder& builder, const Word& bits) {
+  Word scale = SliceWord(bits, kFractionWidth, kBiasedExponentWidth);
+  const Wire has_hidden_bit = builder.OrAll(scale);
+  const Wire is_nonfinite = builder.AndAll(scale);
+  scale.front() = builder.Xor(scale.front(), CircuitBuilder::Not(has_hidden_bit));
+  return {
+      ConcatenateWords({Word(kGuardWidth, kFalseWire), ResizeWord(bits, kFractionWidth), {has_hidden_bit}}),
+      scale, is_nonfinite};
+}
+
 // Orders finite magnitudes.
 Word GetMagnitudeKey(const Float& value) {
   Word key = ConcatenateWords({value.significand, value.exponent});
@@ -114,6 +131,50 @@ Float AddFloats(CircuitBuilder& builder, const Float& left, const Float& right) 
   sum.max_exponent = std::max(left.max_exponent, right.max_exponent) + 1;
   const size_t max_shift = is_subtraction == kFalseWire ? 1 : bit_width - 1;
   return RoundFloat(builder, NormalizeFloat(builder, sum, max_shift), left.significand.size());
+}
+
+Word AddDoubleWords(CircuitBuilder& builder, const Word& left, const Word& right) {
+  constexpr size_t kMagnitudeWidth = kFractionWidth + kBiasedExponentWidth;
+  const Wire is_swapped =
+      TestLess(builder, ResizeWord(left, kMagnitudeWidth), ResizeWord(right, kMagnitudeWidth));
+  const Word larger_word = SelectWord(builder, is_swapped, right, left);
+  const DoubleFields larger = SplitDoubleWord(builder, larger_word);
+  const DoubleFields smaller =
+      SplitDoubleWord(builder, XorWords(builder, larger_word, XorWords(builder, left, right)));
+  const Wire is_subtraction = builder.Xor(left.back(), right.back());
+  const size_t bit_width = larger.significand.size() + 1;
+  const Word aligned =
+      ShiftRightSticky(builder, smaller.significand, SubtractWords(builder, larger.scale, smaller.scale));
+  const Word sum =
+      ResizeWord(AddWithCarry(builder, larger.significand,
+                              XorWords(builder, aligned, Word(bit_width, is_subtraction)), is_subtraction),
+                 bit_width);
+
+  // A subnormal sum is shifted only as far as its scale allows.
+  const NormalizedWord normalized = NormalizeWord(builder, sum, bit_width - 1);
+  const Wire is_subnormal = TestLess(builder, larger.scale, normalized.shift);
+  const Word shift =
+      SelectWord(builder, is_subnormal, ResizeWord(larger.scale, normalized.shift.size()), normalized.shift);
+  const Word shifted = ShiftLeft(builder, sum, shift);
+  const Word top_exponent = AddWords(builder, larger.scale, {kTrueWire});
+  const Wire is_normal = CircuitBuilder::Not(builder.Or(is_subnormal, normalized.is_zero));
+  const Word exponent = MaskWord(builder, is_normal, SubtractWords(builder, top_exponent, shift));
+
+  // Rounding carries from the fraction into the exponent, up to infinity.
+  const Wire breaks_tie =
+      builder.OrAll(ConcatenateWords({ResizeWord(shifted, kGuardWidth), {shifted[kGuardWidth + 1]}}));
+  const Word rounded =
+      IncrementWordIf(builder, builder.And(shifted[kGuardWidth], breaks_tie),
+                      ConcatenateWords({SliceWord(shifted, kGuardWidth + 1, kFractionWidth), exponent}));
+  const Wire is_nonfinite = builder.Or(larger.is_nonfinite, builder.AndAll(exponent));
+  const Wire is_nan = builder.And(
+      larger.is_nonfinite,
+      builder.Or(larger_word[kFractionWidth - 1], builder.And(smaller.is_nonfinite, is_subtraction)));
+  const Word special = ConcatenateWords(
+      {Word(kFractionWidth - 1, kFalseWire), {is_nan}, Word(kBiasedExponentWidth, kTrueWire)});
+  const Wire loses_sign = builder.Or(is_nan, builder.And(normalized.is_zero, is_subtraction));
+  return ConcatenateWords({SelectWord(builder, is_nonfinite, special, ResizeWord(rounded, kMagnitudeWidth)),
+                           {builder.And(larger_word.back(), CircuitBuilder::Not(loses_sign))}});
 }
 
 Float MultiplyFloats(CircuitBuilder& builder, const Float& left, const Float& right) {

@@ -11,6 +11,9 @@ Float ClassifyQuotient(CircuitBuilder& builder, const Float& dividend, const Flo
 
 Float NegateFloat(Float value);
 Float AddFloats(CircuitBuilder& builder, const Float& left, const Float& right);
+// The same on binary64 words, whose NaNs are quiet. Half the gates if subnormal operands would need
+// unpacking.
+Word AddDoubleWords(CircuitBuilder& builder, const Word& left, const Word& right);
 // Cheaper with a constant as `right`.
 Float MultiplyFloats(CircuitBuilder& builder, const Float& left, const Float& right);
 Float DivideFloats(CircuitBuilder& builder, const Float& dividend, const Float& divisor);

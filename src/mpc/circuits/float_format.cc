@@ -4,7 +4,6 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
-#include <limits>
 
 #include "common/error.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -13,8 +12,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kFractionWidth = 52;
-constexpr size_t kBiasedExponentWidth = 11;
 constexpr int kMinNormalExponent = -1022;
 constexpr int kMinSubnormalExponent = -1074;
 
@@ -122,15 +119,14 @@ Float MakeConstantFloat(double value) {
   return constant;
 }
 
-Float UnpackDouble(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal,
-                   bool may_have_nan_payload) {
+Float UnpackDouble(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal) {
   const Word fraction = SliceWord(bits, 0, kFractionWidth);
   Word biased = SliceWord(bits, kFractionWidth, kBiasedExponentWidth);
   const Wire has_fraction = builder.OrAll(fraction);
   const Wire has_hidden_bit = builder.OrAll(biased);
   const Wire is_nonfinite = builder.AndAll(biased);
   const Wire is_nonzero = may_be_subnormal ? builder.Or(has_fraction, has_hidden_bit) : has_hidden_bit;
-  const Wire is_nan = builder.And(is_nonfinite, may_have_nan_payload ? has_fraction : fraction.back());
+  const Wire is_nan = builder.And(is_nonfinite, fraction.back());
   // A subnormal number has the scale of the biased exponent 1.
   if (may_be_subnormal) biased.front() = builder.Xor(biased.front(), CircuitBuilder::Not(has_hidden_bit));
   return NormalizeFloat(builder,
@@ -163,11 +159,6 @@ Word PackDouble(CircuitBuilder& builder, const Float& value) {
   const Wire is_regular = CircuitBuilder::Not(builder.Xor(is_nonfinite, value.is_zero));
   return ConcatenateWords({XorWords(builder, special, MaskWord(builder, is_regular, regular)),
                            {builder.And(value.sign, CircuitBuilder::Not(value.is_nan))}});
-}
-
-Word CanonicalizeNan(CircuitBuilder& builder, const Word& bits) {
-  const Word quiet_nan = PackDouble(builder, MakeConstantFloat(std::numeric_limits<double>::quiet_NaN()));
-  return SelectWord(builder, UnpackDouble(builder, bits).is_nan, quiet_nan, bits);
 }
 
 Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal) {

@@ -12,6 +12,10 @@ namespace tercet {
 // precisions are for intermediate values that stay inside the range of the exponent word.
 inline constexpr size_t kDoublePrecision = 53;
 inline constexpr size_t kExtendedPrecision = 64;  // x87 long double
+// The fields of a binary64 word.
+inline constexpr size_t kFractionWidth = kDoublePrecision - 1;
+inline constexpr size_t kBiasedExponentWidth = 11;
+
 inline constexpr size_t kExponentWidth = 13;
 inline constexpr int kMaxExponent = 1023;  // of binary64; also its bias
 
@@ -42,13 +46,10 @@ Float InvalidateFloat(CircuitBuilder& builder, Wire condition, Float value);
 Float SelectFloat(CircuitBuilder& builder, Wire condition, const Float& if_true, const Float& if_false);
 
 Float MakeConstantFloat(double value);
-// Without `may_have_nan_payload`, every NaN must be that of PackDouble.
-Float UnpackDouble(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal = true,
-                   bool may_have_nan_payload = true);
+// A NaN must be quiet.
+Float UnpackDouble(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal = true);
 // `value` has kDoublePrecision. Every NaN becomes the same quiet NaN.
 Word PackDouble(CircuitBuilder& builder, const Float& value);
-// Replaces each NaN by that of PackDouble.
-Word CanonicalizeNan(CircuitBuilder& builder, const Word& bits);
 // An unsigned word that orders binary64 words as SQL does: -0 equals 0, and NaN, which must be canonical, is
 // greatest.
 Word GetDoubleOrderKey(CircuitBuilder& builder, const Word& bits, bool may_be_subnormal = true);

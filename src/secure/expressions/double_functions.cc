@@ -139,6 +139,23 @@ Condition TestTerms(const RowOperations& rows, const std::vector<DoubleTerm>& te
       })}};
 }
 
+// `name` is "+" or "-". Both terms have a word.
+DoubleTerm AddPackedTerms(const RowOperations& rows, const std::string& name, const DoubleTerm& left,
+                          const DoubleTerm& right) {
+  const ValueId word = ApplyCircuit(
+      rows, "double words " + name, {{left.word}, {right.word}},
+      [&](CircuitBuilder& builder, auto words) {
+        Word addend = words[1];
+        if (name == "-") addend.back() = CircuitBuilder::Not(addend.back());
+        return AddDoubleWords(builder, words[0], addend);
+      },
+      CircuitForm::kCarrySkip);
+  return UnpackDoubleTerm(rows, {.type = kDoubleType,
+                                 .bounds = {.real = ComputeDoubleBounds(name, {left.bounds, right.bounds})},
+                                 .bits = word,
+                                 .not_null = Conjoin(left.not_null, right.not_null)});
+}
+
 DoubleTerm ApplyOperation(const RowOperations& rows, const std::string& name, const DoubleFunction& function,
                           const std::vector<DoubleTerm>& arguments) {
   if (const auto* operation = std::get_if<TermOperation>(&function.operation))
@@ -146,6 +163,9 @@ DoubleTerm ApplyOperation(const RowOperations& rows, const std::string& name, co
   std::vector<DoubleBounds> bounds;
   bounds.reserve(arguments.size());
   for (const DoubleTerm& argument : arguments) bounds.push_back(argument.bounds);
+  const auto is_wide_word = [](const DoubleTerm& term) { return term.word && term.bounds.MayBeSubnormal(); };
+  if ((name == "+" || name == "-") && arguments.size() == 2 && std::ranges::all_of(arguments, is_wide_word))
+    return AddPackedTerms(rows, name, arguments[0], arguments[1]);
   // The other functions have long chains of adders.
   const bool is_short = name == "+" || name == "-" || FindRounding(name);
   return CombineDoubleTerms(rows, name, arguments, std::get<FloatOperation>(function.operation),

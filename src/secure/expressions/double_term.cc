@@ -9,8 +9,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kFractionWidth = kDoublePrecision - 1;
-
 Word WriteFloat(const Float& value) {
   return ConcatenateWords({WriteFloatHeader(value), ResizeWord(value.significand, kFractionWidth)});
 }
@@ -52,9 +50,8 @@ Float ReadFloatHeader(const Word& planes, const DoubleBounds& bounds) {
 }
 
 std::string FormatDoubleBounds(const DoubleBounds& bounds) {
-  return std::format(" [{} {} {:d}{:d}{:d}{:d}]", bounds.min_exponent, bounds.max_exponent,
-                     bounds.may_be_negative, bounds.may_be_zero, bounds.may_be_nonfinite,
-                     bounds.may_have_nan_payload);
+  return std::format(" [{} {} {:d}{:d}{:d}]", bounds.min_exponent, bounds.max_exponent,
+                     bounds.may_be_negative, bounds.may_be_zero, bounds.may_be_nonfinite);
 }
 
 DoubleTerm MakeConstantTerm(double value) {
@@ -73,13 +70,14 @@ DoubleTerm UnpackDoubleTerm(const RowOperations& rows, const SecretValue& value)
     return term;
   }
   const DoubleBounds& bounds = value.bounds.real;
-  return ApplyFloatCircuit(
-      rows, std::format("unpack double {} {}", bounds.MayBeSubnormal(), bounds.may_have_nan_payload),
-      {GetOperand(rows, value)},
+  DoubleTerm term = ApplyFloatCircuit(
+      rows, std::format("unpack double {}", bounds.MayBeSubnormal()), {GetOperand(rows, value)},
       [&](CircuitBuilder& builder, auto words) {
-        return UnpackDouble(builder, words[0], bounds.MayBeSubnormal(), bounds.may_have_nan_payload);
+        return UnpackDouble(builder, words[0], bounds.MayBeSubnormal());
       },
       bounds, value.not_null);
+  term.word = value.bits;
+  return term;
 }
 
 DoubleTerm MakeSplitTerm(const RowOperations& rows, const SplitFloat& split, const DoubleBounds& bounds,
@@ -102,17 +100,18 @@ SecretValue PackDoubleTerm(const RowOperations& rows, const DoubleTerm& term) {
   if (term.not_null.is_false) return MakeConstantValue({}, kDoubleType);
   if (term.constant) return rows.Restrict(MakeConstantValue(*term.constant, kDoubleType), term.not_null);
   SecretValue value{.type = kDoubleType, .bounds = {.real = term.bounds}, .not_null = term.not_null};
-  value.bounds.real.may_have_nan_payload = false;
-  value.bits = InspectDoubleTerms(
-      rows, "pack double", {term},
-      [](CircuitBuilder& builder, const auto& values) { return PackDouble(builder, values[0]); });
+  value.bits = term.word ? *term.word
+                         : InspectDoubleTerms(rows, "pack double", {term},
+                                              [](CircuitBuilder& builder, const auto& values) {
+                                                return PackDouble(builder, values[0]);
+                                              });
   return SimplifyValue(value);
 }
 
 CircuitOperand GetDoubleSortKey(const RowOperations& rows, const SecretValue& value) {
   const DoubleBounds& bounds = value.bounds.real;
   const auto build = [&](CircuitBuilder& builder, std::span<const Word> words) {
-    Word bits = bounds.may_have_nan_payload ? CanonicalizeNan(builder, words[0]) : words[0];
+    Word bits = words[0];
     if (!bounds.may_be_negative) bits.back() = kFalseWire;
     return GetDoubleOrderKey(builder, bits, bounds.MayBeSubnormal());
   };

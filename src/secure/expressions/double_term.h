@@ -34,6 +34,7 @@ struct DoubleTerm {
   CircuitOperand planes;  // of a Float: its header, then its significand without the leading 1
   SplitFloat split;
   Condition not_null;
+  std::optional<ValueId> word;  // the binary64 word, if the term was unpacked from one
 };
 
 // `value` is a DOUBLE.
@@ -43,7 +44,7 @@ DoubleTerm MakeConstantTerm(double value);
 DoubleTerm MakeSplitTerm(const RowOperations& rows, const SplitFloat& split, const DoubleBounds& bounds,
                          const Condition& not_null);
 SecretValue PackDoubleTerm(const RowOperations& rows, const DoubleTerm& term);
-// See GetDoubleOrderKey. Free for a value that was computed on shares and is never negative.
+// See GetDoubleOrderKey. Free for a value that is never negative.
 CircuitOperand GetDoubleSortKey(const RowOperations& rows, const SecretValue& value);
 
 // Identifies what ReadFloatHeader reads of `bounds`, for the name of a circuit.

@@ -11,7 +11,6 @@ namespace tercet {
 namespace {
 
 constexpr int kStoredWidth = kDoublePrecision - 1;
-constexpr size_t kBiasedExponentWidth = 11;
 
 // The binary64 word `bits` times 2^fraction_width in two's complement, or zero unless `is_kept`.
 Word ShiftSignificand(CircuitBuilder& builder, const Word& bits, Wire is_kept, const DoubleBounds& bounds,

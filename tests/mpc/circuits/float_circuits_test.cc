@@ -20,7 +20,9 @@ using Limits = std::numeric_limits<double>;
 using UnaryOperation = std::function<Float(CircuitBuilder&, const Float&)>;
 using BinaryOperation = std::function<Float(CircuitBuilder&, const Float&, const Float&)>;
 
-BigInt EncodeDouble(double value) { return std::bit_cast<uint64_t>(value); }
+BigInt EncodeDouble(double value) {
+  return std::bit_cast<uint64_t>(std::isnan(value) ? Limits::quiet_NaN() : value);
+}
 double DecodeDouble(const BigInt& bits) { return std::bit_cast<double>(uint64_t{bits.get_ui()}); }
 
 // Special values of both signs, then seeded values: ordinary, near underflow, and of any exponent.
@@ -87,6 +89,14 @@ void ExpectBinary(const BinaryOperation& operation, const std::function<double(d
 }
 
 TEST(FloatCircuitsTest, Adds) { ExpectBinary(AddFloats, std::plus<>()); }
+TEST(FloatCircuitsTest, AddsWithoutUnpacking) {
+  ExpectBinary(
+      [](auto& builder, auto& left, auto& right) {
+        const Word first = PackDouble(builder, left);
+        return UnpackDouble(builder, AddDoubleWords(builder, first, PackDouble(builder, right)));
+      },
+      std::plus<>());
+}
 TEST(FloatCircuitsTest, Multiplies) { ExpectBinary(MultiplyFloats, std::multiplies<>()); }
 TEST(FloatCircuitsTest, Divides) { ExpectBinary(DivideFloats, std::divides<>()); }
 TEST(FloatCircuitsTest, ComputesRemainders) {
@@ -118,9 +128,8 @@ TEST(FloatCircuitsTest, RoundsToIntegralValues) {
 }
 
 TEST(FloatCircuitsTest, OrdersAsSqlDoes) {
-  const TestCircuit circuit({64}, [](auto& builder, auto& words) {
-    return GetDoubleOrderKey(builder, CanonicalizeNan(builder, words[0]));
-  });
+  const TestCircuit circuit({64},
+                            [](auto& builder, auto& words) { return GetDoubleOrderKey(builder, words[0]); });
   for (const double left : MakeTestDoubles(20)) {
     for (const double right : MakeTestDoubles(20)) {
       const bool is_less = left < right || (std::isnan(right) && !std::isnan(left));

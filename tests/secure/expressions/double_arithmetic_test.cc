@@ -9,6 +9,7 @@
 #include <random>
 
 #include "common/duckdb.h"
+#include "secure/expressions/double_functions.h"
 #include "secure/expressions/elementary_functions.h"
 #include "secure/expressions/significand_division.h"
 #include "tests/mpc/support/circuit_testing.h"
@@ -207,6 +208,23 @@ TEST(DoubleArithmeticTest, MultipliesAndDividesAsTheProcessorDoes) {
       check(index, index - 1);
     }
   }
+}
+
+TEST(DoubleArithmeticTest, SubtractsAsTheProcessorDoes) {
+  const std::vector<SqlValue> left = DrawDoubles(8 * kManyRows, 1);
+  std::vector<SqlValue> right = DrawDoubles(left.size(), 2);
+  std::vector<SqlValue> expected;
+  for (size_t row = 0; row < left.size(); ++row) {
+    if (row % 8 == 0)
+      right[row] = std::get<double>(left[row]) * (1 - std::ldexp(1.0, -static_cast<int>(row % 59)));
+    expected.emplace_back(std::get<double>(left[row]) - std::get<double>(right[row]));
+  }
+  SecretRows table(left.size());
+  const RowOperations& rows = table.GetOperations();
+  const std::vector<DoubleTerm> terms = {MakeDoubleTerm(rows, table.AddColumn(kDoubleType, {}, left)),
+                                         MakeDoubleTerm(rows, table.AddColumn(kDoubleType, {}, right))};
+  ExpectTerm(table, ApplyDoubleFunction(rows, {.function = "-", .arguments = {nullptr, nullptr}}, terms).term,
+             expected);
 }
 
 TEST(DoubleArithmeticTest, ComparesQuotientsAtTheRoundingBoundary) {
