@@ -180,7 +180,8 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
   batch.record = std::make_shared<const BatchRecord>(std::move(record));
   UpdateUnfinishedBatches(batch);
   last_batch_index_ = batch.log_index;
-  AddRuns(batches_.emplace(batch.record->batch_id, batch).first->second);
+  batch_sequence_.push_back(&batches_.emplace(batch.record->batch_id, batch).first->second);
+  AddRuns(*batch_sequence_.back());
 }
 
 void LogState::AddRuns(const LoggedBatch& batch) {

@@ -122,6 +122,8 @@ class LogState {
   bool IsHashSeedRetired(uint64_t hash_seed) const { return retired_seeds_.contains(hash_seed); }
 
   const std::map<std::string, LoggedBatch>& GetBatches() const { return batches_; }  // by ID
+  // In the order of acceptance.
+  const std::vector<const LoggedBatch*>& GetBatchSequence() const { return batch_sequence_; }
   const std::set<std::string>& GetUnfinishedBatchIds() const { return unfinished_batch_ids_; }
   uint64_t GetLastBatchIndex() const { return last_batch_index_; }
   // The log indexes of the purged batches.
@@ -172,6 +174,7 @@ class LogState {
   std::map<RunKey, std::vector<QueryRun>> runs_;
   uint64_t last_batch_index_ = 0;
   std::map<std::string, LoggedBatch> batches_;
+  std::vector<const LoggedBatch*> batch_sequence_;
   std::set<std::string> unfinished_batch_ids_;
   std::optional<uint64_t> hash_seed_;
   std::set<uint64_t> retired_seeds_;

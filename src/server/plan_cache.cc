@@ -1,6 +1,7 @@
 #include "server/plan_cache.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/crypto.h"
 #include "server/method.h"
@@ -8,7 +9,10 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxEntryCount = 4;
+// Each analyst's plan must outlast the submissions of the others.
+constexpr size_t kMaxEntryCount = 128;
+constexpr size_t kMaxLargeEntryCount = 4;
+constexpr size_t kMaxSmallOperationCount = 1000;
 
 }  // namespace
 
@@ -28,6 +32,7 @@ std::shared_ptr<const BatchPlan> PlanCache::CompilePlan(const CompileInput& inpu
   try {
     auto plan = std::make_shared<const BatchPlan>(
         CompileBatch(MakeCatalog(federation_, input.catalog), input.queries, input.options));
+    if (plan->program.operations.size() > kMaxSmallOperationCount) MarkLargePlan(input_hash);
     promise.set_value(plan);
     return plan;
   } catch (...) {
@@ -36,6 +41,13 @@ std::shared_ptr<const BatchPlan> PlanCache::CompilePlan(const CompileInput& inpu
     std::erase_if(entries_, [&](const Entry& entry) { return entry.input_hash == input_hash; });
     throw;
   }
+}
+
+void PlanCache::MarkLargePlan(const std::string& input_hash) {
+  const std::lock_guard lock(mutex_);
+  for (Entry& entry : entries_) entry.is_large |= entry.input_hash == input_hash;
+  if (std::cmp_greater(std::ranges::count_if(entries_, &Entry::is_large), kMaxLargeEntryCount))
+    entries_.erase(std::ranges::find_if(entries_, &Entry::is_large));
 }
 
 }  // namespace tercet

@@ -27,7 +27,10 @@ class PlanCache {
   struct Entry {
     std::string input_hash;
     std::shared_future<std::shared_ptr<const BatchPlan>> plan;
+    bool is_large = false;
   };
+
+  void MarkLargePlan(const std::string& input_hash);
 
   const Federation& federation_;
   std::mutex mutex_;

@@ -1,6 +1,7 @@
 """Seeded fault schedules, and their injection."""
 
 import random
+import re
 import resource
 import shutil
 import time
@@ -60,6 +61,19 @@ def generate_schedule(seed: int, fault_seconds: float) -> list[Episode]:
     schedule: list[Episode] = []
     while sum(fault.duration_seconds for episode in schedule for fault in episode) < fault_seconds:
         schedule.append(generate_episode(generator))
+    return schedule
+
+
+def generate_memory_schedule(seed: int, fault_seconds: float) -> list[Episode]:
+    """Each episode limits the memory of one or both workers of one organization, and of each in turn."""
+    generator = random.Random(f"{seed} memory faults")
+    organizations = generator.sample(ORGANIZATIONS, len(ORGANIZATIONS))
+    schedule: list[Episode] = []
+    while sum(fault.duration_seconds for episode in schedule for fault in episode) < fault_seconds:
+        organization = organizations[len(schedule) % len(organizations)]
+        workers = generator.sample(["worker1", "worker2"], generator.randint(1, 2))
+        duration_seconds = round(generator.uniform(2, 3) / len(workers), 2)
+        schedule.append([Fault("low_memory", f"{organization}/{name}", duration_seconds) for name in workers])
     return schedule
 
 
@@ -170,6 +184,21 @@ class FaultInjector:
         self.set_file_size_limit(node, 0)
         yield
         self.set_file_size_limit(node, resource.getrlimit(resource.RLIMIT_FSIZE)[0])
+
+    @contextmanager
+    def inject_low_memory(self, node: str) -> Iterator[None]:
+        """Allocations fail once the process has grown by a random headroom. The repair is no restart."""
+        headroom_bytes = self.generator.choice([0, 1, 2, 4, 8, 16, 32]) << 20
+        limits = resource.getrlimit(resource.RLIMIT_DATA)
+        if (process_id := self.cluster.get_nodes()[node]["process_id"]) > 0:
+            with suppress(ProcessLookupError, FileNotFoundError):
+                if match := re.search(r"VmData:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text()):
+                    limit_bytes = int(match[1]) * 1024 + headroom_bytes
+                    resource.prlimit(process_id, resource.RLIMIT_DATA, (limit_bytes, limits[1]))
+        yield
+        if (process_id := self.cluster.get_nodes()[node]["process_id"]) > 0:
+            with suppress(ProcessLookupError):
+                resource.prlimit(process_id, resource.RLIMIT_DATA, limits)
 
     def set_file_size_limit(self, node: str, byte_count: int) -> None:
         process_id = self.cluster.get_nodes()[node]["process_id"]

@@ -16,7 +16,7 @@ from subprocess import TimeoutExpired
 from typing import Any
 
 from checker import Checker, Violation
-from faults import generate_schedule
+from faults import generate_memory_schedule, generate_schedule
 from history import read_history
 from schedule import run_schedule
 
@@ -26,7 +26,8 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> dict[str, Any]:
     start_time = time.monotonic()
     counts: Counter[str] = Counter()
     try:
-        schedule = generate_schedule(seed, arguments.fault_seconds)
+        generate_faults = generate_memory_schedule if arguments.low_memory else generate_schedule
+        schedule = generate_faults(seed, arguments.fault_seconds)
         checker = Checker(
             read_history(run_schedule(arguments.executable.resolve(), directory, seed, schedule))
         )
@@ -62,6 +63,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--fault-seconds", type=float, default=12, help="total duration of a schedule's faults"
     )
+    parser.add_argument("--low-memory", action="store_true", help="inject only memory exhaustion")
     arguments = parser.parse_args()
     if not arguments.seeds:
         parser.error("--seeds is an empty range")

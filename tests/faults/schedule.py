@@ -22,6 +22,9 @@ def run_schedule(executable: Path, directory: Path, seed: int, schedule: list[Ep
     generator = random.Random(f"{seed} setting")
     # The largest size has several partitions.
     workload = Workload(seed, generator.choice([300, 300, 3_000, 20_000]), is_hybrid=generator.random() < 0.7)
+    if any(fault.kind == "low_memory" for episode in schedule for fault in episode):
+        # Only an oblivious index of several partitions is cached.
+        workload = Workload(seed, 20_000, is_hybrid=False)
     directory.mkdir(parents=True)
     workload.write_federation(directory)
     cluster = Cluster(executable, directory, workload)

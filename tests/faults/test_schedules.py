@@ -3,7 +3,7 @@
 import pytest
 
 from checker import Checker
-from faults import generate_schedule
+from faults import generate_memory_schedule, generate_schedule
 from history import read_history
 from schedule import run_schedule
 
@@ -12,6 +12,12 @@ from schedule import run_schedule
 def test_history_keeps_the_promises(executable, tmp_path, seed):
     history = run_schedule(executable, tmp_path / "run", seed, generate_schedule(seed, fault_seconds=10))
     assert Checker(read_history(history)).find_violations() == []
+
+
+def test_memory_exhaustion_keeps_the_promises_with_the_index_cache(executable, tmp_path):
+    history = run_schedule(executable, tmp_path / "run", 1, generate_memory_schedule(1, fault_seconds=10))
+    assert Checker(read_history(history)).find_violations() == []
+    assert any("event=cache_imported" in log.read_text(errors="replace") for log in tmp_path.rglob("*.log"))
 
 
 def test_seed_determines_the_schedule():

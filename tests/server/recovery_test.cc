@@ -99,7 +99,11 @@ TEST_F(RecoveryTest, QueuedBatchesAllFinishDespiteRandomWipes) {
   constexpr int kBatchCount = 12;
   std::mt19937 random(1);
   deployment_.StopNode("west/worker1");
-  for (int index = 0; index < kBatchCount; ++index) SubmitBatch(std::format("batch{}", index));
+  // With five queries a batch is large, so only eight of them run at a time.
+  std::vector<QueryText> queries = {kTotalQuery, kCountQuery};
+  for (const char* name : {"count2", "count3", "count4"}) queries.push_back({name, kCountQuery.sql});
+  for (int index = 0; index < kBatchCount; ++index)
+    auditor_.Submit({std::format("batch{}", index), queries, "auditor"});
   EXPECT_TRUE(
       WaitUntil([&] { return IsWaitingFor(std::format("batch{}", kBatchCount - 1), "earlier batches"); }));
   deployment_.StartNode("west/worker1");

@@ -156,6 +156,9 @@ Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
         "submit exactly one SELECT statement per query; in a PIVOT, list the values with ON column IN (...)");
   }
   if (message.starts_with("Max expression depth") || message.starts_with("memory exhausted")) RefuseNesting();
+  // A refusal would give this node another plan than the others.
+  if (GetString(document, "error_type") == "out of memory")
+    throw EnvironmentError("the compiler is out of memory");
   if (GetString(document, "error_type") == "permission") {
     RefuseConstruct("file access", "read the tables of the federation's schema");
   }

@@ -4,6 +4,7 @@
 
 #include <system_error>
 
+#include "common/duckdb.h"
 #include "runtime/support/resource_errors.h"
 
 namespace tercet {
@@ -20,6 +21,10 @@ std::pair<RunState, std::string> ClassifyError(const std::exception_ptr& excepti
     return {RunState::kFailed, error.what()};
   } catch (const std::bad_alloc& error) {
     return {RunState::kFailed, error.what()};
+  } catch (const DuckDbError& error) {
+    const bool is_retryable =
+        error.GetKind() == DuckDbErrorKind::kOutOfMemory || error.GetKind() == DuckDbErrorKind::kEnvironment;
+    return {is_retryable ? RunState::kFailed : RunState::kBroken, error.what()};
   } catch (const UserError& error) {
     return {RunState::kRejected, error.what()};
   } catch (const std::exception& error) {

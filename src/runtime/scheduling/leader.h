@@ -16,7 +16,7 @@
 namespace tercet {
 
 // Each loaded batch occupies memory on every worker, outside its budget. Later batches wait in a queue.
-inline constexpr size_t kMaxActiveBatchCount = 32;
+inline constexpr size_t kMaxActiveBatchCount = 128;
 
 // Not thread-safe.
 class Leader {

@@ -136,7 +136,10 @@ void LocalScheduler::HandleFailure(TaskIndex index, const RunStatus& status, Run
 
 void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveWorkers& workers,
                                 RuntimeClock::time_point now) {
-  // Intermediate outputs are retained with the outputs made from them, which makes a retry cheap.
+  // Intermediate outputs are retained with the outputs made from them, which makes a retry cheap, unless a
+  // disk is filling up.
+  const bool retains_inputs = std::ranges::none_of(
+      std::views::values(workers), [](const LiveWorker& worker) { return worker.report->is_disk_low; });
   std::vector<bool> is_retained(tasks_.size());
   for (const TaskIndex index : required_tasks) is_retained.at(index) = true;
   std::vector<bool> is_needed = is_retained;
@@ -145,7 +148,7 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
     if (!is_retained[index]) task.runs.clear();
     is_needed[index] = is_needed[index] && !task.IsDone() && task.fatal_error == nullptr;
     for (const TaskIndex input : task.input_tasks) {
-      if (is_retained[index]) is_retained[input] = true;
+      if (is_retained[index] && (retains_inputs || !task.IsDone())) is_retained[input] = true;
       if (is_needed[index]) is_needed[input] = true;
     }
   }

@@ -27,15 +27,21 @@ bool HasPartitionOverflow(const ClearColumn& output) {
 }  // namespace
 
 Answers::Answers(const CoordinatorContext& context)
-    : context_(context), store_(context.state_directory / "answers", context.file_system) {}
+    : context_(context),
+      unopened_batches_(context.log),
+      store_(context.state_directory / "answers", context.file_system) {}
 
 bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const {
   return errors_.contains({batch.log_index, query});
 }
 
 void Answers::OpenCommittedOutputs() {
-  const std::vector<LoggedBatch> batches = context_.ListBatches(
-      [&](const LoggedBatch& batch) { return batch.record->recipient == context_.organization; });
+  std::vector<LoggedBatch> batches = unopened_batches_.ListBatches();
+  std::erase_if(batches, [&](const LoggedBatch& batch) {
+    if (batch.record->recipient == context_.organization) return false;
+    unopened_batches_.RemoveBatch(batch);
+    return true;
+  });
   std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
   std::erase_if(outputs, [&](const CommittedOutput& output) {
     const std::scoped_lock lock(mutex_);
@@ -63,6 +69,12 @@ void Answers::OpenCommittedOutputs() {
   RunInParallel(outputs.size(), open_output, kMaxConcurrentOutputs);
   const std::scoped_lock lock(mutex_);
   stall_reason_.clear();
+  for (const LoggedBatch& batch : batches) {
+    const auto is_opened = [&](size_t query) { return IsOpened(batch, query); };
+    if (batch.IsFinished() &&
+        std::ranges::all_of(batch.ListQueries(QueryOutcome::Kind::kCommitted), is_opened))
+      unopened_batches_.RemoveBatch(batch);
+  }
 }
 
 std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query) {

@@ -10,6 +10,7 @@
 
 #include "plan/answer.h"
 #include "server/checksummed_store.h"
+#include "server/coordinator/batch_worklist.h"
 #include "server/coordinator/context.h"
 
 namespace tercet {
@@ -48,6 +49,7 @@ class Answers {
   std::optional<PackedAnswer> OpenOutput(const LoggedBatch& batch, size_t query);
 
   const CoordinatorContext& context_;
+  BatchWorklist unopened_batches_;  // for OpenCommittedOutputs only
   ChecksummedStore store_;
   mutable std::mutex mutex_;
   mutable std::condition_variable_any answer_stored_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <format>
 
-#include "runtime/scheduling/leader.h"
 #include "server/coordinator/admission.h"
 #include "server/coordinator/batch_queue.h"
 #include "server/coordinator/logged_catalog.h"
@@ -60,8 +59,9 @@ BatchExecutor::BatchExecutor(const CoordinatorContext& context, SnapshotReplicas
       egress_attribution_(egress_attribution) {}
 
 void BatchExecutor::UpdateBatches() {
-  const std::set<std::string> unfinished_ids =
-      context_.log.ReadState([](const LogState& state) { return state.GetUnfinishedBatchIds(); });
+  const std::vector<LoggedBatch> batches = context_.ListUnfinishedBatches();
+  std::set<std::string> unfinished_ids;
+  for (const LoggedBatch& batch : batches) unfinished_ids.insert(batch.record->batch_id);
   std::vector<std::string> finished_ids;
   {
     const std::scoped_lock lock(mutex_);
@@ -75,13 +75,10 @@ void BatchExecutor::UpdateBatches() {
     spdlog::info("event=batch_finished batch={}", batch_id);
   }
 
-  const std::vector<LoggedBatch> batches = context_.ListBatches(
-      [&](const LoggedBatch& batch) { return unfinished_ids.contains(batch.record->batch_id); });
   std::vector<const BatchRecord*> records(batches.size());
   std::ranges::transform(batches, records.begin(),
                          [](const LoggedBatch& batch) { return batch.record.get(); });
-  const std::vector<size_t> queue_positions =
-      ListQueuePositions(records, context_.federation, kMaxActiveBatchCount);
+  const std::vector<size_t> queue_positions = ListQueuePositions(records, context_.federation);
   std::map<std::string, std::string> wait_reasons;
   for (size_t rank = 0; rank < batches.size(); ++rank) {
     const std::string& batch_id = batches[rank].record->batch_id;

@@ -3,19 +3,29 @@
 #include <algorithm>
 #include <set>
 
+#include "runtime/scheduling/leader.h"
+
 namespace tercet {
 namespace {
+
+static_assert(kMaxTotalLargeBatchCount + kMaxTotalSmallBatchCount <= kMaxActiveBatchCount);
+
+constexpr size_t kMaxSmallQueryCount = 4;
+constexpr uint64_t kMaxSmallSharedRows = 1'000'000;
 
 // What a batch needs besides the computing parties.
 struct BatchNeeds {
   std::string policy_hash;
   std::set<std::string> owners;
+  bool is_small = false;
 };
 
 BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation) {
   BatchNeeds needs{batch.policy_hash};
+  uint64_t shared_rows = 0;
   for (const BatchQuery& query : batch.queries) {
     if (query.refusal) continue;
+    shared_rows += query.shared_rows;
     for (const std::string& name : query.tables) {
       const auto table = federation.tables.find(name);
       if (table == federation.tables.end() || table->second.is_public) continue;
@@ -23,21 +33,27 @@ BatchNeeds GetNeeds(const BatchRecord& batch, const Federation& federation) {
     }
   }
   for (const std::string& party : federation.computing_parties) needs.owners.erase(party);
+  needs.is_small = batch.queries.size() <= kMaxSmallQueryCount && shared_rows <= kMaxSmallSharedRows;
   return needs;
 }
 
 }  // namespace
 
 std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& batches,
-                                       const Federation& federation, size_t max_total_count) {
+                                       const Federation& federation) {
   std::vector<size_t> positions;
   std::vector<BatchNeeds> running;
   for (const BatchRecord* batch : batches) {
     BatchNeeds needs = GetNeeds(*batch, federation);
     const size_t blocking_count = std::ranges::count_if(running, [&](const BatchNeeds& earlier) {
-      return earlier.policy_hash == needs.policy_hash && std::ranges::includes(needs.owners, earlier.owners);
+      return earlier.is_small == needs.is_small && earlier.policy_hash == needs.policy_hash &&
+             std::ranges::includes(needs.owners, earlier.owners);
     });
-    const bool can_run = blocking_count < kMaxRunningBatchCount && running.size() < max_total_count;
+    const size_t total_count = std::ranges::count(running, needs.is_small, &BatchNeeds::is_small);
+    const bool can_run =
+        needs.is_small
+            ? blocking_count < kMaxRunningSmallBatchCount && total_count < kMaxTotalSmallBatchCount
+            : blocking_count < kMaxRunningLargeBatchCount && total_count < kMaxTotalLargeBatchCount;
     positions.push_back(can_run ? 0 : positions.size());
     if (can_run) running.push_back(std::move(needs));
   }

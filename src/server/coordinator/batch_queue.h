@@ -2,7 +2,7 @@
 //
 // A batch waits only behind batches whose stall would stall it too: those with the same policy that read no
 // other owners' tables than it does. Batches that wait for an absent owner therefore block no batch without
-// that owner.
+// that owner. Small batches, of a few queries on few shared rows, have a queue of their own.
 #pragma once
 
 #include <vector>
@@ -12,11 +12,15 @@
 namespace tercet {
 
 // A batch waits while this many batches that it waits behind are running.
-inline constexpr size_t kMaxRunningBatchCount = 8;
+inline constexpr size_t kMaxRunningLargeBatchCount = 8;
+inline constexpr size_t kMaxRunningSmallBatchCount = 48;
+// It also waits while this many batches of its size are running, whatever they need.
+inline constexpr size_t kMaxTotalLargeBatchCount = 32;
+inline constexpr size_t kMaxTotalSmallBatchCount = 96;
 
 // For each of `batches`, which are in the log's order: zero if it may run, otherwise the number of earlier
-// batches. At most `max_total_count` may run. `federation` tells which tables are public.
+// batches. `federation` tells which tables are public.
 std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& batches,
-                                       const Federation& federation, size_t max_total_count);
+                                       const Federation& federation);
 
 }  // namespace tercet

@@ -55,6 +55,16 @@ std::vector<LoggedBatch> CoordinatorContext::ListBatches(
   return batches;
 }
 
+std::vector<LoggedBatch> CoordinatorContext::ListUnfinishedBatches() const {
+  std::vector<LoggedBatch> batches;
+  log.ReadState([&](const LogState& state) {
+    for (const std::string& batch_id : state.GetUnfinishedBatchIds())
+      batches.push_back(state.GetBatches().at(batch_id));
+  });
+  std::ranges::sort(batches, {}, &LoggedBatch::log_index);
+  return batches;
+}
+
 std::vector<CommittedOutput> ListCommittedOutputs(const std::vector<LoggedBatch>& batches) {
   std::vector<CommittedOutput> outputs;
   for (const LoggedBatch& batch : batches) {

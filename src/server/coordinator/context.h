@@ -59,6 +59,8 @@ struct CoordinatorContext {
   LoggedBatch GetBatch(const std::string& batch_id) const;
   // In the order of acceptance. `filter` runs under the log's lock.
   std::vector<LoggedBatch> ListBatches(const std::function<bool(const LoggedBatch&)>& filter) const;
+  // Likewise. Its time does not grow with the log.
+  std::vector<LoggedBatch> ListUnfinishedBatches() const;
 };
 
 struct CommittedOutput {

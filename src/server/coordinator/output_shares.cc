@@ -59,8 +59,10 @@ OutputShares::OutputShares(const CoordinatorContext& context, std::chrono::milli
     : context_(context),
       scrub_interval_(scrub_interval),
       party_(context.FindParty(context.organization)),
-      store_(context.state_directory / "outputs", context.file_system) {
+      store_(context.state_directory / "outputs", context.file_system),
+      unchecked_batches_(context.log) {
   if (!party_) return;
+  for (std::string& key : store_.ListKeys()) unchecked_keys_.insert(std::move(key));
   context.transport.RegisterHandler(kReleaseOutput.type, [this](const Request& request) {
     return ReleaseOutput(request.peer.organization, ConvertBody<OutputRequest>(DecodeBody(request.payload)));
   });
@@ -72,11 +74,12 @@ OutputShares::OutputShares(const CoordinatorContext& context, std::chrono::milli
 
 void OutputShares::StoreOutput(const std::string& batch_id, const StoredOutput& output,
                                const SharedOutput& shares) {
-  store_.WriteValue(MakeKey(context_.GetBatch(batch_id), output.query, output.attempt_id),
-                    EncodeBody(shares).payload.GetBytes());
+  const std::string key = MakeKey(context_.GetBatch(batch_id), output.query, output.attempt_id);
+  store_.WriteValue(key, EncodeBody(shares).payload.GetBytes());
   {
     const std::scoped_lock lock(mutex_);
     latest_outputs_[batch_id][output.query] = output;
+    unchecked_keys_.insert(key);
     has_new_output_ = true;
   }
   output_stored_.notify_all();
@@ -91,7 +94,7 @@ void OutputShares::ConfirmOutputs() {
     std::erase_if(latest_outputs_,
                   [&](const auto& batch) { return context_.FindBatch(batch.first)->IsFinished(); });
   }
-  for (const LoggedBatch& batch : context_.ListBatches(std::not_fn(&LoggedBatch::IsFinished))) {
+  for (const LoggedBatch& batch : context_.ListUnfinishedBatches()) {
     const OutputRecord record{batch.record->batch_id, ListUnconfirmedOutputs(batch)};
     if (!record.outputs.empty()) context_.log.CommitRecord(record, kLogTimeout);
   }
@@ -122,22 +125,12 @@ size_t OutputShares::VerifyOutputs() {
   return outputs.size();
 }
 
-void OutputShares::ScrubNextBatch() {
-  if (repaired_batch_ids_.empty()) return;
-  auto batch_id = repaired_batch_ids_.upper_bound(last_scrubbed_batch_id_);
-  if (batch_id == repaired_batch_ids_.end()) batch_id = repaired_batch_ids_.begin();
-  last_scrubbed_batch_id_ = repaired_batch_ids_.extract(batch_id).value();
-}
-
 void OutputShares::RepairOutputs() {
   if (const auto now = std::chrono::steady_clock::now(); now >= next_scrub_time_) {
     next_scrub_time_ = now + scrub_interval_;
-    ScrubNextBatch();
+    unchecked_batches_.RestoreNextBatch();
   }
-  const auto is_unchecked = [&](const LoggedBatch& batch) {
-    return !repaired_batch_ids_.contains(batch.record->batch_id);
-  };
-  const std::vector<LoggedBatch> batches = context_.ListBatches(is_unchecked);
+  const std::vector<LoggedBatch> batches = unchecked_batches_.ListBatches();
   const std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
   const auto repair_output = [&](size_t index) {
     const auto [batch, query] = outputs[index];
@@ -152,7 +145,7 @@ void OutputShares::RepairOutputs() {
   for (const LoggedBatch& batch : batches) {
     if (!batch.IsFinished()) continue;
     RemoveUncommittedOutputs(batch);
-    repaired_batch_ids_.insert(batch.record->batch_id);
+    unchecked_batches_.RemoveBatch(batch);
   }
 }
 
@@ -179,13 +172,22 @@ std::optional<SharedOutput> OutputShares::ReadOutput(const std::string& key) con
   return ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(*bytes))));
 }
 
+std::vector<std::string> OutputShares::TakeUncheckedKeys(const LoggedBatch& batch) {
+  const std::string prefix = std::format("{}-", batch.log_index);
+  std::vector<std::string> keys;
+  const std::scoped_lock lock(mutex_);
+  for (auto key = unchecked_keys_.lower_bound(prefix);
+       key != unchecked_keys_.end() && key->starts_with(prefix);)
+    keys.push_back(std::move(unchecked_keys_.extract(key++).value()));
+  return keys;
+}
+
 void OutputShares::RemoveUncommittedOutputs(const LoggedBatch& batch) {
   std::set<std::string> committed_keys;
   for (const size_t query : batch.ListQueries(QueryOutcome::Kind::kCommitted))
     committed_keys.insert(MakeCommittedKey(batch, query));
-  const std::string prefix = std::format("{}-", batch.log_index);
-  for (const std::string& key : store_.ListKeys()) {
-    if (key.starts_with(prefix) && !committed_keys.contains(key)) store_.RemoveValue(key);
+  for (const std::string& key : TakeUncheckedKeys(batch)) {
+    if (!committed_keys.contains(key)) store_.RemoveValue(key);
   }
 }
 

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "server/checksummed_store.h"
+#include "server/coordinator/batch_worklist.h"
 #include "server/coordinator/context.h"
 #include "server/coordinator/release_protocol.h"
 
@@ -37,11 +38,11 @@ class OutputShares {
   size_t VerifyOutputs();
 
  private:
-  void ScrubNextBatch();
   std::vector<StoredOutput> ListUnconfirmedOutputs(const LoggedBatch& batch);
   // Repairs the shares if necessary. Throws UserError if another party has lost its own too.
   SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query);
   std::optional<SharedOutput> ReadOutput(const std::string& key) const;
+  std::vector<std::string> TakeUncheckedKeys(const LoggedBatch& batch);
   void RemoveUncommittedOutputs(const LoggedBatch& batch);
 
   // Throws EnvironmentError unless the output commits within kLogTimeout.
@@ -57,9 +58,9 @@ class OutputShares {
   std::condition_variable_any output_stored_;
   bool has_new_output_ = true;  // the first call of ConfirmOutputs does not wait
   std::map<std::string, std::map<size_t, StoredOutput>> latest_outputs_;  // by batch ID, then query
+  std::set<std::string> unchecked_keys_;  // stored outputs that may never commit
   // For RepairOutputs only.
-  std::set<std::string> repaired_batch_ids_;  // finished
-  std::string last_scrubbed_batch_id_;
+  BatchWorklist unchecked_batches_;
   std::chrono::steady_clock::time_point next_scrub_time_;
 };
 

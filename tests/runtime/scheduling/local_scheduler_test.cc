@@ -70,6 +70,17 @@ class LocalSchedulerTest : public testing::Test {
   RuntimeClock::time_point now_;
 };
 
+TEST_F(LocalSchedulerTest, DropsIntermediateOutputsWhenADiskFillsUp) {
+  while (!RunPass().empty()) {
+    for (const char* worker : {"first", "second"}) FinishRuns(worker);
+  }
+  EXPECT_TRUE(scheduler_->FindOutput({0, 0}));
+  reports_["first"].is_disk_low = true;
+  EXPECT_THAT(RunPass(), IsEmpty());
+  EXPECT_FALSE(scheduler_->FindOutput({0, 0}));
+  EXPECT_TRUE(scheduler_->FindOutput({3, 0}));
+}
+
 TEST_F(LocalSchedulerTest, DescribesATaskWhoseWorkerKeepsStopping) {
   for (size_t restart = 0; restart < 2; ++restart) {
     RunPass();

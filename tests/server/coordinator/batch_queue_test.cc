@@ -21,16 +21,19 @@ class BatchQueueTest : public ::testing::Test {
     federation_.tables["of_both"].owners = {"east", "west"};
   }
 
-  void AddBatches(size_t count, const std::string& table, const std::string& policy_hash = "current") {
-    records_.insert(records_.end(), count, {.policy_hash = policy_hash, .queries = {{.tables = {table}}}});
+  void AddBatches(size_t count, const std::string& table, const std::string& policy_hash = "current",
+                  uint64_t shared_rows = 10'000'000) {
+    records_.insert(
+        records_.end(), count,
+        {.policy_hash = policy_hash, .queries = {{.tables = {table}, .shared_rows = shared_rows}}});
   }
 
-  // Without the first kMaxRunningBatchCount batches, which always run.
-  std::vector<size_t> ListLaterPositions(size_t max_total_count = 100) const {
+  // Without the first kMaxRunningLargeBatchCount batches, which always run.
+  std::vector<size_t> ListLaterPositions() const {
     std::vector<const BatchRecord*> batches;
     for (const BatchRecord& record : records_) batches.push_back(&record);
-    const std::vector<size_t> positions = ListQueuePositions(batches, federation_, max_total_count);
-    return {positions.begin() + kMaxRunningBatchCount, positions.end()};
+    const std::vector<size_t> positions = ListQueuePositions(batches, federation_);
+    return {positions.begin() + kMaxRunningLargeBatchCount, positions.end()};
   }
 
   Federation federation_;
@@ -38,14 +41,27 @@ class BatchQueueTest : public ::testing::Test {
 };
 
 TEST_F(BatchQueueTest, BatchWaitsOnlyBehindBatchesThatNeedNoOtherOwner) {
-  AddBatches(kMaxRunningBatchCount, "of_west");
+  AddBatches(kMaxRunningLargeBatchCount, "of_west");
   for (const char* table : {"of_west", "of_both", "of_party", "of_party"}) AddBatches(1, table);
   EXPECT_THAT(ListLaterPositions(), ElementsAre(8, 9, 0, 0));
-  EXPECT_THAT(ListLaterPositions(kMaxRunningBatchCount + 1), ElementsAre(8, 9, 0, 11));
+}
+
+TEST_F(BatchQueueTest, LimitsTheTotalOfUnrelatedBatches) {
+  for (size_t index = 0; index <= kMaxTotalLargeBatchCount; ++index)
+    AddBatches(1, "of_party", std::to_string(index));
+  std::vector<size_t> expected(kMaxTotalLargeBatchCount - kMaxRunningLargeBatchCount);
+  expected.push_back(kMaxTotalLargeBatchCount);
+  EXPECT_EQ(ListLaterPositions(), expected);
+}
+
+TEST_F(BatchQueueTest, SmallBatchDoesNotWaitBehindLargeOnes) {
+  AddBatches(kMaxRunningLargeBatchCount + 1, "of_west");
+  AddBatches(1, "of_west", "current", 1000);
+  EXPECT_THAT(ListLaterPositions(), ElementsAre(8, 0));
 }
 
 TEST_F(BatchQueueTest, BatchesOfAnotherPolicyBlockNothing) {
-  AddBatches(kMaxRunningBatchCount, "of_party", "earlier");
+  AddBatches(kMaxRunningLargeBatchCount, "of_party", "earlier");
   AddBatches(1, "of_party");
   EXPECT_THAT(ListLaterPositions(), ElementsAre(0));
 }
@@ -56,13 +72,13 @@ TEST(StalledBatchesTest, BatchWithoutTheAbsentOwnerFinishes) {
   deployment.ApproveAtAllOwners({kTotalQuery});
   deployment.StopNode("west/worker1");
   Client& office = deployment.GetClient("office");
-  for (size_t index = 0; index <= kMaxRunningBatchCount; ++index) {
+  for (size_t index = 0; index <= kMaxRunningSmallBatchCount; ++index) {
     office.Submit({"stalled" + std::to_string(index), {kTotalQuery}});
   }
   office.Submit({"independent", {{"regions", "SELECT count(*) > 0 AS has_rows FROM regions"}}});
   EXPECT_EQ(FetchCsv(office, "independent", "regions"), "has_rows\ntrue\n");
   deployment.StartNode("west/worker1");
-  EXPECT_EQ(FetchCsv(office, "stalled" + std::to_string(kMaxRunningBatchCount), "total"), kTotalAnswer);
+  EXPECT_EQ(FetchCsv(office, "stalled" + std::to_string(kMaxRunningSmallBatchCount), "total"), kTotalAnswer);
 }
 
 }  // namespace
