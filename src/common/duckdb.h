@@ -30,6 +30,7 @@ enum class DuckDbErrorKind {
 class DuckDbError : public std::runtime_error {
  public:
   explicit DuckDbError(const std::string& message);
+  DuckDbError(const std::string& message, DuckDbErrorKind kind) : std::runtime_error(message), kind_(kind) {}
 
   DuckDbErrorKind GetKind() const { return kind_; }
 

@@ -51,10 +51,16 @@ void ExchangeWriter::SendRows(const std::string& channel, const std::string& sou
                               IndexRange outputs) {
   const std::filesystem::path path = database_.MakeTemporaryPath();
   const bool is_broadcast = bucket.empty() || outputs.count == 1;
-  database_.GetConnection().Execute(
-      std::format("COPY (SELECT {}{} FROM {} AS source) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false{})",
-                  FormatStoredColumns(columns), is_broadcast ? "" : std::format(", {} AS bucket", bucket),
-                  source, QuoteString(path.string()), is_broadcast ? "" : ", PARTITION_BY (bucket)"));
+  // DuckDB does not count these files as spilled bytes.
+  const uint64_t max_row_count =
+      database_.GetLimits().spill_bytes.value_or(UINT64_MAX) / sizeof(uint64_t) / (columns.size() + 1);
+  ResultStream result = database_.GetConnection().StreamQuery(std::format(
+      "COPY (SELECT {}{} FROM {} AS source LIMIT {}) TO {} (FORMAT parquet, WRITE_BLOOM_FILTER false{})",
+      FormatStoredColumns(columns), is_broadcast ? "" : std::format(", {} AS bucket", bucket), source,
+      max_row_count, QuoteString(path.string()), is_broadcast ? "" : ", PARTITION_BY (bucket)"));
+  if (result.ReadBatch().value().GetColumn(0).GetInteger(0) == max_row_count)
+    throw DuckDbError(std::format("a task sends {} or more rows", max_row_count),
+                      DuckDbErrorKind::kLimitExceeded);
   for (size_t i = 0; i < outputs.count; ++i) {
     auto& files = files_[outputs.first + i];
     if (is_broadcast) {

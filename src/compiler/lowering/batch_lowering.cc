@@ -30,6 +30,7 @@ QueryCost BatchLowering::ComputeCost(const Program& program, const std::set<size
 BatchPlan BatchLowering::TakePlan(Program program, std::vector<QueryPlan> queries,
                                   const std::set<size_t>& layouts) {
   plan_.program = std::move(program);
+  MergeRelations(plan_, registry_.GetRelationSources());
   plan_.queries = std::move(queries);
   plan_.cost = ComputeCost(plan_.program, layouts);
   std::string text = fmt::format("{}\n{}\n{}\n{}\n{}", policy_hash_, plan_.recipient, plan_.hash_seed,

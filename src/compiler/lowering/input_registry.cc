@@ -43,6 +43,12 @@ size_t InputRegistry::AddRelation(const PlanPtr& plan, size_t key_count) {
                 {plan, key_count});
 }
 
+size_t InputRegistry::AddRelation(const RelationSource& source, size_t key_count) {
+  const size_t relation = AddRelation(Canonicalize(PruneColumns(source.plan, source.columns)), key_count);
+  relation_sources_.try_emplace(relation, source);
+  return relation;
+}
+
 size_t InputRegistry::AddLayout(const RowLayout& layout) {
   return Intern(std::format("layout {} {} {} {} {}", layout.keys, layout.hashed_key_count,
                             layout.shape.partition_count, layout.shape.row_count, layout.owner),

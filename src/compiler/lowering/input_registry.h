@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/federation.h"
+#include "compiler/lowering/relation_merging.h"
 #include "plan/batch_plan.h"
 
 namespace tercet {
@@ -20,6 +21,7 @@ class InputRegistry {
 
   // Each returns the index of the entry. `plan` is canonical.
   size_t AddRelation(const PlanPtr& plan, size_t key_count);
+  size_t AddRelation(const RelationSource& source, size_t key_count);
   size_t AddLayout(const RowLayout& layout);
   size_t AddHybridIndex(const HybridIndex& index);
   // Also adds each grouping's `source`, and their common `target` of `target_shape`.
@@ -40,6 +42,7 @@ class InputRegistry {
   // The index in BatchPlan::hybrid_indexes of `value`, if AddIndexValue returned it.
   std::optional<size_t> FindHybridIndex(ValueId value) const;
 
+  const std::map<size_t, RelationSource>& GetRelationSources() const { return relation_sources_; }
   // Text that identifies all entries, for the plan's hash.
   const std::string& GetDescription() const { return description_; }
 
@@ -54,6 +57,7 @@ class InputRegistry {
   BatchPlan& plan_;
   std::map<std::string, size_t> indexes_;
   std::map<ValueId, size_t> input_ids_;
+  std::map<size_t, RelationSource> relation_sources_;
   std::string description_;
 };
 

@@ -74,7 +74,7 @@ OwnerBlockBuilder::OwnerBlockBuilder(SecureContext& context, InputRegistry& regi
   std::vector<ColumnId> row_columns = relation.key;
   std::ranges::copy(relation.pivots, std::back_inserter(row_columns));
   const auto add_relation = [&](const std::vector<ColumnId>& columns) {
-    return registry.AddRelation(Canonicalize(PruneColumns(relation.plan, columns)), relation.key.size());
+    return registry.AddRelation(RelationSource{relation.plan, columns}, relation.key.size());
   };
   row_relation_ = add_relation(row_columns);
   const PlanProperties& properties = context.GetAnalyzer().GetProperties(shared_plan);

@@ -86,6 +86,21 @@ bool IsHashedBy(const Fragments& fragments, const std::vector<ExpressionPtr>& ke
          std::ranges::equal(fragments[0].hash_columns, keys, is_same_column);
 }
 
+// True for a Filter that only bounds, from above, the one call of a Window: a row_number, rank or dense_rank.
+bool SelectsFirstRanks(const PlanPtr& plan) {
+  const auto* filter = plan->GetIf<Filter>();
+  const auto* window = plan->inputs[0]->GetIf<Window>();
+  if (filter == nullptr || window == nullptr || window->calls.size() != 1) return false;
+  const std::string& function = window->calls[0].call.function;
+  const ExpressionPtr& predicate = filter->predicate;
+  if ((function != "row_number" && function != "rank" && function != "dense_rank") ||
+      !IsCallOf(predicate, {"<", "<=", "="}))
+    return false;
+  const ExpressionPtr& limit = predicate->arguments[1];
+  return AreEqual(predicate->arguments[0], MakeColumn(plan->columns.back())) &&
+         (predicate->function == "=" ? IsConstant(limit, 1) : IsConstant(limit));
+}
+
 }  // namespace
 
 Distributor::Distributor(const OwnerData& data, size_t worker_count, bool use_clustering,
@@ -110,6 +125,7 @@ Fragments Distributor::DistributeNode(const PlanPtr& plan) {
   if (plan->GetIf<Sort>()) return DistributeSort(plan);
   if (narrow_plans_.contains(plan)) return DistributeNarrowPlan(plan);
   if (plan->GetIf<Aggregate>()) return {DistributeAggregate(plan)};
+  if (SelectsFirstRanks(plan) && HasLargePartitions(plan->inputs[0])) return {DistributeFirstRanks(plan)};
   if (const auto* window = plan->GetIf<Window>())
     return {ApplyPerTask(plan, GroupRows(plan->inputs[0], window->partitions))};
   return ApplyPerTask(plan, DistributePlan(plan->inputs[0]));
@@ -162,7 +178,7 @@ Fragments Distributor::DistributeUnion(const PlanPtr& plan) {
 Fragment Distributor::DistributeAggregate(const PlanPtr& plan) {
   const auto& aggregate = std::get<Aggregate>(plan->op);
   const Fragments& input = DistributePlan(plan->inputs[0]);
-  if (AreRowsGrouped(input, aggregate.groups) || !IsDecomposable(aggregate)) {
+  if (AreRowsGrouped(input, aggregate.groups) || !CanPreaggregate(aggregate)) {
     return ApplyPerTask(plan, GroupRows(plan->inputs[0], aggregate.groups));
   }
   // Hashing only the groups with many values lets later operators on those alone stay within the tasks.
@@ -172,11 +188,25 @@ Fragment Distributor::DistributeAggregate(const PlanPtr& plan) {
     keys.push_back(MakeColumn(plan->columns[i]));
     if (estimator_.EstimateValues(plan, keys.back()) > kFewValuesBound) large_keys.push_back(keys.back());
   }
-  Fragment fragment =
-      ExchangeRows(ApplyPerTask(plan, input), large_keys.empty() ? keys : large_keys, ChooseTaskCount(plan));
+  Fragment fragment = ExchangeRows(ApplyPerTask(BuildPartialAggregate(plan, allocator_), input),
+                                   large_keys.empty() ? keys : large_keys, ChooseTaskCount(plan));
   // The combination keeps the ColumnIds, and with them the hash columns.
   fragment.plan = CombinePartials(plan, fragment.plan, allocator_);
   return fragment;
+}
+
+// A row's rank among the rows of its task is at most its rank among all, so each task sends its own first
+// rows only.
+Fragment Distributor::DistributeFirstRanks(const PlanPtr& plan) {
+  const PlanPtr& window = plan->inputs[0];
+  const PlanPtr& input = window->inputs[0];
+  const std::vector<ExpressionPtr>& keys = window->GetIf<Window>()->partitions;
+  Fragments fragments = ApplyPerTask(plan, ApplyPerTask(window, DistributePlan(input)));
+  if (AreRowsGrouped(DistributePlan(input), keys)) return fragments[0];
+  const PlanPtr without_rank = MakeNode(Project{MakeColumns(input->columns)}, {plan}, input->columns);
+  const Fragment candidates = ExchangeRows(ApplyPerTask(without_rank, std::move(fragments)), keys,
+                                           keys.empty() ? 1 : ChooseTaskCount(input));
+  return ApplyPerTask(plan, ApplyPerTask(window, candidates));
 }
 
 Fragments Distributor::DistributeSort(const PlanPtr& plan) {
@@ -280,6 +310,13 @@ Fragment Distributor::ExchangeRows(Fragments senders, std::vector<ExpressionPtr>
   const size_t id = exchanges_.size();
   exchanges_[receiver.plan] = {id, std::move(senders), std::move(keys)};
   return receiver;
+}
+
+bool Distributor::HasLargePartitions(const PlanPtr& window) {
+  double partition_count = 1;
+  for (const ExpressionPtr& key : window->GetIf<Window>()->partitions)
+    partition_count *= estimator_.EstimateValues(window->inputs[0], key);
+  return partition_count * partition_count <= estimator_.EstimateRows(window);
 }
 
 size_t Distributor::ChooseTaskCount(const PlanPtr& plan) {

@@ -52,6 +52,7 @@ class Distributor {
   Fragments DistributeNarrowPlan(const PlanPtr& plan);
   Fragments DistributeUnion(const PlanPtr& plan);
   Fragment DistributeAggregate(const PlanPtr& plan);
+  Fragment DistributeFirstRanks(const PlanPtr& plan);
   Fragments DistributeSort(const PlanPtr& plan);
   Fragments DistributeJoin(const PlanPtr& plan);
   Fragments JoinWithReplica(const PlanPtr& plan, size_t replicated_side);
@@ -60,6 +61,7 @@ class Distributor {
   // The rows of `input`, such that rows with equal `keys` are at one task. Without keys, all are.
   Fragment GroupRows(const PlanPtr& input, const std::vector<ExpressionPtr>& keys);
   Fragment ExchangeRows(Fragments senders, std::vector<ExpressionPtr> keys, size_t task_count);
+  bool HasLargePartitions(const PlanPtr& window);
   size_t ChooseTaskCount(const PlanPtr& plan);
 
   const OwnerData& data_;

@@ -28,7 +28,11 @@ SqlType GetCombinedType(const AggregateCall& call, const SqlType& type);
 ExpressionPtr FinishCombinedResult(const AggregateCall& call, const PlanColumn& combined,
                                    const SqlType& type);
 
-// The rows and columns of the decomposable `aggregate`, from `partials`, which has its columns by position.
+// True if each call is decomposable, or follows from several partial results, as a variance or arg_min does.
+bool CanPreaggregate(const Aggregate& aggregate);
+// What each task computes of such an `aggregate`: its columns, and then the further partial results.
+PlanPtr BuildPartialAggregate(const PlanPtr& aggregate, ColumnAllocator& allocator);
+// The rows and columns of `aggregate`, from `partials`, which has the columns of that plan by position.
 PlanPtr CombinePartials(const PlanPtr& aggregate, const PlanPtr& partials, ColumnAllocator& allocator);
 
 }  // namespace tercet

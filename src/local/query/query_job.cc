@@ -50,6 +50,22 @@ std::unique_ptr<const Catalog> AdoptLargePublicTables(const Catalog& catalog, co
   return owner_catalog;
 }
 
+// The spill limit leaves room for any work that is linear in the task's input.
+TaskLimits ChooseLimits(const StagePlan& plan, const TaskPosition& position, const LocalTaskFiles& files) {
+  constexpr uint64_t kMinSpillBytes = uint64_t{1} << 30;
+  constexpr uint64_t kSpillBytesPerRow = 512;
+  constexpr uint64_t kSpillBytesPerFileByte = 16;
+  uint64_t spill_bytes = kMinSpillBytes;
+  for (const std::string& table : ListSegmentTables(plan, position))
+    spill_bytes += kSpillBytesPerRow * CountStoredRows(plan.data.snapshots.at(table).buckets[position.task]);
+  for (const auto* paths : {&files.inputs, &files.segments}) {
+    for (const std::filesystem::path& path : *paths) spill_bytes += kSpillBytesPerFileByte * file_size(path);
+  }
+  const uint64_t max_memory_bytes =
+      std::min(plan.options.memory_budget_bytes / 4 * 3, kMaxLocalTaskMemoryBytes);
+  return {std::min(kLocalTaskMemoryBytes, max_memory_bytes), max_memory_bytes, spill_bytes};
+}
+
 }  // namespace
 
 struct QueryJob::State {
@@ -108,8 +124,10 @@ void QueryJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token
     RunAssemblyTask(state_->plan, stage, position.task, files, stop_token);
     return;
   }
-  RunWithDatabase(files.output_directory, stop_token,
-                  [&](TaskDatabase& database) { RunSqlTask(database, state_->plan, position, files); });
+  RunWithDatabase(
+      files.output_directory, stop_token,
+      [&](TaskDatabase& database) { RunSqlTask(database, state_->plan, position, files); },
+      ChooseLimits(state_->plan, position, files));
 }
 
 std::vector<size_t> QueryJob::GetLayouts() const {

@@ -19,7 +19,9 @@ struct QueryJobOptions {
   size_t worker_count = 1;
   bool use_clustering = true;  // false: exchange rows between tasks even if the segments are clustered
   bool share_scans = true;     // false: scan once per aggregation
-  uint64_t min_slice_rows = 512 << 10;  // of a task that scans a part of a segment
+  uint64_t min_slice_rows = 512 << 10;        // of a task that scans a part of a segment
+  uint64_t min_prioritized_rows = 4 << 20;    // with fewer rows at the owner, all layouts share their tasks
+  uint64_t memory_budget_bytes = UINT64_MAX;  // the smallest of the owner's workers
 };
 
 // A data-dependent error never fails a task: in the partitions that depend on the task, it zeroes the inputs

@@ -16,6 +16,8 @@ constexpr size_t kCombineKind = 1;
 constexpr size_t kFirstSliceKind = 2;
 // A bucket with more than this multiple of the mean row count starts first.
 constexpr uint64_t kHotBucketFactor = 3;
+// This fraction of the streamed partitions occupies the links while the owner computes kOtherTotals.
+constexpr double kLeadingFraction = 0.125;
 
 uint64_t CountBucketRows(const StagePlan& plan, const LocalStage& stage, size_t bucket) {
   uint64_t row_count = 0;
@@ -24,10 +26,11 @@ uint64_t CountBucketRows(const StagePlan& plan, const LocalStage& stage, size_t 
   return row_count;
 }
 
-std::vector<TaskPosition> ListHotBuckets(const StagePlan& plan) {
+std::vector<TaskPosition> ListHotBuckets(const StagePlan& plan, LocalPriority priority) {
   std::vector<TaskPosition> positions;
   for (size_t index = 0; index < plan.stages.size(); ++index) {
     const LocalStage& stage = plan.stages[index];
+    if (stage.priority != priority) continue;
     uint64_t row_count = 0;
     for (const std::string& table : stage.segment_tables)
       row_count += CountSnapshotRows(plan.data.snapshots.at(table));
@@ -127,17 +130,43 @@ class TaskLister {
   QueryTasks result_;
 };
 
+// By stage: the statements that all tasks of the stages before it and on which it depends run.
+std::vector<size_t> CountRequiredStatements(const StagePlan& plan) {
+  std::vector<std::set<size_t>> ancestors;
+  std::vector<size_t> counts;
+  for (const LocalStage& stage : plan.stages) {
+    std::set<size_t> required_stages = stage.sending_stages;
+    for (const size_t sender : stage.sending_stages)
+      required_stages.insert(ancestors[sender].begin(), ancestors[sender].end());
+    size_t& count = counts.emplace_back();
+    for (const size_t index : required_stages) {
+      const LocalStage& required = plan.stages[index];
+      count += required.task_count * (required.sends.size() + required.emissions.size());
+    }
+    ancestors.push_back(std::move(required_stages));
+  }
+  return counts;
+}
+
+// Ascending in the order of execution.
+std::tuple<int, size_t, double> RankAssemblyTask(const LocalStage& stage, size_t task,
+                                                 size_t statement_count) {
+  const double progress = static_cast<double>(task + 1) / static_cast<double>(stage.task_count);
+  if (stage.priority == LocalPriority::kScanTotals) return {0, statement_count, progress};
+  if (stage.priority == LocalPriority::kOtherTotals) return {2, statement_count, progress};
+  if (stage.is_streamed) return {progress <= kLeadingFraction ? 1 : 3, 0, progress};
+  return {4, statement_count, progress};
+}
+
 std::vector<TaskPosition> OrderAssemblyTasks(const StagePlan& plan) {
   std::vector<TaskPosition> positions;
   for (size_t stage = 0; stage < plan.stages.size(); ++stage) {
     if (plan.stages[stage].layouts.empty()) continue;
     for (size_t task = 0; task < plan.stages[stage].task_count; ++task) positions.push_back({stage, task});
   }
+  const std::vector<size_t> statement_counts = CountRequiredStatements(plan);
   std::ranges::stable_sort(positions, {}, [&](const TaskPosition& position) {
-    const LocalStage& stage = plan.stages[position.stage];
-    // Of the stages that wait for a whole scan, one of a single task is the start of a chain of rounds.
-    return std::tuple(stage.clustered_senders.empty(), stage.task_count > 1,
-                      static_cast<double>(position.task) / static_cast<double>(stage.task_count));
+    return RankAssemblyTask(plan.stages[position.stage], position.task, statement_counts[position.stage]);
   });
   return positions;
 }
@@ -159,8 +188,14 @@ std::vector<std::string> ListSegmentTables(const StagePlan& plan, const TaskPosi
 
 QueryTasks ListQueryTasks(const StagePlan& plan) {
   TaskLister lister(plan);
-  for (const TaskPosition& position : ListHotBuckets(plan)) lister.AddTask(position);
-  for (const TaskPosition& position : OrderAssemblyTasks(plan)) lister.AddTask(position);
+  std::set<LocalPriority> started_priorities;
+  for (const TaskPosition& position : OrderAssemblyTasks(plan)) {
+    if (const LocalPriority priority = plan.stages[position.stage].priority;
+        started_priorities.insert(priority).second) {
+      for (const TaskPosition& bucket : ListHotBuckets(plan, priority)) lister.AddTask(bucket);
+    }
+    lister.AddTask(position);
+  }
   return lister.TakeResult();
 }
 

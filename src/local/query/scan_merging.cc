@@ -87,9 +87,27 @@ ScanMember MakeMember(const Candidate& candidate) {
           .relations = candidate.relations};
 }
 
+// The fingerprint of the equality that keeps the fewest rows, if it keeps at most kMaxSelectivity of them.
+// Another scan under that filter costs less than evaluating its members' calls on all rows.
+std::string FindSelectiveConjunct(const PlanPtr& source, const ExpressionPtr& predicate,
+                                  SizeEstimator& estimator) {
+  constexpr double kMaxSelectivity = 0.125;
+  std::pair<double, std::string> best = {kMaxSelectivity, ""};
+  for (const ExpressionPtr& conjunct : SplitConjunction(predicate)) {
+    if (!IsCallOf(conjunct, {"=", "in"}) || !IsColumn(conjunct->arguments[0]) ||
+        GetColumns(conjunct).size() > 1)
+      continue;
+    const double selectivity = static_cast<double>(conjunct->arguments.size() - 1) /
+                               estimator.EstimateValues(source, conjunct->arguments[0]);
+    best = std::min(best, {selectivity, GetFingerprint(conjunct)});
+  }
+  return best.second;
+}
+
 ScanShape GetScanShape(const PlanPtr& source, const ScanMember& member, const SourceClasses& classes,
                        SizeEstimator& estimator) {
   ScanShape shape{.source_class = classes.GetClass(source)};
+  shape.source_class += FindSelectiveConjunct(source, member.predicate, estimator);
   std::vector<ExpressionPtr> groups = member.aggregate.groups;
   groups.push_back(member.predicate);
   for (const AggregateCall& call : member.aggregate.calls) groups.push_back(GetCallCondition(member, call));

@@ -8,12 +8,17 @@
 namespace tercet {
 namespace {
 
-// For a column that has at most kFewValuesBound values and no domain, and for the year, quarter or month of a
-// date.
+// For a column that has at most kFewValuesBound values and no domain, and for a part of a date.
 constexpr double kAssumedFewValues = 16;
 
+constexpr double kAssumedDateCount = 2048;
+
 bool IsSmallDatePart(const ExpressionPtr& expression) {
-  static const std::set<SqlValue> kParts = {"year", "quarter", "month"};
+  static const std::set<SqlValue> kPeriods = {"year", "quarter", "month"};
+  static const std::set<SqlValue> kParts = {"year", "quarter", "month",     "week",
+                                            "day",  "dow",     "dayofweek", "isodow",
+                                            "hour", "dayname", "monthname", "last_day"};
+  if (IsCallOf(expression, {"date_trunc"})) return kPeriods.contains(expression->arguments[0]->value);
   return kParts.contains(IsCallOf(expression, {"date_part"}) ? expression->arguments[0]->value
                                                              : expression->function);
 }
@@ -38,6 +43,8 @@ double SizeEstimator::EstimateValues(const PlanPtr& input, const ExpressionPtr& 
     for (const ExpressionPtr& argument : expression->arguments)
       value_count *= EstimateValues(input, argument);
   }
+  if (expression->type.kind == TypeKind::kDate || IsCallOf(expression, {"strftime"}))
+    return std::min(value_count, kAssumedDateCount);
   return std::min(value_count, expression->type.kind == TypeKind::kBoolean ? 2 : kManyValues);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "local/query/aggregate_decomposition.h"
 #include "local/query/distributor.h"
 #include "local/query/key_partitioning.h"
 #include "local/query/scan_merging.h"
@@ -40,15 +41,16 @@ class SqlStageBuilder {
     }
   }
 
-  void BuildStages() {
+  void BuildStages(LocalPriority priority) {
+    const size_t first_stage = plan_.stages.size();
     for (auto& [key, index] : stage_indexes_) {
       index = plan_.stages.size();
-      plan_.stages.push_back({.task_count = key.second});
+      plan_.stages.push_back({.task_count = key.second, .priority = priority});
     }
     for (const auto& [key, emission] : emissions_)
       plan_.stages[stage_indexes_.at(key)].emissions.push_back(emission);
     // A stage's sends are known once all later stages are complete.
-    for (size_t stage = plan_.stages.size(); stage-- > 0;) CompleteStage(stage);
+    for (size_t stage = plan_.stages.size(); stage-- > first_stage;) CompleteStage(stage);
   }
 
  private:
@@ -122,7 +124,7 @@ class SqlStageBuilder {
   std::map<PlanPtr, std::set<size_t>> relations_;  // by node: those that depend on it
 };
 
-void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations) {
+void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations, LocalPriority priority) {
   const QueryJobOptions& options = plan.options;
   ColumnId first_unused = 0;
   for (const auto& [relation, root] : relations)
@@ -130,7 +132,10 @@ void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations) {
   // The sources of shared scans number their columns from zero.
   ColumnAllocator allocator(std::max<ColumnId>(first_unused, 1 << 20));
   SizeEstimator estimator(plan.data);
-  if (options.share_scans) plan.shared_scans = MergeScans(relations, plan.data, estimator, allocator);
+  for (auto& [relation, root] : relations) root = DecomposeAggregates(root, estimator, allocator);
+  if (options.share_scans)
+    std::ranges::move(MergeScans(relations, plan.data, estimator, allocator),
+                      std::back_inserter(plan.shared_scans));
   std::map<PlanPtr, size_t> narrow_plans;
   for (size_t i = 0; i < plan.shared_scans.size(); ++i)
     narrow_plans[plan.shared_scans[i].GetNarrowPlan()] = i;
@@ -139,7 +144,7 @@ void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations) {
   SqlStageBuilder builder(plan, distributor);
   for (const auto& [relation, root] : relations)
     builder.AddRelation(relation, distributor.DistributePlan(root));
-  builder.BuildStages();
+  builder.BuildStages(priority);
 }
 
 // By the stages that emit rows for `layout`: whether each task has the keys of one range of partitions only.
@@ -162,13 +167,15 @@ Senders FindSenders(const StagePlan& plan, size_t layout) {
 // Layouts share a stage only if they have the same senders, so that none waits for a scan that it does not
 // read.
 void AddAssemblyStages(StagePlan& plan) {
-  std::map<std::pair<size_t, Senders>, std::vector<size_t>> layout_groups;  // by partition count and senders
+  std::map<std::tuple<size_t, Senders, LocalPriority>, std::vector<size_t>> layout_groups;
   for (const auto& [layout, columns] : plan.layout_columns) {
-    layout_groups[{plan.batch.layouts[layout].shape.partition_count, FindSenders(plan, layout)}].push_back(
-        layout);
+    layout_groups[{plan.batch.layouts[layout].shape.partition_count, FindSenders(plan, layout),
+                   plan.priorities.at(layout)}]
+        .push_back(layout);
   }
   for (const auto& [key, layouts] : layout_groups) {
-    LocalStage stage{.layouts = layouts, .partition_count = key.first};
+    const auto& [partition_count, senders, priority] = key;
+    LocalStage stage{.priority = priority, .layouts = layouts, .partition_count = partition_count};
     size_t row_count = 0;
     for (const size_t layout : layouts) {
       plan.assembly_stages[layout] = plan.stages.size();
@@ -176,10 +183,18 @@ void AddAssemblyStages(StagePlan& plan) {
     }
     stage.task_count =
         std::min(stage.partition_count, std::max(row_count / kAssemblyRows + 1, plan.options.worker_count));
-    for (const auto& [sender, is_clustered] : key.second) {
+    for (const auto& [sender, is_clustered] : senders) {
       stage.sending_stages.insert(sender);
       if (is_clustered) stage.clustered_senders.insert(sender);
     }
+    stage.is_streamed = std::ranges::all_of(senders, [&](const auto& sender) {
+      const LocalStage& sending_stage = plan.stages[sender.first];
+      const auto is_small = [&](size_t index) {
+        return plan.stages[index].task_count == 1 && plan.stages[index].sending_stages.empty();
+      };
+      return (sender.second || sending_stage.task_count == 1) &&
+             std::ranges::all_of(sending_stage.sending_stages, is_small);
+    });
     plan.stages.push_back(std::move(stage));
   }
 }
@@ -211,14 +226,21 @@ StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layou
                  .data = std::move(data),
                  .options = options,
                  .layout_columns = std::move(layout_columns)};
+  plan.priorities = ChoosePriorities(batch, plan.layout_columns, plan.data, options.min_prioritized_rows);
   std::map<size_t, PlanPtr> relations;
+  std::map<LocalPriority, std::set<size_t>> relations_by_priority;
   for (const auto& [layout, columns] : plan.layout_columns) {
     for (const size_t relation : GetLayoutRelations(batch.layouts[layout], columns)) {
       relations[relation] = batch.relations.at(relation).plan;
+      relations_by_priority[plan.priorities.at(layout)].insert(relation);
     }
   }
   plan.changed_domains = FindChangedDomains(plan.data, relations);
-  AddSqlStages(plan, std::move(relations));
+  for (const auto& [priority, required_relations] : relations_by_priority) {
+    std::map<size_t, PlanPtr> new_relations;
+    for (const size_t relation : required_relations) new_relations.insert(relations.extract(relation));
+    AddSqlStages(plan, std::move(new_relations), priority);
+  }
   AddAssemblyStages(plan);
   return plan;
 }

@@ -9,6 +9,7 @@
 
 #include "local/exchange.h"
 #include "local/query/layout_columns.h"
+#include "local/query/priorities.h"
 #include "local/query/query_job.h"
 #include "local/query/shared_scan.h"
 #include "local/query/size_estimator.h"
@@ -40,6 +41,7 @@ struct Emission {
 
 struct LocalStage {
   size_t task_count = 1;
+  LocalPriority priority = LocalPriority::kPerKey;
   std::set<size_t> sending_stages;
 
   // A SQL stage:
@@ -54,6 +56,7 @@ struct LocalStage {
   size_t partition_count = 0;
   // The sending stages of which each task has only the keys of GetBucketPartitions.
   std::set<size_t> clustered_senders;
+  bool is_streamed = false;  // each task depends only on the buckets of its own partitions
 };
 
 // A domain that has changed since the snapshot was validated, so that tasks must check the column again.
@@ -68,7 +71,8 @@ struct StagePlan {
   OwnerData data;
   QueryJobOptions options;
   LayoutColumns layout_columns;
-  std::map<size_t, size_t> assembly_stages;  // by layout
+  std::map<size_t, LocalPriority> priorities;  // by layout
+  std::map<size_t, size_t> assembly_stages;    // by layout
   std::vector<SharedScan> shared_scans;
   std::map<PlanPtr, size_t> receivers;  // the exchange whose rows a Values node stands for
   std::vector<ChangedDomain> changed_domains;

@@ -16,7 +16,7 @@ std::vector<size_t> GetInputIds(const Program& program) {
 
 BatchInputs::BatchInputs(const TestFederation& federation, const BatchPlan& plan)
     : BatchInputs(federation, plan, GetInputIds(plan.program),
-                  {.worker_count = federation.GetWorkerCount()}) {}
+                  {.worker_count = federation.GetWorkerCount(), .min_prioritized_rows = 320}) {}
 
 BatchInputs::BatchInputs(const TestFederation& federation, const BatchPlan& plan,
                          const std::vector<size_t>& input_ids, const QueryJobOptions& options)

@@ -1,0 +1,15 @@
+// Rewrites aggregations with few groups so that tasks can pre-aggregate them. Otherwise all rows of a group
+// go to one task, which for GROUP BY an owner column is the owner's whole table.
+//
+//   avg(x)                    ->  average(sum(x), count(x))
+//   f(DISTINCT x) GROUP BY g  ->  f(x) GROUP BY g over (GROUP BY g, x), joined with the other calls on g
+#pragma once
+
+#include "local/query/partial_aggregation.h"
+#include "local/query/size_estimator.h"
+
+namespace tercet {
+
+PlanPtr DecomposeAggregates(const PlanPtr& plan, SizeEstimator& estimator, ColumnAllocator& allocator);
+
+}  // namespace tercet
