@@ -11,7 +11,7 @@ constexpr std::array<const char*, kErrorClassCount> kErrorMessages = {
     "the answer has more rows than limits.max_result_rows; add a LIMIT or a filter, or raise the limit",
     "a padded partition overflowed; submit the query again, with a new hash seed",
     "a value exceeds the bound that the plan assumes: a public table no longer lists a value of a domain, "
-    "a computed string is too long, a group of "
+    "an owner's task exceeds its memory or spill limit, a computed string is too long, a group of "
     "string_agg or list has more than 64 values, a join exceeds limits.max_join_expansion, or "
     "a recursive CTE needs more steps than limits.max_recursion_depth; "
     "shorten the string with left(), keep fewer rows per group with row_number(), or join on more columns",

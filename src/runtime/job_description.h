@@ -13,10 +13,11 @@ struct JobDescription {
   // For a batch only.
   std::string plan_hash;
   size_t worker_count = 0;
+  uint64_t memory_budget_bytes = UINT64_MAX;
 
   using Self = JobDescription;
-  static constexpr auto kFields =
-      std::tuple(&Self::kind, &Self::parameters, &Self::plan_hash, &Self::worker_count);
+  static constexpr auto kFields = std::tuple(&Self::kind, &Self::parameters, &Self::plan_hash,
+                                             &Self::worker_count, &Self::memory_budget_bytes);
   bool operator==(const JobDescription&) const = default;
   bool IsBatch() const { return kind.empty(); }
 };

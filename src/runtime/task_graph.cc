@@ -168,7 +168,8 @@ std::string TaskGraph::DescribeTask(TaskIndex task) const {
 }
 
 std::shared_ptr<const QueryJob> CreateQueryJob(const TaskGraph& graph, const BatchSpec& spec,
-                                               const std::string& organization, size_t worker_count) {
+                                               const std::string& organization,
+                                               const QueryJobOptions& options) {
   const bool has_layouts = std::ranges::any_of(graph.GetStages(), [&](const StageNode& stage) {
     const StageSupply* supply = FindValue(stage.supplies, organization);
     return supply != nullptr && !supply->layouts.empty();
@@ -180,8 +181,7 @@ std::shared_ptr<const QueryJob> CreateQueryJob(const TaskGraph& graph, const Bat
     input_ids.insert(std::get<operation::Input>(program.operations[input].parameters).input_id);
   }
   return std::make_shared<const QueryJob>(graph.GetPlan(), std::vector(input_ids.begin(), input_ids.end()),
-                                          spec.catalog, organization, spec.snapshots,
-                                          QueryJobOptions{.worker_count = worker_count});
+                                          spec.catalog, organization, spec.snapshots, options);
 }
 
 }  // namespace tercet

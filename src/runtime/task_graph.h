@@ -130,6 +130,7 @@ class TaskGraph {
 
 // The local stage of `organization`, or null if it has none. `graph` and `spec` must outlive it.
 std::shared_ptr<const QueryJob> CreateQueryJob(const TaskGraph& graph, const BatchSpec& spec,
-                                               const std::string& organization, size_t worker_count);
+                                               const std::string& organization,
+                                               const QueryJobOptions& options);
 
 }  // namespace tercet

@@ -22,7 +22,9 @@ LoadedBatch::LoadedBatch(const JobDescription& description, const Federation& fe
     : spec(ParseBatchSpec(description.parameters, federation)),
       graph(CompilePlan(spec, description.plan_hash, options), federation.computing_parties,
             federation.network),
-      query_job(CreateQueryJob(graph, spec, organization, description.worker_count)),
+      query_job(CreateQueryJob(graph, spec, organization,
+                               {.worker_count = description.worker_count,
+                                .memory_budget_bytes = description.memory_budget_bytes})),
       checkpoints(checkpoint_directory, description.plan_hash, *options.checkpoint_file_system),
       cache(cache_directory, graph, spec) {
   cache.ImportCheckpoints(checkpoints);

@@ -79,17 +79,22 @@ void BatchSet::ObserveWorkers(const Schedule& schedule, size_t worker_count, Liv
     }
     const bool can_load = batch_schedule != nullptr && !batch_schedule->is_queued && worker_count > 0 &&
                           batch.graph->GetOrganizations().contains(organization_);
-    if (can_load && !batch.dispatcher && !batch.is_broken) CreateDispatcher(batch, worker_count);
+    if (can_load && !batch.dispatcher && !batch.is_broken && !workers.empty())
+      CreateDispatcher(batch, worker_count, workers);
     if (batch.dispatcher) batch.dispatcher->ObserveWorkers(batch_schedule, workers, now);
   }
 }
 
-void BatchSet::CreateDispatcher(Batch& batch, size_t worker_count) {
+void BatchSet::CreateDispatcher(Batch& batch, size_t worker_count, const LiveWorkers& workers) {
+  QueryJobOptions options{.worker_count = worker_count};
+  for (const auto& [name, worker] : workers)
+    options.memory_budget_bytes = std::min(options.memory_budget_bytes, worker.report->memory_budget_bytes);
   try {
-    auto query_job = CreateQueryJob(*batch.graph, batch.spec, organization_, worker_count);
+    auto query_job = CreateQueryJob(*batch.graph, batch.spec, organization_, options);
     const JobDescription description{.parameters = SerializeBatchSpec(batch.spec),
                                      .plan_hash = batch.graph->GetPlan().hash,
-                                     .worker_count = worker_count};
+                                     .worker_count = worker_count,
+                                     .memory_budget_bytes = options.memory_budget_bytes};
     batch.dispatcher.emplace(jobs_.DescribeJob(GetBatchJobId(batch.spec.batch_id), description), batch.graph,
                              organization_, std::move(query_job));
   } catch (const std::exception& error) {

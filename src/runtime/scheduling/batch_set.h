@@ -44,7 +44,7 @@ class BatchSet {
     bool is_broken = false;
   };
 
-  void CreateDispatcher(Batch& batch, size_t worker_count);
+  void CreateDispatcher(Batch& batch, size_t worker_count, const LiveWorkers& workers);
   void OfferWorkers(LiveWorkers& workers);
   std::vector<Batch*> SortByLocalService();
 
