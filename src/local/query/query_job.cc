@@ -52,6 +52,7 @@ std::unique_ptr<const Catalog> AdoptLargePublicTables(const Catalog& catalog, co
 
 // The spill limit leaves room for any work that is linear in the task's input.
 TaskLimits ChooseLimits(const StagePlan& plan, const TaskPosition& position, const LocalTaskFiles& files) {
+  constexpr uint64_t kMinMemoryBytes = uint64_t{192} << 20;
   constexpr uint64_t kMinSpillBytes = uint64_t{1} << 30;
   constexpr uint64_t kSpillBytesPerRow = 512;
   constexpr uint64_t kSpillBytesPerFileByte = 16;
@@ -62,7 +63,7 @@ TaskLimits ChooseLimits(const StagePlan& plan, const TaskPosition& position, con
     for (const std::filesystem::path& path : *paths) spill_bytes += kSpillBytesPerFileByte * file_size(path);
   }
   const uint64_t max_memory_bytes =
-      std::min(plan.options.memory_budget_bytes / 4 * 3, kMaxLocalTaskMemoryBytes);
+      std::clamp(plan.options.memory_budget_bytes / 4 * 3, kMinMemoryBytes, kMaxLocalTaskMemoryBytes);
   return {std::min(kLocalTaskMemoryBytes, max_memory_bytes), max_memory_bytes, spill_bytes};
 }
 

@@ -70,6 +70,15 @@ const std::vector<std::string> kQueries = {
     "SELECT 1, quantile_disc(amount, 0.25) FROM loans",
     "SELECT n, count(*), max(s) FROM (SELECT customer, count(*) AS n, sum(amount) AS s FROM loans GROUP BY "
     "1) GROUP BY 1",
+    // Calls that need several partial results.
+    "SELECT currency, avg(amount), avg(days) FILTER (days > 198), avg(weight) FROM loans GROUP BY 1",
+    "SELECT currency, count(DISTINCT customer), avg(DISTINCT days) FILTER (id < 9), count(*) FROM loans "
+    "GROUP BY 1",
+    "SELECT 1, count(DISTINCT customer), sum(DISTINCT days), avg(days), var_pop(days) FROM loans WHERE id < "
+    "0",
+    "SELECT currency, arg_min(customer, id), arg_max(nullif(days % 2, 0), id) FROM loans GROUP BY 1",
+    "SELECT currency, round(stddev_samp(amount), 6), round(var_pop(days + 1e9), 2), var_samp(0.1), "
+    "var_samp(days) FILTER (id = 1), stddev_pop(days) FILTER (id = 1) FROM loans GROUP BY 1",
     // Joins.
     "SELECT l.customer, count(*), sum(t.amount) FROM loans l JOIN trades t USING (customer) GROUP BY 1",
     "SELECT l.id, count(p.units), sum(p.units) FROM loans l LEFT JOIN payments p ON p.loan = l.id GROUP BY 1",
@@ -91,6 +100,10 @@ const std::vector<std::string> kQueries = {
     "SELECT 1, count(*) FROM (FROM loans WHERE days = 1) l JOIN (FROM trades WHERE id < 300) t ON l.amount < "
     "t.amount",
     // Windows and limits.
+    "SELECT id, rank() OVER (PARTITION BY currency ORDER BY days) AS r FROM loans QUALIFY r <= 20",
+    "SELECT id, dense_rank() OVER (ORDER BY days) AS r FROM loans QUALIFY r < 3",
+    "SELECT id FROM loans QUALIFY row_number() OVER (PARTITION BY currency ORDER BY days, id) = 1",
+    "SELECT id FROM loans QUALIFY row_number() OVER (PARTITION BY currency ORDER BY days, id) = 2",
     "SELECT id, rank() OVER (PARTITION BY customer ORDER BY days) FROM loans",
     "SELECT id, sum(amount) OVER (PARTITION BY days % 7 ORDER BY id) FROM loans",
     "SELECT id, row_number() OVER (ORDER BY amount DESC, id) FROM trades",
