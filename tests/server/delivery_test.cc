@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include <format>
+#include <future>
+#include <random>
 
 #include "tests/server/support/test_deployment.h"
 
@@ -106,6 +108,29 @@ TEST_F(DeliveryTest, CompactionKeepsTheVersionAndItsRows) {
   deployment_.WipeNode("south/coordinator");
   EXPECT_EQ(office_.ListSnapshots().back().version, snapshots.back().version);
   EXPECT_EQ(RunQuery(kCountQuery.sql), "sale_count\n111\n");
+}
+
+TEST_F(DeliveryTest, EachAppendCountsOnceWhileNodesFail) {
+  constexpr size_t kAppendCount = 10;
+  deployment_.AddDefaultSnapshots();
+  Client& north = deployment_.GetClient("north");
+  uint64_t version = north.AddSnapshot({"sales", {WriteSales(0, 6000)}}).info.version;
+  std::mt19937 generator(1);
+  for (size_t id = 6000; id < 6000 + kAppendCount; ++id) {
+    const AddSnapshotRequest request{.table = "sales", .files = {WriteSales(id, id + 1)}, .is_append = true};
+    std::future<AddedSnapshot> added =
+        std::async(std::launch::async, [&] { return north.AddSnapshot(request); });
+    added.wait_for(std::chrono::milliseconds(generator() % 400));  // any moment must be safe
+    if (id % 2 == 0) {
+      deployment_.WipeNode("north/coordinator");
+    } else {
+      const std::string worker = std::format("north/worker{}", 1 + generator() % 3);
+      deployment_.StopNode(worker);
+      deployment_.StartNode(worker);
+    }
+    north.DropSnapshot(std::exchange(version, added.get().info.version));
+  }
+  EXPECT_EQ(RunQuery(kCountQuery.sql), std::format("sale_count\n{}\n", 6004 + kAppendCount));
 }
 
 TEST_F(DeliveryTest, OwnersCopyALargePublicTableFromItsPublisher) {

@@ -117,13 +117,21 @@ Snapshot SnapshotReplicas::LoadSnapshot(const std::string& snapshot_id) {
 SnapshotReplicas::StoredList SnapshotReplicas::LoadList(const LoggedSnapshot& snapshot) {
   if (snapshot.owner != context_.organization)
     return {.snapshot = ParseSnapshot(snapshot.record->public_segments.value().segment_list)};
-  std::optional<std::string> text = segment_lists_.ReadValue(snapshot.list_id);
-  if (!text) {
-    text = FetchList(context_, snapshot.list_id);
-    segment_lists_.WriteValue(snapshot.list_id, *text);
-  }
-  const nlohmann::json document = nlohmann::json::parse(*text);
-  return {*text, ParseSnapshot(document.at("snapshot").get<std::string>()), document.at("workers")};
+  const nlohmann::json document = nlohmann::json::parse(ReadListText(snapshot.list_id));
+  return {ParseSnapshot(document.at("snapshot").get<std::string>()), document.at("workers")};
+}
+
+std::string SnapshotReplicas::ReadListText(const std::string& list_id) {
+  if (std::optional<std::string> text = segment_lists_.ReadValue(list_id)) return std::move(*text);
+  std::string text = FetchList(context_, list_id);
+  segment_lists_.WriteValue(list_id, text);
+  return text;
+}
+
+const SnapshotReplicas::StoredList& SnapshotReplicas::GetCachedList(const LoggedSnapshot& snapshot) {
+  const std::pair key(snapshot.owner, snapshot.list_id);
+  if (!cached_lists_.contains(key)) cached_lists_.emplace(key, LoadList(snapshot));
+  return cached_lists_.at(key);
 }
 
 ReplicaHealth SnapshotReplicas::VerifyReplicas() {
@@ -141,6 +149,10 @@ void SnapshotReplicas::RepairReplicas() {
   // In this order, so that the inventories include everything that these snapshots stored.
   const std::vector<LoggedSnapshot> snapshots = ListLiveSnapshots();
   const std::vector<WorkerInventory> inventories = CollectInventories();
+  const ReplicaCounts counts = CountReplicas(inventories);
+  std::erase_if(cached_lists_, [&](const auto& entry) {
+    return std::ranges::count(snapshots, entry.first.second, &LoggedSnapshot::list_id) == 0;
+  });
   StorageInventory live;
   ReplicaHealth health;
   std::exception_ptr error;
@@ -153,14 +165,15 @@ void SnapshotReplicas::RepairReplicas() {
       continue;
     }
     try {
-      const StoredList list = LoadList(snapshot);
+      const StoredList& list = GetCachedList(snapshot);
       for (const Segment& segment : ListSegments(list.snapshot)) live.segment_ids.insert(segment.id);
       if (!is_own) continue;
       live.snapshot_ids.insert(snapshot.list_id);
-      AssessSnapshot(snapshot_id, list, inventories, health);
+      AssessSnapshot(snapshot_id, list, counts, health);
+      const std::string text = ReadListText(snapshot.list_id);
       for (const WorkerInventory& inventory : inventories) {
         if (inventory.items.snapshot_ids.contains(snapshot.list_id)) continue;
-        context_.CallWorker(inventory.worker, kStoreSegmentList, {snapshot.list_id, list.text});
+        context_.CallWorker(inventory.worker, kStoreSegmentList, {snapshot.list_id, text});
       }
     } catch (const EnvironmentError&) {
       error = std::current_exception();  // the other snapshots are still repaired
@@ -215,21 +228,30 @@ ReplicaHealth SnapshotReplicas::GetHealth() const {
   return health;
 }
 
+SnapshotReplicas::ReplicaCounts SnapshotReplicas::CountReplicas(
+    const std::vector<WorkerInventory>& inventories) const {
+  ReplicaCounts counts;
+  for (const WorkerInventory& inventory : inventories) {
+    counts.worker_names.insert(inventory.worker.name);
+    for (const std::string& segment_id : inventory.items.segment_ids) ++counts.by_segment[segment_id];
+  }
+  counts.includes_known_workers = std::ranges::all_of(
+      context_.runtime.ListWorkers(),
+      [&](const WorkerStatus& worker) { return counts.worker_names.contains(worker.name); });
+  return counts;
+}
+
 void SnapshotReplicas::AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
-                                      const std::vector<WorkerInventory>& inventories,
-                                      ReplicaHealth& health) const {
-  health.max_worker_count = std::max(health.max_worker_count, list.worker_names.size());
-  std::set<std::string> absent_names = list.worker_names;
-  for (const WorkerStatus& worker : context_.runtime.ListWorkers()) absent_names.insert(worker.name);
-  for (const WorkerInventory& inventory : inventories) absent_names.erase(inventory.worker.name);
+                                      const ReplicaCounts& counts, ReplicaHealth& health) {
+  const bool is_complete =
+      counts.includes_known_workers && std::ranges::includes(counts.worker_names, list.worker_names);
   for (const Segment& segment : ListSegments(list.snapshot)) {
-    const size_t replica_count = std::ranges::count_if(inventories, [&](const WorkerInventory& inventory) {
-      return inventory.items.segment_ids.contains(segment.id);
-    });
+    const size_t replica_count =
+        counts.by_segment.contains(segment.id) ? counts.by_segment.at(segment.id) : 0;
     health.min_replica_count = std::min(health.min_replica_count.value_or(replica_count), replica_count);
     size_t& snapshot_count = health.replica_counts.try_emplace(snapshot_id, replica_count).first->second;
     snapshot_count = std::min(snapshot_count, replica_count);
-    if (replica_count == 0 && absent_names.empty()) health.lost_snapshot_ids.insert(snapshot_id);
+    if (replica_count == 0 && is_complete) health.lost_snapshot_ids.insert(snapshot_id);
   }
 }
 
@@ -326,7 +348,7 @@ void SnapshotReplicas::CollectGarbage() {
   for (const LoggedSnapshot& snapshot : ListLiveSnapshots()) {
     live.snapshot_ids.insert(snapshot.list_id);
     if (snapshot.owner == context_.organization && IsListLost(snapshot.list_id, inventories)) continue;
-    for (const Segment& segment : ListSegments(LoadList(snapshot).snapshot))
+    for (const Segment& segment : ListSegments(GetCachedList(snapshot).snapshot))
       live.segment_ids.insert(segment.id);
   }
   for (const auto& [worker, items] : inventories) {

@@ -9,6 +9,7 @@
 #include <set>
 #include <shared_mutex>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "server/checksummed_store.h"
@@ -70,13 +71,21 @@ class SnapshotReplicas {
     WorkerAddress worker;
     StorageInventory items;
   };
+  struct ReplicaCounts {
+    std::unordered_map<std::string, size_t> by_segment;
+    std::set<std::string> worker_names;  // that were counted
+    bool includes_known_workers = false;
+  };
   struct StoredList {
-    std::string text;
     Snapshot snapshot;
     std::set<std::string> worker_names;  // of the workers that first stored the snapshot
   };
 
+  // Restores the coordinator's copy if it is missing or corrupt.
+  std::string ReadListText(const std::string& list_id);
   StoredList LoadList(const LoggedSnapshot& snapshot);
+  // Parses each list only once. Requires repair_mutex_.
+  const StoredList& GetCachedList(const LoggedSnapshot& snapshot);
   std::vector<WorkerInventory> CollectInventories() const;
   // This organization's snapshots that have segments and are not dropped, and the public ones that it may
   // read.
@@ -84,8 +93,9 @@ class SnapshotReplicas {
   bool IsListLost(const std::string& list_id, const std::vector<WorkerInventory>& inventories);
   // Returns false if the publisher has lost a segment that none of `inventories` has.
   bool FetchSegments(const LoggedSnapshot& snapshot, const std::vector<WorkerInventory>& inventories) const;
-  void AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
-                      const std::vector<WorkerInventory>& inventories, ReplicaHealth& health) const;
+  ReplicaCounts CountReplicas(const std::vector<WorkerInventory>& inventories) const;
+  static void AssessSnapshot(const std::string& snapshot_id, const StoredList& list,
+                             const ReplicaCounts& counts, ReplicaHealth& health);
   void RestoreSegments(const std::set<std::string>& segment_ids,
                        std::vector<WorkerInventory> inventories) const;
   bool HasGarbage(const StorageInventory& live, const std::vector<WorkerInventory>& inventories) const;
@@ -98,6 +108,7 @@ class SnapshotReplicas {
   std::mutex repair_mutex_;
   // By list ID: since when no node has had it. Guarded by repair_mutex_.
   std::map<std::string, std::chrono::steady_clock::time_point> list_absence_times_;
+  std::map<std::pair<std::string, std::string>, StoredList> cached_lists_;  // by owner and list ID; likewise
   mutable std::mutex health_mutex_;
   ReplicaHealth health_;
   std::set<std::string> lost_public_ids_;  // of other organizations' snapshots

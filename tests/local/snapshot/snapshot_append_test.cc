@@ -124,7 +124,7 @@ TEST_F(SnapshotAppendTest, ReplacesDatesAndCompacts) {
 }
 
 TEST_F(SnapshotAppendTest, RowRangesOfABucketCoverEachRowOnce) {
-  const Bucket bucket = AppendRows(SelectSales(10'000, 12'000, "3"), {{kDayColumn, {3}}}).buckets[0];
+  Bucket bucket = AppendRows(SelectSales(10'000, 12'000, "3"), {{kDayColumn, {3}}}).buckets[0];
   std::vector<std::filesystem::path> paths;
   for (const Segment& segment : bucket) paths.push_back(federation_.GetStore().GetSegmentPath(segment.id));
   const auto read_rows = [&](std::optional<IndexRange> range) {
@@ -137,6 +137,10 @@ TEST_F(SnapshotAppendTest, RowRangesOfABucketCoverEachRowOnce) {
   for (size_t first = 0; first < CountStoredRows(bucket); first += 333)
     std::ranges::move(read_rows(IndexRange{first, 333}), std::back_inserter(rows));
   EXPECT_TRUE(rows == read_rows(std::nullopt));
+  // Two appends of the same rows give one file twice.
+  bucket = {bucket.back(), bucket.back()};
+  paths = {paths.back(), paths.back()};
+  EXPECT_EQ(read_rows(std::nullopt).size(), CountStoredRows(bucket));
 }
 
 TEST_F(SnapshotAppendTest, RewritesASmallerBaseAndOneOfVersion2) {
