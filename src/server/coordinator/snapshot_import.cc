@@ -113,7 +113,13 @@ class TableImporter {
     try {
       built = RunJobs(record, pending_records, stores_segments);
     } catch (const UserError& error) {
+      if (IsAnySourceLost(context_, request_.uploads, context_.stop_token))
+        throw EnvironmentError("a worker lost an uploaded file");
       throw UserError(ReplaceSourcePaths(error.what(), sources_));
+    } catch (const EnvironmentError&) {
+      // Another attempt would expand the patterns again, and omit the file.
+      if (!request_.uploads.empty() || !IsAnySourceLost(context_, sources_, context_.stop_token)) throw;
+      throw UserError(std::format("a file of table {} was removed while it was read", request_.table));
     }
     result_.total_row_count = CountSnapshotRows(built.snapshot);
     CheckRowCount();
