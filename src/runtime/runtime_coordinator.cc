@@ -158,6 +158,9 @@ class RuntimeCoordinator::Implementation {
 
     report_publisher_->PublishState(std::make_shared<const OrganizationReport>(
         batches_.AssignRuns(schedule_.GetState(), workers_.ListSilentWorkers(), workers, now)));
+    // Otherwise one job's later tasks delay another's source tasks at a slow worker, for which all others
+    // then wait.
+    for (StandaloneJob& job : std::views::values(local_jobs_)) job.StartSourceTasks(workers, now);
     for (StandaloneJob& job : std::views::values(local_jobs_)) job.AssignRuns(workers, now);
     jobs_.AssignJobs(workers);
     workers_.PublishAssignments(std::move(workers));

@@ -134,6 +134,15 @@ void LocalScheduler::HandleFailure(TaskIndex index, const RunStatus& status, Run
   }
 }
 
+void LocalScheduler::StartSourceTasks(LiveWorkers& workers, RuntimeClock::time_point now) {
+  for (TaskIndex index = 0; index < tasks_.size(); ++index) {
+    const Task& task = tasks_[index];
+    if (job_->GetTasks()[index].source_file && task.input_tasks.empty() && task.runs.empty() &&
+        task.fatal_error == nullptr && task.retry_delay.IsElapsed(now))
+      StartRun(index, workers, now);
+  }
+}
+
 void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveWorkers& workers,
                                 RuntimeClock::time_point now) {
   // Intermediate outputs are retained with the outputs made from them, which makes a retry cheap, unless a

@@ -34,6 +34,9 @@ class LocalScheduler {
 
   // Updates the runs from the reports, and adds them to the workers' load.
   void ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now);
+  // Starts only the tasks that read source files, which no other worker can take over. All of them must be
+  // required.
+  void StartSourceTasks(LiveWorkers& workers, RuntimeClock::time_point now);
   // Starts what `required_tasks` depend on, and drops all other runs with their outputs.
   void AssignRuns(const std::set<TaskIndex>& required_tasks, LiveWorkers& workers,
                   RuntimeClock::time_point now);

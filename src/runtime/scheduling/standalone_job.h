@@ -17,6 +17,9 @@ class StandaloneJob {
   StandaloneJob(const JobKey& key, const LocalJobRequest& request);
 
   void ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now);
+  void StartSourceTasks(LiveWorkers& workers, RuntimeClock::time_point now) {
+    scheduler_.StartSourceTasks(workers, now);
+  }
   void AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now);
   // The files of `outputs`, once all exist. Throws the UserError or InternalError that prevents one.
   std::optional<std::vector<WorkerFile>> FindOutputs(const std::vector<LocalOutput>& outputs) const;
