@@ -153,15 +153,16 @@ class ApprovalCheck {
 void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
                           const Approval& other_approval, std::map<std::string, std::string>& objections) {
   const std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
-  if (std::ranges::any_of(
-          runs, [&](const QueryRun& run) { return run.GetQuery().absent_owners == query.absent_owners; }))
-    return;
+  const std::set<std::string> present_owners = state.ListOwners(batch, query);
+  const auto list_owners = [&](const QueryRun& run) {
+    return state.ListOwners(*run.batch->record, run.GetQuery());
+  };
+  if (std::ranges::find(runs, present_owners, list_owners) != runs.end()) return;
   for (const QueryRun& run : runs) {
     std::vector<std::string> owners;
-    std::ranges::set_symmetric_difference(run.GetQuery().absent_owners, query.absent_owners,
-                                          std::back_inserter(owners));
+    std::ranges::set_symmetric_difference(list_owners(run), present_owners, std::back_inserter(owners));
     for (const std::string& owner : owners) {
-      const BatchRecord& complete_batch = query.absent_owners.contains(owner) ? *run.batch->record : batch;
+      const BatchRecord& complete_batch = present_owners.contains(owner) ? batch : *run.batch->record;
       const auto is_shared = [&](const std::string& table) {
         return FindVersion(complete_batch.versions, table, owner) &&
                FindVersion(batch.versions, table, other_approval.owner);
@@ -171,10 +172,12 @@ void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const
                                                                    batch.recipient, batch.policy_hash);
       if (owner == batch.recipient || (approval != nullptr && approval->base_index >= run.batch->log_index))
         continue;
-      objections.emplace(owner,
-                         std::format("for answers both with and without its data, of which batch {} has one; "
-                                     "it must consent by running `tercet approve` again",
-                                     run.batch->record->batch_id));
+      objections.emplace(
+          owner,
+          std::format(
+              "for answers both with and without its data, of which batch {} has one; "
+              "the other owners must add new snapshots, or it must consent by running `tercet approve` again",
+              run.batch->record->batch_id));
     }
   }
 }

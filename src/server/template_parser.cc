@@ -4,6 +4,7 @@
 #include <format>
 #include <ranges>
 
+#include "common/crypto.h"
 #include "common/error.h"
 #include "server/sql_tokens.h"
 
@@ -178,6 +179,11 @@ std::vector<QueryText> BindExampleArguments(std::vector<QueryText> queries, cons
     }
   }
   return queries;
+}
+
+std::string ComputeQueryId(const std::string& sql) {
+  const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
+  return query_template ? query_template->ComputeId() : ComputeSha256Hex(NormalizeSql(sql));
 }
 
 }  // namespace tercet

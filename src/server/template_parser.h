@@ -26,4 +26,7 @@ std::optional<QueryArguments> MatchTemplate(const QueryTemplate& query_template,
 // `queries`, with each template bound to `arguments` or else to example values. Throws UserError.
 std::vector<QueryText> BindExampleArguments(std::vector<QueryText> queries, const QueryArguments& arguments);
 
+// Equal for texts that differ only in white space and comments. Throws as ParseTemplate does.
+std::string ComputeQueryId(const std::string& sql);
+
 }  // namespace tercet

@@ -32,6 +32,7 @@ def test_a_template_is_requested_approved_and_revoked_by_id(
         bound_query
     )
     assert "other arguments" in tercet.run(*run, "--param=minimum=8", expected_exit_code=1).stderr
+    assert "second answer" in tercet.run("approve", "--as=north", "--dry-run", f"--id={query_id}").stdout
     assert "--param minimum=" in tercet.run(*run, expected_exit_code=1).stderr
     assert "$typo" in tercet.run(*run, "--param=minimum=7", "--param=typo=1", expected_exit_code=1).stderr
 

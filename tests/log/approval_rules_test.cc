@@ -190,5 +190,17 @@ TEST_F(ApprovalRulesTest, OnlyItsOrganizationCanUseAQualifiedBatchId) {
   EXPECT_EQ(SubmitBatch(batch), kAccepted);
 }
 
+TEST_F(ApprovalRulesTest, AnOwnerThatHasLeftCannotBeSubtracted) {
+  SubmitBatch();
+  const auto submit_without_bank2 = [&] {
+    BatchRecord batch = MakeBatch();
+    batch.versions["loans"].erase("bank2");
+    return SubmitBatch(batch);
+  };
+  EXPECT_THAT(submit_without_bank2(), HasSubstr("with and without"));
+  DeliverTable("bank1", "loans");
+  EXPECT_EQ(submit_without_bank2(), kAccepted);
+}
+
 }  // namespace
 }  // namespace tercet

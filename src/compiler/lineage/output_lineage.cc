@@ -17,6 +17,7 @@ struct Origin {
   ColumnId scan_id = 0;  // tells two scans of one table apart
   ColumnReference column;
   bool is_row_number = false;
+  bool has_few_rows = false;  // of constant rows
 
   auto operator<=>(const Origin&) const = default;
   bool IsTableColumn() const { return !column.table.empty(); }
@@ -42,6 +43,26 @@ std::set<Source> ListExactSources(const Sources& sources) {
     if (source.IsDirect() && resolution.IsExact()) exact.insert(source);
   }
   return exact;
+}
+
+// The operands of each conjunct `a = b`, and of each pair `a <= b AND a >= b`.
+std::vector<std::pair<ExpressionPtr, ExpressionPtr>> ListEqualities(const ExpressionPtr& condition) {
+  std::vector<std::pair<ExpressionPtr, ExpressionPtr>> equalities;
+  std::vector<ExpressionPtr> upper_bounds;
+  for (ExpressionPtr conjunct : SplitConjunction(condition)) {
+    if (conjunct->arguments.size() != 2) continue;
+    if (IsCallOf(conjunct, {">="})) conjunct = MirrorComparison(conjunct);
+    const auto is_converse = [&](const ExpressionPtr& other) {
+      return AreEqual(other->arguments[0], conjunct->arguments[1]) &&
+             AreEqual(other->arguments[1], conjunct->arguments[0]);
+    };
+    const bool is_bound = IsCallOf(conjunct, {"<="});
+    if (IsCallOf(conjunct, {"=", "is_not_distinct_from", "in"}) ||
+        (is_bound && std::ranges::any_of(upper_bounds, is_converse)))
+      equalities.emplace_back(conjunct->arguments[0], conjunct->arguments[1]);
+    if (is_bound) upper_bounds.push_back(conjunct);
+  }
+  return equalities;
 }
 
 bool HasOneRow(const PlanPtr& plan) {
@@ -74,7 +95,7 @@ class LineageTracer {
     if (plan->inputs.empty()) {
       TraceLeaf(plan);
     } else if (plan->GetIf<Project>() != nullptr) {
-      for (const auto& [column, expression] : GetDefinitions(plan)) sources_[column] = TraceValue(expression);
+      TraceProjection(plan);
     } else if (const auto* aggregate = plan->GetIf<Aggregate>()) {
       return TraceAggregate(plan, *aggregate);
     } else if (const auto* window = plan->GetIf<Window>()) {
@@ -85,7 +106,7 @@ class LineageTracer {
           MergeSources(sources_[columns[index].id], TraceValue(MakeColumn(input->columns[index])));
       }
     } else {
-      if (plan->GetIf<Sort>() == nullptr) RecordEqualities(GetExpressions(plan->op).front());
+      if (plan->GetIf<Sort>() == nullptr) RecordCondition(GetExpressions(plan->op).front());
       if (join == nullptr || join->type <= JoinType::kFull) AddSelectors(columns, GetExpressions(plan->op));
     }
     return grouping;
@@ -105,13 +126,27 @@ class LineageTracer {
  private:
   void TraceLeaf(const PlanPtr& plan) {
     const auto* scan = plan->GetIf<Scan>();
-    if (scan == nullptr && plan->GetIf<Values>()->rows.size() <= kFewValuesBound) return;
+    const bool has_few_rows = scan == nullptr && plan->GetIf<Values>()->rows.size() <= kFewValuesBound;
     for (size_t index = 0; index < plan->columns.size(); ++index) {
       const ColumnReference column = scan == nullptr
                                          ? ColumnReference{"", index}
                                          : ColumnReference{scan->table, scan->column_indexes[index]};
       sources_[plan->columns[index].id] = {
-          {{kRowValue, {plan->columns.front().id, column}}, Resolution(plan->columns[index].type)}};
+          {{kRowValue, {plan->columns.front().id, column, /*is_row_number=*/false, has_few_rows}},
+           Resolution(plan->columns[index].type)}};
+    }
+  }
+
+  void TraceProjection(const PlanPtr& plan) {
+    std::map<ColumnId, ColumnId> copies;  // by input column
+    for (const auto& [column, expression] : GetDefinitions(plan)) {
+      sources_[column] = TraceValue(expression);
+      if (IsColumn(expression)) copies[expression->column] = column;
+    }
+    for (const auto& [count, count_copy] : copies) {
+      for (const auto& [column, sources] : counted_values_[count]) {
+        if (copies.contains(column)) counted_values_[count_copy][copies.at(column)] = sources;
+      }
     }
   }
 
@@ -120,11 +155,18 @@ class LineageTracer {
     if (const auto known = expression_sources_.find(expression); known != expression_sources_.end())
       return known->second;
     const std::vector<ExpressionPtr>& arguments = expression->arguments;
-    const bool has_private_divisor = IsCallOf(expression, {"/", "//"}) && IsPrivateMeasure(arguments.at(1));
+    // A scalar subquery fails on a second row.
+    if (expression->kind == ExpressionKind::kCase && IsCallOf(arguments[0], {">"}) &&
+        IsConstant(arguments[0]->arguments[1], 1) && ContainsCallOf(arguments[1], "error")) {
+      ExposeSingleRows(arguments[0]->arguments[0]);
+    }
     Sources sources;
     for (size_t index = 0; index < arguments.size(); ++index) {
+      FactorKind factor = FactorKind::kUnknown;
+      if (IsCallOf(expression, {"*", "/", "//"}))
+        factor = ClassifyFactor(arguments.at(expression->function == "*" ? 1 - index : 1));
       for (const auto& [source, resolution] : TraceValue(arguments[index]))
-        sources[source].Merge(resolution.ApplyCall(expression, index, has_private_divisor));
+        sources[source].Merge(resolution.ApplyCall(expression, index, factor));
     }
     return expression_sources_[expression] = sources;
   }
@@ -135,18 +177,32 @@ class LineageTracer {
     return sources;
   }
 
-  // An aggregate such as a count, or a private column with many values.
-  bool IsPrivateMeasure(const ExpressionPtr& expression) {
-    return std::ranges::any_of(TraceValue(expression), [&](const auto& entry) {
-      const Origin& origin = entry.first.origin;
-      return entry.first.use == kAggregate ||
-             (entry.first.IsDirect() && entry.second.IsExact() && origin.IsTableColumn() &&
-              !federation_.tables.at(origin.column.table).is_public && HasManyValues(origin));
-    });
+  FactorKind ClassifyFactor(const ExpressionPtr& expression) {
+    FactorKind kind = FactorKind::kUnknown;
+    for (const auto& [source, resolution] : TraceValue(expression)) {
+      const Origin& origin = source.origin;
+      if (source.use == kAggregate) return FactorKind::kSummary;
+      if (!source.IsDirect() || !resolution.IsExact() || !origin.IsTableColumn() ||
+          kind == FactorKind::kMeasure)
+        continue;
+      kind = !federation_.tables.at(origin.column.table).is_public && HasManyValues(origin)
+                 ? FactorKind::kMeasure
+                 : FactorKind::kRate;
+    }
+    return kind;
+  }
+
+  // If `count` is a count that is now known to be at most 1, the other calls of its aggregate hold row
+  // values.
+  void ExposeSingleRows(const ExpressionPtr& count) {
+    const ExpressionPtr column = StripLosslessCasts(count);
+    if (!IsColumn(column)) return;
+    for (const auto& [call_column, sources] : counted_values_[column->column])
+      MergeSources(sources_[call_column], sources);
   }
 
   bool HasManyValues(const Origin& origin) const {
-    return !origin.IsTableColumn() || options_.has_many_values(origin.column);
+    return origin.IsTableColumn() ? options_.has_many_values(origin.column) : !origin.has_few_rows;
   }
 
   bool HasManyValues(const std::vector<ExpressionPtr>& expressions) {
@@ -161,31 +217,32 @@ class LineageTracer {
     }
   }
 
-  // The columns to which `condition` leaves one value.
-  std::set<Source> ListFixedSources(const ExpressionPtr& condition) {
+  // The columns to which `condition` leaves one value in a group of `grouping`.
+  std::set<Source> ListFixedSources(const ExpressionPtr& condition, const std::set<Source>& grouping) {
+    const auto is_fixed = [&](const ExpressionPtr& operand) {
+      return std::ranges::all_of(TraceValue(operand), [&](const auto& entry) {
+        return entry.first.use == kRowSelector || grouping.contains(entry.first);
+      });
+    };
     std::set<Source> fixed;
-    for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
-      if (IsEquality(conjunct) && std::ranges::any_of(conjunct->arguments, [](const ExpressionPtr& operand) {
-            return GetColumns(operand).empty();
-          })) {
-        fixed.merge(ListExactSources(TraceValues(conjunct->arguments)));
-      }
+    for (const auto& [left, right] : ListEqualities(condition)) {
+      if (is_fixed(left) || is_fixed(right)) fixed.merge(ListExactSources(TraceValues({left, right})));
     }
     return fixed;
   }
 
-  static bool IsEquality(const ExpressionPtr& expression) {
-    return IsCallOf(expression, {"=", "is_not_distinct_from", "in"}) && expression->arguments.size() == 2;
-  }
-
-  void RecordEqualities(const ExpressionPtr& condition) {
-    fixed_sources_.merge(ListFixedSources(condition));
-    for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
-      if (!IsEquality(conjunct)) continue;
-      const std::set<Source> left = ListExactSources(TraceValue(conjunct->arguments[0]));
-      const std::set<Source> right = ListExactSources(TraceValue(conjunct->arguments[1]));
+  void RecordCondition(const ExpressionPtr& condition) {
+    fixed_sources_.merge(ListFixedSources(condition, {}));
+    for (const auto& [left_operand, right_operand] : ListEqualities(condition)) {
+      const std::set<Source> left = ListExactSources(TraceValue(left_operand));
+      const std::set<Source> right = ListExactSources(TraceValue(right_operand));
       for (const Source& source : left) equal_sources_[source.origin].insert(right.begin(), right.end());
       for (const Source& source : right) equal_sources_[source.origin].insert(left.begin(), left.end());
+    }
+    for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
+      if (IsCallOf(conjunct, {"=", "<=", "<"}) &&
+          IsConstant(conjunct->arguments[1], conjunct->function == "<" ? 2 : 1))
+        ExposeSingleRows(conjunct->arguments[0]);
     }
   }
 
@@ -237,7 +294,9 @@ class LineageTracer {
                           .causes = ListProtectedSources(grouping)};
     for (const Source& source : scans.causes) scans.grouped.insert(source.origin.scan_id);
     for (const Source& source : grouping) {
-      scans.includes_all |= source.origin.is_row_number;
+      scans.includes_all |= source.origin.is_row_number &&
+                            std::ranges::includes(AddEqualSources(grouping, /*requires_many_values=*/false),
+                                                  numbered_partitions_[source.origin]);
       if (source.use == kRowValue && scans.grouped.contains(source.origin.scan_id))
         scans.causes.insert(source);
     }
@@ -247,10 +306,10 @@ class LineageTracer {
   // The scans of which `call` reads one row, because conditions fix their unique key.
   std::set<ColumnId> ListSingleRowScans(const AggregateCall& call, std::set<Source> grouping) {
     grouping.insert(fixed_sources_.begin(), fixed_sources_.end());
-    if (call.filter) grouping.merge(ListFixedSources(call.filter));
+    if (call.filter) grouping.merge(ListFixedSources(call.filter, grouping));
     for (const ExpressionPtr& argument : call.arguments) {
       if (argument->kind == ExpressionKind::kCase && argument->arguments.size() == 3)
-        grouping.merge(ListFixedSources(argument->arguments[0]));
+        grouping.merge(ListFixedSources(argument->arguments[0], grouping));
     }
     return ListScansWithUniqueKey(grouping, /*requires_many_values=*/true);
   }
@@ -270,6 +329,14 @@ class LineageTracer {
     return result;
   }
 
+  Sources TraceProtectedValues(const AggregateCall& call) {
+    if (call.function.starts_with("count") || call.arguments.empty()) return {};
+    Sources sources = TraceValue(call.arguments[0]);
+    const std::set<Source> protected_sources = ListProtectedSources(ListExactSources(sources));
+    std::erase_if(sources, [&](const auto& entry) { return !protected_sources.contains(entry.first); });
+    return sources;
+  }
+
   Sources TraceCall(const AggregateCall& call, const std::set<Source>& grouping,
                     const IdentifiedScans& scans) {
     const Sources arguments = TraceValues(call.arguments);
@@ -280,6 +347,11 @@ class LineageTracer {
       if (source.use == kRowValue && single_row_scans.contains(source.origin.scan_id))
         result[source].Merge(resolution);
     }
+    static const std::set<std::string> kRowPickers = {"first", "arg_min", "arg_max"};
+    const bool has_many_groups =
+        std::ranges::any_of(grouping, [&](const Source& source) { return HasManyValues(source.origin); });
+    if (has_many_groups && kRowPickers.contains(call.function))
+      MergeSources(result, TraceProtectedValues(call));
     if (call.function.starts_with("list") || call.function.starts_with("string_agg")) {
       for (const Source& source : ListProtectedSources(ListExactSources(TraceValue(call.arguments.at(0)))))
         result[source] = Resolution(kVarcharType);
@@ -304,17 +376,26 @@ class LineageTracer {
     const std::set<Source> grouping = ListExactSources(all_groups);
     IdentifiedScans scans = IdentifyScans(grouping);
     scans.includes_all |= HasOneRow(plan->inputs[0]);
-    for (size_t index = 0; index < aggregate.calls.size(); ++index)
-      sources_[plan->columns[groups.size() + index].id] = TraceCall(aggregate.calls[index], grouping, scans);
+    std::map<ColumnId, Sources> values;
+    for (size_t index = 0; index < aggregate.calls.size(); ++index) {
+      const ColumnId column = plan->columns[groups.size() + index].id;
+      sources_[column] = TraceCall(aggregate.calls[index], grouping, scans);
+      values[column] = TraceProtectedValues(aggregate.calls[index]);
+    }
+    for (size_t index = 0; index < aggregate.calls.size(); ++index) {
+      if (aggregate.calls[index].function == "count_star" && !aggregate.calls[index].filter)
+        counted_values_[plan->columns[groups.size() + index].id] = values;
+    }
     for (size_t index = 0; index < groups.size(); ++index)
       sources_[plan->columns[index].id] = SummarizeSources(groups[index], scans, kGroup);
     return AddEqualSources(grouping, /*requires_many_values=*/false);
   }
 
-  // Whether `call` gives nearly every row, or every value of a column with many, a result of its own.
+  // Whether `call` gives nearly every row of a partition, or every value of a column with many, a result of
+  // its own.
   bool IsRowNumber(const Window& window, const AggregateCall& call) {
-    static const std::set<std::string> kRanks = {"rank", "dense_rank", "percent_rank", "cume_dist"};
-    if (HasManyValues(window.partitions)) return false;
+    static const std::set<std::string> kRanks = {"rank",      "dense_rank", "percent_rank",
+                                                 "cume_dist", "count",      "count_star"};
     if (call.function == "ntile") {
       const ExpressionPtr count = StripLosslessCasts(call.arguments.at(0));
       return !IsConstant(count) || count->value > SqlValue(BigInt(kFewValuesBound));
@@ -341,7 +422,11 @@ class LineageTracer {
       // A fraction of the rows is as fine as one of four decimal places.
       const SqlType type =
           column.type.kind == TypeKind::kDouble ? MakeDecimalType(5, 4) : ParseType("INTEGER");
-      sources_[column.id][{kRowValue, {.scan_id = column.id, .is_row_number = true}}] = Resolution(type);
+      const Origin origin{.scan_id = column.id, .is_row_number = true};
+      sources_[column.id][{kRowValue, origin}] = Resolution(type);
+      std::ranges::copy_if(grouping,
+                           std::inserter(numbered_partitions_[origin], numbered_partitions_[origin].end()),
+                           [&](const Source& source) { return HasManyValues(source.origin); });
     }
   }
 
@@ -350,7 +435,11 @@ class LineageTracer {
   std::map<ColumnId, Sources> sources_;
   std::map<ExpressionPtr, Sources> expression_sources_;  // expressions share their arguments
   std::map<Origin, std::set<Source>> equal_sources_;     // by joins and filters
-  std::set<Source> fixed_sources_;                       // equal to a constant
+  std::map<Origin, std::set<Source>>
+      numbered_partitions_;  // a row number's partition columns with many values
+  std::map<ColumnId, std::map<ColumnId, Sources>>
+      counted_values_;              // by count(*): the arguments of its aggregate's calls
+  std::set<Source> fixed_sources_;  // equal to a constant
 };
 
 }  // namespace

@@ -197,16 +197,17 @@ Resolution Resolution::ApplyCast(const ExpressionPtr& cast) const {
 }
 
 std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call, size_t argument_index,
-                                                      bool has_private_divisor) const {
+                                                      FactorKind factor) const {
   const std::vector<ExpressionPtr>& arguments = call->arguments;
   const std::optional<double> operand =
       arguments.size() == 2 ? FindNumber(arguments[1 - argument_index]) : std::nullopt;
   Resolution ratio = *this;
-  ratio.min_bucket_width_ = kRatioBucketWidth;
-  if (IsCallOf(call, {"*"})) return Scale(operand.value_or(1));
+  if (min_bucket_width_ != kInfinity) ratio.min_bucket_width_ = kRatioBucketWidth;
+  if (IsCallOf(call, {"*"})) return Scale(operand.value_or(factor <= FactorKind::kMeasure ? 1 : kInfinity));
   if (IsCallOf(call, {"ln", "log", "log2", "log10"})) return ratio;
   if (IsCallOf(call, {"/", "//"})) {
-    Resolution quotient = has_private_divisor ? ratio : *this;
+    Resolution quotient = factor == FactorKind::kRate ? *this : ratio;
+    if (factor == FactorKind::kUnknown) quotient = Scale(kInfinity);
     if (operand) quotient = Scale(argument_index == 0 && *operand != 0 ? 1 / *operand : kInfinity);
     return call->type.kind == TypeKind::kInteger ? quotient.Bucket(1) : quotient;
   }
@@ -246,8 +247,7 @@ std::optional<Resolution> Resolution::ApplyDateFunction(const ExpressionPtr& cal
   return IsCallOf(call, {"date_trunc"}) ? Bucket(part->days) : extract_part(*part);
 }
 
-Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index,
-                                 bool has_private_divisor) const {
+Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor) const {
   if (!min_bucket_width_) return *this;
   const std::vector<ExpressionPtr>& arguments = call->arguments;
   if (call->type.kind == TypeKind::kBoolean || IsCallOf(call, {"sign", "length", "strlen", "bit_count"}))
@@ -262,7 +262,7 @@ Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_inde
     return TakeSubstring(call, call->function == "left", FindNumber(arguments[1]));
   if (IsCallOf(call, {"substring", "array_slice"}) && arguments.size() == 3 && argument_index == 0)
     return TakeSubstring(call, FindNumber(arguments[1]) == 1, FindNumber(arguments[2]));
-  if (const auto result = ApplyArithmetic(call, argument_index, has_private_divisor)) return *result;
+  if (const auto result = ApplyArithmetic(call, argument_index, factor)) return *result;
   return ApplyDateFunction(call).value_or(Scale(kInfinity));
 }
 

@@ -11,6 +11,14 @@
 
 namespace tercet {
 
+// What a value is multiplied or divided by, if that is no literal.
+enum class FactorKind {
+  kRate,     // a public column or one with few values, which converts units
+  kMeasure,  // a private column with many values
+  kSummary,  // an aggregate
+  kUnknown,
+};
+
 class Resolution {
  public:
   // That of a value with few outcomes, such as a comparison.
@@ -23,8 +31,8 @@ class Resolution {
   // Becomes the resolution of this value and `other` together.
   void Merge(const Resolution& other);
   // The resolution of `call`, given that this is the one of its argument `argument_index`. An unknown
-  // function keeps an exact value exact. `has_private_divisor` tells a ratio from a conversion of units.
-  Resolution ApplyCall(const ExpressionPtr& call, size_t argument_index, bool has_private_divisor) const;
+  // function keeps an exact value exact.
+  Resolution ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor) const;
   // The resolution of a function of this value that has few outcomes.
   Resolution Classify() const;
 
@@ -35,7 +43,7 @@ class Resolution {
   Resolution TakeSubstring(const ExpressionPtr& call, bool is_prefix, std::optional<double> length) const;
   Resolution ApplyCast(const ExpressionPtr& cast) const;
   std::optional<Resolution> ApplyArithmetic(const ExpressionPtr& call, size_t argument_index,
-                                            bool has_private_divisor) const;
+                                            FactorKind factor) const;
   std::optional<Resolution> ApplyDateFunction(const ExpressionPtr& call) const;
 
   // The narrowest bucket that hides individual values, in the value's own unit, which is days for times.

@@ -1,12 +1,16 @@
 #include "server/coordinator/approval.h"
 
+#include <spdlog/fmt/ranges.h>
+
 #include <algorithm>
 #include <format>
 
 #include "common/crypto.h"
+#include "log/approval_rules.h"
 #include "plan/public_database.h"
 #include "server/coordinator/approval_list.h"
 #include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/release_history.h"
 #include "server/request_validation.h"
 #include "server/sql_tokens.h"
 #include "server/template_parser.h"
@@ -82,17 +86,36 @@ std::map<std::string, std::set<std::string>> ListApprovedHashes(const Coordinato
   });
 }
 
-std::string ComputeQueryId(const std::string& sql) {
-  const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
-  return query_template ? query_template->ComputeId() : ComputeSha256Hex(NormalizeSql(sql));
-}
-
 bool IsApproved(const CoordinatorContext& context, const std::string& sql_hash,
                 const ApprovalRecord& record) {
   return context.log.ReadState([&](const LogState& state) {
     const Approval* approval = state.GetApprovals().FindApproval(context.organization, sql_hash,
                                                                  record.recipient, record.policy_hash);
     return approval != nullptr && !approval->IsExpiredAt(std::time(nullptr));
+  });
+}
+
+// What approving `query` now consents to, if this organization's current snapshots already have an answer.
+std::optional<std::string> DescribeConsent(const CoordinatorContext& context, const ApprovedQuery& query,
+                                           const ApprovalReport& report) {
+  if (context.organization == report.recipient) return std::nullopt;
+  const BatchRecord batch{.recipient = report.recipient, .versions = report.inputs};
+  BatchQuery run;
+  for (const auto& [table, parts] : report.inputs) run.tables.push_back(table);
+  return context.log.ReadState([&](const LogState& state) -> std::optional<std::string> {
+    const std::vector<QueryRun> runs =
+        state.ListRuns({.owner = context.organization, .query = query}, batch, run);
+    if (runs.empty()) return std::nullopt;
+    const BatchRecord& previous = *runs.back().batch->record;
+    std::vector<std::string> changes =
+        DescribeVersionChanges(SelectInputs(previous, runs.back().GetQuery(), report.recipient),
+                               SelectInputs(batch, run, report.recipient));
+    if (query.query_template) changes.emplace_back("arguments");
+    if (changes.empty()) return std::nullopt;
+    return fmt::format(
+        "Approving now permits a second answer on the snapshots of {} that batch {} read, with other {}. "
+        "Their difference can isolate an individual.",
+        context.organization, previous.batch_id, fmt::join(changes, ", "));
   });
 }
 
@@ -137,6 +160,7 @@ void AddApproval(const CoordinatorContext& context, PublicDatabase& database, co
   approved.required_versions = SelectPinnedVersions(report, pinned_inputs);
   report.id = AbbreviateQueryId(approved.query_id);
   if (!report.is_required) return;
+  if (const auto consent = DescribeConsent(context, approved, report)) report.disclosures.push_back(*consent);
   report.terms = DescribeTerms(approved, record.terms);
   report.is_approved = IsApproved(context, hashes.front(), record);
   approved_hashes[approved.query_id].insert(hashes.begin(), hashes.end());

@@ -59,8 +59,18 @@ std::map<InfoKey, ApprovalInfo> ListStandingApprovals(const CoordinatorContext& 
   return infos;
 }
 
+bool HasQueryId(const std::string& sql, const std::string& query_id) {
+  try {
+    return ComputeQueryId(sql) == query_id;
+  } catch (const UserError&) {
+    return false;
+  }
+}
+
+// The earliest request of each ID stands, so its text cannot change between the review and the approval.
 std::map<InfoKey, ApprovalInfo> ListRequests(const CoordinatorContext& context, const LogState& state) {
   std::map<InfoKey, ApprovalInfo> infos;
+  std::map<InfoKey, uint64_t> log_indexes;
   for (const auto& [batch_id, batch] : state.GetBatches()) {
     const std::string& recipient = batch.record->recipient;
     for (const BatchQuery& query : batch.record->queries) {
@@ -69,9 +79,11 @@ std::map<InfoKey, ApprovalInfo> ListRequests(const CoordinatorContext& context, 
           query.template_id.empty() ? ComputeSha256Hex(NormalizeSql(query.sql)) : query.template_id;
       if (state.GetApprovals().GetDecisionIndex(context.organization, query_id, recipient) >= batch.log_index)
         continue;
-      ApprovalInfo& info = infos[{AbbreviateQueryId(query_id), recipient}];
-      if (info.unix_time > batch.unix_time) continue;
-      info = {
+      if (!query.template_id.empty() && !HasQueryId(query.template_sql, query_id)) continue;
+      const InfoKey key{AbbreviateQueryId(query_id), recipient};
+      if (log_indexes.contains(key) && log_indexes.at(key) <= batch.log_index) continue;
+      log_indexes[key] = batch.log_index;
+      infos[key] = {
           AbbreviateQueryId(query_id),
           query.name,
           recipient,

@@ -95,6 +95,14 @@ TEST(ReleasePolicyTest, RefusesIndividualValuesInEveryPhrasing) {
            "BY r",
            "SELECT string_agg(outstanding_amount::VARCHAR, ',' ORDER BY loan_id) FROM loans",
            "SELECT sum(outstanding_amount) FROM loans WHERE loan_id = 7",
+           "SELECT sum(outstanding_amount) FROM loans WHERE loan_id BETWEEN 7 AND 7",
+           "SELECT max(outstanding_amount) FROM loans GROUP BY counterparty_id HAVING count(*) = 1",
+           "SELECT arg_max(outstanding_amount, loan_id) FROM loans GROUP BY counterparty_id",
+           "SELECT (SELECT interest_rate FROM loans WHERE counterparty_id = parent_id) FROM counterparties",
+           "SELECT sum(outstanding_amount) FROM range(100) JOIN loans ON loan_id = range GROUP BY range",
+           "SELECT sum(outstanding_amount) FILTER (loan_id = range) FROM range(100), loans GROUP BY range",
+           "SELECT DISTINCT floor(outstanding_amount * k / 1000) FROM loans, (VALUES (100000)) t(k)",
+           "SELECT DISTINCT round(ln(exp(outstanding_amount)), 2) FROM loans",
            "SELECT sum(outstanding_amount) FILTER (loan_id = 7) FROM loans",
            "SELECT sum(CASE WHEN loan_id = 7 THEN outstanding_amount END) FROM loans",
            "SELECT max(outstanding_amount) FROM (FROM loans ORDER BY loan_id LIMIT 1 OFFSET 7)",
@@ -133,6 +141,15 @@ TEST(ReleasePolicyTest, AcceptsGroupsByKeysAndBuckets) {
         GetRefusal("SELECT n, sum(days_past_due) FROM (SELECT *, " + window + " n FROM loans) GROUP BY n"),
         "")
         << window;
+  }
+}
+
+TEST(ReleasePolicyTest, RefusesGroupsByARowNumberAndItsPartition) {
+  for (const std::string call : {"row_number()", "count(*)"}) {
+    EXPECT_THAT(GetRefusal("SELECT sum(interest_rate) FROM (SELECT *, " + call +
+                           " OVER (PARTITION BY counterparty_id ORDER BY loan_id) n FROM loans) GROUP BY "
+                           "counterparty_id, n"),
+                HasSubstr("row by row"));
   }
 }
 

@@ -1,0 +1,21 @@
+# Changing the policy while the nodes run
+
+## Problem
+
+One hash covered the whole federation file, and snapshots and approvals named it. A new code in one domain made seven organizations restart together, reload every table and approve every report.
+After a bank left, its old signatures failed verification, so no coordinator could catch up from an empty disk.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What stays valid | A hash per table: a new code or column still invalidates the largest table. Rules in the log's state machine: old entries would then depend on the parser's version. Each owner logs what it carries over | The last. The log stays independent of the policy, and only an owner extends its own consent |
+| How a node switches | A mutable policy in every service, or two at once. Exiting for a supervisor to restart it. Destroying and recreating the services in the process | The last: it is the tested crash recovery, and needs no supervisor. Running batches finish first, so no node runs two policies |
+| Where the policy lives | Rewriting the federation file, which is read-only in many deployments, and has a copy at each user. The state directory | The state directory. A wiped coordinator starts from its file and follows the logged changes; workers and clients ask their coordinator |
+| A new column | Rewriting the segments. Reading it as NULL | NULL, for columns at the end only: segment lists refer to columns by index |
+| A former member's signatures | Keeping its CA in every federation file for good. Logging CAs, which does not help existing logs. Relying on the three parties' commit signatures | The last. A forged entry of a non-member has no effect that its forger could not have itself |
+
+## Result
+
+`tests/e2e/month.py` with `fa74af5` as the previous release, seven organizations and 100,000 rows per bank and night: 30 nights and four changes of the policy gave exact answers, and no report was approved twice.
+All state directories together held 15 to 44 MB. They grow between restarts and shrink at each, which fits SQLite's write-ahead logs; one bank's segments held 2.4 MB on night 21.
