@@ -46,6 +46,15 @@ struct OwnerColumn {
   std::map<std::string, SqlValue> values;  // by owner; pairwise distinct
 };
 
+// What each released aggregate of a table needs of its contributors, the values of `column`.
+struct DisclosureRule {
+  size_t column = 0;
+  uint64_t min_count = 1;
+  uint64_t max_percent = 100;  // of a sum, for one contributor
+
+  bool operator==(const DisclosureRule&) const = default;
+};
+
 struct TableDefinition {
   std::string name;
   std::vector<ColumnDefinition> columns;
@@ -57,6 +66,7 @@ struct TableDefinition {
   std::vector<std::vector<size_t>> keys;         // column lists whose distinct count the manifest declares
   bool allow_row_level_release = false;
   uint64_t max_age_days = 0;  // how much older than a batch's business date a delivery may be
+  std::vector<DisclosureRule> disclosure_rules;
 };
 
 // Per query, as if it ran alone.

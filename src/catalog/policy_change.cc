@@ -109,6 +109,7 @@ bool KeepsApproval(const Federation& before, const Federation& after,
     const TableDefinition& old_table = before.tables.at(name);
     const TableDefinition& new_table = after.tables.at(name);
     if (old_table.is_public != new_table.is_public || old_table.publisher != new_table.publisher ||
+        old_table.disclosure_rules != new_table.disclosure_rules ||
         (new_table.allow_row_level_release && !old_table.allow_row_level_release)) {
       return false;
     }

@@ -63,6 +63,20 @@ void ReadOwnership(const TomlEntry& entry, const Federation& federation, TableDe
   std::ranges::sort(table.owners);
 }
 
+DisclosureRule ReadDisclosureRule(const TomlEntry& entry, const TableDefinition& table) {
+  entry.CheckKeys({"min_count", "max_percent"});
+  DisclosureRule rule{.column = ResolveColumn(entry, entry.GetName(), table)};
+  if (table.is_public) entry.Fail("a public table has no disclosure rules");
+  if (table.columns[rule.column].is_nullable)
+    entry.Fail("the column identifies contributors, so it must be NOT NULL");
+  if (const auto member = entry.FindMember("min_count")) rule.min_count = member->GetPositiveInteger();
+  if (const auto member = entry.FindMember("max_percent")) {
+    rule.max_percent = member->GetPositiveInteger();
+    if (rule.max_percent > 100) member->Fail("expected 1 to 100");
+  }
+  return rule;
+}
+
 class DeclarationReader {
  public:
   explicit DeclarationReader(Federation& federation) : federation_(federation) {}
@@ -77,6 +91,10 @@ class DeclarationReader {
     }
     if (const auto member = entry.FindMember("max_age_days"))
       table.max_age_days = member->GetPositiveInteger();
+    if (const auto member = entry.FindMember("disclosure_rules")) {
+      for (const TomlEntry& rule : member->GetMembers())
+        table.disclosure_rules.push_back(ReadDisclosureRule(rule, table));
+    }
     ReadPerColumn(entry.FindMember("domains"), table, &DeclarationReader::ReadDomain);
     ReadPerColumn(entry.FindMember("ranges"), table, &DeclarationReader::ReadRange);
     ReadPerColumn(entry.FindMember("visible_to"), table, &DeclarationReader::ReadVisibility);
@@ -199,7 +217,7 @@ void ReadTableDeclarations(const TomlEntry& tables, Federation& federation) {
   std::set<std::string> declared;
   for (const TomlEntry& entry : tables.GetMembers()) {
     entry.CheckKeys({"owners", "public", "publisher", "owner_column", "unique", "keys", "domains", "ranges",
-                     "visible_to", "allow_row_level_release", "max_age_days"});
+                     "visible_to", "allow_row_level_release", "max_age_days", "disclosure_rules"});
     TableDefinition& table = ResolveTable(entry, entry.GetName(), federation);
     if (!declared.insert(table.name).second) entry.Fail("the table is declared twice");
     ReadOwnership(entry, federation, table);

@@ -75,6 +75,11 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
   std::vector<std::string> disclosures;
   for (const auto& [name, columns] : used_columns) {
     const TableDefinition& table = federation.tables.at(name);
+    for (const DisclosureRule& rule : table.disclosure_rules) {
+      disclosures.push_back(fmt::format(
+          "A row is removed unless {} or more values of {}.{} contribute, each at most {}% of a sum.",
+          rule.min_count, name, table.columns[rule.column].name, rule.max_percent));
+    }
     std::map<std::string, std::vector<std::string>> columns_by_viewer;
     for (const size_t column : columns) {
       for (const std::string& viewer : table.columns[column].visible_to) {

@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "compiler/import/aggregate_importer.h"
+#include "compiler/import/disclosure_rules.h"
 #include "compiler/import/operator_importer.h"
 #include "compiler/import/statement_check.h"
 #include "plan/properties.h"
@@ -20,6 +21,7 @@ Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::s
   } catch (const importer::Json::exception& error) {
     importer::RefuseUnknown(std::string("a plan of an unexpected shape (") + error.what() + ")");
   }
+  query.root = ApplyDisclosureRules(query.root, catalog.federation);
   query.column_names = database.GetColumnNames(sql);
   Check(query.column_names.size() == query.root->columns.size(),
         "the imported plan has the wrong column count");

@@ -12,6 +12,7 @@ namespace tercet {
 // The plan has no subqueries, CTEs, grouping sets, right joins or constant subexpressions, and its columns
 // are not pruned. `database` must have been created from `catalog`. Throws UserError, naming the cause
 // and the fix, unless `sql` is one supported SELECT statement (docs/sql.md).
+// The plan enforces the tables' disclosure rules.
 Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql);
 
 }  // namespace tercet

@@ -1,0 +1,184 @@
+#include "compiler/import/disclosure_rules.h"
+
+#include <algorithm>
+#include <format>
+
+#include "common/error.h"
+#include "compiler/import/contributor_column.h"
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+bool IsNumber(const SqlType& type) {
+  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal || type.kind == TypeKind::kDouble;
+}
+
+SqlType GetSumType(const SqlType& type) {
+  if (type.kind == TypeKind::kDecimal) return MakeDecimalType(38, type.scale);
+  return type.kind == TypeKind::kInteger ? kHugeintType : type;
+}
+
+ExpressionPtr CompareCount(const char* comparison, const ExpressionPtr& count, uint64_t value) {
+  return MakePredicate(comparison, {count, MakeConstant(BigInt(value), kBigintType)});
+}
+
+// The rows that `call` depends on. A FILTER or a CASE may leave fewer contributors than its group has.
+ExpressionPtr MakeContributionCondition(const AggregateCall& call) {
+  std::vector<ExpressionPtr> conjuncts;
+  if (call.filter) conjuncts.push_back(call.filter);
+  if (call.arguments.empty()) return MakeConjunction(conjuncts);
+  const ExpressionPtr& value = call.arguments[0];
+  if (call.function == "count_if") {
+    conjuncts.push_back(value);
+  } else if (IsNumber(value->type) && call.function != "count") {
+    const SqlValue zero = value->type.kind == TypeKind::kDouble ? SqlValue(0.0) : SqlValue(BigInt(0));
+    conjuncts.push_back(MakePredicate("<>", {value, MakeConstant(zero, value->type)}));
+  } else {
+    conjuncts.push_back(MakePredicate("is_not_null", {value}));
+  }
+  return MakeConjunction(conjuncts);
+}
+
+class AggregateBuilder {
+ public:
+  AggregateBuilder(std::vector<ExpressionPtr> groups, ColumnId& next_id)
+      : aggregate_{std::move(groups)}, next_id_(next_id) {
+    for (const ExpressionPtr& group : aggregate_.groups) columns_.push_back({next_id_++, group->type});
+  }
+
+  std::vector<ExpressionPtr> ListFirstOutputs(size_t count) const {
+    std::vector<ExpressionPtr> outputs = MakeColumns(columns_);
+    outputs.resize(count);
+    return outputs;
+  }
+  ExpressionPtr AddCall(AggregateCall call, const SqlType& type) {
+    aggregate_.calls.push_back(std::move(call));
+    columns_.push_back({next_id_++, type});
+    return MakeColumn(columns_.back());
+  }
+  PlanPtr BuildNode(PlanPtr input) const { return MakeNode(aggregate_, {std::move(input)}, columns_); }
+
+ private:
+  Aggregate aggregate_;
+  ColumnId& next_id_;
+  std::vector<PlanColumn> columns_;
+};
+
+class RuleRewriter {
+ public:
+  explicit RuleRewriter(const Federation& federation) : federation_(federation) {}
+
+  PlanPtr RewriteQuery(const PlanPtr& plan) {
+    return ListRuledScans(plan).empty() ? plan : RewriteNode(CopyWithFreshIds(plan, next_id_));
+  }
+
+ private:
+  const TableDefinition& GetTable(const PlanPtr& scan) const {
+    return federation_.tables.at(std::get<Scan>(scan->op).table);
+  }
+
+  std::vector<PlanPtr> ListRuledScans(const PlanPtr& plan) const {
+    std::vector<PlanPtr> scans = ListNodes(plan);
+    std::erase_if(scans, [&](const PlanPtr& node) {
+      return node->GetIf<Scan>() == nullptr || GetTable(node).disclosure_rules.empty();
+    });
+    return scans;
+  }
+
+  PlanPtr RewriteNode(const PlanPtr& plan) {
+    if (plan->GetIf<Scan>() != nullptr && !GetTable(plan).disclosure_rules.empty())
+      throw UserError(std::format("table {} has disclosure rules, so only its aggregates can be released",
+                                  GetTable(plan).name));
+    if (plan->GetIf<Aggregate>() == nullptr)
+      return MapInputs(plan, [&](const PlanPtr& input) { return RewriteNode(input); });
+    PlanPtr result = plan;
+    for (const PlanPtr& scan : ListRuledScans(plan)) {
+      const TableDefinition& table = GetTable(scan);
+      for (const DisclosureRule& rule : table.disclosure_rules) {
+        try {
+          result = RemoveGroups(result, CopyWithFreshIds(FindViolations(plan, scan, rule), next_id_),
+                                plan->GetIf<Aggregate>()->groups.size());
+        } catch (const UserError& error) {
+          throw UserError(
+              std::format("the disclosure rule on {}.{} cannot cover {}; see docs/disclosure_rules.md",
+                          table.name, table.columns[rule.column].name, error.what()));
+        }
+      }
+    }
+    return result;
+  }
+
+  // The first `group_count` columns of both plans are the groups.
+  static PlanPtr RemoveGroups(const PlanPtr& rows, const PlanPtr& violations, size_t group_count) {
+    std::vector<ExpressionPtr> equalities(group_count);
+    for (size_t index = 0; index < group_count; ++index)
+      equalities[index] = MakePredicate(
+          "is_not_distinct_from", {MakeColumn(rows->columns[index]), MakeColumn(violations->columns[index])});
+    return MakeJoin(JoinType::kAnti, rows, violations, MakeConjunction(std::move(equalities)));
+  }
+
+  PlanPtr FindViolations(const PlanPtr& plan, const PlanPtr& scan, const DisclosureRule& rule) {
+    const auto& aggregate = std::get<Aggregate>(plan->op);
+    const ContributorPlan rows = AddContributorColumn(plan->inputs[0], scan, rule.column,
+                                                      GetTable(scan).columns[rule.column].type, next_id_);
+    std::vector<ExpressionPtr> groups = aggregate.groups;
+    groups.push_back(MakeColumn(rows.column));
+    AggregateBuilder contributors(groups, next_id_);
+    AggregateBuilder totals(contributors.ListFirstOutputs(aggregate.groups.size()), next_id_);
+
+    std::vector<ExpressionPtr> violations = {
+        CompareCount("<", totals.AddCall({"count_star"}, kBigintType), rule.min_count)};
+    std::vector<ExpressionPtr> conditions = {MakeBoolean(true)};
+    for (const AggregateCall& call : aggregate.calls) {
+      if (call.function == "list" || call.function == "string_agg")
+        throw UserError("the aggregate " + call.function);
+      if (rule.min_count > 1) FindOrAppend(conditions, MakeContributionCondition(call));
+      if (rule.max_percent < 100 && !call.function.starts_with("count"))
+        violations.push_back(TestDominance(call, rule.max_percent, contributors, totals));
+    }
+    for (const ExpressionPtr& condition : std::span(conditions).subspan(1)) {
+      const ExpressionPtr row_count =
+          contributors.AddCall({.function = "count_star", .filter = condition}, kBigintType);
+      const ExpressionPtr count =
+          totals.AddCall({.function = "count_star", .filter = CompareCount(">", row_count, 0)}, kBigintType);
+      violations.push_back(
+          MakeConjunction({CompareCount(">", count, 0), CompareCount("<", count, rule.min_count)}));
+    }
+    const PlanPtr input = MakeFilter(rows.plan, MakePredicate("is_not_null", {groups.back()}));
+    return MakeFilter(totals.BuildNode(contributors.BuildNode(input)),
+                      violations.size() == 1 ? violations[0] : MakePredicate("or", violations));
+  }
+
+  // Whether one contributor's sum exceeds `max_percent` of all contributors', by magnitude.
+  static ExpressionPtr TestDominance(const AggregateCall& call, uint64_t max_percent,
+                                     AggregateBuilder& contributors, AggregateBuilder& totals) {
+    if ((call.function != "sum" && call.function != "avg") || call.is_distinct ||
+        !IsNumber(call.arguments[0]->type))
+      throw UserError(std::format("the aggregate {}, of which a contributor has no share", call.function));
+    const SqlType type = GetSumType(call.arguments[0]->type);
+    const ExpressionPtr sum =
+        contributors.AddCall({.function = "sum", .arguments = call.arguments, .filter = call.filter}, type);
+    const ExpressionPtr magnitude = MakeFunction("abs", {sum}, type);
+    const auto scale = [&](const char* function, uint64_t factor) {
+      const ExpressionPtr constant =
+          type.kind == TypeKind::kDouble
+              ? MakeConstant(static_cast<double>(factor), type)
+              : MakeConstant(BigInt(factor), type.kind == TypeKind::kDecimal ? MakeDecimalType(38, 0) : type);
+      return MakeFunction("*", {totals.AddCall({function, {magnitude}}, type), constant}, type);
+    };
+    return MakePredicate(">", {scale("max", 100), scale("sum", max_percent)});
+  }
+
+  const Federation& federation_;
+  ColumnId next_id_ = 0;
+};
+
+}  // namespace
+
+PlanPtr ApplyDisclosureRules(const PlanPtr& plan, const Federation& federation) {
+  return RuleRewriter(federation).RewriteQuery(plan);
+}
+
+}  // namespace tercet
