@@ -1,5 +1,7 @@
 # DOUBLE arithmetic on shares
 
+`doubles_on_arithmetic_shares.md` describes what replaced most of these circuits.
+
 ## Problem
 
 DuckDB evaluates `CAST(a / b AS DECIMAL(18,6))` on DECIMALs in binary64. The exact quotient, rounded once, differs

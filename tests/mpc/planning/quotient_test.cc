@@ -1,4 +1,8 @@
+#include "mpc/planning/quotient.h"
+
 #include <gtest/gtest.h>
+
+#include <cmath>
 
 #include "tests/mpc/support/checked_program.h"
 
@@ -36,6 +40,34 @@ TEST(QuotientTest, DividesWideValuesInEverySharing) {
                           1 + program.DrawBelow(250));
       }
       program.ExpectCorrectRun();
+    }
+  }
+}
+
+TEST(QuotientTest, ApproximatesWithinTheDocumentedInterval) {
+  constexpr size_t kOutputWidth = 170;
+  const Range range{-GetPowerOfTwo(70), GetPowerOfTwo(69)};
+  std::vector<BigInt> values(500);
+  for (size_t row = 0; row < values.size(); ++row)
+    values[row] = range.minimum + (range.maximum - range.minimum) * row / (values.size() - 1);
+  for (const std::optional<int> supplier : {std::optional<int>(), std::optional(1)}) {
+    for (const auto& [exponent, divisor] : std::vector<std::pair<int, uint64_t>>{
+             {0, 1}, {-3, 1}, {-64, 1}, {-80, 1}, {64, 25}, {77, 390'625}}) {
+      ProgramBuilder builder;
+      const ValueId input = builder.AddInput(0, supplier, kArithmetic, {1, values.size()});
+      const Program program = builder.Finish({builder.AddAddends(
+          AddApproximateQuotient(builder, input, range, exponent, divisor), kOutputWidth)});
+      const HarnessResult result = RunProgram(program, [&](size_t, size_t, const Operation& operation) {
+        return MakeColumn(values, operation.bit_width);
+      });
+      for (size_t row = 0; row < values.size(); ++row) {
+        const BigInt addends = result.outputs[0].GetValue(row);
+        const BigInt half = GetPowerOfTwo(kOutputWidth - 1);
+        const BigInt actual = (addends + (addends >> kOutputWidth) + half) % (2 * half) - half;
+        const mpq_class error = actual - mpq_class(values[row]) * std::ldexp(1.0, exponent) / divisor;
+        ASSERT_TRUE(error > -2 && (divisor == 1 ? error <= 0 : error < 1) && (exponent != 0 || error == 0))
+            << exponent << " " << error;
+      }
     }
   }
 }
