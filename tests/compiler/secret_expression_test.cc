@@ -423,10 +423,11 @@ TEST(SecretExpressionTest, ComputesDoublesBitForBit) {
 }
 
 TEST(SecretExpressionTest, SearchesTheStepsOfBuckets) {
-  ExpectAgreement({"floor(log10(total))", "floor(log10(n))",
-                   "ceil(log2(greatest(price, 1)::DOUBLE))::INTEGER", "round(ln(weight + 1) * 2) / 2",
-                   "least(floor(weight / 0.02), 20)", "greatest(least(trunc(price / 0.5), 3), -3)",
-                   "(i / 300)::TINYINT", "(i / 200)::TINYINT", "floor(i / 7)"});
+  ExpectAgreement({"floor(log10(total))", "floor(log10(n))", "floor(log10(weight * 5))",
+                   "ceil(log10(abs(price) * 2 + 99))", "ceil(log2(greatest(price, 1)::DOUBLE))::INTEGER",
+                   "round(ln(weight + 1) * 2) / 2", "least(floor(weight / 0.02), 20)",
+                   "greatest(least(trunc(price / 0.5), 3), -3)", "(i / 300)::TINYINT", "(i / 200)::TINYINT",
+                   "floor(i / 7)"});
 }
 
 TEST(SecretExpressionTest, ApproximatesTranscendentalFunctions) {

@@ -100,9 +100,15 @@ class DenominatorHoister {
                          is_square ? TestAny("=", factors[0])
                                    : MakeConjunction({TestAny("<=", numerator), TestAny(">=", numerator)})});
     const ExpressionPtr sum = AddCall("sum", numerator, type);
+    // The original operations on the sum give exactly DuckDB's result for a single row.
+    if (factors.size() == 1) {
+      const ExpressionPtr total = MakeCase({is_nan, scale(sum, 0), sum});
+      const SqlType sum_type = GetSumType(monomial_.factors.front()->arguments.front()->type);
+      return ReplaceOperands(call_.arguments.front(),
+                             is_real ? total : MakeCast(ConvertUnscaled(total, sum_type), kDoubleType));
+    }
     const std::vector<ExpressionPtr> divisors(
-        std::max<size_t>(monomial_.degree, 1),
-        is_real ? CastLike(monomial_.denominator, denominator_) : denominator_);
+        monomial_.degree, is_real ? CastLike(monomial_.denominator, denominator_) : denominator_);
     return MakeRealFunction("/", {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
                                   scale(MultiplyAll(divisors), coefficient.get_den())});
   }
@@ -122,7 +128,8 @@ class DenominatorHoister {
       branches.insert(branches.end(), {CompareWithZero("<", denominator_),
                                        AddCall(is_maximum ? "min" : "max", value, kHugeintType)});
     branches.push_back(extreme);
-    return ReplaceOperands(call_.arguments.front(), MakeCase(std::move(branches)));
+    return ReplaceOperands(call_.arguments.front(),
+                           CastLike(monomial_.factors.front(), MakeCase(std::move(branches))));
   }
 
  private:
@@ -141,7 +148,7 @@ class DenominatorHoister {
 
   ExpressionPtr ReplaceOperands(const ExpressionPtr& expression, const ExpressionPtr& factor) const {
     if (AreEqual(expression, monomial_.denominator)) return CastLike(expression, denominator_);
-    if (AreEqual(expression, monomial_.factors.front())) return CastLike(expression, factor);
+    if (AreEqual(expression, monomial_.factors.front())) return factor;
     return MapArguments(expression,
                         [&](const ExpressionPtr& argument) { return ReplaceOperands(argument, factor); });
   }
@@ -174,11 +181,11 @@ ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContex
       !analyzer.IsDetermined(input, GetPlainColumns(node->GetIf<Aggregate>()->groups),
                              GetColumns(monomial.denominator)))
     return nullptr;
+  if (AreEqual(monomial.factors.front(), monomial.denominator)) return nullptr;
   if (!is_sum) {
     const ExpressionPtr& factor = monomial.factors.front();
     const bool is_monotone = monomial.factors.size() == 1 && monomial.degree == 1 &&
-                             factor->arguments.front()->type.scale <= kMaxMonotoneCastScale &&
-                             !AreEqual(factor, monomial.denominator);
+                             factor->arguments.front()->type.scale <= kMaxMonotoneCastScale;
     return is_monotone ? DenominatorHoister(call, monomial, rewriter).HoistFromExtreme() : nullptr;
   }
   const bool has_local_factor = std::ranges::any_of(ListNodes(input), [&](const PlanPtr& source) {
@@ -187,7 +194,7 @@ ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContex
              return ReadsOnly(factor, GetColumns(source));
            });
   });
-  if (has_local_factor && monomial.degree == 0) return nullptr;
+  if (monomial.degree == 0 && (has_local_factor || monomial.factors.size() > 1)) return nullptr;
   return DenominatorHoister(call, monomial, rewriter).HoistFromSum(has_local_factor);
 }
 

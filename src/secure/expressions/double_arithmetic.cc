@@ -319,8 +319,7 @@ DoubleTerm RoundToDigits(const RowOperations& rows, const DoubleTerm& term, int 
         return RoundFloatToIntegral(builder, values[0], rounding);
       },
       ComputeDoubleBounds("round", {scaled.bounds}));
-  const DoubleTerm result =
-      (digit_count < 0 ? MultiplyDoubleTerms : DivideDoubleTerms)(rows, rounded, factor);
+  DoubleTerm result = (digit_count < 0 ? MultiplyDoubleTerms : DivideDoubleTerms)(rows, rounded, factor);
   const DoubleTerm fallback =
       digit_count < 0 && rounding != Rounding::kTowardZero ? MakeConstantTerm(0) : term;
   // Unless the product can overflow, a result that is not finite equals `term`.

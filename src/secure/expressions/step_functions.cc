@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <deque>
+#include <numbers>
 
 #include "mpc/circuits/integer_circuits.h"
 #include "plan/analysis/expression_bounds.h"
@@ -42,6 +43,19 @@ ExpressionPtr FindOperand(const ExpressionPtr& call) {
                                                                     : FindMonotoneOperand(call);
 }
 
+// By the series of 2 artanh. All organizations must derive the same steps, and std::log differs between
+// versions of the C library.
+long double ComputeNaturalLogarithm(double value) {
+  constexpr int kMaxDegree = 29;
+  if (std::isinf(value)) return value;
+  const int exponent = std::ilogb(value * std::numbers::sqrt2_v<long double>);
+  const long double reduced = std::ldexp(value, -exponent);
+  const long double ratio = (reduced - 1) / (reduced + 1);
+  long double series = 0;
+  for (int degree = kMaxDegree; degree > 0; degree -= 2) series = series * ratio * ratio + 2.0L / degree;
+  return series * ratio + exponent * std::numbers::ln2_v<long double>;
+}
+
 // `expression` where its innermost DOUBLE has `value`. std::nullopt stands for NULL, and NaN for an error.
 std::optional<double> EvaluateAt(const ExpressionPtr& expression, std::optional<double> value) {
   const ExpressionPtr operand = FindOperand(expression);
@@ -58,8 +72,10 @@ std::optional<double> EvaluateAt(const ExpressionPtr& expression, std::optional<
   if (expression->kind == ExpressionKind::kCast) return std::nearbyint(*value) + 0.0;
   if (!IsLogarithm(expression)) return EvaluateMonotoneSteps(expression, operand, *value);
   if (*value <= 0) return std::nan("");
-  if (expression->function == "ln") return std::log(*value);
-  return expression->function == "log2" ? std::log2(*value) : std::log10(*value);
+  const long double unit = expression->function == "ln"     ? 1
+                           : expression->function == "log2" ? std::numbers::ln2_v<long double>
+                                                            : std::numbers::ln10_v<long double>;
+  return static_cast<double>(ComputeNaturalLogarithm(*value) / unit);
 }
 
 struct Step {

@@ -6,12 +6,14 @@
 #include <bit>
 #include <cfloat>
 #include <cmath>
+#include <format>
 #include <random>
 
 #include "common/duckdb.h"
 #include "secure/expressions/double_functions.h"
 #include "secure/expressions/elementary_functions.h"
 #include "secure/expressions/significand_division.h"
+#include "secure/expressions/step_functions.h"
 #include "tests/mpc/support/circuit_testing.h"
 #include "tests/secure/support/expression_rows.h"
 
@@ -93,6 +95,27 @@ TEST(DoubleArithmeticTest, CastsAsDuckDbDoes) {
       const SecretValue column = table.AddColumn(type, {.range = range}, values, {ShareKind::kArithmetic});
       ExpectTerm(table, MakeDoubleTerm(table.GetOperations(), column),
                  QueryDuckDb(type, values, "SELECT x::DOUBLE FROM samples ORDER BY row_index"));
+    }
+  }
+}
+
+TEST(DoubleArithmeticTest, BucketsExactPowersAsDuckDbDoes) {
+  const SqlType type = ParseType("DECIMAL(38,4)");
+  for (const int base : {2, 10}) {
+    std::vector<SqlValue> values;
+    for (BigInt power = base == 2 ? 625 : 10; power < GetPowerOfTen(14); power *= base)
+      values.insert(values.end(), {BigInt(power - 1), power, BigInt(power + 1)});
+    for (const std::string rounding : {"floor", "ceil"}) {
+      const std::string logarithm = "log" + std::to_string(base);
+      const ExpressionPtr bucket = MakeFunction(
+          rounding, {MakeFunction(logarithm, {MakeCast(MakeColumn(0, type), kDoubleType)}, kDoubleType)},
+          kDoubleType);
+      SecretRows table(values.size());
+      const SecretValue column = table.AddColumn(type, {.range = GetTypeRange(type)}, values);
+      EXPECT_EQ(
+          table.OpenColumn(EvaluateSteps(table.GetOperations(), bucket, column).value().value).values,
+          QueryDuckDb(type, values,
+                      std::format("SELECT {}({}(x)) FROM samples ORDER BY row_index", rounding, logarithm)));
     }
   }
 }
