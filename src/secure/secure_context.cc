@@ -30,7 +30,7 @@ Condition SecureContext::TestConjuncts(const Block& block, std::vector<Expressio
   return condition;
 }
 
-size_t SecureContext::ChooseMethod(const std::vector<MethodOption>& options) {
+size_t SecureContext::ChooseMethod(const std::vector<MethodOption>& options, uint64_t max_error_percent) {
   std::vector<std::pair<std::string_view, size_t>> ids;
   ids.reserve(options.size());
   std::map<std::string_view, size_t> name_counts;
@@ -43,7 +43,7 @@ size_t SecureContext::ChooseMethod(const std::vector<MethodOption>& options) {
       index = std::ranges::find(ids, repeated[chosen.size()]) - ids.begin();
   }
   if (index == options.size() || options[index].cost.bytes == kUnaffordableCost.bytes)
-    index = FindBestMethod(options);
+    index = FindBestMethod(options, max_error_percent);
   chosen.push_back(ids[index]);
   return index;
 }
@@ -55,16 +55,14 @@ bool SecureContext::ChooseCompaction(const std::function<bool()>& decide) {
   return compacts;
 }
 
-size_t SecureContext::FindBestMethod(const std::vector<MethodOption>& options) {
-  // Estimates ignore what a computing party knows, and most of what later operators need.
-  constexpr uint64_t kMaxEstimateError = 4;
+size_t SecureContext::FindBestMethod(const std::vector<MethodOption>& options, uint64_t max_error_percent) {
   const auto get_bytes = [&](size_t index) {
     return ConvertToBytes(options[index].cost, analyzer_.GetCatalog().federation.network);
   };
   std::vector<size_t> indexes(options.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::ranges::stable_sort(indexes, {}, get_bytes);
-  const uint64_t max_bytes = MultiplyBounds(get_bytes(indexes.at(0)), kMaxEstimateError);
+  const uint64_t max_bytes = MultiplyBounds(get_bytes(indexes.at(0)) / 100 + 1, 100 + max_error_percent);
   Decision decision{
       .id = {DecisionKind::kMethod}, .alternative_count = 0, .operator_index = GetOpenOperator()};
   for (const size_t index : indexes) {

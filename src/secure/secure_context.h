@@ -55,7 +55,7 @@ class SecureContext {
 
   // The index of the first cheapest of `options`, among those of the forced method if one is affordable. The
   // plan search also tries those with similar estimates.
-  size_t ChooseMethod(const std::vector<MethodOption>& options);
+  size_t ChooseMethod(const std::vector<MethodOption>& options, uint64_t max_error_percent);
   // Whether the open operator's output is compacted. `decide` is called unless choices are being repeated.
   bool ChooseCompaction(const std::function<bool()>& decide);
   const OperatorChoices& GetChoices() const { return choices_; }
@@ -75,7 +75,7 @@ class SecureContext {
   const std::vector<PhysicalOperator>& GetOperators() const { return operators_; }
 
  private:
-  size_t FindBestMethod(const std::vector<MethodOption>& options);
+  size_t FindBestMethod(const std::vector<MethodOption>& options, uint64_t max_error_percent);
 
   ProgramBuilder& builder_;
   PlanAnalyzer& analyzer_;

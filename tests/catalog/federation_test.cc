@@ -69,7 +69,9 @@ TEST_F(FederationTest, ReadsEveryDeclaration) {
       visible_to.code = ["c"]
       allow_row_level_release = true
       [limits]
-      max_rounds = 7)"));
+      max_rounds = 7
+      [network]
+      delay_ms = 2)"));
   const TableDefinition& visits = federation.tables.at("Visits");
   EXPECT_THAT(visits.owners, ElementsAre("a", "b"));
   EXPECT_FALSE(visits.columns[0].is_nullable);
@@ -83,6 +85,7 @@ TEST_F(FederationTest, ReadsEveryDeclaration) {
   EXPECT_EQ(visits.columns[3].range, (Range{1, 31}));
   EXPECT_TRUE(visits.allow_row_level_release);
   EXPECT_EQ(federation.tables.at("codes").publisher, "a");
+  EXPECT_EQ(federation.network.GetBytesPerRound(), 1'500'000);
   EXPECT_EQ(federation.limits.max_rounds, 7);
   EXPECT_EQ(federation.limits.max_result_rows, 100'000);
 }
@@ -114,6 +117,7 @@ TEST_F(FederationTest, NamesTheFileLineAndKeyOfAnError) {
   ExpectError(AppendToHeader("owner_column = { name = 'site', values = { a = 1 } }"), "missing key 'b'");
   ExpectError(AppendToHeader("owner_column = { name = 'site', values = { a = 1, b = 1 } }"), "same value");
   ExpectError(AppendToHeader("public = true"), "not allowed together with public = true");
+  ExpectError(AppendToHeader("[network]\ndelay_ms = 99999999"), "expected at most");
   ExpectError(AppendToHeader("[limits]\nmax_bytes = 0"), "expected a positive integer");
   ExpectError(ReplaceInHeader(R"("b", "c"])", R"("b"])"), "exactly 3");
   ExpectError(ReplaceInHeader(R"("b", "c"])", R"("b", "b"])"), "listed twice");

@@ -36,7 +36,7 @@ std::vector<Report> LoadReports() {
 
 class EquivalentPhrasingsTest : public testing::TestWithParam<Report> {};
 
-TEST_P(EquivalentPhrasingsTest, GiveOneAnswerAndCostAtMostTwiceTheCheapest) {
+TEST_P(EquivalentPhrasingsTest, GiveOneAnswerAndCostAtMostAQuarterMoreThanTheCheapest) {
   PlanChecker& checker = GetPlanChecker("nightly");
   const SqlTestCase first{"nightly", GetParam().name, GetParam().phrasings.front()};
   std::vector<QueryText> queries;
@@ -50,7 +50,8 @@ TEST_P(EquivalentPhrasingsTest, GiveOneAnswerAndCostAtMostTwiceTheCheapest) {
     EXPECT_EQ(query.refusal, std::nullopt) << query.name;
     if (!query.refusal) least_bytes = std::min(least_bytes, query.cost.bytes);
   }
-  for (const QueryPlan& query : plan.queries) EXPECT_LE(query.cost.bytes, 2 * least_bytes) << query.name;
+  for (const QueryPlan& query : plan.queries)
+    EXPECT_LE(query.cost.bytes, least_bytes + least_bytes / 4) << query.name;
 }
 
 INSTANTIATE_TEST_SUITE_P(Nightly, EquivalentPhrasingsTest, testing::ValuesIn(LoadReports()),

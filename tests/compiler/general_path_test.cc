@@ -15,6 +15,7 @@ using testing::Not;
 // Each owner has `row_count` sales, and every other count is a tenth of that.
 Catalog MakeRetailCatalog(uint64_t row_count) {
   Catalog catalog = GetSqlDataSet("retail").catalog;
+  catalog.federation.tables.at("sales").allow_row_level_release = true;
   for (auto& [table, manifests] : catalog.manifests) {
     for (auto& [owner, manifest] : manifests) {
       manifest.row_bound = table == "sales" ? row_count : row_count / 10;

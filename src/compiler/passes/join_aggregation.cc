@@ -191,11 +191,13 @@ class JoinAggregator {
       const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
       const bool is_looked_up =
           side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
+      const bool is_many_to_many = !has_lookup_side();
+      if (!is_grouped_above && !is_looked_up && !is_many_to_many) continue;
       PartialAggregate combined = AggregateFully(sides_[side], demand, context_);
       if (combined.plan == sides_[side].plan) continue;
       const bool saves_rows =
           is_grouped_above ||
-          ((is_looked_up || (!stays_with_owners && !has_lookup_side())) &&
+          ((is_looked_up || (!stays_with_owners && is_many_to_many)) &&
            BoundMatches(side, combined, condition) < BoundMatches(side, sides_[side], condition));
       if (context_.ChooseRewrite(side == 0 ? "combine left owners" : "combine right owners",
                                  plan_->inputs[side], saves_rows))

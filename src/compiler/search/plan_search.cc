@@ -73,13 +73,14 @@ std::set<std::string> PlanSearch::ListKeyLists() const {
   return fingerprints;
 }
 
-// Kinds take turns, so that one with many useless alternatives cannot use up the budget. Within a kind, all
-// second alternatives precede the third ones, from the leaves up. Compactions start at the root, because a
-// low one takes the key index from the joins above it.
+// Kinds take turns, so that one with many useless alternatives cannot use up the budget. Compactions save the
+// most, and have the first turn. Within a kind, all second alternatives precede the third ones, from the
+// leaves up. Compactions start at the root, because a low one takes the key index from the joins above it.
 std::optional<PlanSearch::Change> PlanSearch::FindNextChange() const {
   const auto get_rank = [&](const Change& change) {
     const DecisionKind kind = change.first.kind;
-    return std::tuple(failure_counts_.contains(kind) ? failure_counts_.at(kind) : 0, kind, change.second);
+    return std::tuple(failure_counts_.contains(kind) ? failure_counts_.at(kind) : 0,
+                      kind != DecisionKind::kCompaction, kind, change.second);
   };
   std::optional<Change> next;
   for (const Decision& decision : best_.decisions.GetHistory()) {

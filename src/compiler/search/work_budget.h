@@ -10,8 +10,8 @@
 namespace tercet {
 
 // In units of Trial::work.
-inline constexpr uint64_t kMaxQueryWork = 1'500'000;
-inline constexpr uint64_t kMaxBatchWork = 6'000'000;
+inline constexpr uint64_t kMaxQueryWork = 800'000;
+inline constexpr uint64_t kMaxBatchWork = 3'000'000;
 
 // The budget of each query of a batch whose first trials send `byte_counts`.
 std::vector<uint64_t> DivideWorkBudget(const std::vector<uint64_t>& byte_counts, const Network& network);

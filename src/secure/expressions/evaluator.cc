@@ -179,6 +179,14 @@ class Evaluator {
     const auto is_constant = [&](ColumnId column) { return GetColumn(column).constant.has_value(); };
     const auto lacks_bits = [&](ColumnId column) { return !is_constant(column) && !GetColumn(column).bits; };
     const bool is_constant_subtree = std::ranges::all_of(columns, is_constant);
+    // These choose among their operands, which takes fewer gates than a table of all combinations.
+    const auto is_secret_column = [&](const ExpressionPtr& operand) {
+      return IsColumn(operand) && !is_constant(operand->column);
+    };
+    if (IsCallOf(expression, {"least", "greatest", "coalesce"}) &&
+        std::ranges::all_of(expression->arguments, is_secret_column)) {
+      return std::nullopt;
+    }
     const bool is_selection =
         expression->kind == ExpressionKind::kCase ||
         (expression->function == "in" && expression->arguments[0]->type.kind != TypeKind::kOther);

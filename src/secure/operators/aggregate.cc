@@ -11,7 +11,7 @@ SecretTable AggregateTable(SecureContext& context, const PlanPtr& node, const Se
   constexpr uint64_t kIndexedRowBytes = 64;
   constexpr uint64_t kUnindexedRowBytes = 1024;
   const AggregateRequest request(context, node, input, options);
-  MethodChoice<std::function<SecretTable()>> choice(context);
+  MethodChoice<std::function<SecretTable()>> choice(context, /*max_error_percent=*/50);
   for (const auto& [name, plan_method] : kAggregateMethods) {
     std::optional<AggregateMethod> method = plan_method(request);
     if (!method) continue;

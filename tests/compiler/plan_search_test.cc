@@ -1,0 +1,129 @@
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "compiler/compiler.h"
+#include "compiler/search/work_budget.h"
+#include "plan/decisions.h"
+#include "tests/compiler/support/large_catalog.h"
+
+namespace tercet {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// Few counterparties can have six lenders, so a compaction before the window saves most of its sort.
+constexpr const char* kCompactedWindow =
+    "SELECT max(running) FROM (SELECT sum(total) OVER (ORDER BY total) AS running FROM (SELECT "
+    "sum(outstanding_amount) AS total FROM loans "
+    "GROUP BY counterparty_id HAVING count(DISTINCT bank_id) >= 6))";
+constexpr const char* kTradesBySector =
+    "SELECT sector, count(*) FROM trades JOIN counterparties USING (counterparty_id) WHERE counterparty_id "
+    "IN (SELECT counterparty_id FROM loans) GROUP BY ALL";
+
+BatchPlan CompileQueries(const Catalog& catalog, const std::vector<std::string>& queries) {
+  std::vector<QueryText> texts;
+  texts.reserve(queries.size());
+  for (const std::string& sql : queries) texts.push_back({sql, sql});
+  BatchPlan plan = CompileBatch(catalog, texts, {.recipient = "office"});
+  for (const QueryPlan& query : plan.queries) EXPECT_EQ(query.refusal, std::nullopt) << query.name;
+  return plan;
+}
+
+// Random table sizes, with or without the annotations.
+Catalog DrawCatalog(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Catalog catalog = MakeLargeCatalog();
+  for (auto& [table, manifests] : catalog.manifests) {
+    const uint64_t key_bound = uint64_t{4096} << random() % 10;
+    for (auto& [owner, manifest] : manifests) {
+      std::ranges::fill(manifest.key_bounds, key_bound);
+      manifest.row_bound = table == "counterparties" ? key_bound : 64 * key_bound;
+    }
+    for (ColumnDefinition& column : catalog.federation.tables.at(table).columns) {
+      if (seed % 2 == 1) column.visible_to.clear();
+    }
+  }
+  return catalog;
+}
+
+TEST(PlanSearchTest, FromOrderChangesTheBytesByAtMostAQuarter) {
+  const std::vector<std::pair<std::vector<std::string>, std::string>> joins = {
+      {{"counterparties c", "counterparties p", "loans l", "trades t"},
+       "l.counterparty_id = c.counterparty_id AND c.parent_id = p.counterparty_id AND t.counterparty_id = "
+       "p.counterparty_id"},
+      {{"bank_capital b", "counterparties c", "loans l", "trades t"},
+       "l.counterparty_id = t.counterparty_id AND t.counterparty_id = c.counterparty_id AND b.bank_id = "
+       "t.bank_id AND t.notional_amount > b.tier1_capital"}};
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    const Catalog catalog = DrawCatalog(seed);
+    auto [tables, condition] = joins[seed / 2];
+    std::vector<uint64_t> byte_counts;
+    for (size_t order = 0; order < 24; ++order, std::ranges::next_permutation(tables)) {
+      if (order % 5 != seed) continue;
+      const std::string sql =
+          fmt::format("SELECT c.sector, sum(l.outstanding_amount) FROM {} WHERE {} GROUP BY ALL",
+                      fmt::join(tables, ", "), condition);
+      byte_counts.push_back(CompileQueries(catalog, {sql}).cost.bytes);
+    }
+    EXPECT_LE(4 * std::ranges::max(byte_counts), 5 * std::ranges::min(byte_counts)) << "seed " << seed;
+  }
+}
+
+TEST(PlanSearchTest, DoesNotJoinARegisterWithItselfToCompareTwoLookups) {
+  const BatchPlan plan = CompileQueries(
+      MakeLargeCatalog(),
+      {"SELECT count(*) FROM counterparties a, counterparties b, loans l, trades t WHERE a.country = "
+       "b.country AND l.counterparty_id = a.counterparty_id "
+       "AND t.counterparty_id = b.counterparty_id AND l.bank_id = t.bank_id AND l.loan_id = t.trade_id"});
+  EXPECT_LT(plan.cost.shared_rows, 7 * kLargeRowBound);
+}
+
+TEST(PlanSearchTest, OperatorBytesAddUpToTheQuerysBytes) {
+  for (const QueryPlan& query :
+       CompileQueries(MakeLargeCatalog(), {kCompactedWindow, kTradesBySector}).queries) {
+    uint64_t byte_count = 0;
+    for (const PhysicalOperator& node : query.operators) byte_count += node.bytes;
+    EXPECT_EQ(byte_count, query.cost.bytes);
+    EXPECT_LT(query.operators.front().bytes, byte_count / 10);
+  }
+}
+
+TEST(PlanSearchTest, BatchRepeatsTheSearchedChoicesWithOtherPartitionCounts) {
+  const BatchPlan plan = CompileQueries(MakeLargeCatalog(), {kCompactedWindow, kTradesBySector});
+  EXPECT_THAT(plan.queries.front().steps, Contains(HasSubstr("secret: compact")));
+  EXPECT_LT(plan.cost.bytes, (plan.queries[0].cost.bytes + plan.queries[1].cost.bytes) / 10 * 11);
+  EXPECT_EQ(CompileQueries(MakeLargeCatalog(), {kCompactedWindow, kTradesBySector}).hash, plan.hash);
+}
+
+TEST(PlanSearchTest, RefusesTooManyConstantRows) {
+  const BatchPlan plan = CompileBatch(MakeLargeCatalog(), {{"query", "FROM range(100000) a, range(300) b"}},
+                                      {.recipient = "office"});
+  EXPECT_THAT(plan.queries.front().refusal.value_or(""), HasSubstr("reads no private table has more than"));
+}
+
+TEST(WorkBudgetTest, FollowsTheBytesUpToTheLimits) {
+  EXPECT_THAT(DivideWorkBudget({1'000'000, UINT64_MAX}, {}), testing::ElementsAre(0, kMaxQueryWork));
+  std::vector<uint64_t> byte_counts(30, 1'000'000'000);
+  byte_counts.front() *= 4;
+  const std::vector<uint64_t> budgets = DivideWorkBudget(byte_counts, {});
+  EXPECT_LE(std::reduce(budgets.begin(), budgets.end()), kMaxBatchWork);
+  EXPECT_EQ(budgets.front() / budgets.back(), 4);
+}
+
+TEST(DecisionsTest, TakesTheDefaultUnlessAnAlternativeIsSet) {
+  const DecisionId changed{DecisionKind::kRewrite, "changed"};
+  Decisions decisions({{changed, 1}}, std::nullopt);
+  EXPECT_FALSE(decisions.ChooseBoolean(changed, true));
+  EXPECT_TRUE(decisions.ChooseBoolean({DecisionKind::kRewrite, "unchanged"}, true));
+  EXPECT_EQ(decisions.Choose({.id = changed, .alternative_count = 1}), 0);
+  EXPECT_EQ(decisions.GetHistory().size(), 2);
+}
+
+}  // namespace
+}  // namespace tercet

@@ -1,0 +1,103 @@
+// Forces each join and aggregation method in turn, wherever it applies, and compares the answers with
+// DuckDB's.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "tests/compiler/support/reference_comparison.h"
+#include "tests/local/support/sql_batch.h"
+
+namespace tercet {
+namespace {
+
+constexpr const char* kLookup =
+    "SELECT c.supervisory_rating, c.is_on_watch_list, count(*), sum(l.undrawn_amount) FROM loans l "
+    "LEFT JOIN counterparties c USING (counterparty_id) WHERE l.days_past_due > 0 GROUP BY ALL";
+constexpr const char* kExtremes =
+    "SELECT c.sector, min(l.interest_rate), max(l.maturity_date), max(l.product_type), "
+    "bool_and(l.days_past_due = 0) FROM loans l "
+    "JOIN counterparties c USING (counterparty_id) WHERE l.currency <> c.domestic_currency GROUP BY ALL";
+constexpr const char* kComputedGroups =
+    "SELECT sign(total), lender_count, count(*), sum(total), min(total) FROM (SELECT sum(mark_to_market) AS "
+    "total, count(DISTINCT bank_id) AS lender_count "
+    "FROM trades WHERE is_cleared GROUP BY counterparty_id) GROUP BY ALL";
+constexpr const char* kNoRows =
+    "SELECT c.sector, count(*), max(l.interest_rate) FROM loans l JOIN counterparties c USING "
+    "(counterparty_id) WHERE l.impairment_amount < 0 GROUP BY ALL";
+// The inner aggregate returns its groups to the owners' rows.
+constexpr const char* kNestedKeys =
+    "SELECT c.sector, sum(loan_ids), max(peak) FROM (SELECT counterparty_id, count(*) AS loan_ids, "
+    "max(total) AS peak FROM "
+    "(SELECT counterparty_id, loan_id // 50, sum(collateral_value) AS total FROM loans WHERE days_past_due = "
+    "0 GROUP BY ALL HAVING count(*) < 3) GROUP BY ALL) "
+    "JOIN counterparties c USING (counterparty_id) GROUP BY ALL";
+constexpr const char* kKeyAndComputedGroup =
+    "SELECT max(total), count(*) FROM (SELECT sum(a.total) AS total FROM (SELECT bank_id, counterparty_id, "
+    "sum(outstanding_amount) AS total FROM loans GROUP BY ALL) a "
+    "JOIN (SELECT counterparty_id, max(notional_amount) AS largest FROM trades GROUP BY ALL) b USING "
+    "(counterparty_id) GROUP BY counterparty_id, a.total > b.largest)";
+constexpr const char* kRowLevelJoin =
+    "SELECT count(*), sum(l.interest_rate) FROM loans l JOIN (SELECT counterparty_id, max(trade_date) AS "
+    "traded_on FROM trades GROUP BY ALL) t "
+    "USING (counterparty_id) WHERE (l.origination_date - t.traded_on) % 2 = 0";
+constexpr const char* kSmallJoin =
+    "SELECT currency, a.total, b.total FROM (SELECT currency, sum(outstanding_amount) AS total FROM loans "
+    "GROUP BY ALL) a "
+    "LEFT JOIN (SELECT currency, sum(notional_amount) AS total FROM trades WHERE currency <> 'JPY' GROUP BY "
+    "ALL) b USING (currency)";
+
+struct MethodCase {
+  std::string method;
+  std::string expected_step;  // in the plan of each query
+  std::vector<std::string> queries;
+};
+
+void PrintTo(const MethodCase& method_case, std::ostream* stream) { *stream << method_case.method; }
+
+class ForcedMethodTest : public testing::TestWithParam<MethodCase> {};
+
+TEST_P(ForcedMethodTest, MatchesTheReferenceUnderBothPolicies) {
+  const auto& [method, expected_step, queries] = GetParam();
+  const CompileOptions options{
+      .recipient = "office", .hash_seed = 5, .partition_rows = 900, .forced_method = method};
+  const SqlDataSet& data_set = GetSqlDataSet("nightly");
+  TestFederation federation(data_set.catalog.federation);
+  AddSnapshots(data_set, federation);
+  Catalog strict = federation.GetCatalog();
+  for (auto& [name, table] : strict.federation.tables) {
+    for (ColumnDefinition& column : table.columns) column.visible_to.clear();
+  }
+  for (const Catalog& catalog : {federation.GetCatalog(), strict}) {
+    const std::vector<SqlResult> results = RunSqlBatch(federation, catalog, queries, options);
+    for (size_t index = 0; index < queries.size(); ++index) {
+      SCOPED_TRACE(queries[index]);
+      const QueryPlan plan = CompileBatch(catalog, {{"query", queries[index]}}, options).queries.front();
+      ASSERT_EQ(plan.refusal, std::nullopt);
+      EXPECT_THAT(plan.steps, testing::Contains(testing::ContainsRegex(expected_step)));
+      ASSERT_EQ(results[index].answer.error, std::nullopt);
+      EXPECT_TRUE(CompareWithReference({"nightly", method, queries[index]}, results[index].answer.rows));
+    }
+  }
+}
+
+// join_methods_sql_test.cc has the methods for many-to-many joins and for searches.
+INSTANTIATE_TEST_SUITE_P(
+    Methods, ForcedMethodTest,
+    testing::Values(
+        MethodCase{"index_join", "join on the", {kLookup}},
+        MethodCase{"secondary_key_join", "join on the .* through permutations", {kRowLevelJoin}},
+        MethodCase{"broadcast_join", "by a broadcast", {kSmallJoin}},
+        MethodCase{"sort_join", "join by an oblivious sort", {kLookup, kRowLevelJoin, kSmallJoin}},
+        MethodCase{"nested_loop_join", "by a nested loop", {kSmallJoin}},
+        MethodCase{"index_aggregate", "aggregate on the", {kKeyAndComputedGroup}},
+        MethodCase{"in_place_aggregate", "sort of each partition", {kKeyAndComputedGroup}},
+        MethodCase{"indicator_aggregate", "by dot products", {kLookup}},
+        MethodCase{"bucket_aggregate", "by buckets", {kLookup, kExtremes, kComputedGroups, kNoRows}},
+        MethodCase{"secondary_key_aggregate", "aggregate on the .* through permutations", {kNestedKeys}},
+        MethodCase{"sort_aggregate",
+                   "aggregate .* by (an oblivious sort|permutations)",
+                   {kLookup, kComputedGroups, kNestedKeys, kKeyAndComputedGroup}}),
+    [](const auto& info) { return info.param.method; });
+
+}  // namespace
+}  // namespace tercet
