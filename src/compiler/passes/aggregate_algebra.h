@@ -76,4 +76,7 @@ uint64_t CountDomainCombinations(const PlanPtr& input, const std::vector<Express
 // The output of `aggregate.calls[call_index]`, where `plan` holds `aggregate`.
 const PlanColumn& GetCallColumn(const PlanPtr& plan, size_t call_index);
 
+// The measure of the Aggregate `inner_plan` whose results `call` combines, if there is one.
+std::optional<DecomposableCall> FindContinuedMeasure(const AggregateCall& call, const PlanPtr& inner_plan);
+
 }  // namespace tercet

@@ -25,19 +25,6 @@ std::optional<std::vector<ExpressionPtr>> MergeGroups(const Aggregate& outer, co
   return groups;
 }
 
-// The measure of the Aggregate `inner_plan` whose results `call` combines, if there is one.
-std::optional<DecomposableCall> FindContinuedMeasure(const AggregateCall& call, const PlanPtr& inner_plan) {
-  if (!ToMeasure(call) || call.filter || call.arguments.empty() || !IsColumn(call.arguments.front()))
-    return std::nullopt;
-  const std::vector<AggregateCall>& inner_calls = inner_plan->GetIf<Aggregate>()->calls;
-  for (size_t index = 0; index < inner_calls.size(); ++index) {
-    if (GetCallColumn(inner_plan, index).id != call.arguments.front()->column) continue;
-    const std::optional<DecomposableCall> measure = ToMeasure(inner_calls[index]);
-    if (measure && measure->function == call.function) return measure;
-  }
-  return std::nullopt;
-}
-
 PlanPtr MergeWithInput(const PlanPtr& plan, const Aggregate& outer, PassContext& context) {
   const PlanPtr& inner_plan = plan->inputs.front();
   const auto* inner = inner_plan->GetIf<Aggregate>();

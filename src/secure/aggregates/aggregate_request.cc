@@ -35,6 +35,26 @@ bool MakeConstantPerBlock(const SecureContext& context, std::vector<Block>& bloc
   return true;
 }
 
+// Lists the values of an exact `column` that has few according to its range or to the plan's `bounds`. Its
+// encoding does not depend on the list.
+void DeriveDomain(std::vector<Block>& blocks, const PlanColumn& column, const ValueBounds& bounds) {
+  constexpr int kMaxEnumeratedValues = 255;
+  for (Block& block : blocks) {
+    ValueBounds& own_bounds = block.columns.at(column.id).bounds;
+    const Range& range = own_bounds.range;
+    if (own_bounds.domain || !IsExactType(column.type)) continue;
+    std::vector<SqlValue> values;
+    if (bounds.domain) {
+      std::ranges::copy_if(*bounds.domain, std::back_inserter(values), [&](const SqlValue& value) {
+        return std::get<BigInt>(value) >= range.minimum && std::get<BigInt>(value) <= range.maximum;
+      });
+    } else if (range.maximum - range.minimum < kMaxEnumeratedValues) {
+      for (BigInt value = range.minimum; value <= range.maximum; ++value) values.emplace_back(value);
+    }
+    if (!values.empty()) own_bounds.domain = std::make_shared<const std::vector<SqlValue>>(std::move(values));
+  }
+}
+
 uint64_t GetBitWidth(const Measure& measure, const std::vector<Block>& blocks) {
   return measure.kind == MeasureKind::kCombining
              ? GetEncodedRange(measure.column.type, UniteColumnBounds(blocks, measure.column.id))
@@ -66,6 +86,7 @@ AggregateRequest::AggregateRequest(SecureContext& context, const PlanPtr& node, 
     }
   }
   for (const PlanColumn& column : group_columns) {
+    DeriveDomain(table.blocks, column, properties.columns.at(column.id).bounds);
     // Constants are compared by representation, which differs from equality for DOUBLE.
     const bool is_constant =
         column.type.kind != TypeKind::kDouble && MakeConstantPerBlock(context, table.blocks, column.id);
