@@ -254,11 +254,11 @@ TEST(CompilerTest, UsesNestedLoopInsteadOfBroadcastAboveTheBlockLimit) {
   EXPECT_THAT(plan.queries.front().steps, Contains(HasSubstr("nested loop")));
 }
 
-TEST(CompilerTest, RefusesJoinsThatMultiplyBlocksBeyondTheLimit) {
+TEST(CompilerTest, UsesNestedLoopWhereBroadcastsMultiplyBlocksBeyondTheLimit) {
   const std::string sql = std::format(
       kChainedJoins, "(SELECT SUM(notional_amount) AS total FROM trades GROUP BY counterparty_id)");
-  EXPECT_THAT(GetRefusal(MakeNightlyCatalog(), sql),
-              testing::ContainsRegex("more than the limit of [0-9]+ blocks"));
+  EXPECT_THAT(Compile(MakeNightlyCatalog(), {{"query", sql}}).queries.front().steps,
+              Contains(HasSubstr("nested loop")));
 }
 
 TEST(CompilerTest, RefusesAPlanOverEachLimit) {

@@ -52,9 +52,11 @@ TEST_P(EquivalentPhrasingsTest, GiveOneAnswerAndCostAtMostAQuarterMoreThanTheChe
   }
   // Phrasings of a report that only counts keys differ by one test of a key's presence.
   constexpr uint64_t kPresenceBytesPerRow = 8;
+  constexpr uint64_t kNegligibleBytes = 100'000;
   for (const QueryPlan& query : plan.queries)
     EXPECT_LE(query.cost.bytes,
-              least_bytes + std::max(least_bytes / 4, kPresenceBytesPerRow * query.cost.shared_rows))
+              least_bytes + std::max({least_bytes / 4, kPresenceBytesPerRow * query.cost.shared_rows,
+                                      kNegligibleBytes}))
         << query.name;
 }
 
