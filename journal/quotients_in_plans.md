@@ -25,6 +25,13 @@ Planned GB of one query at 2.4 billion rows, hybrid policy, default sizes. "With
 With approved sizes, moving `avg(rate) - 1` from a join's 213 million rows to its input of 9 took that query from 380 to 85 GB. A histogram by `floor(log10(x))` went
 from 35 to 7 GB, through thresholds and a smaller bound on its groups.
 
+The five reports of `tests/workloads` that were chosen for their ratios, with default sizes. These figures include the concurrent changes to joins and aggregation.
+
+| Report | `fa74af5` | Now |
+| --- | --- | --- |
+| payments q09, q10, q24 | 839, 1,447, 32,802 | 41, 91, 1,780 |
+| insurance q08, q25 | 1,263, 21,006 | 27, 851 |
+
 ## Fixed point
 
 A quotient of exact numbers has public exponent bounds, so all its values are integers of about 190 bits at a common scale. Their sum is exact, and is rounded once. Dropping
@@ -49,3 +56,5 @@ group, because in small groups DuckDB's own sum hardly depends on the order, and
 
 - `GROUP BY floor(max(x) / sum(x) * 10)` has 11 groups, but no bound shows that the ratio is at most 1. It still sorts by a 64-bit key.
 - A denominator with few values could become a grouping column. Where a computing party knows it, its cleartext reciprocal already saves 40%.
+- A private DOUBLE column has no exponent bounds, so its moments use rings of 4,300 bits. That is negligible for groups that the owners know. With one partial row per counterparty it is not: `stddev` by segment plans 235 GB
+  (4,484 before), and per counterparty 469 GB in 7,200 rounds (1,429 GB in 5,600). Merging the owners' moments in floating point was estimated at a third of that.
