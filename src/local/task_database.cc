@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
@@ -68,7 +69,7 @@ std::optional<QueryError> TaskDatabase::CatchQueryError(const std::function<void
       const bool may_succeed = kind == kUnclassified ||
                                (kind == kLimitExceeded && limits_.max_memory_bytes > limits_.memory_bytes);
       if (!may_succeed || !earlier_kinds.insert(kind).second)
-        return QueryError{kind == kLimitExceeded, message};
+        return QueryError{kind == kLimitExceeded || message.ends_with(kBoundExceededMessage), message};
     }
   }
 }

@@ -66,6 +66,8 @@ struct SecretTable {
   // each of key_columns[i] equals key column i.
   std::shared_ptr<const KeyIndex> index;
   std::vector<ColumnSet> key_columns;
+  // Of the local inputs of a join: rows that agree on its equalities lie in the same partition of both.
+  bool is_copartitioned = false;
 
   // True if the table has an index, and `columns` include its whole key.
   bool IsKeyedWithin(const ColumnSet& columns) const;

@@ -43,6 +43,14 @@ class SecureContext {
   uint64_t GetMaxTaskRows() const { return analyzer_.GetCatalog().federation.limits.max_task_rows; }
   RowOperations GetRows(Shape shape) const { return {builder_, shape}; }
 
+  // `rows` yields the rows of the answer; with `has_limit`, a LIMIT or OFFSET removes some of them.
+  void SetResult(PlanPtr rows, bool has_limit) {
+    result_rows_ = std::move(rows);
+    has_result_limit_ = has_limit;
+  }
+  const PlanPtr& GetResultRows() const { return result_rows_; }
+  bool HasResultLimit() const { return has_result_limit_; }
+
   // Records the expression's errors in the valid rows of `block`.
   SecretValue Evaluate(const Block& block, const ExpressionPtr& expression);
   // The valid rows of `block` that satisfy all `conjuncts`. Each is evaluated where the earlier ones hold.
@@ -85,6 +93,8 @@ class SecureContext {
   OperatorChoices choices_;
   std::optional<OperatorChoices> repeated_choices_;
   std::map<ValueId, ValueId> consequences_;
+  PlanPtr result_rows_;
+  bool has_result_limit_ = false;
   std::vector<RowError> errors_;
   std::vector<std::string> steps_;
   std::vector<PhysicalOperator> operators_;

@@ -35,12 +35,13 @@ Block MakeIndexKeys(const SecureContext& context, ValueId indexes, int low_bit, 
 }  // namespace
 
 InterleavedRows::InterleavedRows(const SecureContext& context, const std::vector<Block>& parts,
-                                 const std::function<ValueId(const Block&)>& build_key)
-    : builder_(&context.GetBuilder()) {
-  const std::vector<Block> distributed = DistributeForSort(context, parts);
+                                 RowScope scope, const std::function<ValueId(const Block&)>& build_key)
+    : builder_(&context.GetBuilder()), scope_(scope) {
+  const std::vector<Block> distributed =
+      scope == RowScope::kTable ? DistributeForSort(context, parts) : parts;
   std::ranges::transform(parts, std::back_inserter(part_shapes_), &Block::shape);
   std::ranges::transform(distributed, std::back_inserter(distributed_shapes_), &Block::shape);
-  sort_.emplace(*builder_, build_key(ConcatenateBlocks(*builder_, distributed)), RowScope::kTable);
+  sort_.emplace(*builder_, build_key(ConcatenateBlocks(*builder_, distributed)), scope);
 }
 
 ValueId InterleavedRows::SumEarlierRows(const std::map<size_t, ValueId>& values, size_t target) const {
@@ -55,7 +56,7 @@ ValueId InterleavedRows::SumEarlierRows(const std::map<size_t, ValueId>& values,
           PadRows(builder, Distribute(builder, values.at(part), partition_count), row_count);
     if (part < target) first_target_row += row_count;
   }
-  const ValueId sums = SumPrefixes(builder, sort_->Sort(builder.AddRows(segments)), RowScope::kTable);
+  const ValueId sums = SumPrefixes(builder, sort_->Sort(builder.AddRows(segments)), scope_);
   return Undistribute(builder, sort_->Unsort(sums), first_target_row, part_shapes_[target]);
 }
 
@@ -63,6 +64,7 @@ SortedGather::SortedGather(const SecureContext& context, ValueId starts, ValueId
     : builder_(&context.GetBuilder()),
       order_(context,
              {MakeIndexKeys(context, starts, 0, max_index), MakeIndexKeys(context, indexes, 1, max_index)},
+             RowScope::kTable,
              [&](const Block& rows) { return context.GetRows(rows.shape).GetBits(rows.columns.at(0)); }) {}
 
 ValueId SortedGather::CopyToTargets(ValueId source_value) const {

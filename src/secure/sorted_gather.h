@@ -9,7 +9,7 @@ namespace tercet {
 class InterleavedRows {
  public:
   // `build_key` gives the unsigned sort key of a block that has the rows of all `parts`.
-  InterleavedRows(const SecureContext& context, const std::vector<Block>& parts,
+  InterleavedRows(const SecureContext& context, const std::vector<Block>& parts, RowScope scope,
                   const std::function<ValueId(const Block&)>& build_key);
 
   // For each row of the part `target`: the sum of `values`, by part, over the rows up to it in sorted order.
@@ -17,6 +17,7 @@ class InterleavedRows {
 
  private:
   ProgramBuilder* builder_;
+  RowScope scope_;
   std::vector<Shape> part_shapes_;
   std::vector<Shape> distributed_shapes_;
   std::optional<RowSort> sort_;

@@ -79,6 +79,26 @@ TEST_F(JoinMethodSqlTest, UnboundedManyToManyJoinNeedsAnExpansionLimit) {
   EXPECT_THAT(compile().steps, testing::Contains(HasSubstr("more pairs fail the query")));
 }
 
+TEST_F(JoinMethodSqlTest, ResultLimitBoundsReleasedPairs) {
+  const std::string sql = "SELECT cost, dose FROM visits JOIN prescriptions USING (patient_id)";
+  catalog_.federation.limits.max_result_rows = 200;
+  ExpectReferenceAnswers({sql}, {.forced_method = "expansion_join"}, "to 200 pairs");
+  catalog_.federation.limits.max_result_rows = 3;
+  EXPECT_THAT(RunSqlBatch(federation_, catalog_, {sql}, {.forced_method = "expansion_join"})
+                  .front()
+                  .answer.error.value_or(""),
+              HasSubstr("max_result_rows"));
+}
+
+TEST_F(JoinMethodSqlTest, BandJoinWithFewRowsPerKeyStaysInItsPartitions) {
+  SetRowBounds(4096);
+  ExpectReferenceAnswers(
+      {"WITH v AS (SELECT *, days + x AS day FROM visits, (VALUES (0.5e0), (-4e0)) t(x)) "
+       "SELECT count(*), sum(cost) FROM v a WHERE EXISTS (FROM v b WHERE a.visit_id = b.visit_id "
+       "AND a.site <> b.site AND b.day BETWEEN a.day - 1 AND a.day + 2)"},
+      {.partition_rows = 64, .forced_method = "band_join"}, "in each partition");
+}
+
 TEST_F(JoinMethodSqlTest, BandJoinMatchesDuckDb) {
   std::vector<std::string> queries;
   for (const char* band : {"b.days BETWEEN a.days - 1 AND a.days + 2 AND a.site <> b.site",
@@ -99,6 +119,36 @@ TEST_F(JoinMethodSqlTest, BandJoinMatchesDuckDb) {
   catalog_.federation.limits.max_task_rows = 256;
   ExpectReferenceAnswers(queries, {.partition_rows = 64, .forced_method = "band_join"},
                          "sorted interval ends");
+}
+
+TEST_F(JoinMethodSqlTest, OwnersEvaluateFormulaForEachValueOfAnAttribute) {
+  for (auto& [owner, manifest] : catalog_.manifests.at("visits")) {
+    manifest.row_bound = 100'000'000;
+    for (ColumnBounds& column : manifest.columns) column.has_few_values = false;
+  }
+  catalog_.federation.limits.max_shared_rows = 100'000;
+  const std::string rate = "CASE region WHEN 'coast' THEN 0.5 WHEN 'hills' THEN 2.0 END";
+  const std::string source = " FROM visits LEFT JOIN patients USING (patient_id) GROUP BY site";
+  ExpectReferenceAnswers(
+      {"SELECT sum(least(cost * " + rate + ", 100)), max(round(cost * " + rate + "))" + source,
+       "SELECT count(*) FILTER (cost > 100 * " + rate + "), avg(greatest(cost, " + rate + "))" + source},
+      {}, "join on the hybrid key index");
+  const std::string wide_attribute = "SELECT sum(least(cost, parent_id))" + source;
+  EXPECT_THAT(RunSqlBatch(federation_, catalog_, {wide_attribute}, {}).front().refusal.value_or(""),
+              HasSubstr("max_shared_rows"));
+}
+
+TEST_F(JoinMethodSqlTest, RecursionBeyondTheDepthLimitFails) {
+  catalog_.federation.limits.max_recursion_depth = 1;
+  for (const char* set_operation : {"UNION", "UNION ALL"}) {
+    const std::string sql = std::format(
+        "WITH RECURSIVE chain AS (SELECT parent_id FROM patients WHERE patient_id = 4 {} SELECT p.parent_id "
+        "FROM chain c JOIN patients p ON p.patient_id = c.parent_id) SELECT count(*) FROM chain WHERE "
+        "parent_id IS NULL",
+        set_operation);
+    EXPECT_THAT(RunSqlBatch(federation_, catalog_, {sql}, {}).front().answer.error.value_or(""),
+                HasSubstr("max_recursion_depth"));
+  }
 }
 
 TEST_F(JoinMethodSqlTest, SearchMatchesDuckDb) {

@@ -13,6 +13,7 @@ LoweredQuery BatchLowering::LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery&
   SecureContext context(builder_, analyzer, decisions, options_.hash_seed ^ options_.fingerprint_seed);
   context.ForceMethod(options_.forced_method);
   if (earlier != nullptr) context.RepeatChoices(earlier->choices);
+  context.SetResult(query.result.rows, query.result.sort.limit || query.result.sort.offset > 0);
   LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
   SecretOutput output = QueryLowering(context, local_tables, options_.forces_compaction)
                             .LowerResult(query.result, query.column_names);

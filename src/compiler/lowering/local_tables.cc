@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "common/error.h"
+#include "compiler/lowering/copartitioning.h"
 #include "compiler/lowering/hybrid_keys.h"
 #include "compiler/lowering/index_cache.h"
 #include "compiler/lowering/index_sharing.h"
@@ -255,12 +256,17 @@ SecretTable LocalTables::ShareByIndex(const KeyedRelation& relation, const Plann
 }
 
 SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
-  const KeyedRelation relation = LayOutRows(analyzer_, plan);
-  const size_t partition_count = ChoosePartitionCount(CountListedKeys(analyzer_, plan), partition_rows_);
+  const std::optional<Copartitioning> by_join_key =
+      FindCopartitioning(analyzer_, context_.GetResultRows(), plan, partition_rows_);
+  const KeyedRelation relation = by_join_key ? by_join_key->relation : LayOutRows(analyzer_, plan);
+  Partitioning partitioning{ChoosePartitionCount(CountListedKeys(analyzer_, plan), partition_rows_)};
+  if (by_join_key)
+    partitioning = {by_join_key->partition_count,
+                    {by_join_key->join_key.size(), by_join_key->max_rows_per_key}};
   const OwnerBlockBuilder block_builder(context_, registry_, relation, plan);
-  SecretTable table;
+  SecretTable table{.is_copartitioned = by_join_key.has_value()};
   for (const size_t layout :
-       AddLayouts(relation.key_list, analyzer_.GetProperties(plan).owners, {partition_count},
+       AddLayouts(relation.key_list, analyzer_.GetProperties(plan).owners, partitioning,
                   [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); })) {
     std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(table.blocks));
   }

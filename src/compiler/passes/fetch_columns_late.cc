@@ -26,6 +26,11 @@ struct Lookup {
   std::map<ColumnId, ColumnId> columns;  // of `relation`, by the output of the selection that carries them
 };
 
+struct QueryColumns {
+  ColumnSet used;      // above the current node
+  ColumnSet released;  // unchanged, in the answer
+};
+
 // The path of `column` down to the secret join that has it from a local input. Empty if there is none.
 std::vector<ColumnStep> TraceToSecretJoin(const PlanPtr& plan, ColumnId column, PassContext& context) {
   std::vector<ColumnStep> path = TraceColumnPath(plan, column);
@@ -36,9 +41,7 @@ std::vector<ColumnStep> TraceToSecretJoin(const PlanPtr& plan, ColumnId column, 
   return path;
 }
 
-// `permitted_keys` are the outputs of the selection that may serve as keys.
-std::optional<Lookup> FindLookup(const std::vector<ColumnStep>& path, const ColumnSet& permitted_keys,
-                                 PassContext& context) {
+std::optional<Lookup> FindLookup(const std::vector<ColumnStep>& path, PassContext& context) {
   const auto& [node, column, side, source] = path.back();
   const Join& join = *node->GetIf<Join>();
   Lookup lookup{node->inputs[side], join.type == JoinType::kLeft && side == 1};
@@ -56,21 +59,21 @@ std::optional<Lookup> FindLookup(const std::vector<ColumnStep>& path, const Colu
     for (const ExpressionPtr& key : {keys.left[index], keys.right[index]}) {
       const std::optional<ColumnId> output =
           IsColumn(key) ? FindCarryingOutput(path, key->column) : std::nullopt;
-      if (output && permitted_keys.contains(*output) && lookup.keys.size() == index)
-        lookup.keys.emplace_back(*output, keys.right[index]->column);
+      if (output && lookup.keys.size() == index) lookup.keys.emplace_back(*output, keys.right[index]->column);
     }
     if (lookup.keys.size() == index) return std::nullopt;
   }
   return lookup;
 }
 
-std::vector<Lookup> ListLookups(const PlanPtr& selection, const ColumnSet& permitted_keys,
+std::vector<Lookup> ListLookups(const PlanPtr& selection, const ColumnSet& used_columns,
                                 PassContext& context) {
   std::vector<Lookup> lookups;
   for (const PlanColumn& column : selection->columns) {
+    if (!used_columns.contains(column.id)) continue;
     const std::vector<ColumnStep> path = TraceToSecretJoin(selection, column.id, context);
     const std::optional<Lookup> lookup =
-        path.empty() || IsReadOnPath(path) ? std::nullopt : FindLookup(path, permitted_keys, context);
+        path.empty() || IsReadOnPath(path) ? std::nullopt : FindLookup(path, context);
     if (!lookup) continue;
     auto entry = std::ranges::find(lookups, lookup->relation, &Lookup::relation);
     if (entry == lookups.end()) entry = lookups.insert(entry, *lookup);
@@ -91,16 +94,16 @@ bool IsSearchCheaper(const PlanPtr& selection, const Lookup& lookup, PlanAnalyze
 }
 
 // The lookups of `selection` that are cheaper above it.
-std::vector<Lookup> ChooseLookups(const PlanPtr& selection, const ColumnSet& permitted_keys,
+std::vector<Lookup> ChooseLookups(const PlanPtr& selection, const ColumnSet& used_columns,
                                   PassContext& context) {
-  std::vector<Lookup> lookups = ListLookups(selection, permitted_keys, context);
+  std::vector<Lookup> lookups = ListLookups(selection, used_columns, context);
   std::erase_if(lookups,
                 [&](const Lookup& lookup) { return !IsSearchCheaper(selection, lookup, context.analyzer); });
   return lookups;
 }
 
 // `selection` without the columns of `lookup`, and without its left join if that supplies nothing else.
-PlanPtr RemoveLookupColumns(PlanPtr selection, const Lookup& lookup, PassContext& context) {
+PlanPtr RemoveLookupColumns(PlanPtr selection, const Lookup& lookup, ColumnSet used, PassContext& context) {
   for (const auto& [output, column] : lookup.columns) {
     const std::vector<ColumnStep> path = TraceToSecretJoin(selection, output, context);
     const PlanPtr& relation = path.back().node->inputs[path.back().input];
@@ -112,7 +115,6 @@ PlanPtr RemoveLookupColumns(PlanPtr selection, const Lookup& lookup, PassContext
     return node->GetIf<Join>() != nullptr && context.IsSecret(node) && context.IsLocal(node->inputs[1]) &&
            GetColumns(node->inputs[1]).contains(lookup.keys.front().second);
   };
-  ColumnSet used = GetColumns(selection);
   for (const PlanPtr& node : ListNodes(selection)) {
     if (context.IsSecret(node) && !is_lookup_join(node)) used.merge(GetReferencedColumns(node->op));
   }
@@ -122,9 +124,16 @@ PlanPtr RemoveLookupColumns(PlanPtr selection, const Lookup& lookup, PassContext
       selection, [&](const PlanPtr& node) { return is_lookup_join(node) ? node->inputs[0] : node; });
 }
 
-PlanPtr MoveLookupsAbove(const PlanPtr& selection, const std::vector<Lookup>& lookups, PassContext& context) {
+// Outputs the columns of `selection` that are in `used`.
+PlanPtr MoveLookupsAbove(const PlanPtr& selection, const std::vector<Lookup>& lookups, ColumnSet used,
+                         PassContext& context) {
+  std::vector<PlanColumn> outputs = selection->columns;
+  std::erase_if(outputs, [&](const PlanColumn& column) { return !used.contains(column.id); });
+  for (const Lookup& lookup : lookups) {
+    for (const auto& [output, key] : lookup.keys) used.insert(output);
+  }
   PlanPtr result = selection;
-  for (const Lookup& lookup : lookups) result = RemoveLookupColumns(result, lookup, context);
+  for (const Lookup& lookup : lookups) result = RemoveLookupColumns(result, lookup, used, context);
   Substitution definitions;
   for (const Lookup& lookup : lookups) {
     Substitution renaming;
@@ -136,29 +145,31 @@ PlanPtr MoveLookupsAbove(const PlanPtr& selection, const std::vector<Lookup>& lo
     for (const auto& [output, column] : lookup.columns) definitions[output] = renaming.at(column);
     result = MakeJoin(JoinType::kLeft, result, copy, MakeConjunction(std::move(equalities)));
   }
-  return MakeProjection(result, selection->columns, definitions);
+  return MakeProjection(result, outputs, definitions);
 }
 
 // The projection below `plan` moves above the lookups too, so that it runs on the selected rows only.
-PlanPtr FetchAboveLimit(const PlanPtr& plan, Sort sort, PassContext& context) {
+PlanPtr FetchAboveLimit(const PlanPtr& plan, Sort sort, const QueryColumns& columns, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
   const PlanPtr project =
       input->GetIf<Project>() != nullptr ? input : SelectColumns(input, GetColumnIds(input->columns));
   Substitution definitions = GetDefinitions(project);
-  const ColumnSet outputs = GetPlainColumns(GetExpressions(project->op));
   PlanPtr rows = project->inputs.front();
   for (SortKey& key : sort.keys) {
     const ExpressionPtr column = context.AppendColumn(rows, Substitute(key.expression, definitions));
     if (IsColumn(key.expression)) definitions[key.expression->column] = column;
     key.expression = column;
   }
+  std::vector<PlanColumn> outputs = plan->columns;
+  std::erase_if(outputs, [&](const PlanColumn& column) { return !columns.used.contains(column.id); });
   ColumnSet required = GetReferencedColumns(sort);
-  for (const auto& [column, definition] : definitions) required.merge(GetColumns(definition));
+  for (const PlanColumn& output : outputs) required.merge(GetColumns(definitions.at(output.id)));
   rows = PruneColumns(rows, {required.begin(), required.end()});
   const auto make_selection = [&] { return MakeNode(sort, {rows}, rows->columns); };
 
   // Only outputs may decide which of two tied rows is selected (I5).
-  std::vector<ColumnId> tie_breakers(outputs.begin(), outputs.end());
+  std::vector<ColumnId> tie_breakers;
+  std::ranges::set_intersection(required, columns.released, std::back_inserter(tie_breakers));
   for (const Lookup& lookup : ChooseLookups(make_selection(), required, context)) {
     std::erase_if(tie_breakers, [&](ColumnId column) { return lookup.columns.contains(column); });
     std::ranges::stable_partition(tie_breakers,
@@ -173,11 +184,11 @@ PlanPtr FetchAboveLimit(const PlanPtr& plan, Sort sort, PassContext& context) {
   const PlanPtr selection = make_selection();
   const std::vector<Lookup> lookups = ChooseLookups(selection, required, context);
   if (lookups.empty()) return plan;
-  const PlanPtr fetched = MoveLookupsAbove(selection, lookups, context);
-  return MakeProjection(MakeNode(Sort{sort.keys}, {fetched}, fetched->columns), plan->columns, definitions);
+  const PlanPtr fetched = MoveLookupsAbove(selection, lookups, required, context);
+  return MakeProjection(MakeNode(Sort{sort.keys}, {fetched}, fetched->columns), outputs, definitions);
 }
 
-PlanPtr FetchAboveSelection(const PlanPtr& plan, PassContext& context) {
+PlanPtr FetchAboveSelection(const PlanPtr& plan, const QueryColumns& columns, PassContext& context) {
   const auto* sort = plan->GetIf<Sort>();
   if ((sort == nullptr && plan->GetIf<Filter>() == nullptr) || !context.IsSecret(plan->inputs.front()))
     return plan;
@@ -185,15 +196,31 @@ PlanPtr FetchAboveSelection(const PlanPtr& plan, PassContext& context) {
   if (row_count > kMaxSearchedKeyCount ||
       context.analyzer.GetRowBound(plan->inputs.front()) <= kMinRowsPerSelectedRow * row_count)
     return plan;
-  if (sort != nullptr) return FetchAboveLimit(plan, *sort, context);
-  return MoveLookupsAbove(plan, ChooseLookups(plan, GetColumns(plan), context), context);
+  if (sort != nullptr) return FetchAboveLimit(plan, *sort, columns, context);
+  const std::vector<Lookup> lookups = ChooseLookups(plan, columns.used, context);
+  return lookups.empty() ? plan : MoveLookupsAbove(plan, lookups, columns.used, context);
+}
+
+PlanPtr RewriteNode(const PlanPtr& plan, const QueryColumns& columns, PassContext& context) {
+  const auto rewrite_input = [&](const PlanPtr& input) {
+    QueryColumns input_columns = columns;
+    input_columns.used.merge(plan->GetIf<Union>() != nullptr ? GetColumns(input)
+                                                             : GetReferencedColumns(plan->op));
+    return RewriteNode(input, input_columns, context);
+  };
+  return context.IsSecret(plan) ? FetchAboveSelection(MapInputs(plan, rewrite_input), columns, context)
+                                : plan;
 }
 
 }  // namespace
 
 PlanPtr FetchColumnsLate(const PlanPtr& plan, PassContext& context) {
-  const PlanPtr rewritten =
-      TransformBottomUp(plan, [&](const PlanPtr& node) { return FetchAboveSelection(node, context); });
+  QueryColumns columns{GetColumns(plan)};
+  for (const PlanColumn& output : plan->columns) {
+    for (const ColumnStep& step : TraceColumnPath(plan, output.id))
+      columns.released.insert(step.input_column);
+  }
+  const PlanPtr rewritten = RewriteNode(plan, columns, context);
   return rewritten != plan &&
                  context.decisions.ChooseBoolean({DecisionKind::kRewrite, "fetch columns late"}, true)
              ? rewritten

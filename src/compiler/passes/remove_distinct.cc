@@ -140,7 +140,8 @@ PlanPtr RemoveDistinctCalls(const PlanPtr& plan, const Aggregate& aggregate, Pas
   const auto is_like_first = [&](const AggregateCall& call) { return IsDistinctOn(call, *first); };
   if (!std::ranges::all_of(calls, is_like_first) && !DependsOnTies(context.analyzer, plan) &&
       CountDomainCombinations(plan->inputs.front(), aggregate.groups, context) <=
-          kMaxGroupsOfSeparateAggregates) {
+          kMaxGroupsOfSeparateAggregates &&
+      context.decisions.ChooseBoolean({DecisionKind::kRewrite, "separate DISTINCT calls"}, true)) {
     return JoinSeparateAggregates(plan, aggregate, *first, context);
   }
   const auto obstacle = std::ranges::find_if(

@@ -24,7 +24,9 @@ class BandJoin final : public JoinMethod {
         condition_(std::move(condition)),
         residuals_(std::move(residuals)),
         probe_event_count_(condition_.HasOneProbeValue() ? 1 : 2),
-        build_event_count_(3 - probe_event_count_) {}
+        build_event_count_(3 - probe_event_count_),
+        scope_(request.probe.is_copartitioned && request.build.is_copartitioned ? RowScope::kPartition
+                                                                                : RowScope::kTable) {}
 
   JoinEstimate EstimateCost() const override {
     const uint64_t row_count = probe_event_count_ * CountRows(request_.probe.blocks) +
@@ -39,12 +41,16 @@ class BandJoin final : public JoinMethod {
     for (const Block& block : request_.probe.blocks) AddEvents(block, true, events);
     const size_t first_build_event = events.size();
     for (const Block& block : request_.build.blocks) AddEvents(block, false, events);
-    const InterleavedRows order(context_, events, [&](const Block& rows) { return BuildEventKey(rows); });
+    const InterleavedRows order(context_, events, scope_,
+                                [&](const Block& rows) { return BuildEventKey(rows); });
 
     JoinCandidates result{
         .keeps_probe_index = true,
-        .method = std::format("by counts over the sorted interval ends of {} and {} rows",
-                              CountRows(request_.probe.blocks), CountRows(request_.build.blocks))};
+        .method = std::format("by counts over the sorted interval ends of {} and {} rows{}",
+                              CountRows(request_.probe.blocks), CountRows(request_.build.blocks),
+                              scope_ == RowScope::kPartition ? ", in each partition" : "")};
+    const uint64_t max_count =
+        context_.GetAnalyzer().GetGroupSizeBound(request_.build_plan, GetPlainColumns(condition_.keys.right));
     for (const Block& probe : request_.probe.blocks) {
       std::map<size_t, ValueId> weights;
       for (size_t event = first_build_event; event < events.size(); ++event) {
@@ -60,8 +66,7 @@ class BandJoin final : public JoinMethod {
       ValueId count = order.SumEarlierRows(weights, event);
       if (probe_event_count_ == 2)
         count = SubtractVectors(builder_, count, order.SumEarlierRows(weights, event + 1));
-      const Condition has_match =
-          context_.GetRows(probe.shape).TestNonzero(count, {0, CountRows(request_.build.blocks)});
+      const Condition has_match = context_.GetRows(probe.shape).TestNonzero(count, {0, max_count});
       block.candidates = {{.shape = probe.shape, .is_valid = Conjoin(events[event].is_valid, has_match)}};
     }
     return result;
@@ -105,7 +110,7 @@ class BandJoin final : public JoinMethod {
     std::iota(keys.begin(), keys.end(), 0);
     return rows.ConcatenateBits({rows.GetSortKey(events.columns.at(GetValueColumn() + 1)),
                                  rows.GetSortKey(events.columns.at(GetValueColumn())),
-                                 BuildEqualityKey(context_, events, keys, RowScope::kTable)});
+                                 BuildEqualityKey(context_, events, keys, scope_)});
   }
 
   const JoinRequest& request_;
@@ -115,6 +120,7 @@ class BandJoin final : public JoinMethod {
   std::vector<ExpressionPtr> residuals_;  // read only columns that are constant per block
   size_t probe_event_count_;              // per row
   size_t build_event_count_;
+  RowScope scope_;
 };
 
 }  // namespace

@@ -71,6 +71,20 @@ BlockOrder OrderBlocks(const JoinRequest& request, bool is_reversed) {
   return order;
 }
 
+// True if every pair with equal keys yields at least one row of the answer.
+bool ArePairsReleased(const JoinRequest& request) {
+  const Join& join = *request.node->GetIf<Join>();
+  if (request.context.HasResultLimit() || join.type > JoinType::kFull ||
+      SplitConjunction(join.condition).size() > request.equalities.size())
+    return false;
+  for (PlanPtr node = request.context.GetResultRows(); node != request.node; node = node->inputs.front()) {
+    const auto* outer_join = node->GetIf<Join>();
+    if (node->GetIf<Project>() == nullptr && (outer_join == nullptr || outer_join->type != JoinType::kLeft))
+      return false;
+  }
+  return true;
+}
+
 class ExpansionJoin final : public JoinMethod {
  public:
   explicit ExpansionJoin(const JoinRequest& request)
@@ -81,7 +95,13 @@ class ExpansionJoin final : public JoinMethod {
         order_(std::ranges::min(OrderBlocks(request, false), OrderBlocks(request, true), {},
                                 &BlockOrder::pair_bound)),
         pair_count_(order_.pair_bound) {
-    const uint64_t factor = context_.GetAnalyzer().GetCatalog().federation.limits.max_join_expansion;
+    const Limits& limits = context_.GetAnalyzer().GetCatalog().federation.limits;
+    if (limits.max_result_rows < pair_count_ && ArePairsReleased(request)) {
+      pair_count_ = order_.pair_bound = limits.max_result_rows;
+      overflow_class_ = ErrorClass::kTooManyRows;
+      return;
+    }
+    const uint64_t factor = limits.max_join_expansion;
     const uint64_t assumed_bound = std::max(MultiplyBounds(factor, row_count_), kMinAssumedPairBound);
     if (factor > 0 && assumed_bound < pair_count_ / kMaxProvenBoundRatio) pair_count_ = assumed_bound;
   }
@@ -206,7 +226,7 @@ class ExpansionJoin final : public JoinMethod {
     const SecretValue exact_total =
         MakeArithmeticValue(total, kHugeintType, {0, BigInt(row_count_) * row_count_});
     context_.AddError(
-        {ErrorClass::kBoundExceeded,
+        {overflow_class_,
          {},
          context_.GetRows({}).TestLessValues(MakeConstantValue(capacity, kHugeintType), exact_total)});
     const SecretValue totals =
@@ -221,6 +241,7 @@ class ExpansionJoin final : public JoinMethod {
   uint64_t row_count_;  // of both inputs
   BlockOrder order_;
   uint64_t pair_count_;
+  ErrorClass overflow_class_ = ErrorClass::kBoundExceeded;
 };
 
 }  // namespace

@@ -1,0 +1,22 @@
+// Sends the rows of both local inputs of a band join to the partition of their join key's hash.
+//
+// The join then sorts each partition by itself. The padding of a partition follows from a bound on the rows
+// per key, so the layout applies only where that bound is small (I2).
+#pragma once
+
+#include "compiler/lowering/keyed_relation.h"
+
+namespace tercet {
+
+struct Copartitioning {
+  KeyedRelation relation;  // its key begins with `join_key`
+  std::vector<ColumnId> join_key;
+  uint64_t max_rows_per_key = 1;
+  size_t partition_count = 1;  // of both inputs
+};
+
+// std::nullopt unless the local `input` is an input of such a join of `plan`.
+std::optional<Copartitioning> FindCopartitioning(PlanAnalyzer& analyzer, const PlanPtr& plan,
+                                                 const PlanPtr& input, uint64_t partition_rows);
+
+}  // namespace tercet
