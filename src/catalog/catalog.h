@@ -17,6 +17,8 @@ inline constexpr uint64_t kFewValuesBound = 256;
 struct ColumnBounds {
   uint64_t max_length = 0;      // bytes; VARCHAR only
   bool has_few_values = false;  // at most kFewValuesBound distinct values, NULL included
+  // Exactly those values, if every organization may see the column (I3).
+  std::optional<std::vector<SqlValue>> values;
 };
 
 // The upper bounds that an owner publishes about one snapshot of its part of a table.

@@ -1,5 +1,6 @@
 #include "catalog/serialization.h"
 
+#include <algorithm>
 #include <charconv>
 #include <format>
 #include <nlohmann/json.hpp>
@@ -10,11 +11,16 @@ namespace tercet {
 
 void to_json(nlohmann::json& json, const ColumnBounds& bounds) {
   json = {{"max_length", bounds.max_length}, {"has_few_values", bounds.has_few_values}};
+  if (!bounds.values) return;
+  json["values"] = nlohmann::json::array();
+  for (const SqlValue& value : *bounds.values) json["values"].push_back(SerializeValue(value));
 }
 
 void from_json(const nlohmann::json& json, ColumnBounds& bounds) {
   json.at("max_length").get_to(bounds.max_length);
   json.at("has_few_values").get_to(bounds.has_few_values);
+  if (json.contains("values"))
+    std::ranges::transform(json.at("values"), std::back_inserter(bounds.values.emplace()), DeserializeValue);
 }
 
 void to_json(nlohmann::json& json, const Manifest& manifest) {

@@ -13,7 +13,8 @@ using testing::HasSubstr;
 
 class JoinMethodSqlTest : public testing::Test {
  protected:
-  JoinMethodSqlTest() : federation_(GetSqlDataSet("clinics").catalog.federation) {
+  explicit JoinMethodSqlTest(const Federation& federation = GetSqlDataSet("clinics").catalog.federation)
+      : federation_(federation) {
     AddSnapshots(GetSqlDataSet("clinics"), federation_);
     catalog_ = federation_.GetCatalog();
   }
@@ -169,6 +170,63 @@ TEST_F(JoinMethodSqlTest, SearchMatchesDuckDb) {
           " WHERE EXISTS (FROM patients WHERE name = if(days > 2, 'Ada', diagnosis))"};
   SetRowBounds(1024);
   ExpectReferenceAnswers(queries, {.partition_rows = 500, .forced_method = "search_join"}, "by a search");
+}
+
+// Every organization may see `drug`, `days` and `visit_id`.
+class PublicJoinSqlTest : public JoinMethodSqlTest {
+ protected:
+  PublicJoinSqlTest() : JoinMethodSqlTest(MakeFederation()) {}
+
+  static Federation MakeFederation() {
+    Federation federation = GetSqlDataSet("clinics").catalog.federation;
+    for (auto& [name, table] : federation.tables) {
+      for (ColumnDefinition& column : table.columns) {
+        if (column.name == "drug" || column.name == "days" || column.name == "visit_id")
+          column.visible_to = {"registry", "north", "south", "west"};
+        if (column.name == "dose") column.visible_to = {"registry", "north", "south"};
+      }
+    }
+    return federation;
+  }
+};
+
+TEST_F(PublicJoinSqlTest, ManifestListsOnlyValuesThatEveryOrganizationMaySee) {
+  for (const auto& [table, manifests] : catalog_.manifests) {
+    for (const auto& [owner, manifest] : manifests) {
+      for (size_t index = 0; index < manifest.columns.size(); ++index) {
+        const ColumnDefinition& column = catalog_.federation.tables.at(table).columns[index];
+        EXPECT_EQ(manifest.columns[index].values.has_value(), column.visible_to.size() == 4) << column.name;
+      }
+    }
+  }
+}
+
+TEST_F(PublicJoinSqlTest, OwnersJoinPublishedValues) {
+  catalog_.federation.limits.max_shared_rows = 32;
+  ExpectReferenceAnswers(
+      {"SELECT count(*) FROM prescriptions WHERE patient_id IN (SELECT days FROM visits)",
+       "SELECT site, sum(dose) FROM prescriptions p JOIN visits ON p.patient_id = visit_id GROUP BY 1",
+       "SELECT sum(cost) FROM visits JOIN (SELECT DISTINCT drug FROM prescriptions) ON length(drug) > days"},
+      {}, "local at");
+}
+
+TEST_F(PublicJoinSqlTest, ColumnWithOneValuePerOwnerActsAsOwnerColumn) {
+  const auto list_steps = [&](const std::string& south_value) {
+    catalog_.manifests.at("prescriptions").at("north").columns[1].values = std::vector<SqlValue>{"aspirin"};
+    catalog_.manifests.at("prescriptions").at("south").columns[1].values = std::vector<SqlValue>{south_value};
+    const std::string sql =
+        "SELECT sum(a.dose % b.dose) FROM prescriptions a JOIN prescriptions b USING (drug)";
+    return CompileBatch(catalog_, {{"query", sql}}, {.recipient = "registry"}).queries.front().steps;
+  };
+  EXPECT_THAT(list_steps("statin"),
+              testing::AllOf(testing::Contains(HasSubstr("Join inner")),
+                             testing::Not(testing::Contains(HasSubstr("secret: join")))));
+  EXPECT_THAT(list_steps("aspirin"), testing::Contains(HasSubstr("secret: join")));
+}
+
+TEST_F(PublicJoinSqlTest, RowCountsOfPublishedValuesStaySecret) {
+  ExpectReferenceAnswers({"SELECT sum(dose) FROM prescriptions p JOIN visits ON p.patient_id = days"}, {},
+                         "secret: join");
 }
 
 }  // namespace

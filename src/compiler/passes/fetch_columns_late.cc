@@ -109,6 +109,7 @@ PlanPtr RemoveLookupColumns(PlanPtr selection, const Lookup& lookup, ColumnSet u
     const PlanPtr& relation = path.back().node->inputs[path.back().input];
     std::vector<ColumnId> remaining = GetColumnIds(relation->columns);
     std::erase(remaining, column);
+    used.erase(output);
     selection = RemoveColumnFromPath(path, SelectColumns(relation, remaining));
   }
   const auto is_lookup_join = [&](const PlanPtr& node) {

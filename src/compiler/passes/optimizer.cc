@@ -18,6 +18,7 @@
 #include "compiler/passes/fetch_columns_late.h"
 #include "compiler/passes/group_by_bucket_numbers.h"
 #include "compiler/passes/hoist_denominators.h"
+#include "compiler/passes/inline_published_values.h"
 #include "compiler/passes/join_partition_totals.h"
 #include "compiler/passes/limit_ranked_rows.h"
 #include "compiler/passes/match_owner_extremes.h"
@@ -81,6 +82,9 @@ constexpr std::array kPasses = {
     kPushFilters,
     kInline,
     Pass{"merge_window_calls", MergeWindowCalls},
+    kPrune,
+    Pass{"inline_published_values", InlinePublishedValues, PassKind::kHeuristic},
+    kInline,
     Pass{"join_partition_totals", JoinPartitionTotals, PassKind::kHeuristic},
     Pass{"merge_aggregates", MergeAggregates},
     Pass{"remove_unique_aggregates", RemoveUniquePublicAggregates},

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "catalog/serialization.h"
 #include "local/columnar/key_fingerprints.h"
 #include "local/columnar/parquet_writer.h"
 #include "local/columnar/row_stream.h"
@@ -16,7 +17,24 @@ namespace {
 constexpr size_t kMaxRunRows = 5 << 20;
 constexpr size_t kMaxRunBytes = 160 << 20;
 
-void SummarizeValues(ColumnSummary& summary, const ColumnVector& column) {
+// Skips long strings, and types whose stored form is not their value.
+void RecordPublishedValue(ColumnSummary& summary, const ColumnVector& column, size_t row,
+                          const SqlType& type) {
+  constexpr size_t kMaxPublishedLength = 256;
+  SqlValue value;
+  if (column.validity[row] != 0 && type == kVarcharType) {
+    const std::string_view text = column.strings.GetString(column.values[row]);
+    if (text.size() > kMaxPublishedLength) return;
+    value = std::string(text);
+  } else if (column.validity[row] != 0) {
+    if (!IsExactType(type) || column.HasStrings() || GetTypeRange(type).maximum > INT64_MAX) return;
+    value = BigInt(column.values[row]);
+  }
+  summary.values.insert(SerializeValue(value).dump());
+}
+
+// `published_type` is null unless the column is one of TableRules::published_columns.
+void SummarizeValues(ColumnSummary& summary, const ColumnVector& column, const SqlType* published_type) {
   for (size_t code = 0; code < column.strings.GetStringCount(); ++code)
     summary.max_length =
         std::max<uint64_t>(summary.max_length, column.strings.GetString(static_cast<int64_t>(code)).size());
@@ -34,7 +52,9 @@ void SummarizeValues(ColumnSummary& summary, const ColumnVector& column) {
         column.validity[row] == 0
             ? std::exchange(has_null, true)
             : std::exchange(cache[static_cast<uint32_t>(value) % kCacheSize], value) == value;
-    if (!is_known) summary.value_hashes.insert(GetValueFingerprint(column, row));
+    if (is_known) continue;
+    summary.value_hashes.insert(GetValueFingerprint(column, row));
+    if (published_type != nullptr) RecordPublishedValue(summary, column, row, *published_type);
   }
 }
 
@@ -107,7 +127,9 @@ class MergeTask {
                          GetKeySection(index), key_bundles_);
       }
       if (column >= table_.columns.size()) continue;
-      SummarizeValues(columns_[column], vector);
+      SummarizeValues(
+          columns_[column], vector,
+          specification_.rules.published_columns.contains(column) ? &table_.columns[column].type : nullptr);
       writer_.AppendColumn(vector, rows);
     }
   }

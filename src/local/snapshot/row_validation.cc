@@ -1,7 +1,9 @@
 #include "local/snapshot/row_validation.h"
 
+#include <algorithm>
 #include <format>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "catalog/serialization.h"
 #include "common/crypto.h"
@@ -47,6 +49,12 @@ TableRules GetTableRules(const Catalog& catalog, const SnapshotRequest& request)
     const ColumnDefinition& column = rules.table.columns[index];
     if (column.domain_source || column.domain_values)
       rules.domains[index] = GetDomainRule(catalog, request, index);
+    const auto may_see = [&](const std::string& name) {
+      return name == request.owner || column.visible_to.contains(name);
+    };
+    if (!column.visible_to.empty() &&
+        std::ranges::all_of(std::views::keys(catalog.federation.organizations), may_see))
+      rules.published_columns.insert(index);
   }
   return rules;
 }

@@ -26,6 +26,7 @@ struct TableRules {
   std::optional<SqlValue> owner_value;
   std::map<size_t, DomainRule> domains;  // by column
   DatesByColumn required_dates;
+  std::set<size_t> published_columns;  // every organization may see them
 };
 
 // Throws UserError if `catalog` lacks a public table that a domain refers to.

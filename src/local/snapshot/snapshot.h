@@ -47,6 +47,9 @@ struct ColumnSummary {
   // The hashes of the distinct values. It stops at kFewValuesBound + 1 of them.
   std::set<uint64_t> value_hashes;
   IntegerRange range = kEmptyRange;  // of a NOT NULL column of an exact type within int64_t
+  // Of TableRules::published_columns: the JSON text of values of rows that are not deleted. It has all of
+  // them if it is as large as `value_hashes`.
+  std::set<std::string> values;
 };
 
 // Only `manifest` may leave the owner's organization, unless the table is public.

@@ -4,6 +4,7 @@
 #include <bit>
 #include <format>
 
+#include "catalog/serialization.h"
 #include "common/error.h"
 #include "local/columnar/key_fingerprints.h"
 #include "local/job_runner.h"
@@ -108,6 +109,12 @@ Manifest BuildManifest(const TableRules& rules, const Snapshot& snapshot, const 
     manifest.columns.push_back(
         {.max_length = is_string ? RoundLengthBound(GetMaxLength(rules, column, summary)) : 0,
          .has_few_values = summary.value_hashes.size() <= kFewValuesBound});
+    if (!rules.published_columns.contains(column) || !manifest.columns.back().has_few_values ||
+        summary.values.size() != summary.value_hashes.size())
+      continue;
+    std::vector<SqlValue>& values = manifest.columns.back().values.emplace();
+    for (const std::string& text : summary.values)
+      values.push_back(DeserializeValue(nlohmann::json::parse(text)));
   }
   if (floors.previous) RaiseBounds(manifest, *floors.previous);
   if (floors.pinned) RaiseBounds(manifest, *floors.pinned);
@@ -122,6 +129,9 @@ Snapshot StartSnapshot(const SnapshotSpecification& specification) {
     // After a replacement, the base tasks report the segments.
     if (request.replaced_dates.empty()) snapshot.buckets = request.base->buckets;
     snapshot.columns = request.base->columns;
+    for (ColumnSummary& column : snapshot.columns) {
+      if (!request.replaced_dates.empty()) column.values.clear();
+    }
     snapshot.append_count = request.base->append_count + 1;
   }
   snapshot.buckets.resize(specification.bucket_count);

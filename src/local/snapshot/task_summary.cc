@@ -17,6 +17,8 @@ void MergeColumnSummary(ColumnSummary& target, const ColumnSummary& source) {
   for (const uint64_t hash : source.value_hashes) {
     if (target.value_hashes.size() <= kFewValuesBound) target.value_hashes.insert(hash);
   }
+  if (target.value_hashes.size() <= kFewValuesBound)
+    target.values.insert(source.values.begin(), source.values.end());
 }
 
 std::string SerializeSummary(const TaskSummary& summary) { return nlohmann::json(summary).dump(); }

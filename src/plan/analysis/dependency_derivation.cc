@@ -166,6 +166,7 @@ class DependencyDeriver {
       graph_.AddDependency({table.owner_column->column}, {graph_.owner});
       graph_.AddDependency({graph_.owner}, {table.owner_column->column});
     }
+    LinkOwnerColumns();
     graph_.declared_keys = table.keys;
     for (size_t key = 0; key < table.keys.size(); ++key) {
       graph_.AddComposite(with_owner(table.keys[key]),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/published_values.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -28,6 +29,10 @@ NodePlacement PlaceScan(const PlanPtr& plan, const Scan& scan, const Catalog& ca
   for (size_t index = 0; index < scan.column_indexes.size(); ++index) {
     if (table.owner_column && table.owner_column->column == scan.column_indexes[index]) {
       result.owner_columns[plan->columns[index].id] = table.owner_column->values;
+    } else if (OwnerValues values =
+                   FindPublishedOwnerValues(catalog, {scan.table, scan.column_indexes[index]});
+               !values.empty()) {
+      result.owner_columns[plan->columns[index].id] = std::move(values);
     }
   }
   return result;
