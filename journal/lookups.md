@@ -32,6 +32,7 @@ changed. Compaction between operators landed in between, and had by itself taken
 | `push_lookups` | insurance 9 | 84.6 | 44.5 |
 | Both passes | credit 6; insurance 13 | 76.4; 27.9 | 22.2; 3.6 |
 | `enumerate_attributes` | payments 23 | 56.9 | 6.8 |
+| Published values, measured alone and later | payments 10, 13, 30 | 238, 111, 45 | 21, 85, 34 |
 
 `fetch_columns_late` made insurance 27 dearer (2.1 to 2.5 GB), whose filtered register is small. Insurance 15 has about two rows per key
 after its filter, so enumerating its regions and deductibles cannot win. All three passes are therefore decisions of the plan search.
@@ -41,7 +42,8 @@ after its filter, so enumerating its regions and deductibles cannot win. All thr
 - Moving a lookup above a `LIMIT` makes the selection an inner one, which breaks ties by all its columns. The first version let a key that the answer
   does not contain choose among tied rows. Only released columns may now, and the pass does not apply otherwise.
 - The public join first replaced a column with one value per owner by a `CASE` on the owner column. Groups by it were then no longer local, and
-  payments 30 rose from 45 to 82 GB. Such a column is now an owner column in the placement analysis.
+  payments 30 rose from 45 to 82 GB. Such a column is now an owner column in the placement analysis. Replacing `banks` by its published
+  rows in a join on the owner column then took that report to 158 GB, so such joins are left to join ordering.
 
 ## Not built
 

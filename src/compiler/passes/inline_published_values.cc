@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "catalog/published_values.h"
+#include "compiler/passes/column_path.h"
+#include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
@@ -42,7 +44,22 @@ PlanPtr MakePublic(const PlanPtr& plan, bool ignores_duplicates, PassContext& co
   return input ? ReplaceInputs(plan, {input}) : nullptr;
 }
 
+bool CarriesOwnerColumn(const PlanPtr& plan, const ExpressionPtr& key, PlanAnalyzer& analyzer) {
+  return IsColumn(key) &&
+         std::ranges::any_of(TraceColumnPath(plan, key->column), [&](const ColumnStep& step) {
+           return analyzer.GetPlacement(step.node->inputs[step.input])
+               .owner_columns.contains(step.input_column);
+         });
+}
+
 PlanPtr JoinInCleartext(const PlanPtr& plan, const Join& join, PassContext& context) {
+  // Join ordering makes a join on owner columns local, and its owner columns then stay constants.
+  const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, plan->inputs[0], plan->inputs[1]);
+  for (size_t index = 0; index < keys.left.size(); ++index) {
+    if (CarriesOwnerColumn(plan, keys.left[index], context.analyzer) &&
+        CarriesOwnerColumn(plan, keys.right[index], context.analyzer))
+      return plan;
+  }
   for (const size_t side : {1, 0}) {
     std::vector<PlanPtr> inputs = plan->inputs;
     inputs[side] = MakePublic(inputs[side], side == 1 && join.type > JoinType::kFull, context);
