@@ -20,5 +20,17 @@ DuckDB 1.5.1's `strptime`, as tried: `infinity` and `epoch` parse as 1900-01-01 
 Of 76 generated variants of one file, two were at first read differently without a message: quotes around every field turned NULL into the empty string, and a space after
 each separator survived because one quoted value had none. The header now tells both cases, and the file is refused with the option to state.
 
-Still refused, each with its cause: mixed line endings and lines of only spaces (DuckDB's lenient mode would also drop surplus fields without an error), and exponents in exact
+At first still refused, each with its cause: mixed line endings and lines of only spaces (DuckDB's lenient mode would also drop surplus fields without an error), and exponents in exact
 types (a spreadsheet's 1.23457E+11 has already lost digits).
+
+## Rows that were lost or doubled
+
+DuckDB 1.5.1 lost rows after a byte-order mark with a quoted title, and rejected or misread mixed line endings, Windows-1252 and surrogate pairs. Such a file is now rewritten through iconv as plain UTF-8 with line feeds,
+which also accepts lines of spaces. Other files are only scanned. An exponent is accepted below 10^11, where spreadsheets do not round, or if its mantissa has all digits.
+
+The parallel reader fails on some large files with quoted line breaks. Setting `parallel = false` everywhere fixed that, and was wrong: that reader drops an unclosed quote and all rows after it without an error
+(600,001 records gave 300,000). The scan therefore tracks quotes itself, and the sequential reader is used only for files that need it.
+
+A total row cannot be told by its label, since "Total" is also a company, nor by its sum, since 3 follows 1 and 2. It needs both, except for labels such as "Grand Total". It is refused instead of skipped, because a wrong guess either way changes a sum.
+
+DuckDB has no access to the nanoseconds of a Parquet INT96. Refusing the type would refuse Spark's default output, and decoding pages needs every codec. A copy whose footer calls the column `FIXED_LEN_BYTE_ARRAY(12)` lets DuckDB return the bytes.

@@ -114,6 +114,7 @@ CsvTextProperties ScanCsvText(const SourceFile& file) {
   uint64_t line_number = 1;
   uint64_t record_line_number = 1;
   uint64_t record_byte_count = 0;
+  uint64_t record_space_count = 0;
   char previous = '\0';
   const bool has_mark = ReadText(file, [&](std::string_view text) {
     for (const char character : text) {
@@ -130,15 +131,19 @@ CsvTextProperties ScanCsvText(const SourceFile& file) {
         if (character == '\r' || previous != '\r') ++line_number;
         properties.has_quoted_line_break |= quotes.IsQuoted();
         if (!quotes.IsQuoted()) {
+          properties.has_line_of_spaces |=
+              record_space_count > 0 && record_space_count + 1 == record_byte_count;
           record_line_number = line_number;
-          record_byte_count = 0;
+          record_byte_count = record_space_count = 0;
         }
       }
+      record_space_count += character == ' ' ? 1 : 0;
       properties.has_backslash_quote |= character == '"' && previous == '\\';
       previous = character;
     }
   });
   if (quotes.IsQuoted() && !properties.unterminated_line) properties.unterminated_line = record_line_number;
+  properties.has_line_of_spaces |= record_space_count > 0 && record_space_count == record_byte_count;
   const uint64_t rarer_count = std::min(line_feed_count, carriage_return_count);
   properties.needs_normalization =
       has_mark || (rarer_count > 0 && rarer_count < line_number - 1) || !IsUtf8(file.csv_format);
@@ -149,12 +154,21 @@ void WriteNormalizedCsv(const SourceFile& file, const std::filesystem::path& tar
   const std::unique_ptr<WritableFile> output =
       GetSystemFileSystem().OpenForWriting(target, WriteMode::kTruncate);
   QuoteTracker quotes(file.csv_format);
-  char previous = '\0';
+  char previous = '\n';
+  size_t leading_space_count = 0;  // not yet written
   ReadText(file, [&](std::string_view text) {
     std::string normalized;
     normalized.reserve(text.size());
     for (const char character : text) {
       quotes.ConsumeCharacter(character);
+      if (file.skips_lines_of_spaces && !quotes.IsQuoted() && character == ' ' &&
+          (previous == '\n' || previous == '\r')) {
+        ++leading_space_count;
+        continue;
+      }
+      if (leading_space_count > 0 && character != '\n' && character != '\r')
+        normalized.append(leading_space_count, ' ');
+      leading_space_count = 0;
       if (quotes.IsQuoted()) {
         normalized.push_back(character);
       } else if (character != '\n' || previous != '\r') {

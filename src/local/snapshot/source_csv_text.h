@@ -15,6 +15,7 @@ struct CsvTextProperties {
   bool needs_normalization = false;
   bool has_backslash_quote = false;
   bool has_quoted_line_break = false;
+  bool has_line_of_spaces = false;
   // Of the first record that has an unclosed quote, or is too long.
   std::optional<uint64_t> unterminated_line;
 };

@@ -76,7 +76,11 @@ std::string InspectParquetFile(TaskDatabase& database, const TableDefinition& ta
 
 std::string InspectCsvFile(TaskDatabase& database, const TableDefinition& table, SourceFile& file) {
   const CsvTextProperties properties = ScanCsvText(file);
-  file.needs_normalization = properties.needs_normalization;
+  // In a file of one column, such a line is a value.
+  file.skips_lines_of_spaces = properties.has_line_of_spaces &&
+                               table.columns.size() > file.partition_values.size() + 1 &&
+                               file.csv_format.separator != " ";
+  file.needs_normalization = properties.needs_normalization || file.skips_lines_of_spaces;
   file.has_quoted_line_break = properties.has_quoted_line_break;
   const bool may_have_escapes = properties.has_backslash_quote && file.csv_format.escape.empty();
   if (!properties.unterminated_line) {

@@ -28,6 +28,7 @@ struct SourceFile {
   std::map<std::string, std::string> partition_values;
   bool needs_normalization = false;    // as in CsvTextProperties
   bool has_quoted_line_break = false;  // likewise
+  bool skips_lines_of_spaces = false;  // in its normalization
   bool has_total_row = false;          // after the `row_count` rows
   // By column of a unique key, if it is NOT NULL and its values are integers within int64_t.
   std::map<size_t, IntegerRange> unique_ranges;

@@ -138,7 +138,7 @@ void LocalScheduler::StartSourceTasks(LiveWorkers& workers, RuntimeClock::time_p
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
     if (job_->GetTasks()[index].source_file && task.input_tasks.empty() && task.runs.empty() &&
-        task.fatal_error == nullptr && task.retry_delay.IsElapsed(now))
+        task.is_needed && task.fatal_error == nullptr && task.retry_delay.IsElapsed(now))
       StartRun(index, workers, now);
   }
 }
@@ -155,7 +155,7 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
   for (TaskIndex index = tasks_.size(); index-- > 0;) {
     Task& task = tasks_[index];
     if (!is_retained[index]) task.runs.clear();
-    is_needed[index] = is_needed[index] && !task.IsDone() && task.fatal_error == nullptr;
+    task.is_needed = is_needed[index] = is_needed[index] && !task.IsDone() && task.fatal_error == nullptr;
     for (const TaskIndex input : task.input_tasks) {
       if (is_retained[index] && (retains_inputs || !task.IsDone())) is_retained[input] = true;
       if (is_needed[index]) is_needed[input] = true;

@@ -34,8 +34,7 @@ class LocalScheduler {
 
   // Updates the runs from the reports, and adds them to the workers' load.
   void ObserveWorkers(LiveWorkers& workers, RuntimeClock::time_point now);
-  // Starts only the tasks that read source files, which no other worker can take over. All of them must be
-  // required.
+  // Starts only the needed tasks that read source files, which no other worker can take over.
   void StartSourceTasks(LiveWorkers& workers, RuntimeClock::time_point now);
   // Starts what `required_tasks` depend on, and drops all other runs with their outputs.
   void AssignRuns(const std::set<TaskIndex>& required_tasks, LiveWorkers& workers,
@@ -70,6 +69,7 @@ class LocalScheduler {
     RetryDelay retry_delay;
     FailureHistory failure_history;
     std::shared_ptr<const RunStatus> fatal_error;
+    bool is_needed = false;  // as of the last AssignRuns
 
     bool IsDone() const { return !runs.empty() && runs[0].state == RunState::kDone; }
   };

@@ -75,6 +75,11 @@ TEST(CsvConversionTest, ReadsTheDialectsOfCommonExporters) {
         "id,name\n1,\"5\\\" x\"\n2,\"a\r\nb\"\n"}) {
     EXPECT_EQ(ReadCsv(kColumns, content), "1|5\" x\n2|a\r\nb\n") << content;
   }
+  EXPECT_EQ(ReadCsv(kColumns, "name,id\na,1\n  \n b,2\n "), "1|a\n2| b\n");
+  EXPECT_EQ(ReadCsv("a INTEGER, b VARCHAR", "a,b,ignored\n,,x\n"), "NULL|NULL\n");
+  EXPECT_EQ(
+      ReadCsv("a VARCHAR", std::string("\xFF\xFE\x61\0\n\0\x42\xD8\xB7\xDF", 10), {.encoding = "utf-16"}),
+      "\U00020BB7\n");
   EXPECT_EQ(ReadCsv(kColumns, "1;a\n2;b\n", {.has_no_header = true}), "1|a\n2|b\n");
   EXPECT_EQ(ReadCsv(kColumns, "", {.has_no_header = true}), "");
   EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,\x80\n", {.encoding = "windows-1252"}), "1|\u20ac\n");
@@ -83,6 +88,20 @@ TEST(CsvConversionTest, ReadsTheDialectsOfCommonExporters) {
   for (const CsvFormat& format : {CsvFormat{.date_format = "%d/%m/%y %H:%M"},
                                   {.date_format = "%d/%m/%y", .timestamp_format = "%d/%m/%y %H:%M"}})
     EXPECT_EQ(ReadCsv("d DATE, t TIMESTAMP", dates, format), "2026-02-01|2026-02-01 10:11:00\n");
+}
+
+TEST(CsvConversionTest, CountsTheRowsOfALargeFileWithQuotedLineBreaks) {
+  constexpr size_t kRowCount = 40'000;
+  std::string record = "1,\"";
+  for (size_t line = 0; line < 100; ++line) record += "2,street\n";
+  std::string content = "id,name\n";
+  for (size_t row = 0; row < kRowCount; ++row) content.append(record).append("3,town\"\n");
+  const TemporaryDirectory directory;
+  WriteFileAtomically(directory.GetPath() / "t.csv", content);
+  EXPECT_EQ(InspectSourceFile(ParseSchema("CREATE TABLE t (" + kColumns + ")").at("t"),
+                              directory.GetPath() / "t.csv")
+                .row_count,
+            kRowCount);
 }
 
 TEST(CsvConversionTest, ReadsAnExponentUnlessItMayHideRounding) {

@@ -84,7 +84,7 @@ TEST_P(CompressedSourceTest, RefusesAWrongChecksumAndTrailingBytes) {
   ExpectRefusal(member + "123456\n");
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, CompressedSourceTest, testing::Values("gz", "zst"));
+INSTANTIATE_TEST_SUITE_P(Formats, CompressedSourceTest, testing::Values("gz", "ZST"));
 
 }  // namespace
 }  // namespace tercet

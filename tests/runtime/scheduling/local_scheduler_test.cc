@@ -13,13 +13,12 @@ const JobKey kJob{"job", "fingerprint"};
 // Tasks 0 to 2 each scan one segment, and task 3 combines them.
 class ScanJob : public LocalJob {
  public:
-  const std::vector<LocalTask>& GetTasks() const override { return tasks_; }
+  const std::vector<LocalTask>& GetTasks() const override { return tasks; }
   void RunTask(size_t, const LocalTaskFiles&, std::stop_token) const override {
     FAIL() << "nothing runs tasks";
   }
 
- private:
-  const std::vector<LocalTask> tasks_ = {
+  std::vector<LocalTask> tasks = {
       {.segments = {"x"}}, {.segments = {"y"}}, {.segments = {"z"}}, {.inputs = {{0, 0}, {1, 0}, {2, 0}}}};
 };
 
@@ -45,6 +44,7 @@ class LocalSchedulerTest : public testing::Test {
     LiveWorkers workers;
     for (const auto& [name, report] : reports_) workers[name].report = &report;
     scheduler_->ObserveWorkers(workers, now_);
+    scheduler_->StartSourceTasks(workers, now_);
     scheduler_->AssignRuns(required_tasks_, workers, now_);
     std::vector<std::string> running;
     for (auto& [name, worker] : workers) {
@@ -79,6 +79,22 @@ TEST_F(LocalSchedulerTest, DropsIntermediateOutputsWhenADiskFillsUp) {
   EXPECT_THAT(RunPass(), IsEmpty());
   EXPECT_FALSE(scheduler_->FindOutput({0, 0}));
   EXPECT_TRUE(scheduler_->FindOutput({3, 0}));
+}
+
+TEST_F(LocalSchedulerTest, StartsNeededSourceTasksFirstAndOthersAtTheirPreferredWorkers) {
+  const auto job = std::make_shared<ScanJob>();
+  job->tasks = {{}, {}, {.source_file = 0}, {.inputs = {{0, 0}, {1, 0}, {2, 0}}}};
+  scheduler_.emplace(
+      kJob, job, std::vector<std::string>{"second"},
+      std::map<size_t, std::set<std::string>>{{0, {"second"}}, {1, {"second", "absent"}}, {3, {"absent"}}});
+  reports_["first"].is_disk_low = true;
+  for (const char* expected : {"second 0", "second 2", "second 1", "second 3"}) {
+    EXPECT_THAT(RunPass(), ElementsAre(expected));
+    FinishRuns("second");
+  }
+  EXPECT_THAT(RunPass(), IsEmpty());
+  required_tasks_ = {0, 3};
+  EXPECT_THAT(RunPass(), ElementsAre("second 0"));
 }
 
 TEST_F(LocalSchedulerTest, DescribesATaskWhoseWorkerKeepsStopping) {
