@@ -7,6 +7,7 @@
 #include <future>
 
 #include "common/error.h"
+#include "local/exchange.h"
 
 namespace tercet {
 namespace {
@@ -61,6 +62,18 @@ TEST(TaskDatabaseTest, LimitsTheSpilledBytes) {
   ASSERT_TRUE(error);
   EXPECT_TRUE(error->is_limit_exceeded);
   EXPECT_THAT(error->message, HasSubstr("max_temp_directory_size"));
+}
+
+TEST(TaskDatabaseTest, LimitsTheSentRows) {
+  const TemporaryDirectory directory;
+  TaskDatabase database(directory.GetPath(), {}, {.spill_bytes = 16'000});
+  const auto send = [&](const std::string& source) {
+    return database.CatchQueryError([&] {
+      ExchangeWriter(database).SendRows("rows", source, {{"range", kBigintType}}, "range % 2", {0, 2});
+    });
+  };
+  EXPECT_FALSE(send("range(999)"));
+  EXPECT_TRUE(send("range(1000000000000)").value().is_limit_exceeded);
 }
 
 TEST(TaskDatabaseTest, NeverBlamesTheQueryForAFailureOfTheEnvironment) {

@@ -35,8 +35,8 @@ struct Combination {
   }
 };
 
-// Adds the variance between the parts' means to that within the parts. Subtracting the smallest mean first
-// avoids cancellation.
+// Adds the variance between the parts' means to that within the parts. Subtracting the mean of the largest
+// part first avoids cancellation.
 ExpressionPtr CombineVariances(Combination& combination, const std::string& function,
                                const ExpressionPtr& variance, const ExpressionPtr& row_count,
                                const ExpressionPtr& mean) {
@@ -49,7 +49,8 @@ ExpressionPtr CombineVariances(Combination& combination, const std::string& func
   };
   std::vector<PlanColumn> columns = combination.input->columns;
   columns.push_back(combination.allocator.AllocateColumn(kDoubleType));
-  const Window window{.partitions = combination.aggregate.groups, .calls = {{{"min", {mean}}}}};
+  const Window window{.partitions = combination.aggregate.groups,
+                      .calls = {{{"arg_max", {mean, row_count}}}}};
   combination.input = MakeNode(window, {combination.input}, columns);
   const ExpressionPtr offset = apply("-", mean, MakeColumn(columns.back()));
   const ExpressionPtr zero = MakeConstant(0.0, kDoubleType);

@@ -165,12 +165,13 @@ TEST_P(QueryJobOptionsTest, FailsOnlyTheRelationsThatCauseAnError) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(AllOptions, QueryJobOptionsTest,
-                         ::testing::Values(QueryJobOptions{.worker_count = 1},
-                                           QueryJobOptions{.worker_count = 4},
-                                           QueryJobOptions{.worker_count = 4, .use_clustering = false},
-                                           QueryJobOptions{.worker_count = 2, .share_scans = false},
-                                           QueryJobOptions{.worker_count = 3, .min_slice_rows = 100}));
+INSTANTIATE_TEST_SUITE_P(
+    AllOptions, QueryJobOptionsTest,
+    ::testing::Values(QueryJobOptions{.worker_count = 1}, QueryJobOptions{.worker_count = 4},
+                      QueryJobOptions{.worker_count = 4, .use_clustering = false},
+                      QueryJobOptions{.worker_count = 2, .share_scans = false},
+                      QueryJobOptions{.worker_count = 3, .min_slice_rows = 100},
+                      QueryJobOptions{.worker_count = 4, .min_prioritized_rows = 10'000}));
 
 class QueryJobTest : public ::testing::Test {
  protected:
@@ -315,6 +316,27 @@ TEST_F(QueryJobTest, MergesAggregationsOfOneTableAndKey) {
   const std::vector<SharedScan> scans = MergeScans(relations, data, estimator, allocator);
   ASSERT_THAT(scans, SizeIs(groups.size()));
   for (size_t i = 0; i < scans.size(); ++i) EXPECT_THAT(scans[i].GetMembers(), SizeIs(groups[i].size()));
+}
+
+TEST_F(QueryJobTest, FinishesTotalsBeforeItStartsOtherWork) {
+  batch_.AddQuery("SELECT loan, sum(units) FROM payments GROUP BY 1");
+  batch_.AddQuery("SELECT currency, count(*) FROM loans JOIN payments ON loan = id GROUP BY 1", 1, "",
+                  {1, 8});
+  batch_.AddQuery("SELECT 1, count(units) FROM payments", 1, "", {1, 1});
+  const QueryJob job = batch_.MakeJob({.worker_count = 4, .min_prioritized_rows = 10'000});
+  const size_t bucket_count =
+      GetSharedFixture().GetFederation().GetSnapshots("a").at("payments").buckets.size();
+  EXPECT_LE(job.GetPartitionOutput(2, 0).task, bucket_count + 2);
+  EXPECT_LT(job.GetPartitionOutput(2, 0).task, job.GetPartitionOutput(1, 0).task);
+  EXPECT_LT(job.GetPartitionOutput(1, 0).task, job.GetPartitionOutput(0, 0).task);
+}
+
+TEST_F(QueryJobTest, FailsOnlyTheRelationThatExceedsTheMemoryBudget) {
+  batch_.AddQuery("SELECT 1, quantile_disc(l.id * t.id, 0.5) FROM loans l, trades t");
+  batch_.AddQuery(kQueries[0]);
+  batch_.Run({.memory_budget_bytes = 256 << 20});
+  EXPECT_EQ(batch_.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
+  ExpectReferenceRows(batch_, 1, kQueries[0]);
 }
 
 TEST_F(QueryJobTest, WritesEqualFilesInEveryAttempt) {
