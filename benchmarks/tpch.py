@@ -87,6 +87,12 @@ def prepare_workload(arguments: argparse.Namespace, directory: Path) -> None:
             lines += declare_table(connection, table, arguments.policy)
         (directory / "federation.toml").write_text("\n".join(lines))
         (directory / "expected").mkdir()
+        # Without these two optimizers, TPC-H's joins would be cross products.
+        [(optimizers,)] = connection.sql(
+            "SELECT string_agg(name) FROM duckdb_optimizers() "
+            "WHERE name NOT IN ('filter_pushdown', 'join_order')"
+        ).fetchall()
+        connection.execute("SET disabled_optimizers = ?", [optimizers])
         for query in arguments.queries:
             connection.sql(query.read_text()).write_csv(
                 str(directory / "expected" / f"{query.stem}.csv"), header=True

@@ -179,32 +179,7 @@ class QuantileExpander {
         make_offset(frame_rows_.empty() ? PickValue(ordering.count, test_position("floor")) : ordering.count);
     const ExpressionPtr weight = MakeRealFunction("-", {offset, MakeRealFunction("floor", {offset})});
     return MakeCase({MakePredicate("=", {weight, MakeReal(0)}), MakeCast(low, type),
-                     Interpolate(low, high, weight, type)});
-  }
-
-  // Follows DuckDB's order of operations, which depends on how it stores `type`.
-  static ExpressionPtr Interpolate(const ExpressionPtr& low, const ExpressionPtr& high,
-                                   const ExpressionPtr& weight, const SqlType& type) {
-    const auto blend = [&](const ExpressionPtr& first, const ExpressionPtr& second) {
-      return MakeRealFunction("+",
-                              {MakeRealFunction("*", {first, MakeRealFunction("-", {MakeReal(1), weight})}),
-                               MakeRealFunction("*", {second, weight})});
-    };
-    if (type == kDoubleType) return blend(low, high);
-    if (type.kind != TypeKind::kDecimal) {
-      throw UserError("a continuous quantile or median of type " + type.name +
-                      " cannot be computed on shares; use quantile_disc");
-    }
-
-    const ExpressionPtr unscaled_low = ConvertUnscaled(low, kHugeintType);
-    const ExpressionPtr unscaled_high = ConvertUnscaled(high, kHugeintType);
-    const auto truncate = [](const ExpressionPtr& real) {
-      return MakeCast(MakeRealFunction("trunc", {real}), kHugeintType);
-    };
-    if (type.precision > kMaxInt64Precision)
-      return ConvertUnscaled(truncate(blend(unscaled_low, unscaled_high)), type);
-    const ExpressionPtr distance = MakeSum(unscaled_high, MakeNegation(unscaled_low), kHugeintType);
-    return MakeSum(low, truncate(MakeRealFunction("*", {distance, weight})), type);
+                     InterpolateQuantile(low, high, weight, type)});
   }
 
   CallRewriter& rewriter_;
@@ -251,6 +226,30 @@ bool CanBeNull(const PlanPtr& plan, const ExpressionPtr& expression, PassContext
 }
 
 }  // namespace
+
+ExpressionPtr InterpolateQuantile(const ExpressionPtr& low, const ExpressionPtr& high,
+                                  const ExpressionPtr& weight, const SqlType& type) {
+  const auto blend = [&](const ExpressionPtr& first, const ExpressionPtr& second) {
+    return MakeRealFunction("+",
+                            {MakeRealFunction("*", {first, MakeRealFunction("-", {MakeReal(1), weight})}),
+                             MakeRealFunction("*", {second, weight})});
+  };
+  if (type == kDoubleType) return blend(low, high);
+  if (type.kind != TypeKind::kDecimal) {
+    throw UserError("a continuous quantile or median of type " + type.name +
+                    " cannot be computed on shares; use quantile_disc");
+  }
+
+  const ExpressionPtr unscaled_low = ConvertUnscaled(low, kHugeintType);
+  const ExpressionPtr unscaled_high = ConvertUnscaled(high, kHugeintType);
+  const auto truncate = [](const ExpressionPtr& real) {
+    return MakeCast(MakeRealFunction("trunc", {real}), kHugeintType);
+  };
+  if (type.precision > kMaxInt64Precision)
+    return ConvertUnscaled(truncate(blend(unscaled_low, unscaled_high)), type);
+  const ExpressionPtr distance = MakeSum(unscaled_high, MakeNegation(unscaled_low), kHugeintType);
+  return MakeSum(low, truncate(MakeRealFunction("*", {distance, weight})), type);
+}
 
 bool IsPlainQuantile(const AggregateCall& call) {
   return (call.function == "quantile_disc" || call.function == "quantile_cont") && !call.is_distinct;

@@ -14,6 +14,10 @@
 
 namespace tercet {
 
+// The value between `low` and `high` at the DOUBLE `weight`, in DuckDB's order of operations for `type`.
+ExpressionPtr InterpolateQuantile(const ExpressionPtr& low, const ExpressionPtr& high,
+                                  const ExpressionPtr& weight, const SqlType& type);
+
 // Whether `call` is a quantile without DISTINCT.
 bool IsPlainQuantile(const AggregateCall& call);
 // The distinct fractions of the calls of `plan`, ascending, if it is an Aggregate whose result depends only

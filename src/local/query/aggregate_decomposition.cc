@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "local/query/counted_quantile.h"
+#include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -43,7 +45,7 @@ class AggregateDecomposer {
     for (size_t index = 0; index < original.calls.size(); ++index) {
       const AggregateCall& call = original.calls[index];
       const PlanColumn& column = plan->columns[group_count + index];
-      if (IsDecomposableDistinct(call)) {
+      if (IsDecomposableDistinct(call) || IsCountableQuantile(call)) {
         distinct_aggregates.push_back(AggregateDistinctValues(plan, call, column.type));
         results[column.id] = MakeColumn(distinct_aggregates.back()->columns.back());
       } else if (IsDecomposableAverage(call)) {
@@ -77,6 +79,16 @@ class AggregateDecomposer {
     Aggregate distinct{.groups = std::get<Aggregate>(plan->op).groups};
     distinct.groups.push_back(
         call.filter ? MakeCase({call.filter, argument, MakeConstant({}, argument->type)}) : argument);
+    if (IsCountableQuantile(call)) {
+      PlanPtr& positions = value_positions_[GetFingerprint(distinct.groups.back())];
+      if (!positions) {
+        std::vector<PlanColumn> count_columns = AllocateColumns(distinct.groups);
+        count_columns.push_back(allocator_.AllocateColumn(kBigintType));
+        distinct.calls = {{"count_star"}};
+        positions = AccumulateCounts(MakeNode(distinct, plan->inputs, count_columns), allocator_);
+      }
+      return SelectQuantile(positions, call, type, allocator_);
+    }
     const PlanPtr values = MakeNode(distinct, plan->inputs, AllocateColumns(distinct.groups));
     Aggregate aggregate{.groups = MakeColumns(values->columns),
                         .calls = {{call.function, {MakeColumn(values->columns.back())}}}};
@@ -95,6 +107,7 @@ class AggregateDecomposer {
   }
 
   ColumnAllocator& allocator_;
+  std::map<std::string, PlanPtr> value_positions_;  // by the fingerprint of a quantile's argument
 };
 
 }  // namespace
@@ -105,7 +118,7 @@ PlanPtr DecomposeAggregates(const PlanPtr& plan, SizeEstimator& estimator, Colum
     if (aggregate == nullptr || IsDecomposable(*aggregate)) return node;
     Aggregate rest = *aggregate;
     std::erase_if(rest.calls, [](const AggregateCall& call) {
-      return IsDecomposableAverage(call) || IsDecomposableDistinct(call);
+      return IsDecomposableAverage(call) || IsDecomposableDistinct(call) || IsCountableQuantile(call);
     });
     const bool has_few_groups =
         estimator.EstimateRows(node) * kMinRowsPerGroup <= estimator.EstimateRows(node->inputs.front());

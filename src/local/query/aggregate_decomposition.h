@@ -3,6 +3,7 @@
 //
 //   avg(x)                    ->  average(sum(x), count(x))
 //   f(DISTINCT x) GROUP BY g  ->  f(x) GROUP BY g over (GROUP BY g, x), joined with the other calls on g
+//   median(x) GROUP BY g      ->  likewise, from the running sum of count(*) GROUP BY g, x
 #pragma once
 
 #include "local/query/partial_aggregation.h"

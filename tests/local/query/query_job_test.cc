@@ -64,7 +64,7 @@ const std::vector<std::string> kQueries = {
     "SELECT customer, sum(n) FROM (SELECT customer, days AS n FROM loans UNION ALL SELECT customer, count(*) "
     "% 3 FROM trades GROUP BY 1) GROUP BY 1",
     "SELECT 1, count(*) FROM register",
-    // Aggregations that do not decompose, and nested ones.
+    // Holistic aggregations, and nested ones.
     "SELECT customer, count(DISTINCT currency), quantile_disc(amount, 0.5) FROM loans GROUP BY 1",
     "SELECT days, count(DISTINCT customer) FROM loans GROUP BY 1",
     "SELECT 1, quantile_disc(amount, 0.25) FROM loans",
@@ -79,6 +79,11 @@ const std::vector<std::string> kQueries = {
     "SELECT currency, arg_min(customer, id), arg_max(nullif(days % 2, 0), id) FROM loans GROUP BY 1",
     "SELECT currency, round(stddev_samp(amount), 6), round(var_pop(days + 1e9), 2), var_samp(0.1), "
     "var_samp(days) FILTER (id = 1), stddev_pop(days) FILTER (id = 1) FROM loans GROUP BY 1",
+    "SELECT currency, median(amount), quantile_cont(amount, 0.123), quantile_cont(id, 0.9), "
+    "quantile_cont(weight, 1), "
+    "quantile_disc(id, 0), quantile_disc(id, 0.7::DOUBLE), median(customer), median(id) FILTER (id < 3), "
+    "quantile_cont(id * 0.01::DECIMAL(30,2), 0.37), count(*) FROM loans GROUP BY 1",
+    "SELECT 1, median(days), quantile_disc(days, 0.5) FROM loans WHERE id < 0",
     // Joins.
     "SELECT l.customer, count(*), sum(t.amount) FROM loans l JOIN trades t USING (customer) GROUP BY 1",
     "SELECT l.id, count(p.units), sum(p.units) FROM loans l LEFT JOIN payments p ON p.loan = l.id GROUP BY 1",
@@ -332,7 +337,7 @@ TEST_F(QueryJobTest, FinishesTotalsBeforeItStartsOtherWork) {
 }
 
 TEST_F(QueryJobTest, FailsOnlyTheRelationThatExceedsTheMemoryBudget) {
-  batch_.AddQuery("SELECT 1, quantile_disc(l.id * t.id, 0.5) FROM loans l, trades t");
+  batch_.AddQuery("SELECT 1, length(string_agg(repeat(l.customer, 100))) FROM loans l, trades t");
   batch_.AddQuery(kQueries[0]);
   batch_.Run({.memory_budget_bytes = 256 << 20});
   EXPECT_EQ(batch_.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
