@@ -9,7 +9,6 @@ import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -104,13 +103,13 @@ def load_snapshots(arguments: argparse.Namespace) -> None:
     while not public_tables <= {snapshot["table"] for snapshot in user.request_json("snapshot", "list")}:
         time.sleep(POLL_SECONDS)
 
-    def add_snapshot(table: str) -> None:
-        worker_count = len(deployment.list_hosts(host.organization))
-        user.run_command("snapshot", "add", table, f"--on-workers={worker_count}", f"{table}/*.parquet")
-
+    command = ["snapshot", "add", f"--on-workers={len(deployment.list_hosts(host.organization))}"]
     start_time = time.monotonic()
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(add_snapshot, deployment.list_private_tables(host.organization)))
+    if deployment.list_public_tables(host.organization):
+        for table in deployment.list_private_tables(host.organization):
+            user.run_command(*command, table, table)
+    elif deployment.list_private_tables(host.organization):
+        user.run_command(*command, "--all", ".")
     print(f"{host.organization}: snapshots added in {time.monotonic() - start_time:.1f} s")
 
 
