@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <format>
+#include <nlohmann/json.hpp>
 
 #include "catalog/serialization.h"
 #include "common/error.h"

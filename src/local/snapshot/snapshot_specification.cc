@@ -18,7 +18,7 @@ constexpr uint64_t kUniqueKeysPerBucket = 256 << 10;
 // A key task needs about 24 bytes for each.
 constexpr uint64_t kFingerprintsPerTask = 12 << 20;
 
-const SnapshotRequest& CheckOwnership(const Federation& federation, const SnapshotRequest& request) {
+void CheckOwnership(const Federation& federation, const SnapshotRequest& request) {
   const auto table = federation.tables.find(request.table);
   if (table == federation.tables.end()) {
     throw UserError(std::format("the federation has no table {}", request.table));
@@ -26,7 +26,6 @@ const SnapshotRequest& CheckOwnership(const Federation& federation, const Snapsh
   if (!table->second.is_public && std::ranges::count(table->second.owners, request.owner) == 0) {
     throw UserError(std::format("{} is not an owner of table {}", request.owner, request.table));
   }
-  return request;
 }
 
 uint64_t CountBaseRows(const SnapshotRequest& request) {
@@ -114,8 +113,9 @@ void AddKeyChecks(SnapshotSpecification& specification) {
 }  // namespace
 
 SnapshotSpecification::SnapshotSpecification(const Catalog& catalog, SnapshotRequest snapshot_request)
-    : request(std::move(snapshot_request)),
-      rules(GetTableRules(catalog, CheckOwnership(catalog.federation, request))) {
+    : request(std::move(snapshot_request)) {
+  CheckOwnership(catalog.federation, request);
+  rules = GetTableRules(catalog, request);
   for (const SourceFile& file : request.files) written_row_count += file.row_count;
   if (request.base) {
     // A snapshot before version 3 has no summaries, and a public table's statistics need all of its rows.
