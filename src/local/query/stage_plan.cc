@@ -133,9 +133,17 @@ void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations, LocalPri
   ColumnAllocator allocator(std::max<ColumnId>(first_unused, 1 << 20));
   SizeEstimator estimator(plan.data);
   for (auto& [relation, root] : relations) root = DecomposeAggregates(root, estimator, allocator);
+  // Hidden columns can make a shared scan exceed its limits, which must not empty a list that is sent in
+  // cleartext (I3).
+  std::map<size_t, PlanPtr> visible_key_lists;
+  for (const HybridIndex& index : plan.batch.hybrid_indexes) {
+    for (const HybridIndex::Part& part : index.parts)
+      visible_key_lists.insert(relations.extract(plan.batch.layouts[part.layout].keys));
+  }
   if (options.share_scans)
     std::ranges::move(MergeScans(relations, plan.data, estimator, allocator),
                       std::back_inserter(plan.shared_scans));
+  relations.merge(visible_key_lists);
   std::map<PlanPtr, size_t> narrow_plans;
   for (size_t i = 0; i < plan.shared_scans.size(); ++i)
     narrow_plans[plan.shared_scans[i].GetNarrowPlan()] = i;

@@ -105,7 +105,7 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
   });
   const ClearColumn output = OpenShares(shares);
   const Answer opened = DecodeAnswer(columns, output);
-  const PackedAnswer answer{opened.error, opened.rows};
+  PackedAnswer answer{opened.error, opened.rows};
   if (!HasPartitionOverflow(output)) return answer;
   if (!context_.log.ReadState(
           [&](const LogState& state) { return state.IsHashSeedRetired(batch.record->hash_seed); })) {
