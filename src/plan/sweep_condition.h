@@ -1,6 +1,7 @@
 // Recognizes the join conditions that a sweep can evaluate.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "plan/expression_traits.h"
