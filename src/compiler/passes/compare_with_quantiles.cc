@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <span>
 
 #include "compiler/passes/call_rewriter.h"
 #include "plan/column_uses.h"

@@ -1,6 +1,7 @@
 #include "compiler/passes/rank_at_owners.h"
 
 #include <algorithm>
+#include <span>
 
 #include "compiler/passes/aggregate_algebra.h"
 #include "plan/expression_traits.h"

@@ -5,6 +5,7 @@
 // If the blocks' constants already give the order, such as one block per month, nothing is compared.
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "plan/expression_traits.h"
 #include "secure/operators/sort.h"
