@@ -144,3 +144,21 @@ def test_listeners_refuse_bad_requests_and_keep_serving(tercet, running_federati
     assert office.fetch_json("/api/organization")["organization"] == "office"
     assert office.request_probe("/healthz")[0] == 200
     assert tercet.get_nodes()["office/coordinator"]["restarts"] == 0
+
+
+def test_dates_pages_and_dead_workers_are_shown(tercet, running_federation):
+    path = running_federation.get_sales_path("north")
+    tercet.run("snapshot", "add", "--as=north", "--as-of=1970-01-02", "sales", path)
+    for batch_id in ["first", "second"]:
+        tercet.run("run", f"--batch-id={batch_id}", running_federation.totals_query)
+    tercet.run("audit", "--as=north")
+    tercet.run("dev", "kill", "north/worker1")
+    tercet.run("dev", "restart", "north/coordinator")
+    tercet.run("status", "--as=north", "--timeout=600")
+    north = Listeners(tercet, "north")
+    wait_until(lambda: north.fetch_metrics().get('tercet_worker_up{worker="worker1"}') == 0)
+    assert north.fetch_metrics()['tercet_input_business_date_seconds{owner="north",table="sales"}'] == 86_400
+    batch = north.fetch_json("/api/batch?batch=second")
+    assert batch["input_dates"] == {"sales": {"north": "1970-01-02"}}
+    page = north.fetch_json(f"/api/organization?before={batch['log_index']}")["batches"]
+    assert [entry["batch_id"] for entry in page] == ["first"]

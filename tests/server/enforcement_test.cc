@@ -130,5 +130,15 @@ TEST_F(EnforcementTest, OtherOrganizationsAndRolesReachNeitherSnapshotsNorAnswer
               ThrowsMessage<UserError>(HasSubstr("not another computing party")));
 }
 
+TEST_F(EnforcementTest, StatusDoesNotTellWhoseLocalStageIsLate) {
+  deployment_.ApproveAtAllOwners({kTotalQuery});
+  deployment_.StopNode("west/worker1");
+  office_.Submit({"night", {kTotalQuery}});
+  const testing::Matcher<std::vector<std::string>> is_anonymous =
+      testing::Contains("the local stage of an owner");
+  EXPECT_TRUE(WaitUntil(
+      [&] { return is_anonymous.Matches(deployment_.GetClient("auditor").GetStatus("night").waiting_for); }));
+}
+
 }  // namespace
 }  // namespace tercet

@@ -91,8 +91,7 @@ TEST(ReleasePolicyTest, RefusesIndividualValuesInEveryPhrasing) {
            "SELECT DISTINCT max(outstanding_amount) OVER (PARTITION BY outstanding_amount) FROM loans",
            "SELECT DISTINCT total FROM (SELECT sum(outstanding_amount) total FROM loans GROUP BY loan_id)",
            "SELECT count(*) FILTER (days_past_due > 90) FROM loans GROUP BY loan_id",
-           "SELECT sum(x) FROM (SELECT days_past_due x, rank() OVER (ORDER BY loan_id) r FROM loans) GROUP "
-           "BY r",
+           "SELECT sum(x) FROM (SELECT bank_id x, rank() OVER (ORDER BY loan_id) r FROM loans) GROUP BY r",
            "SELECT string_agg(outstanding_amount::VARCHAR, ',' ORDER BY loan_id) FROM loans",
            "SELECT sum(outstanding_amount) FROM loans WHERE loan_id = 7",
            "SELECT sum(outstanding_amount) FROM loans WHERE loan_id BETWEEN 7 AND 7",
