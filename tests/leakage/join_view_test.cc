@@ -26,6 +26,14 @@ TEST(JoinViewTest, SearchIsIndependentOfTheData) {
       "JOIN (SELECT customer_id, count(*) AS n FROM sales GROUP BY 1 HAVING n < 3) ON id = customer_id");
 }
 
+TEST(JoinViewTest, KnownKeyJoinIsIndependentOfTheData) {
+  ExpectIndependentViews("known_key_join", "grouping of both sides",
+                         "WITH members AS (SELECT customer_id, customer_id || segment "
+                         "AS family FROM customers) "
+                         "SELECT sum(n) FROM members JOIN (SELECT family, count(*) AS n FROM sales JOIN "
+                         "members USING (customer_id) GROUP BY ALL HAVING n > 1) USING (family)");
+}
+
 TEST(JoinViewTest, BandJoinIsIndependentOfTheData) {
   ExpectIndependentViews("band_join", "sorted interval ends",
                          "SELECT count(*) FROM sales s WHERE EXISTS "

@@ -46,6 +46,14 @@ constexpr const char* kSmallJoin =
     "LEFT JOIN (SELECT currency, sum(notional_amount) AS total FROM trades WHERE currency <> 'JPY' GROUP BY "
     "ALL) b USING (currency)";
 
+// The office knows the keys of both sides under either policy. Some are NULL, and some have no match.
+constexpr const char* kRegisterGroups =
+    "WITH members AS (SELECT counterparty_id, sector, if(is_on_watch_list, NULL, parent_id) AS parent FROM "
+    "counterparties) "
+    "SELECT sector, count(*), count(total), sum(total) FROM members LEFT JOIN (SELECT parent, "
+    "sum(undrawn_amount) AS total FROM loans JOIN members USING (counterparty_id) "
+    "WHERE days_past_due > 90 GROUP BY ALL HAVING count(*) > 3) USING (parent) GROUP BY ALL";
+
 struct MethodCase {
   std::string method;
   std::string expected_step;  // in the plan of each query
@@ -86,6 +94,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         MethodCase{"index_join", "join on the", {kLookup}},
         MethodCase{"secondary_key_join", "join on the .* through permutations", {kRowLevelJoin}},
+        MethodCase{"known_key_join", "grouping of both sides", {kRegisterGroups}},
         MethodCase{"broadcast_join", "by a broadcast", {kSmallJoin}},
         MethodCase{"sort_join", "join by an oblivious sort", {kLookup, kRowLevelJoin, kSmallJoin}},
         MethodCase{"nested_loop_join", "by a nested loop", {kSmallJoin}},

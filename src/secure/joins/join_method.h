@@ -123,6 +123,7 @@ class JoinMethod {
 // Each returns null if its method does not apply, and emits no operation.
 std::unique_ptr<JoinMethod> PlanIndexJoin(const JoinRequest& request);
 std::unique_ptr<JoinMethod> PlanSecondaryKeyJoin(const JoinRequest& request);
+std::unique_ptr<JoinMethod> PlanKnownKeyJoin(const JoinRequest& request);
 std::unique_ptr<JoinMethod> PlanBroadcastJoin(const JoinRequest& request);
 std::unique_ptr<JoinMethod> PlanSearchJoin(const JoinRequest& request);
 std::unique_ptr<JoinMethod> PlanSortJoin(const JoinRequest& request);
@@ -139,6 +140,7 @@ struct JoinMethodEntry {
 inline constexpr std::array kJoinMethods = {
     JoinMethodEntry{"index_join", PlanIndexJoin},
     JoinMethodEntry{"secondary_key_join", PlanSecondaryKeyJoin},
+    JoinMethodEntry{"known_key_join", PlanKnownKeyJoin},
     JoinMethodEntry{"broadcast_join", PlanBroadcastJoin},
     JoinMethodEntry{"search_join", PlanSearchJoin},
     JoinMethodEntry{"sort_join", PlanSortJoin},

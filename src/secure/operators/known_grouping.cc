@@ -88,7 +88,9 @@ std::optional<SharedOwnerGrouping> ShareKnownGrouping(SecureContext& context,
   const Grouping target = MakeGrouping(builder, target_routing, partition_count);
 
   Block groups = MapRows(builder, {keys}, exchange.target, [&](const std::vector<ValueId>& values) {
-    const ValueId received = builder.AddExchange(take_cells(values.front()), cell_count);
+    const ValueId cells = take_cells(values.front());
+    const ValueId received =
+        builder.AddExchange(cells, cell_count, builder.FindKnowingParty(cells).has_value());
     return SliceRows(builder, target.TakeLast(target.Sort(received)), 0, exchange.target.row_count);
   });
   groups.is_valid.terms = {target_routing.is_group};
