@@ -77,13 +77,13 @@ TEST_F(LargePublicTableTest, AnswersEqualDuckDb) {
   const std::vector<std::string> queries = {
       "SELECT sector, count(*), sum(price) FROM securities GROUP BY 1 ORDER BY 1",
       "SELECT isin, price FROM securities ORDER BY price DESC LIMIT 3",
-      "SELECT s.sector, sum(quantity * price) FROM positions LEFT JOIN securities s USING (isin) GROUP BY 1 "
-      "ORDER BY 1",
-      "SELECT issuer, sum(quantity) FROM positions JOIN securities USING (isin) GROUP BY 1 ORDER BY 2 DESC, "
-      "1 LIMIT 5",
+      R"(SELECT s.sector, sum(quantity * price) FROM positions LEFT JOIN securities s USING (isin)
+         GROUP BY 1 ORDER BY 1)",
+      R"(SELECT issuer, sum(quantity) FROM positions JOIN securities USING (isin)
+         GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5)",
       "SELECT count(*) FROM securities s WHERE NOT EXISTS (FROM positions p WHERE p.isin = s.isin)",
-      "SELECT sum(price) FROM (SELECT isin FROM positions GROUP BY 1 HAVING sum(quantity) > 40) JOIN "
-      "securities USING (isin)",
+      R"(SELECT sum(price) FROM (SELECT isin FROM positions GROUP BY 1 HAVING sum(quantity) > 40)
+         JOIN securities USING (isin))",
       "SELECT count(*) FROM positions WHERE quantity * 100 > (SELECT max(price) FROM securities)"};
   const std::vector<SqlResult> results =
       RunSqlBatch(federation_, federation_.GetCatalog(), queries, {.partition_rows = 4096});

@@ -35,7 +35,7 @@ class SnapshotAppendTest : public testing::Test {
   Snapshot GetSnapshot() const { return federation_.GetSnapshots("a").at("sales"); }
 
   Snapshot AppendRows(const std::string& query, const DatesByColumn& replaced_dates = {},
-                      std::optional<Snapshot> base = {}) {
+                      const std::optional<Snapshot>& base = {}) {
     const std::filesystem::path path = directory_.GetPath() / "day.parquet";
     connection_.Execute(std::format("COPY ({}) TO {}", query, QuoteString(path.string())));
     federation_.AddSnapshot(
