@@ -93,12 +93,10 @@ std::string TranslateCatalogSyntax(const std::string& sql, const std::string& us
       index += 5;
     } else if (is_at(0, "information_schema") && is_at(1, ".")) {
       translated += kInformationSchema;
-    } else if (is_at(0, "'pg_catalog.pg_class'")) {  // as a regclass
+    } else if (is_at(0, "'pg_catalog.pg_class'") || (is_at(0, "'pg_class'") && is_at(3, "regclass"))) {
       translated += "1259";
     } else if (is_at(0, "'pg_catalog.pg_constraint'")) {
       translated += "2606";
-    } else if (is_at(0, "'pg_class'") && is_at(1, ":") && is_at(3, "regclass")) {
-      translated += "1259";
     } else if (is_at(0, "current_user") || is_at(0, "session_user")) {
       translated += QuoteString(user_name);
     } else {
