@@ -38,8 +38,9 @@ class IndexJoin final : public JoinMethod {
     };
     const bool is_aligned = std::ranges::all_of(request_.probe.blocks, is_in_first_space) &&
                             std::ranges::all_of(request_.build.blocks, is_in_first_space);
-    const Cost lookup =
-        EstimateSlotLookup(request_, index.GetShape(index.GetGroupSpace()).GetTotalRowCount());
+    Cost lookup = EstimateSlotLookup(request_, index.GetShape(index.GetGroupSpace()).GetTotalRowCount());
+    // A permutation that a computing party knows costs one word instead of two.
+    if (request_.context.GetBuilder().FindKnowingParty(index.GetGrouping().GetGroupEnds())) lookup.bytes /= 2;
     return {.cost = (is_aligned ? 0 : slots_.slot_count) * lookup,
             .pair_count = request_.CountPairs(slots_.slot_count),
             .keeps_probe_index = true};
