@@ -13,12 +13,6 @@ namespace {
 // Collecting rows needs no padding, unlike repartitioning them.
 constexpr size_t kMaxCollectedRows = size_t{1} << 20;
 
-// Orders constants by representation, so that NaN equals itself and 0.0 differs from -0.0.
-SqlValue GetComparableConstant(const SecretValue& value) {
-  const auto* real = std::get_if<double>(&*value.constant);
-  return real == nullptr ? *value.constant : SqlValue(BigInt(std::bit_cast<uint64_t>(*real)));
-}
-
 bool IsOneConstant(const std::vector<Block>& blocks, ColumnId column) {
   return IsConstantPerBlock(blocks, column) && GroupByConstants(blocks, {column}).size() == 1;
 }
@@ -85,6 +79,11 @@ Block MapBlocks(ProgramBuilder& builder, const std::vector<Block>& blocks, Shape
 }
 
 }  // namespace
+
+SqlValue GetComparableConstant(const SecretValue& value) {
+  const auto* real = std::get_if<double>(&*value.constant);
+  return real == nullptr ? *value.constant : SqlValue(BigInt(std::bit_cast<uint64_t>(*real)));
+}
 
 Block MakeEmptyBlock(const std::vector<PlanColumn>& columns) {
   Block block{.is_valid = kFalseCondition};

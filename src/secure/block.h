@@ -30,6 +30,9 @@ SecretValue MakeArithmeticValue(ValueId arithmetic, const SqlType& type, const R
 // The unsigned integer in the planes of the Boolean `bits`.
 SecretValue MakeUnsignedValue(const ProgramBuilder& builder, ValueId bits);
 
+// Orders constants by representation, so that NaN equals itself and 0.0 differs from -0.0.
+SqlValue GetComparableConstant(const SecretValue& value);
+
 size_t CountRows(const std::vector<Block>& blocks);
 // True if `column` is a constant in each of `blocks`, not necessarily the same.
 bool IsConstantPerBlock(const std::vector<Block>& blocks, ColumnId column);

@@ -189,7 +189,7 @@ class RecursionUnroller {
     if (analyzer_.GetPlacement(rows).placement != Placement::kLocal) return rows;
     for (const size_t key : indexes_) {
       if (!analyzer_.IsUnique(cte_.anchor, {cte_.anchor->columns[key].id})) continue;
-      const PlanPtr working_table = GroupRows(rows, {key});
+      PlanPtr working_table = GroupRows(rows, {key});
       const PlanPtr step = ApplyStep(working_table);
       if (!step || !analyzer_.IsUnique(step, {step->columns[key].id})) continue;
       const RowConstraints constraints = CollectRowConstraints(step);

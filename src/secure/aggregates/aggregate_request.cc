@@ -16,7 +16,8 @@ Alignment GetAlignment(const Block& block, const std::vector<ColumnId>& secret_c
   Alignment alignment{block.shape, {}};
   for (const ColumnId column : secret_columns) {
     const SecretValue& value = block.columns.at(column);
-    alignment.second.emplace_back(value.arithmetic, value.bits, value.not_null, value.constant,
+    alignment.second.emplace_back(value.arithmetic, value.bits, value.not_null,
+                                  value.constant ? std::optional(GetComparableConstant(value)) : std::nullopt,
                                   value.bounds.domain);
   }
   return alignment;

@@ -111,3 +111,7 @@ SELECT 1 + 2 AS three, 'text', NULL, DATE '2024-02-29' + INTERVAL 1 YEAR;
 -- query: cube_of_public_rows
 SELECT k a, k b, sum(k), avg(k), sum(k % 1000 * 0.5) FILTER (WHERE CASE WHEN -1 > k THEN k > k END)
 FROM (SELECT DISTINCT length(code) - 5 k FROM diagnoses) GROUP BY CUBE (1, 2) HAVING count(*) > 1;
+
+-- query: constant_nan_as_group
+SELECT x, patient_id, count(*)
+FROM (SELECT 'nan'::DOUBLE AS x, patient_id FROM (FROM visits ORDER BY site, visit_id LIMIT 9)) GROUP BY ALL;
