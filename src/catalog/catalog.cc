@@ -5,6 +5,10 @@
 
 namespace tercet {
 
+BigInt GetSmallTotalBound(const ColumnDefinition& column) {
+  return std::max<BigInt>(16 * GetTypeRange(column.type).GetMagnitude(), BigInt(1) << 56);
+}
+
 uint64_t RoundCountBound(uint64_t count) {
   constexpr uint64_t kMinimumBound = 256;
   constexpr int kSignificantBits = 4;

@@ -15,11 +15,16 @@ namespace tercet {
 inline constexpr uint64_t kFewValuesBound = 256;
 
 struct ColumnBounds {
-  uint64_t max_length = 0;      // bytes; VARCHAR only
-  bool has_few_values = false;  // at most kFewValuesBound distinct values, NULL included
+  uint64_t max_length = 0;       // bytes; VARCHAR only
+  bool has_few_values = false;   // at most kFewValuesBound distinct values, NULL included
+  bool has_small_total = false;  // the magnitudes of all values add up to at most GetSmallTotalBound
   // Exactly those values, if every organization may see the column (I3).
   std::optional<std::vector<SqlValue>> values;
 };
+
+// For an integer or DECIMAL column: 16 times the largest magnitude of its type, and at least 2^56, unscaled.
+// Real amounts stay far below it, and no 15 rows can reach it (journal/column_totals.md).
+BigInt GetSmallTotalBound(const ColumnDefinition& column);
 
 // The upper bounds that an owner publishes about one snapshot of its part of a table.
 struct Manifest {

@@ -186,8 +186,8 @@ std::string ComputePolicyHash(toml::table document, const Federation& federation
 }
 
 void CheckRootKeys(const TomlEntry& root) {
-  root.CheckKeys(
-      {"schema", "computing_parties", "recipients", "organizations", "tables", "size_disclosure", "limits"});
+  root.CheckKeys({"schema", "computing_parties", "recipients", "organizations", "tables", "size_disclosure",
+                  "limits", "network"});
 }
 
 // Completes `federation`, which has its organizations and the text of its schema.

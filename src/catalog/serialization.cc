@@ -11,6 +11,7 @@ namespace tercet {
 
 void to_json(nlohmann::json& json, const ColumnBounds& bounds) {
   json = {{"max_length", bounds.max_length}, {"has_few_values", bounds.has_few_values}};
+  if (bounds.has_small_total) json["has_small_total"] = true;
   if (!bounds.values) return;
   json["values"] = nlohmann::json::array();
   for (const SqlValue& value : *bounds.values) json["values"].push_back(SerializeValue(value));
@@ -19,6 +20,7 @@ void to_json(nlohmann::json& json, const ColumnBounds& bounds) {
 void from_json(const nlohmann::json& json, ColumnBounds& bounds) {
   json.at("max_length").get_to(bounds.max_length);
   json.at("has_few_values").get_to(bounds.has_few_values);
+  bounds.has_small_total = json.value("has_small_total", false);
   if (json.contains("values"))
     std::ranges::transform(json.at("values"), std::back_inserter(bounds.values.emplace()), DeserializeValue);
 }

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <chrono>
 #include <ranges>
 
 #include "common/error.h"
@@ -16,13 +17,14 @@
 namespace tercet {
 namespace {
 
-constexpr uint64_t kAssumedRowsPerKey = 100;
 constexpr size_t kAssumedDomainSize = 16;
+constexpr int kAssumedYear = 2025;
+constexpr int kMaxAssumedDays = 100'000;
 constexpr size_t kMaxCandidateCount = 8;
 // A cheaper query is not worth a change of the federation file.
 constexpr uint64_t kMinAdvisedBytes = 1'000'000;
 
-enum class DeclarationKind { kKey, kDomain, kUnique };
+enum class DeclarationKind { kKey, kDomain, kUnique, kDateRange };
 
 struct Candidate {
   DeclarationKind kind = DeclarationKind::kKey;
@@ -43,7 +45,7 @@ class CandidateFinder {
   explicit CandidateFinder(PlanAnalyzer& analyzer) : analyzer_(analyzer), catalog_(analyzer.GetCatalog()) {}
 
   void Visit(const PlanPtr& node) {
-    for (const ExpressionPtr& expression : GetExpressions(node->op)) CollectStrings(expression);
+    for (const ExpressionPtr& expression : GetExpressions(node->op)) CollectConstants(expression);
     if (const auto* aggregate = node->GetIf<Aggregate>())
       AddCandidates(node->inputs.front(), aggregate->groups, false);
     if (const auto* window = node->GetIf<Window>())
@@ -57,11 +59,16 @@ class CandidateFinder {
 
   std::set<Candidate> candidates;
   std::set<SqlValue> strings;  // the plan's constants
+  std::set<int> years;         // of its DATE constants
 
  private:
-  void CollectStrings(const ExpressionPtr& expression) {
+  void CollectConstants(const ExpressionPtr& expression) {
     if (expression->type == kVarcharType && !IsNull(expression->value)) strings.insert(expression->value);
-    for (const ExpressionPtr& argument : expression->arguments) CollectStrings(argument);
+    if (const auto* days = std::get_if<BigInt>(&expression->value);
+        days != nullptr && expression->type.kind == TypeKind::kDate && abs(*days) < kMaxAssumedDays)
+      years.insert(static_cast<int>(
+          std::chrono::year_month_day(std::chrono::sys_days(std::chrono::days(days->get_si()))).year()));
+    for (const ExpressionPtr& argument : expression->arguments) CollectConstants(argument);
   }
 
   bool HasFewValues(const std::string& table, size_t column) const {
@@ -77,7 +84,20 @@ class CandidateFinder {
     return key < table.keys.size() && manifest.key_bounds[key] < manifest.row_bound;
   }
 
+  // A month or a year of a date has few values only if the date has a range.
+  void AddDateRangeCandidates(const PlanPtr& input, const ExpressionPtr& key) {
+    for (const ColumnId column : IsColumn(key) ? ColumnSet() : GetColumns(key)) {
+      for (const auto& [table, indexes] : analyzer_.TraceOrigins(input, {column})) {
+        const ColumnDefinition& definition = catalog_.federation.tables.at(table).columns[indexes.front()];
+        if (definition.type.kind == TypeKind::kDate && !definition.range &&
+            !catalog_.GetDomain({table, indexes.front()}))
+          candidates.insert({DeclarationKind::kDateRange, table, indexes});
+      }
+    }
+  }
+
   void AddCandidates(const PlanPtr& input, const std::vector<ExpressionPtr>& keys, bool is_join_key) {
+    for (const ExpressionPtr& key : keys) AddDateRangeCandidates(input, key);
     std::map<std::string, std::set<size_t>> wide_columns;  // by table
     for (const ColumnId column : GetPlainColumns(keys)) {
       if (analyzer_.GetColumnBounds(input).at(column).domain) continue;
@@ -105,30 +125,33 @@ class CandidateFinder {
 };
 
 std::string FormatKeys(const TableDefinition& table, const std::vector<std::vector<size_t>>& keys) {
-  std::vector<std::vector<std::string>> names;
-  for (const std::vector<size_t>& key : keys) {
-    std::ranges::transform(key, std::back_inserter(names.emplace_back()),
-                           [&](size_t column) { return table.columns[column].name; });
-  }
-  return fmt::format("{}", names);
+  return fmt::format("{}", ListKeyNames(table, keys));
 }
 
-// Adds the declaration to `catalog`, with the metadata that it assumes. The domain includes `strings`, so
-// that the query's filters keep their effect.
-DeclarationAdvice Declare(const Candidate& candidate, std::set<SqlValue> strings, Catalog& catalog) {
+// Adds the declaration to `catalog`, with the metadata that it assumes. The domain includes `strings` and the
+// range `years`, so that the query's filters keep their effect.
+DeclarationAdvice Declare(const Candidate& candidate, std::set<SqlValue> strings, std::set<int> years,
+                          Catalog& catalog) {
   TableDefinition& table = catalog.federation.tables.at(candidate.table);
   if (candidate.kind == DeclarationKind::kUnique) {
     table.unique_keys.push_back(candidate.columns);
     return {table.name, "unique = " + FormatKeys(table, table.unique_keys), "no two rows have the same key"};
   }
   if (candidate.kind == DeclarationKind::kKey) {
-    table.keys.push_back(candidate.columns);
-    for (auto& [owner, manifest] : catalog.manifests.at(table.name))
-      manifest.key_bounds.push_back(RoundCountBound(manifest.row_bound / kAssumedRowsPerKey));
+    DeclareKey(catalog, table.name, candidate.columns, kAssumedRowsPerKey);
     return {table.name, "keys = " + FormatKeys(table, table.keys),
-            fmt::format("there are {} rows per key", kAssumedRowsPerKey)};
+            fmt::format("there are {} rows per key", kAssumedRowsPerKey), 0, candidate.columns};
   }
   ColumnDefinition& column = table.columns[candidate.columns.front()];
+  if (candidate.kind == DeclarationKind::kDateRange) {
+    if (years.empty()) years = {kAssumedYear};
+    const auto count_days = [](int year) {
+      return BigInt(std::chrono::sys_days(std::chrono::year(year) / 1 / 1).time_since_epoch().count());
+    };
+    column.range = Range{count_days(*years.begin()), count_days(*years.rbegin() + 1) - 1};
+    return {table.name, fmt::format("ranges.{} = [FIRST_DATE, LAST_DATE]", column.name),
+            fmt::format("the selected dates lie in the years {} to {}", *years.begin(), *years.rbegin())};
+  }
   for (size_t index = 0; strings.size() < kAssumedDomainSize; ++index) strings.insert(std::to_string(index));
   column.domain_values.emplace(strings.begin(), strings.end());
   return {table.name, fmt::format("domains.{} = [...]", column.name),
@@ -144,6 +167,24 @@ bool HasSnapshots(const Catalog& catalog, const PlanPtr& plan) {
 }
 
 }  // namespace
+
+std::vector<std::vector<std::string>> ListKeyNames(const TableDefinition& table,
+                                                   const std::vector<std::vector<size_t>>& keys) {
+  std::vector<std::vector<std::string>> names;
+  for (const std::vector<size_t>& key : keys) {
+    std::ranges::transform(key, std::back_inserter(names.emplace_back()),
+                           [&](size_t column) { return table.columns[column].name; });
+  }
+  return names;
+}
+
+void DeclareKey(Catalog& catalog, const std::string& table, const std::vector<size_t>& columns,
+                double rows_per_key) {
+  catalog.federation.tables.at(table).keys.push_back(columns);
+  for (auto& [owner, manifest] : catalog.manifests.at(table))
+    manifest.key_bounds.push_back(
+        RoundCountBound(static_cast<uint64_t>(static_cast<double>(manifest.row_bound) / rows_per_key)));
+}
 
 std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const QueryText& query,
                                                   const QueryPlan& plan, const CompileOptions& options) {
@@ -162,7 +203,7 @@ std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const 
   for (const Candidate& candidate : finder.candidates | std::views::take(kMaxCandidateCount)) {
     if (!catalog.federation.tables.contains(candidate.table)) continue;  // a publisher's copy
     Catalog declared = catalog;
-    DeclarationAdvice entry = Declare(candidate, finder.strings, declared);
+    DeclarationAdvice entry = Declare(candidate, finder.strings, finder.years, declared);
     const QueryPlan result = CompileBatch(declared, {query}, options).queries.front();
     entry.bytes = result.cost.bytes;
     if (!result.refusal && (plan.refusal || entry.bytes <= plan.cost.bytes / 10 * 9))

@@ -159,7 +159,7 @@ std::string FormatPlanJson(const Catalog& catalog, const BatchPlan& plan, const 
                   {"operators", ConvertOperators(query)},
                   {"disclosures", query.disclosures},
                   {"advice", Json::array()}});
-    for (const auto& [table, line, assumption, bytes] : GetAdvice(advice, query)) {
+    for (const auto& [table, line, assumption, bytes, key] : GetAdvice(advice, query)) {
       entry["advice"].push_back(
           {{"table", table}, {"line", line}, {"assumption", assumption}, {"bytes", bytes}});
     }

@@ -42,6 +42,7 @@ struct AddSnapshotRequest {
   std::string business_date;  // YYYY-MM-DD, or empty
 
   bool KeepsRows() const { return is_append || !replaced_dates.empty(); }
+  bool hides_small_totals = false;
 };
 
 struct SnapshotInfo {

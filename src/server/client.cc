@@ -24,8 +24,8 @@ constexpr std::chrono::milliseconds kMinCallTimeout{8000};
 Manifest MakePinnedManifest(const TableDefinition& table, const AddSnapshotRequest& request) {
   Manifest manifest{request.min_row_bound, std::vector(table.keys.size(), request.min_key_bound)};
   for (const ColumnDefinition& column : table.columns) {
-    manifest.columns.push_back(
-        {column.type.kind == TypeKind::kVarchar ? request.min_string_length : 0, !request.hides_few_values});
+    manifest.columns.push_back({column.type.kind == TypeKind::kVarchar ? request.min_string_length : 0,
+                                !request.hides_few_values, !request.hides_small_totals});
   }
   return manifest;
 }

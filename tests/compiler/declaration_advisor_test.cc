@@ -23,6 +23,13 @@ std::string Explain(const Catalog& catalog, const std::string& sql) {
                         {{query.name, AdviseDeclarations(catalog, query, plan.queries.front(), options)}});
 }
 
+TEST(DeclarationAdvisorTest, AdvisesRangeOfGroupedDate) {
+  EXPECT_THAT(Explain(MakeLargeCatalog(),
+                      "SELECT year(origination_date), sector, count(*) FROM loans "
+                      "JOIN counterparties USING (counterparty_id) GROUP BY ALL"),
+              HasSubstr("ranges.origination_date = "));
+}
+
 TEST(DeclarationAdvisorTest, AdvisesMissingKey) {
   Catalog catalog = MakeLargeCatalog();
   catalog.federation.tables.at("loans").keys.clear();

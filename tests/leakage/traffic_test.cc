@@ -40,7 +40,7 @@ std::vector<QueryText> MakeQueries(char bound) {
 void ExpectEachClassAtItsRecipients(const BatchTraffic& traffic, Policy policy) {
   for (const char* kind : {"west to north, shares", ", round 0", ", key", "to auditor, output_shares"})
     EXPECT_THAT(traffic.sizes, Contains(HasSubstr(kind)));
-  for (const char* type : {"\"snapshot\"", "\"approval\"", "\"batch\"", "\"output\""})
+  for (const char* type : {"\"delivery\"", "\"approval\"", "\"batch\"", "\"output\""})
     EXPECT_THAT(traffic.records, Contains(HasSubstr(type)));
   EXPECT_THAT(traffic.sizes, Not(Contains(ContainsRegex("to (office|north|south|west), output_shares"))));
   EXPECT_THAT(traffic.sizes, Not(Contains(ContainsRegex("to (west|auditor), shares"))));

@@ -1,13 +1,20 @@
+#include <spdlog/fmt/ranges.h>
+
 #include <iostream>
 
 #include "catalog/publisher_copy.h"
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
+#include "common/files.h"
+#include "common/text_table.h"
+#include "compiler/batch_advisor.h"
+#include "compiler/declaration_advisor.h"
 #include "compiler/size_statistics.h"
 #include "plan/public_database.h"
 #include "plan/sql_printer.h"
 #include "server/explanation.h"
 #include "server/manifest_file.h"
+#include "server/request_validation.h"
 #include "server/template_parser.h"
 
 namespace tercet {
@@ -23,6 +30,8 @@ struct ExplainOptions {
   std::filesystem::path federation_path;
   std::filesystem::path manifest_path;
   std::filesystem::path saved_manifest_path;
+  std::filesystem::path advised_federation_path;
+  bool measures_keys = false;
   bool omits_advice = false;
   bool lists_size_statistics = false;
 };
@@ -59,9 +68,50 @@ nlohmann::json DescribeSizeStatistics(Catalog catalog, const std::vector<QueryTe
   return statistics;
 }
 
+// On the parts of the user's own organization.
+std::vector<std::optional<double>> MeasureRowsPerKey(Client& client, const Catalog& catalog,
+                                                     const std::vector<KeyOrigin>& keys) {
+  std::vector<QueryText> queries;
+  for (const auto& [table, columns] : keys) {
+    std::vector<std::string> names = ListKeyNames(catalog.federation.tables.at(table), {columns}).front();
+    std::ranges::transform(names, names.begin(), QuoteIdentifier);
+    queries.push_back(
+        {table, fmt::format("SELECT DISTINCT {} FROM {}", fmt::join(names, ", "), QuoteIdentifier(table))});
+  }
+  const std::vector<std::vector<SizeBoundInfo>> bounds = client.DescribeSizeBounds(queries);
+  std::vector<std::optional<double>> rows_per_key(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (bounds.at(index).empty()) continue;
+    const uint64_t row_bound = catalog.manifests.at(keys[index].table).at(client.GetOrganization()).row_bound;
+    const uint64_t key_bound = std::ranges::max(bounds[index], {}, &SizeBoundInfo::bound).bound;
+    rows_per_key[index] = std::max(static_cast<double>(row_bound) / static_cast<double>(key_bound), 1.0);
+  }
+  return rows_per_key;
+}
+
+void WriteAdvisedFederation(const ExplainOptions& options, const std::vector<QueryText>& queries) {
+  ValidateQueries(queries);
+  const Catalog catalog = LoadCatalog(options);
+  const BatchAdvice advice = AdviseBatchKeys(
+      catalog, queries, {.recipient = ResolveRecipient(catalog.federation, options.recipient)},
+      [&](const std::vector<KeyOrigin>& keys) {
+        return options.measures_keys ? MeasureRowsPerKey(*options.client.MakeClient(), catalog, keys)
+                                     : std::vector<std::optional<double>>(keys.size());
+      });
+  WriteFileAtomically(std::filesystem::absolute(options.advised_federation_path),
+                      ReplaceDeclaredKeys(catalog.federation.policy_text, advice.keys));
+  for (const std::string& reason : advice.reasons)
+    std::cout << "added the key " << EscapeControlCharacters(reason) << '\n';
+  if (advice.reasons.empty()) std::cout << "no further key saves a tenth of a query's bytes\n";
+}
+
 void RunExplain(const ExplainOptions& options) {
   const std::vector<QueryText> queries =
       BindExampleArguments(ReadQueryFiles(options.query_paths), options.arguments);
+  if (!options.advised_federation_path.empty()) {
+    WriteAdvisedFederation(options, queries);
+    return;
+  }
   if (options.lists_size_statistics) {
     std::cout << FormatJson(DescribeSizeStatistics(AddPublisherCopies(LoadCatalog(options)), queries));
     return;
@@ -102,6 +152,17 @@ void AddExplainCommand(CLI::App& app) {
           ->needs(federation)
           ->excludes("--snapshot", "--save-manifests");
   federation->needs(manifests);
+  CLI::Option* adoption =
+      command
+          .add_option("--adopt-advice", options.advised_federation_path,
+                      "Instead, write the federation file with the advised keys of all queries")
+          ->type_name("FILE")
+          ->excludes("--size-statistics");
+  command
+      .add_flag("--measure-keys", options.measures_keys,
+                "For an owner: count those keys in its own snapshots, without publishing")
+      ->needs(adoption)
+      ->excludes(manifests);
 }
 
 }  // namespace tercet

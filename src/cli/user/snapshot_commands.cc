@@ -61,6 +61,13 @@ std::string FormatManifest(const TableDefinition& table, const Manifest& manifes
     }
     if (manifest.columns.at(index).has_few_values)
       bounds.rows.push_back({"distinct values of " + column.name, std::to_string(kFewValuesBound)});
+    if (!manifest.columns.at(index).has_small_total) continue;
+    const BigInt implied_total =
+        column.range.value_or(GetTypeRange(column.type)).GetMagnitude() * manifest.row_bound;
+    if (const BigInt total = GetSmallTotalBound(column); total < implied_total)
+      bounds.rows.push_back(
+          {"total magnitude of " + column.name,
+           std::format("{:.1e}", BigInt(total / GetPowerOfTen(column.type.scale)).get_d())});
   }
   return FormatTextTable(bounds);
 }
@@ -269,6 +276,8 @@ void AddAddCommand(CLI::App& parent) {
       .add_option("--min-string-length", options.request.min_string_length,
                   "Publish at least this length for every VARCHAR column")
       ->type_name("BYTES");
+  command.add_flag("--hide-small-totals", options.request.hides_small_totals,
+                   "Do not publish bounds on the totals of numeric columns");
   command.add_flag("--hide-few-values", options.request.hides_few_values,
                    "Do not publish which columns have few distinct values");
   command.add_flag("--dry-run", options.request.is_dry_run,

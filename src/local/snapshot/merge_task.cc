@@ -40,7 +40,10 @@ void SummarizeValues(ColumnSummary& summary, const ColumnVector& column, const S
     summary.max_length =
         std::max<uint64_t>(summary.max_length, column.strings.GetString(static_cast<int64_t>(code)).size());
   if (!column.HasStrings()) {
-    for (const int64_t value : column.values) ExtendRange(summary.range, {value, value});
+    for (const int64_t value : column.values) {
+      ExtendRange(summary.range, {value, value});
+      summary.magnitude_sum += std::abs(static_cast<double>(value));
+    }
   }
   // A direct-mapped cache of the values that `summary` has. No entry starts with a value that belongs to it.
   constexpr size_t kCacheSize = 4093;

@@ -50,6 +50,8 @@ struct ColumnSummary {
   // Of TableRules::published_columns: the JSON text of values of rows that are not deleted. It has all of
   // them if it is as large as `value_hashes`.
   std::set<std::string> values;
+  // Of a column of an exact type within int64_t. Its relative error is below 10^-6.
+  double magnitude_sum = 0;
 };
 
 // Only `manifest` may leave the owner's organization, unless the table is public.

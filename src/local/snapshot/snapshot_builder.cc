@@ -90,6 +90,7 @@ void RaiseBounds(Manifest& manifest, const Manifest& floor) {
   for (size_t i = 0; i < std::min(manifest.columns.size(), floor.columns.size()); ++i) {
     manifest.columns[i].max_length = std::max(manifest.columns[i].max_length, floor.columns[i].max_length);
     manifest.columns[i].has_few_values &= floor.columns[i].has_few_values;
+    manifest.columns[i].has_small_total &= floor.columns[i].has_small_total;
   }
 }
 
@@ -101,6 +102,13 @@ uint64_t GetMaxLength(const TableRules& rules, size_t column, const ColumnSummar
   return rules.domains.contains(column) ? rules.domains.at(column).max_length : summary.max_length;
 }
 
+bool HasSmallTotal(const ColumnDefinition& column, const ColumnSummary& summary) {
+  constexpr double kRoundingMargin = 1.001;
+  return (column.type.kind == TypeKind::kInteger || column.type.kind == TypeKind::kDecimal) &&
+         !ColumnVector(column.type).HasStrings() &&
+         summary.magnitude_sum * kRoundingMargin <= GetSmallTotalBound(column).get_d();
+}
+
 Manifest BuildManifest(const TableRules& rules, const Snapshot& snapshot, const ManifestFloors& floors) {
   Manifest manifest{.row_bound = RoundCountBound(CountSnapshotRows(snapshot))};
   std::ranges::transform(snapshot.key_counts, std::back_inserter(manifest.key_bounds), RoundCountBound);
@@ -109,7 +117,8 @@ Manifest BuildManifest(const TableRules& rules, const Snapshot& snapshot, const 
     const bool is_string = rules.table.columns[column].type.kind == TypeKind::kVarchar;
     manifest.columns.push_back(
         {.max_length = is_string ? RoundLengthBound(GetMaxLength(rules, column, summary)) : 0,
-         .has_few_values = summary.value_hashes.size() <= kFewValuesBound});
+         .has_few_values = summary.value_hashes.size() <= kFewValuesBound,
+         .has_small_total = HasSmallTotal(rules.table.columns[column], summary)});
     if (!rules.published_columns.contains(column) || !manifest.columns.back().has_few_values ||
         summary.values.size() != summary.value_hashes.size())
       continue;

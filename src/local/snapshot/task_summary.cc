@@ -13,6 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskSummary, segments, columns, fingerprint_c
 
 void MergeColumnSummary(ColumnSummary& target, const ColumnSummary& source) {
   target.max_length = std::max(target.max_length, source.max_length);
+  target.magnitude_sum += source.magnitude_sum;
   ExtendRange(target.range, source.range);
   for (const uint64_t hash : source.value_hashes) {
     if (target.value_hashes.size() <= kFewValuesBound) target.value_hashes.insert(hash);

@@ -62,7 +62,23 @@ class MagnitudeSummer {
     return sums_[{plan, column}] = std::min(by_rows, SumFromInputs(plan, column).value_or(by_rows));
   }
 
+  std::optional<BigInt> SumManifests(const PlanPtr& plan, const Scan& scan, ColumnId column) {
+    const TableDefinition& table = analyzer_.GetCatalog().federation.tables.at(scan.table);
+    if (table.is_public) return std::nullopt;
+    const size_t index = scan.column_indexes[&FindColumn(plan, column) - plan->columns.data()];
+    const BigInt magnitude = analyzer_.GetColumnBounds(plan).at(column).range.GetMagnitude();
+    BigInt total = 0;
+    for (const auto& [owner, manifest] : analyzer_.GetCatalog().manifests.at(scan.table)) {
+      const BigInt by_rows = magnitude * manifest.row_bound;
+      total += manifest.columns[index].has_small_total
+                   ? std::min(by_rows, GetSmallTotalBound(table.columns[index]))
+                   : by_rows;
+    }
+    return total;
+  }
+
   std::optional<BigInt> SumFromInputs(const PlanPtr& plan, ColumnId column) {
+    if (const auto* scan = plan->GetIf<Scan>()) return SumManifests(plan, *scan, column);
     if (plan->inputs.empty()) return std::nullopt;
     const PlanPtr& input = plan->inputs.front();
     const size_t index = &FindColumn(plan, column) - plan->columns.data();

@@ -6,7 +6,6 @@
 #include "server/request_validation.h"
 
 namespace tercet {
-namespace {
 
 bool IsValidSnapshot(const Federation& federation, const LoggedSnapshot& snapshot) {
   const SnapshotRecord& record = *snapshot.record;
@@ -23,8 +22,6 @@ bool IsValidSnapshot(const Federation& federation, const LoggedSnapshot& snapsho
   return !record.IsPublic() && record.manifest.key_bounds.size() == table.keys.size() &&
          record.manifest.columns.size() <= table.columns.size();
 }
-
-}  // namespace
 
 SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides,
                                 const std::string& business_date) {

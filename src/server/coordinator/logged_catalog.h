@@ -7,6 +7,9 @@
 
 namespace tercet {
 
+// True if the policy lets the author publish `snapshot`, and its metadata fits the table.
+bool IsValidSnapshot(const Federation& federation, const LoggedSnapshot& snapshot);
+
 // The latest version of each table part, replaced by `overrides`. Throws UserError if an override is invalid.
 SnapshotVersions SelectVersions(const CoordinatorContext& context, const SnapshotVersions& overrides = {},
                                 const std::string& business_date = "");

@@ -21,33 +21,39 @@ namespace {
 constexpr int64_t kMeasurementTimeoutSeconds = 1800;
 constexpr std::chrono::milliseconds kWatchdogInterval{200};
 
-// By table: the newest public snapshot in the entries up to `log_index`. The log keeps dropped ones too.
-SnapshotVersions SelectPublicVersions(const LogState& state, const Federation& federation,
-                                      uint64_t log_index) {
+// The newest snapshots in the entries up to `log_index` of all table parts but this organization's private
+// ones. The log keeps the metadata of dropped snapshots too.
+SnapshotVersions SelectApprovedVersions(const CoordinatorContext& context, const LogState& state,
+                                        uint64_t log_index) {
   SnapshotVersions versions;
   for (const auto& [version, snapshot] : state.GetSnapshots()) {
-    const auto table = federation.tables.find(snapshot.record->table);
-    if (snapshot.log_index <= log_index && snapshot.record->IsPublic() && table != federation.tables.end() &&
-        snapshot.owner == table->second.publisher && snapshot.policy_hashes.contains(federation.policy_hash))
-      versions[table->first][snapshot.owner] = version;
+    if (snapshot.log_index <= log_index &&
+        (snapshot.owner != context.organization || snapshot.record->IsPublic()) &&
+        snapshot.policy_hashes.contains(context.federation.policy_hash) &&
+        IsValidSnapshot(context.federation, snapshot))
+      versions[snapshot.record->table][snapshot.owner] = version;
   }
   return versions;
 }
 
-// The current manifests, with the public tables that the owner saw when it approved. A publisher therefore
-// cannot choose what later measurements count. A late owner's part is assumed to resemble another one.
+// This organization's manifests among `versions`, with the public tables and the other manifests that it saw
+// when it approved. No other organization can therefore choose what later measurements count. A late owner's
+// part is assumed to be large.
 CatalogContent LoadListingCatalog(const CoordinatorContext& context, const SnapshotVersions& versions,
-                                  SnapshotVersions public_versions) {
-  for (const auto& [table, parts] : versions) {
-    if (!context.federation.tables.at(table).is_public) public_versions[table] = parts;
+                                  SnapshotVersions approved_versions) {
+  for (const auto& [table, version] : SelectOwnerVersions(versions, context.organization)) {
+    if (!context.federation.tables.at(table).is_public)
+      approved_versions[table][context.organization] = version;
   }
-  CatalogContent content = LoadCatalogContent(context, public_versions);
+  CatalogContent content = LoadCatalogContent(context, approved_versions);
   constexpr uint64_t kAssumedRowCount = 1 << 24;
   constexpr uint64_t kAssumedStringLength = 16;
   for (const auto& [name, table] : context.federation.tables) {
     Manifest assumed{kAssumedRowCount, std::vector(table.keys.size(), kAssumedRowCount),
                      std::vector(table.columns.size(), ColumnBounds{.max_length = kAssumedStringLength})};
-    if (content.manifests.contains(name)) assumed = content.manifests.at(name).begin()->second;
+    for (size_t column = 0; content.manifests.contains(name) && column < assumed.columns.size(); ++column)
+      assumed.columns[column].has_few_values =
+          content.manifests.at(name).begin()->second.columns.at(column).has_few_values;
     for (const std::string& owner : table.owners) content.manifests[name].emplace(owner, assumed);
   }
   return content;
@@ -215,8 +221,7 @@ void SizePublisher::PublishBounds() {
   SizeRecord record;
   const SnapshotVersions versions = SelectVersions(context_);
   record.versions = SelectOwnerVersions(versions, owner);
-  std::map<SnapshotVersions, std::set<std::string>> texts;  // by the public snapshots at their approval
-  std::vector<Manifest> manifests;
+  std::map<SnapshotVersions, std::set<std::string>> texts;  // by SelectApprovedVersions
   uint64_t approval_index = 0;
   context_.log.ReadState([&](const LogState& state) {
     std::map<uint64_t, std::set<std::string>> texts_by_index;
@@ -226,21 +231,19 @@ void SizePublisher::PublishBounds() {
       if (!approval->query.sql.empty()) texts_by_index[approval->base_index].insert(approval->query.sql);
     }
     for (auto& [log_index, group] : texts_by_index)
-      texts[SelectPublicVersions(state, context_.federation, log_index)].merge(group);
-    for (const auto& [part_owner, version] : versions | std::views::values | std::views::join)
-      manifests.push_back(state.GetSnapshots().at(version).record->manifest);
+      texts[SelectApprovedVersions(context_, state, log_index)].merge(group);
     record.base_index = state.GetIndex();
   });
-  std::string state_text = nlohmann::json::array({record.versions, texts, manifests, approval_index}).dump();
+  std::string state_text = nlohmann::json::array({record.versions, texts, approval_index}).dump();
   if (approval_index == 0 || state_text == published_state_) return;
 
   SizeBounds published = context_.log.ReadState(
       [&](const LogState& state) { return state.GetSizeRecords().SelectBounds(versions, state.GetIndex()); });
   const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
-  for (const auto& [public_versions, group] : texts) {
+  for (const auto& [approved_versions, group] : texts) {
     std::set<std::string> queries;
     for (const std::string& sql : group) queries.insert(BindBusinessDate(sql, snapshots));
-    const CatalogContent content = LoadListingCatalog(context_, versions, public_versions);
+    const CatalogContent content = LoadListingCatalog(context_, versions, approved_versions);
     const std::vector<OwnStatistic> statistics = ListOwnStatistics(content, versions, queries);
     MeasureBounds(content, versions, statistics);
     for (const OwnStatistic& statistic : statistics) {
@@ -266,7 +269,7 @@ std::vector<std::vector<SizeBoundInfo>> SizePublisher::DescribeBounds(const std:
   const SnapshotVersions versions = SelectVersions(context_);
   const CatalogContent content =
       LoadListingCatalog(context_, versions, context_.log.ReadState([&](const LogState& state) {
-        return SelectPublicVersions(state, context_.federation, state.GetIndex());
+        return SelectApprovedVersions(context_, state, state.GetIndex());
       }));
   const std::map<uint64_t, LoggedSnapshot> snapshots = ListReadableSnapshots();
   std::vector<std::string> texts;

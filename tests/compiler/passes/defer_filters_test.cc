@@ -6,7 +6,8 @@ namespace tercet {
 namespace {
 
 const std::string kRatios =
-    "(SELECT patient_id FROM visits GROUP BY patient_id HAVING sum(days) / count(*) > 2)";
+    "(SELECT patient_id FROM visits GROUP BY patient_id HAVING sum(days) / count(*) * 0.1 > sum(cost) / "
+    "count(cost))";
 
 TEST(DeferFiltersTest, ComparesRatioAfterJoinWithFewerRows) {
   const std::string sql = "SELECT count(*) FROM " + kRatios + " JOIN patients USING (patient_id)";

@@ -33,8 +33,10 @@ std::set<std::string> ListRandomizedStages(const Program& program) {
 void AddRecordLines(const Statement& statement, std::set<std::string>& lines) {
   const nlohmann::json record = nlohmann::json::parse(statement.text);
   const nlohmann::json& body = record.at("body");
-  for (nlohmann::json part :
-       record.at("type") == "output" ? body.at("outputs") : nlohmann::json::array({body})) {
+  nlohmann::json parts = nlohmann::json::array({body});
+  if (record.at("type") == "output") parts = body.at("outputs");
+  if (record.at("type") == "delivery") parts = body.at("snapshots");
+  for (nlohmann::json& part : parts) {
     for (const char* field :
          {"snapshot_id", "batch_id", "request_hash", "versions", "base_index", "attempt_id", "rounds"})
       part.erase(field);
