@@ -37,8 +37,8 @@ void AddRecordLines(const Statement& statement, std::set<std::string>& lines) {
   if (record.at("type") == "output") parts = body.at("outputs");
   if (record.at("type") == "delivery") parts = body.at("snapshots");
   for (nlohmann::json& part : parts) {
-    for (const char* field :
-         {"snapshot_id", "batch_id", "request_hash", "versions", "base_index", "attempt_id", "rounds"})
+    for (const char* field : {"snapshot_id", "batch_id", "request_hash", "versions", "base_index",
+                              "attempt_id", "rounds", "fingerprint_seed"})
       part.erase(field);
     lines.insert(std::format("{} {} {}", statement.author, record.at("type").dump(), part.dump()));
   }
