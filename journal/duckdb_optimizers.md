@@ -19,7 +19,7 @@ relative to the first list, in three alternating rounds. The machine was loaded:
 | Without `filter_pushdown` | 1, 1, 1 | 46, 53, 46 | 0.90, 1.04, 1.10 | 1.03, 1.01, 0.94 | Kept |
 | Without `build_side_probe_side` | 48, 44, 29 | 124, 121, 112 | 0.91, 1.10, 1.04 | 0.93, 1.02, 0.96 | Kept |
 | Without `top_n` | 91, 77, 61 | 341, 357, 378 | 0.89, 1.12, 0.93 | 0.95, 1.03, 1.02 | Kept |
-| Without `expression_rewriter` | 70, 62, 53 | 58, 59, 57 | 1.02, 1.14, 1.18 | 0.93, 1.00, 0.96 | Kept, for `nightly` |
+| Without `expression_rewriter` | 70, 62, 53 | 58, 59, 57 | 1.02, 1.14, 1.18 | 0.93, 1.00, 0.96 | Removed: wrong rows, see below |
 | Without `column_lifetime` | 270, 281, 259 | 246, 273, 330 | 0.80, 1.04, 0.95 | 0.97, 1.01, 0.92 | Removed |
 | With statistics and compressed materialization | | | 0.77, 1.00, 0.92 | 0.91, 1.08, 0.96 | Off: wrong parts of infinite dates |
 | With `common_subexpressions` | | | 0.75, 0.95, 0.93 | 0.95, 1.00, 0.94 | Off: within the noise |
@@ -33,6 +33,7 @@ From DuckDB's tracker, and its commits from 1.5.1 to 1.5.6.
 | --- | --- | --- |
 | A streaming window over `UNION ALL` repeats rows (issue 25995) | Yes, with every optimizer off: 9 rows for 6 | The printer always writes a `PARTITION BY` |
 | Statistics claim that `month` of an infinite date is not NULL (pull request 23254) | Yes. It also caused DuckDB's own `arg_min(quarter(d), d)` to differ from ours | Statistics are off |
+| `expression_rewriter` mistranslates comparisons of `date_trunc` with a constant: `date_trunc('month', d) <> DATE '2026-01-31'` keeps NULL dates | Yes. We found it by evaluating 3,258 predicates on boundary values, as outputs and as filters: 292 results differed | It is off. With the four kept optimizers, none differs |
 | Semi and anti joins with a residual predicate (issue 23932, pull request 24765) | No: 10,590 joins of six types equalled SQLite's, with and without the first list | |
 | A spilled hash join drops rows (issue 25702) | No, it needs `join_filter_pushdown` | |
 | Top-N on struct keys (issue 21623) | No, structs are refused | |

@@ -126,7 +126,7 @@ std::vector<std::string> ListOptimizers(DuckDbConnection& connection) {
 }  // namespace
 
 std::vector<std::string> ListAllowedOptimizers() {
-  return {"unused_columns", "expression_rewriter", "filter_pushdown", "build_side_probe_side", "top_n"};
+  return {"unused_columns", "filter_pushdown", "build_side_probe_side", "top_n"};
 }
 
 DuckDbError::DuckDbError(const std::string& message)

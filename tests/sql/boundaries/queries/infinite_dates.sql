@@ -25,3 +25,10 @@ FROM events GROUP BY account;
 
 -- query: parts_in_window
 SELECT id, rank() OVER (ORDER BY month(d)), count(*) OVER (PARTITION BY quarter(d)) FROM events;
+
+-- query: truncation_against_constants
+SELECT count(*) FILTER (WHERE date_trunc('month', ts) <> DATE '2026-01-31'),
+       count(*) FILTER (WHERE date_trunc('hour', d) = DATE '2026-08-01'),
+       count(*) FILTER (WHERE date_trunc('year', ts) <= DATE 'infinity'),
+       count(*) FILTER (WHERE ts::DATE = DATE 'infinity')
+FROM events;
