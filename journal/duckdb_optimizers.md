@@ -25,6 +25,9 @@ relative to the first list, in three alternating rounds. The machine was loaded:
 | With `common_subexpressions` | | | 0.75, 0.95, 0.93 | 0.95, 1.00, 0.94 | Off: within the noise |
 | The former set | | | 0.74, 1.06, 0.90 | 1.02, 1.06, 1.01 | |
 
+Removing `expression_rewriter` and `column_lifetime`, together with a separate scan for each hybrid key list, took the largest bank from 23.4 to 26.0 CPU seconds on `nightly`,
+and from 20.1 to 20.9 on `credit` (one concurrent pair each, with other changes between the two builds).
+
 ## Further defects
 
 From DuckDB's tracker, and its commits from 1.5.1 to 1.5.6.
