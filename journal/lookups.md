@@ -29,6 +29,7 @@ changed. Compaction between operators landed in between, and had by itself taken
 | --- | --- | --- | --- |
 | `search_join` | insurance 11; payments 12, 14, 16 | 25.2; 31.6, 32.9, 32.7 | 1.9; 5.6, 3.9, 3.0 |
 | `fetch_columns_late` | credit 20; payments 15 | 67.9; 39.3 | 35.2; 19.9 |
+| `IN` with a top-k as an inner join, measured alone | premiums by line of the 20 largest holders, default sizes | 18.0 | 6.1 |
 | `push_lookups` | insurance 9 | 84.6 | 44.5 |
 | Both passes | credit 6; insurance 13 | 76.4; 27.9 | 22.2; 3.6 |
 | `enumerate_attributes` | payments 23 | 56.9 | 6.8 |

@@ -13,7 +13,7 @@ Insurance 28 rolls a register up to its ultimate parents, and was refused, altho
 | **Nested unrolling**, R(i + 1) = anchor UNION step(R(i)) | Linear; works across owners; bounds follow from the existing analysis | A depth limit; a second chain to check it |
 
 A union has no key, so the roll-up would join many-to-many. Assuming a key and checking it at run time would fail valid closure tables. The importer
-proves the key by induction for the two usual forms, and states it with a grouping that changes no row.
+proves the key by induction for the two usual forms, and states it with a grouping or a row number that changes no row.
 
 ## What failed
 

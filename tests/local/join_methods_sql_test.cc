@@ -164,6 +164,8 @@ TEST_F(JoinMethodSqlTest, SearchMatchesDuckDb) {
       "SELECT w.*, total FROM " + winners +
           " JOIN (SELECT patient_id AS id, sum(dose) AS total FROM prescriptions GROUP BY id) ON id IS NOT "
           "DISTINCT FROM patient_id",
+      "SELECT drug, sum(dose) FROM prescriptions WHERE patient_id IN "
+      "(SELECT patient_id FROM visits GROUP BY 1 ORDER BY sum(cost) DESC LIMIT 3) GROUP BY 1",
       "SELECT drug, sum(dose * days) FROM " + winners +
           " JOIN prescriptions USING (patient_id) GROUP BY drug",
       "SELECT w.* FROM " + winners +

@@ -161,10 +161,9 @@ class RecursionUnroller {
     return cte_.keeps_duplicates ? rows : GroupRows(rows, indexes_);
   }
 
-  // One row for each combination of the columns `key_indexes` and of `extra_key`, with the minimum of each
+  // One row for each combination of the columns `key_indexes`, with the minimum of each
   // other column.
-  PlanPtr GroupRows(const PlanPtr& rows, const std::vector<size_t>& key_indexes,
-                    const ExpressionPtr& extra_key = nullptr) {
+  PlanPtr GroupRows(const PlanPtr& rows, const std::vector<size_t>& key_indexes) {
     std::vector<ExpressionPtr> columns = MakeColumns(rows->columns);
     std::vector<ExpressionPtr> groups;
     std::vector<TypedCall> calls;
@@ -177,7 +176,6 @@ class RecursionUnroller {
         call_indexes.push_back(index);
       }
     }
-    if (extra_key) groups.push_back(extra_key);
     const PlanPtr grouped = builder_.AddAggregate(rows, groups, calls);
     for (size_t call = 0; call < calls.size(); ++call)
       columns[call_indexes[call]] = MakeColumn(grouped->columns[groups.size() + call]);
@@ -195,16 +193,44 @@ class RecursionUnroller {
       const RowConstraints constraints = CollectRowConstraints(step);
       if (HaveDisjointKeys(CollectRowConstraints(cte_.anchor), constraints, key, analyzer_))
         return working_table;
-      if (!AreEqual(constraints.outputs[key], MakeColumn(working_table->columns[key]))) continue;
+      // Each step has one row per key.
+      const size_t counter = FindStepCounter(constraints, working_table);
+      PlanPtr result = GroupRows(rows, {key, counter});
+      if (!AreEqual(constraints.outputs[key], MakeColumn(working_table->columns[key]))) return result;
       // Each key has one chain of rows, and a link that is NULL ends it.
       for (const size_t link : indexes_) {
-        if (link == key || !RejectsNull(constraints, MakeColumn(working_table->columns[link]))) continue;
-        return GroupRows(rows, {key, link},
-                         MakeCase({MakePredicate("is_null", {MakeColumn(rows->columns[link])}),
-                                   MakeConstant(BigInt(0), kBigintType), MakeColumn(rows->columns.back())}));
+        if (link != key && link != counter &&
+            RejectsNull(constraints, MakeColumn(working_table->columns[link])))
+          return DeclareOneChainEnd(result, key, link, counter);
       }
+      return result;
     }
     return rows;
+  }
+
+  // The index of a column that starts at a constant and grows by 1 in each step.
+  size_t FindStepCounter(const RowConstraints& step, const PlanPtr& working_table) const {
+    const RowConstraints anchor = CollectRowConstraints(cte_.anchor);
+    const auto is_counter = [&](size_t index) {
+      const ExpressionPtr& next = step.outputs[index];
+      return IsConstant(anchor.outputs[index]) && !IsNullConstant(anchor.outputs[index]) &&
+             next->type.kind == TypeKind::kInteger && IsCallOf(next, {"+"}) &&
+             IsConstant(next->arguments.back(), 1) &&
+             AreEqual(next->arguments.front(), MakeColumn(working_table->columns[index]));
+    };
+    return std::ranges::find_if(indexes_, is_counter) - indexes_.begin();
+  }
+
+  // The same rows, numbered so that those whose column `link` is NULL are provably unique on column `key`.
+  PlanPtr DeclareOneChainEnd(const PlanPtr& rows, size_t key, size_t link, size_t counter) {
+    const std::vector<ExpressionPtr> columns = MakeColumns(rows->columns);
+    const ExpressionPtr inner_step = MakeCase({MakePredicate("is_null", {columns[link]}),
+                                               MakeConstant({}, columns[counter]->type), columns[counter]});
+    const PlanPtr numbered =
+        builder_.AddRowNumber(rows, {columns[key], columns[link], inner_step}, {{columns[counter]}});
+    const ExpressionPtr is_first =
+        MakePredicate("=", {MakeColumn(numbered->columns.back()), MakeConstant(BigInt(1), kBigintType)});
+    return builder_.AddProject(MakeFilter(numbered, is_first), columns);
   }
 
   PlanBuilder& builder_;

@@ -38,3 +38,10 @@ WITH RECURSIVE residues(n) AS (VALUES (1), (1) UNION SELECT n * 3 % 7 FROM resid
 -- query: aggregate_in_step
 -- expect import refusal: aggregate outside it
 WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT max(parent_id) FROM r JOIN patients ON patient_id = n) SELECT n FROM r;
+
+-- query: deepest_ancestor
+WITH RECURSIVE chain AS (
+  SELECT patient_id, patient_id AS ancestor, parent_id, 1 AS depth FROM patients
+  UNION ALL SELECT c.patient_id, p.patient_id, p.parent_id, depth + 1 FROM chain c JOIN patients p ON p.patient_id = c.parent_id
+  WHERE depth < 4)
+SELECT patient_id, ancestor, depth FROM chain QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY depth DESC) = 1;
