@@ -155,6 +155,7 @@ TEST_F(JoinMethodSqlTest, RecursionBeyondTheDepthLimitFails) {
 TEST_F(JoinMethodSqlTest, SearchMatchesDuckDb) {
   const std::string winners =
       "(SELECT patient_id, days, diagnosis FROM visits ORDER BY visit_id, site LIMIT 16) w";
+  const std::string costliest = "(SELECT patient_id FROM visits GROUP BY 1 ORDER BY sum(cost) DESC LIMIT 3)";
   const std::string numbers =
       "(SELECT n * 3 + birth_year % 2 AS id, min(name) AS label FROM (FROM patients WHERE patient_id = 1), "
       "range(-700, 700) t(n) GROUP BY id)";
@@ -164,8 +165,7 @@ TEST_F(JoinMethodSqlTest, SearchMatchesDuckDb) {
       "SELECT w.*, total FROM " + winners +
           " JOIN (SELECT patient_id AS id, sum(dose) AS total FROM prescriptions GROUP BY id) ON id IS NOT "
           "DISTINCT FROM patient_id",
-      "SELECT drug, sum(dose) FROM prescriptions WHERE patient_id IN "
-      "(SELECT patient_id FROM visits GROUP BY 1 ORDER BY sum(cost) DESC LIMIT 3) GROUP BY 1",
+      "SELECT drug, sum(dose) FROM prescriptions WHERE patient_id IN " + costliest + " GROUP BY 1",
       "SELECT drug, sum(dose * days) FROM " + winners +
           " JOIN prescriptions USING (patient_id) GROUP BY drug",
       "SELECT w.* FROM " + winners +

@@ -59,6 +59,8 @@ std::string FormatManifest(const TableDefinition& table, const Manifest& manifes
       bounds.rows.push_back(
           {"bytes in " + column.name, std::to_string(manifest.columns.at(index).max_length)});
     }
+    if (const auto& values = manifest.columns.at(index).values)
+      bounds.rows.push_back({"published values of " + column.name, std::to_string(values->size())});
     if (manifest.columns.at(index).has_few_values)
       bounds.rows.push_back({"distinct values of " + column.name, std::to_string(kFewValuesBound)});
     if (!manifest.columns.at(index).has_small_total) continue;
