@@ -47,6 +47,8 @@ Aggregation estimates are thus good enough, and their runner-up is now tried onl
 - Compactions were first tried from the leaves up. The lowest one won against no compaction at all, took the index from the join above it, and hid the better point after that join.
 - Decisions of the lowering were named by their estimates, so that the copies of an inlined CTE switch together. A batch has other partition counts, the names
   no longer matched, and the batch silently took the defaults: prudential cost 660 GB against 596 for its queries alone. The batch now repeats choices by operator.
+- Payments still cost 995 GB as a batch against 747 for its queries. Equal inputs are one entry, and the first query's entry said that a key was nullable. Three later
+  queries then failed to recognize their secondary keys, and sorted. Comparing a batch with the sum of its queries finds such defects.
 - Work was counted in operations, but one transposition had one row segment per column, and took 90% of two slow compilations (13 and 12 s). It is now one segment.
 - The minimum of two dates with 24 possible values tabulated all pairs in DuckDB at every level of a reduction: 7 s for credit 23. It is now a comparison.
 - A budget of 6 s per batch made the search 54% of nightly's compilation. It is now 3 s.

@@ -101,6 +101,17 @@ TEST(PlanSearchTest, BatchRepeatsTheSearchedChoicesWithOtherPartitionCounts) {
   EXPECT_EQ(CompileQueries(MakeLargeCatalog(), {kCompactedWindow, kTradesBySector}).hash, plan.hash);
 }
 
+TEST(PlanSearchTest, SecondaryKeySurvivesAnotherQuerysNullableKey) {
+  Catalog catalog = MakeLargeCatalog();
+  catalog.federation.tables.at("trades").columns[2].is_nullable = true;
+  const BatchPlan plan = CompileQueries(
+      catalog, {"SELECT count(*) FROM trades ANTI JOIN loans USING (counterparty_id)",
+                "SELECT count(*) FROM loans JOIN counterparties USING (counterparty_id) WHERE loan_id + "
+                "length(parent_id) = 0"});
+  EXPECT_THAT(plan.queries.back().steps, Contains(HasSubstr("permutations that the owners supply")));
+  EXPECT_LT(plan.cost.bytes, (plan.queries[0].cost.bytes + plan.queries[1].cost.bytes) / 10 * 11);
+}
+
 TEST(PlanSearchTest, RefusesTooManyConstantRows) {
   const BatchPlan plan = CompileBatch(MakeLargeCatalog(), {{"query", "FROM range(100000) a, range(300) b"}},
                                       {.recipient = "office"});

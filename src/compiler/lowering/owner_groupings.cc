@@ -116,7 +116,9 @@ void OwnerGroupings::AddTable(const PlanPtr& plan, const SecretTable& table) {
           value.bits ? registry_.FindColumnInput(*value.bits) : std::nullopt;
       if (!input_id) continue;
       // A key list may have keys that `plan` lacks.
-      const auto& input = std::get<ColumnInput>(batch.inputs[*input_id]);
+      ColumnInput input = std::get<ColumnInput>(batch.inputs[*input_id]);
+      // The entry may be that of another query, whose index has a nullable key in another part.
+      input.bounds.is_nullable = !value.not_null.IsTrue();
       supplied_columns_.emplace(
           *value.bits, input.relation == batch.layouts[input.layout].keys
                            ? SuppliedColumn{input, batch.relations[input.relation].plan, input.value->column}
