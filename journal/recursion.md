@@ -21,3 +21,10 @@ proves the key by induction for the two usual forms, and states it with a groupi
   The check is a count in a separate chain.
 - DuckDB's filter pushdown did not finish within ten minutes on twelve nested unions and joins. The SQL printer now materializes a union above every
   third join, and the test query runs in two seconds.
+
+## Cost
+
+On a register of 10 million rows and depth 3, `tercet dev run` took 54 s for the walk down and 52 s for the walk up (one run each; two workers, an
+-O1 build, a busy machine). Both answers equalled DuckDB's, whose own recursion took 2.6 s for the walk up. The unrolled plan has 25 joins
+whatever the data's depth, so a lower `limits.max_recursion_depth` removes joins in proportion. Stopping at the first empty step would need
+the recursive operator.
