@@ -37,7 +37,7 @@ Whole batches at `ca3a6b4`, with the other planner changes:
 
 | Night | `"tables"` | `"approved_queries"` |
 | --- | --- | --- |
-| `payments` | 7,973 GB | 1,088 GB |
+| `payments` | 7,531 GB | 977 GB |
 | `insurance` | 6,176 GB, without report 10, which is refused | 1,327 GB |
 | `prudential` | 621 GB | 349 GB |
 | `credit` | 113 GB | 105 GB |
@@ -62,3 +62,5 @@ Rows below an aggregate are not counted. They would save a few bits per count, a
 ## Not solved
 
 Grouping by the month of a date without a declared range plans 547 GB, against 6.5 GB with the range. A published range would disclose one row's value, so `explain` advises the declaration instead.
+
+A key whose domain is a large public table has at most that table's distinct count over all owners: 2 million instead of 6.9 million rows in `insurance` 16. No plan uses this, because such a domain is not checked again when the table changes.
