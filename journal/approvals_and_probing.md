@@ -36,3 +36,7 @@ Consent is a repeated `approve`, not a new command. It counts only if it follows
 The first version refused its 30 test phrasings. Of 24 further ones, written to evade it, 14 passed: `HAVING count(*) = 1`, scalar subqueries, `BETWEEN k AND k`, a join with fewer than 256 constants,
 row numbers within a key, and factors that were no literals. All are refused now but two: a division by an aggregate that equals 1, and `any_value`, which the importer turns into `min`. `min` and `max` per declared key stay accepted: q04 needs extremes, and a sum per key tells as much about a
 customer with one loan. Of 20 ordinary bucketed reports, one is refused, as specified: daily counts over an open range of dates. The widths in `docs/security.md` are a judgment, not a measurement.
+
+An independent review tried about 50 more. Equalities under `OR`, in an `IN` list, in a `FILTER` or written as `a - b = 0` passed, as did `nth_value` per key; they are refused now. Such equalities are followed for one step only:
+`payer = x OR payee = x` does not make payer and payee equal. Range joins stay accepted, because a join with a calendar is one. The review also found that `explain` advised
+`keys = [["opened", "amount", "note"]]` for a refused `SELECT DISTINCT`, which exempts those columns. It no longer advises keys for a row-level refusal.

@@ -77,6 +77,17 @@ std::set<std::string> ListSettings(const Federation& federation, const Federatio
   return lines;
 }
 
+std::set<std::string> ListKeyColumns(const Federation& federation) {
+  std::set<std::string> columns;
+  for (const auto& [name, table] : federation.tables) {
+    if (table.is_public) continue;
+    for (const std::vector<size_t>& key : table.keys) {
+      for (const size_t column : key) columns.insert(std::format("{}.{}", name, table.columns[column].name));
+    }
+  }
+  return columns;
+}
+
 }  // namespace
 
 bool KeepsSnapshots(const Federation& before, const Federation& after, const std::string& table,
@@ -139,6 +150,12 @@ std::vector<std::string> DescribePolicyChange(const Federation& before, const Fe
   }
   for (const std::string& line : new_lines) {
     if (!old_lines.contains(line)) changes.push_back("+ " + line);
+  }
+  const std::set<std::string> old_key_columns = ListKeyColumns(before);
+  for (const std::string& column : ListKeyColumns(after)) {
+    if (!old_key_columns.contains(column))
+      changes.push_back(
+          std::format("+ approved queries may list the values of {}, which is now in `keys`", column));
   }
   return changes;
 }

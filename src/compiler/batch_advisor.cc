@@ -48,7 +48,8 @@ BatchAdvice AdviseBatchKeys(Catalog catalog, const std::vector<QueryText>& queri
     const TableDefinition& table = catalog.federation.tables.at(key.table);
     advice.keys[key.table] = ListKeyNames(table, table.keys);
     advice.reasons.push_back(fmt::format(
-        "{}({}), {} at {:.1f} rows per key: its {} queries go from {} bytes and {} refusals to {} and {}",
+        "{}({}), {} at {:.1f} rows per key: its {} queries go from {} bytes and {} refusals to {} and {}; "
+        "answers may then list its values",
         key.table, fmt::join(advice.keys[key.table].back(), ", "), measured[index] ? "measured" : "assumed",
         rows_per_key, queries_by_key.at(key).size(), before.second, before.first, after.second, after.first));
   }

@@ -10,6 +10,7 @@
 #include "common/error.h"
 #include "compiler/import/importer.h"
 #include "compiler/passes/optimizer.h"
+#include "compiler/passes/release_policy.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 #include "plan/public_database.h"
@@ -140,7 +141,8 @@ DeclarationAdvice Declare(const Candidate& candidate, std::set<SqlValue> strings
   if (candidate.kind == DeclarationKind::kKey) {
     DeclareKey(catalog, table.name, candidate.columns, kAssumedRowsPerKey);
     return {table.name, "keys = " + FormatKeys(table, table.keys),
-            fmt::format("there are {} rows per key", kAssumedRowsPerKey), 0, candidate.columns};
+            fmt::format("there are {} rows per key and answers may list its values", kAssumedRowsPerKey), 0,
+            candidate.columns};
   }
   ColumnDefinition& column = table.columns[candidate.columns.front()];
   if (candidate.kind == DeclarationKind::kDateRange) {
@@ -164,6 +166,15 @@ bool HasSnapshots(const Catalog& catalog, const PlanPtr& plan) {
     return scan == nullptr || catalog.manifests.contains(scan->table) ||
            catalog.public_rows.contains(scan->table) || catalog.public_statistics.contains(scan->table);
   });
+}
+
+bool IsRowLevelRelease(const Query& query, const std::string& recipient, PlanAnalyzer& analyzer) {
+  try {
+    CheckReleasePolicy(query, recipient, analyzer);
+  } catch (const UserError&) {
+    return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -196,6 +207,10 @@ std::vector<DeclarationAdvice> AdviseDeclarations(const Catalog& catalog, const 
     const Query imported = ImportQuery(database, catalog, query.sql);
     if (!HasSnapshots(catalog, imported.root)) return {};
     for (const PlanPtr& node : ListNodes(OptimizeQuery(imported, analyzer).root)) finder.Visit(node);
+    // A key would lift this refusal only by exempting its columns from the check (I7).
+    if (plan.refusal && IsRowLevelRelease(imported, options.recipient, analyzer))
+      std::erase_if(finder.candidates,
+                    [](const Candidate& candidate) { return candidate.kind == DeclarationKind::kKey; });
   } catch (const UserError&) {
     return {};  // The refusal names the cause, and no declaration changes it.
   }

@@ -138,7 +138,7 @@ std::string FormatPlanText(const Catalog& catalog, const BatchPlan& plan, const 
     text +=
         fmt::format(kRowFormat, index, stage.partition_count, summaries[index].shared_rows,
                     FormatBytes(stage.task_bytes * stage.partition_count), stage.round_count,
-                    queries.size() == 1 ? queries.front()
+                    queries.size() <= 1 ? fmt::format("{}", fmt::join(queries, ""))
                                         : fmt::format("{} and {} more", queries.front(), queries.size() - 1));
   }
   return text + fmt::format("\nBatch: {}\nPlan hash: {}\n", FormatCost(plan.cost), plan.hash);

@@ -61,6 +61,11 @@ TEST(PolicyChangeTest, InvalidatesOnlyWhatItAffects) {
   }
 }
 
+TEST(PolicyChangeTest, NamesTheColumnsThatAKeyExemptsFromTheRowLevelCheck) {
+  EXPECT_THAT(DescribePolicyChange(LoadVariant(), LoadVariant("owners", "keys = [['amount']]\nowners")),
+              testing::Contains(testing::HasSubstr("may list the values of t.amount")));
+}
+
 TEST(PolicyChangeTest, ADocumentIsTheSamePolicy) {
   PolicyDocument document = MakePolicyDocument(LoadVariant("Y\"", "Z\""));
   EXPECT_THAT(

@@ -54,6 +54,11 @@ TEST(DeclarationAdvisorTest, AdvisesMissingUniqueKey) {
   EXPECT_THAT(Explain(catalog, kLendingBySector), HasSubstr(R"(unique = [["counterparty_id"]])"));
 }
 
+TEST(DeclarationAdvisorTest, AdvisesNoKeyThatLiftsARowLevelRefusal) {
+  EXPECT_THAT(Explain(MakeLargeCatalog(), "SELECT DISTINCT outstanding_amount FROM loans"),
+              AllOf(HasSubstr("row by row"), Not(HasSubstr("keys = "))));
+}
+
 TEST(DeclarationAdvisorTest, GivesNoAdviceIfNoDeclarationHelps) {
   EXPECT_THAT(Explain(MakeLargeCatalog(), kLendingBySector), Not(HasSubstr("advice")));
   EXPECT_THAT(Explain(MakeLargeCatalog(), "SELECT missing FROM loans"), Not(HasSubstr("advice")));

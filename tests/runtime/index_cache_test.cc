@@ -11,14 +11,17 @@ namespace tercet {
 namespace {
 
 constexpr const char* kSchema = R"(
-CREATE TABLE sales (customer_id VARCHAR NOT NULL, amount INTEGER NOT NULL);
-CREATE TABLE refunds (customer_id VARCHAR NOT NULL, amount INTEGER NOT NULL);)";
+CREATE TABLE sales (customer_id VARCHAR NOT NULL, amount INTEGER NOT NULL, branch VARCHAR NOT NULL);
+CREATE TABLE refunds (customer_id VARCHAR NOT NULL, amount INTEGER NOT NULL, branch VARCHAR NOT NULL);)";
 constexpr const char* kFederation = R"(
 schema = "schema.sql"
 computing_parties = ["office", "north", "south"]
 recipients = ["office"]
 organizations = { office = {}, north = {}, south = {} }
-tables.sales = { owners = ["north", "south"], keys = [["customer_id"]], ranges.amount = [0, 100] }
+tables.sales.owners = ["north", "south"]
+tables.sales.keys = [["customer_id"]]
+tables.sales.ranges.amount = [0, 100]
+tables.sales.owner_column = { name = "branch", values = { north = "north", south = "south" } }
 tables.refunds = { owners = ["north", "south"], keys = [["customer_id"]], ranges.amount = [0, 100] }
 )";
 
@@ -41,7 +44,8 @@ class IndexCacheTest : public testing::Test {
     for (const char* table : {"sales", "refunds"}) {
       for (const char* owner : {"north", "south"}) {
         const std::string rows =
-            std::format("SELECT hash(i, {0}) % 900, hash({0}, i, i) % 100 FROM range(1500) AS t(i)", ++seed);
+            std::format("SELECT hash(i, {0}) % 900, hash({0}, i, i) % 100, '{1}' FROM range(1500) AS t(i)",
+                        ++seed, owner);
         data_->AddQuery(table, owner, rows);
         reference_.Execute(std::format("INSERT INTO {} {}", table, rows));
         spec_.versions[table][owner] = seed;
@@ -122,6 +126,27 @@ TEST_F(IndexCacheTest, AnIndexOfAFailedKeyListGivesNoAnswer) {
   EXPECT_THAT(run_failing_batch(), testing::HasSubstr("partition overflowed"));
   ++spec_.options.hash_seed;
   RunBatch({kNewQuery});
+}
+
+// The stale index has one group of all rows. The destinations that the window opens must still be a
+// permutation.
+TEST_F(IndexCacheTest, AWindowOnAnIndexOfAFailedKeyListOpensAPermutation) {
+  spec_.options.forced_method = "index_window";
+  spec_.queries = {
+      {"query",
+       "SELECT sum(n * total) FROM (SELECT total, rank() OVER (PARTITION BY customer_id ORDER BY total) AS n "
+       "FROM (SELECT customer_id, sum(amount) AS total FROM sales GROUP BY customer_id, branch))"}};
+  const auto run_with_max_length = [&](size_t max_length) {
+    for (auto& [owner, manifest] : spec_.catalog.manifests.at("sales"))
+      manifest.columns[0].max_length = max_length;
+    spec_.batch_id += "+";
+    cluster_->StartBatch(spec_);
+    const std::optional<std::string> error = cluster_->WaitForResult(spec_.batch_id, 0).answer.error;
+    cluster_->ReleaseBatch(spec_.batch_id);
+    return error.value_or("");
+  };
+  EXPECT_THAT(run_with_max_length(1), testing::HasSubstr("exceeds"));
+  EXPECT_THAT(run_with_max_length(4), testing::HasSubstr("partition overflowed"));
 }
 
 TEST_F(IndexCacheTest, LostOrCorruptSharesAreRepairedOrRecomputed) {

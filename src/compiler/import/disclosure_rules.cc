@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <span>
 
 #include "common/error.h"
 #include "compiler/import/contributor_column.h"
@@ -37,6 +38,10 @@ ExpressionPtr MakeContributionCondition(const AggregateCall& call) {
     conjuncts.push_back(MakePredicate("<>", {value, MakeConstant(zero, value->type)}));
   } else {
     conjuncts.push_back(MakePredicate("is_not_null", {value}));
+  }
+  // arg_max, corr and similar functions skip a row in which any argument is NULL.
+  for (const ExpressionPtr& argument : std::span(call.arguments).subspan(1)) {
+    if (!IsConstant(argument)) conjuncts.push_back(MakePredicate("is_not_null", {argument}));
   }
   return MakeConjunction(conjuncts);
 }

@@ -65,6 +65,22 @@ std::vector<std::pair<ExpressionPtr, ExpressionPtr>> ListEqualities(const Expres
   return equalities;
 }
 
+// The operands of each equality at any depth of `expression`, such as under OR, in an IN list or in a CASE,
+// and of each `a - b = c`.
+void CollectPartialEqualities(const ExpressionPtr& expression, std::set<ExpressionPtr>& visited,
+                              std::vector<std::pair<ExpressionPtr, ExpressionPtr>>& equalities) {
+  if (!visited.insert(expression).second) return;
+  const std::vector<ExpressionPtr>& arguments = expression->arguments;
+  for (const ExpressionPtr& argument : arguments) {
+    CollectPartialEqualities(argument, visited, equalities);
+    if (!IsCallOf(expression, {"=", "is_not_distinct_from", "in"})) continue;
+    if (argument != arguments[0]) equalities.emplace_back(arguments[0], argument);
+    const ExpressionPtr operand = StripLosslessCasts(argument);
+    if (IsCallOf(operand, {"-"}) && operand->arguments.size() == 2)
+      equalities.emplace_back(operand->arguments[0], operand->arguments[1]);
+  }
+}
+
 bool HasOneRow(const PlanPtr& plan) {
   if (const auto* sort = plan->GetIf<Sort>(); sort != nullptr && sort->limit == 1) return true;
   return plan->inputs.size() == 1 && HasOneRow(plan->inputs[0]);
@@ -231,7 +247,23 @@ class LineageTracer {
     return fixed;
   }
 
+  void RecordPartialEqualities(const ExpressionPtr& expression) {
+    std::set<ExpressionPtr> visited;
+    std::vector<std::pair<ExpressionPtr, ExpressionPtr>> equalities;
+    CollectPartialEqualities(expression, visited, equalities);
+    for (const auto& [left_operand, right_operand] : equalities) {
+      for (const Source& right : ListExactSources(TraceValue(right_operand))) {
+        for (const Source& left : ListExactSources(TraceValue(left_operand))) {
+          if (left.origin.scan_id == right.origin.scan_id) continue;
+          partially_equal_sources_[left.origin].insert(right);
+          partially_equal_sources_[right.origin].insert(left);
+        }
+      }
+    }
+  }
+
   void RecordCondition(const ExpressionPtr& condition) {
+    RecordPartialEqualities(condition);
     fixed_sources_.merge(ListFixedSources(condition, {}));
     for (const auto& [left_operand, right_operand] : ListEqualities(condition)) {
       const std::set<Source> left = ListExactSources(TraceValue(left_operand));
@@ -262,6 +294,11 @@ class LineageTracer {
 
   std::set<Source> ListProtectedSources(const std::set<Source>& exact_sources) {
     std::set<Source> sources = AddEqualSources(exact_sources, /*requires_many_values=*/true);
+    for (const Source& source : std::set(sources)) {
+      if (!HasManyValues(source.origin)) continue;
+      const std::set<Source>& matches = partially_equal_sources_[source.origin];
+      sources.insert(matches.begin(), matches.end());
+    }
     std::erase_if(sources, [&](const Source& source) {
       return source.use != kRowValue || !source.origin.IsTableColumn() ||
              !options_.is_protected(source.origin.column);
@@ -347,7 +384,8 @@ class LineageTracer {
       if (source.use == kRowValue && single_row_scans.contains(source.origin.scan_id))
         result[source].Merge(resolution);
     }
-    static const std::set<std::string> kRowPickers = {"first", "arg_min", "arg_max"};
+    static const std::set<std::string> kRowPickers = {"first",       "arg_min",    "arg_max",
+                                                      "first_value", "last_value", "nth_value"};
     const bool has_many_groups =
         std::ranges::any_of(grouping, [&](const Source& source) { return HasManyValues(source.origin); });
     if (has_many_groups && kRowPickers.contains(call.function))
@@ -369,6 +407,8 @@ class LineageTracer {
   }
 
   std::set<Source> TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
+    for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = aggregate.calls}))
+      RecordPartialEqualities(expression);
     std::vector<Sources> groups;
     Sources all_groups;
     for (const ExpressionPtr& group : aggregate.groups)
@@ -433,8 +473,9 @@ class LineageTracer {
   const Federation& federation_;
   const LineageOptions& options_;
   std::map<ColumnId, Sources> sources_;
-  std::map<ExpressionPtr, Sources> expression_sources_;  // expressions share their arguments
-  std::map<Origin, std::set<Source>> equal_sources_;     // by joins and filters
+  std::map<ExpressionPtr, Sources> expression_sources_;         // expressions share their arguments
+  std::map<Origin, std::set<Source>> equal_sources_;            // by joins and filters
+  std::map<Origin, std::set<Source>> partially_equal_sources_;  // in some rows, so not transitively
   std::map<Origin, std::set<Source>>
       numbered_partitions_;  // a row number's partition columns with many values
   std::map<ColumnId, std::map<ColumnId, Sources>>

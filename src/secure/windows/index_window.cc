@@ -166,6 +166,12 @@ class IndexWindow {
     const Shape shape = builder_.GetShape(key);
     const RowOperations rows = request_.context.GetRows(shape);
     std::vector<std::pair<BigInt, ValueId>> destination = {{1, ListRowIndexes(shape)}};
+    // A cached index of a failed key list has longer runs. Unless they are split, the destinations are no
+    // permutation, and opening them reveals the order of keys (I4).
+    Condition is_too_long;
+    for (int64_t distance = 0; static_cast<size_t>(distance) < max_run_size; ++distance)
+      is_too_long = Conjoin(is_too_long, {.terms = {ShiftRows(builder_, continues, distance)}});
+    continues = rows.GetBit(Conjoin(rows.Negate(is_too_long), {.terms = {continues}}));
     ValueId reaches = continues;
     for (int64_t distance = 1; static_cast<size_t>(distance) < max_run_size; ++distance) {
       const Condition is_inverted = rows.TestLessValues(

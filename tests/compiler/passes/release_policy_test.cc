@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "compiler/import/importer.h"
+#include "plan/sql_printer.h"
 #include "tests/compiler/support/large_catalog.h"
 #include "tests/compiler/support/sql_corpus.h"
 
@@ -105,6 +106,11 @@ TEST(ReleasePolicyTest, RefusesIndividualValuesInEveryPhrasing) {
            "SELECT sum(outstanding_amount) FILTER (loan_id = 7) FROM loans",
            "SELECT sum(CASE WHEN loan_id = 7 THEN outstanding_amount END) FROM loans",
            "SELECT max(outstanding_amount) FROM (FROM loans ORDER BY loan_id LIMIT 1 OFFSET 7)",
+           "SELECT DISTINCT nth_value(interest_rate, 2) OVER (PARTITION BY counterparty_id) FROM loans",
+           "SELECT range FROM range(5000) WHERE EXISTS (FROM loans WHERE days_past_due - range = 0)",
+           "SELECT max(interest_rate) FROM range(5000) JOIN loans ON loan_id IN (range, -1) GROUP BY range",
+           "SELECT DISTINCT range FROM range(5000) JOIN loans ON days_past_due = range OR bank_id < 0",
+           "SELECT range, count(*) FILTER (days_past_due = range) FROM range(5000), loans GROUP BY 1",
        }) {
     EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
   }
@@ -150,6 +156,22 @@ TEST(ReleasePolicyTest, RefusesGroupsByARowNumberAndItsPartition) {
                            "counterparty_id, n"),
                 HasSubstr("row by row"));
   }
+}
+
+TEST(DisclosureRulesTest, ARowWithANullSecondArgumentIsNoContribution) {
+  const SqlDataSet& data_set = GetSqlDataSet("nightly");
+  Catalog catalog = data_set.catalog;
+  catalog.federation.tables.at("loans").disclosure_rules = {{.column = 0, .min_count = 3}};  // bank_id
+  PublicDatabase database(catalog);
+  DuckDbConnection reference(data_set.reference);
+  const auto count_released_rows = [&](const std::string& condition) {
+    const Query query = ImportQuery(
+        database, catalog,
+        "SELECT arg_max(outstanding_amount, CASE WHEN " + condition + " THEN loan_id END) FROM loans");
+    return reference.QueryRows(PrintPlan(query.root)).rows.size();
+  };
+  EXPECT_EQ(count_released_rows("bank_id <= 3"), 1);
+  EXPECT_EQ(count_released_rows("bank_id = 1"), 0);
 }
 
 }  // namespace
