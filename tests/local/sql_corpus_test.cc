@@ -96,6 +96,20 @@ TEST_P(SqlBatchTest, MatchesDuckDbInEveryConfiguration) {
 INSTANTIATE_TEST_SUITE_P(Corpus, SqlBatchTest, ::testing::ValuesIn(ListSqlDataSets()),
                          [](const auto& parameter) { return parameter.param; });
 
+// These are not in tests/sql/, because DuckDB cannot evaluate their optimized plans in 128 bits.
+TEST(WideMomentsTest, ProductsMayExceedTheirType) {
+  std::vector<SqlTestCase> tests;
+  for (const char* sql :
+       {"SELECT var_pop(huge), corr(huge, wide), regr_slope(huge, account) FROM postings WHERE account < 9",
+        "SELECT tier, stddev(wide) FROM postings JOIN accounts USING (account) GROUP BY tier",
+        "SELECT covar_pop(huge, tier) FROM postings JOIN accounts USING (account)",
+        "SELECT stddev(9000000000000000000 - id * 100000000000000000) FROM events",
+        "SELECT max(s) FROM (SELECT stddev(huge) OVER (ORDER BY account) s FROM postings WHERE account < 9)",
+        "SELECT corr(id * 1e100, account * 1e100), corr(id * 1e-100, account * 1e-100) FROM events"})
+    tests.push_back({"boundaries", "wide_moments", sql});
+  CheckBatch(tests, kConfigurations.front());
+}
+
 // Each query as a batch of its own. Disabled because it takes minutes; use it to isolate a failure of
 // SqlBatchTest.
 class SqlQueryTest : public ::testing::TestWithParam<std::tuple<SqlTestCase, Configuration>> {};

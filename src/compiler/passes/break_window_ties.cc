@@ -1,7 +1,9 @@
 #include "compiler/passes/break_window_ties.h"
 
 #include <algorithm>
+#include <iterator>
 
+#include "compiler/passes/call_rewriter.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -30,31 +32,70 @@ std::vector<PlanColumn> ListTieBreakers(const PlanPtr& input, PassContext& conte
   return columns;
 }
 
+// One of the windows that replace the original.
+struct WindowPart {
+  void AddCall(WindowCall call, const PlanColumn& column) {
+    window.calls.push_back(std::move(call));
+    call_columns.push_back(column);
+  }
+
+  PlanPtr BuildNode(const PlanPtr& input) const {
+    if (call_columns.empty()) return input;
+    std::vector<PlanColumn> columns = input->columns;
+    std::ranges::copy(call_columns, std::back_inserter(columns));
+    return MakeNode(window, {input}, std::move(columns));
+  }
+
+  Window window;
+  std::vector<PlanColumn> call_columns;
+};
+
+// Adds `window_call` to `ordered`, which has the total order. A RANGE frame there ends at the current row
+// instead of its outermost peer, so `peers`, which has one partition per peer group, reads that peer's
+// result.
+void AddOrderDependentCall(const WindowCall& window_call, const PlanColumn& column, WindowPart& ordered,
+                           WindowPart& peers, PassContext& context) {
+  const auto& [call, frame] = window_call;
+  const bool is_first = call.function == "first_value";
+  const bool reads_peers = frame.is_range && (is_first || call.function == "last_value");
+  if (reads_peers &&
+      (call.filter ? frame.start && frame.end : (is_first ? frame.start : frame.end).has_value())) {
+    peers.AddCall({call, kWholePartition}, column);
+  } else if (reads_peers && call.filter && (frame.start || frame.end)) {
+    const PlanColumn row_result = context.MakeFreshColumn(column.type);
+    ordered.AddCall({call, {.is_range = false, .start = frame.start, .end = frame.end}}, row_result);
+    peers.AddCall({{frame.start ? "first_value" : "last_value", {MakeColumn(row_result)}}, kWholePartition},
+                  column);
+  } else {
+    ordered.AddCall(window_call, column);
+  }
+}
+
 PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& context) {
   if (!window.quantile_fractions.empty() || std::ranges::none_of(window.calls, DependsOnOrderOfPeers))
     return plan;
-  PlanPtr result = plan->inputs.front();
-  std::vector<SortKey> total_order = window.order;
-  ColumnSet keys = GetPlainColumns(GetExpressions(Window{window.partitions, window.order}));
-  for (const PlanColumn& column : ListTieBreakers(result, context)) {
-    if (context.analyzer.IsDetermined(result, keys, {column.id})) continue;
+  const PlanPtr& input = plan->inputs.front();
+  WindowPart unchanged{window};
+  unchanged.window.calls.clear();
+  WindowPart ordered = unchanged;
+  WindowPart peers{{.partitions = GetExpressions(Window{window.partitions, window.order})}};
+  ColumnSet keys = GetPlainColumns(peers.window.partitions);
+  for (const PlanColumn& column : ListTieBreakers(input, context)) {
+    if (context.analyzer.IsDetermined(input, keys, {column.id})) continue;
     keys.insert(column.id);
-    total_order.push_back({MakeColumn(column)});
+    ordered.window.order.push_back({MakeColumn(column)});
+    peers.window.order.push_back({MakeColumn(column)});
   }
-  if (total_order.size() == window.order.size()) return plan;
-  for (const bool needs_total_order : {false, true}) {
-    Window part = window;
-    part.calls.clear();
-    if (needs_total_order) part.order = total_order;
-    std::vector<PlanColumn> columns = result->columns;
-    for (size_t index = 0; index < window.calls.size(); ++index) {
-      if (DependsOnOrderOfPeers(window.calls[index]) != needs_total_order) continue;
-      part.calls.push_back(window.calls[index]);
-      columns.push_back(plan->columns[plan->inputs.front()->columns.size() + index]);
+  if (peers.window.order.empty()) return plan;
+  for (size_t index = 0; index < window.calls.size(); ++index) {
+    const PlanColumn& column = plan->columns[input->columns.size() + index];
+    if (DependsOnOrderOfPeers(window.calls[index])) {
+      AddOrderDependentCall(window.calls[index], column, ordered, peers, context);
+    } else {
+      unchanged.AddCall(window.calls[index], column);
     }
-    if (!part.calls.empty()) result = MakeNode(std::move(part), {result}, std::move(columns));
   }
-  return result;
+  return peers.BuildNode(ordered.BuildNode(unchanged.BuildNode(input)));
 }
 
 }  // namespace

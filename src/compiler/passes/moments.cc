@@ -10,6 +10,9 @@
 namespace tercet {
 namespace {
 
+// Three limbs hold a HUGEINT, and a HUGEINT holds the sum of 2^41 products of two limbs.
+constexpr size_t kLimbBitWidth = 43;
+
 ExpressionPtr Divide(const ExpressionPtr& left, const ExpressionPtr& right) {
   return MakeRealFunction("/", {left, right});
 }
@@ -56,6 +59,7 @@ class Moments {
   }
 
   const ExpressionPtr& GetCount() const { return count_; }
+  bool IsExact() const { return std::ranges::count(arguments_, kDoubleType, &Expression::type) == 0; }
   ExpressionPtr ComputeMean(size_t index) const {
     return Divide(ConvertSum(AddSum(operands_[index].integer), {index}), count_);
   }
@@ -64,16 +68,11 @@ class Moments {
   ExpressionPtr ComputeCovariance(size_t left_index, size_t right_index, int lost_degrees = 0) const {
     const FixedPointValue& left = operands_[left_index];
     const FixedPointValue& right = operands_[right_index];
-    ExpressionPtr product = MakeProduct(left.integer, right.integer, kHugeintType);
-    if (weight_) {
-      const FixedPointValue inner = MakeFixedPoint(covariances_[left_index + right_index], rewriter_,
-                                                   left.fraction_width + right.fraction_width);
-      product = MakeSum(product, inner.integer, kHugeintType);
-    }
+    const ExpressionPtr product_sum = AddProductSum(left_index, right_index);
     const ExpressionPtr left_sum = AddSum(left.integer);
     const ExpressionPtr right_sum = AddSum(right.integer);
     const ExpressionPtr co_moment =
-        MakeSum(MakeProduct(count_, AddSum(product), kHugeintType),
+        MakeSum(MakeProduct(count_, product_sum, kHugeintType),
                 MakeNegation(MakeProduct(left_sum, right_sum, kHugeintType)), kHugeintType);
     const ExpressionPtr degrees =
         lost_degrees == 0 ? count_ : MakeSum(count_, MakeInteger(-lost_degrees), kBigintType);
@@ -89,6 +88,69 @@ class Moments {
     return rewriter_.AddCall(
         {"sum", {weight_ ? MakeProduct(weight_, value, kHugeintType) : value}, false, filter_},
         GetSumType(value->type));
+  }
+
+  // The digits of `value` in base 2^kLimbBitWidth, least significant first. A secret value is not split.
+  std::vector<ExpressionPtr> SplitIntoLimbs(const ExpressionPtr& value) const {
+    if (!rewriter_.FindLocalSource(value)) return {value};
+    const ExpressionPtr base = MakeInteger(GetPowerOfTwo(kLimbBitWidth), kHugeintType);
+    const size_t bit_width = GetBitLength(std::min(GetMagnitude(value), GetTypeRange(kHugeintType).maximum));
+    std::vector<ExpressionPtr> limbs = {ConvertUnscaled(value, kHugeintType)};
+    while (limbs.size() * kLimbBitWidth < bit_width) {
+      const ExpressionPtr rest = limbs.back();
+      limbs.back() = MakeFunction("%", {rest, base}, kHugeintType);
+      limbs.push_back(MakeFunction("//", {rest, base}, kHugeintType));
+    }
+    return limbs;
+  }
+
+  BigInt GetMagnitude(const ExpressionPtr& value) const {
+    return rewriter_.GetBounds(value).range.GetMagnitude();
+  }
+
+  // True if an owner's sum of `left` * `right` may exceed a HUGEINT. Over a secret input only a single
+  // product matters, because SplitWideSums splits the sum.
+  bool CanOverflowAtOwner(const ExpressionPtr& left, const ExpressionPtr& right) const {
+    if (left->type == kDoubleType || right->type == kDoubleType) return false;
+    const bool is_summed_by_owners =
+        !rewriter_.IsWindow() && rewriter_.FindLocalSource(left) == rewriter_.GetNode()->inputs.front();
+    return GetMagnitude(left) * GetMagnitude(right) *
+               (is_summed_by_owners ? rewriter_.GetPartitionSizeBound() : 1) >
+           GetTypeRange(kHugeintType).maximum;
+  }
+
+  ExpressionPtr AddProductSum(size_t left_index, size_t right_index) const {
+    const FixedPointValue& left = operands_[left_index];
+    const FixedPointValue& right = operands_[right_index];
+    if (CanOverflowAtOwner(arguments_[left_index], arguments_[right_index]))
+      return AddLimbProductSums(left.integer, right.integer);
+    ExpressionPtr product = MakeProduct(left.integer, right.integer, kHugeintType);
+    if (weight_) {
+      const FixedPointValue inner = MakeFixedPoint(covariances_[left_index + right_index], rewriter_,
+                                                   left.fraction_width + right.fraction_width);
+      product = MakeSum(product, inner.integer, kHugeintType);
+    }
+    return AddSum(product);
+  }
+
+  ExpressionPtr AddLimbProductSums(const ExpressionPtr& left, const ExpressionPtr& right) const {
+    const std::vector<ExpressionPtr> left_limbs = SplitIntoLimbs(left);
+    const std::vector<ExpressionPtr> right_limbs = SplitIntoLimbs(right);
+    ExpressionPtr total = MakeInteger(0, kHugeintType);
+    for (size_t left_index = 0; left_index < left_limbs.size(); ++left_index) {
+      // A square has each product of two different limbs twice.
+      for (size_t right_index = left == right ? left_index : 0; right_index < right_limbs.size();
+           ++right_index) {
+        const size_t shift =
+            (left_index + right_index) * kLimbBitWidth + (left == right && left_index != right_index ? 1 : 0);
+        const ExpressionPtr sum =
+            AddSum(MakeProduct(left_limbs[left_index], right_limbs[right_index], kHugeintType));
+        total =
+            MakeSum(total, MakeProduct(sum, MakeInteger(GetPowerOfTwo(shift), kHugeintType), kHugeintType),
+                    kHugeintType);
+      }
+    }
+    return total;
   }
 
   // The value of `sum`, whose terms are products of the operands `factors`. NaN if one of them is not finite.
@@ -176,6 +238,12 @@ ExpressionPtr DecomposeRegression(const std::string& function, const Moments& mo
   if (function == "regr_r2") {
     return MakeCase({TestZero(x_variance), null, TestZero(y_variance), MakeReal(1),
                      MakeRealFunction("*", {slope, Divide(covariance, y_variance)})});
+  }
+  // The product of two variances of DOUBLE values can overflow or underflow.
+  if (!moments.IsExact()) {
+    const ExpressionPtr deviations = MakeRealFunction(
+        "*", {MakeRealFunction("sqrt", {x_variance}), MakeRealFunction("sqrt", {y_variance})});
+    return MakeCase({TestZero(deviations), not_a_number, Divide(covariance, deviations)});
   }
   const ExpressionPtr variances = MakeRealFunction("*", {x_variance, y_variance});
   return MakeCase(

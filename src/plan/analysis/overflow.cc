@@ -30,6 +30,12 @@ bool IsTimeArithmetic(const ExpressionPtr& call) {
   if (call->kind == ExpressionKind::kCast)
     return call->function != "try" && call->type.kind == TypeKind::kTimestamp &&
            call->arguments[0]->type.kind == TypeKind::kDate;
+  // These convert their arguments to microseconds.
+  if (IsCallOf(call, {"epoch_us", "date_sub"})) return true;
+  if (IsCallOf(call, {"date_diff", "datediff"})) {
+    static const std::regex kSubsecondUnit("^(micro|milli|us|ms)");
+    return std::regex_search(GetUnitName(call), kSubsecondUnit);
+  }
   return (call->type.kind == TypeKind::kDate || call->type.kind == TypeKind::kTimestamp) &&
          IsCallOf(call, {"+", "-", "date_trunc", "last_day"});
 }

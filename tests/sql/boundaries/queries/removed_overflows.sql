@@ -16,3 +16,8 @@ FROM postings JOIN accounts USING (account) GROUP BY tier;
 -- query: date_in_matching_row
 -- expect error
 SELECT tier, max(due + 30) FROM postings LEFT JOIN accounts USING (account) GROUP BY tier;
+
+-- query: date_in_microseconds
+SELECT tier, max(epoch_us(due)), min(date_diff('millisecond', DATE '2026-01-01', due)),
+       max(date_sub('month', DATE '2026-01-01', due))
+FROM postings JOIN accounts USING (account) GROUP BY tier;

@@ -1,0 +1,17 @@
+-- query: last_value_without_order
+SELECT account, count(DISTINCT value)
+FROM (SELECT account, last_value(id) OVER (PARTITION BY account) AS value FROM events) GROUP BY account;
+
+-- query: range_frames_include_peers
+SELECT account, count(DISTINCT last_id), count(DISTINCT first_id)
+FROM (SELECT account, last_value(id) OVER (ORDER BY account) AS last_id,
+             first_value(id) OVER (ORDER BY account RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS first_id
+      FROM events)
+GROUP BY account;
+
+-- query: ignore_nulls_finds_a_peer
+SELECT id, first_value(value IGNORE NULLS) OVER prefix, last_value(value IGNORE NULLS) OVER prefix,
+       first_value(value IGNORE NULLS) OVER suffix, last_value(value IGNORE NULLS) OVER suffix,
+       last_value(value IGNORE NULLS) OVER (ORDER BY account RANGE CURRENT ROW)
+FROM (SELECT *, CASE WHEN id IN (2, 3) THEN id END AS value FROM events)
+WINDOW prefix AS (ORDER BY account), suffix AS (ORDER BY account RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING);
