@@ -57,3 +57,11 @@ The cut above moved too much. The chain needs only the 4 GB that q26 and q27 sen
 twice as long as its longest chain now plans the queries with over three quarters of the most rounds on a private copy of the shared operations.
 That needs no checkpoint between the two stages, and a cached index stays shared. In the cost model the hybrid batch grows from 177.7 to 181.1 GB.
 Spreading the two sorts by columnsort instead would add about 500 rounds to the same chain (estimate), so it was not built.
+
+## Priority on the wire
+
+Tiers replaced the private copy (`query_tiers.md`). With them, the order inside the network matters: a round took 92 ms for every run, whatever its ticket.
+The send window that the first table dismisses was therefore built, and it does keep the network's queue short once it follows the measured delivery rate.
+
+On the cluster of `query_tiers.md`, the busiest links ran at 90% to 96%, and tasks with few bytes took 39 to 59 ms per round beside that traffic. Only a
+gain of 1.75 was tried. The window was measured together with the new tickets and admission, never alone; without tiers, the three changed the batch from 138.7 to 137.1 s.

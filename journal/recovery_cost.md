@@ -76,3 +76,16 @@ Six machines with 8 cores each then ran the benchmark once, at `21aec14`. All tw
 
 The benchmark itself had a bias. It took a federation's first batch as the baseline, which is 4 to 9 s slower than later ones, so a kill at
 50% seemed to cost under 1.1 s, and the batch had ended before the kill at 90%. It now runs a warm-up batch, and stops the clock before fetching.
+
+## With tiers and link queues
+
+On the cluster of `query_tiers.md`, killing `bank2` at 54 s for 5.6 s made the batch 155.6 s instead of 118.1 s: 32 s beyond the downtime, in one run.
+
+| Part | Seconds |
+| --- | --- |
+| Repeated traffic on the busiest link (21 s at full scale before) | 5.0 |
+| The coordinator compiles the batch, with `-O1` | 7.3 |
+| Then its workers do, read from the idle links | About 7 |
+| The rest: the links refill, and this run had been slower before the kill | About 12 |
+
+The workers now compile together with the restarted coordinator. That change has not been measured.

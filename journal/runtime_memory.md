@@ -29,3 +29,21 @@ number of arenas, since two would serialize 16 threads (not measured). Another a
 a further dependency, and these settings sufficed.
 
 The first version also counted a task's inputs twice, once in the stage's estimate and once in the runtime.
+
+## Tasks beyond the budget
+
+An idle worker took any task: one of 2.9 GB ran under a budget of 512 MiB.
+
+| Option | Consequence |
+| --- | --- |
+| A limit in the federation file | It repeats the workers' configuration, and the two can disagree |
+| Spilling a task's values | A sort touches all its rows in every round |
+| **Ask the parties at submission, and log the divisors** | One more round trip for large plans only, and every node still compiles the same plan |
+
+Two window queries over 1.4 million rows, which need one sort of all rows, ran with one worker per party and a budget of 512 MiB. They were divided into 155 and
+547 tasks, and the largest worker reached 332 and 422 MiB. Their answers were not compared. With one thread per worker on an overloaded machine, they took 132 and 498 s.
+
+## Memory exhaustion as a fault
+
+Of the first four `--low-memory` schedules, one failed a whole batch: DuckDB's allocation failure inside a worker's compiler counted as an internal error.
+After that fix, the same seed and eleven more passed. Some workers abort, because a `std::bad_alloc` escapes a thread; a restart recovers them.

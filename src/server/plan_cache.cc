@@ -1,6 +1,9 @@
 #include "server/plan_cache.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "common/crypto.h"
@@ -11,8 +14,9 @@ namespace {
 
 // Each analyst's plan must outlast the submissions of the others.
 constexpr size_t kMaxEntryCount = 128;
-constexpr size_t kMaxLargeEntryCount = 4;
-constexpr size_t kMaxSmallOperationCount = 1000;
+constexpr size_t kMaxLargeEntryCount = 8;
+constexpr size_t kMaxSmallOperationCount = 5000;
+constexpr int kLargeCompilationNiceness = 10;
 
 }  // namespace
 
@@ -30,8 +34,7 @@ std::shared_ptr<const BatchPlan> PlanCache::CompilePlan(const CompileInput& inpu
   entries_.push_back({input_hash, promise.get_future()});
   lock.unlock();
   try {
-    auto plan = std::make_shared<const BatchPlan>(
-        CompileBatch(MakeCatalog(federation_, input.catalog), input.queries, input.options));
+    auto plan = std::make_shared<const BatchPlan>(RunCompiler(input));
     if (plan->program.operations.size() > kMaxSmallOperationCount) MarkLargePlan(input_hash);
     promise.set_value(plan);
     return plan;
@@ -41,6 +44,25 @@ std::shared_ptr<const BatchPlan> PlanCache::CompilePlan(const CompileInput& inpu
     std::erase_if(entries_, [&](const Entry& entry) { return entry.input_hash == input_hash; });
     throw;
   }
+}
+
+// Large batches take turns, which also bounds the compiler's memory. Those that had to wait get a lower
+// priority.
+BatchPlan PlanCache::RunCompiler(const CompileInput& input) {
+  const auto compile_batch = [&] {
+    return CompileBatch(MakeCatalog(federation_, input.catalog), input.queries, input.options);
+  };
+  if (input.queries.size() <= kMaxSmallQueryCount) return compile_batch();
+  std::unique_lock lock(large_compilation_mutex_, std::try_to_lock);
+  if (lock.owns_lock()) return compile_batch();
+  lock.lock();
+  const auto compile_in_background = [&] {
+    // On Linux this affects the calling thread and those that it creates (setpriority(2)), and cannot be
+    // undone.
+    std::ignore = nice(kLargeCompilationNiceness);
+    return compile_batch();
+  };
+  return std::async(std::launch::async, compile_in_background).get();
 }
 
 void PlanCache::MarkLargePlan(const std::string& input_hash) {

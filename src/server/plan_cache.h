@@ -15,6 +15,9 @@
 
 namespace tercet {
 
+// A batch of more queries is large: its compilation must not delay that of an interactive query.
+inline constexpr size_t kMaxSmallQueryCount = 4;
+
 // Thread-safe.
 class PlanCache {
  public:
@@ -30,9 +33,11 @@ class PlanCache {
     bool is_large = false;
   };
 
+  BatchPlan RunCompiler(const CompileInput& input);
   void MarkLargePlan(const std::string& input_hash);
 
   const Federation& federation_;
+  std::mutex large_compilation_mutex_;
   std::mutex mutex_;
   std::deque<Entry> entries_;  // oldest first
 };

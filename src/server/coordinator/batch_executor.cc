@@ -5,12 +5,19 @@
 #include <algorithm>
 #include <format>
 
+#include "common/threads.h"
 #include "server/coordinator/admission.h"
 #include "server/coordinator/batch_queue.h"
 #include "server/coordinator/logged_catalog.h"
 
 namespace tercet {
 namespace {
+
+constexpr std::chrono::milliseconds kCompilationPollInterval{10};
+
+bool IsFinished(const std::future<void>& compilation) {
+  return !compilation.valid() || compilation.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
 
 // The log checked the approvals against the tables that the submitter listed, so they must be the true ones.
 void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
@@ -59,9 +66,44 @@ BatchExecutor::BatchExecutor(const CoordinatorContext& context, SnapshotReplicas
       egress_attribution_(egress_attribution) {}
 
 void BatchExecutor::UpdateBatches() {
+  uint64_t log_index = 0;
+  do {
+    log_index = context_.log.GetIndex();
+    ReconcileBatches();
+  } while (WaitForCompilation(log_index));
+}
+
+// Before BeginScheduling, all batches must start, or the workers would delete their files.
+bool BatchExecutor::PrepareBatch(const LoggedBatch& batch) {
+  if (!is_scheduling_ || batch.record->queries.size() <= kMaxSmallQueryCount) return true;
+  std::future<void>& compilation = compilations_[batch.record->batch_id];
+  if (!compilation.valid()) {
+    // StartBatch finds the plan in the cache, or repeats the exception.
+    compilation = std::async(std::launch::async,
+                             [this, record = batch.record] { CompileWithWorkers(context_, *record); });
+  }
+  return IsFinished(compilation);
+}
+
+bool BatchExecutor::WaitForCompilation(uint64_t log_index) {
+  const auto is_finished = [&](const std::string& batch_id) {
+    return IsFinished(compilations_.at(batch_id));
+  };
+  if (compiling_batch_ids_.empty()) return false;
+  while (std::ranges::none_of(compiling_batch_ids_, is_finished) && context_.log.GetIndex() == log_index) {
+    if (!SleepFor(kCompilationPollInterval, context_.stop_token)) return false;
+  }
+  return context_.log.IsReady();
+}
+
+void BatchExecutor::ReconcileBatches() {
   const std::vector<LoggedBatch> batches = context_.ListUnfinishedBatches();
   std::set<std::string> unfinished_ids;
   for (const LoggedBatch& batch : batches) unfinished_ids.insert(batch.record->batch_id);
+  compiling_batch_ids_.clear();
+  std::erase_if(compilations_, [&](const auto& entry) {
+    return !unfinished_ids.contains(entry.first) && IsFinished(entry.second);
+  });
   std::vector<std::string> finished_ids;
   {
     const std::scoped_lock lock(mutex_);
@@ -94,6 +136,7 @@ void BatchExecutor::UpdateBatches() {
     }
   }
   context_.runtime.BeginScheduling();
+  is_scheduling_ = true;
   const std::scoped_lock lock(mutex_);
   for (const auto& [batch_id, reason] : wait_reasons) {
     if (!wait_reasons_.contains(batch_id))
@@ -108,6 +151,10 @@ void BatchExecutor::UpdateBatch(const LoggedBatch& batch) {
     // This organization may be the one whose federation file is out of date, so the batch waits.
     if (record.policy_hash != context_.federation.policy_hash) {
       throw EnvironmentError("its federation file has another policy than the batch");
+    }
+    if (!PrepareBatch(batch)) {
+      compiling_batch_ids_.push_back(record.batch_id);
+      return;
     }
     try {
       StartBatch(batch);

@@ -2,6 +2,7 @@
 // It stores nothing, so a start and a restart are the same.
 #pragma once
 
+#include <future>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -38,6 +39,13 @@ class BatchExecutor {
     std::string storage_error;  // of the last output
   };
 
+  void ReconcileBatches();
+  // Whether StartBatch would return soon. Otherwise another thread compiles the batch, so that later, smaller
+  // batches can start meanwhile.
+  bool PrepareBatch(const LoggedBatch& batch);
+  // Returns true once such a compilation has ended or the log has passed `log_index`, and false if there is
+  // none.
+  bool WaitForCompilation(uint64_t log_index);
   void UpdateBatch(const LoggedBatch& batch);
   void FailQueriesOfLostSnapshots(const LoggedBatch& batch);
   // Throws UserError if this organization must not run the batch.
@@ -51,6 +59,10 @@ class BatchExecutor {
   mutable std::mutex mutex_;
   std::map<std::string, RunningBatch> running_batches_;
   std::map<std::string, std::string> wait_reasons_;  // of unfinished batches that are not running
+  // For UpdateBatches only.
+  bool is_scheduling_ = false;
+  std::map<std::string, std::future<void>> compilations_;  // by batch ID
+  std::vector<std::string> compiling_batch_ids_;           // that the last ReconcileBatches could not start
 };
 
 }  // namespace tercet

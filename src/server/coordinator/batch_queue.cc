@@ -4,13 +4,13 @@
 #include <set>
 
 #include "runtime/scheduling/leader.h"
+#include "server/plan_cache.h"
 
 namespace tercet {
 namespace {
 
 static_assert(kMaxTotalLargeBatchCount + kMaxTotalSmallBatchCount <= kMaxActiveBatchCount);
 
-constexpr size_t kMaxSmallQueryCount = 4;
 constexpr uint64_t kMaxSmallSharedRows = 1'000'000;
 
 // What a batch needs besides the computing parties.

@@ -94,10 +94,15 @@ void OutputShares::ConfirmOutputs() {
     std::erase_if(latest_outputs_,
                   [&](const auto& batch) { return context_.FindBatch(batch.first)->IsFinished(); });
   }
+  std::vector<OutputRecord> records;
   for (const LoggedBatch& batch : context_.ListUnfinishedBatches()) {
-    const OutputRecord record{batch.record->batch_id, ListUnconfirmedOutputs(batch)};
-    if (!record.outputs.empty()) context_.log.CommitRecord(record, kLogTimeout);
+    OutputRecord record{batch.record->batch_id, ListUnconfirmedOutputs(batch)};
+    if (!record.outputs.empty()) records.push_back(std::move(record));
   }
+  // A commit takes two round trips, and the sequencer groups concurrent ones.
+  RunInParallel(
+      records.size(), [&](size_t index) { context_.log.CommitRecord(records[index], kLogTimeout); },
+      kMaxConcurrentOutputs);
 }
 
 std::vector<StoredOutput> OutputShares::ListUnconfirmedOutputs(const LoggedBatch& batch) {

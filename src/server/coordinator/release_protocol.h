@@ -22,7 +22,7 @@ void to_json(nlohmann::json& json, const SharedOutput& output);
 void from_json(const nlohmann::json& json, SharedOutput& output);
 
 inline constexpr std::chrono::seconds kOutputTimeout{30};
-inline constexpr size_t kMaxConcurrentOutputs = 32;  // being opened or repaired
+inline constexpr size_t kMaxConcurrentOutputs = 32;  // being confirmed, opened or repaired
 
 // The egress label of kRepairOutput. That of kReleaseOutput is the query's name.
 inline std::string GetRepairLabel(const std::string& query_name) { return "repair of " + query_name; }

@@ -1,0 +1,43 @@
+# Small queries beside large batches
+
+## Problem
+
+The slowest 1% of 100 analysts' queries took 24 s beside a nightly batch, and one waited 144 s behind eight. Batches ran in the order of their acceptance, eight at a
+time, and the first one by ID took every local thread. A computing party's restart took 7 s after 2,251 batches and 28 s after 3,974.
+
+## Options for the links
+
+| Option | Consequence |
+| --- | --- |
+| Small batches always first | A batch of 5 GB still waits for one of 1 TB |
+| Deadlines in wall-clock time | Batches that are behind their deadlines exclude every new one |
+| **Start-time fair queuing on bytes** | Equal shares, and no threshold. Only this was built |
+
+## Measurements
+
+`benchmarks/concurrency.py --rows 2400000 --seed 9`, on one otherwise idle machine with 32 cores and links of 30 ms. One run each; every answer equalled DuckDB's.
+One query alone takes 1.35 s. The cells are the median and the slowest 1%, in seconds. With fewer than 100 queries, the latter is the maximum.
+
+| 100 analysts | Fair tickets and threads, and a queue for small batches | Also concurrent confirmations and background compilation |
+| --- | --- | --- |
+| Mean pause of 20 s, one nightly batch | 1.7, 2.5 | 1.8, 2.6 |
+| Mean pause of 20 s, eight nightly batches | 13.4, 36.2 | 2.2, 4.3 |
+| Mean pause of 2 s, one nightly batch | 16.1, 23.5 | 8.2, 13.5 |
+
+The second column's machine had a busier host, and its two changes were not measured apart.
+
+We expected fair scheduling to suffice. Two serial steps outside the scheduler remained:
+
+- A party confirmed one batch's outputs at a time, and a commit takes two round trips. That limited the federation to five batches per second, with most cores idle.
+- One loop compiled and started all batches, so each large compilation held up the small batches behind it.
+
+Without pauses the federation now ends about 15 small batches per second (24,000 rows, one worker per organization). Each costs about 0.9 CPU seconds over all
+nodes, which all compile it. That cost has not been profiled, and it keeps the last row above 5 s.
+
+## Restart
+
+`RemoveUncommittedOutputs` listed the whole directory of outputs once per batch. Four loops also visited every batch after each change of the log. They now keep
+worklists. A restart took 0.6 s after 240 batches and 1.2 s after 2,042, which suggests 1.8 s after 4,000.
+
+The rest is linear: the hash chain is verified, the log is replayed, and every output and answer is read. After 100,000 batches that is about 30 s. Reaching 3 s there
+needs a checkpoint of the log's state, and outputs that are verified after the node is ready. Neither was built.
