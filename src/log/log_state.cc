@@ -39,6 +39,19 @@ void CheckQueryIndex(const LoggedBatch& batch, size_t query) {
   }
 }
 
+// A new snapshot of a table that `owner` publishes changes none of its private rows, so it permits no further
+// answer (I7).
+SnapshotVersions SelectPrivateInputs(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
+                                     const std::string& owner) {
+  SnapshotVersions inputs = SelectInputs(batch, query, owner);
+  std::erase_if(inputs, [&](const auto& table) {
+    // `approve` passes version 0 for a table without a snapshot.
+    const auto snapshot = state.GetSnapshots().find(table.second.at(owner));
+    return snapshot != state.GetSnapshots().end() && snapshot->second.record->IsPublic();
+  });
+  return inputs;
+}
+
 }  // namespace
 
 bool IsParticipant(const BatchRecord& batch, const ComputingParties& parties,
@@ -192,8 +205,8 @@ void LogState::AddRuns(const LoggedBatch& batch) {
     for (const std::string& owner : ListOwners(record, query)) {
       const Approval& approval =
           *approvals_.FindApproval(owner, sql_hash, record.recipient, record.policy_hash);
-      runs_[{approval.query.query_id, record.recipient, SelectInputs(record, query, owner)}].push_back(
-          {&batch, index});
+      runs_[{approval.query.query_id, record.recipient, SelectPrivateInputs(*this, record, query, owner)}]
+          .push_back({&batch, index});
     }
   }
 }
@@ -377,8 +390,8 @@ std::set<std::string> LogState::ListOwners(const BatchRecord& batch, const Batch
 
 std::vector<QueryRun> LogState::ListRuns(const Approval& approval, const BatchRecord& batch,
                                          const BatchQuery& query) const {
-  const auto found =
-      runs_.find({approval.query.query_id, batch.recipient, SelectInputs(batch, query, approval.owner)});
+  const auto found = runs_.find(
+      {approval.query.query_id, batch.recipient, SelectPrivateInputs(*this, batch, query, approval.owner)});
   if (found == runs_.end()) return {};
   std::vector<QueryRun> runs;
   std::ranges::copy_if(found->second, std::back_inserter(runs), [](const QueryRun& run) {

@@ -105,6 +105,20 @@ TEST_F(ApprovalRulesTest, EachChangeOfTheRecipientsInputsNeedsEachOwnersConsent)
   }
 }
 
+TEST_F(ApprovalRulesTest, AnOwnersPublicTableIsNoNewDelivery) {
+  const auto submit_with_new_rates = [&] {
+    const uint64_t version = DeliverTable("bank1", "rates");
+    BatchRecord batch = MakeBatch();
+    batch.versions["rates"] = {{"bank1", version}};
+    return SubmitBatch(batch);
+  };
+  EXPECT_EQ(submit_with_new_rates(), kAccepted);
+  EXPECT_EQ(submit_with_new_rates(), kAccepted);
+  DeliverTable("office", "registry");
+  DeliverTable("bank2", "loans");
+  EXPECT_THAT(submit_with_new_rates(), AllOf(HasSubstr("bank1"), HasSubstr("second answer")));
+}
+
 TEST_F(ApprovalRulesTest, AnOlderRecordFormatDoesNotEvadeTheRules) {
   SubmitBatch();
   DeliverTable("office", "registry");
