@@ -44,7 +44,7 @@ class Simulation {
     const std::vector<uint64_t> offsets = ComputeTicketOffsets(graph);
     for (TaskIndex task = 0; task < offsets.size(); ++task) waiting_tasks_[offsets[task]] = task;
     for (const Stage& stage : graph.GetPlan().program.stages)
-      profiles_.emplace_back(stage, graph.GetStages()[profiles_.size()]);
+      profiles_.emplace_back(stage, graph.GetStages()[profiles_.size()], graph.GetNetwork());
   }
 
   void RunToEnd() {
@@ -216,12 +216,13 @@ void PrintStages(const TaskGraph& graph) {
     const Stage& stage = graph.GetPlan().program.stages[index];
     std::vector<size_t> upstream_stages(node.dependencies.size());
     std::ranges::transform(node.dependencies, upstream_stages.begin(), &StageDependency::stage);
-    fmt::print("{:5} {:5} {:7.2f} {:9.1f} {:8} {:6} {:10} {:14} {:9.2f} {}\n", index, node.task_count,
-               static_cast<double>(node.task_count * node.task_link_bytes) / 1e9,
-               static_cast<double>(offsets[node.first_task]) / 1e9, node.task_link_bytes >> 20,
-               stage.round_count, node.memory_bytes >> 20, node.checkpoint_bytes >> 20,
-               kLinkCount * std::ranges::max(LinkLoadProfile(stage, node).GetLinkFractions()),
-               fmt::join(upstream_stages, ","));
+    fmt::print(
+        "{:5} {:5} {:7.2f} {:9.1f} {:8} {:6} {:10} {:14} {:9.2f} {}\n", index, node.task_count,
+        static_cast<double>(node.task_count * node.task_link_bytes) / 1e9,
+        static_cast<double>(offsets[node.first_task]) / 1e9, node.task_link_bytes >> 20, stage.round_count,
+        node.memory_bytes >> 20, node.checkpoint_bytes >> 20,
+        kLinkCount * std::ranges::max(LinkLoadProfile(stage, node, graph.GetNetwork()).GetLinkFractions()),
+        fmt::join(upstream_stages, ","));
   }
 }
 

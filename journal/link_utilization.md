@@ -65,3 +65,16 @@ The send window that the first table dismisses was therefore built, and it does 
 
 On the cluster of `query_tiers.md`, the busiest links ran at 90% to 96%, and tasks with few bytes took 39 to 59 ms per round beside that traffic. Only a
 gain of 1.75 was tried. The window was measured together with the new tickets and admission, never alone; without tiers, the three changed the batch from 138.7 to 137.1 s.
+
+## Too few runs at full scale
+
+The first run with tiers at 2.4 billion rows took 294.5 s, 1.34 times its roofline, where the simulator gave 244 s. The links were idle for the first 30 s, which the
+simulator takes as 8. Two more intervals differed:
+
+| Seconds | Links | Suspected cause | Change |
+| --- | --- | --- | --- |
+| 50 to 80 | 27% to 76% | Tasks of 2 to 9 MB and under 20 rounds counted as load while they waited for their inputs | Admission assumes 25 rounds before the first one, not 10 |
+| 210 to 290 | All at 78% | About 32 tasks of 343 MB reached the full load. A party's four workers have 24 queues over the six links, and 32 runs leave many of them empty | A run counts as at most 1/96 of the full load. |
+
+The fluid model has one queue per link and no suppliers, so it shows neither effect. The causes are inferred from the timeline, and more runs in flight may raise the cost of a crash.
+Starting large tasks earlier, by assuming 30 MB/s per task instead of 75, was rejected: in the simulator it gained 2 s on the strict `nightly`, and lost 7 s on another night.

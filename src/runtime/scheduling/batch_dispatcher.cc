@@ -35,7 +35,7 @@ BatchDispatcher::BatchDispatcher(JobKey key, std::shared_ptr<const TaskGraph> gr
       is_outstanding_(graph_->GetTaskCount(), true) {
   if (query_job_ != nullptr) local_scheduler_.emplace(key_, query_job_, std::vector<std::string>());
   for (const Stage& stage : graph_->GetPlan().program.stages)
-    link_loads_.emplace_back(stage, graph_->GetStages()[link_loads_.size()]);
+    link_loads_.emplace_back(stage, graph_->GetStages()[link_loads_.size()], graph_->GetNetwork());
 }
 
 void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers& workers,

@@ -11,6 +11,12 @@ constexpr double kFullLoadFactor = 4.5;
 // Runs with later tickets yield the links (execution/link_queue.h), so they count with this weight. With a
 // weight of 1, a stage that loads the links evenly would keep out an earlier one that does not.
 constexpr double kLaterRunWeight = 0.75;
+// Fewer runs never fill the links, however large: a round uses few links, of one worker each, and then
+// computes.
+// The half keeps a sum of capped loads from tying with the full load.
+constexpr double kMinFullRunCount = 96.5;
+// From a party's offer to the run's first round under load, when suppliers serve many runs.
+constexpr double kAdmissionRoundCount = 25;
 
 }  // namespace
 
@@ -31,7 +37,7 @@ void LinkAdmission::AddLoad(const LinkLoad& load, double weight) {
   for (size_t link = 0; link < kLinkCount; ++link) weighted_load_[link] += weight * load[link];
 }
 
-LinkLoadProfile::LinkLoadProfile(const Stage& stage, const StageNode& node)
+LinkLoadProfile::LinkLoadProfile(const Stage& stage, const StageNode& node, const Network& network)
     : total_loads_(stage.round_bytes.begin(), stage.round_bytes.end()) {
   size_t link = 0;
   for (int sender = 0; sender < kPartyCount; ++sender) {
@@ -47,8 +53,10 @@ LinkLoadProfile::LinkLoadProfile(const Stage& stage, const StageNode& node)
   std::inclusive_scan(total_loads_.rbegin(), total_loads_.rend(), total_loads_.rbegin());
   if (total_loads_.front() == 0) return;
   const double mean_round_count =
-      kStartRoundCount + std::reduce(total_loads_.begin(), total_loads_.end()) / total_loads_.front();
-  for (double& load : total_loads_) load /= mean_round_count;
+      kAdmissionRoundCount + std::reduce(total_loads_.begin(), total_loads_.end()) / total_loads_.front();
+  const double max_load =
+      kFullLoadFactor * static_cast<double>(network.GetBytesPerRound()) / kMinFullRunCount;
+  for (double& load : total_loads_) load = std::min(load / mean_round_count, max_load);
 }
 
 LinkLoad LinkLoadProfile::GetLoad(uint64_t round) const {

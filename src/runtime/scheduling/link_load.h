@@ -24,10 +24,10 @@ using LinkLoad = std::array<double, kLinkCount>;
 // Of each task of one stage.
 class LinkLoadProfile {
  public:
-  LinkLoadProfile(const Stage& stage, const StageNode& node);
+  LinkLoadProfile(const Stage& stage, const StageNode& node, const Network& network);
 
   // The bytes from `round` on, divided by the mean number of rounds for which a byte stays unsent. Over
-  // evenly staggered runs, these sum to the traffic of one round.
+  // evenly staggered runs, these sum to the traffic of one round. A large load is capped.
   LinkLoad GetLoad(uint64_t round) const;
   // The part of the traffic that each link carries.
   const std::array<double, kLinkCount>& GetLinkFractions() const { return link_fractions_; }

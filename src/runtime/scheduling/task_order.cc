@@ -103,7 +103,7 @@ class TaskOrderer {
     max_advance_ = kMaxAdvanceFraction * AssignLatestEnds(graph, times_);
     for (const Stage& stage : graph.GetPlan().program.stages) {
       unfinished_stages_.push_back(profiles_.size());
-      profiles_.emplace_back(stage, graph.GetStages()[profiles_.size()]);
+      profiles_.emplace_back(stage, graph.GetStages()[profiles_.size()], graph.GetNetwork());
     }
   }
 

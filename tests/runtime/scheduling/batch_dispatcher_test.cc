@@ -6,7 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kTaskMemoryBytes = uint64_t{100} << 20;
-constexpr size_t kTaskCount = 4;
+constexpr size_t kTaskCount = 98;  // 97 runs exceed the links' full load
 const JobKey kJob{"batch", "fingerprint"};
 
 std::shared_ptr<const TaskGraph> MakeGraph() {
@@ -60,20 +60,20 @@ class BatchDispatcherTest : public testing::Test {
 TEST_F(BatchDispatcherTest, OffersFreeMemoryToTheEarliestTickets) {
   StartRun(0, "first");
   const BatchReport report = RunPass();
-  EXPECT_THAT(report.runs, testing::ElementsAre(testing::Key(0), testing::Key(3)));
-  EXPECT_EQ(report.runs.at(3).worker.name, "second");
+  EXPECT_THAT(report.runs, testing::ElementsAre(testing::Key(0), testing::Key(kTaskCount - 1)));
+  EXPECT_EQ(report.runs.at(kTaskCount - 1).worker.name, "second");
   EXPECT_THAT(workers_["first"].assignment.jobs[kJob.id].secret_runs, testing::ElementsAre(testing::Key(1)));
 }
 
 TEST_F(BatchDispatcherTest, OffersNoMoreRunsThanFillTheLinksOrTheThreads) {
-  for (auto& [name, report] : reports_) report.memory_budget_bytes = 10 * kTaskMemoryBytes;
-  EXPECT_EQ(RunPass().runs.size(), 3);
+  for (auto& [name, report] : reports_) report.memory_budget_bytes = 200 * kTaskMemoryBytes;
+  EXPECT_EQ(RunPass().runs.size(), kTaskCount - 1);
   reports_["first"].thread_count = kTaskCount;
   EXPECT_EQ(RunPass().runs.size(), kTaskCount);
 }
 
 TEST_F(BatchDispatcherTest, RunThatHasSentMostOfItsBytesAdmitsAnother) {
-  for (auto& [name, report] : reports_) report.memory_budget_bytes = 10 * kTaskMemoryBytes;
+  for (auto& [name, report] : reports_) report.memory_budget_bytes = 200 * kTaskMemoryBytes;
   for (TaskIndex task = 1; task < kTaskCount; ++task) StartRun(task, "first");
   EXPECT_EQ(RunPass().runs.size(), kTaskCount - 1);
   GetJob("first").secret_runs[2] = {.state = RunState::kEvaluating, .round = 1};
