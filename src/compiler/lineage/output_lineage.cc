@@ -12,6 +12,9 @@ namespace {
 
 using enum SourceUse;
 
+// More combinations of remainders or other small functions of protected columns can tell rows apart.
+constexpr uint64_t kMaxBucketCombinations = 1024;
+
 // A column of one scan. Without a table, it is a column of constant rows or a window's row number.
 struct Origin {
   ColumnId scan_id = 0;  // tells two scans of one table apart
@@ -252,17 +255,36 @@ class LineageTracer {
     std::vector<std::pair<ExpressionPtr, ExpressionPtr>> equalities;
     CollectPartialEqualities(expression, visited, equalities);
     for (const auto& [left_operand, right_operand] : equalities) {
-      for (const Source& right : ListExactSources(TraceValue(right_operand))) {
-        for (const Source& left : ListExactSources(TraceValue(left_operand))) {
-          if (left.origin.scan_id == right.origin.scan_id) continue;
-          partially_equal_sources_[left.origin].insert(right);
-          partially_equal_sources_[right.origin].insert(left);
-        }
+      for (const auto& [origin, other] : PairSources(left_operand, right_operand))
+        partially_equal_sources_[origin].insert(other);
+    }
+  }
+
+  // Each pair of exact sources of the two operands that belong to different scans, in both orders.
+  std::set<std::pair<Origin, Source>> PairSources(const ExpressionPtr& left_operand,
+                                                  const ExpressionPtr& right_operand) {
+    std::set<std::pair<Origin, Source>> pairs;
+    for (const Source& right : ListExactSources(TraceValue(right_operand))) {
+      for (const Source& left : ListExactSources(TraceValue(left_operand))) {
+        if (left.origin.scan_id != right.origin.scan_id)
+          pairs.insert({{left.origin, right}, {right.origin, left}});
+      }
+    }
+    return pairs;
+  }
+
+  // Two inequalities between the same columns can confine one to a narrow band around the other.
+  void RecordBands(const ExpressionPtr& condition) {
+    for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
+      if (!IsOrderComparison(conjunct)) continue;
+      for (const auto& pair : PairSources(conjunct->arguments[0], conjunct->arguments[1])) {
+        if (!compared_sources_.insert(pair).second) partially_equal_sources_[pair.first].insert(pair.second);
       }
     }
   }
 
   void RecordCondition(const ExpressionPtr& condition) {
+    RecordBands(condition);
     RecordPartialEqualities(condition);
     fixed_sources_.merge(ListFixedSources(condition, {}));
     for (const auto& [left_operand, right_operand] : ListEqualities(condition)) {
@@ -397,12 +419,23 @@ class LineageTracer {
     return result;
   }
 
-  Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group) {
+  // `combination_count` is the product of the result counts of the earlier groups that are buckets only
+  // because they have few results.
+  Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group, uint64_t& combination_count) {
     Sources sources = TraceValue(group);
-    const std::set<Source> exact_sources = ListExactSources(sources);
-    if (ListProtectedSources(exact_sources).empty() || !options_.has_few_results(input, group))
-      return sources;
-    for (auto& [source, resolution] : sources) resolution = resolution.Classify();
+    const bool is_exact = !ListProtectedSources(ListExactSources(sources)).empty();
+    const auto is_protected = [&](const auto& entry) { return !ListProtectedSources({entry.first}).empty(); };
+    const bool is_remainder = (ContainsCallOf(group, "%") || ContainsCallOf(group, "mod")) &&
+                              std::ranges::any_of(sources, is_protected);
+    if (!is_exact && !is_remainder) return sources;
+    const uint64_t result_count = std::max<uint64_t>(options_.count_results(input, group), 1);
+    const bool is_bucket =
+        result_count <= kFewValuesBound && combination_count * result_count <= kMaxBucketCombinations;
+    if (is_bucket) combination_count *= result_count;
+    for (auto& [source, resolution] : sources) {
+      if (is_bucket && is_exact) resolution = resolution.Classify();
+      if (!is_bucket && !is_exact) resolution = Resolution(kVarcharType);
+    }
     return sources;
   }
 
@@ -411,8 +444,9 @@ class LineageTracer {
       RecordPartialEqualities(expression);
     std::vector<Sources> groups;
     Sources all_groups;
+    uint64_t combination_count = 1;
     for (const ExpressionPtr& group : aggregate.groups)
-      MergeSources(all_groups, groups.emplace_back(TraceGroup(plan->inputs[0], group)));
+      MergeSources(all_groups, groups.emplace_back(TraceGroup(plan->inputs[0], group, combination_count)));
     const std::set<Source> grouping = ListExactSources(all_groups);
     IdentifiedScans scans = IdentifyScans(grouping);
     scans.includes_all |= HasOneRow(plan->inputs[0]);
@@ -479,8 +513,9 @@ class LineageTracer {
   std::map<Origin, std::set<Source>>
       numbered_partitions_;  // a row number's partition columns with many values
   std::map<ColumnId, std::map<ColumnId, Sources>>
-      counted_values_;              // by count(*): the arguments of its aggregate's calls
-  std::set<Source> fixed_sources_;  // equal to a constant
+      counted_values_;  // by count(*): the arguments of its aggregate's calls
+  std::set<std::pair<Origin, Source>> compared_sources_;  // by an inequality
+  std::set<Source> fixed_sources_;                        // equal to a constant
 };
 
 }  // namespace

@@ -36,9 +36,9 @@ struct LineageOptions {
   ColumnPredicate has_many_values = [](const ColumnReference&) { return true; };
   // A group per value of a protected column counts as a single row of its table.
   ColumnPredicate is_protected = [](const ColumnReference&) { return false; };
-  // Whether public bounds prove that `expression` has few values on the rows of `input`.
-  std::function<bool(const PlanPtr& input, const ExpressionPtr& expression)> has_few_results =
-      [](const PlanPtr&, const ExpressionPtr&) { return false; };
+  // A public bound on the number of values of `expression` on the rows of `input`.
+  std::function<uint64_t(const PlanPtr& input, const ExpressionPtr& expression)> count_results =
+      [](const PlanPtr&, const ExpressionPtr&) { return UINT64_MAX; };
 };
 
 struct OutputLineage {

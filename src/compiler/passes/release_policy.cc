@@ -85,12 +85,12 @@ void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAn
   const LineageOptions options{
       .has_many_values = [&](const ColumnReference& column) { return rules.HasManyValues(column); },
       .is_protected = [&](const ColumnReference& column) { return rules.IsProtected(column); },
-      .has_few_results =
-          [&](const PlanPtr& input, const ExpressionPtr& expression) {
-            const ValueBounds bounds = analyzer.GetBounds(input, expression);
-            return (bounds.domain && bounds.domain->size() <= kFewValuesBound) ||
-                   (IsExactType(expression->type) && IsSmallRange(bounds.range));
-          }};
+      .count_results = [&](const PlanPtr& input, const ExpressionPtr& expression) -> uint64_t {
+        const ValueBounds bounds = analyzer.GetBounds(input, expression);
+        if (bounds.domain) return bounds.domain->size();
+        if (!IsExactType(expression->type) || !IsSmallRange(bounds.range)) return UINT64_MAX;
+        return BigInt(bounds.range.maximum - bounds.range.minimum + 1).get_ui();
+      }};
   const OutputLineage lineage = TraceOutputs(query, federation, options);
   for (size_t index = 0; index < lineage.sources.size(); ++index) {
     for (const auto& [use, column] : lineage.sources[index]) {
