@@ -3,6 +3,7 @@
 import pytest
 
 import nightly
+import plan_costs
 from answers import find_wrong_answers
 
 
@@ -23,3 +24,9 @@ def test_answers_equal_duckdb(tercet, tmp_path, night, policy, size_disclosure):
 
     assert len(queries) == 30
     assert find_wrong_answers(queries, tmp_path / "answers", expected_directory) == []
+
+
+def test_plan_costs_are_recorded(tercet):
+    """After an intended change, run benchmarks/plan_costs.py."""
+    actual = plan_costs.compute_plan_costs(tercet.executable)
+    assert actual.splitlines() == plan_costs.PLAN_COSTS_PATH.read_text().splitlines()
