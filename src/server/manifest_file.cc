@@ -43,6 +43,7 @@ CatalogContent ParseManifestFile(const nlohmann::json& file, const Federation& f
   }
   nlohmann::json content = CatalogContent{};
   content.update(file);
+  if (federation.size_disclosure == SizeDisclosure::kTables) content.erase("size_bounds");
   for (const auto& [table_name, parts] : content["manifests"].items()) {
     const auto table = federation.tables.find(table_name);
     if (table == federation.tables.end()) {
