@@ -88,7 +88,7 @@ Tried or estimated, and rejected:
   equality test, which cost as much as about 23 key bits (estimate).
 - Deriving a composite index from the oblivious index of its prefix (`secure/composite_grouping.h`) would replace an 18 GB sort by
   about 9 GB of placements, a derived index and the larger padding of partitions by a prefix. The estimated gain is at most 6 GB.
-  It was not built.
+  It was built later, and gained 8.5 GB (`derived_indexes.md`).
 
 ## What went wrong
 

@@ -59,5 +59,4 @@ q15 gains little because its bytes are the masks of 72 blocks, one per bank and 
 ## What remains
 
 - Under the strict policy q23 still sorts.
-- In q25, seven counts that are only tested for zero cost 3.5 GB. A segmented OR on bits would save about half (estimate).
 - A grouping by known keys has as many rows as its input, because the routing party does not know which rows are valid.

@@ -23,6 +23,8 @@ namespace {
 
 // Each thread holds the programs of two trials.
 constexpr unsigned kMaxThreadCount = 8;
+// The second pass of the search gets this fraction of the first pass's budget.
+constexpr uint64_t kRetryBudgetDivisor = 4;
 
 // A missing owner is never omitted (I10).
 void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
@@ -96,15 +98,22 @@ class BatchCompiler {
     return imported;
   }
 
+  KeyListUses CountKeyListUses() {
+    KeyListUses key_list_uses;
+    for (const size_t index : ListAcceptedQueries()) {
+      if (searches_[index].GetBestTrial().refusal) continue;
+      for (const std::string& fingerprint : searches_[index].ListKeyLists()) ++key_list_uses[fingerprint];
+    }
+    return key_list_uses;
+  }
+
   // Describes each query, and checks its limits, as if it ran alone.
   void SearchPlans() {
-    KeyListUses key_list_uses;
+    const KeyListUses key_list_uses = CountKeyListUses();
     std::vector<uint64_t> byte_counts(queries_.size());
     for (const size_t index : ListAcceptedQueries()) {
       const Trial& trial = searches_[index].GetBestTrial();
-      if (trial.refusal) continue;
-      byte_counts[index] = trial.cost->bytes;
-      for (const std::string& fingerprint : searches_[index].ListKeyLists()) ++key_list_uses[fingerprint];
+      if (!trial.refusal) byte_counts[index] = trial.cost->bytes;
     }
     const std::vector<uint64_t> budgets = DivideWorkBudget(byte_counts, catalog_.federation.network);
     ForEachAcceptedQuery([&](size_t index) {
@@ -122,6 +131,19 @@ class BatchCompiler {
         search.ImprovePlan(trial.refusal ? kMaxQueryWork : budgets[index],
                            trial.refusal ? KeyListUses() : key_list_uses);
       if (trial.refusal) throw UserError(*trial.refusal);
+    });
+    // A query pays more for a key list that other queries have stopped using.
+    const KeyListUses final_uses = CountKeyListUses();
+    const auto has_fewer_uses = [&](const std::string& fingerprint) {
+      return key_list_uses.contains(fingerprint) &&
+             final_uses.at(fingerprint) < key_list_uses.at(fingerprint);
+    };
+    ForEachAcceptedQuery([&](size_t index) {
+      PlanSearch& search = searches_[index];
+      const Trial& trial = search.GetBestTrial();
+      if (trial.refusal) return;
+      if (std::ranges::any_of(search.ListKeyLists(), has_fewer_uses))
+        search.RetryKeyDecisions(budgets[index] / kRetryBudgetDivisor, final_uses);
       queries_[index].cost = *trial.cost;
       queries_[index].steps = trial.lowered.steps;
       queries_[index].operators = trial.lowered.operators;

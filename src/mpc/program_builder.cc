@@ -4,6 +4,7 @@
 #include <format>
 #include <map>
 #include <unordered_map>
+#include <utility>
 
 #include "common/error.h"
 #include "mpc/circuit_schedule.h"
@@ -137,6 +138,24 @@ std::optional<int> ProgramBuilder::FindKnowingParty(ValueId value) const {
   state_->knowers = FindKnowers(state_->operations, std::move(state_->knowers));
   const int knower = state_->knowers.at(value);
   return knower >= 0 ? std::optional(knower) : std::nullopt;
+}
+
+size_t ProgramBuilder::CountPrecedingPermutations(ValueId value, size_t max_depth) const {
+  size_t max_count = 0;
+  std::map<ValueId, size_t> counts = {{value, 0}};
+  for (size_t depth = 0; depth < max_depth; ++depth) {
+    for (const auto& [ancestor, count] : std::exchange(counts, {})) {
+      const Operation& source = state_->operations[ancestor];
+      if (source.Is<operation::Permute>() && !FindKnowingParty(ancestor)) {
+        size_t& operand_count = counts[source.operands.back()];
+        operand_count = std::max(operand_count, count + 1);
+        max_count = std::max(max_count, operand_count);
+      } else if (source.IsLinear()) {
+        for (const ValueId operand : source.operands) counts[operand] = std::max(counts[operand], count);
+      }
+    }
+  }
+  return max_count;
 }
 
 ValueId ProgramBuilder::AddInput(size_t input_id, std::optional<int> supplier_party, ShareKind kind,

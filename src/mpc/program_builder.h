@@ -121,6 +121,9 @@ class ProgramBuilder {
   // Inclusive prefix sum (arithmetic) or prefix XOR (Boolean). Local.
   ValueId AddPrefixSum(ValueId value);
 
+  // The most permutations on shares through which `value` has passed since its last nonlinear operation,
+  // among its nearest `max_depth` ancestors. They all run in the ring of `value`.
+  size_t CountPrecedingPermutations(ValueId value, size_t max_depth) const;
   // 2 * bit_width planes: two addends whose sum is `value` modulo 2^bit_width, the first in the low planes.
   ValueId AddAddends(ValueId value, size_t bit_width);
   // Divides each addend of a two-party sharing of `value`, which is local. One task computes both results,

@@ -19,4 +19,11 @@ namespace tercet {
 Grouping GroupByCompositeKey(ProgramBuilder& builder, const Grouping& prefixes,
                              const std::vector<ValueId>& is_prefix_end, ValueId suffix);
 
+// The same for the oblivious grouping `prefixes`, whose parts have any shapes and order, and whose padding
+// may be any group. `prefix_rows[p]` is the range of its original order that lists the prefixes of part p,
+// and the one-plane `is_listed` is 0 in the padding of that order.
+Grouping ExtendObliviousGrouping(ProgramBuilder& builder, const Grouping& prefixes,
+                                 const std::vector<RowSegment>& prefix_rows, ValueId is_listed,
+                                 const std::vector<ValueId>& is_prefix_end, ValueId suffix);
+
 }  // namespace tercet

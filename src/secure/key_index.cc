@@ -14,6 +14,9 @@ namespace {
 
 // 40 bits of statistical security for a batch of up to 2^10 fingerprinted blocks.
 constexpr size_t kFingerprintSecurityBits = 50;
+// Per row of the index: what a KeyTransfer saves for each value, and what building it costs.
+constexpr size_t kWordsSavedByTransfer = 7;
+constexpr size_t kRowIndexesPerTransfer = 40;
 
 // Multiplies the input by a Toeplitz matrix over GF(2) that `seed` selects: a universal hash.
 Circuit BuildFingerprintCircuit(uint64_t seed, size_t input_width, size_t output_width) {
@@ -33,6 +36,17 @@ Circuit BuildFingerprintCircuit(uint64_t seed, size_t input_width, size_t output
     }
   }
   return circuit.Finish(output);
+}
+
+// Whether a KeyTransfer moves `value` between parts at less cost than the route through the group order.
+bool IsTransferCheaper(const ProgramBuilder& builder, const Grouping& grouping, ValueId value) {
+  if (grouping.GetScope() != RowScope::kPartition) return false;
+  if (builder.GetKind(value) == ShareKind::kArithmetic) return true;
+  // A party that knows the grouping moves its planes in cleartext, and one partition is not worth the rounds.
+  const Shape shape = grouping.GetShape();
+  return !builder.FindKnowingParty(grouping.GetGroupEnds()) && shape.partition_count > 1 &&
+         kWordsSavedByTransfer * builder.GetBitWidth(value) >
+             kRowIndexesPerTransfer * std::bit_width(shape.row_count);
 }
 
 }  // namespace
@@ -62,7 +76,7 @@ ValueId KeyIndex::SumByKey(const std::vector<ValueId>& values, const std::vector
     parts.insert(part);
   }
   const ValueId sum = grouping_.SumGroups(grouping_.Sort(builder_->AddRows(segments)));
-  if (builder_->GetKind(sum) == ShareKind::kArithmetic && grouping_.GetScope() == RowScope::kPartition) {
+  if (IsTransferCheaper(*builder_, grouping_, sum)) {
     std::erase_if(segments, [](const RowSegment& segment) { return !segment.source; });
     part_sums_.try_emplace(sum, PartSum{parts, builder_->AddRows(segments), grouping_.IsGroup()});
   }
@@ -94,11 +108,16 @@ Block KeyIndex::SpreadToPart(const Block& groups, size_t space, const std::set<s
   result.space = space;
   for (auto& [column, value] : result.columns) {
     const SecretValue& source = groups.columns.at(column);
-    const auto sum = source.arithmetic ? part_sums_.find(*source.arithmetic) : part_sums_.end();
-    if (sum == part_sums_.end() || !value.arithmetic) continue;
-    value.arithmetic = GetTransfer(sum->second.parts, target_parts).SumIntoPart(sum->second.rows, space);
-    if (!GetMissingTerms(Conjoin(groups.is_valid, source.not_null), sum->second.zero_unless).IsTrue())
-      value.zero_unless = {};
+    for (const auto form : {&SecretValue::arithmetic, &SecretValue::bits}) {
+      const auto sum = source.*form ? part_sums_.find(*(source.*form)) : part_sums_.end();
+      if (sum == part_sums_.end() || !(value.*form)) continue;
+      if (form == &SecretValue::bits &&
+          builder_->GetBitWidth(*value.bits) != builder_->GetBitWidth(sum->first))
+        continue;
+      value.*form = GetTransfer(sum->second.parts, target_parts).SumIntoPart(sum->second.rows, space);
+      if (!GetMissingTerms(Conjoin(groups.is_valid, source.not_null), sum->second.zero_unless).IsTrue())
+        value.zero_unless = {};
+    }
   }
   return result;
 }

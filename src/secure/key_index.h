@@ -41,7 +41,7 @@ class KeyIndex {
                         const SqlType& type) const;
 
  private:
-  // An arithmetic result of SumByKey whose addends all lie in parts. It can move to other parts directly.
+  // A result of SumByKey whose addends all lie in parts. It can move to other parts directly.
   struct PartSum {
     std::set<size_t> parts;
     ValueId rows = 0;  // of `parts`, concatenated

@@ -112,6 +112,27 @@ TEST(PlanSearchTest, SecondaryKeySurvivesAnotherQuerysNullableKey) {
   EXPECT_LT(plan.cost.bytes, (plan.queries[0].cost.bytes + plan.queries[1].cost.bytes) / 10 * 11);
 }
 
+TEST(PlanSearchTest, DerivesObliviousIndexesFromTheSortOfOtherQueries) {
+  Catalog catalog = MakeLargeCatalog();
+  for (auto& [name, table] : catalog.federation.tables) {
+    for (ColumnDefinition& column : table.columns) column.visible_to.clear();
+  }
+  const std::string union_query =
+      "SELECT count(DISTINCT counterparty_id) FROM (SELECT counterparty_id FROM loans UNION ALL SELECT "
+      "counterparty_id FROM trades)";
+  catalog.federation.tables.at("loans").keys.push_back({2, 3, 4});
+  for (auto& [owner, manifest] : catalog.manifests.at("loans")) manifest.key_bounds.push_back(kLargeKeyBound);
+  const std::string composite_query =
+      "SELECT count(*) FROM (SELECT 1 FROM loans GROUP BY counterparty_id, product_type, currency HAVING "
+      "sum(outstanding_amount) > 5)";
+  std::vector<std::string> queries = {union_query, composite_query};
+  queries.resize(8, kTradesBySector);
+  const BatchPlan plan = CompileQueries(catalog, queries);
+  EXPECT_THAT(plan.queries[0].steps, Contains(HasSubstr("in 12 blocks")));
+  EXPECT_THAT(plan.queries[1].steps, Contains(HasSubstr("extend the order of the first column")));
+  EXPECT_THAT(CompileQueries(catalog, {union_query}).queries[0].steps, Contains(HasSubstr("in 6 blocks")));
+}
+
 TEST(PlanSearchTest, RefusesTooManyConstantRows) {
   const BatchPlan plan = CompileBatch(MakeLargeCatalog(), {{"query", "FROM range(100000) a, range(300) b"}},
                                       {.recipient = "office"});

@@ -49,6 +49,19 @@ Program BuildCompositeKeyProgram() {
   return builder.Finish({grouping.TakeLast(grouping.Sort(suffix))});
 }
 
+// The first part has more runs than its prefixes have rows, and the second fewer.
+Program BuildExtendedGroupingProgram() {
+  ProgramBuilder builder;
+  const std::vector<ValueId> is_prefix_end = {AddBooleanInput(builder, 1, {1, kPartRowCount}, 1),
+                                              AddBooleanInput(builder, 2, {1, kPartRowCount}, 1)};
+  const ValueId suffix = AddBooleanInput(builder, 3, {1, 2 * kPartRowCount}, 2);
+  const ValueId is_listed = AddBooleanInput(builder, 4, {1, 2 * kPartRowCount}, 1);
+  const Grouping grouping =
+      ExtendObliviousGrouping(builder, GroupTwoParts(builder), {{.count = 2, .start = 14}, {.count = 14}},
+                              is_listed, is_prefix_end, suffix);
+  return builder.Finish({grouping.TakeLast(grouping.Sort(suffix))});
+}
+
 Program BuildKeyTransferProgram() {
   ProgramBuilder builder;
   const KeyTransfer transfer(builder, GroupTwoParts(builder), {kPartRowCount, kPartRowCount}, {0}, {1});
@@ -95,6 +108,10 @@ TEST_P(PartitionedViewTest, HidesTheGroupsThatOwnersAndTheOfficeRoute) {
   EXPECT_EQ(FindViewDifference(plan.program, ComputeInputs(plan, kVariedData),
                                ComputeInputs(plan, other_data), {.observer = GetParam()}),
             std::nullopt);
+}
+
+TEST_P(PartitionedViewTest, HidesThePrefixesOfAnExtendedObliviousIndex) {
+  ExpectIndependentView(BuildExtendedGroupingProgram());
 }
 
 INSTANTIATE_TEST_SUITE_P(AllParties, PartitionedViewTest, testing::Range(0, kPartyCount));

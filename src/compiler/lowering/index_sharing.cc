@@ -30,8 +30,9 @@ struct RelatedIndexes {
 
 KeyLists GetKeyLists(const PlannedIndex& index) {
   KeyLists key_lists;
-  for (const KeyedRelation& relation : index.relations)
-    key_lists[GetFingerprint(relation.key_list)] = relation.key_list;
+  for (const KeyedRelation& relation : index.relations) {
+    for (const PlanPtr& key_list : relation.GetKeyLists()) key_lists[GetFingerprint(key_list)] = key_list;
+  }
   return key_lists;
 }
 
@@ -76,7 +77,7 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
 
 void ShareObliviousSorts(PlanAnalyzer& analyzer, std::vector<PlannedIndex*> indexes) {
   std::erase_if(indexes, [&](const PlannedIndex* index) {
-    return index->is_only_searched || FindIndexBuilder(analyzer, index->relations) ||
+    return index->is_only_searched || index->prefix_index || FindIndexBuilder(analyzer, index->relations) ||
            FindVisiblePrefix(analyzer, index->relations);
   });
   for (const RelatedIndexes& group : GroupRelatedIndexes(indexes)) {

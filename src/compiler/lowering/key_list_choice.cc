@@ -64,4 +64,14 @@ std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<Ke
       {{DecisionKind::kKey, fmt::format("key lists {}", key_counts)}, options.size()})]);
 }
 
+void ChooseOriginKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation>& relations,
+                          Decisions& decisions) {
+  const auto is_union = [](const KeyedRelation& relation) { return relation.origins.size() > 1; };
+  if (std::ranges::none_of(relations, is_union) || FindIndexBuilder(analyzer, relations) ||
+      FindVisiblePrefix(analyzer, relations) ||
+      !decisions.ChooseBoolean({DecisionKind::kKey, "key list per table"}, false))
+    return;
+  for (KeyedRelation& relation : relations) UseOriginKeyLists(analyzer.GetCatalog().federation, relation);
+}
+
 }  // namespace tercet

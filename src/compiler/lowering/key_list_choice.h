@@ -16,4 +16,9 @@ namespace tercet {
 std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation> relations,
                                           Decisions& decisions);
 
+// Decides whether an oblivious index of `relations` sorts each table's keys instead of their union. Other
+// queries of the batch may sort the former anyway.
+void ChooseOriginKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation>& relations,
+                          Decisions& decisions);
+
 }  // namespace tercet

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "compiler/lowering/key_list_choice.h"
+#include "compiler/lowering/prefix_indexes.h"
 #include "compiler/lowering/search_indexes.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
@@ -115,6 +116,12 @@ class KeyPlanner {
     }
     for (PlannedIndex& index : indexes_)
       index.relations = ChooseKeyLists(analyzer_, index.relations, decisions_);
+    AddPrefixIndexes(analyzer_, indexes_, decisions_);
+    for (PlannedIndex& index : indexes_) {
+      // A secondary key needs each owner's keys in one block.
+      if (index.secondary_keys.empty() && !index.prefix_index)
+        ChooseOriginKeyLists(analyzer_, index.relations, decisions_);
+    }
     return std::move(indexes_);
   }
 

@@ -31,6 +31,8 @@ struct PlannedIndex {
   std::vector<PlanPtr> other_key_lists;
   std::vector<PlannedSecondaryKey> secondary_keys;
   bool is_only_searched = false;  // no operator needs the grouping of its keys
+  // If set, this index extends the oblivious index of that number, whose key is a prefix of its own.
+  std::optional<size_t> prefix_index;
 };
 
 // Null if `node` has none.

@@ -10,7 +10,8 @@ namespace {
 // The padding of a partition grows with the square root of this number.
 constexpr uint64_t kMaxKeysPerValue = 64;
 
-// The combinations of the columns of `key_list` from `first_column` on; above kMaxKeysPerValue if too many.
+}  // namespace
+
 uint64_t CountSuffixValues(PlanAnalyzer& analyzer, const PlanPtr& key_list, size_t first_column) {
   uint64_t value_count = 1;
   for (size_t position = first_column; position < key_list->columns.size(); ++position) {
@@ -19,10 +20,8 @@ uint64_t CountSuffixValues(PlanAnalyzer& analyzer, const PlanPtr& key_list, size
     if (!HasFewValues(bounds) || value_count > kMaxKeysPerValue) return UINT64_MAX;
     value_count *= ListPossibleValues(bounds).size();
   }
-  return value_count;
+  return value_count > kMaxKeysPerValue ? UINT64_MAX : value_count;
 }
-
-}  // namespace
 
 std::optional<KeyPrefix> FindVisiblePrefix(PlanAnalyzer& analyzer,
                                            const std::vector<KeyedRelation>& relations) {

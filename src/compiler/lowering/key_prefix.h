@@ -23,6 +23,9 @@ struct KeyPrefix {
 std::optional<KeyPrefix> FindVisiblePrefix(PlanAnalyzer& analyzer,
                                            const std::vector<KeyedRelation>& relations);
 
+// The combinations of the columns of `key_list` from `first_column` on; UINT64_MAX if too many for a suffix.
+uint64_t CountSuffixValues(PlanAnalyzer& analyzer, const PlanPtr& key_list, size_t first_column);
+
 // Canonical: `key_list` and a BIGINT column that is 1 in the last key of each value of its first
 // `column_count` columns, in the order of a RowLayout.
 PlanPtr RankKeysInReverse(const PlanPtr& key_list, size_t column_count);

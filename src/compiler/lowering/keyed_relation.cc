@@ -124,6 +124,27 @@ std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& 
   return relation;
 }
 
+void UseOriginKeyLists(const Federation& federation, KeyedRelation& relation) {
+  relation.origin_key_lists.clear();
+  for (const KeyOrigin& origin : relation.origins)
+    relation.origin_key_lists.push_back(ListUnfilteredKeys(federation, {origin}));
+}
+
+KeyedRelation RemoveListedKeys(KeyedRelation relation, const PlanPtr& key_list) {
+  ColumnId next_id = GetUnusedColumnId(relation.plan);
+  const PlanPtr keys = CopyWithFreshIds(key_list, next_id);
+  std::vector<ExpressionPtr> equalities;
+  equalities.reserve(relation.key.size());
+  for (size_t position = 0; position < relation.key.size(); ++position) {
+    equalities.push_back(
+        MakePredicate("is_not_distinct_from", {MakeColumn(FindColumn(relation.plan, relation.key[position])),
+                                               MakeColumn(keys->columns[position])}));
+  }
+  relation.plan = MakeNode(Join{JoinType::kAnti, MakeConjunction(equalities)}, {relation.plan, keys},
+                           relation.plan->columns);
+  return relation;
+}
+
 KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan) {
   KeyedRelation relation{.plan = plan, .key = GetColumnIds(plan->columns)};
   if (!analyzer.IsUniquePerOwner(plan, GetColumns(plan))) {

@@ -23,6 +23,14 @@ struct KeyedRelation {
   // If not empty, `key_list` is the unfiltered keys of these tables, and so independent of the query.
   std::vector<KeyOrigin> origins;
   PlanPtr own_key_list;  // canonical: exactly the keys that `plan` has
+  // If not empty, these lists of one origin each replace `key_list`. A row lies in the first that has its
+  // key.
+  std::vector<PlanPtr> origin_key_lists;
+
+  // The lists that are parts of the index.
+  std::vector<PlanPtr> GetKeyLists() const {
+    return origin_key_lists.empty() ? std::vector{key_list} : origin_key_lists;
+  }
 };
 
 bool HasFewValues(const ValueBounds& bounds);
@@ -33,6 +41,13 @@ PlanPtr ListUnfilteredKeys(const Federation& federation, const std::vector<KeyOr
 // Lays out `plan` by `key`; std::nullopt if an owner's rows per key cannot be pivoted into few blocks.
 std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                          const std::vector<ColumnId>& key);
+
+// Sets relation.origin_key_lists.
+void UseOriginKeyLists(const Federation& federation, KeyedRelation& relation);
+
+// `relation` without the rows whose key is in the same owner's `key_list`. Only owners may evaluate its plan:
+// PlanAnalyzer would match the keys of all owners.
+KeyedRelation RemoveListedKeys(KeyedRelation relation, const PlanPtr& key_list);
 
 // Lays out any local `plan` as one block per owner. The result's plan may have extra columns.
 KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan);

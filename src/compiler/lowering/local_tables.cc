@@ -13,6 +13,7 @@
 #include "compiler/lowering/index_cache.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/owner_blocks.h"
+#include "compiler/lowering/prefix_indexes.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_formatter.h"
 #include "secure/composite_grouping.h"
@@ -115,9 +116,17 @@ LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_l
 const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned) {
   if (const auto found = built_indexes_.find(&planned); found != built_indexes_.end()) return found->second;
   std::vector<PlanPtr> key_lists;
-  std::ranges::transform(planned.relations, std::back_inserter(key_lists), &KeyedRelation::key_list);
+  for (const KeyedRelation& relation : planned.relations)
+    std::ranges::copy(relation.GetKeyLists(), std::back_inserter(key_lists));
   const std::optional<KeyPrefix> prefix = FindVisiblePrefix(analyzer_, planned.relations);
-  const Partitioning partitioning{planned.partition_count, prefix.value_or(KeyPrefix())};
+  Partitioning partitioning{planned.partition_count, prefix.value_or(KeyPrefix())};
+  if (planned.prefix_index) {
+    const auto count_suffixes = [&](const PlanPtr& key_list) {
+      return CountSuffixValues(analyzer_, key_list, 1);
+    };
+    partitioning = {planned_indexes_[*planned.prefix_index].partition_count,
+                    {1, std::ranges::max(key_lists | std::views::transform(count_suffixes))}};
+  }
   index_operators_[&planned - planned_indexes_.data()] = context_.GetOperators().size();
   context_.OpenOperator("Key index");
   const SharedKeys keys = ShareKeys(key_lists, partitioning);
@@ -129,6 +138,11 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
                                        FormatColumns(first.plan, first.key, federation));
   const auto build_grouping = [&] {
     if (planned.is_only_searched) return SortKeys(keys, keys.layouts);
+    if (planned.prefix_index) {
+      context_.AddStep(fmt::format("secret: extend the order of the first column to {} padded keys of the {}",
+                                   CountRows(keys.parts), name));
+      return ExtendPrefixIndex(planned, keys, partitioning);
+    }
     if (organization) {
       context_.AddStep(fmt::format("hybrid: {} sorts {} padded keys in cleartext and shares the {}",
                                    *organization, CountRows(keys.parts), name));
@@ -178,19 +192,65 @@ Grouping LocalTables::SortKeys(const SharedKeys& keys, const std::vector<size_t>
   return grouping;
 }
 
+ValueId LocalTables::SharePrefixEnds(size_t layout, size_t column_count) {
+  const PlanPtr key_list = registry_.GetPlan().relations[registry_.GetPlan().layouts[layout].keys].plan;
+  const PlanPtr ranks = RankKeysInReverse(key_list, column_count);
+  const ColumnInput input{.layout = layout,
+                          .relation = registry_.AddRelation(ranks, key_list->columns.size()),
+                          .selector = MakePredicate("=", {MakeColumn(ranks->columns.back()),
+                                                          MakeConstant(BigInt(1), kBigintType)})};
+  const ValueId is_prefix_end = *ShareColumn(context_, registry_, MakePresenceInput(input)).bits;
+  RecordOwnerErrors(context_, registry_, {layout, {input.relation}});
+  return is_prefix_end;
+}
+
+Grouping LocalTables::ExtendPrefixIndex(const PlannedIndex& planned, const SharedKeys& keys,
+                                        const Partitioning& partitioning) {
+  const BuiltIndex& prefixes = GetIndex(planned_indexes_[*planned.prefix_index]);
+  std::map<size_t, RowSegment> rows_by_layout;  // of the prefixes, for the layouts of both indexes
+  std::vector<RowSegment> is_listed;
+  for (size_t part = 0, start = 0; part < prefixes.layouts.size(); ++part) {
+    const Shape shape = prefixes.index->GetShape(part);
+    rows_by_layout[prefixes.layouts[part]] = {.count = shape.row_count, .start = start};
+    const RowOperations rows = context_.GetRows(shape);
+    is_listed.push_back({rows.GetBit(rows.TestTrue(prefixes.index->GetKey(part, 1))), shape.row_count});
+    RecordOwnerErrors(context_, registry_, {prefixes.layouts[part]});
+    start += shape.row_count;
+  }
+  for (const KeyedRelation& relation : planned.relations) {
+    for (size_t origin = 0; origin < relation.origins.size(); ++origin) {
+      const std::vector<size_t> layouts = AddIndexLayouts(relation.origin_key_lists[origin], partitioning);
+      const std::vector<size_t> prefix_layouts = AddIndexLayouts(
+          ListPrefixes(analyzer_.GetCatalog().federation, relation.origins[origin]), prefixes.partitioning);
+      for (size_t owner = 0; owner < layouts.size(); ++owner)
+        rows_by_layout[layouts[owner]] = rows_by_layout.at(prefix_layouts.at(owner));
+    }
+  }
+  std::vector<RowSegment> prefix_rows;
+  std::vector<ValueId> is_prefix_end;
+  for (const size_t layout : keys.layouts) {
+    prefix_rows.push_back(rows_by_layout.at(layout));
+    is_prefix_end.push_back(SharePrefixEnds(layout, 1));
+  }
+  ProgramBuilder& builder = context_.GetBuilder();
+  const ValueId suffix = BuildSuffix(keys, 1);
+  return ExtendObliviousGrouping(builder, prefixes.index->GetGrouping(), prefix_rows,
+                                 builder.AddRows(is_listed), is_prefix_end, suffix);
+}
+
+ValueId LocalTables::BuildSuffix(const SharedKeys& keys, size_t prefix_column_count) {
+  std::vector<ColumnId> columns(keys.bounds.size() - 1 - prefix_column_count);
+  std::iota(columns.begin(), columns.end(), prefix_column_count);
+  return BuildEqualityKey(context_, ConcatenateBlocks(context_.GetBuilder(), keys.parts), columns);
+}
+
 Grouping LocalTables::ExtendHybridGrouping(const SharedKeys& keys, const KeyPrefix& prefix) {
   std::vector<ValueId> is_prefix_end;
   // An error in a hidden column empties the list of whole keys, so the builder gets a list of its own (I3).
   std::vector<size_t> prefix_layouts;
   for (const size_t layout : keys.layouts) {
     const PlanPtr key_list = registry_.GetPlan().relations[registry_.GetPlan().layouts[layout].keys].plan;
-    const PlanPtr ranks = RankKeysInReverse(key_list, prefix.column_count);
-    const ColumnInput input{.layout = layout,
-                            .relation = registry_.AddRelation(ranks, key_list->columns.size()),
-                            .selector = MakePredicate("=", {MakeColumn(ranks->columns.back()),
-                                                            MakeConstant(BigInt(1), kBigintType)})};
-    is_prefix_end.push_back(*ShareColumn(context_, registry_, MakePresenceInput(input)).bits);
-    RecordOwnerErrors(context_, registry_, {layout, {input.relation}});
+    is_prefix_end.push_back(SharePrefixEnds(layout, prefix.column_count));
     RowLayout prefix_layout = registry_.GetPlan().layouts[layout];
     prefix_layout.keys =
         registry_.AddRelation(prefix.key_lists.at(GetFingerprint(key_list)), prefix.column_count);
@@ -198,15 +258,13 @@ Grouping LocalTables::ExtendHybridGrouping(const SharedKeys& keys, const KeyPref
     RecordOwnerErrors(context_, registry_, {prefix_layouts.back()});
   }
   ProgramBuilder& builder = context_.GetBuilder();
-  const Block all_keys = ConcatenateBlocks(builder, keys.parts);
-  std::vector<ColumnId> suffix_columns(keys.bounds.size() - 1 - prefix.column_count);
-  std::iota(suffix_columns.begin(), suffix_columns.end(), prefix.column_count);
+  const ValueId suffix = BuildSuffix(keys, prefix.column_count);
   std::vector<ValueBounds> prefix_bounds = keys.bounds;
   prefix_bounds.resize(prefix.column_count);
   prefix_bounds.push_back(keys.bounds.back());
   return GroupByCompositeKey(builder,
                              RequestHybridGrouping(prefix.organization, prefix_layouts, prefix_bounds),
-                             is_prefix_end, BuildEqualityKey(context_, all_keys, suffix_columns));
+                             is_prefix_end, suffix);
 }
 
 Grouping LocalTables::RequestHybridGrouping(const std::string& organization,
@@ -240,16 +298,21 @@ SecretTable LocalTables::ShareByIndex(const KeyedRelation& relation, const Plann
   const BuiltIndex& built = GetIndex(planned);
   SecretTable table{.index = built.index};
   for (const ColumnId column : relation.key) table.key_columns.push_back({column});
-  const OwnerBlockBuilder block_builder(context_, registry_, relation, relation.plan);
-  for (const size_t layout : AddIndexLayouts(relation.key_list, built.partitioning)) {
-    if (!analyzer_.GetProperties(relation.plan).owners.contains(registry_.GetPlan().layouts[layout].owner))
-      continue;
-    for (Block& block : block_builder.BuildBlocks(layout)) {
-      block.space = std::ranges::find(built.layouts, layout) - built.layouts.begin();
-      for (size_t position = 0; position < relation.key.size(); ++position) {
-        block.columns[relation.key[position]] = built.index->GetKey(block.space, position);
+  KeyedRelation remaining_rows = relation;
+  const std::vector<PlanPtr> key_lists = relation.GetKeyLists();
+  for (size_t index = 0; index < key_lists.size(); ++index) {
+    if (index > 0) remaining_rows = RemoveListedKeys(remaining_rows, key_lists[index - 1]);
+    const OwnerBlockBuilder block_builder(context_, registry_, remaining_rows, relation.plan);
+    for (const size_t layout : AddIndexLayouts(key_lists[index], built.partitioning)) {
+      if (!analyzer_.GetProperties(relation.plan).owners.contains(registry_.GetPlan().layouts[layout].owner))
+        continue;
+      for (Block& block : block_builder.BuildBlocks(layout)) {
+        block.space = std::ranges::find(built.layouts, layout) - built.layouts.begin();
+        for (size_t position = 0; position < relation.key.size(); ++position) {
+          block.columns[relation.key[position]] = built.index->GetKey(block.space, position);
+        }
+        table.blocks.push_back(std::move(block));
       }
-      table.blocks.push_back(std::move(block));
     }
   }
   return table;

@@ -58,6 +58,11 @@ class LocalTables {
   SharedKeys ShareKeys(const std::vector<PlanPtr>& key_lists, const Partitioning& partitioning);
   Grouping SortKeys(const SharedKeys& keys, const std::vector<size_t>& layouts);
   const BuiltIndex& GetIndex(const PlannedIndex& planned);
+  // One plane: the row of `layout` is the last with its value of the first `column_count` key columns.
+  ValueId SharePrefixEnds(size_t layout, size_t column_count);
+  ValueId BuildSuffix(const SharedKeys& keys, size_t prefix_column_count);
+  Grouping ExtendPrefixIndex(const PlannedIndex& planned, const SharedKeys& keys,
+                             const Partitioning& partitioning);
   Grouping ExtendHybridGrouping(const SharedKeys& keys, const KeyPrefix& prefix);
   // Groups by the key columns that `key_bounds` describes, the last of which is the presence of the key.
   Grouping RequestHybridGrouping(const std::string& organization, const std::vector<size_t>& layouts,

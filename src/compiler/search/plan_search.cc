@@ -47,28 +47,43 @@ void PlanSearch::ImprovePlan(uint64_t work_budget, const KeyListUses& key_list_u
     const std::optional<Change> change = FindNextChange();
     if (!change) return;
     tried_changes_.insert(*change);
-    Alternatives alternatives = best_.decisions.GetAlternatives();
-    alternatives[change->first] = change->second;
-    Trial trial = RunTrial(analyzer_, imported_, options_, std::move(alternatives), &best_);
-    work += trial.work;
-    const uint64_t best_score = ComputeScore(best_, key_list_uses);
-    const uint64_t score = ComputeScore(trial, key_list_uses);
-    spdlog::debug("alternative {} of decision \"{}\" scores {} bytes against {}, with work {}",
-                  change->second, change->first.name, score, best_score, trial.work);
-    if (std::pair(trial.refusal.has_value(), score) <
-        std::pair(best_.refusal.has_value(), best_score - GetMinSaving(best_score))) {
-      best_ = std::move(trial);
-    } else {
-      ++failure_counts_[change->first.kind];
-    }
+    work += TryChange(*change, key_list_uses);
   }
+}
+
+void PlanSearch::RetryKeyDecisions(uint64_t work_budget, const KeyListUses& key_list_uses) {
+  uint64_t work = 0;
+  for (const Change& change : tried_changes_) {
+    if (change.first.kind == DecisionKind::kKey &&
+        !best_.decisions.GetAlternatives().contains(change.first) && work + best_.work <= work_budget)
+      work += TryChange(change, key_list_uses);
+  }
+}
+
+uint64_t PlanSearch::TryChange(const Change& change, const KeyListUses& key_list_uses) {
+  Alternatives alternatives = best_.decisions.GetAlternatives();
+  alternatives[change.first] = change.second;
+  Trial trial = RunTrial(analyzer_, imported_, options_, std::move(alternatives), &best_);
+  const uint64_t work = trial.work;
+  const uint64_t best_score = ComputeScore(best_, key_list_uses);
+  const uint64_t score = ComputeScore(trial, key_list_uses);
+  spdlog::debug("alternative {} of decision \"{}\" scores {} bytes against {}, with work {}", change.second,
+                change.first.name, score, best_score, trial.work);
+  if (std::pair(trial.refusal.has_value(), score) <
+      std::pair(best_.refusal.has_value(), best_score - GetMinSaving(best_score))) {
+    best_ = std::move(trial);
+  } else {
+    ++failure_counts_[change.first.kind];
+  }
+  return work;
 }
 
 std::set<std::string> PlanSearch::ListKeyLists() const {
   std::set<std::string> fingerprints;
   for (const PlannedIndex& index : best_.query.indexes) {
-    for (const KeyedRelation& relation : index.relations)
-      fingerprints.insert(GetFingerprint(relation.key_list));
+    for (const KeyedRelation& relation : index.relations) {
+      for (const PlanPtr& key_list : relation.GetKeyLists()) fingerprints.insert(GetFingerprint(key_list));
+    }
   }
   return fingerprints;
 }
@@ -104,8 +119,10 @@ uint64_t PlanSearch::ComputeScore(const Trial& trial, const KeyListUses& key_lis
   for (const auto& [index, operator_index] : trial.lowered.index_operators) {
     const PhysicalOperator& node = trial.lowered.operators[operator_index];
     std::map<std::string, uint64_t> key_counts;
-    for (const KeyedRelation& relation : trial.query.indexes[index].relations)
-      key_counts[GetFingerprint(relation.key_list)] = CountListedKeys(analyzer_, relation.key_list);
+    for (const KeyedRelation& relation : trial.query.indexes[index].relations) {
+      for (const PlanPtr& key_list : relation.GetKeyLists())
+        key_counts[GetFingerprint(key_list)] = CountListedKeys(analyzer_, key_list);
+    }
     uint64_t shared_bytes = 0;
     for (const auto& [fingerprint, key_count] : key_counts) {
       const uint64_t bytes = node.bytes / node.row_count * key_count;

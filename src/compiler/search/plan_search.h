@@ -29,6 +29,8 @@ class PlanSearch {
   void RunFirstTrial(Query imported);
   // Runs trials until their Trial::work reaches `work_budget`, or no alternative is left.
   void ImprovePlan(uint64_t work_budget, const KeyListUses& key_list_uses);
+  // Repeats the rejected alternatives of key decisions, under other `key_list_uses`.
+  void RetryKeyDecisions(uint64_t work_budget, const KeyListUses& key_list_uses);
 
   Trial& GetBestTrial() { return best_; }
   // The fingerprints of the key lists of the best trial's indexes.
@@ -38,6 +40,8 @@ class PlanSearch {
   using Change = std::pair<DecisionId, size_t>;
 
   std::optional<Change> FindNextChange() const;
+  // Keeps `change` if it saves enough. Returns the work of its trial.
+  uint64_t TryChange(const Change& change, const KeyListUses& key_list_uses);
   uint64_t ComputeScore(const Trial& trial, const KeyListUses& key_list_uses);
 
   PlanAnalyzer analyzer_;

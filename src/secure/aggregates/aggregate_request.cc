@@ -63,6 +63,26 @@ uint64_t GetBitWidth(const Measure& measure, const std::vector<Block>& blocks) {
              : measure.bounds.range.GetBitWidth();
 }
 
+// The OR, per group, of one condition per block. It moves one plane instead of a count, in more rounds.
+Condition DisjoinByScan(const SecureContext& context, const std::vector<Block>& blocks,
+                        const Reducer& reducer, const std::vector<Condition>& conditions) {
+  // Never a constant, so that the zeros with which `reducer` pads are FALSE.
+  const auto make_value = [&](Shape shape, const Condition& condition) {
+    return SecretValue{.type = kBooleanType,
+                       .bounds = {.is_nullable = false, .range = {0, 1}},
+                       .bits = context.GetRows(shape).GetBit(condition)};
+  };
+  std::vector<SecretValue> values;
+  values.reserve(blocks.size());
+  for (size_t index = 0; index < blocks.size(); ++index)
+    values.push_back(make_value(blocks[index].shape, conditions[index]));
+  const Combiner disjoin = [&](Shape shape, const SecretValue& earlier, const SecretValue& later) {
+    const RowOperations rows = context.GetRows(shape);
+    return make_value(shape, rows.Disjoin({rows.TestTrue(earlier), rows.TestTrue(later)}));
+  };
+  return context.GetRows(reducer.GetGroups().shape).TestTrue(reducer.Combine(values, disjoin));
+}
+
 }  // namespace
 
 AggregateRequest::AggregateRequest(SecureContext& context, const PlanPtr& node, const SecretTable& input,
@@ -217,6 +237,15 @@ Block AggregateRequest::Reduce(const std::vector<Block>& blocks, const Reducer& 
                       .has_one_row_per_input = reducer.HasOneRowPerBlock(),
                       .is_row_by_row = reducer.IsRowByRow(),
                       .sum = [&](const std::vector<ValueId>& values) { return reducer.Sum(values); }};
+  bool has_scanned = false;
+  if (reducer.CombinesByScan()) {
+    summation.disjoin = [&](const std::vector<Condition>& conditions) -> std::optional<Condition> {
+      if (!context.GetDecisions().ChooseBoolean({DecisionKind::kMethod, "segmented OR"}, false))
+        return std::nullopt;
+      has_scanned = true;
+      return DisjoinByScan(context, blocks, reducer, conditions);
+    };
+  }
   std::vector<std::tuple<Alignment, size_t, Condition>> alignments;
   for (size_t index = 0; index < blocks.size(); ++index) {
     const Block& block = blocks[index];
@@ -242,6 +271,7 @@ Block AggregateRequest::Reduce(const std::vector<Block>& blocks, const Reducer& 
         is_combining ? reducer.Combine(values, MakeCombiner(context, measure))
                      : SumMeasure(context, measure, values, summation, !group_columns.empty());
   }
+  if (has_scanned) context.AddStep("secret: test the groups' conditions by a segmented OR");
   return result;
 }
 

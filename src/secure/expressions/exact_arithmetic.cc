@@ -15,6 +15,22 @@ namespace {
 
 constexpr size_t kMaxDerivedDomainSize = 256;
 
+// The arithmetic form of `factor`, for a product in `product_range`. If that is cheaper, the permutations
+// before it keep the narrow ring that `factor` needs, and the ring is extended after them.
+ValueId GetFactor(const RowOperations& rows, const SecretValue& factor, const Range& product_range) {
+  constexpr size_t kMaxAncestorDepth = 8;
+  constexpr size_t kMinSavedBits = 24;
+  ProgramBuilder& program = rows.GetBuilder();
+  const ValueId value = rows.GetArithmetic(factor);
+  const Range range = UniteRanges(factor.bounds.range, {0, 0});
+  // The extension costs as much per added bit as one permutation. One partition is not worth its rounds.
+  if (program.GetShape(value).partition_count == 1 ||
+      product_range.GetBitWidth() < range.GetBitWidth() + kMinSavedBits ||
+      program.CountPrecedingPermutations(value, kMaxAncestorDepth) < 2)
+    return value;
+  return AddApproximateQuotient(program, value, range, 0);  // exact for the exponent 0
+}
+
 // The results of `operation` on all pairs of members, or null if they are unknown or many.
 Domain CombineDomains(const Domain& left, const Domain& right,
                       const std::function<BigInt(const BigInt&, const BigInt&)>& operation) {
@@ -207,8 +223,8 @@ SecretValue MultiplyValues(const RowOperations& rows, const SecretValue& left, c
     result.arithmetic = other.zero_unless.terms.contains(bit) ? factor : program.AddMask(bit, factor);
     result.zero_unless = Conjoin(result.zero_unless, {.terms = {bit}});
   } else {
-    const ValueId first = rows.GetArithmetic(left);
-    const ValueId second = rows.GetArithmetic(right);
+    const ValueId first = GetFactor(rows, left, result.bounds.range);
+    const ValueId second = GetFactor(rows, right, result.bounds.range);
     result.arithmetic = program.AddProducts({{std::min(first, second), std::max(first, second)}});
     if (first == second) {
       result.bounds.range.minimum = std::max<BigInt>(result.bounds.range.minimum, 0);

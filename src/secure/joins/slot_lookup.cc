@@ -32,8 +32,9 @@ Block MoveToGroups(ProgramBuilder& builder, const KeyIndex& index, std::vector<B
   Block groups = SumExclusiveRows(builder, slot, index.GetShape(index.GetGroupSpace()), sum_by_key, false);
   groups.is_valid = Conjoin(groups.is_valid, index.GetGrouping().IsGroup());
   for (const auto& [column, value] : groups.columns) {
-    if (value.arithmetic)
-      index.DeclareZeroUnless(*value.arithmetic, Conjoin(groups.is_valid, value.not_null));
+    for (const std::optional<ValueId>& form : {value.arithmetic, value.bits}) {
+      if (form) index.DeclareZeroUnless(*form, Conjoin(groups.is_valid, value.not_null));
+    }
   }
   return groups;
 }

@@ -109,6 +109,12 @@ ValueId GetSummand(const SecureContext& context, Shape shape, const SecretValue&
 
 Condition Summation::TestAny(const SecureContext& context, const std::vector<Condition>& conditions) const {
   if (std::ranges::all_of(conditions, &Condition::is_false)) return kFalseCondition;
+  if (disjoin) {
+    std::vector<Condition> counted = conditions;
+    for (size_t index = 0; index < inputs.size(); ++index)
+      counted[index] = Conjoin(inputs[index].counts, counted[index]);
+    if (const std::optional<Condition> result = disjoin(counted)) return *result;
+  }
   // An OR costs less than an indicator, so aligned inputs get one indicator together.
   std::vector<std::vector<Condition>> alternatives(inputs.size());
   for (size_t index = 0; index < inputs.size(); ++index) {

@@ -49,6 +49,8 @@ struct Summation {
   bool has_one_row_per_input = false;  // at most one row of each input counts toward one sum
   bool is_row_by_row = false;          // output row i sums row i of all inputs
   RowMap sum;
+  // If set, TestAny first offers it one condition per input, and counts the rows only if it returns nothing.
+  std::function<std::optional<Condition>(const std::vector<Condition>&)> disjoin;
 
   // Holds where some row that counts satisfies its input's entry of `conditions`.
   Condition TestAny(const SecureContext& context, const std::vector<Condition>& conditions) const;

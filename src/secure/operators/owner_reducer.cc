@@ -21,6 +21,7 @@ class OwnerReducer final : public Reducer {
 
   Block GetGroups() const override { return grouping_.groups; }
   size_t GetMaxGroupSize() const override { return grouping_.source.GetShape().GetTotalRowCount(); }
+  bool CombinesByScan() const override { return true; }
   Condition GetAppliedCondition(size_t block_index) const override {
     return grouping_.parts[block_index].is_valid;
   }

@@ -21,6 +21,8 @@ class Reducer {
   virtual bool HasOneRowPerBlock() const { return IsRowByRow(); }
   // True if output row i combines row i of each block.
   virtual bool IsRowByRow() const { return false; }
+  // True if Combine scans sorted rows, whatever the number of groups.
+  virtual bool CombinesByScan() const { return false; }
   // The terms of a block's validity that Sum applies by itself, so that the caller need not mask by them.
   virtual Condition GetAppliedCondition(size_t /*block_index*/) const { return {}; }
   virtual ValueId Sum(const std::vector<ValueId>& values) const = 0;
