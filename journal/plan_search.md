@@ -24,7 +24,7 @@ during lowering, not built before it, and `secure/` still calls back into the co
 | Not merging a window's total into a small aggregate that is needed anyway | payments 20 | 46.0 | 33.7 |
 | Trying compactions from the root down | insurance 08; payments 27 | 194; 111 | 131; 67 |
 | An aggregate on an index returns its groups to an owner's row, so that a secondary key can follow | prudential 24; credit 20 | 228; 41 | 68; 12.5 |
-| `known_key_join`, for keys that the office knows on both sides | insurance 26; probe 14 | 12.7; 36.5 | 1.5; 2.4 |
+| `known_key_join`, for keys that the office knows on both sides | insurance 26; defaults within a parent group | 12.7; 36.5 | 1.5; 2.4 |
 | The batch repeats the trials' choices | nightly, whole batch | 180 | 165 |
 
 Trials by kind, with each query of nightly, credit, prudential and payments planned alone under approved sizes, and a budget of 1.5 s each:

@@ -107,7 +107,12 @@ class PlanPrinter {
       CountParents(input);
       state.join_depth = std::max(state.join_depth, states_.at(input.get()).join_depth);
     }
-    if (plan->GetIf<Join>() != nullptr) ++state.join_depth;
+    if (const auto* join = plan->GetIf<Join>()) {
+      ++state.join_depth;
+      // DuckDB 1.5.1 cannot decorrelate an EXISTS whose FROM item has certain semi and anti joins.
+      NodeState& build = states_.at(plan->inputs.back().get());
+      build.is_materialized |= join->type == JoinType::kMark && build.join_depth > 0;
+    }
     state.is_materialized = plan->GetIf<Union>() != nullptr && state.join_depth >= kMaxInlinedJoinDepth;
     if (state.is_materialized) state.join_depth = 0;
   }

@@ -191,3 +191,11 @@ SELECT (SELECT p.birth_year + (SELECT max(days) FROM visits)) FROM patients p;
 -- query: several_rows_in_nested_scalar
 -- expect error
 SELECT (SELECT p.birth_year + (SELECT days FROM visits)) FROM patients p;
+
+-- query: all_over_a_semi_join_at_one_owner
+SELECT p.patient_id, p.birth_year <= ALL (
+    SELECT q.patient_id FROM patients q
+    WHERE (SELECT bool_and(birth_year IS NULL) FROM patients) >= (q.birth_year > 3000)
+      AND EXISTS (FROM patients r WHERE r.parent_id = q.patient_id AND r.birth_year BETWEEN q.birth_year AND q.birth_year::HUGEINT + 60)
+      AND q.patient_id = p.parent_id)
+FROM patients p;
