@@ -1,6 +1,7 @@
 #include "server/coordinator/domain_tables.h"
 
 #include <algorithm>
+#include <format>
 
 #include "server/coordinator/logged_catalog.h"
 
@@ -9,6 +10,8 @@ namespace tercet {
 CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
                                 const std::vector<SnapshotRecord>& pending_records,
                                 SnapshotRequest& request) {
+  const std::set<std::string> pending_publishers = context.log.ReadState(
+      [](const LogState& state) { return state.GetPolicyChanges().GetPendingCarryOvers(); });
   CatalogContent content;
   const auto add_table = [&](const SnapshotRecord& record) {
     if (record.public_rows) content.public_rows[record.table] = *record.public_rows;
@@ -19,13 +22,16 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
   for (const ColumnDefinition& column : context.federation.tables.at(request.table).columns) {
     if (!column.domain_source || column.domain_source->table == request.table) continue;
     const std::string& table = column.domain_source->table;
+    const std::string& publisher = context.federation.tables.at(table).publisher;
     if (const auto record = std::ranges::find(pending_records, table, &SnapshotRecord::table);
         record != pending_records.end()) {
       add_table(*record);
-    } else if (const auto snapshot =
-                   FindLatestSnapshot(context, table, context.federation.tables.at(table).publisher)) {
+    } else if (const auto snapshot = FindLatestSnapshot(context, table, publisher)) {
       add_table(*snapshot->record);
       if (snapshot->record->public_segments) replicas.RequireSegments(*snapshot);
+    } else if (pending_publishers.contains(publisher)) {
+      throw EnvironmentError(std::format(
+          "table {} is waiting for the coordinator of {} to adopt the new policy", table, publisher));
     }
   }
   return content;
