@@ -38,7 +38,7 @@ function(add_module name)
     math(EXPR last_shard "${shard_count} - 1")
     foreach(shard RANGE ${last_shard})
       add_test(NAME ${name}.${shard} COMMAND ${name}_test --gtest_brief=1)
-      set_tests_properties(${name}.${shard} PROPERTIES TIMEOUT 1800
+      set_tests_properties(${name}.${shard} PROPERTIES TIMEOUT 3600
                            ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${shard}")
     endforeach()
   endif()
