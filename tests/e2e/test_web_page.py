@@ -60,7 +60,7 @@ def test_page_follows_a_batch(tercet, running_federation, browser):
     wait_for_text(browser, "#problem", "is not a user of north")
     browser.get_log("browser")  # discards the report of that refusal
     sign_in(browser, tercet.run("token", "--as=north").stdout)
-    wait_for_text(browser, "#batches", "No batch")
+    wait_for_text(browser, "#batches", "no batch")
 
     tercet.run("dev", "kill", "south/worker1", "south/worker2")
     refused_query = federation.write_query("refused", f'SELECT "{MARKUP}" FROM sales')

@@ -111,8 +111,8 @@ TEST(ReleasePolicyTest, RefusesIndividualValuesInEveryPhrasing) {
            "SELECT max(interest_rate) FROM range(5000) JOIN loans ON loan_id IN (range, -1) GROUP BY range",
            "SELECT DISTINCT range FROM range(5000) JOIN loans ON days_past_due = range OR bank_id < 0",
            "SELECT sum(outstanding_amount) FROM loans GROUP BY loan_id % 100, days_past_due % 99",
-           "SELECT max(interest_rate) FROM range(5000) JOIN loans ON outstanding_amount >= range AND "
-           "outstanding_amount < range + 1 GROUP BY range",
+           ("SELECT max(interest_rate) FROM range(5000) JOIN loans ON outstanding_amount >= range AND "
+            "outstanding_amount < range + 1 GROUP BY range"),
            "SELECT range, count(*) FILTER (days_past_due = range) FROM range(5000), loans GROUP BY 1",
        }) {
     EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
