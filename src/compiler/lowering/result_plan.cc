@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -38,6 +39,13 @@ void PushExpressions(ResultPlan& result) {
   result.rows = MakeNode(std::move(project), {result.rows}, std::move(columns));
 }
 
+bool CanOutputFail(PlanAnalyzer& analyzer, const ResultPlan& result) {
+  return std::ranges::any_of(result.outputs, [&](const ExpressionPtr& output) {
+    return CanFail(output) ||
+           CanOverflow(output, analyzer.GetColumnBounds(result.rows), analyzer.GetDatabase());
+  });
+}
+
 }  // namespace
 
 ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
@@ -47,10 +55,11 @@ ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
   if (IsSorted(root)) {
     while (result.rows->GetIf<Project>() != nullptr) AbsorbProjection(result);
     const Sort sort = *result.rows->GetIf<Sort>();
-    // A limit that owners can apply stays with them.
-    const bool stays_in_cleartext = !is_secret() && (sort.limit || sort.offset > 0);
-    result.sort = stays_in_cleartext ? Sort{.keys = sort.keys} : sort;
-    if (!stays_in_cleartext) result.rows = result.rows->inputs.front();
+    // A limit that owners can apply stays with them. An output must not fail in a row that the limit removes.
+    const bool stays_in_rows =
+        (sort.limit || sort.offset > 0) && (!is_secret() || CanOutputFail(analyzer, result));
+    result.sort = stays_in_rows ? Sort{.keys = sort.keys} : sort;
+    if (!stays_in_rows) result.rows = result.rows->inputs.front();
   }
   while (is_secret() && result.rows->GetIf<Project>() != nullptr) AbsorbProjection(result);
   if (!is_secret()) PushExpressions(result);

@@ -106,6 +106,8 @@ class ExpressionPusher {
 
   // `plan` is a Project or an Aggregate.
   ExpressionPtr PushThroughDefinitions(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
+    // An aggregate without groups has a row even if its input is empty, and any_value would be NULL there.
+    if (plan->GetIf<Aggregate>() != nullptr && GetColumns(expression).empty()) return expression;
     const Substitution definitions = GetDefinitions(plan);
     const auto has_definition = [&](ColumnId column) { return definitions.contains(column); };
     if (!std::ranges::all_of(GetColumns(expression), has_definition)) return nullptr;

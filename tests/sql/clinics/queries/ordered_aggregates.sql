@@ -28,3 +28,7 @@ SELECT quantile_cont(cost, [0.25, 0.75])[2], quantile_disc(cost, [0.9, 0.1])::VA
 
 -- query: shape
 SELECT is_urgent, mad(cost), skewness(cost), kurtosis(days) FROM visits GROUP BY 1;
+
+-- query: label_of_empty_rollup
+SELECT first([patient_id]::VARCHAR ORDER BY patient_id), max(total_days)
+FROM (SELECT patient_id, sum(days) AS total_days FROM visits WHERE days % 2 = 5 GROUP BY ROLLUP (1));

@@ -104,3 +104,6 @@ WHERE (v.patient_id * 100000000 > 5 AND birth_year > 1960) OR (days > 3 AND birt
 -- query: failing_coalesce_below_secret_join
 SELECT sum(coalesce(CAST(v.diagnosis || v.visit_id AS INTEGER), 0))
 FROM visits v JOIN recalls r ON r.patient_id = v.patient_id;
+
+-- query: row_beyond_limit
+SELECT code::TINYINT FROM (SELECT (visit_id % 2) * 100000 AS code FROM visits ORDER BY code LIMIT 2);
