@@ -44,7 +44,7 @@ The largest process had 6.4 GiB, and the fullest state disk 6.2 GiB. `snapshot a
 ## Fourth attempt (`821faba`): 292.1 s hybrid, 514.8 s strict
 
 Both had 30 of 30 exact. q27's chain now starts first, in its own stage (`link_utilization.md`). The single-task sorts that follow that stage began at 63 s,
-beside the other traffic, and the tail fell from 80 to 22 s. The busiest link's bytes did not change. `docs/performance.md` has all runs and timelines.
+beside the other traffic, and the tail fell from 80 to 22 s. The busiest link's bytes did not change. `first_release_figures.md` has all runs and timelines.
 
 | Miss | Cause |
 | --- | --- |
@@ -68,9 +68,21 @@ To save time we added the snapshots of five federations concurrently on the same
 coordinator's machine, a split task took 13 s with one addition running and 50 to 67 s with five federations' nodes, and 13 to 20 s again after we stopped
 four of them. These times therefore say little about `snapshot add` alone. During the timed batches only the measured federation's nodes ran.
 
+## With the cost-based planner
+
+`docs/performance.md` has the runs. Two nights were planned before anything was changed for them:
+
+| Night | First plan, hybrid with approved sizes | After changes to the planner | At `fa74af5` |
+| --- | --- | --- | --- |
+| `prudential`, from extrapolated manifests | 660 GB | 345 GB | 4,375 GB |
+| `systemic` | 128 GB, and 311 s | Not tuned | Not measured |
+
+The example took 294.5 s at `5a3711d`, with 168 GB planned and a roofline of 220 s. That was before a change to task admission.
+Two machines failed for unknown reasons: one during `payments`, which finished, and one of `bank1` during two concurrent `snapshot add` commands,
+which made no progress until it was replaced and they were repeated.
+
 ## Next, by expected gain
 
-1. Fewer bytes under the strict policy, and several tasks for its last large one: the tail is 75 s.
-2. Cut the large stage after its heavy rounds, so that a crash loses less.
-3. Admit tasks by the load of each link instead of the total (`link_utilization.md`). The office's four links were at 80% while the other two were full.
-4. Time `snapshot add` with the coordinator on a machine of its own.
+1. Cheaper methods for the reports that dominate a night: many-to-many self-joins, grouping by undeclared dates, and medians over all rows.
+2. Fill the links earlier. They are idle for the first 30 s of the example, and under 30% for the first 110 s of `systemic`.
+3. Cut the large stages after their heavy rounds, so that a crash loses less.

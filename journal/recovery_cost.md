@@ -72,7 +72,7 @@ A pause of one party for 5 minutes, before the changes, failed no query and cost
 ## On idle machines
 
 Six machines with 8 cores each then ran the benchmark once, at `21aec14`. All twelve kills were within the limit of about 19.5 s;
-`docs/performance.md` has the figures. The 37.4 s above did not recur.
+`first_release_figures.md` has the figures. The 37.4 s above did not recur.
 
 The benchmark itself had a bias. It took a federation's first batch as the baseline, which is 4 to 9 s slower than later ones, so a kill at
 50% seemed to cost under 1.1 s, and the batch had ended before the kill at 90%. It now runs a warm-up batch, and stops the clock before fetching.
