@@ -60,3 +60,15 @@ first applies the other conjuncts of that clause, so it evaluates the subquery f
 The printer hides each `TRY` from DuckDB's common subexpression elimination in a lambda. A `CASE` on a condition that always holds hides it too, and
 builds no list. The differential tester found a wrong sum after 4,800 queries: inside a `CASE` branch that only some rows take, the `TRY` of DuckDB 1.5.1
 returns the values of other rows. The lambda stays, and the corpus has the case as `guard_in_some_rows`.
+
+## Rows that a limit removes
+
+The result broke ties by its outputs, so it evaluated them on all rows, and an overflow in a row beyond a subquery's `LIMIT` failed the query.
+Such a limit now stays below the outputs if one of them can fail. Like any subquery's limit, it breaks ties by its input columns; the surviving rows
+are then ordered by the outputs. Ordering the result itself by those columns would save the second sort, but its order would reveal them (I5).
+No plan in `plan_costs.csv` changed.
+
+## The total row of an empty `ROLLUP`
+
+An expression that shares cannot evaluate moves below an aggregate and returns through `any_value`. That is NULL in the one row of an aggregate
+without groups or input, which gave a wrong value. An expression without columns now stays above the aggregate.
