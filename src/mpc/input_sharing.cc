@@ -14,9 +14,9 @@ enum class Encoding { kNeutral, kSeed, kExplicit };
 Encoding GetEncoding(const Operation& input, size_t partition, int component) {
   const auto& [input_id, supplier] = std::get<operation::Input>(input.parameters);
   if (supplier && !IsInPair(*supplier, component)) return Encoding::kNeutral;
-  const size_t turn = input_id + partition + input.GetRoleShift(partition);
+  const size_t rotation = input_id + partition + input.GetRoleShift(partition);
   int explicit_component =
-      static_cast<int>(supplier ? *supplier + turn % 2 : turn % kPartyCount) % kPartyCount;
+      static_cast<int>(supplier ? *supplier + rotation % 2 : rotation % kPartyCount) % kPartyCount;
   if (input.kind == ShareKind::kPermutation)
     explicit_component = input.factor_pairs.back().GetPair(partition);
   return component == explicit_component ? Encoding::kExplicit : Encoding::kSeed;

@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "mpc/circuit_schedule.h"
 #include "mpc/protocols/dispatch.h"
-#include "mpc/protocols/sort_plan.h"
 
 namespace tercet {
 namespace {
@@ -16,39 +14,6 @@ constexpr uint64_t kRoundTrafficLimit = uint64_t{22} << 20;
 constexpr uint64_t kEarlyStartMemoryLimit = uint64_t{48} << 20;
 // A due operation that needs less memory than this starts even in a full round.
 constexpr uint64_t kSmallOperationBytes = uint64_t{64} << 10;
-
-uint64_t GetPlaneBytes(size_t row_count, size_t plane_count) {
-  return (row_count + 63) / 64 * 8 * plane_count;
-}
-
-uint64_t GetComponentBytes(const Operation& operation) {
-  const size_t row_count = operation.shape.row_count;
-  if (operation.kind == ShareKind::kPermutation) return row_count * sizeof(uint32_t);
-  if (operation.kind == ShareKind::kBoolean) return GetPlaneBytes(row_count, operation.bit_width);
-  return row_count * ((operation.bit_width + 63) / 64) * 8;
-}
-
-// The memory that an operation holds between rounds, besides its result and its messages.
-uint64_t EstimateTemporaryBytes(const Program& program, const Operation& operation,
-                                const ProtocolCost& cost) {
-  const size_t row_count = operation.shape.row_count;
-  const CircuitSchedule* schedule = nullptr;
-  if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters))
-    schedule = circuit->schedule.get();
-  if (const auto* conversion = std::get_if<operation::ToArithmetic>(&operation.parameters))
-    schedule = conversion->adder.get();
-  if (schedule != nullptr) {
-    const std::vector<uint32_t>& sum_counts = schedule->GetSumCounts();
-    const size_t widest_level = sum_counts.empty() ? 0 : std::ranges::max(sum_counts);
-    return 2 * GetPlaneBytes(row_count, schedule->GetCircuit().input_count + 2 * widest_level);
-  }
-  if (operation.Is<operation::Sort>()) {
-    const SortPlan plan(program.operations[operation.operands[0]].bit_width + operation.bit_width, operation);
-    const uint64_t key_bytes = GetPlaneBytes(row_count, plan.GetComparedWidth());
-    return 16 * key_bytes + 64 * row_count + 16 * cost.GetTotalBytes() / cost.round_count;
-  }
-  return GetComponentBytes(operation);
-}
 
 }  // namespace
 
@@ -73,7 +38,9 @@ void TaskScheduler::DescribeNode(const Program& program, const Stage& stage, uin
   Node& node = nodes_[index];
   node.round_count = cost.round_count;
   node.bytes_per_round = cost.GetTotalBytes() / std::max<uint64_t>(cost.round_count, 1);
-  node.temporary_bytes = EstimateTemporaryBytes(program, operation, cost) + node.bytes_per_round;
+  node.temporary_bytes =
+      GetKernel(operation).EstimateTemporaryBytes({program.operations, {stage.operations[index]}}, cost) +
+      node.bytes_per_round;
   node.pending_operand_count = operation.operands.size();
   declared_bytes_ += cost.GetTotalBytes();
   for (const ValueId value : operation.operands) {

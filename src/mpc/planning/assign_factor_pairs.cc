@@ -39,7 +39,7 @@ void RequireFactorPairs(std::vector<Operation>& operations, ValueId permutation)
   PairRotation first;
   for (size_t partition = 0; partition < PairRotation::kPeriod; ++partition) {
     first.pairs[partition] = supplier ? (*supplier + (permutation + partition) % 2) % kPartyCount
-                                      : Turn{permutation, partition}.ChoosePair();
+                                      : RoleAssignment{permutation, partition}.ChoosePair();
   }
   operation.factor_pairs = CompleteFactorPairs(first, supplier);
 }
@@ -72,7 +72,7 @@ void ChainPermutation(std::vector<Operation>& operations, const Operation& earli
 void AssignCachedPairs(std::vector<Operation>& operations, const Operation& load) {
   PairRotation first;
   for (size_t partition = 0; partition < PairRotation::kPeriod; ++partition)
-    first.pairs[partition] = Turn{0, partition}.ChoosePair();
+    first.pairs[partition] = RoleAssignment{0, partition}.ChoosePair();
   for (size_t position = 0; position < load.operands.size(); ++position) {
     Operation& store = operations[load.operands[position]];
     if (store.kind != ShareKind::kPermutation) continue;

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "mpc/planning/plan_program.h"
-#include "mpc/protocols/roles.h"
+#include "mpc/protocols/dispatch.h"
 
 namespace tercet {
 namespace {
@@ -29,7 +29,7 @@ PairRotation ChooseConversionPairs(ValueId value, size_t partition_count) {
   const bool is_balanced = partition_count % kPartyCount == 0 || partition_count > 2 * PairRotation::kPeriod;
   PairRotation rotation;
   for (size_t partition = 0; partition < PairRotation::kPeriod; ++partition) {
-    rotation.pairs[partition] = Turn{is_balanced ? 0 : value, partition}.ChoosePair();
+    rotation.pairs[partition] = RoleAssignment{is_balanced ? 0 : value, partition}.ChoosePair();
   }
   return rotation;
 }
@@ -39,7 +39,7 @@ double CountBits(const Operation& operation) {
 }
 
 double CountOperandBits(const Operation& operation) {
-  return static_cast<double>(operation.shape.row_count * GetOperandRingWidth(operation));
+  return static_cast<double>(operation.shape.row_count * GetKernel(operation).GetOperandRingWidth(operation));
 }
 
 class SharingPlanner {
@@ -51,7 +51,7 @@ class SharingPlanner {
 
   OperationGraph Plan() && {
     for (ValueId value = 0; value < values_.size(); ++value)
-      values_[value].first_pairs = GetFirstPairs(graph_.operations[value]);
+      values_[value].first_pairs = GetFirstPairs(value);
     for (ValueId value = values_.size(); value-- > 0;) PropagatePreferredPairs(value);
     for (ValueId value = 0; value < values_.size(); ++value) {
       ValueState& state = values_[value];
@@ -78,13 +78,10 @@ class SharingPlanner {
     std::vector<ValueId> forms;  // in the result: the operation itself, then its Reshare operations
   };
 
-  std::optional<PairRotation> GetFirstPairs(const Operation& operation) const {
+  std::optional<PairRotation> GetFirstPairs(ValueId value) const {
+    const Operation& operation = graph_.operations[value];
     if (operation.sharing.IsOneParty()) return std::nullopt;
-    if (const auto* permute = std::get_if<operation::Permute>(&operation.parameters)) {
-      return graph_.operations[operation.operands[0]].GetFirstPairs(permute->is_inverse);
-    }
-    if (operation.Is<operation::Placement>()) return operation.GetFirstPairs(false);
-    return std::nullopt;
+    return GetKernel(operation).GetOperandPairs({graph_.operations, {value}});
   }
 
   void PropagatePreferredPairs(ValueId value) {
@@ -104,26 +101,30 @@ class SharingPlanner {
     const Operation& operation = graph_.operations[value];
     // IsolateKnownValues has given a one-party value all its Reshare operations.
     if (operation.sharing.IsOneParty()) return {};
-    if (operation.Is<operation::Products>() || operation.Is<operation::BitProduct>() ||
-        operation.Is<operation::SelectTiles>())
-      return {Form::kThreeParty};
-    if (operation.Is<operation::DivideAddends>()) {
-      // Depends only on the operand, so that quotients and remainders are those of the same addends.
-      const ValueId operand = operation.operands[0];
-      if (values_[operand].lazy_sharing.form == Form::kTwoParty) return values_[operand].lazy_sharing;
-      return {Form::kTwoParty, ChooseConversionPairs(operand, operation.shape.partition_count)};
-    }
-    if (operation.Is<operation::ToArithmetic>()) {
-      return {Form::kTwoParty, values_[value].preferred_pairs.value_or(
-                                   ChooseConversionPairs(value, operation.shape.partition_count))};
-    }
-    if (const auto* permute = std::get_if<operation::Permute>(&operation.parameters)) {
-      return {Form::kTwoParty, graph_.operations[operation.operands[0]].GetFirstPairs(!permute->is_inverse)};
+    switch (GetKernel(operation).GetResultSharing()) {
+      case ResultSharing::kReplicated:
+        return {};
+      case ResultSharing::kThreeParty:
+        return {Form::kThreeParty};
+      case ResultSharing::kOperandPair: {
+        // Depends only on the operand, so that quotients and remainders are those of the same addends.
+        const ValueId operand = operation.operands[0];
+        if (values_[operand].lazy_sharing.form == Form::kTwoParty) return values_[operand].lazy_sharing;
+        return {Form::kTwoParty, ChooseConversionPairs(operand, operation.shape.partition_count)};
+      }
+      case ResultSharing::kAnyPair:
+        return {Form::kTwoParty, values_[value].preferred_pairs.value_or(
+                                     ChooseConversionPairs(value, operation.shape.partition_count))};
+      case ResultSharing::kLastFactorPair: {
+        const bool is_inverse = std::get<operation::Permute>(operation.parameters).is_inverse;
+        return {Form::kTwoParty, graph_.operations[operation.operands[0]].GetFirstPairs(!is_inverse)};
+      }
+      case ResultSharing::kOfOperands:
+        break;
     }
     Sharing sharing;
     for (const ValueId operand : operation.operands) {
-      if (operation.IsLinear() && IsAdditiveOperand(value, operand))
-        sharing = JoinSharings(sharing, values_[operand].lazy_sharing);
+      if (IsAdditiveOperand(value, operand)) sharing = JoinSharings(sharing, values_[operand].lazy_sharing);
     }
     return sharing;
   }

@@ -25,7 +25,7 @@ constexpr uint64_t kSmallTaskBytes = uint64_t{256} << 10;
 constexpr uint64_t kPackedTaskBytes = uint64_t{64} << 20;
 
 bool IsLocalAndReplicated(const Operation& operation) {
-  return IsLocalOperation(operation) && operation.sharing.IsReplicated();
+  return GetKernel(operation).IsRecomputable(operation) && operation.sharing.IsReplicated();
 }
 
 // Moves each input, and local operations on inputs alone, to the level of its first consumer.

@@ -5,6 +5,7 @@
 
 #include "mpc/planning/known_values.h"
 #include "mpc/planning/plan_program.h"
+#include "mpc/protocols/dispatch.h"
 
 namespace tercet {
 namespace {
@@ -23,7 +24,8 @@ class KnownValueIsolator {
       ValueState& state = values_[value];
       state.knower = knowers[value];
       state.is_cleartext = state.knower >= 0 && !IsSharedByKnower(operation) &&
-                           (!IsLocalOperation(operation) || AnyOperand(operation, &ValueState::is_cleartext));
+                           (!GetKernel(operation).IsRecomputable(operation) ||
+                            AnyOperand(operation, &ValueState::is_cleartext));
       has_known_protocol |= state.is_cleartext;
     }
     return has_known_protocol;
@@ -96,7 +98,8 @@ class KnownValueIsolator {
     if (operation.Is<operation::Exchange>() && IsSharedByKnower(operation)) {
       operation.operands = {EmitReshare(RequireCleartext(operation.operands[0], state.knower), {})};
       state.shares = Emit(std::move(operation));
-    } else if (!state.is_cleartext || (IsLocalOperation(operation) && has_shared_operands)) {
+    } else if (!state.is_cleartext ||
+               (GetKernel(operation).IsRecomputable(operation) && has_shared_operands)) {
       for (ValueId& operand : operation.operands) operand = values_[operand].shares;
       state.shares = Emit(std::move(operation));
     } else if (operation.Is<operation::Placement>()) {

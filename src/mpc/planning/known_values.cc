@@ -1,14 +1,13 @@
 #include "mpc/planning/known_values.h"
 
+#include "mpc/protocols/dispatch.h"
+
 namespace tercet {
 namespace {
 
+// A party that knows the destinations of a placement builds the permutation itself, and shares it.
 bool HasCleartextForm(const Operation& operation) {
-  return operation.IsLinear() || operation.Is<operation::EvaluateCircuit>() ||
-         operation.Is<operation::Products>() || operation.Is<operation::ToArithmetic>() ||
-         operation.Is<operation::Addends>() || operation.Is<operation::Permute>() ||
-         operation.Is<operation::Placement>() || operation.Is<operation::RouteKnownGroups>() ||
-         operation.Is<operation::DivideAddends>();
+  return FindCleartextForm(operation) != nullptr || operation.Is<operation::Placement>();
 }
 
 int FindKnower(const Operation& operation, const std::vector<int>& knowers) {

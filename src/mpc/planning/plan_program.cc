@@ -7,6 +7,7 @@
 #include "mpc/circuit_schedule.h"
 #include "mpc/planning/converted_bits.h"
 #include "mpc/protocols/conversion.h"
+#include "mpc/protocols/dispatch.h"
 #include "mpc/task_scheduler.h"
 
 namespace tercet {
@@ -62,11 +63,11 @@ void AssignRingWidths(std::vector<Operation>& operations) {
     if (operation.kind == ShareKind::kArithmetic) operation.bit_width = 1;
   }
   for (const Operation& consumer : std::views::reverse(operations)) {
-    const size_t demand = GetOperandRingWidth(consumer);
+    const size_t ring_width = GetKernel(consumer).GetOperandRingWidth(consumer);
     for (size_t index = 0; index < consumer.operands.size(); ++index) {
       Operation& operand = operations[consumer.operands[index]];
       if (operand.kind == ShareKind::kArithmetic)
-        operand.bit_width = std::max(operand.bit_width, demand - CountUnusedTopBits(consumer, index));
+        operand.bit_width = std::max(operand.bit_width, ring_width - CountUnusedTopBits(consumer, index));
     }
   }
 }
@@ -81,18 +82,6 @@ void AssignConversionAdders(std::vector<Operation>& operations) {
 }
 
 }  // namespace
-
-size_t GetOperandRingWidth(const Operation& operation) {
-  if (const auto* division = std::get_if<operation::DivideAddends>(&operation.parameters))
-    return division->ring_width;
-  return operation.Is<operation::Addends>() ? operation.bit_width / 2 : operation.bit_width;
-}
-
-bool IsLocalOperation(const Operation& operation) {
-  if (const auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters))
-    return circuit->schedule->GetSumCounts().empty();
-  return operation.Is<operation::Constant>() || operation.IsLinear();
-}
 
 std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations) {
   std::vector<uint32_t> levels;

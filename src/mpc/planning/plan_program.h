@@ -18,14 +18,8 @@ struct OperationGraph {
 Program PlanProgram(std::span<const Operation> operations, const std::vector<ValueId>& outputs,
                     const std::vector<uint32_t>& output_tiers);
 
-// The ring width that `operation` needs of its arithmetic operands.
-size_t GetOperandRingWidth(const Operation& operation);
-
 // The number of Exchange and Broadcast operations on the longest path to each value, itself included.
 std::vector<uint32_t> ComputeLevels(std::span<const Operation> operations);
-
-// Whether `operation` needs no communication if its operands are replicated.
-bool IsLocalOperation(const Operation& operation);
 
 // Gives the values that depend only on one computing party's inputs Sharing::Form::kOneParty, and inserts the
 // Reshare operations between the forms. The result has unused operations. Nothing if no value changes.

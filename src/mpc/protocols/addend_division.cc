@@ -20,15 +20,16 @@ void ShiftLimbs(std::span<uint64_t> target, const uint64_t* source, int64_t sour
 
 }  // namespace
 
-Shares DivideAddend(const ProtocolContext& context, const RingVector& operand, const Operation& division) {
-  const auto [ring_width, divisor, exponent] = std::get<operation::DivideAddends>(division.parameters);
-  RingVector addend = TruncateVector(operand, ring_width);
+Shares DivideAddendsKernel::Compute(ProtocolContext& context, const Operation& operation,
+                                    Operands operands) const {
+  const auto [ring_width, divisor, exponent] = std::get<Parameters>(operation.parameters);
+  RingVector addend = TruncateVector(operands[0].GetShares<RingVector>().first, ring_width);
   const size_t row_count = addend.row_count;
   const size_t limb_count = addend.GetLimbCount();
-  const bool is_arithmetic = division.kind == ShareKind::kArithmetic;
-  const size_t remainder_width = is_arithmetic ? 0 : division.bit_width / 2 - 1;
+  const bool is_arithmetic = operation.kind == ShareKind::kArithmetic;
+  const size_t remainder_width = is_arithmetic ? 0 : operation.bit_width / 2 - 1;
   RingVector quotients =
-      RingVector::MakeZeros(row_count, std::max(ring_width + std::max(exponent, 0), division.bit_width));
+      RingVector::MakeZeros(row_count, std::max(ring_width + std::max(exponent, 0), operation.bit_width));
   RingVector remainders = RingVector::MakeZeros(row_count, 64);
   BitPlanes top_bits = BitPlanes::MakeZeros(row_count, 1);
   for (size_t row = 0; row < row_count; ++row) {
@@ -42,15 +43,20 @@ Shares DivideAddend(const ProtocolContext& context, const RingVector& operand, c
       remainders.words[row] =
           mpn_divrem_1(quotient.data(), 0, quotient.data(), std::ssize(quotient), divisor);
   }
-  if (is_arithmetic) return ArithmeticShares{TruncateVector(quotients, division.bit_width), {}};
+  if (is_arithmetic) return ArithmeticShares{TruncateVector(quotients, operation.bit_width), {}};
 
   BitPlanes own = remainder_width > 0 ? TransposeToPlanes(remainders, remainder_width)
                                       : BitPlanes::MakeZeros(row_count, 0);
   AppendPlanes(own, top_bits);
   BitPlanes other = BitPlanes::MakeZeros(row_count, own.bit_width);
-  if (context.GetParty() == division.sharing.rotation.GetPair(context.GetPartition())) std::swap(own, other);
+  if (context.GetParty() == operation.sharing.rotation.GetPair(context.GetPartition())) std::swap(own, other);
   AppendPlanes(own, other);
   return BooleanShares{std::move(own), {}};
+}
+
+Shares DivideAddendsKernel::ComputeCleartext(ProtocolContext& context, const Operation& operation,
+                                             Operands operands) const {
+  return Compute(context, operation, operands);
 }
 
 }  // namespace tercet

@@ -1,13 +1,24 @@
 // The local step of a division by a constant: each holder of a two-party sharing divides its own addend.
 #pragma once
 
-#include "mpc/protocols/context.h"
+#include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
-// This party's addend of the operation::DivideAddends `division`, whose result is a two-party sharing of the
-// same pair as `operand`. It is not masked: Reshare masks it before it is sent. If `operand` is a cleartext,
-// the other addend is zero.
-Shares DivideAddend(const ProtocolContext& context, const RingVector& operand, const Operation& division);
+// The result is not masked: Reshare masks it before it is sent. The other addend of a cleartext is zero.
+class DivideAddendsKernel final : public LocalKernel, public CleartextForm {
+ public:
+  using Parameters = operation::DivideAddends;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kOperandPair; }
+  Shares ComputeCleartext(ProtocolContext& context, const Operation& operation,
+                          Operands operands) const override;
+  size_t GetOperandRingWidth(const Operation& operation) const override {
+    return std::get<Parameters>(operation.parameters).ring_width;
+  }
+
+ protected:
+  Shares Compute(ProtocolContext& context, const Operation& operation, Operands operands) const override;
+};
 
 }  // namespace tercet

@@ -1,7 +1,9 @@
 #include "mpc/protocols/circuit_evaluation.h"
 
+#include <algorithm>
 #include <memory>
 
+#include "mpc/circuits/clear_evaluator.h"
 #include "mpc/kernels/multiversion.h"
 
 namespace tercet {
@@ -57,13 +59,13 @@ TERCET_MULTIVERSION void RunAndGates(std::span<const Instruction> gates, const u
 // The wires of one block of rows.
 class CircuitBlock {
  public:
-  CircuitBlock(size_t index, size_t total_row_count, int party, Turn turn)
+  CircuitBlock(size_t index, size_t total_row_count, int party, RoleAssignment roles)
       : index_(index),
         first_row_(index * GetBlockRowCount(total_row_count)),
         row_count_(std::min(GetBlockRowCount(total_row_count), total_row_count - first_row_)),
         word_count_((row_count_ + 63) / 64),
         party_(party),
-        receiver_(turn.ChooseReceiver(party, index)) {}
+        receiver_(roles.ChooseReceiver(party, index)) {}
 
   int GetReceiver() const { return receiver_; }
   int GetSender() const { return GetThirdParty(party_, receiver_); }
@@ -160,6 +162,10 @@ void ReceiveLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
                         [&](size_t i) { blocks[i].StoreResults(level, blocks[i].GetSender(), messages[i]); });
 }
 
+const CircuitSchedule& GetSchedule(const Operation& operation) {
+  return *std::get<operation::EvaluateCircuit>(operation.parameters).schedule;
+}
+
 }  // namespace
 
 Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const CircuitSchedule& schedule,
@@ -168,7 +174,7 @@ Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const Ci
   const CircuitSchedule::Layout& layout = schedule.GetLayout();
   std::vector<CircuitBlock> blocks;
   while (blocks.size() * GetBlockRowCount(row_count) < row_count) {
-    blocks.emplace_back(blocks.size(), row_count, context.GetParty(), context.GetTurn());
+    blocks.emplace_back(blocks.size(), row_count, context.GetParty(), context.GetRoles());
   }
   context.RunInParallel(blocks.size(), [&](size_t i) { blocks[i].LoadInputs(layout, inputs); });
   for (size_t level = 0; level + 1 < layout.levels.size(); ++level) {
@@ -182,18 +188,55 @@ Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const Ci
   co_return outputs;
 }
 
-ProtocolCost DeclareCircuit(Turn turn, const CircuitSchedule& schedule, size_t row_count) {
+ProtocolCost DeclareCircuit(RoleAssignment roles, const CircuitSchedule& schedule, size_t row_count) {
   const size_t block_row_count = GetBlockRowCount(row_count);
   const size_t full_block_count = row_count / block_row_count;
   const uint64_t full_size = schedule.GetMessageBytes(block_row_count);
   const uint64_t last_size = schedule.GetMessageBytes(row_count % block_row_count);
   ProtocolCost cost{.round_count = schedule.GetSumCounts().size()};
   for (int party = 0; party < kPartyCount; ++party) {
-    cost.AddMessage(party, turn.ChooseReceiver(party, 0), (full_block_count + 1) / 2 * full_size);
-    cost.AddMessage(party, turn.ChooseReceiver(party, 1), full_block_count / 2 * full_size);
-    cost.AddMessage(party, turn.ChooseReceiver(party, full_block_count), last_size);
+    cost.AddMessage(party, roles.ChooseReceiver(party, 0), (full_block_count + 1) / 2 * full_size);
+    cost.AddMessage(party, roles.ChooseReceiver(party, 1), full_block_count / 2 * full_size);
+    cost.AddMessage(party, roles.ChooseReceiver(party, full_block_count), last_size);
   }
   return cost;
+}
+
+uint64_t EstimateCircuitBytes(const CircuitSchedule& schedule, size_t row_count) {
+  const std::vector<uint32_t>& sum_counts = schedule.GetSumCounts();
+  const size_t widest_level = sum_counts.empty() ? 0 : std::ranges::max(sum_counts);
+  return 2 * GetPlaneBytes(row_count, schedule.GetCircuit().input_count + 2 * widest_level);
+}
+
+ProtocolCost CircuitKernel::DeclareCost(const OperationInstance& instance) const {
+  const Operation& operation = instance.GetOperation();
+  return DeclareCircuit(instance.roles, GetSchedule(operation), operation.shape.row_count);
+}
+
+Protocol<Shares> CircuitKernel::Evaluate(ProtocolContext& context, const Operation& operation,
+                                         Operands operands) const {
+  std::vector<const BooleanShares*> inputs;
+  inputs.reserve(operands.size());
+  for (const Operand& operand : operands) inputs.push_back(&operand.GetShares<BitPlanes>());
+  co_return co_await EvaluateSharedCircuit(context, GetSchedule(operation), inputs,
+                                           operation.shape.row_count);
+}
+
+Shares CircuitKernel::ComputeCleartext(ProtocolContext& /*context*/, const Operation& operation,
+                                       Operands operands) const {
+  BitPlanes inputs = BitPlanes::MakeZeros(operation.shape.row_count, 0);
+  for (const Operand& operand : operands) AppendPlanes(inputs, operand.GetShares<BitPlanes>().first);
+  return BooleanShares{EvaluateCircuitOnPlanes(GetSchedule(operation).GetCircuit(), inputs), {}};
+}
+
+bool CircuitKernel::IsRecomputable(const Operation& operation) const {
+  return GetSchedule(operation).GetSumCounts().empty();
+}
+
+uint64_t CircuitKernel::EstimateTemporaryBytes(const OperationInstance& instance,
+                                               const ProtocolCost& /*cost*/) const {
+  const Operation& operation = instance.GetOperation();
+  return EstimateCircuitBytes(GetSchedule(operation), operation.shape.row_count);
 }
 
 }  // namespace tercet

@@ -5,13 +5,29 @@
 #include <span>
 
 #include "mpc/circuit_schedule.h"
-#include "mpc/protocols/context.h"
+#include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
 // The circuit's inputs are the concatenated planes of `inputs`, which have `row_count` rows.
 Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const CircuitSchedule& schedule,
                                               std::span<const BooleanShares* const> inputs, size_t row_count);
-ProtocolCost DeclareCircuit(Turn turn, const CircuitSchedule& schedule, size_t row_count);
+ProtocolCost DeclareCircuit(RoleAssignment roles, const CircuitSchedule& schedule, size_t row_count);
+// The memory that EvaluateSharedCircuit holds between rounds.
+uint64_t EstimateCircuitBytes(const CircuitSchedule& schedule, size_t row_count);
+
+class CircuitKernel final : public Kernel, public CleartextForm {
+ public:
+  using Parameters = operation::EvaluateCircuit;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kReplicated; }
+  ProtocolCost DeclareCost(const OperationInstance& instance) const override;
+  Protocol<Shares> Evaluate(ProtocolContext& context, const Operation& operation,
+                            Operands operands) const override;
+  Shares ComputeCleartext(ProtocolContext& context, const Operation& operation,
+                          Operands operands) const override;
+  bool IsRecomputable(const Operation& operation) const override;
+  uint64_t EstimateTemporaryBytes(const OperationInstance& instance, const ProtocolCost& cost) const override;
+};
 
 }  // namespace tercet

@@ -29,7 +29,7 @@ class ProtocolContext {
 
   int GetParty() const { return task_.party; }
   size_t GetPartition() const { return task_.partition; }
-  Turn GetTurn() const { return {operation_, task_.partition, role_shift_}; }
+  RoleAssignment GetRoles() const { return {operation_, task_.partition, role_shift_}; }
 
   // A new stream under the key of `pair`, or nothing at the party outside the pair.
   std::optional<RandomStream> DrawStream(int pair) {

@@ -7,22 +7,9 @@
 namespace tercet {
 namespace {
 
-// `sender` sends a masked value to `receiver`, and shares the mask with `helper`.
-struct Transfer {
-  int sender = 0;
-  int receiver = 0;
-
-  int GetHelper() const { return GetThirdParty(sender, receiver); }
-  int GetMaskPair() const { return GetPairOf(sender, GetHelper()); }
-};
-
-Transfer GetOutsiderTransfer(Turn turn, int pair) {
-  return {GetOutsider(pair), turn.ChooseReceiver(GetOutsider(pair))};
-}
-
-std::vector<Transfer> ListAddendTransfers(Turn turn, const Sharing& source) {
-  if (source.IsReplicated()) return {GetOutsiderTransfer(turn, turn.ChoosePair())};
-  const int pair = source.rotation.GetPair(turn.partition);
+std::vector<MaskedTransfer> ListAddendTransfers(RoleAssignment roles, const Sharing& source) {
+  if (source.IsReplicated()) return {GetOutsiderTransfer(roles, roles.ChoosePair())};
+  const int pair = source.rotation.GetPair(roles.partition);
   return {{pair, GetPreviousParty(pair)}, {GetPreviousParty(pair), pair}};
 }
 
@@ -31,7 +18,7 @@ BooleanShares MakeZeroShares(size_t row_count, size_t bit_width) {
 }
 
 // A sharing of random planes that the transfer's sender and helper know.
-BooleanShares DrawMaskShares(ProtocolContext& context, Transfer transfer, size_t row_count,
+BooleanShares DrawMaskShares(ProtocolContext& context, MaskedTransfer transfer, size_t row_count,
                              size_t bit_width) {
   BooleanShares shares = MakeZeroShares(row_count, bit_width);
   if (const std::optional<RandomStream> stream = context.DrawStream(transfer.GetMaskPair())) {
@@ -53,7 +40,7 @@ BitPlanes GetSenderAddend(const ArithmeticShares& value, const Sharing& source, 
 Protocol<RingVector> ConvertPlanes(ProtocolContext& context, const BooleanShares& value, bool is_signed,
                                    int pair, size_t ring_width) {
   const int party = context.GetParty();
-  const Transfer transfer = GetOutsiderTransfer(context.GetTurn(), pair);
+  const MaskedTransfer transfer = GetOutsiderTransfer(context.GetRoles(), pair);
   const size_t row_count = value.first.row_count;
   const size_t plane_count = std::min(value.first.bit_width, ring_width);
   std::optional<RandomStream> masks = context.DrawStream(transfer.GetMaskPair());
@@ -92,7 +79,7 @@ Protocol<RingVector> ConvertPlanes(ProtocolContext& context, const BooleanShares
 Protocol<RingVector> ConvertWithAdder(ProtocolContext& context, const BooleanShares& value,
                                       const CircuitSchedule& adder, int pair, size_t ring_width) {
   const int party = context.GetParty();
-  const Transfer transfer = GetOutsiderTransfer(context.GetTurn(), pair);
+  const MaskedTransfer transfer = GetOutsiderTransfer(context.GetRoles(), pair);
   const size_t row_count = value.first.row_count;
   const BooleanShares mask = DrawMaskShares(context, transfer, row_count, ring_width);
   const std::array<const BooleanShares*, 2> inputs = {&value, &mask};
@@ -112,12 +99,13 @@ Protocol<RingVector> ConvertWithAdder(ProtocolContext& context, const BooleanSha
   co_return addend;
 }
 
-ProtocolCost DeclareConversion(Turn turn, size_t value_width, const Operation& conversion,
+ProtocolCost DeclareConversion(RoleAssignment roles, size_t value_width, const Operation& conversion,
                                const CircuitSchedule* adder) {
-  const Transfer transfer = GetOutsiderTransfer(turn, conversion.sharing.rotation.GetPair(turn.partition));
+  const MaskedTransfer transfer =
+      GetOutsiderTransfer(roles, conversion.sharing.rotation.GetPair(roles.partition));
   const size_t row_count = conversion.shape.row_count;
   ProtocolCost cost{.round_count = 1};
-  if (adder != nullptr) cost.AddCost(DeclareCircuit(turn, *adder, row_count));
+  if (adder != nullptr) cost.AddCost(DeclareCircuit(roles, *adder, row_count));
   const size_t message_count = adder != nullptr ? 1 : std::min(value_width, conversion.bit_width);
   for (size_t plane = 0; plane < message_count; ++plane) {
     cost.AddMessage(transfer.sender, transfer.receiver,
@@ -126,110 +114,16 @@ ProtocolCost DeclareConversion(Turn turn, size_t value_width, const Operation& c
   return cost;
 }
 
+RingVector ConvertPlanesToRows(const BitPlanes& value, bool is_signed, size_t ring_width) {
+  BitPlanes extended = BitPlanes::MakeZeros(value.row_count, ring_width);
+  for (size_t plane = 0; plane < (is_signed ? ring_width : std::min(ring_width, value.bit_width)); ++plane) {
+    std::copy_n(value.GetPlane(std::min(plane, value.bit_width - 1)), value.GetPlaneWordCount(),
+                extended.GetPlane(plane));
+  }
+  return TransposeToRows(extended);
+}
+
 }  // namespace
-
-Protocol<BooleanShares> ShareAddends(ProtocolContext& context, const ArithmeticShares& value,
-                                     const Sharing& source, size_t bit_width) {
-  const int party = context.GetParty();
-  const size_t row_count = value.first.row_count;
-  const std::vector<Transfer> transfers = ListAddendTransfers(context.GetTurn(), source);
-  std::array<BooleanShares, 2> addends;
-  for (size_t i = 0; i < transfers.size(); ++i) {
-    addends[i] = DrawMaskShares(context, transfers[i], row_count, bit_width);
-    if (party != transfers[i].sender) continue;
-    BitPlanes masked = GetSenderAddend(value, source, bit_width);
-    AddVector(masked, SelectComponent(addends[i], party, transfers[i].GetMaskPair()));
-    context.SendVector(transfers[i].receiver, masked);
-    SelectComponent(addends[i], party, GetPairOf(party, transfers[i].receiver)) = std::move(masked);
-  }
-  co_await context.AwaitRound();
-  for (size_t i = 0; i < transfers.size(); ++i) {
-    if (party != transfers[i].receiver) continue;
-    SelectComponent(addends[i], party, GetPairOf(party, transfers[i].sender)) =
-        context.ReceiveVector<BitPlanes>(transfers[i].sender, row_count, bit_width);
-  }
-  if (source.IsReplicated()) {
-    const int pair = context.GetTurn().ChoosePair();
-    addends[1] = MakeZeroShares(row_count, bit_width);
-    if (IsInPair(party, pair)) {
-      SelectComponent(addends[1], party, pair) =
-          TransposeToPlanes(SelectComponent(value, party, pair), bit_width);
-    }
-  }
-  AppendPlanes(addends[0].first, addends[1].first);
-  AppendPlanes(addends[0].second, addends[1].second);
-  co_return std::move(addends[0]);
-}
-
-ProtocolCost DeclareShareAddends(Turn turn, const Sharing& source, uint64_t vector_size) {
-  ProtocolCost cost{.round_count = 1};
-  for (const Transfer& transfer : ListAddendTransfers(turn, source)) {
-    cost.AddMessage(transfer.sender, transfer.receiver, vector_size);
-  }
-  return cost;
-}
-
-Protocol<RingVector> ConvertToArithmetic(ProtocolContext& context, const BooleanShares& value,
-                                         const Operation& conversion) {
-  const auto& [is_signed, adder] = std::get<operation::ToArithmetic>(conversion.parameters);
-  const int pair = conversion.sharing.rotation.GetPair(context.GetPartition());
-  if (adder) return ConvertWithAdder(context, value, *adder, pair, conversion.bit_width);
-  return ConvertPlanes(context, value, is_signed, pair, conversion.bit_width);
-}
-
-ProtocolCost DeclareConvertToArithmetic(Turn turn, size_t value_width, const Operation& conversion) {
-  return DeclareConversion(turn, value_width, conversion,
-                           std::get<operation::ToArithmetic>(conversion.parameters).adder.get());
-}
-
-// The outsider knows the bit b and the addend x; the pair knows the bit c and the addend y. Then
-//   (b XOR c)(x + y) = b x + c y + c u + b v,  where u = (1 - 2b) x and v = (1 - 2c) y.
-// The outsider shares u and b between the members of the pair, who know c and v.
-Protocol<RingVector> MultiplyByBit(ProtocolContext& context, const BooleanShares& bit,
-                                   const ArithmeticShares& value, const Operation& product) {
-  const int party = context.GetParty();
-  const int pair = context.GetTurn().ChoosePair();
-  const Transfer transfer = GetOutsiderTransfer(context.GetTurn(), pair);
-  const size_t row_count = bit.first.row_count;
-  const size_t ring_width = product.bit_width;
-  const bool is_outsider = party == transfer.sender;
-  BitPlanes own_bit = SelectComponent(bit, party, pair);
-  RingVector own_addend = TruncateVector(SelectComponent(value, party, pair), ring_width);
-  if (is_outsider) {
-    AddVector(own_bit, bit.first);
-    AddVector(own_addend, value.first);
-  }
-  RingVector bit_value = RingVector::MakeZeros(row_count, ring_width);
-  AddPlaneBits(bit_value, own_bit.GetPlane(0));
-  RingVector sum = RingVector::MakeZeros(product.shape.row_count, ring_width);
-  if (party != transfer.GetHelper()) AddRowProducts(sum, bit_value, own_addend);
-  NegateRows(own_addend, own_bit.GetPlane(0));
-
-  const std::array masks = {context.DrawStream(transfer.GetMaskPair()),
-                            context.DrawStream(transfer.GetMaskPair())};
-  if (is_outsider) {
-    AddMask(own_addend, *masks[0]);
-    AddMask(bit_value, *masks[1]);
-    context.SendVector(transfer.receiver, own_addend);
-    context.SendVector(transfer.receiver, bit_value);
-  }
-  co_await context.AwaitRound();
-  for (size_t i = 0; i < masks.size() && !is_outsider; ++i) {
-    RingVector share = party == transfer.receiver
-                           ? context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width)
-                           : RingVector::MakeZeros(row_count, ring_width);
-    if (party == transfer.GetHelper()) SubtractMask(share, *masks[i]);
-    AddRowProducts(sum, share, i == 0 ? bit_value : own_addend);
-  }
-  co_return sum;
-}
-
-ProtocolCost DeclareMultiplyByBit(Turn turn, uint64_t vector_size) {
-  const Transfer transfer = GetOutsiderTransfer(turn, turn.ChoosePair());
-  ProtocolCost cost{.round_count = 1};
-  cost.AddMessage(transfer.sender, transfer.receiver, 2 * vector_size);
-  return cost;
-}
 
 std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width,
                                                              const Operation& conversion) {
@@ -252,6 +146,99 @@ std::shared_ptr<const CircuitSchedule> ChooseConversionAdder(size_t value_width,
     }
   }
   return best_adder;
+}
+
+ProtocolCost AddendsKernel::DeclareCost(const OperationInstance& instance) const {
+  const Operation& operation = instance.GetOperation();
+  const uint64_t vector_size = GetPackedSize(operation.shape.row_count, GetOperandRingWidth(operation));
+  ProtocolCost cost{.round_count = 1};
+  for (const MaskedTransfer& transfer : ListAddendTransfers(instance.roles, instance.GetOperand(0).sharing)) {
+    cost.AddMessage(transfer.sender, transfer.receiver, vector_size);
+  }
+  return cost;
+}
+
+Protocol<Shares> AddendsKernel::Evaluate(ProtocolContext& context, const Operation& operation,
+                                         Operands operands) const {
+  const ArithmeticShares& value = operands[0].GetShares<RingVector>();
+  const Sharing& source = operands[0].definition->sharing;
+  const size_t bit_width = GetOperandRingWidth(operation);
+  const int party = context.GetParty();
+  const size_t row_count = value.first.row_count;
+  const std::vector<MaskedTransfer> transfers = ListAddendTransfers(context.GetRoles(), source);
+  std::array<BooleanShares, 2> addends;
+  for (size_t i = 0; i < transfers.size(); ++i) {
+    addends[i] = DrawMaskShares(context, transfers[i], row_count, bit_width);
+    if (party != transfers[i].sender) continue;
+    BitPlanes masked = GetSenderAddend(value, source, bit_width);
+    AddVector(masked, SelectComponent(addends[i], party, transfers[i].GetMaskPair()));
+    context.SendVector(transfers[i].receiver, masked);
+    SelectComponent(addends[i], party, GetPairOf(party, transfers[i].receiver)) = std::move(masked);
+  }
+  co_await context.AwaitRound();
+  for (size_t i = 0; i < transfers.size(); ++i) {
+    if (party != transfers[i].receiver) continue;
+    SelectComponent(addends[i], party, GetPairOf(party, transfers[i].sender)) =
+        context.ReceiveVector<BitPlanes>(transfers[i].sender, row_count, bit_width);
+  }
+  if (source.IsReplicated()) {
+    const int pair = context.GetRoles().ChoosePair();
+    addends[1] = MakeZeroShares(row_count, bit_width);
+    if (IsInPair(party, pair)) {
+      SelectComponent(addends[1], party, pair) =
+          TransposeToPlanes(SelectComponent(value, party, pair), bit_width);
+    }
+  }
+  AppendPlanes(addends[0].first, addends[1].first);
+  AppendPlanes(addends[0].second, addends[1].second);
+  co_return std::move(addends[0]);
+}
+
+Shares AddendsKernel::ComputeCleartext(ProtocolContext& /*context*/, const Operation& operation,
+                                       Operands operands) const {
+  BitPlanes addends =
+      TransposeToPlanes(operands[0].GetShares<RingVector>().first, GetOperandRingWidth(operation));
+  AppendPlanes(addends, BitPlanes::MakeZeros(addends.row_count, addends.bit_width));
+  return BooleanShares{std::move(addends), {}};
+}
+
+size_t AddendsKernel::GetOperandRingWidth(const Operation& operation) const {
+  return operation.bit_width / 2;
+}
+
+ProtocolCost ToArithmeticKernel::DeclareCost(const OperationInstance& instance) const {
+  const Operation& operation = instance.GetOperation();
+  return DeclareConversion(instance.roles, instance.GetOperand(0).bit_width, operation,
+                           std::get<Parameters>(operation.parameters).adder.get());
+}
+
+Protocol<Shares> ToArithmeticKernel::Evaluate(ProtocolContext& context, const Operation& operation,
+                                              Operands operands) const {
+  const auto& [is_signed, adder] = std::get<Parameters>(operation.parameters);
+  const BooleanShares& value = operands[0].GetShares<BitPlanes>();
+  const int pair = operation.sharing.rotation.GetPair(context.GetPartition());
+  ArithmeticShares result;
+  if (adder) {
+    result.first = co_await ConvertWithAdder(context, value, *adder, pair, operation.bit_width);
+  } else {
+    result.first = co_await ConvertPlanes(context, value, is_signed, pair, operation.bit_width);
+  }
+  co_return result;
+}
+
+Shares ToArithmeticKernel::ComputeCleartext(ProtocolContext& /*context*/, const Operation& operation,
+                                            Operands operands) const {
+  const bool is_signed = std::get<Parameters>(operation.parameters).is_signed;
+  return ArithmeticShares{
+      ConvertPlanesToRows(operands[0].GetShares<BitPlanes>().first, is_signed, operation.bit_width), {}};
+}
+
+uint64_t ToArithmeticKernel::EstimateTemporaryBytes(const OperationInstance& instance,
+                                                    const ProtocolCost& /*cost*/) const {
+  const Operation& operation = instance.GetOperation();
+  const CircuitSchedule* adder = std::get<Parameters>(operation.parameters).adder.get();
+  return adder != nullptr ? EstimateCircuitBytes(*adder, operation.shape.row_count)
+                          : GetComponentBytes(operation);
 }
 
 }  // namespace tercet

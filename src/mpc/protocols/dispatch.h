@@ -1,18 +1,23 @@
-// Maps each operation to its protocol and to that protocol's declared cost.
+// Maps each operation to its kernel.
 #pragma once
 
 #include <span>
 #include <vector>
 
-#include "mpc/protocols/local_operations.h"
+#include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
-// `operation` is not an Input, Exchange or Broadcast: those are inputs of a task.
+const Kernel& GetKernel(const Operation& operation);
+// Null if the kernel of `operation` has none.
+const CleartextForm* FindCleartextForm(const Operation& operation);
+
+// Runs the kernel of `operation`, or its cleartext form if one party holds the result. `operation` is not an
+// input of its task.
 Protocol<Shares> EvaluateOperation(ProtocolContext& context, const Operation& operation,
                                    std::vector<Operand> operands);
 
-// The cost of operations[turn.operation] in one partition, without input sharing.
-ProtocolCost DeclareOperation(std::span<const Operation> operations, Turn turn);
+// The cost of operations[roles.operation] in roles.partition, without input sharing. Ignores roles.shift.
+ProtocolCost DeclareOperation(std::span<const Operation> operations, RoleAssignment roles);
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "common/error.h"
 #include "mpc/circuits/integer_circuits.h"
 
 namespace tercet {
@@ -76,6 +77,17 @@ KnownRouting UnpackKnownRouting(ProgramBuilder& builder, ValueId planes, size_t 
           .compaction = get_permutation(index_width, row_count),
           .is_group = get_flag(RoutingFlag::kIsGroup, cells.CountOutputRows()),
           .has_overflow = get_flag(RoutingFlag::kOverflow, 1)};
+}
+
+Shares RouteKnownGroupsKernel::Compute(ProtocolContext& /*context*/, const Operation& /*operation*/,
+                                       Operands /*operands*/) const {
+  FailCheck("no party knows the key of a RouteKnownGroups");
+}
+
+Shares RouteKnownGroupsKernel::ComputeCleartext(ProtocolContext& /*context*/, const Operation& operation,
+                                                Operands operands) const {
+  const RoutingCells& cells = std::get<Parameters>(operation.parameters).cells;
+  return BooleanShares{ComputeKnownRouting(operands[0].GetShares<BitPlanes>().first, cells), {}};
 }
 
 }  // namespace tercet

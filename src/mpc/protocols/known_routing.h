@@ -4,6 +4,7 @@
 #include "mpc/kernels/bit_planes.h"
 #include "mpc/kernels/group_routing.h"
 #include "mpc/program_builder.h"
+#include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
@@ -19,5 +20,18 @@ BitPlanes ComputeKnownRouting(const BitPlanes& key, const RoutingCells& cells);
 // Splits `planes`, the result for a key of `key_rows` rows, and turns the destinations into permutations.
 KnownRouting UnpackKnownRouting(ProgramBuilder& builder, ValueId planes, size_t key_rows,
                                 const RoutingCells& cells);
+
+// Has no form on shares.
+class RouteKnownGroupsKernel final : public LocalKernel, public CleartextForm {
+ public:
+  using Parameters = operation::RouteKnownGroups;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kReplicated; }
+  Shares ComputeCleartext(ProtocolContext& context, const Operation& operation,
+                          Operands operands) const override;
+
+ protected:
+  Shares Compute(ProtocolContext& context, const Operation& operation, Operands operands) const override;
+};
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include "mpc/protocols/permute.h"
 
 #include "common/error.h"
+#include "mpc/protocols/one_party.h"
 #include "mpc/protocols/reshare.h"
 
 namespace tercet {
@@ -15,6 +16,73 @@ struct PlacementRoles {
 
 PlacementRoles GetPlacementRoles(const std::vector<int>& pairs) {
   return {GetOutsider(pairs[0]), GetOutsider(pairs[1]), GetOutsider(pairs[2])};
+}
+
+// This party's addend of `operand`, which is replicated or already shared by the pairs of `rotation`.
+template <typename Vector>
+Vector ExtractPairAddend(const ProtocolContext& context, const Operand& operand, const PairRotation& rotation,
+                         size_t bit_width) {
+  return ExtractAddend(context, operand.GetShares<Vector>(), operand.definition->sharing,
+                       {Sharing::Form::kTwoParty, rotation}, bit_width);
+}
+
+Protocol<Shares> BuildPlacement(ProtocolContext& context, const Operation& placement, Operand operand) {
+  const std::vector<int> pairs = ListFactorPairs(placement, context.GetPartition());
+  auto destinations =
+      ExtractPairAddend<RingVector>(context, operand, placement.GetFirstPairs(false), placement.bit_width);
+  const int party = context.GetParty();
+  const size_t row_count = destinations.row_count;
+  const size_t bit_width = destinations.bit_width;
+  const auto [opener, partner, helper] = GetPlacementRoles(pairs);
+  PermutationShares factors = DrawShuffle(context, row_count);
+  if (const std::optional<RandomStream> mask = context.DrawStream(pairs[0])) {
+    destinations = GatherRows(destinations, SelectComponent(factors, party, pairs[0]));
+    party == partner ? AddMask(destinations, *mask) : SubtractMask(destinations, *mask);
+    context.SendVector(opener, destinations);
+  }
+  co_await context.AwaitRound();
+  if (party == opener) {
+    destinations = context.ReceiveVector<RingVector>(partner, row_count, bit_width);
+    AddVector(destinations, context.ReceiveVector<RingVector>(helper, row_count, bit_width));
+    destinations = GatherRows(destinations, SelectComponent(factors, party, pairs[1]));
+    context.SendVector(partner, destinations);
+  }
+  co_await context.AwaitRound();
+  if (party == helper) co_return factors;
+  if (party == partner) destinations = context.ReceiveVector<RingVector>(opener, row_count, bit_width);
+  const Permutation opened = ConvertToIndexes(destinations);
+  Check(IsPermutation(opened), "the destinations of a placement are not a permutation");
+  SelectComponent(factors, party, pairs[2]) = InvertPermutation(opened);
+  co_return factors;
+}
+
+bool IsInverse(const Operation& permute) {
+  return std::get<operation::Permute>(permute.parameters).is_inverse;
+}
+
+template <typename Vector>
+Protocol<Shares> PermuteShares(ProtocolContext& context, const Operation& operation, Operands operands) {
+  const bool is_inverse = IsInverse(operation);
+  const Operation& permutation = *operands[0].definition;
+  const std::vector<int> pairs = ListFactorPairs(permutation, context.GetPartition(), is_inverse);
+  PartyShares<Vector> result;
+  result.first = co_await ApplyPermutation(
+      context, operands[0].GetShares<Permutation>(), pairs, is_inverse,
+      ExtractPairAddend<Vector>(context, operands[1], permutation.GetFirstPairs(is_inverse),
+                                operation.bit_width));
+  co_return result;
+}
+
+// The supplier of a permutation holds both of its factors.
+template <typename Vector>
+Shares PermuteCleartext(const ProtocolContext& context, const Operation& operation, Operands operands) {
+  const PermutationShares& factors = operands[0].GetShares<Permutation>();
+  const std::vector<int> pairs = ListFactorPairs(*operands[0].definition, context.GetPartition());
+  const Permutation permutation = ComposePermutations(SelectComponent(factors, context.GetParty(), pairs[0]),
+                                                      SelectComponent(factors, context.GetParty(), pairs[1]));
+  const Vector value = TruncateVector(operands[1].GetShares<Vector>().first, operation.bit_width);
+  return PartyShares<Vector>{
+      GatherRows(value, IsInverse(operation) ? InvertPermutation(permutation) : permutation), {}};
 }
 
 }  // namespace
@@ -75,35 +143,38 @@ ProtocolCost DeclareApplyPermutation(const std::vector<int>& pairs, uint64_t vec
   return cost;
 }
 
-Protocol<PermutationShares> BuildPlacement(ProtocolContext& context, const std::vector<int>& pairs,
-                                           RingVector destinations) {
-  const int party = context.GetParty();
-  const size_t row_count = destinations.row_count;
-  const size_t bit_width = destinations.bit_width;
-  const auto [opener, partner, helper] = GetPlacementRoles(pairs);
-  PermutationShares factors = DrawShuffle(context, row_count);
-  if (const std::optional<RandomStream> mask = context.DrawStream(pairs[0])) {
-    destinations = GatherRows(destinations, SelectComponent(factors, party, pairs[0]));
-    party == partner ? AddMask(destinations, *mask) : SubtractMask(destinations, *mask);
-    context.SendVector(opener, destinations);
-  }
-  co_await context.AwaitRound();
-  if (party == opener) {
-    destinations = context.ReceiveVector<RingVector>(partner, row_count, bit_width);
-    AddVector(destinations, context.ReceiveVector<RingVector>(helper, row_count, bit_width));
-    destinations = GatherRows(destinations, SelectComponent(factors, party, pairs[1]));
-    context.SendVector(partner, destinations);
-  }
-  co_await context.AwaitRound();
-  if (party == helper) co_return factors;
-  if (party == partner) destinations = context.ReceiveVector<RingVector>(opener, row_count, bit_width);
-  const Permutation opened = ConvertToIndexes(destinations);
-  Check(IsPermutation(opened), "the destinations of a placement are not a permutation");
-  SelectComponent(factors, party, pairs[2]) = InvertPermutation(opened);
-  co_return factors;
+template Protocol<RingVector> ApplyPermutation(ProtocolContext&, const PermutationShares&,
+                                               const std::vector<int>&, bool, RingVector);
+template Protocol<BitPlanes> ApplyPermutation(ProtocolContext&, const PermutationShares&,
+                                              const std::vector<int>&, bool, BitPlanes);
+
+ProtocolCost PermuteKernel::DeclareCost(const OperationInstance& instance) const {
+  const bool is_inverse = IsInverse(instance.GetOperation());
+  return DeclareApplyPermutation(
+      ListFactorPairs(instance.GetOperand(0), instance.roles.partition, is_inverse),
+      instance.GetResultSize());
 }
 
-ProtocolCost DeclareBuildPlacement(const std::vector<int>& pairs, size_t row_count) {
+Protocol<Shares> PermuteKernel::Evaluate(ProtocolContext& context, const Operation& operation,
+                                         Operands operands) const {
+  if (operation.kind == ShareKind::kBoolean) return PermuteShares<BitPlanes>(context, operation, operands);
+  return PermuteShares<RingVector>(context, operation, operands);
+}
+
+Shares PermuteKernel::ComputeCleartext(ProtocolContext& context, const Operation& operation,
+                                       Operands operands) const {
+  if (operation.kind == ShareKind::kBoolean) return PermuteCleartext<BitPlanes>(context, operation, operands);
+  return PermuteCleartext<RingVector>(context, operation, operands);
+}
+
+std::optional<PairRotation> PermuteKernel::GetOperandPairs(const OperationInstance& instance) const {
+  return instance.GetOperand(0).GetFirstPairs(IsInverse(instance.GetOperation()));
+}
+
+ProtocolCost PlacementKernel::DeclareCost(const OperationInstance& instance) const {
+  if (instance.GetOperand(0).sharing.IsOneParty()) return DeclareShareFromOneParty(instance);
+  const std::vector<int> pairs = ListFactorPairs(instance.GetOperation(), instance.roles.partition);
+  const size_t row_count = instance.GetOperation().shape.row_count;
   const uint64_t vector_size = GetPackedSize(row_count, GetIndexBitWidth(row_count));
   const auto [opener, partner, helper] = GetPlacementRoles(pairs);
   ProtocolCost cost{.round_count = 2};
@@ -113,9 +184,14 @@ ProtocolCost DeclareBuildPlacement(const std::vector<int>& pairs, size_t row_cou
   return cost;
 }
 
-template Protocol<RingVector> ApplyPermutation(ProtocolContext&, const PermutationShares&,
-                                               const std::vector<int>&, bool, RingVector);
-template Protocol<BitPlanes> ApplyPermutation(ProtocolContext&, const PermutationShares&,
-                                              const std::vector<int>&, bool, BitPlanes);
+Protocol<Shares> PlacementKernel::Evaluate(ProtocolContext& context, const Operation& operation,
+                                           Operands operands) const {
+  if (operands[0].definition->sharing.IsOneParty()) return ShareFromOneParty(context, operation, operands[0]);
+  return BuildPlacement(context, operation, operands[0]);
+}
+
+std::optional<PairRotation> PlacementKernel::GetOperandPairs(const OperationInstance& instance) const {
+  return instance.GetOperation().GetFirstPairs(false);
+}
 
 }  // namespace tercet

@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "mpc/protocols/context.h"
+#include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
@@ -24,13 +24,34 @@ Protocol<Vector> ApplyPermutation(ProtocolContext& context, const PermutationSha
                                   const std::vector<int>& pairs, bool is_inverse, Vector addend);
 ProtocolCost DeclareApplyPermutation(const std::vector<int>& pairs, uint64_t vector_size);
 
-// The permutation that moves row i to destinations[i], from a two-party sharing of pairs.front(). The first
+// See ApplyPermutation.
+class PermuteKernel final : public Kernel, public CleartextForm {
+ public:
+  using Parameters = operation::Permute;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kLastFactorPair; }
+  ProtocolCost DeclareCost(const OperationInstance& instance) const override;
+  Protocol<Shares> Evaluate(ProtocolContext& context, const Operation& operation,
+                            Operands operands) const override;
+  Shares ComputeCleartext(ProtocolContext& context, const Operation& operation,
+                          Operands operands) const override;
+  std::optional<PairRotation> GetOperandPairs(const OperationInstance& instance) const override;
+};
+
+// The permutation that moves row i to destinations[i], from a two-party sharing of its first pair. That
 // pair shuffles the destinations and opens them to the third party. That party shuffles them again and sends
 // them to its partner in the last pair, whose factor is their inverse. Each of the two lacks one shuffle, so
 // it sees a uniform permutation. Three words per row, two rounds. Throws InternalError if the destinations
 // are not a permutation.
-Protocol<PermutationShares> BuildPlacement(ProtocolContext& context, const std::vector<int>& pairs,
-                                           RingVector destinations);
-ProtocolCost DeclareBuildPlacement(const std::vector<int>& pairs, size_t row_count);
+class PlacementKernel final : public Kernel {
+ public:
+  using Parameters = operation::Placement;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kReplicated; }
+  ProtocolCost DeclareCost(const OperationInstance& instance) const override;
+  Protocol<Shares> Evaluate(ProtocolContext& context, const Operation& operation,
+                            Operands operands) const override;
+  std::optional<PairRotation> GetOperandPairs(const OperationInstance& instance) const override;
+};
 
 }  // namespace tercet

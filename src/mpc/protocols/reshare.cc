@@ -1,13 +1,16 @@
 #include "mpc/protocols/reshare.h"
 
+#include "mpc/protocols/one_party.h"
+
 namespace tercet {
 namespace {
 
 // The member of `target`'s pair that receives the outsider's addend, or nothing if the outsider has none.
-std::optional<int> ChooseTransferReceiver(Turn turn, const Sharing& source, const Sharing& target) {
-  const int pair = target.rotation.GetPair(turn.partition);
-  if (source.form != Sharing::Form::kTwoParty) return turn.ChooseReceiver(GetOutsider(pair));
-  const int source_pair = source.rotation.GetPair(turn.partition);
+std::optional<int> ChooseTransferReceiver(RoleAssignment roles, const Sharing& source,
+                                          const Sharing& target) {
+  const int pair = target.rotation.GetPair(roles.partition);
+  if (source.form != Sharing::Form::kTwoParty) return roles.ChooseReceiver(GetOutsider(pair));
+  const int source_pair = source.rotation.GetPair(roles.partition);
   return source_pair == pair ? std::nullopt : std::optional(GetOutsider(source_pair));
 }
 
@@ -35,7 +38,7 @@ Protocol<Vector> TransferToPair(ProtocolContext& context, int pair, std::optiona
 template <typename Vector>
 Protocol<PartyShares<Vector>> ReplicateFromAll(ProtocolContext& context, Vector addend) {
   const int party = context.GetParty();
-  const int receiver = context.GetTurn().ChooseReceiver(party);
+  const int receiver = context.GetRoles().ChooseReceiver(party);
   const PartyShares<RandomStream> masks = context.DrawStreams();
   AddMask(addend, masks.first);
   SubtractMask(addend, masks.second);
@@ -45,6 +48,37 @@ Protocol<PartyShares<Vector>> ReplicateFromAll(ProtocolContext& context, Vector 
       context.ReceiveVector<Vector>(GetThirdParty(party, receiver), addend.row_count, addend.bit_width);
   if (receiver == GetNextParty(party)) std::swap(addend, received);
   co_return PartyShares<Vector>{std::move(addend), std::move(received)};
+}
+
+template <typename Vector>
+Protocol<Shares> ReshareVector(ProtocolContext& context, const Operation& operation, Operand operand) {
+  const PartyShares<Vector>& shares = operand.GetShares<Vector>();
+  const Sharing& source = operand.definition->sharing;
+  const Sharing& target = operation.sharing;
+  if (source.IsReplicated() && !target.IsReplicated()) {
+    co_return PartyShares<Vector>{ExtractAddend(context, shares, source, target, operation.bit_width), {}};
+  }
+  Vector addend = TruncateVector(shares.first, operation.bit_width);
+  const size_t partition = context.GetPartition();
+  if (!target.IsReplicated()) {
+    const std::optional<int> receiver = ChooseTransferReceiver(context.GetRoles(), source, target);
+    PartyShares<Vector> result;
+    result.first =
+        co_await TransferToPair(context, target.rotation.GetPair(partition), receiver, std::move(addend));
+    co_return result;
+  }
+  if (source.form == Sharing::Form::kTwoParty) {
+    co_return co_await ReplicateFromPair(context, source.rotation.GetPair(partition), std::move(addend));
+  }
+  co_return co_await ReplicateFromAll(context, std::move(addend));
+}
+
+// The cleartext of an input, at its supplier. The component that the supplier lacks is zero.
+template <typename Vector>
+Shares OpenOwnInput(const PartyShares<Vector>& shares, size_t bit_width) {
+  Vector sum = TruncateVector(shares.first, bit_width);
+  AddVector(sum, shares.second);
+  return PartyShares<Vector>{std::move(sum), {}};
 }
 
 }  // namespace
@@ -92,51 +126,45 @@ ProtocolCost DeclareReplicateFromPair(int pair, uint64_t vector_size) {
   return cost;
 }
 
-template <typename Vector>
-Protocol<PartyShares<Vector>> Reshare(ProtocolContext& context, const PartyShares<Vector>& shares,
-                                      const Sharing& source, const Sharing& target, size_t bit_width) {
-  if (source.IsReplicated() && !target.IsReplicated()) {
-    co_return PartyShares<Vector>{ExtractAddend(context, shares, source, target, bit_width), {}};
-  }
-  Vector addend = TruncateVector(shares.first, bit_width);
-  const size_t partition = context.GetPartition();
-  if (!target.IsReplicated()) {
-    const std::optional<int> receiver = ChooseTransferReceiver(context.GetTurn(), source, target);
-    PartyShares<Vector> result;
-    result.first =
-        co_await TransferToPair(context, target.rotation.GetPair(partition), receiver, std::move(addend));
-    co_return result;
-  }
-  if (source.form == Sharing::Form::kTwoParty) {
-    co_return co_await ReplicateFromPair(context, source.rotation.GetPair(partition), std::move(addend));
-  }
-  co_return co_await ReplicateFromAll(context, std::move(addend));
-}
-
-ProtocolCost DeclareReshare(Turn turn, const Sharing& source, const Sharing& target, uint64_t vector_size) {
-  if (source.IsReplicated() && !target.IsReplicated()) return {};
-  ProtocolCost cost{.round_count = 1};
-  if (!target.IsReplicated()) {
-    if (const std::optional<int> receiver = ChooseTransferReceiver(turn, source, target)) {
-      cost.AddMessage(GetOutsider(target.rotation.GetPair(turn.partition)), *receiver, vector_size);
-    }
-  } else if (source.form == Sharing::Form::kTwoParty) {
-    cost = DeclareReplicateFromPair(source.rotation.GetPair(turn.partition), vector_size);
-  } else {
-    for (int party = 0; party < kPartyCount; ++party)
-      cost.AddMessage(party, turn.ChooseReceiver(party), vector_size);
-  }
-  return cost;
-}
-
 template RingVector ExtractAddend(const ProtocolContext&, const ArithmeticShares&, const Sharing&,
                                   const Sharing&, size_t);
 template BitPlanes ExtractAddend(const ProtocolContext&, const BooleanShares&, const Sharing&, const Sharing&,
                                  size_t);
 template Protocol<BooleanShares> ReplicateFromPair(ProtocolContext&, int, BitPlanes);
-template Protocol<ArithmeticShares> Reshare(ProtocolContext&, const ArithmeticShares&, const Sharing&,
-                                            const Sharing&, size_t);
-template Protocol<BooleanShares> Reshare(ProtocolContext&, const BooleanShares&, const Sharing&,
-                                         const Sharing&, size_t);
+
+ProtocolCost ReshareKernel::DeclareCost(const OperationInstance& instance) const {
+  const Sharing& source = instance.GetOperand(0).sharing;
+  if (source.IsOneParty()) return DeclareShareFromOneParty(instance);
+  const Sharing& target = instance.GetOperation().sharing;
+  const RoleAssignment& roles = instance.roles;
+  const uint64_t vector_size = instance.GetResultSize();
+  if (source.IsReplicated() && !target.IsReplicated()) return {};
+  ProtocolCost cost{.round_count = 1};
+  if (!target.IsReplicated()) {
+    if (const std::optional<int> receiver = ChooseTransferReceiver(roles, source, target)) {
+      cost.AddMessage(GetOutsider(target.rotation.GetPair(roles.partition)), *receiver, vector_size);
+    }
+  } else if (source.form == Sharing::Form::kTwoParty) {
+    cost = DeclareReplicateFromPair(source.rotation.GetPair(roles.partition), vector_size);
+  } else {
+    for (int party = 0; party < kPartyCount; ++party)
+      cost.AddMessage(party, roles.ChooseReceiver(party), vector_size);
+  }
+  return cost;
+}
+
+Protocol<Shares> ReshareKernel::Evaluate(ProtocolContext& context, const Operation& operation,
+                                         Operands operands) const {
+  if (operands[0].definition->sharing.IsOneParty()) return ShareFromOneParty(context, operation, operands[0]);
+  if (operation.kind == ShareKind::kBoolean) return ReshareVector<BitPlanes>(context, operation, operands[0]);
+  return ReshareVector<RingVector>(context, operation, operands[0]);
+}
+
+Shares ReshareKernel::ComputeCleartext(ProtocolContext& /*context*/, const Operation& operation,
+                                       Operands operands) const {
+  return operation.kind == ShareKind::kBoolean
+             ? OpenOwnInput(operands[0].GetShares<BitPlanes>(), operation.bit_width)
+             : OpenOwnInput(operands[0].GetShares<RingVector>(), operation.bit_width);
+}
 
 }  // namespace tercet

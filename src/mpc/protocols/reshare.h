@@ -6,7 +6,7 @@
 //   any -> two-party            1 word per row, 1 round; free from replicated shares
 #pragma once
 
-#include "mpc/protocols/context.h"
+#include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
@@ -21,12 +21,6 @@ template <typename Vector>
 Protocol<PartyShares<Vector>> ReplicateFromPair(ProtocolContext& context, int pair, Vector addend);
 ProtocolCost DeclareReplicateFromPair(int pair, uint64_t vector_size);
 
-// From any sharing to a replicated or two-party one. A replicated result has fresh randomness.
-template <typename Vector>
-Protocol<PartyShares<Vector>> Reshare(ProtocolContext& context, const PartyShares<Vector>& shares,
-                                      const Sharing& source, const Sharing& target, size_t bit_width);
-ProtocolCost DeclareReshare(Turn turn, const Sharing& source, const Sharing& target, uint64_t vector_size);
-
 // Adds the mask of `stream` to `vector`, or subtracts it.
 template <typename Vector>
 void AddMask(Vector& vector, const RandomStream& stream) {
@@ -36,5 +30,19 @@ template <typename Vector>
 void SubtractMask(Vector& vector, const RandomStream& stream) {
   SubtractVector(vector, GenerateVector<Vector>(stream, vector.row_count, vector.bit_width));
 }
+
+// From any sharing to a replicated or two-party one. A replicated result has fresh randomness. A pass that
+// inserts a Reshare to another form sets its Sharing itself.
+class ReshareKernel final : public Kernel, public CleartextForm {
+ public:
+  using Parameters = operation::Reshare;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kReplicated; }
+  ProtocolCost DeclareCost(const OperationInstance& instance) const override;
+  Protocol<Shares> Evaluate(ProtocolContext& context, const Operation& operation,
+                            Operands operands) const override;
+  Shares ComputeCleartext(ProtocolContext& context, const Operation& operation,
+                          Operands operands) const override;
+};
 
 }  // namespace tercet

@@ -20,8 +20,8 @@ auto& SelectComponent(Components& shares, int party, int pair) {
   return party == pair ? shares.first : shares.second;
 }
 
-// Selects roles that no Sharing prescribes. Six consecutive turns use each directed link once.
-struct Turn {
+// Selects roles that no Sharing prescribes. Six consecutive partitions use each directed link once.
+struct RoleAssignment {
   ValueId operation = 0;
   size_t partition = 0;
   size_t shift = 0;  // chosen by BalanceLinks
@@ -33,6 +33,20 @@ struct Turn {
                                                              : GetPreviousParty(sender);
   }
 };
+
+// `sender` sends a masked value to `receiver`, and shares the mask with the third party, the helper.
+struct MaskedTransfer {
+  int sender = 0;
+  int receiver = 0;
+
+  int GetHelper() const { return GetThirdParty(sender, receiver); }
+  int GetMaskPair() const { return GetPairOf(sender, GetHelper()); }
+};
+
+// The transfer from the party outside `pair` to one of its members.
+inline MaskedTransfer GetOutsiderTransfer(RoleAssignment roles, int pair) {
+  return {GetOutsider(pair), roles.ChooseReceiver(GetOutsider(pair))};
+}
 
 // The traffic, summed over all links, for which a choice between protocols accepts one more round. A round
 // of 30 ms lasts as long as 22 MB, but about a hundred operations share the rounds of a batch.

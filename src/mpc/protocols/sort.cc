@@ -52,7 +52,7 @@ Protocol<BitPlanes> CompareRows(ProtocolContext& context, const PartyShares<Ring
   BooleanShares is_less =
       co_await EvaluateSharedCircuit(context, plan.ChooseComparator(count), inputs, count);
   const int party = context.GetParty();
-  const int receiver = context.GetTurn().ChooseReceiver(party, 1);
+  const int receiver = context.GetRoles().ChooseReceiver(party, 1);
   context.SendVector(receiver, receiver == GetNextParty(party) ? is_less.first : is_less.second);
   co_await context.AwaitRound();
   AddVector(is_less.first, is_less.second);
@@ -75,13 +75,36 @@ Protocol<PartyShares<RingVector>> ShuffleKeys(ProtocolContext& context, const Pe
 
 }  // namespace
 
-Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanShares& key,
-                                      const Operation& sort) {
-  const std::vector<int> pairs = ListFactorPairs(sort, context.GetPartition());
-  const SortPlan plan(key.first.bit_width + GetIndexBitWidth(sort.shape.row_count), sort);
-  PermutationShares factors = DrawShuffle(context, sort.shape.row_count);
+ProtocolCost DeclareSortByKey(RoleAssignment roles, size_t key_width, const Operation& sort) {
+  const size_t bit_width = key_width + GetIndexBitWidth(sort.shape.row_count);
+  const std::vector<int> pairs = ListFactorPairs(sort, roles.partition);
+  ProtocolCost cost = DeclareApplyPermutation(pairs, GetPackedSize(sort.shape.row_count, bit_width));
+  cost.AddCost(DeclareReplicateFromPair(pairs.back(), GetPackedSize(sort.shape.row_count, bit_width)));
+  const SortPlan plan(bit_width, sort);
+  if (plan.GetEncoder() != nullptr)
+    cost.AddCost(DeclareCircuit(roles, *plan.GetEncoder(), sort.shape.row_count));
+  for (const size_t count : EstimateSortPasses(plan.GetParameters())) {
+    cost.AddCost(DeclareCircuit(roles, plan.ChooseComparator(count), count));
+    ++cost.round_count;
+    for (int party = 0; party < kPartyCount; ++party) {
+      cost.AddMessage(party, roles.ChooseReceiver(party, 1), GetPackedSize(count, 1));
+    }
+  }
+  return cost;
+}
+
+ProtocolCost SortKernel::DeclareCost(const OperationInstance& instance) const {
+  return DeclareSortByKey(instance.roles, instance.GetOperand(0).bit_width, instance.GetOperation());
+}
+
+Protocol<Shares> SortKernel::Evaluate(ProtocolContext& context, const Operation& operation,
+                                      Operands operands) const {
+  const BooleanShares& key = operands[0].GetShares<BitPlanes>();
+  const std::vector<int> pairs = ListFactorPairs(operation, context.GetPartition());
+  const SortPlan plan(key.first.bit_width + GetIndexBitWidth(operation.shape.row_count), operation);
+  PermutationShares factors = DrawShuffle(context, operation.shape.row_count);
   const PartyShares<RingVector> keys = co_await ShuffleKeys(
-      context, factors, pairs, AttachRowIndexes(context, key, sort.factor_pairs.front()), plan);
+      context, factors, pairs, AttachRowIndexes(context, key, operation.factor_pairs.front()), plan);
   SampleSorter sorter(plan.GetParameters());
   while (!sorter.IsDone()) {
     const Comparisons comparisons = sorter.PlanPass();
@@ -95,22 +118,12 @@ Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanSha
   co_return factors;
 }
 
-ProtocolCost DeclareSortByKey(Turn turn, size_t key_width, const Operation& sort) {
-  const size_t bit_width = key_width + GetIndexBitWidth(sort.shape.row_count);
-  const std::vector<int> pairs = ListFactorPairs(sort, turn.partition);
-  ProtocolCost cost = DeclareApplyPermutation(pairs, GetPackedSize(sort.shape.row_count, bit_width));
-  cost.AddCost(DeclareReplicateFromPair(pairs.back(), GetPackedSize(sort.shape.row_count, bit_width)));
-  const SortPlan plan(bit_width, sort);
-  if (plan.GetEncoder() != nullptr)
-    cost.AddCost(DeclareCircuit(turn, *plan.GetEncoder(), sort.shape.row_count));
-  for (const size_t count : EstimateSortPasses(plan.GetParameters())) {
-    cost.AddCost(DeclareCircuit(turn, plan.ChooseComparator(count), count));
-    ++cost.round_count;
-    for (int party = 0; party < kPartyCount; ++party) {
-      cost.AddMessage(party, turn.ChooseReceiver(party, 1), GetPackedSize(count, 1));
-    }
-  }
-  return cost;
+uint64_t SortKernel::EstimateTemporaryBytes(const OperationInstance& instance,
+                                            const ProtocolCost& cost) const {
+  const Operation& operation = instance.GetOperation();
+  const SortPlan plan(instance.GetOperand(0).bit_width + operation.bit_width, operation);
+  const uint64_t key_bytes = GetPlaneBytes(operation.shape.row_count, plan.GetComparedWidth());
+  return 16 * key_bytes + 64 * operation.shape.row_count + 16 * cost.GetTotalBytes() / cost.round_count;
 }
 
 }  // namespace tercet

@@ -9,14 +9,22 @@
 // row. SortPlan chooses the comparator, and whether keys are encoded for it.
 #pragma once
 
-#include "mpc/protocols/context.h"
+#include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
-// `sort` is an operation::Sort, and `key` its replicated operand.
-Protocol<PermutationShares> SortByKey(ProtocolContext& context, const BooleanShares& key,
-                                      const Operation& sort);
-// An estimate: the number of comparisons depends on the shuffle.
-ProtocolCost DeclareSortByKey(Turn turn, size_t key_width, const Operation& sort);
+// `sort` is an operation::Sort. An estimate: the number of comparisons depends on the shuffle.
+ProtocolCost DeclareSortByKey(RoleAssignment roles, size_t key_width, const Operation& sort);
+
+class SortKernel final : public Kernel {
+ public:
+  using Parameters = operation::Sort;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kReplicated; }
+  ProtocolCost DeclareCost(const OperationInstance& instance) const override;
+  Protocol<Shares> Evaluate(ProtocolContext& context, const Operation& operation,
+                            Operands operands) const override;
+  uint64_t EstimateTemporaryBytes(const OperationInstance& instance, const ProtocolCost& cost) const override;
+};
 
 }  // namespace tercet

@@ -18,7 +18,10 @@ TERCET_MULTIVERSION void AddMaskedTile(uint64_t* __restrict sums, const uint64_t
 
 }  // namespace
 
-BitPlanes SelectTiles(const BooleanShares& selectors, const BooleanShares& value) {
+Shares SelectTilesKernel::Compute(ProtocolContext& /*context*/, const Operation& /*operation*/,
+                                  Operands operands) const {
+  const BooleanShares& selectors = operands[0].GetShares<BitPlanes>();
+  const BooleanShares& value = operands[1].GetShares<BitPlanes>();
   const size_t tile_count = value.first.GetPlaneWordCount();
   const size_t selection_count = selectors.first.row_count / tile_count;
   BitPlanes sums = BitPlanes::MakeZeros(selection_count * kTileRowCount, value.first.bit_width);
@@ -34,7 +37,7 @@ BitPlanes SelectTiles(const BooleanShares& selectors, const BooleanShares& value
                     value.first.GetPlane(plane)[tile], value.second.GetPlane(plane)[tile]);
     }
   }
-  return sums;
+  return BooleanShares{std::move(sums), {}};
 }
 
 }  // namespace tercet

@@ -1,11 +1,19 @@
 // The local step of ProgramBuilder::AddTileSelection.
 #pragma once
 
-#include "mpc/shares.h"
+#include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
-// This party's addend of the result, from its replicated shares of the operands.
-BitPlanes SelectTiles(const BooleanShares& selectors, const BooleanShares& value);
+// A sum of ANDs of replicated shares. The result is not masked: Reshare masks it before it is sent.
+class SelectTilesKernel final : public LocalKernel {
+ public:
+  using Parameters = operation::SelectTiles;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kThreeParty; }
+
+ protected:
+  Shares Compute(ProtocolContext& context, const Operation& operation, Operands operands) const override;
+};
 
 }  // namespace tercet
