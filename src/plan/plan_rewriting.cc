@@ -189,6 +189,13 @@ PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns,
   return MakeNode(std::move(project), input->inputs, columns);
 }
 
+Substitution GetUnionRenaming(const PlanPtr& plan, const PlanPtr& input) {
+  Substitution renaming;
+  for (size_t index = 0; index < plan->columns.size(); ++index)
+    renaming[plan->columns[index].id] = MakeColumn(input->columns[index]);
+  return renaming;
+}
+
 Substitution GetDefinitions(const PlanPtr& plan) {
   const auto* project = plan->GetIf<Project>();
   const auto& expressions = project != nullptr ? project->expressions : std::get<Aggregate>(plan->op).groups;

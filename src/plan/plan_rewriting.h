@@ -44,6 +44,8 @@ PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns,
                        const Substitution& definitions);
 // The expression of each output of the Project `plan`, or of each group of the Aggregate `plan`.
 Substitution GetDefinitions(const PlanPtr& plan);
+// The column of `input` behind each output of the Union `plan`.
+Substitution GetUnionRenaming(const PlanPtr& plan, const PlanPtr& input);
 
 // A copy of `plan` as a tree in which each column is defined once, with ids from `next_id` upwards. Outputs
 // correspond by position. Throws UserError if expanding the shared nodes gives too large a tree.

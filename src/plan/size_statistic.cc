@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "plan/analysis/dependency_graph.h"
+#include "plan/analysis/overflow.h"
 #include "plan/analysis/relation_signature.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
@@ -21,15 +22,6 @@ namespace {
 constexpr std::array<std::string_view, 4> kKindIds = {"rows", "distinct", "max", "pairs"};
 constexpr std::array<std::string_view, 4> kKindDescriptions = {"rows", "distinct", "rows per",
                                                                "pairs of rows with equal"};
-
-// Unlike CanFail, this includes every operation that can overflow for some bounds.
-bool CanRaiseError(const ExpressionPtr& expression) {
-  if (IsCallOf(expression, {"try"})) return false;
-  return CanFail(expression) || std::ranges::any_of(expression->arguments, CanRaiseError) ||
-         (expression->kind == ExpressionKind::kCast && expression->type.kind != TypeKind::kDate) ||
-         IsCallOf(expression, {"+", "-", "*", "//", "%", "abs", "round", "exact_add", "exact_multiply",
-                               "date_diff", "datediff", "date_sub", "epoch_us", "date_trunc", "last_day"});
-}
 
 ExpressionPtr SuppressErrors(const ExpressionPtr& expression) {
   return CanRaiseError(expression) ? MakeFunction("try", {expression}, expression->type) : expression;

@@ -25,6 +25,7 @@ struct Options {
   unsigned timeout_seconds = 300;
   std::optional<ScenarioKind> kind;
   std::optional<size_t> query_index;
+  std::optional<std::string> sql;
   std::filesystem::path output_directory;
 };
 
@@ -58,7 +59,8 @@ class Tester {
  private:
   Scenario MakeScenario(uint64_t seed) const {
     Scenario scenario = GenerateScenario(seed, options_.kind.value_or(GetDefaultKind(seed)));
-    if (options_.query_index) scenario.queries = {scenario.queries.at(*options_.query_index)};
+    if (options_.query_index)
+      scenario.queries = {options_.sql.value_or(scenario.queries.at(*options_.query_index))};
     return scenario;
   }
 
@@ -158,6 +160,8 @@ int main(int argc, char** argv) {
       ->transform(CLI::CheckedTransformer(kinds));
   app.add_option("--query", options.query_index, "Run only the query with this index")
       ->check(CLI::Range(size_t{0}, tercet::kScenarioQueryCount - 1));
+  app.add_option("--sql", options.sql, "Replaces the text of that query, to reduce a failure")
+      ->needs("--query");
   app.add_option("--output-directory", options.output_directory,
                  "Receives the data set and queries of each failing seed");
   CLI11_PARSE(app, argc, argv);

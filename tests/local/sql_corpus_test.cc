@@ -103,6 +103,13 @@ TEST(WideMomentsTest, ProductsMayExceedTheirType) {
        {"SELECT var_pop(huge), corr(huge, wide), regr_slope(huge, account) FROM postings WHERE account < 9",
         "SELECT tier, stddev(wide) FROM postings JOIN accounts USING (account) GROUP BY tier",
         "SELECT covar_pop(huge, tier) FROM postings JOIN accounts USING (account)",
+        "SELECT var_pop(x) FROM (SELECT huge AS x FROM postings UNION ALL SELECT max(tier) + max(id) FROM "
+        "accounts, events)",
+        "SELECT stddev(x) FROM (SELECT wide AS x FROM postings JOIN accounts USING (account) UNION ALL "
+        "SELECT id FROM events)",
+        "SELECT account, var_pop(credit), covar_pop(credit, tier) FROM accounts SEMI JOIN events USING "
+        "(account) GROUP BY 1",
+        "SELECT stddev(huge) FILTER (account > 1) FROM postings",
         "SELECT stddev(9000000000000000000 - id * 100000000000000000) FROM events",
         "SELECT max(s) FROM (SELECT stddev(huge) OVER (ORDER BY account) s FROM postings WHERE account < 9)",
         "SELECT corr(id * 1e100, account * 1e100), corr(id * 1e-100, account * 1e-100) FROM events"})

@@ -43,18 +43,16 @@ void AddTypeBounds(const ExpressionPtr& expression, BoundsByColumn& bounds) {
   for (const ExpressionPtr& argument : expression->arguments) AddTypeBounds(argument, bounds);
 }
 
-// True if `expression` can fail or overflow on a row of `input`. Only the scans of `input` are analyzed,
+// Bounds for the columns of `expression` on the rows of `input`. Only the scans of `input` are analyzed,
 // because it may contain the placeholders of enclosing subqueries.
-bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
-  if (CanFail(expression)) return true;
-  if (IsColumn(expression)) return false;
+BoundsByColumn GetScanBounds(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
   BoundsByColumn bounds;
   for (const PlanPtr& node : ListNodes(input)) {
     const auto* scan = node->GetIf<Scan>();
     if (scan != nullptr && !scan->table.empty()) bounds.merge(BoundsByColumn(analyzer.GetColumnBounds(node)));
   }
   AddTypeBounds(expression, bounds);
-  return CanOverflow(expression, bounds, analyzer.GetDatabase());
+  return bounds;
 }
 
 // True for `row_number <= 1`, which is how DuckDB flattens LIMIT 1.
@@ -146,7 +144,9 @@ class PredicatePuller {
  private:
   // Below the pulled predicates, `expression` is also evaluated on rows that match no outer row (I9).
   bool AddsErrors(const ExpressionPtr& expression, const PulledSubquery& input) const {
-    return !input.predicates.empty() && CanRaiseError(expression, input.plan, builder_.GetAnalyzer());
+    PlanAnalyzer& analyzer = builder_.GetAnalyzer();
+    return !input.predicates.empty() && !IsColumn(expression) &&
+           CanRaiseError(expression, GetScanBounds(expression, input.plan, analyzer), analyzer.GetDatabase());
   }
 
   PulledSubquery PullPlaceholder(const PlanNode& node) const {

@@ -39,13 +39,6 @@ void PushExpressions(ResultPlan& result) {
   result.rows = MakeNode(std::move(project), {result.rows}, std::move(columns));
 }
 
-bool CanOutputFail(PlanAnalyzer& analyzer, const ResultPlan& result) {
-  return std::ranges::any_of(result.outputs, [&](const ExpressionPtr& output) {
-    return CanFail(output) ||
-           CanOverflow(output, analyzer.GetColumnBounds(result.rows), analyzer.GetDatabase());
-  });
-}
-
 }  // namespace
 
 ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
@@ -55,9 +48,12 @@ ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
   if (IsSorted(root)) {
     while (result.rows->GetIf<Project>() != nullptr) AbsorbProjection(result);
     const Sort sort = *result.rows->GetIf<Sort>();
+    const auto can_fail = [&](const ExpressionPtr& output) {
+      return CanRaiseError(output, result.rows, analyzer);
+    };
     // A limit that owners can apply stays with them. An output must not fail in a row that the limit removes.
     const bool stays_in_rows =
-        (sort.limit || sort.offset > 0) && (!is_secret() || CanOutputFail(analyzer, result));
+        (sort.limit || sort.offset > 0) && (!is_secret() || std::ranges::any_of(result.outputs, can_fail));
     result.sort = stays_in_rows ? Sort{.keys = sort.keys} : sort;
     if (!stays_in_rows) result.rows = result.rows->inputs.front();
   }

@@ -38,17 +38,6 @@ std::vector<ExpressionPtr> CallRewriter::ListFrameValues(const ExpressionPtr& va
   return values;
 }
 
-PlanPtr CallRewriter::FindLocalSource(const ExpressionPtr& expression) const {
-  PlanPtr source = plan_->inputs.front();
-  while (context_.IsSecret(source)) {
-    const auto input = std::ranges::find_if(
-        source->inputs, [&](const PlanPtr& node) { return ReadsOnly(expression, GetColumns(node)); });
-    if (input == source->inputs.end()) return nullptr;
-    source = PlanPtr(*input);
-  }
-  return context_.IsLocal(source) ? source : nullptr;
-}
-
 uint64_t CallRewriter::GetPartitionSizeBound() const {
   return context_.analyzer.GetGroupSizeBound(plan_->inputs.front(), GetPlainColumns(window_.partitions));
 }

@@ -39,8 +39,6 @@ class CallRewriter {
     return context_.analyzer.GetBounds(input_, expression);
   }
   uint64_t GetPartitionSizeBound() const;
-  // The largest local subplan of the operator's input that has all columns of `expression`, or null.
-  PlanPtr FindLocalSource(const ExpressionPtr& expression) const;
 
   // Adds `call` over the current frame, and returns its output.
   ExpressionPtr AddCall(AggregateCall call, const SqlType& type);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "compiler/passes/aggregate_algebra.h"
-#include "plan/analysis/overflow.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
@@ -109,11 +108,6 @@ PlanPtr TestFailuresSeparately(const PlanPtr& plan, const std::vector<Expression
 bool IsErrorGuard(const ExpressionPtr& expression) {
   return expression->kind == ExpressionKind::kCase && expression->arguments.size() == 3 &&
          IsCallOf(expression->arguments[1], {"error"});
-}
-
-bool NeedsOverflowGuard(const ExpressionPtr& expression, const PlanPtr& input, PassContext& context) {
-  PlanAnalyzer& analyzer = context.analyzer;
-  return CanOverflow(expression, analyzer.GetColumnBounds(input), analyzer.GetDatabase());
 }
 
 PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context) {

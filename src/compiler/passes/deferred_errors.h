@@ -9,9 +9,6 @@ namespace tercet {
 // True if `expression` has the form of a result of MakeErrorGuard.
 bool IsErrorGuard(const ExpressionPtr& expression);
 
-// True if an overflow of `expression` on the rows of `input` is possible, and is to be deferred.
-bool NeedsOverflowGuard(const ExpressionPtr& expression, const PlanPtr& input, PassContext& context);
-
 // Replaces the guards in the expressions of the Aggregate `plan` by one count of the failed rows, which is
 // pre-aggregated like any other. Returns `plan` if it has no guard. With several kinds of failed rows and few
 // groups, a separate aggregate tests each kind instead.

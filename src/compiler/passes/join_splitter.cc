@@ -1,9 +1,11 @@
 #include "compiler/passes/join_splitter.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "compiler/passes/deferred_errors.h"
 #include "compiler/passes/simplify.h"
+#include "compiler/passes/split_wide_sums.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -45,7 +47,7 @@ std::optional<size_t> JoinSplitter::FindSide(const ExpressionPtr& expression) co
   const bool is_guarded = context_.IsSecret(join_);
   for (const size_t side : {0, 1}) {
     if (ReadsOnly(expression, columns_[side]) &&
-        (is_guarded || !NeedsOverflowGuard(expression, join_->inputs[side], context_)))
+        (is_guarded || !CanRaiseError(expression, join_->inputs[side], context_.analyzer)))
       return side;
   }
   return std::nullopt;
@@ -151,14 +153,19 @@ void JoinSplitter::CollectFactors(const ExpressionPtr& expression, Factors& fact
 ExpressionPtr JoinSplitter::SplitProduct(const ExpressionPtr& product) {
   Factors factors;
   CollectFactors(product, factors);
-  ExpressionPtr result = factors[kCoefficient] ? SplitKey(factors[kCoefficient]) : nullptr;
+  std::vector<Limb> terms = {{factors[kCoefficient] ? SplitKey(factors[kCoefficient]) : nullptr}};
   // Semi, anti and mark joins do not repeat their left rows.
   const size_t side_count = join_->GetIf<Join>()->type <= JoinType::kFull ? 2 : 1;
   for (size_t side = 0; side < side_count; ++side) {
-    result =
-        Multiply(result, demands_[side].AddMeasure({"sum", factors[side] ? factors[side] : MakeInteger(1)}));
+    const std::vector<Limb> previous_terms = std::exchange(terms, {});
+    for (const Limb& limb :
+         SplitSummand(factors[side] ? factors[side] : MakeInteger(1), join_->inputs[side], context_)) {
+      const ExpressionPtr sum = demands_[side].AddMeasure({"sum", limb.value});
+      for (const Limb& term : previous_terms)
+        terms.push_back({Multiply(term.value, sum), term.shift + limb.shift});
+    }
   }
-  return ConvertUnscaled(result, GetSumType(product->type));
+  return CombineLimbs(std::move(terms), GetSumType(product->type));
 }
 
 bool JoinSplitter::IsFreeKey(const ExpressionPtr& expression) const {

@@ -10,9 +10,6 @@
 namespace tercet {
 namespace {
 
-// Three limbs hold a HUGEINT, and a HUGEINT holds the sum of 2^41 products of two limbs.
-constexpr size_t kLimbBitWidth = 43;
-
 ExpressionPtr Divide(const ExpressionPtr& left, const ExpressionPtr& right) {
   return MakeRealFunction("/", {left, right});
 }
@@ -90,40 +87,9 @@ class Moments {
         GetSumType(value->type));
   }
 
-  // The digits of `value` in base 2^kLimbBitWidth, least significant first. A secret value is not split.
-  std::vector<ExpressionPtr> SplitIntoLimbs(const ExpressionPtr& value) const {
-    if (!rewriter_.FindLocalSource(value)) return {value};
-    const ExpressionPtr base = MakeInteger(GetPowerOfTwo(kLimbBitWidth), kHugeintType);
-    const size_t bit_width = GetBitLength(std::min(GetMagnitude(value), GetTypeRange(kHugeintType).maximum));
-    std::vector<ExpressionPtr> limbs = {ConvertUnscaled(value, kHugeintType)};
-    while (limbs.size() * kLimbBitWidth < bit_width) {
-      const ExpressionPtr rest = limbs.back();
-      limbs.back() = MakeFunction("%", {rest, base}, kHugeintType);
-      limbs.push_back(MakeFunction("//", {rest, base}, kHugeintType));
-    }
-    return limbs;
-  }
-
-  BigInt GetMagnitude(const ExpressionPtr& value) const {
-    return rewriter_.GetBounds(value).range.GetMagnitude();
-  }
-
-  // True if an owner's sum of `left` * `right` may exceed a HUGEINT. Over a secret input only a single
-  // product matters, because SplitWideSums splits the sum.
-  bool CanOverflowAtOwner(const ExpressionPtr& left, const ExpressionPtr& right) const {
-    if (left->type == kDoubleType || right->type == kDoubleType) return false;
-    const bool is_summed_by_owners =
-        !rewriter_.IsWindow() && rewriter_.FindLocalSource(left) == rewriter_.GetNode()->inputs.front();
-    return GetMagnitude(left) * GetMagnitude(right) *
-               (is_summed_by_owners ? rewriter_.GetPartitionSizeBound() : 1) >
-           GetTypeRange(kHugeintType).maximum;
-  }
-
   ExpressionPtr AddProductSum(size_t left_index, size_t right_index) const {
     const FixedPointValue& left = operands_[left_index];
     const FixedPointValue& right = operands_[right_index];
-    if (CanOverflowAtOwner(arguments_[left_index], arguments_[right_index]))
-      return AddLimbProductSums(left.integer, right.integer);
     ExpressionPtr product = MakeProduct(left.integer, right.integer, kHugeintType);
     if (weight_) {
       const FixedPointValue inner = MakeFixedPoint(covariances_[left_index + right_index], rewriter_,
@@ -131,26 +97,6 @@ class Moments {
       product = MakeSum(product, inner.integer, kHugeintType);
     }
     return AddSum(product);
-  }
-
-  ExpressionPtr AddLimbProductSums(const ExpressionPtr& left, const ExpressionPtr& right) const {
-    const std::vector<ExpressionPtr> left_limbs = SplitIntoLimbs(left);
-    const std::vector<ExpressionPtr> right_limbs = SplitIntoLimbs(right);
-    ExpressionPtr total = MakeInteger(0, kHugeintType);
-    for (size_t left_index = 0; left_index < left_limbs.size(); ++left_index) {
-      // A square has each product of two different limbs twice.
-      for (size_t right_index = left == right ? left_index : 0; right_index < right_limbs.size();
-           ++right_index) {
-        const size_t shift =
-            (left_index + right_index) * kLimbBitWidth + (left == right && left_index != right_index ? 1 : 0);
-        const ExpressionPtr sum =
-            AddSum(MakeProduct(left_limbs[left_index], right_limbs[right_index], kHugeintType));
-        total =
-            MakeSum(total, MakeProduct(sum, MakeInteger(GetPowerOfTwo(shift), kHugeintType), kHugeintType),
-                    kHugeintType);
-      }
-    }
-    return total;
   }
 
   // The value of `sum`, whose terms are products of the operands `factors`. NaN if one of them is not finite.

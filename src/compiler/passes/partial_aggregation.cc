@@ -82,10 +82,7 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const Demand& demand, 
     return columns;
   };
   for (const PlanPtr& input : plan->inputs) {
-    Substitution renaming;
-    for (size_t index = 0; index < plan->columns.size(); ++index)
-      renaming[plan->columns[index].id] = MakeColumn(input->columns[index]);
-    const Demand input_demand = demand.Rewrite(renaming);
+    const Demand input_demand = demand.Rewrite(GetUnionRenaming(plan, input));
     PartialAggregate partial = AggregatePartially(input, input_demand, context);
     if (context.IsSecret(input) && demand.IsGroupedAbove() &&
         CountDomainCombinations(plan, demand.ListKeys(), context) <= kMaxGroupsPerUnionInput) {

@@ -5,6 +5,7 @@
 #include "compiler/passes/deferred_errors.h"
 #include "compiler/passes/null_padding.h"
 #include "compiler/passes/simplify.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "secure/expression_support.h"
@@ -36,7 +37,9 @@ class ExpressionPusher {
     if (is_free || GetColumns(expression).empty()) return expression;
     if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, "average")) {
       for (PlanPtr& input : inputs_) {
-        if (!ReadsOnly(expression, GetColumns(input))) continue;
+        if (!ReadsOnly(expression, GetColumns(input)) ||
+            HasWideArithmetic(expression, input, context_.analyzer))
+          continue;
         ExpressionPtr pushed = PushIntoInput(input, expression, is_unconditional);
         if (!pushed && !moves_only_failing_) pushed = PushIfUnsupported(input, expression);
         if (pushed) return pushed;
@@ -51,15 +54,15 @@ class ExpressionPusher {
  private:
   // Returns `expression` itself if no part of it has to move.
   ExpressionPtr PushIntoInput(PlanPtr& input, const ExpressionPtr& expression, bool is_unconditional) {
-    const bool can_fail = CanFail(expression);
     const bool adds_errors = (!is_unconditional || context_.IsSecret(input)) &&
-                             (can_fail || NeedsOverflowGuard(expression, input, context_));
+                             CanRaiseError(expression, input, context_.analyzer);
     if (adds_errors) {
       return PushWithDeferredError(
           input, expression, moves_only_failing_ ? PushScope::kUngroupedOperators : PushScope::kRowOperators);
     }
-    return moves_only_failing_ && !can_fail ? expression
-                                            : PushInto(input, expression, PushScope::kRowOperators);
+    return moves_only_failing_ && !CanFail(expression)
+               ? expression
+               : PushInto(input, expression, PushScope::kRowOperators);
   }
 
   // The lowering lays a local plan out by owner and by its small-domain groups, where functions of them are
@@ -127,10 +130,8 @@ class ExpressionPusher {
     std::vector<PlanPtr> inputs = plan->inputs;
     for (PlanPtr& input : inputs) {
       std::vector<PlanColumn> columns = input->columns;
-      Substitution renaming;
-      for (size_t index = 0; index < columns.size(); ++index)
-        renaming[plan->columns[index].id] = MakeColumn(columns[index]);
-      const ExpressionPtr pushed = PushInto(input, Substitute(expression, renaming), scope);
+      const ExpressionPtr pushed =
+          PushInto(input, Substitute(expression, GetUnionRenaming(plan, input)), scope);
       if (!pushed) return nullptr;
       columns.push_back(context_.MakeFreshColumn(expression->type));
       input = MakeProjection(input, columns, {{columns.back().id, pushed}});

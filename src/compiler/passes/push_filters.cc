@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "compiler/passes/deferred_errors.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 
@@ -58,7 +58,8 @@ Conjuncts TransferConjuncts(const Conjuncts& sources, const Conjuncts& source_ke
 // Removes the implied conjuncts that can overflow on `input`: the query does not evaluate them on all of its
 // rows (I9).
 Conjuncts RemoveOverflowing(Conjuncts implied, const PlanPtr& input, PassContext& context) {
-  std::erase_if(implied, [&](const auto& conjunct) { return NeedsOverflowGuard(conjunct, input, context); });
+  std::erase_if(implied,
+                [&](const auto& conjunct) { return CanRaiseError(conjunct, input, context.analyzer); });
   return implied;
 }
 

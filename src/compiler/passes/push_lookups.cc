@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "compiler/passes/deferred_errors.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "secure/joins/join_method.h"
@@ -55,7 +55,7 @@ class LookupPusher {
   PlanPtr JoinAtOwner(const PlanPtr& plan, const ExpressionPtr& key, bool is_reordered) const {
     PlanAnalyzer& analyzer = context_.analyzer;
     if (analyzer.GetPlacement(plan).owners != analyzer.GetPlacement(relation_).owners ||
-        NeedsOverflowGuard(key, plan, context_) ||
+        CanRaiseError(key, plan, analyzer) ||
         (!is_reordered && analyzer.IsUnique(plan, GetPlainColumns({key}))))
       return nullptr;
     return MakeJoin(JoinType::kLeft, plan, relation_,

@@ -2,52 +2,110 @@
 
 #include <algorithm>
 
-#include "compiler/passes/aggregate_algebra.h"
+#include "common/error.h"
+#include "compiler/passes/call_rewriter.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
 
-// True if `argument` reads one local subplan of `plan`, over whose rows its sum may exceed its type.
-bool CanPartialSumOverflow(const ExpressionPtr& argument, const PlanPtr& plan, PassContext& context) {
-  if (!ReadsOnly(argument, GetColumns(plan))) return false;
+// A HUGEINT holds the sum of 2^41 limbs of this width.
+constexpr size_t kLimbBitWidth = 86;
+
+// True if `summand` reads one cleartext subplan of `plan`, over whose rows its sum may exceed its type.
+bool CanPartialSumOverflow(const ExpressionPtr& summand, const PlanPtr& plan, PassContext& context) {
+  if (!ReadsOnly(summand, GetColumns(plan))) return false;
   if (context.IsSecret(plan)) {
-    return std::ranges::any_of(
-        plan->inputs, [&](const PlanPtr& input) { return CanPartialSumOverflow(argument, input, context); });
+    return std::ranges::any_of(plan->inputs, [&](const PlanPtr& input) {
+      const Substitution definitions = plan->GetIf<Union>() != nullptr     ? GetUnionRenaming(plan, input)
+                                       : plan->GetIf<Project>() != nullptr ? GetDefinitions(plan)
+                                                                           : Substitution();
+      return CanPartialSumOverflow(Substitute(summand, definitions), input, context);
+    });
   }
-  const BigInt magnitude = context.analyzer.GetBounds(plan, argument).range.GetMagnitude();
-  return magnitude * context.analyzer.GetRowBound(plan) > GetTypeRange(GetSumType(argument->type)).maximum;
+  PlanAnalyzer& analyzer = context.analyzer;
+  return HasWideArithmetic(summand, plan, analyzer) ||
+         analyzer.GetBounds(plan, summand).range.GetMagnitude() * analyzer.GetRowBound(plan) >
+             GetTypeRange(GetSumType(summand->type)).maximum;
 }
 
-PlanPtr SplitCalls(const PlanPtr& plan, const Aggregate& original, PassContext& context) {
-  const PlanPtr& input = plan->inputs.front();
-  if (!context.IsSecret(input)) return plan;
-  const ExpressionPtr base = MakeInteger(BigInt(1) << 62, kHugeintType);
-  Aggregate aggregate = original;
-  std::vector<PlanColumn> columns = plan->columns;
-  Substitution sums;
-  for (size_t index = 0; index < original.calls.size(); ++index) {
-    const AggregateCall& call = original.calls[index];
-    const PlanColumn& column = GetCallColumn(plan, index);
-    if (call.function != "sum" || call.is_distinct || !IsExactType(column.type) ||
-        !CanPartialSumOverflow(call.arguments.front(), input, context))
-      continue;
-    const ExpressionPtr value = ConvertUnscaled(call.arguments.front(), kHugeintType);
-    aggregate.calls[index].arguments = {MakeFunction("//", {value, base}, kHugeintType)};
-    aggregate.calls.emplace_back(call).arguments = {MakeFunction("%", {value, base}, kHugeintType)};
-    const ExpressionPtr high =
-        MakeColumn(columns[original.groups.size() + index] = context.MakeFreshColumn(kHugeintType));
-    const ExpressionPtr low = MakeColumn(columns.emplace_back(context.MakeFreshColumn(kHugeintType)));
-    sums[column.id] = MakeSum(MakeProduct(high, base, kHugeintType), low, column.type);
+// Limbs of at most `bit_width` bits, which DuckDB computes without an overflow.
+std::vector<Limb> SplitIntoLimbs(const ExpressionPtr& value, size_t bit_width, const PlanPtr& input,
+                                 PlanAnalyzer& analyzer) {
+  const auto get_bit_width = [&](const ExpressionPtr& expression) {
+    return GetBitLength(analyzer.GetBounds(input, expression).range.GetMagnitude());
+  };
+  std::vector<Limb> limbs;
+  if (IsCallOf(value, {"exact_multiply"}) && HasWideArithmetic(value, input, analyzer)) {
+    const std::vector<ExpressionPtr>& factors = value->arguments;
+    const std::vector<Limb> left = SplitIntoLimbs(factors[0], bit_width / 2, input, analyzer);
+    const std::vector<Limb> right = SplitIntoLimbs(factors[1], bit_width / 2, input, analyzer);
+    // A square has each product of two different limbs twice.
+    const bool is_square = AreEqual(factors[0], factors[1]);
+    for (size_t left_index = 0; left_index < left.size(); ++left_index) {
+      for (size_t right_index = is_square ? left_index : 0; right_index < right.size(); ++right_index) {
+        limbs.push_back({MakeProduct(left[left_index].value, right[right_index].value, kHugeintType),
+                         left[left_index].shift + right[right_index].shift +
+                             (is_square && left_index != right_index ? 1 : 0)});
+      }
+    }
+    return limbs;
   }
-  if (sums.empty()) return plan;
-  return MakeProjection(MakeNode(std::move(aggregate), {input}, std::move(columns)), plan->columns, sums);
+  if (bit_width == 0) throw UserError("a sum multiplies too many wide factors; cast one of them to DOUBLE");
+  const ExpressionPtr base = MakeInteger(GetPowerOfTwo(bit_width), kHugeintType);
+  Limb rest{ConvertUnscaled(value, kHugeintType)};
+  for (const size_t value_width = get_bit_width(value); rest.shift + bit_width < value_width;) {
+    limbs.push_back({MakeFunction("%", {rest.value, base}, kHugeintType), rest.shift});
+    rest = {MakeFunction("//", {rest.value, base}, kHugeintType), rest.shift + bit_width};
+  }
+  limbs.push_back(rest);
+  return limbs;
+}
+
+ExpressionPtr SplitCall(AggregateCall call, const SqlType& type, CallRewriter& rewriter,
+                        PassContext& context) {
+  if (rewriter.IsWindow() || call.function != "sum" || call.is_distinct) return nullptr;
+  const PlanPtr& input = rewriter.GetNode()->inputs.front();
+  // DuckDB sums all rows of a local input too, except in the sums that stand for a variance.
+  const auto is_product = [](const ExpressionPtr& expression) {
+    return IsCallOf(expression, {"exact_multiply"});
+  };
+  if (!context.IsSecret(input) && std::ranges::none_of(GetExpressions(rewriter.GetNode()->op), is_product))
+    return nullptr;
+  std::vector<Limb> limbs = SplitSummand(call.arguments.front(), input, context);
+  if (limbs.size() == 1) return nullptr;
+  for (Limb& limb : limbs) {
+    call.arguments = {limb.value};
+    limb.value = rewriter.AddCall(call, kHugeintType);
+  }
+  return CombineLimbs(std::move(limbs), type);
 }
 
 }  // namespace
 
+std::vector<Limb> SplitSummand(const ExpressionPtr& summand, const PlanPtr& input, PassContext& context) {
+  if (!IsExactType(summand->type) || !CanPartialSumOverflow(summand, input, context)) return {{summand}};
+  return SplitIntoLimbs(summand, kLimbBitWidth, input, context.analyzer);
+}
+
+// By Horner's rule, so that each constant is a HUGEINT.
+ExpressionPtr CombineLimbs(std::vector<Limb> limbs, const SqlType& type) {
+  std::ranges::stable_sort(limbs, std::ranges::greater(), &Limb::shift);
+  ExpressionPtr total = limbs.front().value;
+  for (size_t index = 1; index < limbs.size(); ++index) {
+    const ExpressionPtr base =
+        MakeInteger(GetPowerOfTwo(limbs[index - 1].shift - limbs[index].shift), kHugeintType);
+    total = MakeSum(MakeProduct(total, base, kHugeintType), limbs[index].value, kHugeintType);
+  }
+  return ConvertUnscaled(total, type);
+}
+
 PlanPtr SplitWideSums(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Aggregate>(plan, SplitCalls);
+  return CallRewriter::RewriteCalls(
+      plan, context, [&](const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
+        return SplitCall(call, type, rewriter, context);
+      });
 }
 
 }  // namespace tercet

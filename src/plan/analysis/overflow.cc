@@ -1,6 +1,7 @@
 #include "plan/analysis/overflow.h"
 
 #include <algorithm>
+#include <functional>
 #include <regex>
 
 #include "plan/analysis/expression_bounds.h"
@@ -26,6 +27,20 @@ bool IsSafeTimeArgument(const ExpressionPtr& argument, const ValueBounds& bounds
          kMaxSafeDays * (argument->type.kind == TypeKind::kTimestamp ? kMicrosecondsPerDay : 1);
 }
 
+// True if `call` needs the first day of a year, which the earliest year of DATE lacks.
+bool CountsWeeks(const ExpressionPtr& call) {
+  static const std::regex kWeekField("^(w|weeks?|weekofyear|isoyear|yearweek)$");
+  static const std::regex kWeekFormat("%[GV]");
+  if (IsCallOf(call, {"strftime"})) {
+    return std::ranges::any_of(call->arguments, [](const ExpressionPtr& argument) {
+      const auto* format = std::get_if<std::string>(&argument->value);
+      return format != nullptr && std::regex_search(*format, kWeekFormat);
+    });
+  }
+  return IsCallOf(call, {"week", "isoyear", "yearweek", "date_part", "datepart"}) &&
+         std::regex_search(GetFieldName(call), kWeekField);
+}
+
 bool IsTimeArithmetic(const ExpressionPtr& call) {
   if (call->kind == ExpressionKind::kCast)
     return call->function != "try" && call->type.kind == TypeKind::kTimestamp &&
@@ -33,11 +48,13 @@ bool IsTimeArithmetic(const ExpressionPtr& call) {
   // These convert their arguments to microseconds.
   if (IsCallOf(call, {"epoch_us", "date_sub"})) return true;
   if (IsCallOf(call, {"date_diff", "datediff"})) {
-    static const std::regex kSubsecondUnit("^(micro|milli|us|ms)");
-    return std::regex_search(GetUnitName(call), kSubsecondUnit);
+    static const std::regex kCheckedUnit("^(micro|milli|us|ms|isoyear)");
+    return std::regex_search(GetUnitName(call), kCheckedUnit);
   }
-  return (call->type.kind == TypeKind::kDate || call->type.kind == TypeKind::kTimestamp) &&
-         IsCallOf(call, {"+", "-", "date_trunc", "last_day"});
+  const auto is_date = [](const ExpressionPtr& argument) { return argument->type.kind == TypeKind::kDate; };
+  if (std::ranges::any_of(call->arguments, is_date) && CountsWeeks(call)) return true;
+  return (is_date(call) || call->type.kind == TypeKind::kTimestamp || call->type.name == "INTERVAL") &&
+         IsCallOf(call, {"+", "-", "*", "/", "date_trunc", "last_day"});
 }
 
 bool IsCheckedOperation(const ExpressionPtr& call) {
@@ -46,25 +63,66 @@ bool IsCheckedOperation(const ExpressionPtr& call) {
           IsCallOf(call, {"+", "-", "*", "//", "abs", "round", "exact_add", "exact_multiply"}));
 }
 
+using BoundsGetter = std::function<ValueBounds(const ExpressionPtr&)>;
+
+// Considers only the outermost operation of `call`.
+bool CanOperationOverflow(const ExpressionPtr& call, const BoundsGetter& get_bounds) {
+  const bool is_slice = IsCallOf(call, {"left", "right", "substr", "substring"});
+  const bool is_remainder = call->type.kind == TypeKind::kInteger && IsCallOf(call, {"%", "mod"});
+  const bool is_time_arithmetic = IsTimeArithmetic(call);
+  if (!is_slice && !is_remainder && !is_time_arithmetic && !IsCheckedOperation(call)) return false;
+  std::vector<ValueBounds> arguments;
+  std::ranges::transform(call->arguments, std::back_inserter(arguments), get_bounds);
+  if (is_time_arithmetic)
+    return IsCallOf(call, {"*", "/"}) || !std::ranges::equal(call->arguments, arguments, IsSafeTimeArgument);
+  if (is_slice) {
+    return std::ranges::any_of(
+        arguments, [](const ValueBounds& argument) { return argument.range.GetMagnitude() > UINT32_MAX; });
+  }
+  const Range limits = GetTypeRange(call->type);
+  if (is_remainder)
+    return arguments[0].range.minimum <= limits.minimum && arguments[1].range.Contains({-1, -1});
+  const std::optional<Range> range = ComputeResultRange(call, arguments);
+  return !range || !limits.Contains(*range);
+}
+
+bool CanOverflow(const ExpressionPtr& expression, const BoundsGetter& get_bounds) {
+  const auto can_overflow = [&](const ExpressionPtr& argument) { return CanOverflow(argument, get_bounds); };
+  return !IsCallOf(expression, {"try"}) && (std::ranges::any_of(expression->arguments, can_overflow) ||
+                                            CanOperationOverflow(expression, get_bounds));
+}
+
+BoundsGetter MakeBoundsGetter(const BoundsByColumn& columns, PublicDatabase& database) {
+  return [&columns, &database](const ExpressionPtr& expression) {
+    return ComputeExpressionBounds(expression, columns, /*is_cleartext=*/true, database);
+  };
+}
+
 }  // namespace
 
-bool CanOverflow(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database) {
-  if (IsCallOf(expression, {"try"})) return false;
-  const auto can_overflow = [&](const ExpressionPtr& argument) {
-    return CanOverflow(argument, columns, database);
-  };
-  if (std::ranges::any_of(expression->arguments, can_overflow)) return true;
-  if (!IsCheckedOperation(expression) && !IsTimeArithmetic(expression)) return false;
-  const Range limits = GetTypeRange(expression->type);
+bool CanRaiseError(const ExpressionPtr& expression) {
+  return CanFail(expression) || CanOverflow(expression, [](const ExpressionPtr& argument) {
+           return IsConstant(argument) ? GetBoundsOfValues({argument->value}, argument->type)
+                                       : GetTypeBounds(argument->type);
+         });
+}
 
-  std::vector<ValueBounds> arguments;
-  arguments.reserve(expression->arguments.size());
-  for (const ExpressionPtr& argument : expression->arguments)
-    arguments.push_back(ComputeExpressionBounds(argument, columns, /*is_cleartext=*/true, database));
-  if (IsTimeArithmetic(expression))
-    return !std::ranges::equal(expression->arguments, arguments, IsSafeTimeArgument);
-  const std::optional<Range> range = ComputeResultRange(expression, arguments);
-  return !range || !limits.Contains(*range);
+bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database) {
+  return CanFail(expression) || CanOverflow(expression, MakeBoundsGetter(columns, database));
+}
+
+bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
+  return CanRaiseError(expression, analyzer.GetColumnBounds(input), analyzer.GetDatabase());
+}
+
+bool HasWideArithmetic(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
+  const auto is_wide = [&](const ExpressionPtr& argument) {
+    return HasWideArithmetic(argument, input, analyzer);
+  };
+  return std::ranges::any_of(expression->arguments, is_wide) ||
+         (IsCallOf(expression, {"exact_add", "exact_multiply"}) &&
+          CanOperationOverflow(expression,
+                               MakeBoundsGetter(analyzer.GetColumnBounds(input), analyzer.GetDatabase())));
 }
 
 }  // namespace tercet

@@ -5,8 +5,15 @@
 
 namespace tercet {
 
-// True unless `columns`, which covers each column of `expression`, proves that every integer and DECIMAL
-// operation  stays within its type. Operations under TRY do not count.
-bool CanOverflow(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database);
+// True if DuckDB can raise an error in `expression`: CanFail holds, or an operation can overflow. Operations
+// under TRY do not count. The columns have any values of their types, the bounds `columns`, or those of
+// `input`.
+bool CanRaiseError(const ExpressionPtr& expression);
+bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database);
+bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
+
+// True if an exact_add or exact_multiply in `expression` can exceed its type on the rows of `input`. Only
+// rewrites create these, so their overflow is no error of the query (I9), and they must stay on shares.
+bool HasWideArithmetic(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
 
 }  // namespace tercet

@@ -21,3 +21,24 @@ SELECT tier, max(due + 30) FROM postings LEFT JOIN accounts USING (account) GROU
 SELECT tier, max(epoch_us(due)), min(date_diff('millisecond', DATE '2026-01-01', due)),
        max(date_sub('month', DATE '2026-01-01', due))
 FROM postings JOIN accounts USING (account) GROUP BY tier;
+
+-- query: partial_sum_of_a_factor
+SELECT tier, sum(huge * tier), sum(wide * tier + account) FROM postings JOIN accounts USING (account) GROUP BY tier;
+
+-- query: product_of_one_owners_factors
+SELECT sum(huge * tier * postings.account) FROM postings JOIN accounts USING (account);
+
+-- query: partial_sum_times_zero
+SELECT sum(huge * (tier - 1)) FROM postings JOIN accounts ON postings.account = accounts.account + 8;
+
+-- query: remainder_of_the_least_integer
+SELECT tier, max((-2147483639 - postings.account) % (8 - postings.account)) FROM postings JOIN accounts USING (account) GROUP BY tier;
+
+-- query: slice_beyond_32_bits
+SELECT tier, max(left(due::VARCHAR, postings.account * 1000000000::BIGINT)) FROM postings JOIN accounts USING (account) GROUP BY tier;
+
+-- query: week_of_the_earliest_year
+SELECT tier, max(week(DATE '-5877641-07-04' + (9 - postings.account) % 9 * 400)) FROM postings JOIN accounts USING (account) GROUP BY tier;
+
+-- query: difference_of_infinite_timestamps
+SELECT tier, max(epoch(ts - TIMESTAMP '2026-01-01')) FROM events JOIN accounts ON id = 3 * accounts.account - 1 GROUP BY tier;
