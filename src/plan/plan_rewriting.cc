@@ -189,6 +189,18 @@ PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns,
   return MakeNode(std::move(project), input->inputs, columns);
 }
 
+std::vector<std::pair<AggregateCall, PlanColumn>> ListCalls(const PlanPtr& plan) {
+  std::vector<std::pair<AggregateCall, PlanColumn>> calls;
+  if (const auto* aggregate = plan->GetIf<Aggregate>()) {
+    for (const AggregateCall& call : aggregate->calls) calls.emplace_back(call, PlanColumn());
+  } else if (const auto* window = plan->GetIf<Window>()) {
+    for (const WindowCall& call : window->calls) calls.emplace_back(call.call, PlanColumn());
+  }
+  size_t index = plan->columns.size() - calls.size();
+  for (auto& [call, column] : calls) column = plan->columns[index++];
+  return calls;
+}
+
 Substitution GetUnionRenaming(const PlanPtr& plan, const PlanPtr& input) {
   Substitution renaming;
   for (size_t index = 0; index < plan->columns.size(); ++index)

@@ -17,6 +17,8 @@ using Substitution = std::map<ColumnId, ExpressionPtr>;
 std::vector<ExpressionPtr> GetExpressions(const Operator& op);
 // The input columns that the expressions of `op` read.
 ColumnSet GetReferencedColumns(const Operator& op);
+// The calls of `plan`, each with its output. Empty unless it is an Aggregate or a Window.
+std::vector<std::pair<AggregateCall, PlanColumn>> ListCalls(const PlanPtr& plan);
 // Applies `mapper` to each expression of GetExpressions(op).
 Operator MapExpressions(Operator op, const ExpressionMapper& mapper);
 

@@ -27,19 +27,13 @@ bool IsEqualInPeers(const WindowCall& call) {
 // A floating-point sum depends on the order of its rows, so two evaluations may order its results
 // differently.
 bool HasFloatingPointAggregate(const PlanPtr& plan) {
-  const auto is_inexact = [](const AggregateCall& call, const PlanColumn& result) {
+  const auto is_inexact = [](const std::pair<AggregateCall, PlanColumn>& entry) {
+    const auto& [call, result] = entry;
     return result.type == kDoubleType && call.function != "min" && call.function != "max" &&
            (call.function != "avg" || call.arguments.front()->type == kDoubleType);
   };
-  return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) {
-    std::vector<AggregateCall> calls;
-    if (const auto* aggregate = node->GetIf<Aggregate>()) calls = aggregate->calls;
-    if (const auto* window = node->GetIf<Window>())
-      std::ranges::transform(window->calls, std::back_inserter(calls), &WindowCall::call);
-    size_t index = node->columns.size() - calls.size();
-    return std::ranges::any_of(
-        calls, [&](const AggregateCall& call) { return is_inexact(call, node->columns[index++]); });
-  });
+  return std::ranges::any_of(
+      ListNodes(plan), [&](const PlanPtr& node) { return std::ranges::any_of(ListCalls(node), is_inexact); });
 }
 
 bool IsOrderDependent(PlanAnalyzer& analyzer, const PlanPtr& node) {

@@ -1,0 +1,95 @@
+#include "plan/analysis/rounding_sensitivity.h"
+
+#include <ranges>
+
+#include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet {
+namespace {
+
+using Visitor = std::function<void(const PlanPtr&, const ExpressionPtr&)>;
+
+// True if a small relative error in argument `index` gives a small relative error in `parent`.
+bool KeepsRelativeError(const ExpressionPtr& parent, size_t index) {
+  if (parent->type != kDoubleType) return false;
+  if (parent->kind == ExpressionKind::kCase) return index % 2 == 1 || index + 1 == parent->arguments.size();
+  if (IsCallOf(parent, {"+", "-"})) return parent->arguments.size() == 1;
+  return IsCallOf(
+      parent, {"*", "/", "abs", "sqrt", "cbrt", "pow", "exp", "average", "coalesce", "least", "greatest"});
+}
+
+bool KeepsRelativeError(const AggregateCall& call) {
+  static const std::set<std::string> kFunctions = {"sum", "avg",       "product",       "min",
+                                                   "max", "any_value", "first_value",   "last_value",
+                                                   "lag", "lead",      "quantile_cont", "quantile_disc"};
+  return !call.is_distinct && kFunctions.contains(call.function);
+}
+
+class SensitivityFinder {
+ public:
+  explicit SensitivityFinder(const Visitor& visit) : visit_(visit) {}
+
+  // The parents of `node` come first.
+  void VisitNode(const PlanPtr& node) {
+    node_ = node;
+    if (const auto* project = node->GetIf<Project>()) {
+      VisitDefinitions(project->expressions);
+    } else if (node->GetIf<Union>() != nullptr) {
+      for (const PlanPtr& input : node->inputs) VisitDefinitions(MakeColumns(input->columns));
+    } else if (const auto* aggregate = node->GetIf<Aggregate>()) {
+      VisitKeys(aggregate->groups);
+    } else if (const auto* window = node->GetIf<Window>()) {
+      VisitKeys(GetExpressions(Window{window->partitions, window->order}));
+    } else {
+      VisitKeys(GetExpressions(node->op));
+    }
+    for (const auto& [call, column] : ListCalls(node)) {
+      if (call.filter) VisitKeys({call.filter});
+      const bool counts_values = call.function == "count" && !call.is_distinct;
+      for (const ExpressionPtr& argument : call.arguments)
+        VisitExpression(argument,
+                        !counts_values && (columns_.contains(column.id) || !KeepsRelativeError(call)));
+    }
+  }
+
+ private:
+  void VisitDefinitions(const std::vector<ExpressionPtr>& definitions) {
+    for (size_t index = 0; index < definitions.size(); ++index)
+      VisitExpression(definitions[index], columns_.contains(node_->columns[index].id));
+  }
+
+  void VisitKeys(const std::vector<ExpressionPtr>& keys) {
+    for (const ExpressionPtr& key : keys) VisitExpression(key, /*is_sensitive=*/true);
+  }
+
+  void VisitExpression(const ExpressionPtr& expression, bool is_sensitive) {
+    if (is_sensitive) visit_(node_, expression);
+    if (is_sensitive && IsColumn(expression)) columns_.insert(expression->column);
+    const bool is_null_test = IsCallOf(expression, {"is_null", "is_not_null"});
+    for (size_t index = 0; index < expression->arguments.size(); ++index)
+      VisitExpression(expression->arguments[index],
+                      !is_null_test && (is_sensitive || !KeepsRelativeError(expression, index)));
+  }
+
+  const Visitor& visit_;
+  PlanPtr node_;
+  ColumnSet columns_;
+};
+
+}  // namespace
+
+void VisitRoundingSensitiveExpressions(const PlanPtr& root, const Visitor& visit) {
+  SensitivityFinder finder(visit);
+  for (const PlanPtr& node : ListNodes(root) | std::views::reverse) finder.VisitNode(node);
+}
+
+ColumnSet FindRoundingSensitiveColumns(const PlanPtr& root) {
+  ColumnSet columns;
+  VisitRoundingSensitiveExpressions(root, [&](const PlanPtr&, const ExpressionPtr& expression) {
+    if (IsColumn(expression)) columns.insert(expression->column);
+  });
+  return columns;
+}
+
+}  // namespace tercet
