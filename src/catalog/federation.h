@@ -71,8 +71,8 @@ struct TableDefinition {
 
 // Per query, as if it ran alone.
 struct Limits {
-  uint64_t max_shared_rows = 2'000'000'000;
-  uint64_t max_bytes = 2'000'000'000'000;
+  uint64_t max_shared_rows = 5'000'000'000;
+  uint64_t max_bytes = 4'000'000'000'000;  // 90 minutes on the default Network
   uint64_t max_rounds = 20'000;
   uint64_t max_result_rows = 100'000;
   // A sort of more rows spans several tasks, and sends more bytes (journal/sort_across_partitions.md).

@@ -27,8 +27,7 @@ std::vector<size_t> MeasureMessages(const BatchPlan& plan, const DataSet& data_s
   return sizes;
 }
 
-TEST(SecondaryKeyTest, HybridIndexAndMessageSizesDoNotDependOnRowsPerKey) {
-  const BatchPlan plan = CompileQueries(Policy::kHybrid, {kRowLevelJoin}, std::nullopt);
+void ExpectIndependenceOfRowsPerKey(const BatchPlan& plan) {
   ASSERT_THAT(plan.queries.front().steps,
               testing::Contains(testing::AllOf(testing::HasSubstr("join on the hybrid key index"),
                                                testing::HasSubstr("permutations that the owners supply"))));
@@ -37,6 +36,17 @@ TEST(SecondaryKeyTest, HybridIndexAndMessageSizesDoNotDependOnRowsPerKey) {
   const std::vector<size_t> expected = MeasureMessages(plan, kVariedData);
   EXPECT_EQ(MeasureMessages(plan, kTiedData), expected);
   EXPECT_EQ(MeasureMessages(plan, kSparseData), expected);
+}
+
+TEST(SecondaryKeyTest, HybridIndexAndMessageSizesDoNotDependOnRowsPerKey) {
+  ExpectIndependenceOfRowsPerKey(CompileQueries(Policy::kHybrid, {kRowLevelJoin}, std::nullopt));
+}
+
+TEST(SecondaryKeyTest, RunsHideTheRowsPerKey) {
+  const BatchPlan plan = CompileQueries(Policy::kHybrid, {kRowLevelJoin}, std::nullopt,
+                                        {.recipient = "auditor", .forced_method = "key_runs"});
+  ASSERT_THAT(plan.queries.front().steps, testing::Contains(testing::HasSubstr("in runs of equal")));
+  ExpectIndependenceOfRowsPerKey(plan);
 }
 
 }  // namespace

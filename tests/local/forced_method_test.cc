@@ -40,6 +40,12 @@ constexpr const char* kRowLevelJoin =
     "SELECT count(*), sum(l.interest_rate) FROM loans l JOIN (SELECT counterparty_id, max(trade_date) AS "
     "traded_on FROM trades GROUP BY ALL) t "
     "USING (counterparty_id) WHERE (l.origination_date - t.traded_on) % 2 = 0";
+// Each key has many runs, and one key is NULL.
+constexpr const char* kRowLevelJoinAndGroups =
+    "SELECT part, count(*), sum(interest_rate), max(origination_date - traded_on) FROM "
+    "(SELECT *, nullif(days_past_due, 0) AS part FROM loans) l LEFT JOIN "
+    "(SELECT dayofyear(trade_date)::INT AS part, max(trade_date) AS traded_on FROM trades GROUP BY ALL) "
+    "USING (part) WHERE coalesce(origination_date - traded_on, 0) % 2 = 0 GROUP BY part";
 constexpr const char* kSmallJoin =
     "SELECT currency, a.total, b.total FROM (SELECT currency, sum(outstanding_amount) AS total FROM loans "
     "GROUP BY ALL) a "
@@ -94,6 +100,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         MethodCase{"index_join", "join on the", {kLookup}},
         MethodCase{"secondary_key_join", "join on the .* through permutations", {kRowLevelJoin}},
+        MethodCase{"key_runs", "in runs of equal", {kRowLevelJoin, kRowLevelJoinAndGroups}},
         MethodCase{"known_key_join", "grouping of both sides", {kRegisterGroups}},
         MethodCase{"broadcast_join", "by a broadcast", {kSmallJoin}},
         MethodCase{"sort_join", "join by an oblivious sort", {kLookup, kRowLevelJoin, kSmallJoin}},

@@ -18,8 +18,6 @@ constexpr uint64_t kMaxPartitionCount = 16'384;
 // This many tasks keep all links and workers busy. Beyond it partitions grow, which reduces their padding.
 constexpr uint64_t kAmplePartitionCount = 96;
 constexpr uint64_t kMaxPartitionGrowth = 4;
-// Partitions by a prefix of the key need more padding, which larger partitions reduce.
-constexpr uint64_t kPrefixPartitionFactor = 4;
 
 using KeyLists = std::map<std::string, PlanPtr>;  // by fingerprint
 

@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// Partitions by a prefix of the key need more padding, which larger partitions reduce.
+inline constexpr uint64_t kPrefixPartitionFactor = 4;
+
 // The partition count that gives about `partition_rows` rows per partition, or up to four times as many if
 // there are many partitions.
 size_t ChoosePartitionCount(uint64_t row_count, uint64_t partition_rows);

@@ -264,7 +264,7 @@ class KeyPlanner {
     PlanPtr& keys = distinct_keys_[{source, columns}];
     if (!keys) keys = SelectDistinctKeys(source, columns);
     if (analyzer_.GetPlacement(keys).placement != Placement::kLocal) return std::nullopt;
-    return PlannedSecondaryKey{node, input, key.columns, keys, std::move(trace.probe_sides)};
+    return PlannedSecondaryKey{node, input, key.columns, keys, std::move(trace.probe_sides), source, columns};
   }
 
   // Appends the index of `node` by `key`, if there is one. `secondary_input` takes part by its distinct keys.

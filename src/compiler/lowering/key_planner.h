@@ -22,6 +22,8 @@ struct PlannedSecondaryKey {
   PlanPtr keys;                   // each owner's distinct values of `columns`; a relation of the index
   // For the joins and aggregates below `node`, the input whose rows have `columns`.
   std::map<PlanPtr, size_t> probe_sides;
+  PlanPtr source;                        // the local subplan that has those rows
+  std::vector<ColumnId> source_columns;  // parallel to `columns`
 };
 
 struct PlannedIndex {

@@ -44,15 +44,6 @@ PlanPtr AppendColumn(const PlanPtr& plan, const ExpressionPtr& expression) {
   return MakeProjection(plan, columns, {{columns.back().id, expression}});
 }
 
-// Appends a column that tells equal rows of one owner apart.
-PlanPtr NumberDuplicates(const PlanPtr& plan) {
-  Window window{.calls = {{.call = {.function = "row_number"}}}, .is_per_owner = true};
-  std::vector<PlanColumn> columns = plan->columns;
-  for (const PlanColumn& column : columns) window.partitions.push_back(MakeColumn(column));
-  columns.push_back({GetUnusedColumnId(plan), kBigintType});
-  return MakeNode(std::move(window), {plan}, std::move(columns));
-}
-
 }  // namespace
 
 bool HasFewValues(const ValueBounds& bounds) {
@@ -145,10 +136,24 @@ KeyedRelation RemoveListedKeys(KeyedRelation relation, const PlanPtr& key_list) 
   return relation;
 }
 
+PlanPtr NumberRowsPerKey(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key) {
+  Window window{.calls = {{.call = {.function = "row_number"}}}, .is_per_owner = true};
+  std::vector<ColumnId> other_columns = GetColumnIds(plan->columns);
+  for (const ColumnId column : key) {
+    window.partitions.push_back(MakeColumn(FindColumn(plan, column)));
+    std::erase(other_columns, column);
+  }
+  for (const ColumnId column : MinimizeKey(analyzer, plan, key, other_columns))
+    window.order.push_back({MakeColumn(FindColumn(plan, column))});
+  std::vector<PlanColumn> columns = plan->columns;
+  columns.push_back({GetUnusedColumnId(plan), kBigintType});
+  return MakeNode(std::move(window), {plan}, std::move(columns));
+}
+
 KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan) {
   KeyedRelation relation{.plan = plan, .key = GetColumnIds(plan->columns)};
   if (!analyzer.IsUniquePerOwner(plan, GetColumns(plan))) {
-    relation.plan = NumberDuplicates(plan);
+    relation.plan = NumberRowsPerKey(analyzer, plan, relation.key);
     relation.key.push_back(relation.plan->columns.back().id);
   } else if (!DependsOnTies(analyzer, plan)) {
     relation.key = MinimizeKey(analyzer, plan, {}, relation.key);

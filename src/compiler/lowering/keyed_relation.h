@@ -49,6 +49,10 @@ void UseOriginKeyLists(const Federation& federation, KeyedRelation& relation);
 // PlanAnalyzer would match the keys of all owners.
 KeyedRelation RemoveListedKeys(KeyedRelation relation, const PlanPtr& key_list);
 
+// The local `plan` with a last column that numbers each owner's rows with equal `key` from 1. Every
+// evaluation gives a row the same number.
+PlanPtr NumberRowsPerKey(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key);
+
 // Lays out any local `plan` as one block per owner. The result's plan may have extra columns.
 KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan);
 

@@ -12,6 +12,7 @@
 #include "compiler/lowering/hybrid_keys.h"
 #include "compiler/lowering/index_cache.h"
 #include "compiler/lowering/index_sharing.h"
+#include "compiler/lowering/key_runs.h"
 #include "compiler/lowering/owner_blocks.h"
 #include "compiler/lowering/prefix_indexes.h"
 #include "plan/canonical_plan.h"
@@ -40,7 +41,8 @@ LocalTables::LocalTables(SecureContext& context, InputRegistry& registry,
       analyzer_(context.GetAnalyzer()),
       registry_(registry),
       planned_indexes_(indexes),
-      partition_rows_(partition_rows) {}
+      partition_rows_(partition_rows),
+      owner_groupings_(context, registry, partition_rows) {}
 
 SecretTable LocalTables::ShareRelation(const PlanPtr& plan) {
   const auto share = [&] {
@@ -52,6 +54,7 @@ SecretTable LocalTables::ShareRelation(const PlanPtr& plan) {
   };
   SecretTable table = share();
   DescribeRelation(plan, table);
+  owner_groupings_.AddTable(plan, table);
   return table;
 }
 
@@ -321,6 +324,10 @@ SecretTable LocalTables::ShareByIndex(const KeyedRelation& relation, const Plann
 SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
   const std::optional<Copartitioning> by_join_key =
       FindCopartitioning(analyzer_, context_.GetResultRows(), plan, partition_rows_);
+  if (!by_join_key) {
+    const std::vector<ColumnId> run_key = ChooseRunKey(context_, plan, planned_indexes_);
+    if (!run_key.empty()) return ShareInRuns(plan, run_key);
+  }
   const KeyedRelation relation = by_join_key ? by_join_key->relation : LayOutRows(analyzer_, plan);
   Partitioning partitioning{ChoosePartitionCount(CountListedKeys(analyzer_, plan), partition_rows_)};
   if (by_join_key)
@@ -333,6 +340,37 @@ SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
                   [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); })) {
     std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(table.blocks));
   }
+  return table;
+}
+
+SecretTable LocalTables::ShareInRuns(const PlanPtr& plan, const std::vector<ColumnId>& key) {
+  const auto [rows, runs, is_run_end] = LayOutInRuns(analyzer_, plan, key);
+  const std::set<std::string>& owners = analyzer_.GetPlacement(plan).owners;
+  const size_t partition_count =
+      ChoosePartitionCount(CountListedKeys(analyzer_, plan) / kPrefixPartitionFactor, partition_rows_);
+  const std::vector<size_t> row_layouts =
+      AddLayouts(rows.key_list, owners, {partition_count, {runs.key.size(), kMaxRunRows}},
+                 [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); });
+  const std::vector<size_t> run_layouts =
+      AddLayouts(runs.key_list, owners, {partition_count, {runs.key.size()}},
+                 [&](const std::string& owner) { return CountRuns(analyzer_, plan, key, owner); });
+  const OwnerBlockBuilder row_builder(context_, registry_, rows, plan);
+  const OwnerBlockBuilder run_builder(context_, registry_, runs, runs.plan);
+  ProgramBuilder& builder = context_.GetBuilder();
+  SecretTable table;
+  for (size_t owner = 0; owner < owners.size(); ++owner) {
+    const size_t layout = row_layouts[owner];
+    const Block& row_block = table.blocks.emplace_back(row_builder.BuildBlocks(layout).front());
+    const Block run_block = run_builder.BuildBlocks(run_layouts[owner]).front();
+    const ColumnInput input{layout, registry_.GetPlan().layouts[layout].keys, is_run_end};
+    const ValueId run_ends = *ShareColumn(context_, registry_, MakePresenceInput(input)).bits;
+    owner_groupings_.AddTable(runs.plan, {.blocks = {run_block}});
+    owner_groupings_.AddRuns(
+        row_block, run_block, key,
+        {builder, std::nullopt, run_ends, BuildCompaction(builder, run_ends), kMaxRunRows});
+  }
+  context_.AddStep(fmt::format("local: order the rows in runs of equal {}",
+                               FormatColumns(plan, key, analyzer_.GetCatalog().federation)));
   return table;
 }
 

@@ -13,6 +13,7 @@
 #include "compiler/lowering/input_registry.h"
 #include "compiler/lowering/key_planner.h"
 #include "compiler/lowering/key_prefix.h"
+#include "compiler/lowering/owner_groupings.h"
 #include "secure/key_index.h"
 
 namespace tercet {
@@ -27,8 +28,7 @@ class LocalTables {
   SecretTable ShareRelation(const PlanPtr& plan);
 
   const std::vector<PlannedIndex>& GetPlannedIndexes() const { return planned_indexes_; }
-  InputRegistry& GetRegistry() const { return registry_; }
-  uint64_t GetPartitionRows() const { return partition_rows_; }
+  OwnerGroupings& GetOwnerGroupings() { return owner_groupings_; }
   // The layouts that have been shared so far.
   const std::set<size_t>& GetLayouts() const { return layouts_; }
   // For each planned index that has been built, its index in SecureContext::GetOperators.
@@ -70,6 +70,7 @@ class LocalTables {
 
   SecretTable ShareByIndex(const KeyedRelation& relation, const PlannedIndex& planned);
   SecretTable ShareRows(const PlanPtr& plan);
+  SecretTable ShareInRuns(const PlanPtr& plan, const std::vector<ColumnId>& key);
   void DescribeRelation(const PlanPtr& plan, const SecretTable& table);
 
   SecureContext& context_;
@@ -77,6 +78,7 @@ class LocalTables {
   InputRegistry& registry_;
   const std::vector<PlannedIndex>& planned_indexes_;
   uint64_t partition_rows_;
+  OwnerGroupings owner_groupings_;
   std::map<const PlannedIndex*, BuiltIndex> built_indexes_;
   std::set<size_t> layouts_;
   std::map<size_t, size_t> index_operators_;

@@ -127,6 +127,31 @@ void OwnerGroupings::AddTable(const PlanPtr& plan, const SecretTable& table) {
   }
 }
 
+void OwnerGroupings::AddRuns(const Block& rows, const Block& runs, const std::vector<ColumnId>& key,
+                             const Grouping& grouping) {
+  for (const ColumnId column : key) {
+    if (const std::optional<ValueId>& bits = rows.columns.at(column).bits)
+      run_columns_.emplace(*bits, RunColumn{grouping, runs, column});
+  }
+}
+
+std::optional<Grouping> OwnerGroupings::ReplaceByRuns(Block& block,
+                                                      const std::vector<ColumnId>& columns) const {
+  Block runs;
+  std::optional<Grouping> grouping;
+  for (const ColumnId column : columns) {
+    const auto found = run_columns_.find(block.columns.at(column).bits.value());
+    if (found == run_columns_.end()) return std::nullopt;
+    const RunColumn& source = found->second;
+    grouping = source.grouping;
+    runs.shape = source.runs.shape;
+    runs.is_valid = source.runs.is_valid;
+    runs.columns[column] = source.runs.columns.at(source.column);
+  }
+  block = std::move(runs);
+  return grouping;
+}
+
 std::optional<SharedOwnerGrouping> OwnerGroupings::ShareGrouping(const std::vector<Block>& blocks,
                                                                  const std::vector<ColumnId>& columns,
                                                                  size_t max_group_rows) {
@@ -183,13 +208,15 @@ std::optional<std::map<OwnerGroupings::SourceId, std::vector<size_t>>> OwnerGrou
   return sources;
 }
 
-std::vector<SharedOwnerGrouping> OwnerGroupings::ShareSources(const std::vector<std::vector<Block>>& sources,
+std::vector<SharedOwnerGrouping> OwnerGroupings::ShareSources(std::vector<std::vector<Block>> sources,
                                                               const std::vector<ColumnId>& columns,
                                                               size_t max_group_rows) {
   std::vector<SuppliedKey> all_keys;
   std::vector<SourceSize> sizes;
   std::vector<ValueBounds> bounds;
-  for (const std::vector<Block>& blocks : sources) {
+  std::vector<std::optional<Grouping>> all_runs;  // parallel to `all_keys`
+  for (std::vector<Block>& blocks : sources) {
+    for (Block& block : blocks) all_runs.push_back(ReplaceByRuns(block, columns));
     std::vector<SuppliedKey> keys;
     keys.reserve(blocks.size());
     for (const Block& block : blocks) keys.push_back(FindSuppliedKey(block, columns).value());
@@ -206,13 +233,13 @@ std::vector<SharedOwnerGrouping> OwnerGroupings::ShareSources(const std::vector<
   if (target.GetTotalRowCount() > max_group_rows) return {};
 
   std::vector<OwnerGrouping> groupings;
-  std::vector<std::vector<Block>> parts(sources.size());
+  std::vector<std::vector<SharedOwnerGrouping::Part>> parts(sources.size());
   auto key = all_keys.begin();
   for (size_t source = 0; source < sources.size(); ++source) {
     OwnerGrouping& grouping = groupings.emplace_back(OwnerGrouping{.cell_rows = cell_rows[source]});
     for (const Block& block : sources[source]) {
       const Condition filter = SelectSuppliedTerms(registry_, block.is_valid, key->front()->input.layout);
-      parts[source].push_back({block.shape, filter});
+      parts[source].push_back({block.shape, filter, all_runs[key - all_keys.begin()]});
       grouping.parts.push_back(AddPart(*key++, bounds, filter));
     }
   }

@@ -22,6 +22,11 @@ class OwnerGroupings {
   // Records the columns that owners supply for `table`, the shares of the local `plan`.
   void AddTable(const PlanPtr& plan, const SecretTable& table);
 
+  // Records that the groups of `grouping` are rows of `rows` with an equal `key`, and that `runs` has one row
+  // per group, in their order. Groupings by `key` then exchange only those. AddTable must record both blocks.
+  void AddRuns(const Block& rows, const Block& runs, const std::vector<ColumnId>& key,
+               const Grouping& grouping);
+
   // An OwnerGroupingSource, which falls back to ShareKnownGrouping. Records overflows as errors in the
   // context.
   std::optional<SharedOwnerGrouping> ShareGrouping(const std::vector<Block>& blocks,
@@ -48,6 +53,12 @@ class OwnerGroupings {
   // The grouping columns of one block, all in one layout.
   using SuppliedKey = std::vector<const SuppliedColumn*>;
 
+  struct RunColumn {
+    Grouping grouping;
+    Block runs;
+    ColumnId column = 0;  // of `runs`
+  };
+
   // The owner and the partition count, which the parts of one OwnerGrouping have in common.
   using SourceId = std::pair<std::string, size_t>;
 
@@ -56,8 +67,11 @@ class OwnerGroupings {
       const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) const;
   // Groups the `sources` of one owner together. Only the first result has the groups' columns. Empty if there
   // would be more than `max_group_rows` padded groups.
-  std::vector<SharedOwnerGrouping> ShareSources(const std::vector<std::vector<Block>>& sources,
+  std::vector<SharedOwnerGrouping> ShareSources(std::vector<std::vector<Block>> sources,
                                                 const std::vector<ColumnId>& columns, size_t max_group_rows);
+  // If `block` lies in runs of equal `columns`, replaces it by one row per run, and returns the runs'
+  // grouping.
+  std::optional<Grouping> ReplaceByRuns(Block& block, const std::vector<ColumnId>& columns) const;
   const RowLayout& GetLayout(const SuppliedKey& key) const;
   std::optional<SuppliedKey> FindSuppliedKey(const Block& block, const std::vector<ColumnId>& columns) const;
   uint64_t GetGroupBound(const std::vector<SuppliedKey>& keys) const;
@@ -68,6 +82,7 @@ class OwnerGroupings {
   InputRegistry& registry_;
   uint64_t partition_rows_;
   std::map<ValueId, SuppliedColumn> supplied_columns_;  // by the Boolean form
+  std::map<ValueId, RunColumn> run_columns_;            // by the Boolean form in the rows
 };
 
 }  // namespace tercet

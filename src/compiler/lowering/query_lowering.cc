@@ -70,7 +70,6 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
   SecretTable table = placement == Placement::kSecret  ? LowerSecret(plan)
                       : placement == Placement::kLocal ? local_tables_.ShareRelation(plan)
                                                        : LowerPublic(plan);
-  if (placement == Placement::kLocal) owner_groupings_.AddTable(plan, table);
   std::erase_if(table.blocks, [](const Block& block) { return block.is_valid.is_false; });
   if (table.blocks.empty()) table = {.blocks = {MakeEmptyBlock(plan->columns)}};
   if (placement == Placement::kSecret)

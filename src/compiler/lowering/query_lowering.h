@@ -20,7 +20,7 @@ class QueryLowering {
       : context_(context),
         local_tables_(local_tables),
         forces_compaction_(forces_compaction),
-        owner_groupings_(context, local_tables.GetRegistry(), local_tables.GetPartitionRows()) {}
+        owner_groupings_(local_tables.GetOwnerGroupings()) {}
 
   // Throws UserError if an operator has no affordable form on shares.
   SecretOutput LowerResult(ResultPlan result, const std::vector<std::string>& column_names);
@@ -43,7 +43,7 @@ class QueryLowering {
   LocalTables& local_tables_;
   bool forces_compaction_;
   ColumnNames column_names_;
-  OwnerGroupings owner_groupings_;
+  OwnerGroupings& owner_groupings_;
   std::map<PlanPtr, SecretTable> tables_;
 };
 

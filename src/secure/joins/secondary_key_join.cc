@@ -18,7 +18,8 @@ Block CopyFromList(const SecureContext& context, const KeyRoute& route, const Bl
   const RowMap copy = [&](const std::vector<ValueId>& values) {
     return SpreadValidGroups(context, route.rows, list_reducer->Sum(values), part);
   };
-  return SumExclusiveRows(context.GetBuilder(), {list_rows}, route.rows.parts[part].shape, copy, true);
+  return SumExclusiveRows(context.GetBuilder(), {list_rows}, route.rows.parts[part].GetBlockShape(), copy,
+                          true);
 }
 
 // Blocks that have the same keys in the same rows, such as the pivots of one layout, need one lookup.

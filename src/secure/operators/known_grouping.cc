@@ -70,7 +70,10 @@ std::optional<SharedOwnerGrouping> ShareKnownGrouping(SecureContext& context,
   const ExchangeShape exchange = ChooseExchangeShape({{keys.shape, row_count}}, row_count, partition_rows);
   const size_t cell_rows = exchange.cell_rows.front();
   const size_t cell_count = exchange.target.partition_count;
-  std::vector<Block> parts = SelectKnownTerms(builder, blocks, *party);
+  const std::vector<Block> parts = SelectKnownTerms(builder, blocks, *party);
+  std::vector<SharedOwnerGrouping::Part> grouped_parts;
+  grouped_parts.reserve(parts.size());
+  for (const Block& part : parts) grouped_parts.push_back({part.shape, part.is_valid});
   const ValueId has_group = context.GetRows(keys.shape).GetBit(ConcatenateBlocks(builder, parts).is_valid);
   const KnownRouting source_routing =
       RouteRows(context, has_group, key, {context.GetHashSeed(), cell_count, cell_rows, true});
@@ -98,7 +101,7 @@ std::optional<SharedOwnerGrouping> ShareKnownGrouping(SecureContext& context,
                              .target = target,
                              .cell_rows = cell_rows,
                              .groups = std::move(groups),
-                             .parts = std::move(parts)};
+                             .parts = std::move(grouped_parts)};
 }
 
 }  // namespace tercet

@@ -20,17 +20,25 @@ class OwnerReducer final : public Reducer {
         cell_count_(grouping_.groups.shape.partition_count) {}
 
   Block GetGroups() const override { return grouping_.groups; }
-  size_t GetMaxGroupSize() const override { return grouping_.source.GetShape().GetTotalRowCount(); }
+  size_t GetMaxGroupSize() const override {
+    size_t row_count = 0;
+    for (const auto& part : grouping_.parts) row_count += part.GetBlockShape().GetTotalRowCount();
+    return row_count;
+  }
   bool CombinesByScan() const override { return true; }
   Condition GetAppliedCondition(size_t block_index) const override {
-    return grouping_.parts[block_index].is_valid;
+    return grouping_.parts[block_index].GetAppliedCondition();
   }
 
   // A separator has the prefix sum of the last group before it, so the difference in the first row of the
   // next cell is that row's sum. The other rows without a group are arbitrary, and sort last at the target.
   ValueId Sum(const std::vector<ValueId>& values) const override {
-    const ValueId sums =
-        grouping_.source.SumGroups(PadToCells(SortSource(ConcatenateRows(builder_, values))));
+    std::vector<ValueId> parts = values;
+    for (size_t part = 0; part < parts.size(); ++part) {
+      const auto& [shape, is_valid, runs] = grouping_.parts[part];
+      if (runs) parts[part] = SliceRows(builder_, runs->SumGroups(parts[part]), 0, shape.row_count);
+    }
+    const ValueId sums = grouping_.source.SumGroups(PadToCells(SortSource(ConcatenateRows(builder_, parts))));
     return Truncate(grouping_.target.SumGroups(SendCells(sums)));
   }
 
@@ -40,8 +48,10 @@ class OwnerReducer final : public Reducer {
     const Shape source_shape = source.GetShape();
     std::vector<Block> parts;
     parts.reserve(values.size());
-    for (size_t part = 0; part < values.size(); ++part)
-      parts.push_back({.shape = grouping_.parts[part].shape, .columns = {{0, values[part]}}});
+    for (size_t part = 0; part < values.size(); ++part) {
+      const SecretValue value = CombineRuns(grouping_.parts[part], values[part], combine);
+      parts.push_back({.shape = grouping_.parts[part].shape, .columns = {{0, value}}});
+    }
     const Block rows = ConcatenateBlocks(builder_, parts);
     const SecretValue sorted =
         MapValue(builder_, rows.shape, rows.columns.at(0), [&](ValueId value) { return SortSource(value); });
@@ -53,6 +63,14 @@ class OwnerReducer final : public Reducer {
   }
 
  private:
+  SecretValue CombineRuns(const SharedOwnerGrouping::Part& part, const SecretValue& value,
+                          const Combiner& combine) const {
+    if (!part.runs) return value;
+    return MapValue(builder_, part.GetBlockShape(), part.runs->ScanGroups(value, combine), [&](ValueId rows) {
+      return SliceRows(builder_, part.runs->TakeLast(rows), 0, part.shape.row_count);
+    });
+  }
+
   ValueId SortSource(ValueId value) const {
     return grouping_.source.Sort(PadRows(builder_, value, grouping_.source.GetShape().row_count));
   }
@@ -92,7 +110,9 @@ ValueId SpreadOwnerGroups(ProgramBuilder& builder, const SharedOwnerGrouping& gr
   const ValueId rows = SpreadStep(builder, grouping.source, builder.AddExchange(cells, partition_count));
   size_t start = 0;
   for (size_t index = 0; index < part; ++index) start += grouping.parts[index].shape.row_count;
-  return SliceRows(builder, rows, start, grouping.parts[part].shape.row_count);
+  const auto& [shape, is_valid, runs] = grouping.parts[part];
+  const ValueId part_rows = SliceRows(builder, rows, start, shape.row_count);
+  return runs ? SpreadStep(builder, *runs, part_rows) : part_rows;
 }
 
 }  // namespace tercet

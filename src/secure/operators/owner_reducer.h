@@ -17,12 +17,23 @@ namespace tercet {
 
 // The shares of an OwnerGrouping, which defines the permutations.
 struct SharedOwnerGrouping {
+  struct Part {
+    // As in Reducer.
+    Condition GetAppliedCondition() const { return runs ? Condition() : is_valid; }
+    Shape GetBlockShape() const { return runs ? runs->GetShape() : shape; }
+
+    Shape shape;
+    Condition is_valid;  // the other rows belong to no group
+    // If set, the part has one row per run of the grouped block's rows.
+    std::optional<Grouping> runs;
+  };
+
   Grouping source;
   Grouping target;
   size_t cell_rows = 0;
   size_t first_received_row = 0;  // of this source's cells, among the input rows of a target partition
   Block groups;                   // the target's rows, with the grouping columns
-  std::vector<Block> parts;       // without columns; their invalid rows belong to no group
+  std::vector<Part> parts;
 };
 
 // Shares the grouping of `blocks` by `columns`, with one part per block, if one owner knows it and it has at

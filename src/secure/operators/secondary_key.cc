@@ -18,7 +18,7 @@ class SecondaryKeyReducer final : public Reducer {
     for (const KeyRoute& route : routes_) {
       lists.blocks.push_back(key.key_lists.blocks[route.list_index]);
       for (size_t part = 0; part < route.block_indexes.size(); ++part)
-        applied_conditions_[route.block_indexes[part]] = route.rows.parts[part].is_valid;
+        applied_conditions_[route.block_indexes[part]] = route.rows.parts[part].GetAppliedCondition();
     }
     index_reducer_ = MakeIndexReducer(context, lists);
   }

@@ -181,6 +181,8 @@ Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
   for (const AggregateMethodEntry& method : kAggregateMethods) methods.emplace_back(method.name);
   if (random.DrawPercent(40))
     scenario.options.forced_method = methods[random.DrawBetween(0, methods.size() - 1)];
+  else if (random.DrawPercent(20))
+    scenario.options.forced_method = "key_runs";
   return scenario;
 }
 
