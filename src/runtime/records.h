@@ -59,7 +59,7 @@ constexpr bool IsFatal(RunState state) { return state >= RunState::kRejected; }
 
 struct CheckpointRecord {
   AttemptId attempt = 0;
-  uint64_t lineage = 0;      // XOR of the attempts of the upstream tasks
+  uint64_t lineage = 0;      // XOR of the attempts of the upstream tasks and of the settings' digest
   uint64_t round_count = 0;  // of the longest chain of messages that ends in this task
   bool has_shares = false;   // false once no task needs them
 
@@ -68,6 +68,19 @@ struct CheckpointRecord {
       std::tuple(&Self::attempt, &Self::lineage, &Self::round_count, &Self::has_shares);
   bool operator==(const CheckpointRecord&) const = default;
 };
+
+// What an owner's local stage depends on, besides the plan and the snapshots. Other settings can change which
+// statements exceed a limit, so the inputs of one answer must all come from the same ones.
+struct LocalSettings {
+  size_t worker_count = 0;
+  uint64_t memory_budget_bytes = UINT64_MAX;  // of the smallest worker
+
+  using Self = LocalSettings;
+  static constexpr auto kFields = std::tuple(&Self::worker_count, &Self::memory_budget_bytes);
+  bool operator==(const LocalSettings&) const = default;
+};
+
+using SettingsByOwner = std::map<std::string, LocalSettings>;
 
 // ---- Worker to coordinator
 
@@ -124,11 +137,12 @@ struct RunDirective {
   uint64_t ticket = 0;  // all parties reserve memory in the order of tickets, so they cannot deadlock
   uint64_t lineage = 0;
   int repaired_party = kNoParty;  // if set, the run restores that party's checkpoint instead of evaluating
+  uint64_t settings_digest = 0;   // of the suppliers' LocalSettings
   std::map<std::string, WorkerId> participants;  // by organization; empty until the leader starts the run
 
   using Self = RunDirective;
-  static constexpr auto kFields =
-      std::tuple(&Self::id, &Self::ticket, &Self::lineage, &Self::repaired_party, &Self::participants);
+  static constexpr auto kFields = std::tuple(&Self::id, &Self::ticket, &Self::lineage, &Self::repaired_party,
+                                             &Self::settings_digest, &Self::participants);
   bool operator==(const RunDirective&) const = default;
   bool IsStarted() const { return !participants.empty(); }
   bool IsRepair() const { return repaired_party != kNoParty; }
@@ -152,10 +166,11 @@ struct BatchSchedule {
   std::string failure;                       // if not empty, every unfinished query fails with it
   std::map<TaskIndex, TaskDirective> tasks;  // all tasks; none until the three parties have reported
   std::set<std::string> waiting_for;
+  SettingsByOwner settings;  // a restarted coordinator continues with these
 
   using Self = BatchSchedule;
-  static constexpr auto kFields =
-      std::tuple(&Self::plan_hash, &Self::is_queued, &Self::failure, &Self::tasks, &Self::waiting_for);
+  static constexpr auto kFields = std::tuple(&Self::plan_hash, &Self::is_queued, &Self::failure, &Self::tasks,
+                                             &Self::waiting_for, &Self::settings);
   bool operator==(const BatchSchedule&) const = default;
 };
 
@@ -183,11 +198,12 @@ struct BatchReport {
   std::map<TaskIndex, Participation> runs;
   std::map<TaskIndex, CheckpointRecord> checkpoints;
   std::set<std::string> waiting_for;
+  SettingsByOwner settings;  // its own, and for a restarted leader, those of the others in earlier schedules
 
   using Self = BatchReport;
   static constexpr auto kFields =
       std::tuple(&Self::plan_hash, &Self::is_ready, &Self::is_broken, &Self::supplies, &Self::runs,
-                 &Self::checkpoints, &Self::waiting_for);
+                 &Self::checkpoints, &Self::waiting_for, &Self::settings);
   bool operator==(const BatchReport&) const = default;
 };
 

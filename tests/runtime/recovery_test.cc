@@ -59,6 +59,26 @@ TEST_F(RecoveryTest, RestartOfAllPartiesResumesFromCheckpoints) {
   EXPECT_EQ(share_message_count_, 0);
 }
 
+TEST_F(RecoveryTest, OwnerThatRestartsWithFewerWorkersKeepsItsSettingsAndInputs) {
+  const std::string attempt_id = RunBatch();
+  for (const char* name : {"office", "south"}) StopOrganization(name);
+  for (const size_t node : {size_t{0}, TestCluster::kCoordinator}) cluster_.RestartNode({"south", node});
+  RestartOrganization("office", false);
+  ExpectSalesAnswers(cluster_, "batch");
+  EXPECT_EQ(cluster_.WaitForResult("batch", kLastQuery).attempt_id, attempt_id);
+}
+
+TEST_F(RecoveryTest, InputsOfForgottenSettingsAreSuppliedAgain) {
+  const std::string attempt_id = RunBatch();
+  const std::vector<TestCluster::NodeId> nodes = cluster_.ListNodes();
+  for (const TestCluster::NodeId& node : nodes) cluster_.StopNode(node);
+  for (const TestCluster::NodeId& node : nodes) {
+    if (node != TestCluster::NodeId{"south", 1}) cluster_.RestartNode(node);
+  }
+  ExpectSalesAnswers(cluster_, "batch");
+  EXPECT_NE(cluster_.WaitForResult("batch", kLastQuery).attempt_id, attempt_id);
+}
+
 TEST_F(RecoveryTest, SuccessivelyWipedPartiesAreRepairedWithTheSameAttempt) {
   const std::string attempt_id = RunBatch();
   for (const char* name : {"helper", "office", "north"}) {

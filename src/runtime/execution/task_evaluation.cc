@@ -68,6 +68,7 @@ class TaskInputs {
 // The record of this attempt before its own rounds.
 CheckpointRecord SummarizeUpstream(const SecretRun& context) {
   CheckpointRecord record{.attempt = context.assignment.run.id,
+                          .lineage = context.assignment.run.settings_digest,
                           .round_count = context.node.supply_round_count,
                           .has_shares = true};
   for (const CheckpointSource& source : std::views::values(context.assignment.checkpoints)) {

@@ -26,12 +26,13 @@ bool AreThreadsBusy(const LiveWorkers& workers) {
 }  // namespace
 
 BatchDispatcher::BatchDispatcher(JobKey key, std::shared_ptr<const TaskGraph> graph, std::string organization,
-                                 std::shared_ptr<const QueryJob> query_job)
+                                 std::shared_ptr<const QueryJob> query_job, const LocalSettings& settings)
     : key_(std::move(key)),
       graph_(std::move(graph)),
       organization_(std::move(organization)),
       party_(graph_->FindParty(organization_)),
       query_job_(std::move(query_job)),
+      settings_{{organization_, settings}},
       is_outstanding_(graph_->GetTaskCount(), true) {
   if (query_job_ != nullptr) local_scheduler_.emplace(key_, query_job_, std::vector<std::string>());
   for (const Stage& stage : graph_->GetPlan().program.stages)
@@ -41,8 +42,13 @@ BatchDispatcher::BatchDispatcher(JobKey key, std::shared_ptr<const TaskGraph> gr
 void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers& workers,
                                      RuntimeClock::time_point now) {
   schedule_ = schedule;
+  for (const auto& [owner, settings] : schedule == nullptr ? SettingsByOwner() : schedule->settings) {
+    if (owner != organization_) settings_[owner] = settings;
+    // Its runs would record the settings of an earlier process.
+    if (settings_[owner] != settings) schedule_ = nullptr;
+  }
   previous_runs_ = std::move(report_.runs);
-  report_ = {.plan_hash = graph_->GetPlan().hash};
+  report_ = {.plan_hash = graph_->GetPlan().hash, .settings = settings_};
   checkpoints_.clear();
   ObserveLoading(workers);
   for (LiveWorker& worker : std::views::values(workers)) ObserveCheckpoints(worker);

@@ -22,9 +22,9 @@ namespace tercet {
 // proposals of all batches in the order of their tickets, then AssignRuns.
 class BatchDispatcher {
  public:
-  // `query_job` is null if `organization` has no local stage.
+  // `query_job` follows from `settings`, and is null if `organization` has no local stage.
   BatchDispatcher(JobKey key, std::shared_ptr<const TaskGraph> graph, std::string organization,
-                  std::shared_ptr<const QueryJob> query_job);
+                  std::shared_ptr<const QueryJob> query_job, const LocalSettings& settings);
 
   // Adds the started runs to the workers' load. `schedule` is null if the leader has none for an equal plan,
   // and must stay valid during the pass.
@@ -90,6 +90,7 @@ class BatchDispatcher {
   std::optional<LocalScheduler> local_scheduler_;
   std::vector<LinkLoadProfile> link_loads_;  // by stage
 
+  SettingsByOwner settings_;
   std::vector<bool> is_outstanding_;  // by task; kept while the leader restarts
   std::map<TaskIndex, StartedRun> started_runs_;
   std::map<TaskIndex, FailureHistory> failure_histories_;  // of outstanding tasks, at a computing party

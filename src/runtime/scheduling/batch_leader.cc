@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <format>
 #include <ranges>
 
+#include "common/crypto.h"
 #include "runtime/scheduling/task_order.h"
 #include "runtime/support/random_id.h"
 
@@ -13,6 +15,12 @@ namespace {
 
 // Any two parties' shares determine the third's.
 constexpr int kRepairHolderCount = 2;
+
+uint64_t ComputeSettingsDigest(const std::string& owner, const LocalSettings& settings) {
+  const std::string text =
+      std::format("{} {} {}", settings.worker_count, settings.memory_budget_bytes, owner);
+  return std::stoull(ComputeSha256Hex(text).substr(0, 16), nullptr, 16);
+}
 
 }  // namespace
 
@@ -51,7 +59,7 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
   waiting_for_.clear();
   late_suppliers_.clear();
   // While a computing party is silent, its checkpoints are unknown rather than lost, so nothing changes.
-  if (CheckReports(reports)) {
+  if (CheckReports(reports) && ObserveSettings()) {
     do {
       ObserveTasks(now);
       has_adopted_checkpoints_ = true;
@@ -61,8 +69,10 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
     // Every organization sees the delays, and the duration of a local stage depends on private rows.
     for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of an owner");
   }
-  BatchSchedule schedule{
-      .plan_hash = graph_->GetPlan().hash, .failure = failure_, .waiting_for = waiting_for_};
+  BatchSchedule schedule{.plan_hash = graph_->GetPlan().hash,
+                         .failure = failure_,
+                         .waiting_for = waiting_for_,
+                         .settings = settings_};
   if (has_adopted_checkpoints_ && failure_.empty()) {
     for (TaskIndex index = 0; index < tasks_.size(); ++index) {
       schedule.tasks.emplace_hint(schedule.tasks.end(), index, tasks_[index].directive);
@@ -80,6 +90,9 @@ bool BatchLeader::CheckReports(const BatchReports& reports) {
     const BatchReport* report = entry == reports_.end() ? nullptr : entry->second;
     if (report != nullptr && failure_.empty()) {
       waiting_for_.insert(report->waiting_for.begin(), report->waiting_for.end());
+      for (const auto& [owner, settings] : report->settings) {
+        if (owner == organization || !settings_.contains(owner)) settings_[owner] = settings;
+      }
       if (report->plan_hash != graph_->GetPlan().hash) {
         failure_ = organization + " and " + graph_->GetParties()[0] +
                    " compiled different plans; check that their versions and federation files are equal";
@@ -95,13 +108,40 @@ bool BatchLeader::CheckReports(const BatchReports& reports) {
   return are_parties_ready && failure_.empty();
 }
 
+// Returns false while a restarted leader lacks the settings that a checkpoint's lineage depends on.
+bool BatchLeader::ObserveSettings() {
+  std::map<std::string, uint64_t> owner_digests;
+  for (const auto& [owner, settings] : settings_)
+    owner_digests[owner] = ComputeSettingsDigest(owner, settings);
+  settings_digests_.clear();
+  for (const StageNode& stage : graph_->GetStages()) {
+    const auto has_checkpoint = [&](const std::string& party) {
+      const auto& checkpoints = reports_.at(party)->checkpoints;
+      return checkpoints.lower_bound(stage.first_task) !=
+             checkpoints.lower_bound(stage.first_task + stage.task_count);
+    };
+    uint64_t& digest = settings_digests_.emplace_back();
+    for (const auto& [owner, supply] : stage.supplies) {
+      if (supply.layouts.empty()) continue;
+      if (const uint64_t* owner_digest = FindValue(owner_digests, owner)) {
+        digest ^= *owner_digest;
+      } else if (!graph_->IsCached(stage.first_task) &&
+                 std::ranges::any_of(graph_->GetParties(), has_checkpoint)) {
+        AddDelay(owner, "the workers of " + owner);
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 void BatchLeader::ObserveTasks(RuntimeClock::time_point now) {
   const std::vector<StageNode>& stages = graph_->GetStages();
   std::vector<Summary> stage_summaries(stages.size());
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     Task& task = tasks_[index];
     TaskDirective& directive = task.directive;
-    task.upstream = {};
+    task.upstream = {.lineage = settings_digests_[graph_->GetStageIndex(index)]};
     for (const auto& [stage, reads_all_partitions] : graph_->GetStage(index).dependencies) {
       task.upstream.AddSummary(
           reads_all_partitions ? stage_summaries[stage]
@@ -244,7 +284,8 @@ void BatchLeader::AdvanceRun(TaskIndex index, RuntimeClock::time_point now) {
     if (FindCheckpoint(party, index, task.directive.attempt) == nullptr) repaired_party = party;
   }
   if (run.id == 0 || run.repaired_party != repaired_party) {
-    run = {GenerateRandomId(), task.ticket, task.upstream.lineage, repaired_party};
+    run = {GenerateRandomId(), task.ticket, task.upstream.lineage, repaired_party,
+           settings_digests_[graph_->GetStageIndex(index)]};
   }
   StartRun(index);
 }

@@ -2,8 +2,9 @@
 //
 // The decisions follow from the organizations' reports, so a restarted leader needs no stored state, and
 // recovery is the same code as normal operation. Each pass establishes:
-//   - A task is complete only if its attempt read exactly the completed attempts of its upstream tasks. Only
-//     a cached task (execution/stage_cache.h) is complete without them.
+//   - A task is complete only if its attempt read exactly the completed attempts of its upstream tasks, and
+//     inputs from its suppliers' present LocalSettings. Only a cached task (execution/stage_cache.h) is
+//     complete without them.
 //   - Needed shares that one party has lost are repaired from the other two. If two have lost them, the task
 //     runs again, which invalidates everything that depends on it.
 //   - A run is proposed once its inputs exist, and started once each computing party has offered a worker.
@@ -61,6 +62,7 @@ class BatchLeader {
   };
 
   bool CheckReports(const BatchReports& reports);
+  bool ObserveSettings();
   void AdoptCheckpoints(TaskIndex index);
   void ObserveRun(TaskIndex index, RuntimeClock::time_point now);
   void ObserveTasks(RuntimeClock::time_point now);
@@ -80,6 +82,8 @@ class BatchLeader {
   std::vector<Task> tasks_;
   bool has_adopted_checkpoints_ = false;
   std::string failure_;
+  SettingsByOwner settings_;
+  std::vector<uint64_t> settings_digests_;  // by stage
   // Valid during one pass.
   BatchReports reports_;
   std::set<std::string> waiting_for_;

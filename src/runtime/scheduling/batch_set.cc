@@ -11,6 +11,13 @@ namespace {
 
 constexpr size_t kDeliveryThreadCount = 4;
 
+LocalSettings ChooseLocalSettings(size_t worker_count, const LiveWorkers& workers) {
+  LocalSettings settings{.worker_count = worker_count};
+  for (const auto& [name, worker] : workers)
+    settings.memory_budget_bytes = std::min(settings.memory_budget_bytes, worker.report->memory_budget_bytes);
+  return settings;
+}
+
 }  // namespace
 
 BatchSet::BatchSet(Transport& transport, const RuntimeCoordinatorOptions& options, JobDirectory& jobs)
@@ -79,24 +86,25 @@ void BatchSet::ObserveWorkers(const Schedule& schedule, size_t worker_count, Liv
     }
     const bool can_load = batch_schedule != nullptr && !batch_schedule->is_queued && worker_count > 0 &&
                           batch.graph->GetOrganizations().contains(organization_);
-    if (can_load && !batch.dispatcher && !batch.is_broken && !workers.empty())
-      CreateDispatcher(batch, worker_count, workers);
+    if (can_load && !batch.dispatcher && !batch.is_broken && !workers.empty()) {
+      const LocalSettings* settings = FindValue(batch_schedule->settings, organization_);
+      CreateDispatcher(batch, settings != nullptr ? *settings : ChooseLocalSettings(worker_count, workers));
+    }
     if (batch.dispatcher) batch.dispatcher->ObserveWorkers(batch_schedule, workers, now);
   }
 }
 
-void BatchSet::CreateDispatcher(Batch& batch, size_t worker_count, const LiveWorkers& workers) {
-  QueryJobOptions options{.worker_count = worker_count};
-  for (const auto& [name, worker] : workers)
-    options.memory_budget_bytes = std::min(options.memory_budget_bytes, worker.report->memory_budget_bytes);
+void BatchSet::CreateDispatcher(Batch& batch, const LocalSettings& settings) {
+  const QueryJobOptions options{.worker_count = settings.worker_count,
+                                .memory_budget_bytes = settings.memory_budget_bytes};
   try {
     auto query_job = CreateQueryJob(*batch.graph, batch.spec, organization_, options);
     const JobDescription description{.parameters = SerializeBatchSpec(batch.spec),
                                      .plan_hash = batch.graph->GetPlan().hash,
-                                     .worker_count = worker_count,
+                                     .worker_count = options.worker_count,
                                      .memory_budget_bytes = options.memory_budget_bytes};
     batch.dispatcher.emplace(jobs_.DescribeJob(GetBatchJobId(batch.spec.batch_id), description), batch.graph,
-                             organization_, std::move(query_job));
+                             organization_, std::move(query_job), settings);
   } catch (const std::exception& error) {
     spdlog::error("event=local_stage_not_planned batch={} cause={:?}", batch.spec.batch_id, error.what());
     batch.is_broken = true;

@@ -44,7 +44,7 @@ class BatchSet {
     bool is_broken = false;
   };
 
-  void CreateDispatcher(Batch& batch, size_t worker_count, const LiveWorkers& workers);
+  void CreateDispatcher(Batch& batch, const LocalSettings& settings);
   void OfferWorkers(LiveWorkers& workers);
   std::vector<Batch*> SortByLocalService();
 

@@ -54,7 +54,7 @@ class BatchDispatcherTest : public testing::Test {
   std::map<std::string, WorkerReport> reports_;
   LiveWorkers workers_;
   BatchSchedule schedule_;
-  BatchDispatcher dispatcher_{kJob, MakeGraph(), "b", nullptr};
+  BatchDispatcher dispatcher_{kJob, MakeGraph(), "b", nullptr, {.worker_count = 2}};
 };
 
 TEST_F(BatchDispatcherTest, OffersFreeMemoryToTheEarliestTickets) {
@@ -105,6 +105,16 @@ TEST_F(BatchDispatcherTest, ReportsWhyATaskKeepsFailing) {
                                                              .error = std::bad_alloc().what()};
   EXPECT_THAT(RunPass().waiting_for,
               testing::Contains(testing::HasSubstr("3 times: worker second ran out of memory")));
+}
+
+TEST_F(BatchDispatcherTest, IgnoresRunsUntilTheLeaderKnowsItsSettings) {
+  StartRun(0, "first");
+  schedule_.settings = {{"a", {.worker_count = 7}}, {"b", {.worker_count = 3}}};
+  const BatchReport report = RunPass();
+  EXPECT_THAT(report.runs, testing::IsEmpty());
+  EXPECT_EQ(report.settings, (SettingsByOwner{{"a", {.worker_count = 7}}, {"b", {.worker_count = 2}}}));
+  schedule_.settings = report.settings;
+  EXPECT_TRUE(RunPass().runs.contains(0));
 }
 
 TEST_F(BatchDispatcherTest, RunDoesNotMoveToARestartedWorker) {
