@@ -21,10 +21,21 @@ Planned GB of a report alone, at 2.4 billion rows with manifests extrapolated fr
 | An ID that only breaks ties between interchangeable rows leaves the sort key. Alone | Gini coefficient; cumulative share | 70.1; 93.8 | 34.3; 38.9 |
 | `cume_dist() > 0.99` becomes a comparison with the keys of one row. Alone | u28; share of the top 1% | 42.3; 47.9 | 15.3; 9.7 |
 
+## Time series per key
+
+A report on streaks of late months numbers each customer's rows twice and groups by the difference. Over 24 monthly blocks of 16 million keys it planned 490 GB: 24 blocks
+are too many to order by comparing neighbors, so both the second window and the grouping sorted. Formulas across the blocks had been rejected earlier, as a second
+implementation of every function and frame. That was wrong: the evaluator needs only six primitives, so `WindowFrames` became their interface.
+
+| Operator | Before, GB | After, GB | Method |
+| --- | --- | --- | --- |
+| `row_number()` per key | 32 | 0.4 | a local sum of the earlier blocks' validity |
+| `row_number()` per key and secret flag | 201 | 5.1 | the same, once per value of the flag |
+| `GROUP BY` key and a secret number | 192 | 17.6 | an equality test per pair of blocks |
+| `lag` of a sum, with three comparisons (another report) | 76 | 65 | one product per row; the comparisons dominate |
+
 ## Options that lost
 
-- **One formula per window function across blocks**, for a `LAG` over monthly blocks. It would need one selection per block, an estimated quarter of the bytes of the chosen
-  placement, but a second implementation of every function and frame. The placement reuses the one evaluator, and the ratio that usually follows costs seven times as much.
 - **Ranking neighbors in the index's own order.** Padding rows form one long run there, in which five comparisons per row do not yield a permutation, and a placement must be one for all data.
   Moving the valid rows first bounds every run by the number of blocks.
 - **A second search among exact thresholds** for `NTILE`, instead of returning the selected rows' tiles through the inverse permutations: four more comparisons per row (estimate).

@@ -145,6 +145,10 @@ size_t CountRows(const std::vector<Block>& blocks) {
   return row_count;
 }
 
+bool HasOneSpace(const std::vector<Block>& blocks) {
+  return std::ranges::count(blocks, blocks.front().space, &Block::space) == std::ssize(blocks);
+}
+
 bool IsConstantPerBlock(const std::vector<Block>& blocks, ColumnId column) {
   return std::ranges::all_of(
       blocks, [&](const Block& block) { return block.columns.at(column).constant.has_value(); });

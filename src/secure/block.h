@@ -34,6 +34,7 @@ SecretValue MakeUnsignedValue(const ProgramBuilder& builder, ValueId bits);
 SqlValue GetComparableConstant(const SecretValue& value);
 
 size_t CountRows(const std::vector<Block>& blocks);
+bool HasOneSpace(const std::vector<Block>& blocks);
 // True if `column` is a constant in each of `blocks`, not necessarily the same.
 bool IsConstantPerBlock(const std::vector<Block>& blocks, ColumnId column);
 ValueBounds UniteColumnBounds(const std::vector<Block>& blocks, ColumnId column);

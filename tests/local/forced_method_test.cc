@@ -1,4 +1,4 @@
-// Forces each join and aggregation method in turn, wherever it applies, and compares the answers with
+// Forces each method in turn, wherever it applies, and compares the answers with
 // DuckDB's.
 #include <gmock/gmock.h>
 
@@ -60,6 +60,38 @@ constexpr const char* kRegisterGroups =
     "sum(undrawn_amount) AS total FROM loans JOIN members USING (counterparty_id) "
     "WHERE days_past_due > 90 GROUP BY ALL HAVING count(*) > 3) USING (parent) GROUP BY ALL";
 
+// One block per season, with gaps and NULLs.
+const std::string kSeries =
+    "WITH series AS (SELECT counterparty_id, season, amount * season AS total, nullif(id % (40 * season), id "
+    "% 40) AS delay FROM (SELECT counterparty_id, sum(outstanding_amount) AS amount, max(loan_id % 1000) AS "
+    "id FROM loans GROUP BY ALL), (VALUES (1), (2), (3), (4), (5)) seasons(season) WHERE id % (season + 1) > "
+    "0) ";
+
+// Aggregates each of the window `calls` over kSeries. Their window is named w.
+std::string BuildSeriesQuery(const std::string& window, const std::vector<std::string>& calls) {
+  std::string columns;
+  for (size_t index = 0; index < calls.size(); ++index)
+    columns += ", " + calls[index] + " AS call_" + std::to_string(index);
+  return kSeries + "SELECT season, sum(COLUMNS('call_')), count(COLUMNS('call_')) FROM (SELECT season" +
+         columns + " FROM series WINDOW w AS (" + window + ")) GROUP BY season";
+}
+
+std::vector<std::string> ListSeriesQueries() {
+  return {
+      BuildSeriesQuery("PARTITION BY counterparty_id ORDER BY season",
+                       {"row_number() OVER w", "dense_rank() OVER w", "ntile(2) OVER w", "lag(total) OVER w",
+                        "lead(delay, 2, -1) OVER w", "lag(total, 40) OVER w", "first_value(delay) OVER w",
+                        "last_value(total) OVER (w ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING)"}),
+      BuildSeriesQuery("PARTITION BY counterparty_id ORDER BY season DESC",
+                       {"sum(total) OVER w", "sum(total) OVER (w ROWS 2 PRECEDING)",
+                        "sum(delay) OVER (w ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING)",
+                        "count(*) OVER (w ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)", "max(delay) OVER w",
+                        "min(delay) OVER (w ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING)",
+                        "bool_or(delay > 30) OVER (w ROWS 1 PRECEDING)::INTEGER"}),
+      BuildSeriesQuery("PARTITION BY counterparty_id, delay > 30 ORDER BY season",
+                       {"row_number() OVER w", "lag(total) OVER w"})};
+}
+
 struct MethodCase {
   std::string method;
   std::string expected_step;  // in the plan of each query
@@ -107,6 +139,13 @@ INSTANTIATE_TEST_SUITE_P(
         MethodCase{"nested_loop_join", "by a nested loop", {kSmallJoin}},
         MethodCase{"index_aggregate", "aggregate on the", {kKeyAndComputedGroup}},
         MethodCase{"in_place_aggregate", "sort of each partition", {kKeyAndComputedGroup}},
+        MethodCase{
+            "pairwise_aggregate",
+            "by pairwise tests",
+            {kSeries +
+             "SELECT size, count(*), sum(total), sum(delay) FROM (SELECT count(*) AS size, sum(total) AS "
+             "total, max(delay) AS delay FROM series GROUP BY counterparty_id, delay // 50) GROUP BY ALL"}},
+        MethodCase{"aligned_window", "across aligned blocks", ListSeriesQueries()},
         MethodCase{"indicator_aggregate", "by dot products", {kLookup}},
         MethodCase{"bucket_aggregate", "by buckets", {kLookup, kExtremes, kComputedGroups, kNoRows}},
         MethodCase{"secondary_key_aggregate", "aggregate on the .* through permutations", {kNestedKeys}},

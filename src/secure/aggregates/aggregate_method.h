@@ -23,6 +23,7 @@ struct AggregateMethod {
 // result.
 std::optional<AggregateMethod> PlanIndexAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanInPlaceAggregate(const AggregateRequest& request);
+std::optional<AggregateMethod> PlanPairwiseAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanIndicatorAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanBucketAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanSecondaryKeyAggregate(const AggregateRequest& request);
@@ -37,6 +38,7 @@ struct AggregateMethodEntry {
 inline constexpr std::array kAggregateMethods = {
     AggregateMethodEntry{"index_aggregate", PlanIndexAggregate},
     AggregateMethodEntry{"in_place_aggregate", PlanInPlaceAggregate},
+    AggregateMethodEntry{"pairwise_aggregate", PlanPairwiseAggregate},
     AggregateMethodEntry{"indicator_aggregate", PlanIndicatorAggregate},
     AggregateMethodEntry{"bucket_aggregate", PlanBucketAggregate},
     AggregateMethodEntry{"secondary_key_aggregate", PlanSecondaryKeyAggregate},

@@ -206,6 +206,27 @@ std::vector<Block> AggregateRequest::ReduceEachClass(
   return results;
 }
 
+SecretTable AggregateRequest::ReduceInPlace(InPlaceReducerFactory make_reducer) const {
+  SecretTable result = table;
+  ProgramBuilder& builder = context.GetBuilder();
+  for (const std::vector<size_t>& indexes : GroupByConstants(table.blocks, constant_columns)) {
+    std::vector<Block> members;
+    members.reserve(indexes.size());
+    for (const size_t index : indexes) members.push_back(table.blocks[index]);
+    const Block rows = ConcatenateBlocks(builder, members);
+    const Block groups = Reduce({rows}, *make_reducer(context, rows, secret_columns, members.size()), false);
+    size_t start = 0;
+    for (const size_t index : indexes) {
+      Block& block = result.blocks[index];
+      const Block results = SelectRows(builder, groups, {.count = block.shape.row_count, .start = start});
+      start += block.shape.row_count;
+      block.is_valid = Conjoin(block.is_valid, results.is_valid);
+      for (const auto& [column, value] : results.columns) block.columns[column] = value;
+    }
+  }
+  return result;
+}
+
 std::vector<Block> AggregateRequest::MergeAlignedBlocks(const std::vector<Block>& blocks) const {
   std::vector<std::vector<Block>> classes;
   std::vector<Alignment> alignments;

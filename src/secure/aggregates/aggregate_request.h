@@ -6,12 +6,10 @@
 #include <vector>
 
 #include "secure/operators/measure.h"
+#include "secure/operators/row_operators.h"
 #include "secure/operators/secondary_key.h"
 
 namespace tercet {
-
-// The most blocks into which a block is split by the values of its grouping columns.
-inline constexpr size_t kMaxSplitCount = 16;
 
 // What key planning and the owners have prepared for an aggregate.
 struct AggregateOptions {
@@ -22,6 +20,11 @@ struct AggregateOptions {
   // A later operator has a secondary key, and so needs each group in a row whose owner knows that key.
   bool keeps_owner_rows = false;
 };
+
+// A reducer of `rows`, which are `block_count` concatenated blocks, whose output rows are its input rows.
+using InPlaceReducerFactory = std::unique_ptr<Reducer> (*)(const SecureContext& context, const Block& rows,
+                                                           const std::vector<ColumnId>& columns,
+                                                           size_t block_count);
 
 // `context` and `options` must outlive the object.
 struct AggregateRequest {
@@ -56,6 +59,8 @@ struct AggregateRequest {
   // Calls `reduce` on each set of `blocks` that agree on the constant columns.
   std::vector<Block> ReduceEachClass(const std::vector<Block>& blocks,
                                      const std::function<Block(const std::vector<Block>&)>& reduce) const;
+  // `table` with each group's results in one of its own rows, and the other rows invalid.
+  SecretTable ReduceInPlace(InPlaceReducerFactory make_reducer) const;
   // Adds up blocks with the same keys in the same rows, such as those of a pivot that is not a group.
   std::vector<Block> MergeAlignedBlocks(const std::vector<Block>& blocks) const;
   // With `drops_empty_groups`, output rows without a valid input row become invalid.

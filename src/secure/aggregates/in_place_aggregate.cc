@@ -12,30 +12,6 @@ namespace {
 // Each block of the result costs a later join a lookup.
 constexpr size_t kMaxInPlaceBlocks = 8;
 
-SecretTable AggregateInPlace(const AggregateRequest& request) {
-  SecretTable table = request.table;
-  ProgramBuilder& builder = request.context.GetBuilder();
-  request.context.AddStep(std::format("secret: aggregate {} rows by an oblivious sort of each partition",
-                                      CountRows(table.blocks)));
-  for (const std::vector<size_t>& indexes : GroupByConstants(table.blocks, request.constant_columns)) {
-    std::vector<Block> members;
-    members.reserve(indexes.size());
-    for (const size_t index : indexes) members.push_back(table.blocks[index]);
-    const Block rows = ConcatenateBlocks(builder, members);
-    const Block groups = request.Reduce(
-        {rows}, *MakeInPlaceReducer(request.context, rows, request.secret_columns, members.size()), false);
-    size_t start = 0;
-    for (const size_t index : indexes) {
-      Block& block = table.blocks[index];
-      const Block results = SelectRows(builder, groups, {.count = block.shape.row_count, .start = start});
-      start += block.shape.row_count;
-      block.is_valid = Conjoin(block.is_valid, results.is_valid);
-      for (const auto& [column, value] : results.columns) block.columns[column] = value;
-    }
-  }
-  return table;
-}
-
 }  // namespace
 
 std::optional<AggregateMethod> PlanInPlaceAggregate(const AggregateRequest& request) {
@@ -48,7 +24,11 @@ std::optional<AggregateMethod> PlanInPlaceAggregate(const AggregateRequest& requ
               4 * EstimatePermutation(row_count, request.GetTotalMeasureBitWidth()),
       .output_row_count = row_count,
       .keeps_index = true,
-      .emit = [&request] { return AggregateInPlace(request); }};
+      .emit = [&request, row_count] {
+        request.context.AddStep(
+            std::format("secret: aggregate {} rows by an oblivious sort of each partition", row_count));
+        return request.ReduceInPlace(MakeInPlaceReducer);
+      }};
 }
 
 }  // namespace tercet

@@ -7,6 +7,9 @@
 
 namespace tercet {
 
+// The most blocks into which a block is split by the values of its columns.
+inline constexpr size_t kMaxSplitCount = 16;
+
 SecretTable FilterTable(SecureContext& context, SecretTable table, const ExpressionPtr& predicate);
 // Output column columns[i] is expressions[i].
 SecretTable ProjectTable(SecureContext& context, const SecretTable& table,

@@ -10,6 +10,7 @@
 #include "plan/expression_traits.h"
 #include "secure/operators/sort.h"
 #include "secure/vectors.h"
+#include "secure/windows/keyed_window_layout.h"
 #include "secure/windows/window_calls.h"
 
 namespace tercet {
@@ -20,59 +21,17 @@ constexpr size_t kMaxNeighborCount = 16;
 // In row indexes per row: a placement, the prefix sums behind it and the groups' numbers.
 constexpr uint64_t kPlacementIndexes = 24;
 
-// Orders `blocks` by the first keys of `order` that are constant per block. True if those leave no tie.
-bool SortByConstants(std::vector<Block>& blocks, std::vector<SortKey> order) {
-  order.erase(std::ranges::find_if(order,
-                                   [&](const SortKey& key) {
-                                     return key.expression->type == kDoubleType ||
-                                            !IsConstantPerBlock(blocks, key.expression->column);
-                                   }),
-              order.end());
-  const auto precedes = [&](const Block& first, const Block& second) {
-    for (const SortKey& key : order) {
-      const SqlValue& left = *first.columns.at(key.expression->column).constant;
-      const SqlValue& right = *second.columns.at(key.expression->column).constant;
-      if (left == right) continue;
-      return IsNull(left) || IsNull(right) ? IsNull(left) == key.are_nulls_first
-                                           : (left < right) != key.is_descending;
-    }
-    return false;
-  };
-  std::ranges::stable_sort(blocks, precedes);
-  return std::ranges::adjacent_find(blocks, std::not_fn(precedes)) == blocks.end();
-}
-
-// The blocks that agree on the partitions that are constant per block.
-struct BlockClass {
-  std::vector<Block> blocks;
-  bool is_ordered = false;  // the order of the blocks is that of the window
-};
-
 class IndexWindow {
  public:
   explicit IndexWindow(const WindowRequest& request)
-      : request_(request), builder_(request.context.GetBuilder()), index_(*request.input.index) {
-    const SecretTable& input = request.input;
-    std::vector<ColumnId> constant_columns;
-    for (const ExpressionPtr& partition : request.window.partitions) {
-      const ColumnId column = partition->column;
-      if (std::ranges::any_of(input.key_columns,
-                              [&](const ColumnSet& aliases) { return aliases.contains(column); }))
-        continue;
-      const bool is_constant = partition->type != kDoubleType && IsConstantPerBlock(input.blocks, column);
-      (is_constant ? constant_columns : secret_columns_).push_back(column);
-    }
-    for (const std::vector<size_t>& indexes : GroupByConstants(input.blocks, constant_columns)) {
-      auto& [blocks, is_ordered] = classes_.emplace_back();
-      for (const size_t index : indexes) blocks.push_back(input.blocks[index]);
-      is_ordered =
-          SortByConstants(blocks, request.window.order) && secret_columns_.empty() && HasOneSpace(blocks);
-    }
-  }
+      : request_(request),
+        builder_(request.context.GetBuilder()),
+        index_(*request.input.index),
+        layout_(request) {}
 
   // The group order has no position among the rows of the parts.
   bool IsApplicable() const {
-    return std::ranges::all_of(classes_, [&](const BlockClass& members) {
+    return std::ranges::all_of(layout_.classes, [&](const BlockClass& members) {
       return HasOneSpace(members.blocks) ||
              std::ranges::count(members.blocks, index_.GetGroupSpace(), &Block::space) == 0;
     });
@@ -80,12 +39,17 @@ class IndexWindow {
 
   Cost EstimateCost() const {
     Cost cost;
-    for (const auto& [blocks, is_ordered] : classes_) {
-      const uint64_t row_count = CountRows(blocks);
-      const Cost comparisons = std::min(is_ordered ? 0 : blocks.size() - 1, kMaxNeighborCount) *
-                               EstimateComparison(row_count, request_.GetKeyBitWidth());
-      cost.bytes += comparisons.bytes +
-                    EstimateTransfer(row_count * kPlacementIndexes, std::bit_width(row_count)).bytes;
+    for (const BlockClass& members : layout_.classes) {
+      const uint64_t row_count = CountRows(members.blocks);
+      const Cost comparisons =
+          std::min(NeedsSort(members) ? members.blocks.size() - 1 : 0, kMaxNeighborCount) *
+          EstimateComparison(row_count, request_.GetKeyBitWidth());
+      cost.bytes +=
+          comparisons.bytes +
+          EstimatePermutation(row_count,
+                              GetRowBitWidth(members.blocks, GetPlainColumns(request_.window.partitions)))
+              .bytes +
+          EstimateTransfer(row_count * kPlacementIndexes, std::bit_width(row_count)).bytes;
       cost.rounds = std::max(cost.rounds, comparisons.rounds);
     }
     return cost;
@@ -95,11 +59,12 @@ class IndexWindow {
     request_.context.AddStep("secret: window on the " + index_.GetName());
     SecretTable result = request_.input;
     result.blocks.clear();
-    for (BlockClass members : classes_) {
+    for (BlockClass members : layout_.classes) {
       const SortedWindow sorted = SortClass(members);
       const RowMap unsort = [&](const std::vector<ValueId>& values) { return sorted.unsort(values.front()); };
       AppendColumns(builder_,
-                    MapRows(builder_, {EvaluateWindowCalls(request_, sorted)}, sorted.rows.shape, unsort),
+                    MapRows(builder_, {EvaluateWindowCalls(request_, sorted.rows, sorted.frames)},
+                            sorted.rows.shape, unsort),
                     members.blocks);
       std::ranges::move(members.blocks, std::back_inserter(result.blocks));
     }
@@ -114,8 +79,8 @@ class IndexWindow {
     ValueId key_number = 0;
   };
 
-  static bool HasOneSpace(const std::vector<Block>& blocks) {
-    return std::ranges::count(blocks, blocks.front().space, &Block::space) == std::ssize(blocks);
+  bool NeedsSort(const BlockClass& members) const {
+    return !members.is_ordered || !layout_.secret_columns.empty();
   }
 
   ValueId SumEarlierRows(ValueId value) const {
@@ -209,9 +174,9 @@ class IndexWindow {
         Conjoin(rows.Negate(key_changes), {.terms = {ShiftRows(builder_, rows.GetBit(block.is_valid), 1)}});
     const auto build_keys = [&]() -> std::vector<ValueId> {
       return {BuildSortKey(context, {shape, {}, block.columns}, request_.window.order),
-              BuildEqualityKey(context, block, secret_columns_)};
+              BuildEqualityKey(context, block, layout_.secret_columns)};
     };
-    if (!members.is_ordered) {
+    if (NeedsSort(members)) {
       const ValueId key = rows.ConcatenateBits(build_keys());
       const SecretValue run_number =
           MakeArithmeticValue(SumEarlierRows(context.GetIndicator(shape, rows.Negate(continues))),
@@ -241,8 +206,7 @@ class IndexWindow {
   const WindowRequest& request_;
   ProgramBuilder& builder_;
   const KeyIndex& index_;
-  std::vector<ColumnId> secret_columns_;  // the partitions outside the key that vary within a block
-  std::vector<BlockClass> classes_;
+  KeyedWindowLayout layout_;
 };
 
 }  // namespace

@@ -9,7 +9,7 @@
 #include "secure/expressions/row_circuit.h"
 #include "secure/row_sort.h"
 #include "secure/vectors.h"
-#include "secure/windows/window_frames.h"
+#include "secure/windows/sorted_frames.h"
 
 namespace tercet {
 namespace {
@@ -119,7 +119,7 @@ ValueId MarkBoundaries(const SecureContext& context, const SortedSample& sample,
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations rows = context.GetRows(sample.shape);
   const Grouping groups = Grouping::FindRuns(builder, sample.group, RowScope::kTable);
-  const WindowFrames frames(context, groups, groups);
+  const SortedFrames frames(context, groups, groups);
   const ValueId reached = TestBoundaries(context, frames, boundaries);
   const ValueId is_valid = rows.SliceBits(sample.group, builder.GetBitWidth(sample.group) - 1, 1);
   return builder.AddMask(

@@ -38,8 +38,8 @@ SecretTable EvaluateSmallRanks(const WindowRequest& request, const RankBrackets&
     rank = rows.Select(selector.GetZones().equals_threshold,
                        clamp_rank(block.shape, selector.CountSelectedRows(), 1), rank);
   }
-  const SecretValue selected_rank =
-      clamp_rank(sorted.rows.shape, EvaluateWindowCalls(request, sorted).columns.begin()->second, 0);
+  const SecretValue selected_rank = clamp_rank(
+      sorted.rows.shape, EvaluateWindowCalls(request, sorted.rows, sorted.frames).columns.begin()->second, 0);
   rank = rows.Select(selector.TestSelected(), selector.ExpandValue(sorted, selected_rank), rank);
   Block results{.shape = block.shape};
   for (const PlanColumn& column : request.ListCallColumns()) results.columns[column.id] = rank;

@@ -21,10 +21,11 @@ SecretTable EvaluateBySort(const WindowRequest& request) {
   const SortedWindow sorted = is_keyed ? SortWindow(context, block, request.window)
                                        : SortWindow(context, DistributeForSort(context, {block}).front(),
                                                     request.window, RowScope::kTable);
-  return request.AttachResults(MapRows(
-      builder, {EvaluateWindowCalls(request, sorted)}, block.shape, [&](const std::vector<ValueId>& values) {
-        return UndoDistribution(builder, sorted.unsort(values.front()), block.shape);
-      }));
+  return request.AttachResults(MapRows(builder, {EvaluateWindowCalls(request, sorted.rows, sorted.frames)},
+                                       block.shape, [&](const std::vector<ValueId>& values) {
+                                         return UndoDistribution(builder, sorted.unsort(values.front()),
+                                                                 block.shape);
+                                       }));
 }
 
 }  // namespace

@@ -53,11 +53,10 @@ class WindowEvaluator {
       return EvaluateAggregate(window_call, {MeasureKind::kCombining, function, column, bounds});
     if (function == "first_value") return frames_.GetFirstValue(get_argument(0), window_call.frame);
     if (function == "last_value") return frames_.GetLastValue(get_argument(0), window_call.frame);
-    if (function == "lag" || function == "lead") {
-      const int64_t offset = GetConstantArgument(call, 1, 1) * (function == "lag" ? -1 : 1);
-      SecretValue shifted = frames_.ShiftValue(get_argument(0), offset);
+    if (const std::optional<int64_t> offset = FindShiftOffset(call)) {
+      SecretValue shifted = frames_.ShiftValue(get_argument(0), *offset);
       if (call.arguments.size() < 3) return shifted;
-      return context_.GetRows(block_.shape).Select(frames_.HasRowAt(offset), shifted, get_argument(2));
+      return context_.GetRows(block_.shape).Select(frames_.HasRowAt(*offset), shifted, get_argument(2));
     }
     return EvaluateAggregate(window_call, MakeMeasure(call, column, bounds));
   }
@@ -72,8 +71,7 @@ class WindowEvaluator {
     if (measure.kind == MeasureKind::kCombining) {
       return frames_.CombineFrames(contribution, call.frame, MakeCombiner(context_, measure));
     }
-    // Invalid rows form partitions of their own, so they need no mask.
-    const Summation summation{.inputs = {{.shape = block_.shape}},
+    const Summation summation{.inputs = {{block_.shape, frames_.GetSummandMask()}},
                               .output_shape = block_.shape,
                               .max_row_count = frames_.GetMaxRowCount(),
                               .sum = [&](const std::vector<ValueId>& values) {
@@ -114,10 +112,10 @@ class WindowEvaluator {
 
 }  // namespace
 
-Block EvaluateWindowCalls(const WindowRequest& request, const SortedWindow& sorted) {
-  const WindowEvaluator evaluator(request.context, sorted.rows, sorted.frames);
+Block EvaluateWindowCalls(const WindowRequest& request, const Block& rows, const WindowFrames& frames) {
+  const WindowEvaluator evaluator(request.context, rows, frames);
   const std::vector<PlanColumn> columns = request.ListCallColumns();
-  Block results{.shape = sorted.rows.shape};
+  Block results{.shape = rows.shape};
   for (size_t index = 0; index < columns.size(); ++index) {
     const ValueBounds& bounds =
         request.context.GetAnalyzer().GetColumnBounds(request.node).at(columns[index].id);
@@ -135,8 +133,13 @@ Block SortAndEvaluateCalls(const WindowRequest& request, const Block& block) {
   Block result = sorted.rows;
   request.context.AddStep(
       std::format("secret: window over {} rows by an oblivious sort", result.shape.GetTotalRowCount()));
-  result.columns.merge(EvaluateWindowCalls(request, sorted).columns);
+  result.columns.merge(EvaluateWindowCalls(request, sorted.rows, sorted.frames).columns);
   return result;
+}
+
+std::optional<int64_t> FindShiftOffset(const AggregateCall& call) {
+  if (call.function != "lag" && call.function != "lead") return std::nullopt;
+  return GetConstantArgument(call, 1, 1) * (call.function == "lag" ? -1 : 1);
 }
 
 int64_t GetTileCount(const AggregateCall& call) {

@@ -6,12 +6,15 @@
 
 namespace tercet {
 
-// The columns of the calls of `request`, in the rows of `sorted`. Throws UserError for an unsupported
+// The columns of the calls of `request`, for `rows` with `frames`. Throws UserError for an unsupported
 // function.
-Block EvaluateWindowCalls(const WindowRequest& request, const SortedWindow& sorted);
+Block EvaluateWindowCalls(const WindowRequest& request, const Block& rows, const WindowFrames& frames);
 
 // Sorts all rows of `block`, which has the columns of request.input, and appends the columns of the calls.
 Block SortAndEvaluateCalls(const WindowRequest& request, const Block& block);
+
+// The signed offset, if `call` is LAG or LEAD. Throws UserError unless it is a constant.
+std::optional<int64_t> FindShiftOffset(const AggregateCall& call);
 
 // The argument of the NTILE `call`. Throws UserError unless it is a positive constant.
 int64_t GetTileCount(const AggregateCall& call);

@@ -12,82 +12,15 @@ bool IsEmpty(const WindowFrame& frame) { return frame.start && frame.end && *fra
 
 }  // namespace
 
-WindowFrames::WindowFrames(const SecureContext& context, const Grouping& partitions, const Grouping& peers)
-    : context_(context), builder_(context.GetBuilder()), partitions_(partitions), peers_(peers) {}
-
-ValueId WindowFrames::Shift(ValueId value, int64_t offset) const {
-  return ShiftRows(builder_, value, offset, partitions_.GetScope());
-}
-
-ValueId WindowFrames::GetPrefixes(ValueId value) const {
-  return SumPrefixes(builder_, value, partitions_.GetScope());
-}
-
-ValueId WindowFrames::CopyFromLastRow(const Grouping& runs, ValueId value) const {
-  return runs.SpreadGroups(
-      builder_.AddMask(context_.GetRows(GetShape()).GetBit(runs.IsGroup()), runs.TakeLast(value)));
-}
-
-ValueId WindowFrames::CopyFromFirstRow(const Grouping& runs, ValueId value) const {
-  const RowOperations rows = context_.GetRows(GetShape());
-  ValueId first_rows = 0;
-  if (runs.GetScope() == RowScope::kTable) {
-    const ValueId continues_run = Shift(rows.GetBit(rows.Negate({.terms = {runs.GetGroupEnds()}})), -1);
-    first_rows =
-        runs.SumGroups(builder_.AddMask(rows.GetBit(rows.Negate({.terms = {continues_run}})), value));
-  } else {
-    // A run's first row follows the last row of the run before it.
-    first_rows =
-        builder_.AddRows({{.source = value, .count = 1},
-                          {.source = runs.TakeLast(Shift(value, 1)), .count = GetShape().row_count - 1}});
-  }
-  return runs.SpreadGroups(builder_.AddMask(rows.GetBit(runs.IsGroup()), first_rows));
-}
-
-ValueId WindowFrames::GetPrefixBefore(const Grouping& runs, ValueId prefix) const {
-  return CopyFromFirstRow(runs, Shift(prefix, -1));
-}
-
-ValueId WindowFrames::GetPrefixAt(ValueId prefix, int64_t offset) const {
-  if (offset == 0 || offset == -1) return Shift(prefix, offset);
-  const ValueId clamped =
-      offset < 0 ? GetPrefixBefore(partitions_, prefix) : CopyFromLastRow(partitions_, prefix);
-  const ValueId correction = SubtractVectors(builder_, Shift(prefix, offset), clamped);
-  return AddVectors(
-      builder_,
-      {clamped, builder_.AddMask(context_.GetRows(GetShape()).GetBit(HasRowAt(offset)), correction)});
-}
-
 ValueId WindowFrames::SumFrames(ValueId value, const WindowFrame& frame) const {
   if (IsEmpty(frame)) return SubtractVectors(builder_, value, value);
   if (frame.excludes_current_row)
     return SubtractVectors(builder_, SumFrames(value, {frame.is_range, frame.start, frame.end}), value);
-  const ValueId prefix = GetPrefixes(value);
-  const auto get_through_end = [&] {
-    if (!frame.end) return CopyFromLastRow(partitions_, prefix);
-    return frame.is_range ? CopyFromLastRow(peers_, prefix) : GetPrefixAt(prefix, *frame.end);
-  };
-  const auto get_before_start = [&] {
-    if (!frame.start) return GetPrefixBefore(partitions_, prefix);
-    return frame.is_range ? GetPrefixBefore(peers_, prefix) : GetPrefixAt(prefix, *frame.start - 1);
-  };
-  const ValueId through_end = get_through_end();
-  return SubtractVectors(builder_, through_end, get_before_start());
+  return SumContiguousFrames(value, frame);
 }
 
 ValueId WindowFrames::CountRows(const WindowFrame& frame) const {
-  return SumFrames(context_.GetIndicator(GetShape(), {}), frame);
-}
-
-ValueId WindowFrames::GetRank() const {
-  const ValueId prefix = GetPrefixes(context_.GetIndicator(GetShape(), {}));
-  return builder_.AddLinear(
-      {{1, GetPrefixBefore(peers_, prefix)}, {-1, GetPrefixBefore(partitions_, prefix)}}, 1);
-}
-
-ValueId WindowFrames::GetDenseRank() const {
-  const ValueId is_peer_end = builder_.AddArithmetic(peers_.GetGroupEnds(), false);
-  return builder_.AddLinear({{1, SumFrames(is_peer_end, {.is_range = false, .end = -1})}}, 1);
+  return SumFrames(context_.GetIndicator(GetShape(), GetSummandMask()), frame);
 }
 
 Condition WindowFrames::HasRowAt(int64_t offset) const {
@@ -95,11 +28,8 @@ Condition WindowFrames::HasRowAt(int64_t offset) const {
   const size_t distance = std::abs(offset);
   if (distance >= row_count) return kFalseCondition;
   if (distance == 0) return {};
+  if (distance == 1) return HasNeighbor(offset);
   const RowOperations rows = context_.GetRows(GetShape());
-  if (distance == 1) {
-    const ValueId has_next = rows.GetBit(rows.Negate({.terms = {partitions_.GetGroupEnds()}}));
-    return {.terms = {offset > 0 ? has_next : Shift(has_next, -1)}};
-  }
   const SecretValue available = MakeArithmeticValue(CountRows(offset < 0 ? kUpToCurrentRow : kFromCurrentRow),
                                                     kBigintType, {1, row_count});
   return rows.TestTrue(rows.Compare(">", available, MakeConstantValue(BigInt(distance), kBigintType)));
@@ -113,9 +43,9 @@ SecretValue WindowFrames::ShiftValue(const SecretValue& value, int64_t offset) c
 
 SecretValue WindowFrames::GetFirstValue(const SecretValue& value, const WindowFrame& frame) const {
   if (IsEmpty(frame)) return MakeConstantValue({}, value.type);
-  const Grouping& runs = frame.is_range && frame.start ? peers_ : partitions_;
+  const Run run = frame.is_range && frame.start ? Run::kPeers : Run::kPartition;
   SecretValue first =
-      MapValue(builder_, GetShape(), value, [&](ValueId rows) { return CopyFromFirstRow(runs, rows); });
+      MapValue(builder_, GetShape(), value, [&](ValueId rows) { return CopyFromFirstRow(run, rows); });
   if (!frame.is_range && frame.start) {
     const SecretValue shifted = ShiftValue(value, *frame.start);
     first = *frame.start >= 0 ? shifted
@@ -126,9 +56,9 @@ SecretValue WindowFrames::GetFirstValue(const SecretValue& value, const WindowFr
 
 SecretValue WindowFrames::GetLastValue(const SecretValue& value, const WindowFrame& frame) const {
   if (IsEmpty(frame)) return MakeConstantValue({}, value.type);
-  const Grouping& runs = frame.is_range && frame.end ? peers_ : partitions_;
+  const Run run = frame.is_range && frame.end ? Run::kPeers : Run::kPartition;
   SecretValue last =
-      MapValue(builder_, GetShape(), value, [&](ValueId rows) { return CopyFromLastRow(runs, rows); });
+      MapValue(builder_, GetShape(), value, [&](ValueId rows) { return CopyFromLastRow(run, rows); });
   if (!frame.is_range && frame.end) {
     const SecretValue shifted = ShiftValue(value, *frame.end);
     last =
@@ -156,9 +86,9 @@ SecretValue WindowFrames::CombineFrames(const SecretValue& value, const WindowFr
     return combine(GetShape(), earlier,
                    CombineFrames(value, {.is_range = false, .start = 1, .end = frame.end}, combine));
   }
-  const SecretValue running = partitions_.ScanGroups(value, combine);
+  const SecretValue running = ScanRuns(Run::kPartition, value, combine);
   if (!frame.start) return GetLastValue(running, frame);
-  if (frame.is_range && frame.end) return GetLastValue(peers_.ScanGroups(value, combine), frame);
+  if (frame.is_range && frame.end) return GetLastValue(ScanRuns(Run::kPeers, value, combine), frame);
   const auto row_count = static_cast<int64_t>(GetMaxRowCount());
   const int64_t start = std::clamp(*frame.start, -row_count, row_count);
   const int64_t end = std::clamp(frame.end.value_or(row_count), -row_count, row_count);

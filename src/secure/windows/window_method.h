@@ -40,6 +40,7 @@ struct WindowMethod {
 };
 
 // Each returns std::nullopt if its method does not apply, and emits no operation.
+std::optional<WindowMethod> PlanAlignedWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanIndexWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanQuantileWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanFirstRowsWindow(const WindowRequest& request);
@@ -53,6 +54,7 @@ struct WindowMethodEntry {
 };
 
 inline constexpr std::array kWindowMethods = {
+    WindowMethodEntry{"aligned_window", PlanAlignedWindow},
     WindowMethodEntry{"index_window", PlanIndexWindow},
     WindowMethodEntry{"quantile_window", PlanQuantileWindow},
     WindowMethodEntry{"first_rows_window", PlanFirstRowsWindow},

@@ -1,14 +1,14 @@
 // The sort that a window's calls are evaluated on. It opens what AddSort and AddPlacement open.
 #pragma once
 
-#include "secure/windows/window_frames.h"
+#include "secure/windows/sorted_frames.h"
 #include "secure/windows/window_method.h"
 
 namespace tercet {
 
 struct SortedWindow {
   Block rows;
-  WindowFrames frames;
+  SortedFrames frames;
   std::function<ValueId(ValueId)> unsort;  // returns a vector to the order before the sort
 };
 

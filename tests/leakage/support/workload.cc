@@ -96,6 +96,9 @@ std::vector<QueryText> ListWorkloadQueries() {
       {"index_window",
        "SELECT sum(total) AS largest_totals FROM (SELECT sum(amount) AS total FROM sales GROUP BY "
        "customer_id, region QUALIFY rank() OVER (PARTITION BY customer_id ORDER BY total DESC) = 1)"},
+      {"aligned_window",
+       "SELECT sum(abs(change)) AS changes FROM (SELECT sum(amount) - lag(sum(amount)) OVER (PARTITION BY "
+       "customer_id ORDER BY region) AS change FROM sales GROUP BY customer_id, region)"},
       {"secret_key",
        "SELECT sale_count, count(*) AS customer_count FROM (SELECT count(*) AS sale_count FROM sales "
        "GROUP BY customer_id) GROUP BY sale_count ORDER BY sale_count"},

@@ -9,6 +9,7 @@
 #include "compiler/passes/optimizer.h"
 #include "secure/aggregates/aggregate_method.h"
 #include "secure/joins/join_method.h"
+#include "secure/windows/window_method.h"
 #include "tests/compiler/support/random_query.h"
 #include "tests/compiler/support/reference_comparison.h"
 #include "tests/local/support/differential/random_select.h"
@@ -176,9 +177,10 @@ Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
   scenario.options.forces_compaction = random.DrawPercent(25);
   if (random.DrawPercent(40)) scenario.options.decision_seed = random.DrawBetween(0, 1000);
   std::vector<std::string> methods;
-  methods.reserve(kJoinMethods.size() + kAggregateMethods.size());
+  methods.reserve(kJoinMethods.size() + kAggregateMethods.size() + kWindowMethods.size());
   for (const JoinMethodEntry& method : kJoinMethods) methods.emplace_back(method.name);
   for (const AggregateMethodEntry& method : kAggregateMethods) methods.emplace_back(method.name);
+  for (const WindowMethodEntry& method : kWindowMethods) methods.emplace_back(method.name);
   if (random.DrawPercent(40))
     scenario.options.forced_method = methods[random.DrawBetween(0, methods.size() - 1)];
   else if (random.DrawPercent(20))
