@@ -9,7 +9,7 @@ query, with everything else equal, unless stated.
 | Option | Result |
 | --- | --- |
 | Analytic estimates alone (`ed06087`) | Credit 06 fell from 217 to 76 GB, but nightly 15 rose from 8.8 to 19.2, payments 17 from 643 to 847 and insurance 30 from 1,446 to 3,148. Nightly 15's two probe sides were estimated at 7.22 and 7.31 GB; the real difference is that one leaves the rows where the office can group them |
-| Dynamic programming over such estimates, as PLANNER.md proposes | Not built. The first row shows that the error is in the model, not in the enumeration. A faithful model must know who knows each value, which of its two forms is used, its ring width (set by its consumers) and which operations coincide. That is `ProgramBuilder::Finish` written a second time |
+| Dynamic programming over such estimates | Not built. The first row shows that the error is in the model, not in the enumeration. A faithful model must know who knows each value, which of its two forms is used, its ring width (set by its consumers) and which operations coincide. That is `ProgramBuilder::Finish` written a second time |
 | Estimates pick a default; a local search compiles alternatives and compares exact programs | Chosen. A trial of a typical report takes 10 to 30 ms. All three regressions above disappeared or were overtaken |
 
 The price is compile time, and a search that changes one decision at a time: it misses a plan that needs two changes of which neither helps alone. The physical plan is recorded

@@ -28,7 +28,7 @@ std::vector<SqlToken> TokenizeSql(std::string_view sql);
 std::string_view GetSourceText(std::span<const SqlToken> tokens);
 
 // `sql` without comments and final semicolons, and with one space for each run of white space. PostgreSQL
-// clients alter these, so an approval covers this form too (journal/postgres-protocol.md). A fixed
+// clients alter these, so an approval covers this form too (journal/postgres_protocol.md). A fixed
 // first comment keeps it distinct from the files that owners approve and revoke.
 std::string NormalizeSql(std::string_view sql);
 

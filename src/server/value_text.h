@@ -1,4 +1,4 @@
-// Values as text, without the cost of loading them into DuckDB (journal/answer-delivery.md).
+// Values as text, without the cost of loading them into DuckDB (journal/answer_delivery.md).
 #pragma once
 
 #include <cstdint>

@@ -27,7 +27,7 @@ RemainingWork ComputeRemainingWork(const std::vector<Stage>& stages,
 // Bytes and rounds overlap, so the estimate is the longer of two times: the unsent bytes at the mean rate so
 // far, and the dependent rounds at the pace of the fastest series of rounds so far. Both are measured from
 // the first progress, so that a queue, the owners' first scans or a restart of the coordinator do not distort
-// them (journal/answer-delivery.md). Not thread-safe.
+// them (journal/answer_delivery.md). Not thread-safe.
 class FinishEstimator {
  public:
   using Clock = std::chrono::steady_clock;
