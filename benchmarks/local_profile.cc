@@ -1,11 +1,14 @@
 // Runs one owner's local stage of a batch, and prints the CPU time of each stage and the CPU time after which
 // each query has all of that owner's inputs. docs/local_stage.md shows how to use it.
 #include <fmt/format.h>
-#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/callback_sink.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
+#include <mutex>
 #include <numeric>
+#include <ranges>
 
 #include "compiler/compiler.h"
 #include "local/job_runner.h"
@@ -21,6 +24,8 @@ struct Options {
   std::vector<std::filesystem::path> query_paths;
   std::string owner;
   size_t thread_count = 4;
+  size_t worker_count = 1;
+  size_t statement_count = 0;
   bool uses_size_bounds = false;
 };
 
@@ -30,23 +35,67 @@ double GetThreadSeconds() {
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
+std::string GetStageName(const LocalTask& task) { return task.name.substr(0, task.name.find('.')); }
+
+// The CPU time of each statement, over all tasks of its stage. It lasts until the task logs its next one.
+class StatementTimer {
+ public:
+  // Ends the calling thread's statement, and starts `text` unless that is empty.
+  void StartStatement(std::string_view text) {
+    if (!current_text_.empty()) {
+      const std::scoped_lock lock(mutex_);
+      seconds_[{current_stage_, current_text_}] += GetThreadSeconds() - start_seconds_;
+    }
+    current_text_ = RemoveFileLists(text);
+    start_seconds_ = GetThreadSeconds();
+  }
+
+  static void StartTask(const LocalTask& task) { current_stage_ = GetStageName(task); }
+
+  void PrintSlowest(size_t count) const {
+    std::vector<std::pair<std::pair<std::string, std::string>, double>> statements(seconds_.begin(),
+                                                                                   seconds_.end());
+    std::ranges::sort(statements, {}, [](const auto& entry) { return -entry.second; });
+    for (const auto& [key, seconds] : std::views::take(statements, count))
+      fmt::print("{:8.2f} s {} {}\n", seconds, key.first, key.second);
+  }
+
+ private:
+  static std::string RemoveFileLists(std::string_view text) {
+    std::string result(text);
+    for (size_t start = 0; (start = result.find("(['", start)) != std::string::npos;)
+      result.erase(start, result.find(')', start) + 1 - start);
+    return result;
+  }
+
+  static inline thread_local std::string current_stage_;
+  static inline thread_local std::string current_text_;
+  static inline thread_local double start_seconds_ = 0;
+  std::mutex mutex_;
+  std::map<std::pair<std::string, std::string>, double> seconds_;  // by stage and text
+};
+
 class TimedJob : public LocalJob {
  public:
   // `task_seconds` receives the CPU time of each task.
-  TimedJob(const LocalJob& job, std::vector<double>& task_seconds) : job_(job), task_seconds_(task_seconds) {
+  TimedJob(const LocalJob& job, std::vector<double>& task_seconds, StatementTimer& timer)
+      : job_(job), task_seconds_(task_seconds), timer_(timer) {
     task_seconds.resize(job.GetTasks().size());
   }
 
   const std::vector<LocalTask>& GetTasks() const override { return job_.GetTasks(); }
   void RunTask(size_t task, const LocalTaskFiles& files, std::stop_token stop_token) const override {
     const double start_seconds = GetThreadSeconds();
+    StatementTimer::StartTask(GetTasks()[task]);
     job_.RunTask(task, files, stop_token);
+    timer_.StartStatement("");
     task_seconds_[task] = GetThreadSeconds() - start_seconds;
   }
 
  private:
   const LocalJob& job_;
   std::vector<double>& task_seconds_;
+  StatementTimer& timer_;
 };
 
 void PrintStages(const LocalJob& job, const std::vector<double>& task_seconds,
@@ -60,7 +109,7 @@ void PrintStages(const LocalJob& job, const std::vector<double>& task_seconds,
   std::map<std::string, StageCost> costs;
   for (size_t index = 0; index < task_seconds.size(); ++index) {
     const LocalTask& task = job.GetTasks()[index];
-    for (const std::string& name : {task.name.substr(0, task.name.find('.')), std::string("total")}) {
+    for (const std::string& name : {GetStageName(task), std::string("total")}) {
       StageCost& cost = costs[name];
       ++cost.task_count;
       cost.file_count += task.output_count;
@@ -93,7 +142,8 @@ size_t CountRequiredTasks(const BatchPlan& plan, const QueryPlan& query, const Q
 }
 
 void ProfileBatch(const Options& options) {
-  TestFederation federation(LoadFederation(options.federation_path), 1, options.thread_count);
+  TestFederation federation(LoadFederation(options.federation_path), options.worker_count,
+                            options.thread_count);
   federation.AddDirectory(options.data_directory);
   std::vector<QueryText> queries;
   std::vector<std::string> texts;
@@ -107,12 +157,18 @@ void ProfileBatch(const Options& options) {
   if (options.uses_size_bounds) catalog = AddExactSizeBounds(federation, catalog, texts);
   const BatchPlan plan = CompileBatch(catalog, queries, {.recipient = catalog.federation.recipients.front()});
   const QueryJob job(plan, GetInputIds(plan.program), catalog, options.owner,
-                     federation.GetSnapshots(options.owner));
+                     federation.GetSnapshots(options.owner), {.worker_count = options.worker_count});
 
   const TemporaryDirectory directory;
   std::vector<double> task_seconds;
-  spdlog::cfg::load_env_levels();
-  RunJob(TimedJob(job, task_seconds), &federation.GetStore(), directory.GetPath(), options.thread_count);
+  const auto timer = std::make_shared<StatementTimer>();
+  spdlog::set_default_logger(spdlog::callback_logger_mt("statements", [timer](const auto& message) {
+    timer->StartStatement({message.payload.data(), message.payload.size()});
+  }));
+  spdlog::set_level(spdlog::level::debug);
+  RunJob(TimedJob(job, task_seconds, *timer), &federation.GetStore(), directory.GetPath(),
+         options.thread_count);
+  timer->PrintSlowest(options.statement_count);
   PrintStages(job, task_seconds, directory.GetPath());
   for (const QueryPlan& query : plan.queries) {
     if (query.refusal) continue;
@@ -133,6 +189,10 @@ int main(int argc, char** argv) {
       ->required();
   app.add_option("--owner", options.owner)->required();
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
+  app.add_option("--workers", options.worker_count,
+                 "The owner's number of workers, which sets the task counts")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--statements", options.statement_count, "Print this many of the slowest statements");
   app.add_flag("--size-bounds", options.uses_size_bounds, "Plan with size_disclosure = \"approved_queries\"");
   app.add_option("queries", options.query_paths)->required();
   CLI11_PARSE(app, argc, argv);
