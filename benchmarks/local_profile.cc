@@ -25,6 +25,7 @@ struct Options {
   std::string owner;
   size_t thread_count = 4;
   size_t worker_count = 1;
+  uint64_t scale = 1;
   size_t statement_count = 0;
   bool uses_size_bounds = false;
 };
@@ -141,9 +142,21 @@ size_t CountRequiredTasks(const BatchPlan& plan, const QueryPlan& query, const Q
   return task_count;
 }
 
+// The snapshots of `options.owner`, with the counts of the tables of several buckets multiplied by the scale.
+std::map<std::string, Snapshot> ScaleSnapshots(const TestFederation& federation, const Options& options) {
+  std::map<std::string, Snapshot> snapshots = federation.GetSnapshots(options.owner);
+  for (auto& [table, snapshot] : snapshots) {
+    if (snapshot.buckets.size() == 1) continue;
+    for (Segment& segment : std::views::join(snapshot.buckets)) segment.row_count *= options.scale;
+    for (uint64_t& key_count : snapshot.key_counts) key_count *= options.scale;
+  }
+  return snapshots;
+}
+
 void ProfileBatch(const Options& options) {
   TestFederation federation(LoadFederation(options.federation_path), options.worker_count,
                             options.thread_count);
+  federation.SetBucketScale(options.scale);
   federation.AddDirectory(options.data_directory);
   std::vector<QueryText> queries;
   std::vector<std::string> texts;
@@ -156,8 +169,10 @@ void ProfileBatch(const Options& options) {
   limits.max_bytes = limits.max_rounds = limits.max_shared_rows = INT64_MAX;
   if (options.uses_size_bounds) catalog = AddExactSizeBounds(federation, catalog, texts);
   const BatchPlan plan = CompileBatch(catalog, queries, {.recipient = catalog.federation.recipients.front()});
+  QueryJobOptions job_options{.worker_count = options.worker_count};
+  job_options.min_slice_rows *= options.scale;
   const QueryJob job(plan, GetInputIds(plan.program), catalog, options.owner,
-                     federation.GetSnapshots(options.owner), {.worker_count = options.worker_count});
+                     ScaleSnapshots(federation, options), job_options);
 
   const TemporaryDirectory directory;
   std::vector<double> task_seconds;
@@ -191,6 +206,9 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--workers", options.worker_count,
                  "The owner's number of workers, which sets the task counts")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--scale", options.scale,
+                 "Run the tasks of this many times the rows, to measure their fixed cost")
       ->check(CLI::PositiveNumber);
   app.add_option("--statements", options.statement_count, "Print this many of the slowest statements");
   app.add_flag("--size-bounds", options.uses_size_bounds, "Plan with size_disclosure = \"approved_queries\"");

@@ -58,6 +58,11 @@ void TestFederation::AddFiles(const std::string& table, const std::string& owner
 void TestFederation::AddSnapshot(SnapshotRequest request, const ManifestFloors& floors) {
   request.worker_count = worker_count_;
   request.domain_tables = public_snapshots_;
+  if (bucket_scale_ > 1 && !catalog_.federation.tables.at(request.table).is_public) {
+    SnapshotRequest scaled = request;
+    for (SourceFile& file : scaled.files) file.row_count *= bucket_scale_;
+    request.worker_count = SnapshotSpecification(catalog_, scaled).bucket_count;
+  }
   BuiltSnapshot built = BuildSnapshot(catalog_, request, floors,
                                       MakeInProcessRunner(store_, directory_.GetPath(), thread_count_));
   const std::string& table = request.table;

@@ -20,6 +20,9 @@ class TestFederation {
   // A table gets up to `worker_count` segments, if each has a few thousand rows.
   explicit TestFederation(Federation federation, size_t worker_count = 1, size_t thread_count = 1);
 
+  // Later snapshots get the bucket counts of tables with `scale` times their rows.
+  void SetBucketScale(uint64_t scale) { bucket_scale_ = scale; }
+
   // `owner` is ignored for a public table.
   void AddFiles(const std::string& table, const std::string& owner,
                 const std::vector<std::filesystem::path>& paths, const ManifestFloors& floors = {});
@@ -44,6 +47,7 @@ class TestFederation {
   Catalog catalog_;
   size_t worker_count_;
   size_t thread_count_;
+  uint64_t bucket_scale_ = 1;
   TemporaryDirectory directory_;
   SegmentStore store_;
   std::map<std::string, std::map<std::string, Snapshot>> snapshots_;  // by owner, then table
