@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <format>
+#include <utility>
 
 #include "common/files.h"
 #include "local/binary_format.h"
@@ -10,42 +11,74 @@
 namespace tercet {
 namespace {
 
-constexpr std::string_view kFormatName = "tercet-bundle-1\n";
+constexpr std::string_view kFormatName = "tercet-bundle-2\n";
+constexpr size_t kMaxBufferBytes = 64 << 10;
+constexpr size_t kSectionHeaderBytes = 3 * sizeof(uint64_t);
 
-uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+uint64_t ExtendChecksum(uint64_t checksum, std::string_view name, std::string_view content) {
+  for (const std::string_view bytes : {name, content})
+    checksum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), checksum);
+  return checksum;
+}
 
 }  // namespace
 
-void WriteBundle(const std::filesystem::path& path, const Bundle& bundle) {
-  std::string body;
-  for (const auto& [name, content] : bundle) {
-    AppendString(body, name);
-    AppendString(body, content);
+BundleWriter::BundleWriter(const std::filesystem::path& path)
+    : file_(GetSystemFileSystem().OpenForWriting(path, WriteMode::kTruncate)), buffer_(kFormatName) {}
+
+void BundleWriter::AddSection(std::string_view name, std::string_view content) {
+  checksum_ = ExtendChecksum(checksum_, name, content);
+  for (const uint64_t value : {name.size(), content.size(), checksum_}) AppendInteger(buffer_, value);
+  buffer_.append(name);
+  if (buffer_.size() + content.size() <= kMaxBufferBytes) {
+    buffer_.append(content);
+    return;
   }
-  std::string header(kFormatName);
-  AppendInteger(header, ComputeChecksum(body));
-  AppendInteger(header, body.size());
-  const auto file = GetSystemFileSystem().OpenForWriting(path, WriteMode::kTruncate);
-  file->Append(header);
-  file->Append(body);
+  file_->Append(std::exchange(buffer_, {}));
+  file_->Append(content);
+}
+
+void BundleWriter::FinishFile(const Bundle& last_sections) {
+  for (const auto& [name, content] : last_sections) AddSection(name, content);
+  AddSection("", "");
+  file_->Append(buffer_);
+}
+
+void VisitBundle(const std::filesystem::path& path,
+                 const std::function<void(std::string, std::string)>& visit_section) {
+  const auto file = GetSystemFileSystem().OpenForReading(path);
+  const uint64_t file_size = file->GetSize();
+  const auto make_error = [&] {
+    return EnvironmentError(std::format("{} does not match its checksum", path.string()));
+  };
+  uint64_t offset = 0;
+  const auto read_bytes = [&](uint64_t byte_count) {
+    if (byte_count > file_size - offset) throw make_error();
+    return file->ReadRange(std::exchange(offset, offset + byte_count), byte_count);
+  };
+  if (read_bytes(kFormatName.size()) != kFormatName)
+    throw EnvironmentError(std::format("{} is not a version 2 bundle", path.string()));
+  for (uint64_t checksum = 0;;) {
+    const std::string header_bytes = read_bytes(kSectionHeaderBytes);
+    BinaryReader header(header_bytes);
+    std::string name = read_bytes(header.ReadInteger());
+    std::string content = read_bytes(header.ReadInteger());
+    checksum = ExtendChecksum(checksum, name, content);
+    if (checksum != header.ReadInteger()) throw make_error();
+    if (name.empty()) return;
+    visit_section(std::move(name), std::move(content));
+  }
+}
+
+void WriteBundle(const std::filesystem::path& path, const Bundle& bundle) {
+  BundleWriter(path).FinishFile(bundle);
 }
 
 Bundle ReadBundle(const std::filesystem::path& path) {
-  const std::string bytes = ReadFile(path);
-  if (!bytes.starts_with(kFormatName)) {
-    throw EnvironmentError(std::format("{} is not a version 1 bundle", path.string()));
-  }
-  BinaryReader header(std::string_view(bytes).substr(kFormatName.size()));
-  const uint64_t checksum = header.ReadInteger();
-  const std::string_view body = header.ReadString();
-  if (ComputeChecksum(body) != checksum) {
-    throw EnvironmentError(std::format("{} does not match its checksum", path.string()));
-  }
   Bundle bundle;
-  for (BinaryReader reader(body); !reader.IsAtEnd();) {
-    const std::string_view name = reader.ReadString();
-    bundle.emplace(name, reader.ReadString());
-  }
+  VisitBundle(path, [&](std::string name, std::string content) {
+    bundle.emplace(std::move(name), std::move(content));
+  });
   return bundle;
 }
 

@@ -1,14 +1,39 @@
-// The file that one task writes for another: named sections under one checksum (docs/snapshots.md).
+// The file that one task writes for another: named sections with checksums (docs/snapshots.md).
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
+#include <memory>
 #include <string>
+
+#include "common/files.h"
 
 namespace tercet {
 
 // The content of each section, by name. Sections of one name keep their order.
 using Bundle = std::multimap<std::string, std::string>;
+
+// Writes a bundle that need not fit into memory. Methods throw EnvironmentError. The file is not synced.
+class BundleWriter {
+ public:
+  explicit BundleWriter(const std::filesystem::path& path);
+
+  // `name` is not empty.
+  void AddSection(std::string_view name, std::string_view content);
+  // Appends `last_sections`. The file is invalid until then.
+  void FinishFile(const Bundle& last_sections);
+
+ private:
+  std::unique_ptr<WritableFile> file_;
+  std::string buffer_;
+  uint64_t checksum_ = 0;  // of all sections so far
+};
+
+// Calls `visit_section` with each section's name and content, after verifying them. Throws as ReadBundle
+// does.
+void VisitBundle(const std::filesystem::path& path,
+                 const std::function<void(std::string, std::string)>& visit_section);
 
 // Does not sync the file. Throws EnvironmentError.
 void WriteBundle(const std::filesystem::path& path, const Bundle& bundle);

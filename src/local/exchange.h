@@ -1,4 +1,4 @@
-// Moves rows between tasks of one owner, as Parquet sections of bundles.
+// Moves rows between tasks of one owner, as row streams in bundles (journal/local_exchange.md).
 #pragma once
 
 #include <cstdint>
@@ -34,28 +34,46 @@ class ExchangeWriter {
   // the SQL `bucket` is empty. Sends nothing if it throws.
   void SendRows(const std::string& channel, const std::string& source,
                 const std::vector<NamedColumn>& columns, const std::string& bucket, IndexRange outputs);
-  // The sections for one output.
-  Bundle BuildBundle(size_t output) const;
+  void WriteSections(size_t output, BundleWriter& bundle) const;
+
+  // A row stream in a temporary file.
+  struct Section {
+    std::string name;
+    std::filesystem::path path;
+    IndexRange bytes;
+  };
 
  private:
   TaskDatabase& database_;
-  // By output: the channel and path of each file.
-  std::map<size_t, std::vector<std::pair<std::string, std::filesystem::path>>> files_;
+  std::multimap<size_t, Section> sections_;  // by output
 };
 
-// Collects what a task receives, in temporary files.
+// Collects what a task receives, in temporary Parquet files.
 class ExchangeReader {
  public:
   explicit ExchangeReader(TaskDatabase& database) : database_(database) {}
 
-  // Ignores the sections that no ExchangeWriter wrote.
-  void AddBundle(const Bundle& bundle);
-  // A FROM item with the rows of `channel`, in the order of the bundles.
-  std::string GetSource(const std::string& channel, const std::vector<NamedColumn>& columns) const;
+  void DeclareChannel(const std::string& channel, const std::vector<NamedColumn>& columns);
+  // True if an ExchangeWriter wrote the section `name` for a declared channel.
+  bool ExpectsSection(const std::string& name) const { return parts_.contains(name); }
+  void AddSection(const std::string& name, std::string content);
+  // Call it after the last AddSection.
+  void WriteFiles();
+  // A FROM item with the rows of `channel`. Their order depends only on the sections.
+  std::string GetSource(const std::string& channel) const;
 
  private:
+  // The rows of one channel that have the same stored types.
+  struct Part {
+    std::vector<NamedColumn> columns;
+    std::vector<std::string> streams;  // that no file has yet
+    std::vector<std::filesystem::path> files;
+  };
+
   TaskDatabase& database_;
-  std::map<std::string, std::vector<std::filesystem::path>> files_;  // by channel
+  std::map<std::string, Part> parts_;  // by section name
+  size_t buffered_row_count_ = 0;
+  size_t buffered_byte_count_ = 0;
 };
 
 }  // namespace tercet

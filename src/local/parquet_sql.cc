@@ -33,15 +33,6 @@ std::string QuoteInputPath(const std::filesystem::path& path) {
   return QuoteString(pattern);
 }
 
-std::string FormatStoredColumns(const std::vector<NamedColumn>& columns) {
-  std::vector<std::string> items;
-  for (const NamedColumn& column : columns) {
-    const std::string name = QuoteIdentifier(column.name);
-    items.push_back(IsStoredAsText(column.type) ? std::format("CAST({0} AS VARCHAR) AS {0}", name) : name);
-  }
-  return FormatSelectList(items);
-}
-
 std::string FormatParquetSource(const std::vector<std::filesystem::path>& files,
                                 const std::vector<NamedColumn>& columns, std::optional<IndexRange> rows) {
   std::vector<std::string> items;

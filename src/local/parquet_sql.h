@@ -28,9 +28,8 @@ std::string JoinSql(const std::vector<std::string>& items, std::string_view sepa
 // A string literal that DuckDB's readers take as exactly this file, not as a glob pattern.
 std::string QuoteInputPath(const std::filesystem::path& path);
 
-// A select list that converts `columns` to their stored types. DuckDB would write a 128-bit integer as
-// DOUBLE and round an INTERVAL, so those and all types of TypeKind::kOther are stored as text.
-std::string FormatStoredColumns(const std::vector<NamedColumn>& columns);
+// Parquet has no type for a 128-bit integer or an exact INTERVAL, so those and all types of TypeKind::kOther
+// are stored as text.
 bool IsStoredAsText(const SqlType& type);
 
 // A parenthesized query that restores `columns` from `files`, in order. There may be no files.

@@ -1,6 +1,7 @@
 #include "local/columnar/column_vector.h"
 
 #define XXH_INLINE_ALL
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -13,7 +14,6 @@
 namespace tercet {
 namespace {
 
-constexpr int kMaxInt64Precision = 18;
 constexpr size_t kMinIndexSize = 1 << 10;
 constexpr size_t kMaxIndexSize = 1 << 18;
 constexpr size_t kProbeCount = 4;
@@ -68,7 +68,9 @@ void ColumnVector::AppendValues(const ResultColumn& column, size_t row_count) {
       }
     }
   };
-  if (type.kind == TypeKind::kVarchar) {
+  if (type.kind == TypeKind::kVarchar && column.GetType() == kHugeintType) {
+    convert_values([&](size_t row) { return strings.AddString(fmt::format("{}", column.GetInteger(row))); });
+  } else if (type.kind == TypeKind::kVarchar) {
     convert_values([&](size_t row) { return strings.AddString(column.GetString(row)); });
   } else if (HasStrings()) {
     convert_values([&](size_t row) { return AddWideDecimal(strings, column.GetInteger(row)); });
@@ -97,6 +99,12 @@ void ColumnSlice::GatherRows(const ColumnVector& column, std::span<const uint32_
     value_count += validity[index];
   }
   values.resize(value_count);
+}
+
+std::vector<uint32_t> ListRowIndexes(size_t row_count) {
+  std::vector<uint32_t> rows(row_count);
+  std::iota(rows.begin(), rows.end(), 0);
+  return rows;
 }
 
 RowPartition::RowPartition(std::span<const uint32_t> keys, size_t key_count)

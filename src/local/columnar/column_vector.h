@@ -11,6 +11,8 @@
 
 namespace tercet {
 
+inline constexpr int kMaxInt64Precision = 18;
+
 // Numbers byte strings. Its index has a fixed size, so a string that recurs rarely may get several codes.
 class StringPool {
  public:
@@ -34,7 +36,7 @@ class StringPool {
   std::vector<IndexEntry> index_;
 };
 
-// The type in which a value of `type` is stored: VARCHAR or `type` itself (FormatStoredColumns).
+// The type in which a value of `type` is stored: VARCHAR or `type` itself (IsStoredAsText).
 SqlType GetStoredType(const SqlType& type);
 
 struct ColumnVector {
@@ -42,7 +44,7 @@ struct ColumnVector {
 
   // True for VARCHAR, and for a DECIMAL beyond 64 bits, which is big-endian two's complement.
   bool HasStrings() const;
-  // `column` must have `type`.
+  // The values of `column` must fit `type`, at its scale. Those of a HUGEINT may also become text.
   void AppendValues(const ResultColumn& column, size_t row_count);
   // Keeps `strings`.
   void ClearRows();
@@ -63,6 +65,9 @@ struct ColumnSlice {
   std::vector<int64_t> validity;  // one per row
   std::vector<int64_t> values;    // without NULLs
 };
+
+// From 0 to `row_count` - 1.
+std::vector<uint32_t> ListRowIndexes(size_t row_count);
 
 // The indexes of `keys` in ascending order of the key, and then of the index.
 struct RowPartition {

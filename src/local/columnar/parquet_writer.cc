@@ -71,10 +71,11 @@ class ChunkEncoder {
         type_(GetPhysicalType(vector.type)),
         indexes_(vector.strings.GetStringCount(), kNoIndex) {}
 
-  ParquetChunk EncodeChunk(std::span<const uint32_t> rows) {
+  ParquetChunk EncodeChunk(std::span<const uint32_t> rows, bool compresses_strings) {
     slice_.GatherRows(vector_, rows);
     ParquetChunk chunk;
     chunk.row_count = rows.size();
+    chunk.is_compressed = compresses_strings && type_ == kByteArray;
     chunk.statistics.AddInt64(3, rows.size() - slice_.values.size());
     std::string levels;
     AppendRunLengthHybrid(levels, slice_.validity, 1);
@@ -139,10 +140,10 @@ class ChunkEncoder {
     AppendRunLengthHybrid(page_, slice_.values, width);
   }
 
-  void AppendPage(ParquetChunk& chunk, PageType page_type, const std::string& page,
-                  const ThriftStruct& details) const {
-    const std::string compressed = type_ == kByteArray ? CompressPage(page) : "";
-    const std::string& body = type_ == kByteArray ? compressed : page;
+  static void AppendPage(ParquetChunk& chunk, PageType page_type, const std::string& page,
+                         const ThriftStruct& details) {
+    const std::string compressed = chunk.is_compressed ? CompressPage(page) : "";
+    const std::string& body = chunk.is_compressed ? compressed : page;
     const std::string header = ThriftStruct()
                                    .AddInt32(1, page_type)
                                    .AddInt32(2, std::ssize(page))
@@ -169,7 +170,7 @@ std::string EncodeChunkMetadata(const NamedColumn& column, const ParquetChunk& c
   metadata.AddInt32(1, type)
       .AddList(2, ThriftType::kInt32, encodings)
       .AddList(3, ThriftType::kBinary, {column.name})
-      .AddInt32(4, type == kByteArray ? kZstd : kUncompressed)
+      .AddInt32(4, chunk.is_compressed ? kZstd : kUncompressed)
       .AddInt64(5, chunk.row_count)
       .AddInt64(6, chunk.uncompressed_byte_count)
       .AddInt64(7, chunk.pages.size())
@@ -181,9 +182,11 @@ std::string EncodeChunkMetadata(const NamedColumn& column, const ParquetChunk& c
 
 }  // namespace
 
-ParquetWriter::ParquetWriter(const std::filesystem::path& path, std::vector<NamedColumn> columns)
+ParquetWriter::ParquetWriter(const std::filesystem::path& path, std::vector<NamedColumn> columns,
+                             bool compresses_strings)
     : columns_(std::move(columns)),
       file_(GetSystemFileSystem().OpenForWriting(path, WriteMode::kTruncate)),
+      compresses_strings_(compresses_strings),
       offset_(kMagic.size()) {
   for (NamedColumn& column : columns_) column.type = GetStoredType(column.type);
   file_->Append(kMagic);
@@ -194,7 +197,8 @@ void ParquetWriter::AppendColumn(const ColumnVector& vector, std::span<const uin
   pending_chunks_.resize((rows.size() + kRowGroupRows - 1) / kRowGroupRows);
   ChunkEncoder encoder(vector);
   for (std::vector<ParquetChunk>& chunks : pending_chunks_) {
-    chunks.push_back(encoder.EncodeChunk(rows.first(std::min(kRowGroupRows, rows.size()))));
+    chunks.push_back(
+        encoder.EncodeChunk(rows.first(std::min(kRowGroupRows, rows.size())), compresses_strings_));
     rows = rows.subspan(chunks.back().row_count);
   }
   if (++next_column_ < columns_.size()) return;

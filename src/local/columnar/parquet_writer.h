@@ -23,13 +23,15 @@ struct ParquetChunk {
   size_t uncompressed_byte_count = 0;
   size_t dictionary_byte_count = 0;  // of the first page, if it is a dictionary
   int encoding = 0;
+  bool is_compressed = false;
   ThriftStruct statistics;
 };
 
 // Methods throw EnvironmentError if the disk fails. The file is not synced.
 class ParquetWriter {
  public:
-  ParquetWriter(const std::filesystem::path& path, std::vector<NamedColumn> columns);
+  ParquetWriter(const std::filesystem::path& path, std::vector<NamedColumn> columns,
+                bool compresses_strings = true);
 
   // Adds `rows` of `vector`, in that order. Call it for each column in turn, with equally many rows; then it
   // may start again with the first column and further rows.
@@ -41,6 +43,7 @@ class ParquetWriter {
 
   std::vector<NamedColumn> columns_;  // in their stored types
   std::unique_ptr<WritableFile> file_;
+  bool compresses_strings_;
   uint64_t offset_ = 0;
   uint64_t row_count_ = 0;
   size_t next_column_ = 0;

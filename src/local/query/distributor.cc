@@ -307,8 +307,7 @@ Fragment Distributor::ExchangeRows(Fragments senders, std::vector<ExpressionPtr>
     if (IsColumn(key)) receiver.hash_columns.push_back(key->column);
   }
   if (receiver.hash_columns.size() != keys.size()) receiver.hash_columns.clear();
-  const size_t id = exchanges_.size();
-  exchanges_[receiver.plan] = {id, std::move(senders), std::move(keys)};
+  exchanges_[receiver.plan] = {std::move(senders), std::move(keys)};
   return receiver;
 }
 

@@ -26,7 +26,6 @@ struct Fragment {
 using Fragments = std::vector<Fragment>;
 
 struct Exchange {
-  size_t id = 0;
   Fragments senders;
   std::vector<ExpressionPtr> keys;  // to hash; if empty, every receiving task gets every row
 };

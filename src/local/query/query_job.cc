@@ -110,11 +110,6 @@ void QueryJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token
   Check(files.inputs.size() == description.inputs.size() &&
             files.segments.size() == description.segments.size(),
         "files is not parallel to the task's inputs and segments");
-  for (size_t i = 0; i < files.segments.size(); ++i) {
-    if (ComputeSegmentId(files.segments[i]) != description.segments[i]) {
-      throw EnvironmentError(std::format("{} does not match its checksum", files.segments[i].string()));
-    }
-  }
   if (state_->grouping_tasks.HasTask(task)) {
     state_->grouping_tasks.RunTask(task, files, stop_token);
     return;
@@ -124,6 +119,11 @@ void QueryJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_token
   if (!stage.layouts.empty()) {
     RunAssemblyTask(state_->plan, stage, position.task, files, stop_token);
     return;
+  }
+  auto path = files.segments.begin();
+  for (const std::string& table : ListSegmentTables(state_->plan, position)) {
+    for (const Segment& segment : state_->plan.data.snapshots.at(table).buckets[position.task])
+      CheckSegmentFile(*path++, segment);
   }
   RunWithDatabase(
       files.output_directory, stop_token,

@@ -43,11 +43,7 @@ class SqlTask {
         encoder_(plan, routes_) {}
 
   void Run() {
-    for (const auto& input : files_.inputs) {
-      const Bundle bundle = ReadBundle(input);
-      errors_.MergeSection(bundle);
-      reader_.AddBundle(bundle);
-    }
+    ReadInputs();
     for (const std::string& table : stage_.public_tables) LoadPublicTable(table);
     if (position_.slice) {
       ScanSliceRows(*position_.slice);
@@ -68,6 +64,25 @@ class SqlTask {
   }
 
  private:
+  void ReadInputs() {
+    for (const auto& [node, exchange] : plan_.receivers)
+      reader_.DeclareChannel(std::to_string(exchange), GetNamedColumns(node));
+    for (size_t index = 0; index < stage_.materializations.size(); ++index)
+      reader_.DeclareChannel(GetSliceChannel(index), GetNamedColumns(stage_.materializations[index].plan));
+    for (const auto& input : files_.inputs) {
+      Bundle other_sections;
+      VisitBundle(input, [&](std::string name, std::string content) {
+        if (reader_.ExpectsSection(name)) {
+          reader_.AddSection(name, std::move(content));
+        } else {
+          other_sections.emplace(std::move(name), std::move(content));
+        }
+      });
+      errors_.MergeSection(other_sections);
+    }
+    reader_.WriteFiles();
+  }
+
   const TableDefinition& GetTable(const std::string& table) const {
     return plan_.data.catalog.federation.tables.at(table);
   }
@@ -89,7 +104,7 @@ class SqlTask {
     if (node == sliced_scan_) return GetTableSource(position_.slice->table, position_.slice->rows);
     const auto exchange = plan_.receivers.find(node);
     if (exchange == plan_.receivers.end()) return std::nullopt;
-    return reader_.GetSource(std::to_string(exchange->second), GetNamedColumns(node));
+    return reader_.GetSource(std::to_string(exchange->second));
   }
 
   std::string FormatQuery(const PlanPtr& plan) const {
@@ -177,15 +192,13 @@ class SqlTask {
       writer_.SendRows(GetSliceChannel(index), materialized_.at(narrow.plan), GetNamedColumns(narrow.plan),
                        "", {0, 1});
     }
-    Bundle bundle = writer_.BuildBundle(0);
-    errors_.WriteSection(bundle);
-    WriteBundle(GetOutputPath(files_.output_directory, 0), bundle);
+    WriteOutput(0, {});
   }
 
   void CollectSlices(size_t index) {
     const PlanPtr& plan = stage_.materializations[index].plan;
     const std::string table = GetNextTableName();
-    StoreQuery(table, "FROM " + reader_.GetSource(GetSliceChannel(index), GetNamedColumns(plan)));
+    StoreQuery(table, "FROM " + reader_.GetSource(GetSliceChannel(index)));
     materialized_[plan] = table;
   }
 
@@ -210,14 +223,20 @@ class SqlTask {
     });
   }
 
+  void WriteOutput(size_t output, Bundle cells) {
+    ThrowIfStopped(database_.GetStopToken());
+    BundleWriter file(GetOutputPath(files_.output_directory, output));
+    writer_.WriteSections(output, file);
+    errors_.WriteSection(cells);
+    file.FinishFile(cells);
+  }
+
   void WriteOutputs() {
     for (const Route& route : routes_) {
       for (size_t i = 0; i < route.tasks.count; ++i) {
-        ThrowIfStopped(database_.GetStopToken());
-        Bundle bundle = writer_.BuildBundle(route.first_output + i);
-        encoder_.MoveCells(route.stage, route.tasks.first + i, bundle);
-        errors_.WriteSection(bundle);
-        WriteBundle(GetOutputPath(files_.output_directory, route.first_output + i), bundle);
+        Bundle cells;
+        encoder_.MoveCells(route.stage, route.tasks.first + i, cells);
+        WriteOutput(route.first_output + i, std::move(cells));
       }
     }
   }

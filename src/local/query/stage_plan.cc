@@ -102,11 +102,11 @@ class SqlStageBuilder {
 
   void AddSends(const PlanPtr& receiver, size_t receiving_stage) {
     const Exchange& exchange = exchanges_.at(receiver);
-    plan_.receivers[receiver] = exchange.id;
+    const size_t id = plan_.receivers.try_emplace(receiver, plan_.receivers.size()).first->second;
     for (const Fragment& sender : exchange.senders) {
       const size_t sending_stage = stage_indexes_.at(GetStageKey(sender));
       plan_.stages[sending_stage].sends.push_back(
-          {sender.plan, exchange.id, exchange.keys, receiving_stage, relations_.at(receiver)});
+          {sender.plan, id, exchange.keys, receiving_stage, relations_.at(receiver)});
       plan_.stages[receiving_stage].sending_stages.insert(sending_stage);
     }
   }

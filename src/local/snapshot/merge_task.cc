@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <numeric>
 
 #include "catalog/serialization.h"
 #include "local/columnar/key_fingerprints.h"
@@ -92,7 +91,10 @@ class MergeTask {
     context_.WriteBundles(key_bundles_);
     TaskSummary summary{.columns = columns_};
     if (row_count_ > 0)
-      summary.segments.push_back({ComputeSegmentId(path_), row_count_, std::filesystem::file_size(path_)});
+      summary.segments.push_back({.id = ComputeSegmentId(path_),
+                                  .row_count = row_count_,
+                                  .byte_count = std::filesystem::file_size(path_),
+                                  .checksum = ComputeSegmentChecksum(path_)});
     return summary;
   }
 
@@ -106,11 +108,8 @@ class MergeTask {
 
   // Adjacent equal keys compress well, and keep the hash table entries of an aggregation in the cache.
   std::vector<uint32_t> OrderRows(const RowStreamReader& reader) {
-    if (specification_.cluster_columns.empty() || IsUniqueKey(table_, specification_.cluster_columns)) {
-      std::vector<uint32_t> rows(reader.GetRowCount());
-      std::iota(rows.begin(), rows.end(), 0);
-      return rows;
-    }
+    if (specification_.cluster_columns.empty() || IsUniqueKey(table_, specification_.cluster_columns))
+      return ListRowIndexes(reader.GetRowCount());
     Fingerprints keys;
     for (const size_t column : specification_.cluster_columns) AddKeyColumn(keys, ReadColumn(reader, column));
     return GroupEqualFingerprints(keys);

@@ -1,7 +1,10 @@
 #include "local/snapshot/segment_store.h"
 
+#include <xxhash.h>
+
 #include <format>
 #include <fstream>
+#include <functional>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -11,24 +14,43 @@ namespace {
 
 constexpr std::string_view kExtension = ".parquet";
 constexpr size_t kIdLength = 64;
-constexpr size_t kReadBufferBytes = 1 << 20;
+constexpr size_t kBlockBytes = 256 << 10;  // stored checksums depend on it
 
 bool IsSegmentId(std::string_view id) {
   return id.size() == kIdLength && id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
+void VisitBlocks(const std::filesystem::path& file,
+                 const std::function<void(std::string_view)>& visit_block) {
+  std::ifstream stream(file, std::ios::binary);
+  std::string buffer(kBlockBytes, '\0');
+  while (stream) {
+    stream.read(buffer.data(), static_cast<std::streamsize>(buffer.size()));
+    visit_block(std::string_view(buffer).substr(0, stream.gcount()));
+  }
+  if (stream.bad() || !stream.eof()) throw EnvironmentError(std::format("cannot read {}", file.string()));
+}
+
 }  // namespace
 
 std::string ComputeSegmentId(const std::filesystem::path& file) {
-  std::ifstream stream(file, std::ios::binary);
-  std::string buffer(kReadBufferBytes, '\0');
   Sha256 hash;
-  while (stream) {
-    stream.read(buffer.data(), static_cast<std::streamsize>(buffer.size()));
-    hash.Update(std::string_view(buffer).substr(0, stream.gcount()));
-  }
-  if (stream.bad() || !stream.eof()) throw EnvironmentError(std::format("cannot read {}", file.string()));
+  VisitBlocks(file, [&](std::string_view block) { hash.Update(block); });
   return EncodeHex(hash.Finish());
+}
+
+uint64_t ComputeSegmentChecksum(const std::filesystem::path& file) {
+  uint64_t checksum = 0;
+  VisitBlocks(file, [&](std::string_view block) {
+    checksum = XXH3_64bits_withSeed(block.data(), block.size(), checksum);
+  });
+  return checksum;
+}
+
+void CheckSegmentFile(const std::filesystem::path& file, const Segment& segment) {
+  if (segment.checksum != 0 ? ComputeSegmentChecksum(file) != segment.checksum
+                            : ComputeSegmentId(file) != segment.id)
+    throw EnvironmentError(std::format("{} does not match its checksum", file.string()));
 }
 
 SegmentStore::SegmentStore(std::filesystem::path directory, FileSystem& file_system)

@@ -6,11 +6,16 @@
 #include <vector>
 
 #include "common/files.h"
+#include "local/snapshot/snapshot.h"
 
 namespace tercet {
 
 // The ID that the content of `file` has as a segment. Throws EnvironmentError.
 std::string ComputeSegmentId(const std::filesystem::path& file);
+// XXH3 of each block of 256 KiB, seeded with that of the previous one. It is ten times as fast as the ID.
+uint64_t ComputeSegmentChecksum(const std::filesystem::path& file);
+// Throws EnvironmentError unless `file` has the content of `segment`.
+void CheckSegmentFile(const std::filesystem::path& file, const Segment& segment);
 
 // Thread-safe. Every method throws EnvironmentError if the disk fails or `id` is malformed.
 class SegmentStore {

@@ -26,6 +26,7 @@ struct Segment {
   DatesByColumn deleted_dates;
   uint64_t deleted_row_count = 0;
   size_t missing_column_count = 0;  // the table's last columns were added after the file, and are NULL
+  uint64_t checksum = 0;            // ComputeSegmentChecksum; zero in a snapshot of release 0.1.0
 
   bool operator==(const Segment&) const = default;
 };

@@ -206,10 +206,8 @@ void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_to
   Check(files.inputs.size() == description.inputs.size() &&
             files.segments.size() == description.segments.size(),
         "files is not parallel to the task's inputs and segments");
-  for (size_t index = 0; index < files.segments.size(); ++index) {
-    if (ComputeSegmentId(files.segments[index]) != description.segments[index])
-      throw EnvironmentError(std::format("{} does not match its checksum", files.segments[index].string()));
-  }
+  for (size_t index = 0; index < files.segments.size(); ++index)
+    CheckSegmentFile(files.segments[index], state_->sources[task].segments[index]);
   if (std::error_code error; !std::filesystem::create_directories(files.output_directory, error) && error)
     throw EnvironmentError(
         std::format("cannot create {}: {}", files.output_directory.string(), error.message()));

@@ -9,7 +9,7 @@
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Segment, id, row_count, byte_count, deleted_dates,
-                                                deleted_row_count, missing_column_count)
+                                                deleted_row_count, missing_column_count, checksum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ColumnSummary, max_length, value_hashes, range, values,
                                                 magnitude_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Snapshot, table, manifest, buckets, cluster_columns,
