@@ -38,7 +38,8 @@ struct RowLayout {
   std::string owner;
   size_t keys = 0;  // index in BatchPlan::relations
   Shape shape;
-  size_t hashed_key_count = 0;  // if not 0, only this many leading key columns determine the partition
+  size_t hashed_key_count = 0;     // if not 0, only this many leading key columns determine the partition
+  bool has_assumed_bound = false;  // an overflow is an ErrorClass::kBoundExceeded, which no hash seed avoids
 };
 
 // For each row of `layout`: `value`, encoded by `bounds`, of the one row of `relation` that has an equal

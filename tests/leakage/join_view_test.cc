@@ -7,8 +7,9 @@
 namespace tercet {
 namespace {
 
-void ExpectIndependentViews(const std::string& method, const std::string& step, const std::string& sql) {
-  const BatchPlan plan = CompileQueries(Policy::kStrict, {{method, sql}}, kMaxOwnerRowCount,
+void ExpectIndependentViews(const std::string& method, const std::string& step, const std::string& sql,
+                            uint64_t row_bound = kMaxOwnerRowCount) {
+  const BatchPlan plan = CompileQueries(Policy::kStrict, {{method, sql}}, row_bound,
                                         {.recipient = "auditor", .forced_method = method});
   ASSERT_THAT(plan.queries.front().steps, testing::Contains(testing::HasSubstr(step)));
   for (int observer = 0; observer < kPartyCount; ++observer) {
@@ -32,6 +33,10 @@ TEST(JoinViewTest, KnownKeyJoinIsIndependentOfTheData) {
                          "AS family FROM customers) "
                          "SELECT sum(n) FROM members JOIN (SELECT family, count(*) AS n FROM sales JOIN "
                          "members USING (customer_id) GROUP BY ALL HAVING n > 1) USING (family)");
+}
+
+TEST(JoinViewTest, KeyRunsAreIndependentOfTheData) {
+  ExpectIndependentViews("key_runs", "permutations that the owners supply", kRowLevelJoin.sql, 40);
 }
 
 TEST(JoinViewTest, BandJoinIsIndependentOfTheData) {

@@ -35,6 +35,13 @@ class JoinMethodSqlTest : public testing::Test {
     }
   }
 
+  std::vector<std::string> ListSteps(const std::string& sql) const {
+    const QueryPlan plan =
+        CompileBatch(catalog_, {{"query", sql}}, {.recipient = "registry"}).queries.front();
+    EXPECT_EQ(plan.refusal, std::nullopt);
+    return plan.steps;
+  }
+
   // No table part of the data set has more rows.
   void SetRowBounds(uint64_t row_bound) {
     for (auto& [table, manifests] : catalog_.manifests) {
@@ -69,15 +76,60 @@ TEST_F(JoinMethodSqlTest, ExpansionMatchesDuckDb) {
                          "by an expansion");
 }
 
-TEST_F(JoinMethodSqlTest, UnboundedManyToManyJoinNeedsAnExpansionLimit) {
+TEST_F(JoinMethodSqlTest, OnlyAnUnaffordableJoinGetsAnAssumedBound) {
+  const std::string sql = "SELECT sum(cost % dose) FROM visits JOIN prescriptions USING (patient_id)";
+  const auto has_assumption = testing::Contains(HasSubstr("limits.max_join_expansion"));
+  SetRowBounds(4096);
+  EXPECT_THAT(ListSteps(sql), testing::Not(has_assumption));
   SetRowBounds(1'000'000);
-  const auto compile = [&] {
-    const std::string sql = "SELECT sum(cost % dose) FROM visits JOIN prescriptions USING (patient_id)";
-    return CompileBatch(catalog_, {{"query", sql}}, {.recipient = "registry"}).queries.front();
+  EXPECT_THAT(ListSteps(sql), has_assumption);
+}
+
+TEST_F(JoinMethodSqlTest, ManyToManyJoinOfOneOwnerGetsAnAssumedBound) {
+  const auto make_query = [](const std::string& relatives) {
+    return "SELECT sum(cost % a.patient_id) FROM patients a JOIN " + relatives +
+           " JOIN (SELECT patient_id, sum(cost) AS cost FROM visits GROUP BY 1) v ON v.patient_id = "
+           "b.patient_id";
   };
-  EXPECT_THAT(compile().refusal.value_or(""), HasSubstr("limits.max_join_expansion"));
-  catalog_.federation.limits.max_join_expansion = 2;
-  EXPECT_THAT(compile().steps, testing::Contains(HasSubstr("more pairs fail the query")));
+  const auto has_assumption = testing::Contains(HasSubstr("rows at registry can fail the query"));
+  SetRowBounds(1'000'000);
+  EXPECT_THAT(ListSteps(make_query("patients b ON a.parent_id = b.parent_id")), has_assumption);
+  // Each input of the union has one row per `id`.
+  EXPECT_THAT(ListSteps(make_query("(SELECT patient_id AS id, patient_id FROM patients UNION ALL "
+                                   "SELECT patient_id, parent_id FROM patients) b ON a.parent_id = b.id")),
+              testing::Not(has_assumption));
+}
+
+TEST_F(JoinMethodSqlTest, KeyOfAFullJoinKeepsItsIndex) {
+  const std::string totals =
+      "WITH v AS (SELECT patient_id, sum(cost) AS cost FROM visits WHERE days > 1 GROUP BY 1), "
+      "p AS (SELECT patient_id, sum(dose) AS dose FROM prescriptions GROUP BY 1), "
+      "u AS (SELECT patient_id, count(*) AS urgent FROM visits WHERE is_urgent GROUP BY 1) ";
+  const std::string lookup = totals + "SELECT region, count(*), sum(least(cost, dose)) FROM v FULL JOIN p ";
+  const std::vector<std::string> queries = {
+      lookup + "USING (patient_id) LEFT JOIN patients USING (patient_id) GROUP BY 1",
+      lookup +
+          "ON v.patient_id IS NOT DISTINCT FROM p.patient_id "
+          "JOIN patients r ON r.patient_id = coalesce(p.patient_id, v.patient_id) GROUP BY 1",
+      lookup +
+          "ON v.patient_id = p.patient_id AND cost > dose "
+          "FULL JOIN u ON u.patient_id = coalesce(v.patient_id, p.patient_id) "
+          "LEFT JOIN patients r ON r.patient_id = coalesce(v.patient_id, p.patient_id, u.patient_id) GROUP "
+          "BY 1"};
+  ExpectReferenceAnswers(queries, {.partition_rows = 300}, "join on the hybrid key index");
+  for (const std::string& sql : queries)
+    EXPECT_THAT(ListSteps(sql), testing::Not(testing::Contains(HasSubstr("join by")))) << sql;
+  ExpectReferenceAnswers(
+      {lookup +
+       "USING (patient_id) JOIN patients r ON r.patient_id = coalesce(dose::INT, v.patient_id) GROUP BY 1"},
+      {}, "join by");
+}
+
+TEST_F(JoinMethodSqlTest, GroupsThatAPartyKnowsCarryOtherColumns) {
+  ExpectReferenceAnswers(
+      {"SELECT site, parent_id, total, sum(cost) FROM visits JOIN patients USING (patient_id) "
+       "JOIN (SELECT site, sum(days) AS total FROM visits GROUP BY 1) USING (site) GROUP BY ALL"},
+      {.partition_rows = 300}, "from the keys that it knows");
 }
 
 TEST_F(JoinMethodSqlTest, ResultLimitBoundsReleasedPairs) {

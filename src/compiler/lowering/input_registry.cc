@@ -50,8 +50,9 @@ size_t InputRegistry::AddRelation(const RelationSource& source, size_t key_count
 }
 
 size_t InputRegistry::AddLayout(const RowLayout& layout) {
-  return Intern(std::format("layout {} {} {} {} {}", layout.keys, layout.hashed_key_count,
-                            layout.shape.partition_count, layout.shape.row_count, layout.owner),
+  return Intern(std::format("layout {} {} {} {} {} {}", layout.keys, layout.hashed_key_count,
+                            layout.shape.partition_count, layout.shape.row_count, layout.has_assumed_bound,
+                            layout.owner),
                 plan_.layouts, layout);
 }
 

@@ -9,6 +9,7 @@
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
+#include "plan/full_join_key.h"
 #include "plan/plan_rewriting.h"
 #include "plan/tie_dependence.h"
 
@@ -95,6 +96,19 @@ NodeKey SelectInputKey(const PlanPtr& node, const std::vector<KeyColumn>& key, s
   NodeKey input_key{node->inputs[input], {}};
   for (const KeyColumn& column : key) input_key.columns.push_back(column[input]);
   return input_key;
+}
+
+// The key of each input of a full join, if `key` is their COALESCE in a Project above it. Otherwise empty.
+std::vector<NodeKey> SplitCoalescedKey(const NodeKey& key) {
+  if (key.node->GetIf<Project>() == nullptr) return {};
+  const PlanPtr& join = key.node->inputs.front();
+  std::vector<KeyColumn> pairs;
+  for (const ColumnId column : key.columns) {
+    const auto pair = FindCoalescedKey(join, GetDefinitions(key.node).at(column));
+    if (!pair) return {};
+    pairs.emplace_back(pair->begin(), pair->end());
+  }
+  return {SelectInputKey(join, pairs, 0), SelectInputKey(join, pairs, 1)};
 }
 
 class KeyPlanner {
@@ -203,6 +217,8 @@ class KeyPlanner {
     if (const auto* window = key.node->GetIf<Window>();
         window != nullptr && !KeepsIndex(*window, key.columns))
       return false;
+    if (const std::vector<NodeKey> sides = SplitCoalescedKey(key); !sides.empty())
+      return TraceToLocalNodes(sides[0], trace) && TraceToLocalNodes(sides[1], trace);
     const bool needs_all_inputs = key.node->GetIf<Union>() != nullptr;
     for (size_t input = 0; input < CountAlignedInputs(key.node); ++input) {
       const std::optional<std::vector<ColumnId>> columns = TraceToInput(key.node, input, key.columns);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/analysis/assumed_bounds.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_rewriting.h"
 #include "secure/method_choice.h"
@@ -11,8 +12,8 @@ namespace {
 
 // For a lookup of about 100 bits. The second includes the further padding.
 constexpr Cost kExchangedRowCost{.bytes = 300};
-constexpr Cost kRowInRunCost{.bytes = 120};
-constexpr uint64_t kMaxErrorPercent = 50;
+constexpr Cost kRowInRunCost{.bytes = 160};
+constexpr uint64_t kMaxErrorPercent = 100;
 
 ExpressionPtr ApplyOperator(std::string function, ExpressionPtr left, int64_t right) {
   return MakeFunction(std::move(function), {std::move(left), MakeConstant(BigInt(right), kBigintType)},
@@ -77,7 +78,7 @@ KeyRuns LayOutInRuns(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vec
 
 uint64_t CountRuns(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key,
                    const std::string& owner) {
-  const uint64_t row_bound = analyzer.GetRowBound(plan, owner);
+  const uint64_t row_bound = BoundSharedRows(analyzer, plan, owner);
   const uint64_t key_bound =
       std::min(row_bound, analyzer.GetDistinctBound(plan, {key.begin(), key.end()}, owner));
   return key_bound + (row_bound - key_bound) / kMaxRunRows;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "plan/analysis/assumed_bounds.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_rewriting.h"
@@ -169,7 +170,7 @@ KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan) {
 uint64_t CountListedKeys(PlanAnalyzer& analyzer, const PlanPtr& key_list) {
   uint64_t key_count = 0;
   for (const std::string& owner : analyzer.GetProperties(key_list).owners) {
-    key_count = AddBounds(key_count, analyzer.GetRowBound(key_list, owner));
+    key_count = AddBounds(key_count, BoundSharedRows(analyzer, key_list, owner));
   }
   return key_count;
 }

@@ -15,6 +15,7 @@
 #include "compiler/lowering/key_runs.h"
 #include "compiler/lowering/owner_blocks.h"
 #include "compiler/lowering/prefix_indexes.h"
+#include "plan/analysis/assumed_bounds.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_formatter.h"
 #include "secure/composite_grouping.h"
@@ -59,13 +60,19 @@ SecretTable LocalTables::ShareRelation(const PlanPtr& plan) {
 }
 
 std::vector<size_t> LocalTables::AddLayouts(
-    const PlanPtr& key_list, const std::set<std::string>& owners, const Partitioning& partitioning,
+    const PlanPtr& key_list, const PlanPtr& rows, const Partitioning& partitioning,
     const std::function<uint64_t(const std::string&)>& get_key_bound) {
   const Federation& federation = analyzer_.GetCatalog().federation;
   const size_t keys = registry_.AddRelation(key_list, key_list->columns.size());
   std::vector<size_t> layouts;
-  for (const std::string& owner : owners) {
-    const uint64_t key_bound = get_key_bound(owner);
+  for (const std::string& owner : analyzer_.GetPlacement(rows).owners) {
+    const uint64_t row_bound = BoundSharedRows(analyzer_, rows, owner);
+    const bool is_assumed = row_bound < analyzer_.GetRowBound(rows, owner);
+    if (is_assumed && !get_key_bound) {
+      context_.AddStep(fmt::format(
+          "local: more than {} rows at {} can fail the query (limits.max_join_expansion)", row_bound, owner));
+    }
+    const uint64_t key_bound = get_key_bound ? get_key_bound(owner) : row_bound;
     if (key_bound > federation.limits.max_shared_rows) {
       throw UserError(
           fmt::format("{} would share up to {} rows, more than limits.max_shared_rows = {}; aggregate before "
@@ -76,15 +83,15 @@ std::vector<size_t> LocalTables::AddLayouts(
     }
     const auto& [partition_count, prefix] = partitioning;
     const size_t capacity = GetPartitionCapacity(key_bound, partition_count, prefix.max_keys_per_value);
-    layouts.push_back(registry_.AddLayout({owner, keys, {partition_count, capacity}, prefix.column_count}));
+    layouts.push_back(
+        registry_.AddLayout({owner, keys, {partition_count, capacity}, prefix.column_count, is_assumed}));
     layouts_.insert(layouts.back());
   }
   return layouts;
 }
 
 std::vector<size_t> LocalTables::AddIndexLayouts(const PlanPtr& key_list, const Partitioning& partitioning) {
-  return AddLayouts(key_list, analyzer_.GetProperties(key_list).owners, partitioning,
-                    [&](const std::string& owner) { return analyzer_.GetRowBound(key_list, owner); });
+  return AddLayouts(key_list, key_list, partitioning);
 }
 
 LocalTables::SharedKeys LocalTables::ShareKeys(const std::vector<PlanPtr>& key_lists,
@@ -335,9 +342,7 @@ SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
                     {by_join_key->join_key.size(), by_join_key->max_rows_per_key}};
   const OwnerBlockBuilder block_builder(context_, registry_, relation, plan);
   SecretTable table{.is_copartitioned = by_join_key.has_value()};
-  for (const size_t layout :
-       AddLayouts(relation.key_list, analyzer_.GetProperties(plan).owners, partitioning,
-                  [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); })) {
+  for (const size_t layout : AddLayouts(relation.key_list, plan, partitioning)) {
     std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(table.blocks));
   }
   return table;
@@ -345,20 +350,18 @@ SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
 
 SecretTable LocalTables::ShareInRuns(const PlanPtr& plan, const std::vector<ColumnId>& key) {
   const auto [rows, runs, is_run_end] = LayOutInRuns(analyzer_, plan, key);
-  const std::set<std::string>& owners = analyzer_.GetPlacement(plan).owners;
   const size_t partition_count =
       ChoosePartitionCount(CountListedKeys(analyzer_, plan) / kPrefixPartitionFactor, partition_rows_);
   const std::vector<size_t> row_layouts =
-      AddLayouts(rows.key_list, owners, {partition_count, {runs.key.size(), kMaxRunRows}},
-                 [&](const std::string& owner) { return analyzer_.GetRowBound(plan, owner); });
+      AddLayouts(rows.key_list, plan, {partition_count, {runs.key.size(), kMaxRunRows}});
   const std::vector<size_t> run_layouts =
-      AddLayouts(runs.key_list, owners, {partition_count, {runs.key.size()}},
+      AddLayouts(runs.key_list, plan, {partition_count, {runs.key.size()}},
                  [&](const std::string& owner) { return CountRuns(analyzer_, plan, key, owner); });
   const OwnerBlockBuilder row_builder(context_, registry_, rows, plan);
   const OwnerBlockBuilder run_builder(context_, registry_, runs, runs.plan);
   ProgramBuilder& builder = context_.GetBuilder();
   SecretTable table;
-  for (size_t owner = 0; owner < owners.size(); ++owner) {
+  for (size_t owner = 0; owner < row_layouts.size(); ++owner) {
     const size_t layout = row_layouts[owner];
     const Block& row_block = table.blocks.emplace_back(row_builder.BuildBlocks(layout).front());
     const Block run_block = run_builder.BuildBlocks(run_layouts[owner]).front();

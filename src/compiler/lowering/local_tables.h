@@ -50,10 +50,10 @@ class LocalTables {
     Partitioning partitioning;
   };
 
-  // One layout for each owner of `key_list`.
-  std::vector<size_t> AddLayouts(const PlanPtr& key_list, const std::set<std::string>& owners,
+  // One layout for each owner. `key_list` has one key per row of `rows`, or fewer by `get_key_bound`.
+  std::vector<size_t> AddLayouts(const PlanPtr& key_list, const PlanPtr& rows,
                                  const Partitioning& partitioning,
-                                 const std::function<uint64_t(const std::string&)>& get_key_bound);
+                                 const std::function<uint64_t(const std::string&)>& get_key_bound = {});
   std::vector<size_t> AddIndexLayouts(const PlanPtr& key_list, const Partitioning& partitioning);
   SharedKeys ShareKeys(const std::vector<PlanPtr>& key_lists, const Partitioning& partitioning);
   Grouping SortKeys(const SharedKeys& keys, const std::vector<size_t>& layouts);

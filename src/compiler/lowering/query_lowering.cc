@@ -6,6 +6,7 @@
 #include "common/error.h"
 #include "compiler/lowering/compaction_choice.h"
 #include "plan/analysis/dependency_graph.h"
+#include "plan/full_join_key.h"
 #include "plan/public_database.h"
 #include "plan/refusal_context.h"
 #include "secure/operators/aggregate.h"
@@ -81,8 +82,7 @@ const SecretTable& QueryLowering::Lower(const PlanPtr& plan) {
 SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
   if (plan->GetIf<Filter>() != nullptr) return LowerFilter(plan);
   const SecretTable& input = Lower(plan->inputs.front());
-  if (const auto* project = plan->GetIf<Project>())
-    return ProjectTable(context_, input, project->expressions, plan->columns);
+  if (plan->GetIf<Project>() != nullptr) return LowerProject(plan);
   if (plan->GetIf<Join>() != nullptr) return LowerJoin(plan);
   if (plan->GetIf<Aggregate>() != nullptr) {
     return AggregateTable(
@@ -96,6 +96,22 @@ SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
   if (plan->GetIf<Union>() != nullptr) return LowerUnion(plan);
   Check(plan->GetIf<Sort>() != nullptr, "a scan cannot be secret");
   return LowerSort(plan);
+}
+
+SecretTable QueryLowering::LowerProject(const PlanPtr& plan) {
+  const PlanPtr& input = plan->inputs.front();
+  const std::vector<ExpressionPtr>& expressions = plan->GetIf<Project>()->expressions;
+  SecretTable table = ProjectTable(context_, Lower(input), expressions, plan->columns);
+  for (size_t index = 0; index < expressions.size(); ++index) {
+    const auto pair = FindCoalescedKey(input, expressions[index]);
+    for (size_t position = 0; pair && position < table.key_columns.size(); ++position) {
+      const auto is_key = [&](size_t side) {
+        return Lower(input->inputs[side]).key_columns.at(position).contains((*pair)[side]);
+      };
+      if (is_key(0) && is_key(1)) table.key_columns[position].insert(plan->columns[index].id);
+    }
+  }
+  return table;
 }
 
 SecretTable QueryLowering::LowerJoin(const PlanPtr& plan) {

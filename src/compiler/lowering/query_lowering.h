@@ -29,6 +29,7 @@ class QueryLowering {
   // Lowers each node once. The result has at least one block.
   const SecretTable& Lower(const PlanPtr& plan);
   SecretTable LowerSecret(const PlanPtr& plan);
+  SecretTable LowerProject(const PlanPtr& plan);
   SecretTable LowerJoin(const PlanPtr& plan);
   std::optional<SecondaryKey> LowerSecondaryKey(const PlanPtr& plan);
   SecretTable LowerFilter(const PlanPtr& plan);

@@ -15,6 +15,7 @@
 #include "compiler/passes/defer_lookups.h"
 #include "compiler/passes/enumerate_attributes.h"
 #include "compiler/passes/expand_quantiles.h"
+#include "compiler/passes/expose_full_join_keys.h"
 #include "compiler/passes/fetch_columns_late.h"
 #include "compiler/passes/group_by_bucket_numbers.h"
 #include "compiler/passes/hoist_denominators.h"
@@ -145,6 +146,7 @@ constexpr std::array kPasses = {
     Pass{"push_expressions", PushExpressions},
     Pass{"place_real_expressions", PlaceRealExpressions},
     Pass{"defer_filters", DeferFilters, PassKind::kHeuristic},
+    Pass{"expose_full_join_keys", ExposeFullJoinKeys},
     Pass{"reject_null_keys", RejectNullKeys, PassKind::kRequired},
     kPrune,
     Pass{"remove_tie_breakers", RemoveTieBreakers},

@@ -57,7 +57,8 @@ class LayoutAssembler {
       if (keys.size() > layout_.shape.row_count) {
         spdlog::warn("event=partition_overflow key_count={} capacity={}", keys.size(),
                      layout_.shape.row_count);
-        errors.AddError({layout_.keys}, ErrorClass::kPartitionOverflow);
+        errors.AddError({layout_.keys}, layout_.has_assumed_bound ? ErrorClass::kBoundExceeded
+                                                                  : ErrorClass::kPartitionOverflow);
         keys.clear();
       }
       errors.WriteSection(bundles[partition]);

@@ -11,6 +11,9 @@ namespace {
 
 using OwnerName = std::optional<std::string>;
 
+// Larger bounds rarely help, and each one adds a variable to the graph.
+constexpr uint64_t kMaxUnionGroupSize = 32;
+
 uint64_t CountValues(const ValueBounds& bounds, const SqlType& type) {
   const uint64_t null_count = bounds.is_nullable ? 1 : 0;
   if (bounds.domain) return bounds.domain->size() + null_count;
@@ -296,8 +299,7 @@ class DependencyDeriver {
     const auto sum = [&](const OwnerName& owner) {
       uint64_t total = 0;
       for (const PlanPtr& input : plan_->inputs) {
-        ColumnSet columns;
-        for (const size_t index : indexes) columns.insert(input->columns[index].id);
+        const ColumnSet columns = SelectOutputs(input, indexes);
         total = AddBounds(total, indexes.empty() ? analyzer_.GetRowBound(input, owner)
                                                  : analyzer_.GetDistinctBound(input, columns, owner));
       }
@@ -308,6 +310,23 @@ class DependencyDeriver {
     for (const std::string& owner : placement_.owners)
       count.total = AddBounds(count.total, count.by_owner[owner] = sum(owner));
     return count;
+  }
+
+  // A bound on the rows of a union that agree on the outputs `indexes`, unless it is above
+  // kMaxUnionGroupSize.
+  uint64_t SumInputGroupSizes(const Variables& indexes) const {
+    uint64_t total = 0;
+    for (const PlanPtr& input : plan_->inputs) {
+      if (total > kMaxUnionGroupSize) break;
+      total = AddBounds(total, analyzer_.GetGroupSizeBound(input, SelectOutputs(input, indexes)));
+    }
+    return total;
+  }
+
+  static ColumnSet SelectOutputs(const PlanPtr& plan, const Variables& indexes) {
+    ColumnSet columns;
+    for (const size_t index : indexes) columns.insert(plan->columns[index].id);
+    return columns;
   }
 
   void Apply(const Union& /*union_all*/) {
@@ -323,6 +342,8 @@ class DependencyDeriver {
         keys.insert(graph_.declared_keys.emplace_back(key));
     }
     for (Variables key : keys) {
+      if (const uint64_t group_size = SumInputGroupSizes(key); group_size <= kMaxUnionGroupSize)
+        graph_.BoundGroupSize(key, {group_size});
       ValueCount count = SumInputCounts(key);
       if (count.total >= graph_.counts[graph_.row].total) continue;
       if (placement_.placement == Placement::kLocal) key.push_back(graph_.owner);

@@ -68,6 +68,13 @@ Variable DependencyGraph::AddComposite(const Variables& members, ValueCount coun
   return composite;
 }
 
+// A row's rank within its group and its key determine the row.
+void DependencyGraph::BoundGroupSize(Variables key, ValueCount group_size) {
+  key.push_back(AddVariable(std::move(group_size)));
+  AddDependency({row}, {key.back()});
+  AddDependency(std::move(key), {row});
+}
+
 Variables DependencyGraph::GetVariables(const ColumnSet& column_ids) const {
   Variables variables;
   variables.reserve(column_ids.size());

@@ -41,6 +41,8 @@ struct DependencyGraph {
   void AddDependency(Variables determinants, Variables dependents);
   // Adds a variable that is equivalent to the combination of `members`.
   Variable AddComposite(const Variables& members, ValueCount count = {});
+  // States that at most `group_size` rows agree on `key`.
+  void BoundGroupSize(Variables key, ValueCount group_size);
   Variables GetVariables(const ColumnSet& column_ids) const;
 
   // True if rows that agree on `known` agree on `targets`.

@@ -42,11 +42,7 @@ void AddStatistic(const PublishedStatistic& statistic, const VariablesByName& va
   } else if (statistic.kind == SizeKind::kDistinctCount) {
     graph.AddComposite(key, CountByOwner(statistic, graph, {graph.owner}, key, owners));
   } else if (statistic.kind == SizeKind::kMaxGroupSize) {
-    // A row's rank within its group and its key determine the row.
-    const Variable rank = graph.AddVariable(CountByOwner(statistic, graph, key, {graph.row}, owners));
-    key.push_back(rank);
-    graph.AddDependency({graph.row}, {rank});
-    graph.AddDependency(std::move(key), {graph.row});
+    graph.BoundGroupSize(key, CountByOwner(statistic, graph, key, {graph.row}, owners));
   }
 }
 

@@ -114,6 +114,15 @@ AggregateRequest::AggregateRequest(SecureContext& context, const PlanPtr& node, 
     (is_constant ? constant_columns : secret_columns).push_back(column.id);
   }
   CarryDependentColumns(IsKeyed() ? table.key_columns : std::vector<ColumnSet>{});
+  if (IsKeyed() || CountDenseGroups(table.blocks, secret_columns) <= kMaxSplitCount) return;
+  // A party that knows the determining columns groups the rows without a sort.
+  std::map<int, ColumnSet> known_columns;
+  for (const ColumnId column : secret_columns) {
+    if (const std::optional<int> party =
+            FindPartyKnowingColumns(context.GetBuilder(), table.blocks, {column}))
+      known_columns[*party].insert(column);
+  }
+  for (const auto& [party, columns] : known_columns) CarryDependentColumns({columns});
 }
 
 void AggregateRequest::CarryDependentColumns(const std::vector<ColumnSet>& key) {

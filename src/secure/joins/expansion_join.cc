@@ -9,6 +9,7 @@
 #include <format>
 #include <numeric>
 
+#include "plan/analysis/assumed_bounds.h"
 #include "plan/analysis/published_bounds.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -19,10 +20,9 @@
 namespace tercet {
 namespace {
 
-// limits.max_join_expansion, which can fail a query, replaces only a proven bound that is this much higher.
-constexpr uint64_t kMaxProvenBoundRatio = 8;
+// What the join and the operators above it are assumed to send.
+constexpr uint64_t kBytesPerPair = 16000;
 constexpr uint64_t kPairsPerPartition = uint64_t{1} << 20;
-constexpr uint64_t kMinAssumedPairBound = uint64_t{1} << 22;
 
 // Among the rows of one key, a probe row precedes the build rows that it is paired with.
 struct BlockOrder {
@@ -101,9 +101,8 @@ class ExpansionJoin final : public JoinMethod {
       overflow_class_ = ErrorClass::kTooManyRows;
       return;
     }
-    const uint64_t factor = limits.max_join_expansion;
-    const uint64_t assumed_bound = std::max(MultiplyBounds(factor, row_count_), kMinAssumedPairBound);
-    if (factor > 0 && assumed_bound < pair_count_ / kMaxProvenBoundRatio) pair_count_ = assumed_bound;
+    if (pair_count_ > limits.max_bytes / kBytesPerPair)
+      pair_count_ = AssumeJoinBound(limits, pair_count_, row_count_);
   }
 
   bool HasUsableBound() const { return pair_count_ <= kMaxJoinPairs; }

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "secure/method_choice.h"
+#include "secure/operators/row_operators.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -167,7 +168,8 @@ std::optional<Block> MergeAlignedInputs(SecureContext& context, const PlanPtr& n
   context.AddStep("secret: join " + join.method);
   const RowOperations rows = context.GetRows(left.blocks[0].shape);
   Block merged{.shape = rows.GetShape(),
-               .is_valid = rows.Disjoin({left.blocks[0].is_valid, right.blocks[0].is_valid})};
+               .is_valid = rows.Disjoin({left.blocks[0].is_valid, right.blocks[0].is_valid}),
+               .space = left.blocks[0].space};
   for (const SecretTable& input : inputs) {
     for (const auto& [column, value] : input.blocks[0].columns)
       merged.columns[column] = rows.Restrict(value, input.blocks[0].is_valid);
@@ -181,12 +183,11 @@ SecretTable JoinTables(SecureContext& context, const PlanPtr& node, const std::a
                        const JoinOptions& options) {
   const JoinType type = node->GetIf<Join>()->type;
   if (type == JoinType::kFull) {
-    if (std::optional<Block> merged = MergeAlignedInputs(context, node, inputs)) return {.blocks = {*merged}};
-    SecretTable result{.blocks =
-                           JoinByCheapestMethod(context, JoinType::kLeft, node, inputs, {}, {0}).blocks};
-    std::ranges::move(JoinByCheapestMethod(context, JoinType::kFull, node, inputs, {}, {1}).blocks,
-                      std::back_inserter(result.blocks));
-    return result;
+    // Neither side's key columns hold the key in all rows.
+    if (std::optional<Block> merged = MergeAlignedInputs(context, node, inputs))
+      return {{*merged}, inputs[0].index, std::vector<ColumnSet>(inputs[0].key_columns.size())};
+    return UniteTables({JoinByCheapestMethod(context, JoinType::kLeft, node, inputs, {}, {0}),
+                        JoinByCheapestMethod(context, JoinType::kFull, node, inputs, {}, {1})});
   }
   return JoinByCheapestMethod(context, type, node, inputs, options,
                               type == JoinType::kInner ? std::vector<size_t>{0, 1} : std::vector<size_t>{0});
