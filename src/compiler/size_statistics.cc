@@ -57,11 +57,12 @@ Key GetOperatorKey(const PlanPtr& node, size_t input) {
 
 // A floating-point sum depends on the order of its rows.
 bool IsOrderIndependent(const AggregateCall& call) {
-  static const std::set<std::string> kFunctions = {"count_star", "count",     "min",           "max",
-                                                   "bool_and",   "bool_or",   "quantile_disc", "rank",
-                                                   "dense_rank", "rank_dense"};
+  static const std::set<Function> kFunctions = {
+      Function::kCountStar, Function::kCount,        Function::kMin,  Function::kMax,      Function::kBoolAnd,
+      Function::kBoolOr,    Function::kQuantileDisc, Function::kRank, Function::kDenseRank};
   return kFunctions.contains(call.function) ||
-         ((call.function == "sum" || call.function == "avg") && IsExactType(call.arguments.front()->type));
+         ((call.function == Function::kSum || call.function == Function::kAvg) &&
+          IsExactType(call.arguments.front()->type));
 }
 
 class StatisticLister {
@@ -198,8 +199,9 @@ class StatisticLister {
     Key order = window->partitions;
     for (const SortKey& key : window->order) order.push_back(key.expression);
     const bool has_ties = !analyzer_.IsUniquePerOwner(node->inputs.front(), GetPlainColumns(order));
-    static const std::set<std::string> kPositionalFunctions = {"row_number", "ntile",       "lag",
-                                                               "lead",       "first_value", "last_value"};
+    static const std::set<Function> kPositionalFunctions = {Function::kRowNumber,  Function::kNtile,
+                                                            Function::kLag,        Function::kLead,
+                                                            Function::kFirstValue, Function::kLastValue};
     return std::ranges::all_of(window->calls, [&](const WindowCall& call) {
       if (IsOrderIndependent(call.call)) return call.frame.is_range || !has_ties;
       return !has_ties && kPositionalFunctions.contains(call.call.function);

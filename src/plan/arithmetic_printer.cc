@@ -73,7 +73,7 @@ std::string PrintExtendedQuotient(const std::string& sum, const std::string& cou
 }  // namespace
 
 std::string PrintExactArithmetic(const Expression& call, const std::vector<std::string>& arguments) {
-  const bool is_product = call.function == "exact_multiply";
+  const bool is_product = call.function == Function::kExactMultiply;
   int product_scale = 0;
   bool fits_int64 = FitsInt64(call.type) && call.type.scale < kMaxInt64Precision;
   for (const ExpressionPtr& argument : call.arguments) {

@@ -16,9 +16,11 @@ namespace {
 ExpressionPtr OrderOperands(const ExpressionPtr& original) {
   ExpressionPtr expression = MapArguments(original, OrderOperands);
   std::vector<ExpressionPtr> operands =
-      IsCallOf(expression, {"and"}) ? SplitConjunction(expression) : expression->arguments;
-  const bool is_symmetric = IsCallOf(expression, {"=", "<>", "*", "exact_multiply", "is_not_distinct_from"});
-  if (operands.size() < 2 || (!is_symmetric && !IsCallOf(expression, {"and", "or"}))) return expression;
+      IsCallOf(expression, {Function::kAnd}) ? SplitConjunction(expression) : expression->arguments;
+  const bool is_symmetric = IsCallOf(expression, {Function::kEqual, Function::kNotEqual, Function::kMultiply,
+                                                  Function::kExactMultiply, Function::kIsNotDistinctFrom});
+  if (operands.size() < 2 || (!is_symmetric && !IsCallOf(expression, {Function::kAnd, Function::kOr})))
+    return expression;
   std::ranges::stable_sort(operands, {}, [](const ExpressionPtr& operand) {
     const bool can_fail = CanFail(operand);
     return std::tuple(IsConstant(operand), can_fail, can_fail ? "" : GetFingerprint(operand));

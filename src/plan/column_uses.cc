@@ -17,7 +17,7 @@ void AppendUses(const ExpressionPtr& expression, const ColumnUse& use, std::vect
   const std::vector<ExpressionPtr>& arguments = expression->arguments;
   if (std::ranges::count(arguments, ExpressionKind::kConstant, &Expression::kind) + 1 ==
       std::ssize(arguments)) {
-    if ((IsComparison(expression) || IsCallOf(expression, {"in"})) && is_value(arguments.front()))
+    if ((IsComparison(expression) || IsCallOf(expression, {Function::kIn})) && is_value(arguments.front()))
       return uses.push_back({use.source, use.column, expression});
     if (IsComparison(expression) && is_value(arguments.back()))
       return uses.push_back({use.source, use.column, MirrorComparison(expression)});

@@ -53,28 +53,30 @@ DoubleBounds DivideDoubleBounds(const DoubleBounds& dividend, const DoubleBounds
   return ClampExponents(quotient);
 }
 
-DoubleBounds ComputeUnaryBounds(const std::string& function, DoubleBounds bounds) {
-  if (function == "-" || function == "abs") {
-    bounds.may_be_negative = function == "-";
-  } else if (function == "sqrt") {
+DoubleBounds ComputeUnaryBounds(Function function, DoubleBounds bounds) {
+  if (function == Function::kSubtract || function == Function::kAbs) {
+    bounds.may_be_negative = function == Function::kSubtract;
+  } else if (function == Function::kSqrt) {
     bounds.min_exponent >>= 1;
     bounds.max_exponent >>= 1;
     bounds.fraction_width = INT_MAX;
-  } else if (function == "round" || function == "trunc" || function == "floor" || function == "ceil") {
+  } else if (function == Function::kRound || function == Function::kTrunc || function == Function::kFloor ||
+             function == Function::kCeil) {
     bounds.may_be_zero |= bounds.min_exponent < 0;
     bounds.fraction_width = 0;
     bounds.max_exponent = std::max(bounds.max_exponent + 1, 0);
-  } else if (function == "ln" || function == "log" || function == "log10" || function == "log2") {
+  } else if (function == Function::kLn || function == Function::kLog || function == Function::kLog10 ||
+             function == Function::kLog2) {
     // The extremes are log10(1 - 2^-53) and log2(2^-1074).
     bounds = {.min_exponent = -55, .max_exponent = 10, .may_be_nonfinite = bounds.may_be_nonfinite};
-  } else if (function == "exp" && bounds.max_exponent < 8) {
+  } else if (function == Function::kExp && bounds.max_exponent < 8) {
     const int limit = 4 << std::max(bounds.max_exponent, 0);
     bounds = {.min_exponent = -limit,
               .max_exponent = limit,
               .may_be_negative = false,
               .may_be_zero = bounds.may_be_nonfinite,
               .may_be_nonfinite = bounds.may_be_nonfinite};
-  } else if (function != "+") {
+  } else if (function != Function::kAdd) {
     return {};
   }
   return ClampExponents(bounds);
@@ -129,13 +131,14 @@ DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& rig
           .fraction_width = std::max(left.fraction_width, right.fraction_width)};
 }
 
-DoubleBounds ComputeDoubleBounds(const std::string& function, const std::vector<DoubleBounds>& arguments) {
+DoubleBounds ComputeDoubleBounds(Function function, const std::vector<DoubleBounds>& arguments) {
   if (arguments.size() == 1) return ComputeUnaryBounds(function, arguments[0]);
   if (arguments.size() != 2) return {};
-  if (function == "+" || function == "-")
+  if (function == Function::kAdd || function == Function::kSubtract)
     return AddDoubleBounds(arguments[0], ComputeUnaryBounds(function, arguments[1]));
-  if (function == "*") return MultiplyDoubleBounds(arguments[0], arguments[1]);
-  if (function == "/" || function == "//") return DivideDoubleBounds(arguments[0], arguments[1]);
+  if (function == Function::kMultiply) return MultiplyDoubleBounds(arguments[0], arguments[1]);
+  if (function == Function::kDivide || function == Function::kIntegerDivide)
+    return DivideDoubleBounds(arguments[0], arguments[1]);
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/big_int.h"
+#include "plan/function.h"
 
 namespace tercet {
 
@@ -37,7 +38,7 @@ DoubleBounds GetCastBounds(const Range& range, int scale);
 DoubleBounds GetFixedPointBounds(const Range& range, int fraction_width);
 DoubleBounds UniteDoubleBounds(const DoubleBounds& left, const DoubleBounds& right);
 // Of the SQL `function` of DOUBLE `arguments`. The default for an unknown function.
-DoubleBounds ComputeDoubleBounds(const std::string& function, const std::vector<DoubleBounds>& arguments);
+DoubleBounds ComputeDoubleBounds(Function function, const std::vector<DoubleBounds>& arguments);
 // Of a sum of 1 to `row_count` values, in any order.
 DoubleBounds GetDoubleSumBounds(const DoubleBounds& summand, const BigInt& row_count);
 

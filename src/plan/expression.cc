@@ -49,25 +49,26 @@ ExpressionPtr MakeCase(std::vector<ExpressionPtr> arguments) {
   return Share({.kind = ExpressionKind::kCase, .type = std::move(type), .arguments = std::move(arguments)});
 }
 
-ExpressionPtr MakeFunction(std::string function, std::vector<ExpressionPtr> arguments, SqlType type) {
+ExpressionPtr MakeFunction(Function function, std::vector<ExpressionPtr> arguments, SqlType type) {
   return Share({.kind = ExpressionKind::kFunction,
                 .type = std::move(type),
-                .function = std::move(function),
+                .function = function,
                 .arguments = std::move(arguments)});
 }
 
-ExpressionPtr MakePredicate(std::string function, std::vector<ExpressionPtr> arguments) {
-  return MakeFunction(std::move(function), std::move(arguments), kBooleanType);
+ExpressionPtr MakePredicate(Function function, std::vector<ExpressionPtr> arguments) {
+  return MakeFunction(function, std::move(arguments), kBooleanType);
 }
 
 ExpressionPtr MakeConjunction(std::vector<ExpressionPtr> conjuncts) {
   if (conjuncts.empty()) return MakeBoolean(true);
-  return conjuncts.size() == 1 ? conjuncts.front() : MakePredicate("and", std::move(conjuncts));
+  return conjuncts.size() == 1 ? conjuncts.front() : MakePredicate(Function::kAnd, std::move(conjuncts));
 }
 
 std::vector<ExpressionPtr> SplitConjunction(const ExpressionPtr& predicate) {
   if (predicate->kind == ExpressionKind::kConstant && predicate->value == SqlValue(BigInt(1))) return {};
-  if (predicate->kind != ExpressionKind::kFunction || predicate->function != "and") return {predicate};
+  if (predicate->kind != ExpressionKind::kFunction || predicate->function != Function::kAnd)
+    return {predicate};
   std::vector<ExpressionPtr> conjuncts;
   for (const ExpressionPtr& argument : predicate->arguments) {
     std::ranges::copy(SplitConjunction(argument), std::back_inserter(conjuncts));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/sql_type.h"
+#include "plan/function.h"
 
 namespace tercet {
 
@@ -19,7 +20,7 @@ using ColumnSet = std::set<ColumnId>;
 enum class ExpressionKind {
   kColumn,
   kConstant,
-  kCast,  // one argument; `function` is "try" for TRY_CAST
+  kCast,  // one argument; `function` is kTry for TRY_CAST
   kCase,  // condition, result, condition, result, ..., else
   kFunction,
 };
@@ -27,22 +28,13 @@ enum class ExpressionKind {
 struct Expression;
 using ExpressionPtr = std::shared_ptr<const Expression>;
 
-// `function` is a DuckDB scalar function or operator ("+", "round"), or one of:
-//   and, or (any number of arguments), not, =, <>, <, <=, >, >=, is_distinct_from, is_not_distinct_from,
-//   is_null, is_not_null, coalesce, in (value, then the list)
-//   exact_add, exact_multiply: on the unscaled integers of exact types, whatever their precision
-//   to_fixed_point(x, f, w): the DOUBLE x times 2^f, which is an integer of w bits and a sign; shares only
-//   from_fixed_point(n, f): the DOUBLE nearest to n / 2^f; shares only
-//   quantile_list: the list of its arguments, or NULL if they are
-//   try: NULL where its argument raises an error; cleartext only
-//   average(sum, count, NULL of AVG's argument type): AVG's final step, rounded as DuckDB rounds it
 // Arguments have the types that DuckDB's binder gave them: every implicit cast is explicit.
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;
   SqlType type;
   ColumnId column = 0;
   SqlValue value;
-  std::string function;
+  Function function = Function::kNone;
   std::vector<ExpressionPtr> arguments;
 };
 
@@ -52,9 +44,9 @@ ExpressionPtr MakeBoolean(bool value);
 // Returns `argument` if it already has `type`.
 ExpressionPtr MakeCast(ExpressionPtr argument, SqlType type);
 ExpressionPtr MakeCase(std::vector<ExpressionPtr> arguments);
-ExpressionPtr MakeFunction(std::string function, std::vector<ExpressionPtr> arguments, SqlType type);
+ExpressionPtr MakeFunction(Function function, std::vector<ExpressionPtr> arguments, SqlType type);
 // A function of type BOOLEAN.
-ExpressionPtr MakePredicate(std::string function, std::vector<ExpressionPtr> arguments);
+ExpressionPtr MakePredicate(Function function, std::vector<ExpressionPtr> arguments);
 // TRUE for no conjuncts.
 ExpressionPtr MakeConjunction(std::vector<ExpressionPtr> conjuncts);
 

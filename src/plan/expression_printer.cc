@@ -19,29 +19,28 @@ std::string PrintCase(const std::vector<std::string>& arguments) {
 }
 
 // The predicates that SQL spells with keywords or symbols.
-std::optional<std::string> PrintPredicate(const std::string& function,
-                                          const std::vector<std::string>& arguments) {
-  static const std::map<std::string, std::string> kInfixOperators = {
-      {"and", " AND "},
-      {"or", " OR "},
-      {"=", " = "},
-      {"<>", " <> "},
-      {"<", " < "},
-      {"<=", " <= "},
-      {">", " > "},
-      {">=", " >= "},
-      {"is_distinct_from", " IS DISTINCT FROM "},
-      {"is_not_distinct_from", " IS NOT DISTINCT FROM "}};
-  if (arguments.empty() && function == "and") return "TRUE";
-  if (arguments.empty() && function == "or") return "FALSE";
+std::optional<std::string> PrintPredicate(Function function, const std::vector<std::string>& arguments) {
+  static const std::map<Function, std::string> kInfixOperators = {
+      {Function::kAnd, " AND "},
+      {Function::kOr, " OR "},
+      {Function::kEqual, " = "},
+      {Function::kNotEqual, " <> "},
+      {Function::kLess, " < "},
+      {Function::kLessEqual, " <= "},
+      {Function::kGreater, " > "},
+      {Function::kGreaterEqual, " >= "},
+      {Function::kIsDistinctFrom, " IS DISTINCT FROM "},
+      {Function::kIsNotDistinctFrom, " IS NOT DISTINCT FROM "}};
+  if (arguments.empty() && function == Function::kAnd) return "TRUE";
+  if (arguments.empty() && function == Function::kOr) return "FALSE";
   if (const auto infix = kInfixOperators.find(function); infix != kInfixOperators.end()) {
     return fmt::format("({})", fmt::join(arguments, infix->second));
   }
-  if (function == "not") return std::format("(NOT {})", arguments.at(0));
+  if (function == Function::kNot) return std::format("(NOT {})", arguments.at(0));
 
-  if (function == "is_null") return std::format("({} IS NULL)", arguments.at(0));
-  if (function == "is_not_null") return std::format("({} IS NOT NULL)", arguments.at(0));
-  if (function != "in") return std::nullopt;
+  if (function == Function::kIsNull) return std::format("({} IS NULL)", arguments.at(0));
+  if (function == Function::kIsNotNull) return std::format("({} IS NOT NULL)", arguments.at(0));
+  if (function != Function::kIn) return std::nullopt;
   return fmt::format("({} IN ({}))", arguments.at(0),
                      fmt::join(arguments.begin() + 1, arguments.end(), ", "));
 }
@@ -58,10 +57,10 @@ std::string PrintSlice(const Expression& call, std::vector<std::string> argument
 // DuckDB 1.5.1 crashes if an argument of a COALESCE under TRY raises an error.
 ExpressionPtr ExpandCoalesce(const ExpressionPtr& original) {
   ExpressionPtr expression = MapArguments(original, ExpandCoalesce);
-  if (!IsCallOf(expression, {"coalesce"})) return expression;
+  if (!IsCallOf(expression, {Function::kCoalesce})) return expression;
   std::vector<ExpressionPtr> branches;
   for (const ExpressionPtr& argument : expression->arguments) {
-    branches.push_back(MakePredicate("is_not_null", {argument}));
+    branches.push_back(MakePredicate(Function::kIsNotNull, {argument}));
     branches.push_back(argument);
   }
   branches.push_back(MakeConstant({}, expression->type));
@@ -72,24 +71,25 @@ std::string PrintFunction(const Expression& call, const std::vector<std::string>
   // The lambda hides the argument from DuckDB's common subexpression elimination, which would move it out of
   // TRY. It also copies the selected rows: inside a CASE branch, the TRY of DuckDB 1.5.1 returns values of
   // other rows.
-  if (call.function == "try")
+  if (call.function == Function::kTry)
     return std::format("list_transform([0], lambda unused: TRY({}))[1]",
-                       ContainsCallOf(call.arguments.at(0), "coalesce")
+                       ContainsCallOf(call.arguments.at(0), Function::kCoalesce)
                            ? PrintExpression(ExpandCoalesce(call.arguments[0]))
                            : arguments.at(0));
   if (std::optional<std::string> predicate = PrintPredicate(call.function, arguments)) return *predicate;
   std::string text;
-  if (call.function == "exact_add" || call.function == "exact_multiply") {
+  if (call.function == Function::kExactAdd || call.function == Function::kExactMultiply) {
     text = PrintExactArithmetic(call, arguments);
-  } else if (call.function == "quantile_list") {
+  } else if (call.function == Function::kQuantileList) {
     text = fmt::format("CASE WHEN {} IS NOT NULL THEN [{}] END", arguments.at(0), fmt::join(arguments, ", "));
-  } else if (call.function == "array_slice") {
+  } else if (call.function == Function::kArraySlice) {
     text = PrintSlice(call, arguments);
-  } else if (call.function == "average") {
+  } else if (call.function == Function::kFinishAverage) {
     text = PrintAverage(call, arguments);
   } else {
     // DuckDB's operators are functions too, but COALESCE is only a keyword.
-    const std::string name = call.function == "coalesce" ? "COALESCE" : QuoteIdentifier(call.function);
+    const std::string name =
+        call.function == Function::kCoalesce ? "COALESCE" : QuoteIdentifier(GetFunctionName(call.function));
     text = fmt::format("{}({})", name, fmt::join(arguments, ", "));
   }
   return std::format("CAST({} AS {})", text, call.type.name);
@@ -108,8 +108,8 @@ std::string PrintExpression(const ExpressionPtr& expression) {
     case ExpressionKind::kConstant:
       return FormatLiteral(expression->value, expression->type);
     case ExpressionKind::kCast:
-      return std::format("{}({} AS {})", expression->function == "try" ? "TRY_CAST" : "CAST", arguments.at(0),
-                         expression->type.name);
+      return std::format("{}({} AS {})", GetFunctionName(expression->function) == "try" ? "TRY_CAST" : "CAST",
+                         arguments.at(0), expression->type.name);
     case ExpressionKind::kCase:
       return PrintCase(arguments);
     case ExpressionKind::kFunction:

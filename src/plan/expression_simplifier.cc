@@ -8,8 +8,8 @@
 namespace tercet {
 namespace {
 
-ExpressionPtr MakeSimplified(std::string function, std::vector<ExpressionPtr> arguments) {
-  return SimplifyOperation(MakePredicate(std::move(function), std::move(arguments)));
+ExpressionPtr MakeSimplified(Function function, std::vector<ExpressionPtr> arguments) {
+  return SimplifyOperation(MakePredicate(function, std::move(arguments)));
 }
 
 bool Contains(const std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {
@@ -37,12 +37,12 @@ ExpressionPtr FactorDisjunction(const std::vector<ExpressionPtr>& disjuncts) {
     std::erase_if(conjuncts, [&](const ExpressionPtr& term) { return Contains(common, term); });
     remainders.push_back(MakeConjunction(std::move(conjuncts)));
   }
-  common.push_back(MakeSimplified("or", std::move(remainders)));
-  return MakeSimplified("and", std::move(common));
+  common.push_back(MakeSimplified(Function::kOr, std::move(remainders)));
+  return MakeSimplified(Function::kAnd, std::move(common));
 }
 
 ExpressionPtr SimplifyConnective(const ExpressionPtr& expression) {
-  const int identity = expression->function == "and" ? 1 : 0;
+  const int identity = expression->function == Function::kAnd ? 1 : 0;
   std::vector<ExpressionPtr> terms;
   for (const ExpressionPtr& argument : expression->arguments) {
     if (IsConstant(argument, 1 - identity)) return argument;
@@ -59,27 +59,19 @@ ExpressionPtr SimplifyConnective(const ExpressionPtr& expression) {
 }
 
 ExpressionPtr SimplifyNot(const ExpressionPtr& expression) {
-  static const std::map<std::string, std::string> kNegations = {{"=", "<>"},
-                                                                {"<>", "="},
-                                                                {"<", ">="},
-                                                                {">=", "<"},
-                                                                {">", "<="},
-                                                                {"<=", ">"},
-                                                                {"is_null", "is_not_null"},
-                                                                {"is_not_null", "is_null"},
-                                                                {"is_distinct_from", "is_not_distinct_from"},
-                                                                {"is_not_distinct_from", "is_distinct_from"}};
   const ExpressionPtr& operand = expression->arguments.front();
   if (IsConstant(operand)) return MakeBoolean(IsConstant(operand, 0));
   if (operand->kind != ExpressionKind::kFunction) return expression;
-  if (operand->function == "not") return operand->arguments.front();
-  if (IsCallOf(operand, {"and", "or"})) {
+  if (operand->function == Function::kNot) return operand->arguments.front();
+  if (IsCallOf(operand, {Function::kAnd, Function::kOr})) {
     std::vector<ExpressionPtr> terms;
-    for (const ExpressionPtr& term : operand->arguments) terms.push_back(MakeSimplified("not", {term}));
-    return MakeSimplified(operand->function == "and" ? "or" : "and", std::move(terms));
+    for (const ExpressionPtr& term : operand->arguments)
+      terms.push_back(MakeSimplified(Function::kNot, {term}));
+    return MakeSimplified(operand->function == Function::kAnd ? Function::kOr : Function::kAnd,
+                          std::move(terms));
   }
-  const auto negation = kNegations.find(operand->function);
-  return negation == kNegations.end() ? expression : MakeSimplified(negation->second, operand->arguments);
+  const Function negation = GetDefinition(operand->function).relations.negation;
+  return negation == Function::kNone ? expression : MakeSimplified(negation, operand->arguments);
 }
 
 ExpressionPtr SimplifyComparison(const ExpressionPtr& expression) {
@@ -87,12 +79,10 @@ ExpressionPtr SimplifyComparison(const ExpressionPtr& expression) {
   const ExpressionPtr& right = expression->arguments[1];
   if (IsConstant(left) && !IsConstant(right)) return MirrorComparison(expression);
   if (!IsComparableConstant(left) || left->type != right->type) return expression;
-  const std::string& function = expression->function;
-  if (left->value == right->value) {
-    return MakeBoolean(IsCallOf(expression, {"=", "<=", ">=", "is_not_distinct_from"}));
-  }
-  if (IsCallOf(expression, {"<>", "is_distinct_from"})) return MakeBoolean(true);
-  return MakeBoolean(function.front() == (left->value < right->value ? '<' : '>'));
+  const Function function = expression->function;
+  if (left->value == right->value) return MakeBoolean(HasProperty(function, FunctionProperty::kHoldsIfEqual));
+  return MakeBoolean(HasProperty(function, left->value < right->value ? FunctionProperty::kHoldsIfLess
+                                                                      : FunctionProperty::kHoldsIfGreater));
 }
 
 ExpressionPtr SimplifyIn(const ExpressionPtr& expression) {
@@ -101,14 +91,14 @@ ExpressionPtr SimplifyIn(const ExpressionPtr& expression) {
   if (arguments.size() > 2 && !std::ranges::all_of(arguments, IsComparableConstant)) return expression;
   std::vector<ExpressionPtr> equalities;
   for (size_t index = 1; index < arguments.size(); ++index) {
-    equalities.push_back(MakeSimplified("=", {arguments.front(), arguments[index]}));
+    equalities.push_back(MakeSimplified(Function::kEqual, {arguments.front(), arguments[index]}));
   }
-  return MakeSimplified("or", std::move(equalities));
+  return MakeSimplified(Function::kOr, std::move(equalities));
 }
 
 ExpressionPtr SimplifyNullTest(const ExpressionPtr& expression) {
   const ExpressionPtr& operand = expression->arguments.front();
-  const bool is_null_test = expression->function == "is_null";
+  const bool is_null_test = expression->function == Function::kIsNull;
   if (IsConstant(operand)) return MakeBoolean(IsNull(operand->value) == is_null_test);
   if (CanFail(operand)) return expression;
   const auto test = [&](const ExpressionPtr& value) { return MakeSimplified(expression->function, {value}); };
@@ -120,7 +110,7 @@ ExpressionPtr SimplifyNullTest(const ExpressionPtr& expression) {
   }
   if (!PropagatesNull(operand) || !PreservesNotNull(operand)) return expression;
   std::ranges::transform(arguments, arguments.begin(), test);
-  return MakeSimplified(is_null_test ? "or" : "and", std::move(arguments));
+  return MakeSimplified(is_null_test ? Function::kOr : Function::kAnd, std::move(arguments));
 }
 
 ExpressionPtr SimplifyCase(const ExpressionPtr& expression) {
@@ -133,9 +123,10 @@ ExpressionPtr SimplifyCase(const ExpressionPtr& expression) {
   const ExpressionPtr& fallback = arguments[std::min(index + 1, arguments.size() - 1)];
   while (!kept.empty() && AreEqual(kept.back(), fallback)) kept.resize(kept.size() - 2);
   if (kept.empty()) return fallback;
-  if (kept.size() == 2 && expression->type == kBooleanType && IsCallOf(kept[0], {"is_null", "is_not_null"})) {
+  if (kept.size() == 2 && expression->type == kBooleanType &&
+      IsCallOf(kept[0], {Function::kIsNull, Function::kIsNotNull})) {
     if (IsConstant(kept[1], 1) && IsConstant(fallback, 0)) return kept[0];
-    if (IsConstant(kept[1], 0) && IsConstant(fallback, 1)) return MakeSimplified("not", {kept[0]});
+    if (IsConstant(kept[1], 0) && IsConstant(fallback, 1)) return MakeSimplified(Function::kNot, {kept[0]});
   }
   kept.push_back(fallback);
   return ReplaceArguments(expression, std::move(kept));
@@ -168,14 +159,14 @@ ExpressionPtr SimplifyCast(const ExpressionPtr& expression) {
 ExpressionPtr SimplifyListElement(const ExpressionPtr& expression) {
   const ExpressionPtr& list = expression->arguments.front();
   const auto* position = std::get_if<BigInt>(&expression->arguments.back()->value);
-  const bool is_known = IsCallOf(list, {"list_value", "quantile_list"}) && position != nullptr &&
-                        *position >= 1 && *position <= list->arguments.size();
+  const bool is_known = IsCallOf(list, {Function::kListValue, Function::kQuantileList}) &&
+                        position != nullptr && *position >= 1 && *position <= list->arguments.size();
   return is_known ? MakeCast(list->arguments[position->get_ui() - 1], expression->type) : expression;
 }
 
 // Removes an identity element, unless the operation also changes the type in a way that no safe cast does.
 ExpressionPtr SimplifyExactOperation(const ExpressionPtr& expression) {
-  const int identity = expression->function == "exact_multiply" ? 1 : 0;
+  const int identity = expression->function == Function::kExactMultiply ? 1 : 0;
   for (const size_t index : {0, 1}) {
     const ExpressionPtr& operand = expression->arguments[index];
     if (!IsConstant(expression->arguments[1 - index], identity) ||
@@ -197,14 +188,17 @@ ExpressionPtr SimplifyOperation(const ExpressionPtr& expression) {
   }
   if (expression->kind == ExpressionKind::kCase) return SimplifyCase(expression);
   if (expression->kind == ExpressionKind::kCast) return SimplifyCast(expression);
-  if (IsCallOf(expression, {"and", "or"})) return SimplifyConnective(expression);
-  if (IsCallOf(expression, {"exact_add", "exact_multiply"})) return SimplifyExactOperation(expression);
-  if (IsCallOf(expression, {"array_extract", "list_extract"})) return SimplifyListElement(expression);
-  if (IsCallOf(expression, {"not"})) return SimplifyNot(expression);
-  if (IsCallOf(expression, {"in"})) return SimplifyIn(expression);
-  if (IsCallOf(expression, {"is_null", "is_not_null"})) return SimplifyNullTest(expression);
-  if (IsCallOf(expression, {"coalesce"})) return SimplifyCoalesce(expression);
-  if (IsComparison(expression) || IsCallOf(expression, {"is_distinct_from", "is_not_distinct_from"})) {
+  if (IsCallOf(expression, {Function::kAnd, Function::kOr})) return SimplifyConnective(expression);
+  if (IsCallOf(expression, {Function::kExactAdd, Function::kExactMultiply}))
+    return SimplifyExactOperation(expression);
+  if (IsCallOf(expression, {Function::kArrayExtract, Function::kListExtract}))
+    return SimplifyListElement(expression);
+  if (IsCallOf(expression, {Function::kNot})) return SimplifyNot(expression);
+  if (IsCallOf(expression, {Function::kIn})) return SimplifyIn(expression);
+  if (IsCallOf(expression, {Function::kIsNull, Function::kIsNotNull})) return SimplifyNullTest(expression);
+  if (IsCallOf(expression, {Function::kCoalesce})) return SimplifyCoalesce(expression);
+  if (IsComparison(expression) ||
+      IsCallOf(expression, {Function::kIsDistinctFrom, Function::kIsNotDistinctFrom})) {
     return SimplifyComparison(expression);
   }
   return expression;
@@ -222,8 +216,8 @@ ExpressionPtr SubstituteNulls(const ExpressionPtr& expression, const ColumnSet& 
 
 bool RejectsNulls(const ExpressionPtr& predicate, const ColumnSet& columns) {
   const auto rejects = [&](const ExpressionPtr& term) { return RejectsNulls(term, columns); };
-  if (IsCallOf(predicate, {"and"})) return std::ranges::any_of(predicate->arguments, rejects);
-  if (IsCallOf(predicate, {"or"})) return std::ranges::all_of(predicate->arguments, rejects);
+  if (IsCallOf(predicate, {Function::kAnd})) return std::ranges::any_of(predicate->arguments, rejects);
+  if (IsCallOf(predicate, {Function::kOr})) return std::ranges::all_of(predicate->arguments, rejects);
   const ExpressionPtr result = SubstituteNulls(predicate, columns);
   return IsConstant(result) && !IsConstant(result, 1);
 }

@@ -1,74 +1,21 @@
 #include "plan/expression_traits.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
 
 namespace tercet {
 namespace {
 
 constexpr size_t kMaxRelocatedOperationCount = 200;
 
-using NameSet = std::set<std::string_view>;
-
-// NULL exactly if an argument is NULL, and no error but overflow.
-const NameSet kTotalFunctions = {"=",         "<>",         "<",           "<=",
-                                 ">",         ">=",         "not",         "+",
-                                 "-",         "*",          "exact_add",   "exact_multiply",
-                                 "abs",       "sign",       "ceil",        "ceiling",
-                                 "floor",     "round",      "trunc",       "&",
-                                 "|",         "xor",        "~",           "||",
-                                 "lower",     "upper",      "lcase",       "ucase",
-                                 "length",    "strlen",     "left",        "right",
-                                 "substr",    "substring",  "trim",        "ltrim",
-                                 "rtrim",     "replace",    "reverse",     "contains",
-                                 "prefix",    "suffix",     "starts_with", "ends_with",
-                                 "strpos",    "instr",      "position",    "~~",
-                                 "!~~",       "~~*",        "!~~*",        "md5",
-                                 "sha1",      "sha256",     "translate",   "strip_accents",
-                                 "bit_count", "bit_length", "ascii",       "unicode",
-                                 "isnan",     "isinf",      "isfinite",    "levenshtein"};
-
-// NULL if an argument is NULL and for some other arguments (a zero divisor, an infinite date), and no error
-// that depends on the row but overflow.
-const NameSet kPartialFunctions = {
-    "/",         "//",         "%",         "mod",      "date_part", "datepart", "date_trunc",
-    "datetrunc", "date_diff",  "datediff",  "year",     "quarter",   "month",    "week",
-    "day",       "dayofmonth", "dayofweek", "isodow",   "dayofyear", "hour",     "minute",
-    "second",    "last_day",   "monthname", "dayname",  "strftime",  "pow",      "power",
-    "exp",       "cbrt",       "atan",      "atan2",    "isoyear",   "yearweek", "decade",
-    "century",   "millennium", "epoch",     "epoch_us", "date_sub",  "age",      "normalized_interval",
-    "try"};
-
-// No error, and their own treatment of NULL.
-const NameSet kNullAwareFunctions = {"and",
-                                     "or",
-                                     "in",
-                                     "coalesce",
-                                     "greatest",
-                                     "least",
-                                     "concat",
-                                     "is_null",
-                                     "is_not_null",
-                                     "is_distinct_from",
-                                     "is_not_distinct_from",
-                                     "average",
-                                     "list_value",
-                                     "quantile_list",
-                                     "concat_ws"};
-
 bool IsNumber(const SqlType& type) {
   return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
-}
-
-bool IsCallIn(const ExpressionPtr& expression, const NameSet& functions) {
-  return expression->kind == ExpressionKind::kFunction && functions.contains(expression->function);
 }
 
 bool CanCastFail(const ExpressionPtr& cast) {
   const SqlType& source = cast->arguments.front()->type;
   const SqlType& target = cast->type;
-  if (cast->function == "try" || IsLosslessCast(cast) || target.kind == TypeKind::kVarchar) return false;
+  if (cast->function == Function::kTry || IsLosslessCast(cast) || target.kind == TypeKind::kVarchar)
+    return false;
   if (source.kind == TypeKind::kBoolean) return target.kind != TypeKind::kInteger && target != kDoubleType;
   if (IsNumber(source) && IsNumber(target)) {
     // Rounding to a lower scale adds at most one unit.
@@ -107,12 +54,16 @@ bool IsNullConstant(const ExpressionPtr& expression) {
   return IsConstant(expression) && IsNull(expression->value);
 }
 
-bool IsCallOf(const ExpressionPtr& expression, std::initializer_list<std::string_view> functions) {
+bool IsCallOf(const ExpressionPtr& expression, std::initializer_list<Function> functions) {
   return expression->kind == ExpressionKind::kFunction &&
          std::ranges::find(functions, expression->function) != functions.end();
 }
 
-bool ContainsCallOf(const ExpressionPtr& expression, std::string_view function) {
+bool IsCallWith(const ExpressionPtr& expression, FunctionProperty properties) {
+  return expression->kind == ExpressionKind::kFunction && HasProperty(expression->function, properties);
+}
+
+bool ContainsCallOf(const ExpressionPtr& expression, Function function) {
   return IsCallOf(expression, {function}) ||
          std::ranges::any_of(expression->arguments, [&](const ExpressionPtr& argument) {
            return ContainsCallOf(argument, function);
@@ -126,35 +77,37 @@ bool ReadsOnly(const ExpressionPtr& expression, const ColumnSet& columns) {
 }
 
 bool IsComparison(const ExpressionPtr& expression) {
-  return IsCallOf(expression, {"=", "<>", "<", "<=", ">", ">="});
+  return IsCallOf(expression, {Function::kEqual, Function::kNotEqual, Function::kLess, Function::kLessEqual,
+                               Function::kGreater, Function::kGreaterEqual});
 }
 
 bool IsOrderComparison(const ExpressionPtr& expression) {
-  return IsCallOf(expression, {"<", "<=", ">", ">="});
+  return IsCallOf(expression,
+                  {Function::kLess, Function::kLessEqual, Function::kGreater, Function::kGreaterEqual});
 }
 
 ExpressionPtr MirrorComparison(const ExpressionPtr& expression) {
-  static const std::map<std::string, std::string> kMirrors = {
-      {"<", ">"}, {">", "<"}, {"<=", ">="}, {">=", "<="}};
-  const auto mirror = kMirrors.find(expression->function);
-  return MakePredicate(mirror == kMirrors.end() ? expression->function : mirror->second,
+  const Function mirror = GetDefinition(expression->function).relations.mirror;
+  return MakePredicate(mirror == Function::kNone ? expression->function : mirror,
                        {expression->arguments[1], expression->arguments[0]});
 }
 
 bool PropagatesNull(const ExpressionPtr& expression) {
-  return expression->kind == ExpressionKind::kCast || IsCallIn(expression, kTotalFunctions) ||
-         IsCallIn(expression, kPartialFunctions);
+  return expression->kind == ExpressionKind::kCast ||
+         IsCallWith(expression, FunctionProperty::kPropagatesNull);
 }
 
 bool PreservesNotNull(const ExpressionPtr& expression) {
-  if (expression->kind == ExpressionKind::kCast) return expression->function != "try";
+  if (expression->kind == ExpressionKind::kCast) return expression->function != Function::kTry;
   // A DOUBLE divided by zero is infinite or NaN.
-  if (expression->type == kDoubleType && IsCallOf(expression, {"/", "pow", "exp"})) return true;
-  return IsCallIn(expression, kTotalFunctions) || IsCallOf(expression, {"and", "or", "in"});
+  if (expression->type == kDoubleType &&
+      IsCallOf(expression, {Function::kDivide, Function::kPow, Function::kExp}))
+    return true;
+  return IsCallWith(expression, FunctionProperty::kPreservesNotNull);
 }
 
 bool IsLosslessCast(const ExpressionPtr& expression) {
-  if (expression->kind != ExpressionKind::kCast || expression->function == "try") return false;
+  if (expression->kind != ExpressionKind::kCast || expression->function == Function::kTry) return false;
   const SqlType& source = expression->arguments.front()->type;
   const SqlType& target = expression->type;
   if (!IsNumber(source) || !IsNumber(target) || target.scale < source.scale) return false;
@@ -168,16 +121,16 @@ ExpressionPtr StripLosslessCasts(ExpressionPtr expression) {
 }
 
 bool CanFail(const ExpressionPtr& expression) {
-  if (IsCallOf(expression, {"try"})) return false;
+  if (IsCallOf(expression, {Function::kTry})) return false;
   if (std::ranges::any_of(expression->arguments, CanFail)) return true;
   if (expression->kind == ExpressionKind::kCast) return CanCastFail(expression);
-  return expression->kind == ExpressionKind::kFunction && !PropagatesNull(expression) &&
-         !IsCallIn(expression, kNullAwareFunctions);
+  return expression->kind == ExpressionKind::kFunction &&
+         !HasProperty(expression->function, FunctionProperty::kCannotFail);
 }
 
 bool CanRelocate(const ExpressionPtr& expression) {
   return CountOperations(expression) <= kMaxRelocatedOperationCount && !CanFail(expression) &&
-         !ContainsCallOf(expression, "try");
+         !ContainsCallOf(expression, Function::kTry);
 }
 
 ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, std::vector<ExpressionPtr> arguments) {
@@ -189,9 +142,10 @@ ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, std::vector<Expr
 
 ExpressionPtr MakeErrorGuard(const ExpressionPtr& has_failed, const ExpressionPtr& value,
                              std::string_view message) {
-  return MakeCase({has_failed,
-                   MakeFunction("error", {MakeConstant(std::string(message), kVarcharType)}, value->type),
-                   value});
+  return MakeCase(
+      {has_failed,
+       MakeFunction(Function::kError, {MakeConstant(std::string(message), kVarcharType)}, value->type),
+       value});
 }
 
 size_t FindOrAppend(std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {
@@ -208,7 +162,7 @@ EquiJoinKeys GetEquiJoinKeys(const ExpressionPtr& condition, const PlanPtr& left
   const ColumnSet right_columns = GetColumns(right);
   EquiJoinKeys keys;
   for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
-    if (!IsCallOf(conjunct, {"=", "is_not_distinct_from"})) continue;
+    if (!IsCallOf(conjunct, {Function::kEqual, Function::kIsNotDistinctFrom})) continue;
     for (const size_t left_index : {0, 1}) {
       const ExpressionPtr& left_key = conjunct->arguments[left_index];
       const ExpressionPtr& right_key = conjunct->arguments[1 - left_index];

@@ -15,8 +15,10 @@ bool IsConstant(const ExpressionPtr& expression);
 // True if `expression` is the constant with the exact (unscaled) `value`; TRUE is 1 and FALSE is 0.
 bool IsConstant(const ExpressionPtr& expression, int value);
 bool IsNullConstant(const ExpressionPtr& expression);
-bool IsCallOf(const ExpressionPtr& expression, std::initializer_list<std::string_view> functions);
-bool ContainsCallOf(const ExpressionPtr& expression, std::string_view function);
+bool IsCallOf(const ExpressionPtr& expression, std::initializer_list<Function> functions);
+// True if `expression` calls a function that has at least one of `properties`.
+bool IsCallWith(const ExpressionPtr& expression, FunctionProperty properties);
+bool ContainsCallOf(const ExpressionPtr& expression, Function function);
 // True if `expression` reads no column outside `columns`.
 bool ReadsOnly(const ExpressionPtr& expression, const ColumnSet& columns);
 

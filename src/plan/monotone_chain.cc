@@ -17,17 +17,21 @@ std::optional<double> GetFiniteConstant(const ExpressionPtr& expression) {
 ExpressionPtr FindMonotoneOperand(const ExpressionPtr& expression) {
   const std::vector<ExpressionPtr>& operands = expression->arguments;
   if (expression->type != kDoubleType) return nullptr;
-  if (operands.size() == 1 && IsCallOf(expression, {"floor", "ceil", "trunc", "round"})) return operands[0];
+  if (operands.size() == 1 &&
+      IsCallOf(expression, {Function::kFloor, Function::kCeil, Function::kTrunc, Function::kRound}))
+    return operands[0];
   if (operands.size() != 2) return nullptr;
-  if (IsCallOf(expression, {"round"})) {
+  if (IsCallOf(expression, {Function::kRound})) {
     const auto* digit_count = IsConstant(operands[1]) ? std::get_if<BigInt>(&operands[1]->value) : nullptr;
     return digit_count != nullptr && *digit_count >= 0 && *digit_count <= DBL_DIG ? operands[0] : nullptr;
   }
   const std::optional<double> left = GetFiniteConstant(operands[0]);
   const std::optional<double> right = GetFiniteConstant(operands[1]);
-  if ((right && IsCallOf(expression, {"+", "-"})) || (right > 0.0 && IsCallOf(expression, {"*", "/"})))
+  if ((right && IsCallOf(expression, {Function::kAdd, Function::kSubtract})) ||
+      (right > 0.0 && IsCallOf(expression, {Function::kMultiply, Function::kDivide})))
     return operands[0];
-  if ((left && IsCallOf(expression, {"+"})) || (left > 0.0 && IsCallOf(expression, {"*"})))
+  if ((left && IsCallOf(expression, {Function::kAdd})) ||
+      (left > 0.0 && IsCallOf(expression, {Function::kMultiply})))
     return operands[1];
   return nullptr;
 }
@@ -42,11 +46,11 @@ double EvaluateMonotoneSteps(const ExpressionPtr& expression, const ExpressionPt
   if (const std::optional<double> constant = GetFiniteConstant(expression)) return *constant;
   // `volatile` keeps the C++ compiler from fusing a product and a sum into one rounding.
   const volatile double left = EvaluateMonotoneSteps(expression->arguments.front(), operand, value);
-  const std::string& function = expression->function;
-  if (function == "floor") return std::floor(left);
-  if (function == "ceil") return std::ceil(left);
-  if (function == "trunc") return std::trunc(left);
-  if (function == "round") {
+  const Function function = expression->function;
+  if (function == Function::kFloor) return std::floor(left);
+  if (function == Function::kCeil) return std::ceil(left);
+  if (function == Function::kTrunc) return std::trunc(left);
+  if (function == Function::kRound) {
     const size_t digit_count =
         expression->arguments.size() == 1 ? 0 : std::get<BigInt>(expression->arguments[1]->value).get_ui();
     const double factor = GetPowerOfTen(digit_count).get_d();
@@ -54,9 +58,9 @@ double EvaluateMonotoneSteps(const ExpressionPtr& expression, const ExpressionPt
     return std::isfinite(rounded) ? rounded : left;
   }
   const volatile double right = EvaluateMonotoneSteps(expression->arguments.back(), operand, value);
-  if (function == "+") return left + right;
-  if (function == "-") return left - right;
-  return function == "*" ? left * right : left / right;
+  if (function == Function::kAdd) return left + right;
+  if (function == Function::kSubtract) return left - right;
+  return function == Function::kMultiply ? left * right : left / right;
 }
 
 ExpressionPtr ReplaceMonotoneOperand(const ExpressionPtr& expression, const ExpressionPtr& operand,

@@ -8,11 +8,6 @@ constexpr int kNullsFirstFlag = 2;
 
 }  // namespace
 
-bool DependsOnRowOrder(std::string_view function) {
-  return function == "first" || function == "last" || function == "mode" || function == "list" ||
-         function == "string_agg";
-}
-
 AggregateCall AttachOrder(AggregateCall call, const std::vector<SortKey>& order) {
   for (const SortKey& key : order) {
     const int flags = (key.is_descending ? kDescendingFlag : 0) | (key.are_nulls_first ? kNullsFirstFlag : 0);
@@ -23,8 +18,8 @@ AggregateCall AttachOrder(AggregateCall call, const std::vector<SortKey>& order)
 }
 
 std::vector<SortKey> DetachOrder(AggregateCall& call) {
-  if (!DependsOnRowOrder(call.function)) return {};
-  const size_t argument_count = call.function == "string_agg" ? 2 : 1;
+  if (!HasProperty(call.function, FunctionProperty::kDependsOnRowOrder)) return {};
+  const size_t argument_count = call.function == Function::kStringAgg ? 2 : 1;
   std::vector<SortKey> order;
   for (size_t index = argument_count; index + 1 < call.arguments.size(); index += 2) {
     const int64_t flags = std::get<BigInt>(call.arguments[index + 1]->value).get_si();

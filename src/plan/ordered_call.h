@@ -9,9 +9,6 @@
 
 namespace tercet {
 
-// True for these functions, and for `last`, which the importer turns into `first`.
-bool DependsOnRowOrder(std::string_view function);
-
 AggregateCall AttachOrder(AggregateCall call, const std::vector<SortKey>& order);
 
 // Removes the sort keys from the arguments of `call`, and returns them. Empty for any other function.

@@ -58,11 +58,16 @@ struct Join {
 };
 
 struct AggregateCall {
-  std::string function;                  // DuckDB's name: count_star, count, sum, min, quantile_disc, ...
+  Function function = Function::kNone;
   std::vector<ExpressionPtr> arguments;  // a quantile's fraction is a constant second argument
   bool is_distinct = false;
   ExpressionPtr filter;  // may be null
 };
+
+// count(*) or count(x).
+inline bool IsCount(const AggregateCall& call) {
+  return HasProperty(call.function, FunctionProperty::kCountsRows);
+}
 
 // Outputs the groups, then the calls. Without groups it outputs exactly one row. A group that is a
 // column may keep its ColumnId.

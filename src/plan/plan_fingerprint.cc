@@ -92,13 +92,13 @@ std::string GetFingerprint(const PlanPtr& plan) {
 }
 
 std::string GetFingerprint(const AggregateCall& call) {
-  return call.function + (call.is_distinct ? " distinct" : "") + FormatExpressions(call.arguments) +
-         (call.filter ? " filter " + GetFingerprint(call.filter) : "");
+  return GetFunctionName(call.function) + (call.is_distinct ? " distinct" : "") +
+         FormatExpressions(call.arguments) + (call.filter ? " filter " + GetFingerprint(call.filter) : "");
 }
 
 std::string GetFingerprint(const ExpressionPtr& expression) {
   if (expression->kind == ExpressionKind::kColumn) return std::format("#{}", expression->column);
-  std::string text = expression->function;
+  std::string text = GetFunctionName(expression->function);
   if (expression->kind == ExpressionKind::kCast) text += "cast";
   if (expression->kind == ExpressionKind::kCase) text += "case";
   text += expression->kind == ExpressionKind::kConstant ? FormatValue(expression->value)

@@ -32,17 +32,18 @@ std::string FormatConstant(const SqlValue& value, const SqlType& type) {
 
 // The spelling between the arguments, or an empty string if `expression` is not written that way.
 std::string GetInfixOperator(const Expression& expression) {
-  static const std::map<std::string, std::string> kSpellings = {
-      {"and", "AND"},
-      {"or", "OR"},
-      {"is_distinct_from", "IS DISTINCT FROM"},
-      {"is_not_distinct_from", "IS NOT DISTINCT FROM"},
-      {"~~", "LIKE"},
-      {"!~~", "NOT LIKE"}};
+  static const std::map<Function, std::string> kSpellings = {
+      {Function::kAnd, "AND"},
+      {Function::kOr, "OR"},
+      {Function::kIsDistinctFrom, "IS DISTINCT FROM"},
+      {Function::kIsNotDistinctFrom, "IS NOT DISTINCT FROM"},
+      {Function::kLike, "LIKE"},
+      {Function::kNotLike, "NOT LIKE"}};
   if (expression.kind != ExpressionKind::kFunction || expression.arguments.size() < 2) return "";
   if (const auto found = kSpellings.find(expression.function); found != kSpellings.end())
     return found->second;
-  return std::isalpha(static_cast<unsigned char>(expression.function[0])) != 0 ? "" : expression.function;
+  const std::string name = GetFunctionName(expression.function);
+  return std::isalpha(static_cast<unsigned char>(name[0])) != 0 ? "" : name;
 }
 
 std::string FormatOperand(const ExpressionPtr& expression, const ColumnNames& names) {
@@ -62,24 +63,26 @@ std::string FormatFunction(const Expression& call, const ColumnNames& names) {
   if (const std::string infix = GetInfixOperator(call); !infix.empty()) {
     return fmt::format("{}", fmt::join(FormatAll(call.arguments, names, FormatOperand), " " + infix + " "));
   }
-  if (call.function == "not") return "NOT " + FormatOperand(call.arguments[0], names);
-  if (call.function == "is_null") return FormatOperand(call.arguments[0], names) + " IS NULL";
-  if (call.function == "is_not_null") return FormatOperand(call.arguments[0], names) + " IS NOT NULL";
-  if (call.function == "in") {
+  if (call.function == Function::kNot) return "NOT " + FormatOperand(call.arguments[0], names);
+  if (call.function == Function::kIsNull) return FormatOperand(call.arguments[0], names) + " IS NULL";
+  if (call.function == Function::kIsNotNull) return FormatOperand(call.arguments[0], names) + " IS NOT NULL";
+  if (call.function == Function::kIn) {
     return fmt::format("{} IN ({})", FormatOperand(call.arguments[0], names),
                        fmt::join(FormatAll({call.arguments.begin() + 1, call.arguments.end()}, names), ", "));
   }
-  return fmt::format("{}({})", call.function, fmt::join(FormatAll(call.arguments, names), ", "));
+  return fmt::format("{}({})", GetFunctionName(call.function),
+                     fmt::join(FormatAll(call.arguments, names), ", "));
 }
 
 std::string FormatOrder(const std::vector<SortKey>& keys, const ColumnNames& names);
 
 std::string FormatCall(AggregateCall call, const ColumnNames& names) {
   const std::string order = FormatOrder(DetachOrder(call), names);
-  std::string text = call.function == "count_star"
-                         ? "count(*)"
-                         : fmt::format("{}({}{}{})", call.function, call.is_distinct ? "DISTINCT " : "",
-                                       fmt::join(FormatAll(call.arguments, names), ", "), order);
+  std::string text =
+      call.function == Function::kCountStar
+          ? "count(*)"
+          : fmt::format("{}({}{}{})", GetFunctionName(call.function), call.is_distinct ? "DISTINCT " : "",
+                        fmt::join(FormatAll(call.arguments, names), ", "), order);
   if (call.filter) text += std::format(" FILTER ({})", FormatExpression(call.filter, names));
   return text;
 }
@@ -180,7 +183,7 @@ std::string FormatExpression(const ExpressionPtr& expression, const ColumnNames&
     case ExpressionKind::kConstant:
       return FormatConstant(expression->value, expression->type);
     case ExpressionKind::kCast:
-      return std::format("{}({} AS {})", expression->function == "try" ? "TRY_CAST" : "CAST",
+      return std::format("{}({} AS {})", GetFunctionName(expression->function) == "try" ? "TRY_CAST" : "CAST",
                          FormatExpression(expression->arguments[0], names), expression->type.name);
     case ExpressionKind::kCase: {
       const Strings items = FormatAll(expression->arguments, names);

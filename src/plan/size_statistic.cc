@@ -24,13 +24,15 @@ constexpr std::array<std::string_view, 4> kKindDescriptions = {"rows", "distinct
                                                                "pairs of rows with equal"};
 
 ExpressionPtr SuppressErrors(const ExpressionPtr& expression) {
-  return CanRaiseError(expression) ? MakeFunction("try", {expression}, expression->type) : expression;
+  return CanRaiseError(expression) ? MakeFunction(Function::kTry, {expression}, expression->type)
+                                   : expression;
 }
 
 ExpressionPtr SelectFailingRows(const ExpressionPtr& conjunct) {
   if (!CanRaiseError(conjunct)) return conjunct;
-  const ExpressionPtr is_selected = MakePredicate("is_not_distinct_from", {conjunct, MakeBoolean(true)});
-  return MakePredicate("coalesce", {SuppressErrors(is_selected), MakeBoolean(true)});
+  const ExpressionPtr is_selected =
+      MakePredicate(Function::kIsNotDistinctFrom, {conjunct, MakeBoolean(true)});
+  return MakePredicate(Function::kCoalesce, {SuppressErrors(is_selected), MakeBoolean(true)});
 }
 
 PlanPtr SuppressNodeErrors(const PlanPtr& node) {
@@ -97,7 +99,7 @@ uint64_t DeriveSizeBound(const SizeStatistic& statistic, const std::string& owne
 PlanPtr BuildMeasurementPlan(const SizeStatistic& statistic) {
   PlanPtr plan = TransformBottomUp(statistic.relation, SuppressNodeErrors);
   ColumnId next_id = GetUnusedColumnId(plan);
-  AggregateCall total{.function = "count_star"};
+  AggregateCall total{.function = Function::kCountStar};
   SqlType type = kBigintType;
   if (statistic.kind != SizeKind::kRowCount) {
     Aggregate grouping{.calls = {total}, .is_per_owner = true};
@@ -108,18 +110,20 @@ PlanPtr BuildMeasurementPlan(const SizeStatistic& statistic) {
     }
     const ExpressionPtr group_size = MakeColumn(columns.emplace_back(PlanColumn{next_id++, kBigintType}));
     plan = MakeNode(std::move(grouping), {plan}, std::move(columns));
-    if (statistic.kind == SizeKind::kMaxGroupSize) total = {.function = "max", .arguments = {group_size}};
+    if (statistic.kind == SizeKind::kMaxGroupSize)
+      total = {.function = Function::kMax, .arguments = {group_size}};
     if (statistic.kind == SizeKind::kPairCount) {
       type = kHugeintType;
       const ExpressionPtr size = MakeCast(group_size, type);
-      total = {.function = "sum", .arguments = {MakeFunction("*", {size, size}, type)}};
+      total = {.function = Function::kSum,
+               .arguments = {MakeFunction(Function::kMultiply, {size, size}, type)}};
     }
   }
   const PlanColumn column{next_id++, type};
   plan = MakeNode(Aggregate{.calls = {total}, .is_per_owner = true}, {plan}, {column});
   const ExpressionPtr limit = MakeConstant(BigInt(INT64_MAX), type);
   const ExpressionPtr value =
-      MakeCase({MakePredicate(">", {MakeColumn(column), limit}), limit, MakeColumn(column)});
+      MakeCase({MakePredicate(Function::kGreater, {MakeColumn(column), limit}), limit, MakeColumn(column)});
   return Canonicalize(MakeNode(Project{{MakeCast(value, kBigintType)}}, {plan}, {{next_id, kBigintType}}));
 }
 

@@ -58,14 +58,15 @@ std::string PrintOrder(const std::vector<SortKey>& keys) {
 }
 
 std::string PrintCall(AggregateCall call) {
-  if (call.filter && (call.function == "first_value" || call.function == "last_value"))
-    return std::format("{}({} IGNORE NULLS)", call.function, PrintExpression(call.arguments.front()));
+  if (call.filter && (call.function == Function::kFirstValue || call.function == Function::kLastValue))
+    return std::format("{}({} IGNORE NULLS)", GetFunctionName(call.function),
+                       PrintExpression(call.arguments.front()));
   const std::string order = PrintOrder(DetachOrder(call));
-  std::string text =
-      call.function == "count_star"
-          ? "count(*)"
-          : std::format("{}({}{})", QuoteIdentifier(call.function), call.is_distinct ? "DISTINCT " : "",
-                        JoinWithCommas(PrintExpressions(call.arguments)) + order);
+  std::string text = call.function == Function::kCountStar
+                         ? "count(*)"
+                         : std::format("{}({}{})", QuoteIdentifier(GetFunctionName(call.function)),
+                                       call.is_distinct ? "DISTINCT " : "",
+                                       JoinWithCommas(PrintExpressions(call.arguments)) + order);
   if (call.filter) text += std::format(" FILTER (WHERE {})", PrintExpression(call.filter));
   return text;
 }

@@ -20,11 +20,11 @@ std::optional<Operands> SplitDistance(const ExpressionPtr& distance) {
                                           ? std::vector{arguments[0], origin, arguments[index]}
                                           : std::vector{arguments[index], origin});
   };
-  if (IsCallOf(distance, {"date_diff"}) && kAdditiveParts.contains(arguments[0]->value))
+  if (IsCallOf(distance, {Function::kDateDiff}) && kAdditiveParts.contains(arguments[0]->value))
     return Operands{subtract_origin(2), subtract_origin(1)};
   const bool is_number =
       distance->type.kind == TypeKind::kInteger || distance->type.kind == TypeKind::kDecimal;
-  if (!IsCallOf(distance, {"-"}) || arguments.size() != 2 || !is_number) return std::nullopt;
+  if (!IsCallOf(distance, {Function::kSubtract}) || arguments.size() != 2 || !is_number) return std::nullopt;
   if (arguments[0]->type.kind == TypeKind::kDate) return Operands{subtract_origin(0), subtract_origin(1)};
   return Operands{arguments[0], arguments[1]};
 }
@@ -35,7 +35,7 @@ std::vector<ExpressionPtr> ExpandDistanceBound(const ExpressionPtr& conjunct,
                                                const ColumnSet& build_columns) {
   const ExpressionPtr& limit = conjunct->arguments[1];
   ExpressionPtr distance = StripLosslessCasts(conjunct->arguments[0]);
-  const bool is_absolute = IsCallOf(distance, {"abs"}) && IsLess(conjunct);
+  const bool is_absolute = IsCallOf(distance, {Function::kAbs}) && IsLess(conjunct);
   if (is_absolute) distance = distance->arguments.front();
   const std::optional<Operands> operands = SplitDistance(distance);
   if (!operands || !IsConstant(limit) || !std::holds_alternative<BigInt>(limit->value) ||
@@ -44,7 +44,7 @@ std::vector<ExpressionPtr> ExpandDistanceBound(const ExpressionPtr& conjunct,
   const SqlType type =
       limit->type.kind == TypeKind::kDecimal ? MakeDecimalType(38, limit->type.scale) : kHugeintType;
   const auto add_limit = [&](const ExpressionPtr& value, int sign) {
-    return MakeFunction("exact_add",
+    return MakeFunction(Function::kExactAdd,
                         {value, MakeConstant(BigInt(sign * std::get<BigInt>(limit->value)), type)}, type);
   };
   // The limit moves to the build value, so that both bounds of an interval have the same probe value.
@@ -82,7 +82,8 @@ bool AddInequality(const ExpressionPtr& conjunct, const PlanPtr& probe, const Pl
 // False unless `conjunct` is an OR of a predicate of the build row and the end of its interval.
 bool AddOptionalEnd(const ExpressionPtr& conjunct, const PlanPtr& probe, const PlanPtr& build,
                     SweepCondition& condition) {
-  if (!IsCallOf(conjunct, {"or"}) || conjunct->arguments.size() != 2 || CanFail(conjunct)) return false;
+  if (!IsCallOf(conjunct, {Function::kOr}) || conjunct->arguments.size() != 2 || CanFail(conjunct))
+    return false;
   const size_t predicate_index = ReadsOnly(conjunct->arguments[0], GetColumns(build)) ? 0 : 1;
   SweepCondition end;
   if (!ReadsOnly(conjunct->arguments[predicate_index], GetColumns(build)) ||
@@ -96,8 +97,12 @@ bool AddOptionalEnd(const ExpressionPtr& conjunct, const PlanPtr& probe, const P
 
 }  // namespace
 
-bool IsLess(const ExpressionPtr& inequality) { return IsCallOf(inequality, {"<", "<="}); }
-bool IsInclusive(const ExpressionPtr& inequality) { return IsCallOf(inequality, {"<=", ">="}); }
+bool IsLess(const ExpressionPtr& inequality) {
+  return IsCallOf(inequality, {Function::kLess, Function::kLessEqual});
+}
+bool IsInclusive(const ExpressionPtr& inequality) {
+  return IsCallOf(inequality, {Function::kLessEqual, Function::kGreaterEqual});
+}
 
 std::optional<SweepCondition> ParseSweepCondition(const std::vector<ExpressionPtr>& conjuncts,
                                                   const PlanPtr& probe, const PlanPtr& build) {

@@ -15,12 +15,10 @@ ColumnSet GetKeyColumns(const Window& window) {
 
 // True if `call` has one value in all peers, whatever their order.
 bool IsEqualInPeers(const WindowCall& call) {
-  static const std::set<std::string> kRankFunctions = {"rank", "dense_rank", "rank_dense", "percent_rank",
-                                                       "cume_dist"};
-  static const std::set<std::string> kUnorderedAggregates = {"count_star", "count", "sum",     "avg",
-                                                             "min",        "max",   "bool_or", "bool_and"};
-  if (kRankFunctions.contains(call.call.function)) return true;
-  return kUnorderedAggregates.contains(call.call.function) &&
+  if (HasProperty(call.call.function, FunctionProperty::kRanksPeers)) return true;
+  return (call.call.function == Function::kAvg ||
+          HasProperty(call.call.function,
+                      FunctionProperty::kCountsRows | FunctionProperty::kSelfCombining)) &&
          (call.frame.is_range || (!call.frame.start && !call.frame.end));
 }
 

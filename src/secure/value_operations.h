@@ -11,9 +11,6 @@
 
 namespace tercet {
 
-// Whether RowOperations::Compare accepts `function`.
-bool IsComparison(const std::string& function);
-
 Condition Conjoin(const Condition& left, const Condition& right);
 // The strongest conjunction that both conditions imply term by term.
 Condition GetCommonTerms(const Condition& left, const Condition& right);
@@ -49,7 +46,7 @@ class RowOperations {
   Condition TestEqualValues(const SecretValue& left, const SecretValue& right) const;
   Condition TestLessValues(const SecretValue& left, const SecretValue& right) const;
   // SQL comparison ("=", "<", "is_not_distinct_from", ...) of two values of one type.
-  SecretValue Compare(const std::string& function, const SecretValue& left, const SecretValue& right) const;
+  SecretValue Compare(Function function, const SecretValue& left, const SecretValue& right) const;
 
   // The encoding of `value` in either form, converted or made from the constant if needed.
   ValueId GetArithmetic(const SecretValue& value) const;

@@ -10,7 +10,7 @@ namespace {
 
 class ArithmeticPrinterTest : public ::testing::Test {
  protected:
-  void ExpectResult(const std::string& function, const ExpressionPtr& left, const ExpressionPtr& right,
+  void ExpectResult(Function function, const ExpressionPtr& left, const ExpressionPtr& right,
                     const std::string& type, const BigInt& expected) {
     const std::string sql = PrintExpression(MakeFunction(function, {left, right}, ParseType(type)));
     const RowSet result = connection_.QueryRows("SELECT " + sql);
@@ -52,9 +52,9 @@ TEST_F(ArithmeticPrinterTest, AverageEqualsAvgInEveryBit) {
   for (const auto& [name, value] : cases) {
     const SqlType type = ParseType(name);
     const SqlType sum_type = type.kind == TypeKind::kDecimal ? MakeDecimalType(38, type.scale) : kHugeintType;
-    const std::string average = PrintExpression(
-        MakeFunction("average", {MakeColumn(0, sum_type), MakeColumn(1, kBigintType), MakeConstant({}, type)},
-                     kDoubleType));
+    const std::string average = PrintExpression(MakeFunction(
+        Function::kFinishAverage,
+        {MakeColumn(0, sum_type), MakeColumn(1, kBigintType), MakeConstant({}, type)}, kDoubleType));
     const RowSet mismatches = connection_.QueryRows(std::format(
         "WITH hashes AS (SELECT i, (hash(i) >> 1)::BIGINT - 4e18::BIGINT AS h FROM range(70000) t(i)), "
         "inputs AS (SELECT i, CAST({} AS {}) AS x FROM hashes UNION ALL VALUES (-1, NULL), (-2, 0)) "

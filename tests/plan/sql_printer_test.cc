@@ -16,8 +16,8 @@ class SqlPrinterTest : public ::testing::Test {
   DuckDbConnection connection_{DuckDbDatabase()};
   const PlanColumn amount_{1, kBigintType};
   const PlanPtr scan_ = MakeNode(Scan{"odd \"name\"", {1}}, {}, {amount_});
-  const PlanPtr filter_ =
-      MakeFilter(scan_, MakePredicate(">", {MakeColumn(amount_), MakeConstant(BigInt(5), kBigintType)}));
+  const PlanPtr filter_ = MakeFilter(
+      scan_, MakePredicate(Function::kGreater, {MakeColumn(amount_), MakeConstant(BigInt(5), kBigintType)}));
   const PlanPtr doubled_ = MakeNode(Union{}, {filter_, filter_}, {{2, kBigintType}});
 };
 

@@ -15,7 +15,7 @@ ImportedAggregate MakeSingleCall(AggregateCall call, const SqlType& type) {
 }
 
 void SkipNullValues(AggregateCall& call) {
-  const ExpressionPtr is_present = MakePredicate("is_not_null", {call.arguments.front()});
+  const ExpressionPtr is_present = MakePredicate(Function::kIsNotNull, {call.arguments.front()});
   call.filter = call.filter != nullptr ? MakeConjunction({call.filter, is_present}) : is_present;
 }
 
@@ -38,8 +38,8 @@ ImportedAggregate ImportExtremeOfRow(const Json& json, AggregateCall call,
   for (const ExpressionPtr& field : importer.ImportRowFields(json.at("children").at(1))) {
     if (!IsConstant(field)) order.push_back({field});
   }
-  if (call.function == "arg_max") ReverseOrder(order);
-  call = {"first", {importer.ImportExpression(json.at("children").at(0))}, false, call.filter};
+  if (call.function == Function::kArgMax) ReverseOrder(order);
+  call = {Function::kFirst, {importer.ImportExpression(json.at("children").at(0))}, false, call.filter};
   SkipNullValues(call);
   return MakeOrderedCall(call, std::move(order), call.arguments.front()->type);
 }
@@ -48,20 +48,22 @@ ImportedAggregate ImportOrderedCall(const Json& json, AggregateCall call, std::v
                                     const ExpressionImporter& importer) {
   call.arguments = {importer.ImportExpression(json.at("children").at(0))};
   ExpressionPtr& value = call.arguments.front();
-  if (call.function == "string_agg" || call.function == "list") {
+  if (call.function == Function::kStringAgg || call.function == Function::kList) {
     // With DISTINCT, the sort key must be the argument, which the binder has cast to VARCHAR.
     if (call.is_distinct && !order.empty()) value = order.front().expression;
-    if (call.function == "string_agg")
+    if (call.function == Function::kStringAgg)
       call.arguments.push_back(MakeConstant(json.at("function_data").value("separator", ""), kVarcharType));
     return MakeOrderedCall(call, std::move(order), kVarcharType);
   }
-  if (call.function == "any_value") SkipNullValues(call);
-  if (call.function == "last") ReverseOrder(order);
-  if (call.function != "mode") call = {"first", call.arguments, false, call.filter};
+  if (call.function == Function::kAnyValue) SkipNullValues(call);
+  if (call.function == Function::kLast) ReverseOrder(order);
+  if (call.function != Function::kMode) call = {Function::kFirst, call.arguments, false, call.filter};
   return MakeOrderedCall(call, std::move(order), call.arguments.front()->type);
 }
 
-ExpressionPtr NegateNumber(const ExpressionPtr& value) { return MakeFunction("-", {value}, value->type); }
+ExpressionPtr NegateNumber(const ExpressionPtr& value) {
+  return MakeFunction(Function::kSubtract, {value}, value->type);
+}
 
 // A quantile in descending order is the negated quantile of the negated values.
 ImportedAggregate ImportQuantiles(const Json& json, AggregateCall call) {
@@ -88,8 +90,9 @@ ImportedAggregate ImportQuantiles(const Json& json, AggregateCall call) {
     imported.calls.push_back({call, call_type});
   }
   if (results.empty()) RefuseConstruct("an empty list of quantiles", "list at least one fraction");
-  imported.result =
-      is_list ? MakeFunction("quantile_list", results, ImportType(json.at("return_type"))) : results.front();
+  imported.result = is_list
+                        ? MakeFunction(Function::kQuantileList, results, ImportType(json.at("return_type")))
+                        : results.front();
   return imported;
 }
 
@@ -151,7 +154,7 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
                                       bool is_input_ordered) {
   CheckKeys(json, {"name", "arguments", "original_arguments", "catalog_name", "schema_name", "has_serialize",
                    "function_data", "aggregate_type", "filter", "order_bys"});
-  const std::string function = ResolveAggregateFunction(GetString(json, "name"));
+  const Function function = ResolveAggregateFunction(GetString(json, "name"));
   AggregateCall call{function,
                      {},
                      json.at("aggregate_type") == "DISTINCT",
@@ -161,24 +164,27 @@ ImportedAggregate ImportAggregateCall(const Json& json, const ExpressionImporter
     call.arguments = importer.ImportRowFields(children.at(0));
     return MakeSingleCall(std::move(call), kBigintType);
   }
-  if (function.starts_with("arg_") && children.size() == 2 && IsRowValue(children.at(1)))
+  if (HasProperty(function, FunctionProperty::kArgumentOfExtreme) && children.size() == 2 &&
+      IsRowValue(children.at(1)))
     return ImportExtremeOfRow(json, std::move(call), importer);
   const bool has_order = HasValue(json, "order_bys");
-  if (DependsOnRowOrder(function) || (function == "any_value" && has_order)) {
-    if (!has_order && function != "mode" && is_input_ordered)
-      RefuseConstruct("aggregate " + function + " that relies on the ORDER BY of a subquery",
-                      "repeat the ORDER BY inside the call, as in " + function + "(x ORDER BY y)");
+  if (HasProperty(function, FunctionProperty::kDependsOnRowOrder) ||
+      (function == Function::kAnyValue && has_order)) {
+    if (!has_order && function != Function::kMode && is_input_ordered)
+      RefuseConstruct(
+          "aggregate " + GetFunctionName(function) + " that relies on the ORDER BY of a subquery",
+          "repeat the ORDER BY inside the call, as in " + GetFunctionName(function) + "(x ORDER BY y)");
     return ImportOrderedCall(
         json, std::move(call),
         has_order ? importer.ImportOrder(json.at("order_bys").at("orders")) : std::vector<SortKey>(),
         importer);
   }
-  if (has_order && function.starts_with("arg_"))
-    RefuseConstruct("ORDER BY inside " + function, "write first(x ORDER BY y, z)");
+  if (has_order && HasProperty(function, FunctionProperty::kArgumentOfExtreme))
+    RefuseConstruct("ORDER BY inside " + GetFunctionName(function), "write first(x ORDER BY y, z)");
   const AggregateCall imported = ImportAggregateFunction(json, importer);
   call.function = imported.function;
   call.arguments = imported.arguments;
-  return call.function.starts_with("quantile_")
+  return HasProperty(call.function, FunctionProperty::kQuantile)
              ? ImportQuantiles(json, std::move(call))
              : MakeSingleCall(std::move(call), ImportType(json.at("return_type")));
 }

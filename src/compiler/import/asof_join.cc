@@ -16,7 +16,7 @@ constexpr size_t kRightSide = 1;
 // can fail to match NULL keys.
 std::vector<ExpressionPtr> SortComparisons(std::vector<ExpressionPtr> comparisons) {
   const auto others = std::ranges::stable_partition(
-      comparisons, [](const ExpressionPtr& comparison) { return IsCallOf(comparison, {"="}); });
+      comparisons, [](const ExpressionPtr& comparison) { return IsCallOf(comparison, {Function::kEqual}); });
   if (others.size() != 1 || !IsOrderComparison(others.front())) {
     RefuseConstruct("an ASOF JOIN condition other than `=` and one inequality",
                     "filter the inputs in subqueries, or use a join with row_number()");
@@ -32,7 +32,7 @@ PlanPtr BuildUnionInput(PlanBuilder& builder, const std::array<Relation, 2>& sid
   std::vector<ExpressionPtr> null_tests;
   for (const ExpressionPtr& comparison : comparisons) {
     expressions.push_back(comparison->arguments[side]);
-    if (side == kRightSide) null_tests.push_back(MakePredicate("is_not_null", {expressions.back()}));
+    if (side == kRightSide) null_tests.push_back(MakePredicate(Function::kIsNotNull, {expressions.back()}));
   }
   expressions.push_back(MakeBoolean(side == kLeftSide));
   for (const size_t source : {kLeftSide, kRightSide}) {
@@ -60,10 +60,12 @@ Relation BuildAsofJoin(PlanBuilder& builder, JoinType type, const Relation& left
   // Each left row sorts after exactly the right rows that match it. With a NULL order key, it sorts first.
   const std::vector<SortKey> order = {
       {.expression = order_key,
-       .is_descending = IsCallOf(sorted.back(), {"<", "<="}),
+       .is_descending = IsCallOf(sorted.back(), {Function::kLess, Function::kLessEqual}),
        .are_nulls_first = true},
-      {.expression = is_left, .is_descending = IsCallOf(sorted.back(), {"<", ">"})}};
-  const AggregateCall count_right_rows{.function = "count_star", .filter = MakePredicate("not", {is_left})};
+      {.expression = is_left,
+       .is_descending = IsCallOf(sorted.back(), {Function::kLess, Function::kGreater})}};
+  const AggregateCall count_right_rows{.function = Function::kCountStar,
+                                       .filter = MakePredicate(Function::kNot, {is_left})};
   const PlanPtr counted = builder.AddWindow(rows, {partitions, order, {{count_right_rows}}}, {kBigintType});
   const ExpressionPtr match_count = MakeColumn(counted->columns.back());
 
@@ -76,7 +78,7 @@ Relation BuildAsofJoin(PlanBuilder& builder, JoinType type, const Relation& left
   for (const ExpressionPtr& column : left.columns)
     result.columns.push_back(column != nullptr ? *next_column++ : nullptr);
   for (; next_column != columns.end(); ++next_column) {
-    copy_window.calls.push_back({{"first_value", {*next_column}}, {.is_range = false}});
+    copy_window.calls.push_back({{Function::kFirstValue, {*next_column}}, {.is_range = false}});
     types.push_back((*next_column)->type);
   }
   const PlanPtr copied = types.empty() ? counted : builder.AddWindow(counted, std::move(copy_window), types);
@@ -86,7 +88,8 @@ Relation BuildAsofJoin(PlanBuilder& builder, JoinType type, const Relation& left
 
   std::vector<ExpressionPtr> conjuncts = {is_left};
   if (type == JoinType::kInner)
-    conjuncts.push_back(MakePredicate(">", {match_count, MakeConstant(BigInt(0), kBigintType)}));
+    conjuncts.push_back(
+        MakePredicate(Function::kGreater, {match_count, MakeConstant(BigInt(0), kBigintType)}));
   result.plan = MakeFilter(copied, MakeConjunction(std::move(conjuncts)));
   return result;
 }

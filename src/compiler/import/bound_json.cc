@@ -93,13 +93,13 @@ ExpressionPtr ImportValue(const Json& value) {
   if (IsListType(type)) {
     std::vector<ExpressionPtr> elements;
     for (const Json& element : content.at("children")) elements.push_back(ImportValue(element));
-    return MakeFunction("list_value", std::move(elements), type);
+    return MakeFunction(Function::kListValue, std::move(elements), type);
   }
   RefuseUnknown("a constant of type " + type.name);
 }
 
-bool IsSubqueryCheck(const Json& call, std::string_view function) {
-  return call.value("name", "") == function && !HasValue(call, "catalog_name");
+bool IsSubqueryCheck(const Json& call, std::string_view name) {
+  return call.value("name", "") == name && !HasValue(call, "catalog_name");
 }
 
 }  // namespace tercet::importer

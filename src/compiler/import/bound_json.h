@@ -32,6 +32,6 @@ ExpressionPtr ImportValue(const Json& value);
 // True for the call of `function` in CASE WHEN count(*) > 1 THEN error(...) ELSE first(x) END, in which
 // DuckDB wraps an uncorrelated scalar subquery. Unlike a call that the user wrote, it was not looked up in a
 // catalog. That cannot identify first(), whose binder drops the catalog of any call.
-bool IsSubqueryCheck(const Json& call, std::string_view function);
+bool IsSubqueryCheck(const Json& call, std::string_view name);
 
 }  // namespace tercet::importer

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 
 #include "compiler/import/function_allow_list.h"
 #include "plan/expression_traits.h"
@@ -40,7 +39,7 @@ ExpressionPtr ImportRangeBound(const Json& json, const std::string& side, const 
   if (!HasRangeOffset(json, side)) return key;
   ExpressionPtr bound = importer.ImportExpression(json.at(side + "_expr"));
   const ExpressionPtr arithmetic = bound->kind == ExpressionKind::kCast ? bound->arguments[0] : bound;
-  if (bound->type != key->type || !IsCallOf(arithmetic, {"+", "-"}) ||
+  if (bound->type != key->type || !IsCallOf(arithmetic, {Function::kAdd, Function::kSubtract}) ||
       !IsNonNegativeConstant(arithmetic->arguments.back())) {
     RefuseConstruct("a RANGE offset that is negative, NULL or not constant",
                     "write a non-negative number or INTERVAL");
@@ -78,45 +77,37 @@ WindowFrame ImportFrame(const Json& json, const ExpressionImporter& importer) {
 // lag and lead by one row are the nearest value before or after the current row.
 void ApplyIgnoreNulls(WindowCall& window_call) {
   AggregateCall& call = window_call.call;
-  if ((call.function == "lag" || call.function == "lead") && IsConstant(call.arguments[1], 1) &&
-      IsNullConstant(call.arguments[2])) {
-    window_call = call.function == "lag"
-                      ? WindowCall{{"last_value", {call.arguments[0]}}, {.is_range = false, .end = -1}}
-                      : WindowCall{{"first_value", {call.arguments[0]}},
-                                   {.is_range = false, .start = 1, .end = std::nullopt}};
+  if ((call.function == Function::kLag || call.function == Function::kLead) &&
+      IsConstant(call.arguments[1], 1) && IsNullConstant(call.arguments[2])) {
+    window_call =
+        call.function == Function::kLag
+            ? WindowCall{{Function::kLastValue, {call.arguments[0]}}, {.is_range = false, .end = -1}}
+            : WindowCall{{Function::kFirstValue, {call.arguments[0]}},
+                         {.is_range = false, .start = 1, .end = std::nullopt}};
   }
-  if (call.function != "first_value" && call.function != "last_value") {
+  if (call.function != Function::kFirstValue && call.function != Function::kLastValue) {
     RefuseConstruct(
-        "IGNORE NULLS in this call of " + call.function,
+        "IGNORE NULLS in this call of " + GetFunctionName(call.function),
         "use first_value, last_value, or lag or lead with one argument; apply coalesce for a default");
   }
-  call.filter = MakePredicate("is_not_null", {call.arguments[0]});
+  call.filter = MakePredicate(Function::kIsNotNull, {call.arguments[0]});
 }
 
 AggregateCall ImportWindowFunction(const Json& json, const ExpressionImporter& importer) {
-  static const std::map<std::string, std::string> kFunctions = {{"WINDOW_ROW_NUMBER", "row_number"},
-                                                                {"WINDOW_RANK", "rank"},
-                                                                {"WINDOW_RANK_DENSE", "dense_rank"},
-                                                                {"WINDOW_PERCENT_RANK", "percent_rank"},
-                                                                {"WINDOW_CUME_DIST", "cume_dist"},
-                                                                {"WINDOW_NTILE", "ntile"},
-                                                                {"WINDOW_LAG", "lag"},
-                                                                {"WINDOW_LEAD", "lead"},
-                                                                {"WINDOW_FIRST_VALUE", "first_value"},
-                                                                {"WINDOW_LAST_VALUE", "last_value"},
-                                                                {"WINDOW_NTH_VALUE", "nth_value"}};
   const std::string& kind = GetString(json, "type");
   if (kind == "WINDOW_AGGREGATE") {
-    const std::string function = ResolveAggregateFunction(GetString(json, "name"));
+    const Function function = ResolveAggregateFunction(GetString(json, "name"));
     const bool is_descending = HasValue(json, "function_data") && HasValue(json.at("function_data"), "desc");
-    if (DependsOnRowOrder(function) || json.at("return_type").at("id") == "LIST" || is_descending)
-      RefuseConstruct("this call of " + function + " as a window function",
+    if (HasProperty(function, FunctionProperty::kDependsOnRowOrder) ||
+        json.at("return_type").at("id") == "LIST" || is_descending)
+      RefuseConstruct("this call of " + GetFunctionName(function) + " as a window function",
                       "compute it with GROUP BY in a subquery, and join the result");
     return ImportAggregateFunction(json, importer);
   }
-  if (!kFunctions.contains(kind)) RefuseUnknown(kind);
-  AggregateCall call{kFunctions.at(kind), importer.ImportExpressions(json.at("children"))};
-  if (call.function == "lag" || call.function == "lead") {
+  const std::optional<Function> function = FindFunction(FunctionKind::kWindow, kind);
+  if (!function) RefuseUnknown(kind);
+  AggregateCall call{*function, importer.ImportExpressions(json.at("children"))};
+  if (call.function == Function::kLag || call.function == Function::kLead) {
     call.arguments.push_back(HasValue(json, "offset_expr") ? importer.ImportExpression(json.at("offset_expr"))
                                                            : MakeConstant(BigInt(1), kBigintType));
     call.arguments.push_back(HasValue(json, "default_expr")
@@ -132,26 +123,27 @@ AggregateCall ImportAggregateFunction(const Json& json, const ExpressionImporter
   AggregateCall call{ResolveAggregateFunction(GetString(json, "name")),
                      importer.ImportExpressions(json.at("children"))};
 
-  if (json.at("return_type").at("id") == "LIST" && !call.function.starts_with("quantile_")) {
-    RefuseConstruct(call.function + " with a list as its result",
+  if (json.at("return_type").at("id") == "LIST" && !HasProperty(call.function, FunctionProperty::kQuantile)) {
+    RefuseConstruct(GetFunctionName(call.function) + " with a list as its result",
                     "filter on row_number(), and aggregate with list(x ORDER BY y)");
   }
-  if (call.function == "median") {
+  if (call.function == Function::kMedian) {
     const bool is_interpolated = call.arguments.at(0)->type.kind != TypeKind::kVarchar &&
                                  call.arguments[0]->type.kind != TypeKind::kBoolean;
-    call.function = is_interpolated ? "quantile_cont" : "quantile_disc";
+    call.function = is_interpolated ? Function::kQuantileCont : Function::kQuantileDisc;
   }
-  if (call.function.starts_with("quantile_")) {
+  if (HasProperty(call.function, FunctionProperty::kQuantile)) {
     call.arguments.resize(1);
     CheckKeys(json.at("function_data"), {"quantiles", "order", "desc", "quantile_type"});
     for (const Json& fraction : json.at("function_data").at("quantiles"))
       call.arguments.push_back(ImportValue(fraction));
-  } else if (HasValue(json, "function_data") && call.function != "mad") {
-    RefuseUnknown("function_data of " + call.function);
+  } else if (HasValue(json, "function_data") && call.function != Function::kMad) {
+    RefuseUnknown("function_data of " + GetFunctionName(call.function));
   }
-  if (call.function == "count" && call.arguments.empty()) call.function = "count_star";
-  if (call.function == "any_value") call.function = "min";
-  if (call.function == "count_if") call = {"sum", {MakeCast(call.arguments.at(0), ParseType("INTEGER"))}};
+  if (call.function == Function::kCount && call.arguments.empty()) call.function = Function::kCountStar;
+  if (call.function == Function::kAnyValue) call.function = Function::kMin;
+  if (call.function == Function::kCountIf)
+    call = {Function::kSum, {MakeCast(call.arguments.at(0), ParseType("INTEGER"))}};
   return call;
 }
 

@@ -36,7 +36,7 @@ ContributorPlan ExtendDefinitions(const PlanPtr& plan, const ContributorPlan& in
   if (result.aliases.insert(result.column.id).second) {
     node.columns.push_back(added);
     if (aggregate != nullptr) {
-      aggregate->calls.push_back({"min", {MakeColumn(input.column)}});
+      aggregate->calls.push_back({Function::kMin, {MakeColumn(input.column)}});
     } else {
       std::get<Project>(node.op).expressions.push_back(MakeColumn(input.column));
     }

@@ -57,14 +57,14 @@ BoundsByColumn GetScanBounds(const ExpressionPtr& expression, const PlanPtr& inp
 
 // True for `row_number <= 1`, which is how DuckDB flattens LIMIT 1.
 bool SelectsOneRowNumber(const ExpressionPtr& predicate, const ColumnSet& row_numbers) {
-  return IsCallOf(predicate, {"<=", "="}) && IsColumn(predicate->arguments[0]) &&
+  return IsCallOf(predicate, {Function::kLessEqual, Function::kEqual}) && IsColumn(predicate->arguments[0]) &&
          row_numbers.contains(predicate->arguments[0]->column) && IsConstant(predicate->arguments[1], 1);
 }
 
 void AddPredicate(PulledSubquery& subquery, const ExpressionPtr& predicate) {
   std::vector<ExpressionPtr> uncorrelated;
   for (const ExpressionPtr& conjunct : SplitConjunction(Substitute(predicate, subquery.computed))) {
-    if (IsCallOf(conjunct, {"is_not_distinct_from"}) &&
+    if (IsCallOf(conjunct, {Function::kIsNotDistinctFrom}) &&
         AreEqual(conjunct->arguments[0], conjunct->arguments[1]))
       continue;
     if (SelectsOneRowNumber(conjunct, subquery.row_numbers)) subquery.has_at_most_one_row = true;
@@ -89,7 +89,7 @@ std::optional<KeyPredicates> SplitKeyPredicates(const PulledSubquery& subquery) 
       result.outer_predicates.push_back(predicate);
       continue;
     }
-    if (!IsCallOf(predicate, {"=", "is_not_distinct_from"})) return std::nullopt;
+    if (!IsCallOf(predicate, {Function::kEqual, Function::kIsNotDistinctFrom})) return std::nullopt;
     std::vector<ExpressionPtr> sides = predicate->arguments;
     if (GetColumnUse(sides[0], subquery.plan).reads_inner) std::swap(sides[0], sides[1]);
     if (GetColumnUse(sides[0], subquery.plan).reads_inner ||
@@ -213,7 +213,7 @@ class PredicatePuller {
     std::vector<PlanColumn> columns = input.plan->columns;
     for (size_t index = 0; index < window.calls.size(); ++index) {
       columns.push_back(node.columns[node.inputs[0]->columns.size() + index]);
-      if (window.partitions.empty() && window.calls[index].call.function == "row_number")
+      if (window.partitions.empty() && window.calls[index].call.function == Function::kRowNumber)
         input.row_numbers.insert(columns.back().id);
     }
     for (const ExpressionPtr& equality : keys.equalities) window.partitions.push_back(equality->arguments[1]);

@@ -21,7 +21,7 @@ SqlType GetSumType(const SqlType& type) {
   return type.kind == TypeKind::kInteger ? kHugeintType : type;
 }
 
-ExpressionPtr CompareCount(const char* comparison, const ExpressionPtr& count, uint64_t value) {
+ExpressionPtr CompareCount(Function comparison, const ExpressionPtr& count, uint64_t value) {
   return MakePredicate(comparison, {count, MakeConstant(BigInt(value), kBigintType)});
 }
 
@@ -31,17 +31,17 @@ ExpressionPtr MakeContributionCondition(const AggregateCall& call) {
   if (call.filter) conjuncts.push_back(call.filter);
   if (call.arguments.empty()) return MakeConjunction(conjuncts);
   const ExpressionPtr& value = call.arguments[0];
-  if (call.function == "count_if") {
+  if (call.function == Function::kCountIf) {
     conjuncts.push_back(value);
-  } else if (IsNumber(value->type) && call.function != "count") {
+  } else if (IsNumber(value->type) && call.function != Function::kCount) {
     const SqlValue zero = value->type.kind == TypeKind::kDouble ? SqlValue(0.0) : SqlValue(BigInt(0));
-    conjuncts.push_back(MakePredicate("<>", {value, MakeConstant(zero, value->type)}));
+    conjuncts.push_back(MakePredicate(Function::kNotEqual, {value, MakeConstant(zero, value->type)}));
   } else {
-    conjuncts.push_back(MakePredicate("is_not_null", {value}));
+    conjuncts.push_back(MakePredicate(Function::kIsNotNull, {value}));
   }
   // arg_max, corr and similar functions skip a row in which any argument is NULL.
   for (const ExpressionPtr& argument : std::span(call.arguments).subspan(1)) {
-    if (!IsConstant(argument)) conjuncts.push_back(MakePredicate("is_not_null", {argument}));
+    if (!IsConstant(argument)) conjuncts.push_back(MakePredicate(Function::kIsNotNull, {argument}));
   }
   return MakeConjunction(conjuncts);
 }
@@ -119,8 +119,9 @@ class RuleRewriter {
   static PlanPtr RemoveGroups(const PlanPtr& rows, const PlanPtr& violations, size_t group_count) {
     std::vector<ExpressionPtr> equalities(group_count);
     for (size_t index = 0; index < group_count; ++index)
-      equalities[index] = MakePredicate(
-          "is_not_distinct_from", {MakeColumn(rows->columns[index]), MakeColumn(violations->columns[index])});
+      equalities[index] =
+          MakePredicate(Function::kIsNotDistinctFrom,
+                        {MakeColumn(rows->columns[index]), MakeColumn(violations->columns[index])});
     return MakeJoin(JoinType::kAnti, rows, violations, MakeConjunction(std::move(equalities)));
   }
 
@@ -134,46 +135,50 @@ class RuleRewriter {
     AggregateBuilder totals(contributors.ListFirstOutputs(aggregate.groups.size()), next_id_);
 
     std::vector<ExpressionPtr> violations = {
-        CompareCount("<", totals.AddCall({"count_star"}, kBigintType), rule.min_count)};
+        CompareCount(Function::kLess, totals.AddCall({Function::kCountStar}, kBigintType), rule.min_count)};
     std::vector<ExpressionPtr> conditions = {MakeBoolean(true)};
     for (const AggregateCall& call : aggregate.calls) {
-      if (call.function == "list" || call.function == "string_agg")
-        throw UserError("the aggregate " + call.function);
+      if (call.function == Function::kList || call.function == Function::kStringAgg)
+        throw UserError("the aggregate " + GetFunctionName(call.function));
       if (rule.min_count > 1) FindOrAppend(conditions, MakeContributionCondition(call));
-      if (rule.max_percent < 100 && !call.function.starts_with("count"))
+      if (rule.max_percent < 100 && !HasProperty(call.function, FunctionProperty::kCountsRows))
         violations.push_back(TestDominance(call, rule.max_percent, contributors, totals));
     }
     for (const ExpressionPtr& condition : std::span(conditions).subspan(1)) {
       const ExpressionPtr row_count =
-          contributors.AddCall({.function = "count_star", .filter = condition}, kBigintType);
-      const ExpressionPtr count =
-          totals.AddCall({.function = "count_star", .filter = CompareCount(">", row_count, 0)}, kBigintType);
-      violations.push_back(
-          MakeConjunction({CompareCount(">", count, 0), CompareCount("<", count, rule.min_count)}));
+          contributors.AddCall({.function = Function::kCountStar, .filter = condition}, kBigintType);
+      const ExpressionPtr count = totals.AddCall(
+          {.function = Function::kCountStar, .filter = CompareCount(Function::kGreater, row_count, 0)},
+          kBigintType);
+      violations.push_back(MakeConjunction({CompareCount(Function::kGreater, count, 0),
+                                            CompareCount(Function::kLess, count, rule.min_count)}));
     }
-    const PlanPtr input = MakeFilter(rows.plan, MakePredicate("is_not_null", {groups.back()}));
+    const PlanPtr input = MakeFilter(rows.plan, MakePredicate(Function::kIsNotNull, {groups.back()}));
     return MakeFilter(totals.BuildNode(contributors.BuildNode(input)),
-                      violations.size() == 1 ? violations[0] : MakePredicate("or", violations));
+                      violations.size() == 1 ? violations[0] : MakePredicate(Function::kOr, violations));
   }
 
   // Whether one contributor's sum exceeds `max_percent` of all contributors', by magnitude.
   static ExpressionPtr TestDominance(const AggregateCall& call, uint64_t max_percent,
                                      AggregateBuilder& contributors, AggregateBuilder& totals) {
-    if ((call.function != "sum" && call.function != "avg") || call.is_distinct ||
+    if ((call.function != Function::kSum && call.function != Function::kAvg) || call.is_distinct ||
         !IsNumber(call.arguments[0]->type))
-      throw UserError(std::format("the aggregate {}, of which a contributor has no share", call.function));
+      throw UserError(std::format("the aggregate {}, of which a contributor has no share",
+                                  GetFunctionName(call.function)));
     const SqlType type = GetSumType(call.arguments[0]->type);
-    const ExpressionPtr sum =
-        contributors.AddCall({.function = "sum", .arguments = call.arguments, .filter = call.filter}, type);
-    const ExpressionPtr magnitude = MakeFunction("abs", {sum}, type);
-    const auto scale = [&](const char* function, uint64_t factor) {
+    const ExpressionPtr sum = contributors.AddCall(
+        {.function = Function::kSum, .arguments = call.arguments, .filter = call.filter}, type);
+    const ExpressionPtr magnitude = MakeFunction(Function::kAbs, {sum}, type);
+    const auto scale = [&](Function function, uint64_t factor) {
       const ExpressionPtr constant =
           type.kind == TypeKind::kDouble
               ? MakeConstant(static_cast<double>(factor), type)
               : MakeConstant(BigInt(factor), type.kind == TypeKind::kDecimal ? MakeDecimalType(38, 0) : type);
-      return MakeFunction("*", {totals.AddCall({function, {magnitude}}, type), constant}, type);
+      return MakeFunction(Function::kMultiply, {totals.AddCall({function, {magnitude}}, type), constant},
+                          type);
     };
-    return MakePredicate(">", {scale("max", 100), scale("sum", max_percent)});
+    return MakePredicate(Function::kGreater,
+                         {scale(Function::kMax, 100), scale(Function::kSum, max_percent)});
   }
 
   const Federation& federation_;

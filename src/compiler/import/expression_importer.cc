@@ -1,7 +1,6 @@
 #include "compiler/import/expression_importer.h"
 
 #include <algorithm>
-#include <map>
 
 #include "compiler/import/function_allow_list.h"
 #include "compiler/import/row_values.h"
@@ -30,19 +29,10 @@ bool HasNullType(const Json& json) {
 
 }  // namespace
 
-const std::string& ImportComparison(const std::string& name) {
-  static const std::map<std::string, std::string> kComparisons = {
-      {"COMPARE_EQUAL", "="},
-      {"COMPARE_NOTEQUAL", "<>"},
-      {"COMPARE_LESSTHAN", "<"},
-      {"COMPARE_LESSTHANOREQUALTO", "<="},
-      {"COMPARE_GREATERTHAN", ">"},
-      {"COMPARE_GREATERTHANOREQUALTO", ">="},
-      {"COMPARE_DISTINCT_FROM", "is_distinct_from"},
-      {"COMPARE_NOT_DISTINCT_FROM", "is_not_distinct_from"}};
-  const auto comparison = kComparisons.find(name);
-  if (comparison == kComparisons.end()) RefuseUnknown(name);
-  return comparison->second;
+Function ImportComparison(const std::string& name) {
+  const std::optional<Function> comparison = FindFunction(FunctionKind::kOperator, name);
+  if (!comparison || !HasProperty(*comparison, FunctionProperty::kComparison)) RefuseUnknown(name);
+  return *comparison;
 }
 
 ExpressionPtr ExpressionImporter::ImportExpression(const Json& json) const {
@@ -62,7 +52,7 @@ ExpressionPtr ExpressionImporter::ImportExpression(const Json& json) const {
   return FoldConstants(ImportOperands(ImportComparison(GetString(json, "type")), json, *this));
 }
 
-ExpressionPtr ExpressionImporter::ImportOperands(const std::string& comparison, const Json& json,
+ExpressionPtr ExpressionImporter::ImportOperands(Function comparison, const Json& json,
                                                  const ExpressionImporter& right_importer) const {
   const Json& left = json.at("left");
   const Json& right = json.at("right");
@@ -93,8 +83,8 @@ ExpressionPtr ExpressionImporter::ImportRowMembership(const Json& operands) cons
   const std::vector<ExpressionPtr> fields = ImportRowFields(operands.at(0));
   std::vector<ExpressionPtr> matches;
   for (size_t index = 1; index < operands.size(); ++index)
-    matches.push_back(CompareRows("=", fields, ImportRowFields(operands.at(index))));
-  return matches.size() == 1 ? matches.front() : MakePredicate("or", std::move(matches));
+    matches.push_back(CompareRows(Function::kEqual, fields, ImportRowFields(operands.at(index))));
+  return matches.size() == 1 ? matches.front() : MakePredicate(Function::kOr, std::move(matches));
 }
 
 std::vector<ExpressionPtr> ExpressionImporter::ImportExpressions(const Json& array) const {
@@ -152,7 +142,7 @@ ExpressionPtr ExpressionImporter::ImportCast(const Json& json) const {
     if (ExpressionPtr folded = FoldLosslessCast(argument, type)) return folded;
   }
   Expression cast = *MakeCast(std::move(argument), type);
-  if (HasValue(json, "try_cast")) cast.function = "try";
+  if (HasValue(json, "try_cast")) cast.function = Function::kTry;
   return FoldConstants(std::make_shared<const Expression>(std::move(cast)));
 }
 
@@ -172,47 +162,41 @@ ExpressionPtr ExpressionImporter::ImportCase(const Json& json) const {
 ExpressionPtr ExpressionImporter::ImportBetween(const Json& json) const {
   CheckKeys(json, {"input", "lower", "upper", "lower_inclusive", "upper_inclusive"});
   const ExpressionPtr input = ImportExpression(json.at("input"));
-  const auto compare = [&](const char* comparison, const char* bound) {
+  const auto compare = [&](Function comparison, const char* bound) {
     return FoldConstants(MakePredicate(comparison, {input, ImportExpression(json.at(bound))}));
   };
-  return FoldConstants(MakeConjunction({compare(HasValue(json, "lower_inclusive") ? ">=" : ">", "lower"),
-                                        compare(HasValue(json, "upper_inclusive") ? "<=" : "<", "upper")}));
+  return FoldConstants(MakeConjunction(
+      {compare(HasValue(json, "lower_inclusive") ? Function::kGreaterEqual : Function::kGreater, "lower"),
+       compare(HasValue(json, "upper_inclusive") ? Function::kLessEqual : Function::kLess, "upper")}));
 }
 
 ExpressionPtr ExpressionImporter::ImportOperator(const Json& json) const {
-  static const std::map<std::string, std::string> kOperators = {{"CONJUNCTION_AND", "and"},
-                                                                {"CONJUNCTION_OR", "or"},
-                                                                {"OPERATOR_NOT", "not"},
-                                                                {"OPERATOR_IS_NULL", "is_null"},
-                                                                {"OPERATOR_IS_NOT_NULL", "is_not_null"},
-                                                                {"OPERATOR_COALESCE", "coalesce"},
-                                                                {"COMPARE_IN", "in"},
-                                                                {"COMPARE_NOT_IN", "in"}};
   const std::string& name = GetString(json, "type");
   if (name == "OPERATOR_TRY") RefuseConstruct("TRY(...)", "use TRY_CAST, or guard the expression with CASE");
-  if (!kOperators.contains(name)) RefuseUnknown(name);
+  const std::optional<Function> function = FindFunction(FunctionKind::kOperator, name);
+  if (!function || HasProperty(*function, FunctionProperty::kComparison)) RefuseUnknown(name);
   CheckKeys(json, {});
   const SqlType type = json.contains("return_type") ? ImportType(json.at("return_type")) : kBooleanType;
   const Json& operands = json.at("children");
-  ExpressionPtr result =
-      kOperators.at(name) == "in" && std::ranges::all_of(operands, IsRowValue)
-          ? ImportRowMembership(operands)
-          : FoldConstants(MakeFunction(kOperators.at(name), ImportExpressions(operands), type));
-  return name == "COMPARE_NOT_IN" ? FoldConstants(MakePredicate("not", {result})) : result;
+  ExpressionPtr result = *function == Function::kIn && std::ranges::all_of(operands, IsRowValue)
+                             ? ImportRowMembership(operands)
+                             : FoldConstants(MakeFunction(*function, ImportExpressions(operands), type));
+  return name == "COMPARE_NOT_IN" ? FoldConstants(MakePredicate(Function::kNot, {result})) : result;
 }
 
 ExpressionPtr ExpressionImporter::ImportFunction(const Json& json) const {
   if (IsSubqueryCheck(json, "error"))
-    return MakeFunction("error", ImportExpressions(json.at("children")), ImportType(json.at("return_type")));
-  std::string name = ResolveScalarFunction(GetString(json, "name"));
+    return MakeFunction(Function::kError, ImportExpressions(json.at("children")),
+                        ImportType(json.at("return_type")));
+  const std::string& name = GetString(json, "name");
+  const Function function = ResolveScalarFunction(name);
   // The function_data of the allowed functions follows from their arguments, unless the binder removed some.
   CheckKeys(json, {"name", "arguments", "catalog_name", "schema_name", "has_serialize", "function_data",
                    "is_operator"});
   std::vector<ExpressionPtr> arguments = ImportExpressions(json.at("children"));
-  CheckArguments(name, arguments);
-  ExpressionPtr call =
-      MakeFunction(std::move(name), std::move(arguments), ImportType(json.at("return_type")));
-  if (IsRowGenerator(call->function)) CheckListSize(database_, call);
+  CheckArguments(function, arguments);
+  ExpressionPtr call = MakeFunction(function, std::move(arguments), ImportType(json.at("return_type")));
+  if (IsRowGenerator(name)) CheckListSize(database_, call);
   return FoldConstants(std::move(call));
 }
 

@@ -11,7 +11,7 @@
 namespace tercet::importer {
 
 // The name in plan/expression.h of one of DuckDB's COMPARE_* operators.
-const std::string& ImportComparison(const std::string& name);
+Function ImportComparison(const std::string& name);
 
 // Every method throws UserError for a construct outside the allow-list. A constant subexpression that raises
 // an error is kept, because the query fails only if a row evaluates it.
@@ -30,7 +30,7 @@ class ExpressionImporter {
   // The fields of an expression for which IsRowValue holds.
   std::vector<ExpressionPtr> ImportRowFields(const Json& json) const;
   // An object with the members "left" and "right", of which `right_importer` imports the second.
-  ExpressionPtr ImportOperands(const std::string& comparison, const Json& json,
+  ExpressionPtr ImportOperands(Function comparison, const Json& json,
                                const ExpressionImporter& right_importer) const;
 
  private:

@@ -26,7 +26,7 @@ Offset GetOffset(const ExpressionPtr& key, const ExpressionPtr& bound) {
   if (AreEqual(key, bound)) return {};
   const ExpressionPtr& arithmetic = bound->kind == ExpressionKind::kCast ? bound->arguments[0] : bound;
   const Expression& constant = *arithmetic->arguments.back();
-  const int sign = arithmetic->function == "+" ? 1 : -1;
+  const int sign = arithmetic->function == Function::kAdd ? 1 : -1;
   if (const auto* text = std::get_if<std::string>(&constant.value)) {
     if (key->type.kind != TypeKind::kTimestamp) RefuseWidth();
     const Interval interval = ParseInterval(*text);
@@ -37,24 +37,27 @@ Offset GetOffset(const ExpressionPtr& key, const ExpressionPtr& bound) {
 }
 
 ExpressionPtr CountMonths(const ExpressionPtr& timestamp) {
-  return MakeSum(MakeProduct(MakeFunction("year", {timestamp}, kBigintType), MakeInteger(12), kHugeintType),
-                 MakeFunction("month", {timestamp}, kBigintType), kHugeintType);
+  return MakeSum(
+      MakeProduct(MakeFunction(Function::kYear, {timestamp}, kBigintType), MakeInteger(12), kHugeintType),
+      MakeFunction(Function::kMonth, {timestamp}, kBigintType), kHugeintType);
 }
 
 ExpressionPtr CountUnits(const ExpressionPtr& value) {
   if (value->type.kind == TypeKind::kTimestamp)
-    return MakeCast(MakeFunction("epoch_us", {value}, kBigintType), kHugeintType);
+    return MakeCast(MakeFunction(Function::kEpochUs, {value}, kBigintType), kHugeintType);
   if (value->type.kind != TypeKind::kDate) return ConvertUnscaled(value, kHugeintType);
-  return MakeCast(MakeFunction("-", {value, MakeConstant(BigInt(0), value->type)}, kBigintType),
-                  kHugeintType);
+  return MakeCast(
+      MakeFunction(Function::kSubtract, {value, MakeConstant(BigInt(0), value->type)}, kBigintType),
+      kHugeintType);
 }
 
 // SQL's integer division truncates, which would double the width of bucket 0.
 ExpressionPtr DivideRoundingDown(const ExpressionPtr& dividend, const BigInt& divisor) {
   const ExpressionPtr zero = MakeInteger(0, kHugeintType);
-  const ExpressionPtr bias =
-      MakeCase({MakePredicate("<", {dividend, zero}), MakeInteger(1 - divisor, kHugeintType), zero});
-  return MakeFunction("//", {MakeSum(dividend, bias, kHugeintType), MakeInteger(divisor, kHugeintType)},
+  const ExpressionPtr bias = MakeCase(
+      {MakePredicate(Function::kLess, {dividend, zero}), MakeInteger(1 - divisor, kHugeintType), zero});
+  return MakeFunction(Function::kIntegerDivide,
+                      {MakeSum(dividend, bias, kHugeintType), MakeInteger(divisor, kHugeintType)},
                       kHugeintType);
 }
 
@@ -75,10 +78,10 @@ ExpressionPtr MakeFrameBucket(const SortKey& key, const RangeBounds& bounds, con
   // The parts of an infinite timestamp are NULL.
   const ExpressionPtr origin = MakeConstant(BigInt(0), value->type);
   const ExpressionPtr infinite_bucket =
-      MakeCase({MakePredicate(">", {value, origin}), MakeInteger(INT64_MAX, kHugeintType),
-                MakePredicate("<", {value, origin}), MakeInteger(-INT64_MAX, kHugeintType),
+      MakeCase({MakePredicate(Function::kGreater, {value, origin}), MakeInteger(INT64_MAX, kHugeintType),
+                MakePredicate(Function::kLess, {value, origin}), MakeInteger(-INT64_MAX, kHugeintType),
                 MakeConstant({}, kHugeintType)});
-  return MakeFunction("coalesce", {bucket, infinite_bucket}, kHugeintType);
+  return MakeFunction(Function::kCoalesce, {bucket, infinite_bucket}, kHugeintType);
 }
 
 }  // namespace tercet::importer

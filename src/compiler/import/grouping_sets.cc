@@ -9,13 +9,11 @@
 namespace tercet::importer {
 namespace {
 
-bool IsCount(const AggregateCall& call) { return call.function == "count" || call.function == "count_star"; }
-
 bool IsDecomposable(const TypedCall& typed) {
-  static const std::set<std::string> kFunctions = {"count", "count_star", "sum",    "min",
-                                                   "max",   "bool_and",   "bool_or"};
-  const bool is_numeric_average = typed.call.function == "avg" && typed.type == kDoubleType;
-  return !typed.call.is_distinct && (is_numeric_average || kFunctions.contains(typed.call.function));
+  const bool is_numeric_average = typed.call.function == Function::kAvg && typed.type == kDoubleType;
+  return !typed.call.is_distinct &&
+         (is_numeric_average ||
+          HasProperty(typed.call.function, FunctionProperty::kCountsRows | FunctionProperty::kSelfCombining));
 }
 
 // One partial call for each call, and two for avg: its sum, then its count.
@@ -23,11 +21,11 @@ std::vector<TypedCall> MakePartialCalls(const std::vector<TypedCall>& calls) {
   std::vector<TypedCall> partials;
   for (const TypedCall& typed : calls) {
     partials.push_back(typed);
-    if (typed.call.function != "avg") continue;
-    partials.back().call.function = "sum";
+    if (typed.call.function != Function::kAvg) continue;
+    partials.back().call.function = Function::kSum;
     partials.back().type = GetSumType(typed.call.arguments[0]->type);
     partials.push_back({typed.call, kBigintType});
-    partials.back().call.function = "count";
+    partials.back().call.function = Function::kCount;
   }
   return partials;
 }
@@ -37,7 +35,7 @@ std::vector<TypedCall> MakeCombiningCalls(const std::vector<TypedCall>& partials
   std::vector<TypedCall> calls;
   for (size_t index = 0; index < partials.size(); ++index) {
     const auto& [call, type] = partials[index];
-    calls.push_back({{IsCount(call) ? "sum" : call.function, {MakeColumn(columns[index])}},
+    calls.push_back({{IsCount(call) ? Function::kSum : call.function, {MakeColumn(columns[index])}},
                      IsCount(call) ? kHugeintType : type});
   }
   return calls;
@@ -49,7 +47,7 @@ std::vector<ExpressionPtr> FinishCalls(const std::vector<TypedCall>& calls,
   const auto finish_count = [](const PlanColumn& count) {
     if (count.type == kBigintType) return MakeColumn(count);
     // The empty grouping set has a row even for an empty input, where the sum of counts is NULL.
-    return MakeFunction("coalesce",
+    return MakeFunction(Function::kCoalesce,
                         {MakeCast(MakeColumn(count), kBigintType), MakeConstant(BigInt(0), kBigintType)},
                         kBigintType);
   };
@@ -58,10 +56,10 @@ std::vector<ExpressionPtr> FinishCalls(const std::vector<TypedCall>& calls,
   for (const auto& [call, type] : calls) {
     const PlanColumn& column = columns[index++];
     values.push_back(IsCount(call) ? finish_count(column) : MakeColumn(column));
-    if (call.function != "avg") continue;
+    if (call.function != Function::kAvg) continue;
     values.back() = MakeFunction(
-        "average", {values.back(), finish_count(columns[index++]), MakeConstant({}, call.arguments[0]->type)},
-        type);
+        Function::kFinishAverage,
+        {values.back(), finish_count(columns[index++]), MakeConstant({}, call.arguments[0]->type)}, type);
   }
   return values;
 }

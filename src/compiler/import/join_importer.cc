@@ -77,7 +77,7 @@ Relation OperatorImporter::ImportSubqueryJoin(const Json& json, Relation outer,
   subquery.inner = builder_.Materialize(ImportUnorderedChild(json, 1));
   if (is_correlated) domains_.pop_back();
   for (const ExpressionPtr& comparison : ImportComparisons(json, subquery.outer, subquery.inner)) {
-    (comparison->function == "is_not_distinct_from" ? subquery.keys : subquery.comparisons)
+    (comparison->function == Function::kIsNotDistinctFrom ? subquery.keys : subquery.comparisons)
         .push_back(comparison);
   }
 

@@ -78,11 +78,9 @@ bool HaveEqualBounds(const std::optional<RangeBounds>& left, const std::optional
 }
 
 bool DependsOnInputOrder(const Window& window) {
-  static const std::set<std::string> kFunctions = {"row_number",  "ntile",      "lag",      "lead",
-                                                   "first_value", "last_value", "nth_value"};
   const auto& [call, frame] = window.calls.front();
-  return window.order.empty() &&
-         (kFunctions.contains(call.function) || (!frame.is_range && (frame.start || frame.end)));
+  return window.order.empty() && (HasProperty(call.function, FunctionProperty::kPositional) ||
+                                  (!frame.is_range && (frame.start || frame.end)));
 }
 
 }  // namespace
@@ -286,8 +284,9 @@ Relation OperatorImporter::ImportDistinct(const Json& json) {
   std::vector<SortKey> order;
   if (HasValue(json, "order_by")) order = importer.ImportOrder(json.at("order_by").at("orders"));
   const PlanPtr numbered = builder_.AddRowNumber(input.plan, targets, std::move(order));
-  input.plan = MakeFilter(numbered, MakePredicate("<=", {MakeColumn(numbered->columns.back()),
-                                                         MakeConstant(BigInt(1), kBigintType)}));
+  input.plan = MakeFilter(
+      numbered, MakePredicate(Function::kLessEqual,
+                              {MakeColumn(numbered->columns.back()), MakeConstant(BigInt(1), kBigintType)}));
   return input;
 }
 

@@ -88,7 +88,8 @@ PlanPtr PlanBuilder::AddWindow(PlanPtr input, Window window, const std::vector<S
 
 PlanPtr PlanBuilder::AddRowNumber(PlanPtr input, std::vector<ExpressionPtr> partitions,
                                   std::vector<SortKey> order) {
-  return AddWindow(std::move(input), {std::move(partitions), std::move(order), {{.call = {"row_number"}}}},
+  return AddWindow(std::move(input),
+                   {std::move(partitions), std::move(order), {{.call = {Function::kRowNumber}}}},
                    {kBigintType});
 }
 

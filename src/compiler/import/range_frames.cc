@@ -18,16 +18,15 @@ enum class RowKind : uint8_t { kStartProbe, kData, kEndProbe };
 BigInt EncodeKind(RowKind kind) { return static_cast<int>(kind); }
 
 ExpressionPtr MakeKindTest(const ExpressionPtr& kind_column, RowKind kind) {
-  return MakePredicate("=", {kind_column, MakeConstant(EncodeKind(kind), kind_column->type)});
+  return MakePredicate(Function::kEqual, {kind_column, MakeConstant(EncodeKind(kind), kind_column->type)});
 }
 
-bool IsCount(const AggregateCall& call) { return call.function == "count" || call.function == "count_star"; }
-
-// The function that combines two results of `call`, or null if `call` is no extreme.
-const char* FindExtremeCombiner(const AggregateCall& call) {
-  if (call.function == "min" || call.function == "bool_and") return "least";
-  return call.function == "max" || call.function == "bool_or" ? "greatest" : nullptr;
+// The function that combines two results of `call`, or kNone if `call` is no extreme.
+Function GetExtremeCombiner(const AggregateCall& call) {
+  return GetDefinition(call.function).relations.combiner;
 }
+
+bool IsExtreme(const AggregateCall& call) { return GetExtremeCombiner(call) != Function::kNone; }
 
 AggregateCall RestrictToData(AggregateCall call, const ExpressionPtr& is_data) {
   call.filter = call.filter != nullptr ? MakeConjunction({is_data, call.filter}) : is_data;
@@ -36,12 +35,13 @@ AggregateCall RestrictToData(AggregateCall call, const ExpressionPtr& is_data) {
 
 // A difference of running DOUBLE sums would lose the small values that follow a large one.
 void CheckCall(const AggregateCall& call) {
-  const bool is_exact_sum = (call.function == "sum" || call.function == "avg") &&
+  const bool is_exact_sum = (call.function == Function::kSum || call.function == Function::kAvg) &&
                             (call.arguments[0]->type.kind == TypeKind::kInteger ||
                              call.arguments[0]->type.kind == TypeKind::kDecimal);
   if (call.is_distinct || !(IsCount(call) || is_exact_sum)) {
     RefuseConstruct(
-        "this call of " + call.function + " over a RANGE frame or GROUPS frame with an offset",
+        "this call of " + GetFunctionName(call.function) +
+            " over a RANGE frame or GROUPS frame with an offset",
         "use count, min, max, or sum or avg of an integer or DECIMAL, without DISTINCT; or use a ROWS frame");
   }
 }
@@ -51,16 +51,16 @@ void CheckCall(const AggregateCall& call) {
 std::vector<TypedCall> ListTotals(const Window& window, const ExpressionPtr& is_data) {
   std::vector<TypedCall> totals;
   for (const WindowCall& window_call : window.calls) {
-    if (FindExtremeCombiner(window_call.call) != nullptr) continue;
+    if (IsExtreme(window_call.call)) continue;
     CheckCall(window_call.call);
     AggregateCall call = RestrictToData(window_call.call, is_data);
     if (IsCount(call)) {
       totals.push_back({call, kBigintType});
       continue;
     }
-    call.function = "count";
+    call.function = Function::kCount;
     totals.push_back({call, kBigintType});
-    call.function = "sum";
+    call.function = Function::kSum;
     totals.push_back({call, GetSumType(call.arguments[0]->type)});
   }
   return totals;
@@ -122,7 +122,7 @@ class ProbeReader {
     Window copying{window_.partitions, {kind_key_}};
     copying.partitions.push_back(window_.order.front().expression);
     for (const RowKind probe : std::exchange(probes_, {})) {
-      copying.calls.push_back({{probe == RowKind::kStartProbe ? "first_value" : "last_value",
+      copying.calls.push_back({{probe == RowKind::kStartProbe ? Function::kFirstValue : Function::kLastValue,
                                 {MakeColumn(plan_->columns[index++])}},
                                kWholePartition});
     }
@@ -153,13 +153,14 @@ std::vector<ExpressionPtr> SumFrames(ProbeReader& reader, const RangeBounds& bou
   auto next_sum = sums.begin();
   const auto read_next_sum = [&] {
     const ExpressionPtr& sum = *next_sum++;
-    return MakeFunction("coalesce", {sum, MakeConstant(BigInt(0), sum->type)}, sum->type);
+    return MakeFunction(Function::kCoalesce, {sum, MakeConstant(BigInt(0), sum->type)}, sum->type);
   };
   std::vector<ExpressionPtr> results;
   for (const TypedCall& total : totals) {
     const ExpressionPtr through_end = read_next_sum();
-    results.push_back(bounds.start != nullptr ? MakeFunction("-", {through_end, read_next_sum()}, total.type)
-                                              : through_end);
+    results.push_back(bounds.start != nullptr
+                          ? MakeFunction(Function::kSubtract, {through_end, read_next_sum()}, total.type)
+                          : through_end);
   }
   return results;
 }
@@ -167,11 +168,10 @@ std::vector<ExpressionPtr> SumFrames(ProbeReader& reader, const RangeBounds& bou
 // The value over `bounds` of each call of `window` that is an extreme.
 std::vector<ExpressionPtr> FindExtremes(ProbeReader& reader, const Window& window, const RangeBounds& bounds,
                                         const ExpressionPtr& is_data) {
-  std::vector<const char*> combiners;
+  std::vector<Function> combiners;
   for (const auto& [call, frame] : window.calls) {
-    const char* combiner = FindExtremeCombiner(call);
-    if (combiner == nullptr) continue;
-    combiners.push_back(combiner);
+    if (!IsExtreme(call)) continue;
+    combiners.push_back(GetExtremeCombiner(call));
     const TypedCall extreme{RestrictToData(call, is_data), call.arguments.front()->type};
     if (bounds.end != nullptr) reader.AddCall(extreme, {}, RowKind::kEndProbe);
     if (bounds.start != nullptr)
@@ -205,21 +205,21 @@ Relation BuildRangeWindow(PlanBuilder& builder, const PlanPtr& input, const Wind
   auto next_extreme = extremes.begin();
   for (size_t index = 0; index < window.calls.size(); ++index) {
     const AggregateCall& call = window.calls[index].call;
-    if (FindExtremeCombiner(call) != nullptr) {
+    if (IsExtreme(call)) {
       result.columns.push_back(*next_extreme++);
       continue;
     }
-    const ExpressionPtr count = MakeFunction("greatest", {*next_total++, zero}, kBigintType);
+    const ExpressionPtr count = MakeFunction(Function::kGreatest, {*next_total++, zero}, kBigintType);
     if (IsCount(call)) {
       result.columns.push_back(count);
       continue;
     }
     const ExpressionPtr& total = *next_total++;
     const ExpressionPtr sum =
-        MakeCase({MakePredicate(">", {count, zero}), total, MakeConstant({}, total->type)});
-    result.columns.push_back(call.function == "sum"
+        MakeCase({MakePredicate(Function::kGreater, {count, zero}), total, MakeConstant({}, total->type)});
+    result.columns.push_back(call.function == Function::kSum
                                  ? sum
-                                 : MakeFunction("average",
+                                 : MakeFunction(Function::kFinishAverage,
                                                 {sum, count, MakeConstant({}, call.arguments[0]->type)},
                                                 call_types[index]));
   }
@@ -230,14 +230,15 @@ Relation BuildGroupsWindow(PlanBuilder& builder, const PlanPtr& input, Window wi
                            const std::vector<SqlType>& call_types) {
   // Above any row count, and too small to overflow a sum with a rank.
   constexpr int64_t kMaxOffset = int64_t{1} << 48;
-  const PlanPtr ranked =
-      builder.AddWindow(input, {window.partitions, window.order, {{.call = {"dense_rank"}}}}, {kBigintType});
+  const PlanPtr ranked = builder.AddWindow(
+      input, {window.partitions, window.order, {{.call = {Function::kDenseRank}}}}, {kBigintType});
   const ExpressionPtr rank = MakeColumn(ranked->columns.back());
   const auto make_bound = [&](std::optional<int64_t> offset) -> ExpressionPtr {
     if (!offset) return nullptr;
-    return *offset == 0 ? rank
-                        : MakeFunction("+", {rank, MakeInteger(std::clamp(*offset, -kMaxOffset, kMaxOffset))},
-                                       kBigintType);
+    return *offset == 0
+               ? rank
+               : MakeFunction(Function::kAdd,
+                              {rank, MakeInteger(std::clamp(*offset, -kMaxOffset, kMaxOffset))}, kBigintType);
   };
   const WindowFrame& frame = window.calls.front().frame;
   window.order = {{rank}};

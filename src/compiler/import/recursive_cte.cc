@@ -43,7 +43,7 @@ std::vector<SqlRow> EvaluatePublicRecursion(PlanAnalyzer& analyzer, const Recurs
           BuildSetOperation(builder, SetOperation::kExcept, false, builder.CopyPlan(plan), known_rows);
       plan = builder.AddProject(added.plan, added.columns);
     }
-    const Aggregate count{.calls = {{.function = "count_star"}}};
+    const Aggregate count{.calls = {{.function = Function::kCountStar}}};
     PublicDatabase& database = analyzer.GetDatabase();
     const PlanPtr row_count = MakeNode(count, {plan}, {{GetUnusedColumnId(plan), kBigintType}});
     if (database.EvaluatePlan(row_count).front().front() > SqlValue(BigInt(kMaxGeneratedRowCount))) break;
@@ -92,12 +92,13 @@ class RecursionUnroller {
 
  private:
   static ExpressionPtr TestLastColumnAbove(const PlanPtr& plan, uint64_t bound) {
-    return MakePredicate(">", {MakeColumn(plan->columns.back()), MakeConstant(BigInt(bound), kBigintType)});
+    return MakePredicate(Function::kGreater,
+                         {MakeColumn(plan->columns.back()), MakeConstant(BigInt(bound), kBigintType)});
   }
 
   // One row, or an error if `plan` has a row. No filter of the query can move below its aggregate.
   PlanPtr RequireNoRows(const PlanPtr& plan) {
-    const PlanPtr count = builder_.AddAggregate(plan, {}, {{{"count_star"}, kBigintType}});
+    const PlanPtr count = builder_.AddAggregate(plan, {}, {{{Function::kCountStar}, kBigintType}});
     return MakeFilter(
         count, MakeErrorGuard(TestLastColumnAbove(count, 0), MakeBoolean(true), kBoundExceededMessage));
   }
@@ -147,8 +148,9 @@ class RecursionUnroller {
     const PlanPtr bound = BindWorkingTable(step, rows);
     if (!bound) return nullptr;
     std::vector<ExpressionPtr> columns = MakeColumns(step->columns);
-    columns.push_back(MakeFunction(
-        "+", {MakeColumn(rows->columns.back()), MakeConstant(BigInt(1), kBigintType)}, kBigintType));
+    columns.push_back(MakeFunction(Function::kAdd,
+                                   {MakeColumn(rows->columns.back()), MakeConstant(BigInt(1), kBigintType)},
+                                   kBigintType));
     return builder_.AddProject(bound, std::move(columns));
   }
 
@@ -172,7 +174,7 @@ class RecursionUnroller {
       if (std::ranges::count(key_indexes, index) > 0) {
         groups.push_back(columns[index]);
       } else {
-        calls.push_back({{"min", {columns[index]}}, columns[index]->type});
+        calls.push_back({{Function::kMin, {columns[index]}}, columns[index]->type});
         call_indexes.push_back(index);
       }
     }
@@ -214,7 +216,7 @@ class RecursionUnroller {
     const auto is_counter = [&](size_t index) {
       const ExpressionPtr& next = step.outputs[index];
       return IsConstant(anchor.outputs[index]) && !IsNullConstant(anchor.outputs[index]) &&
-             next->type.kind == TypeKind::kInteger && IsCallOf(next, {"+"}) &&
+             next->type.kind == TypeKind::kInteger && IsCallOf(next, {Function::kAdd}) &&
              IsConstant(next->arguments.back(), 1) &&
              AreEqual(next->arguments.front(), MakeColumn(working_table->columns[index]));
     };
@@ -224,12 +226,12 @@ class RecursionUnroller {
   // The same rows, numbered so that those whose column `link` is NULL are provably unique on column `key`.
   PlanPtr DeclareOneChainEnd(const PlanPtr& rows, size_t key, size_t link, size_t counter) {
     const std::vector<ExpressionPtr> columns = MakeColumns(rows->columns);
-    const ExpressionPtr inner_step = MakeCase({MakePredicate("is_null", {columns[link]}),
+    const ExpressionPtr inner_step = MakeCase({MakePredicate(Function::kIsNull, {columns[link]}),
                                                MakeConstant({}, columns[counter]->type), columns[counter]});
     const PlanPtr numbered =
         builder_.AddRowNumber(rows, {columns[key], columns[link], inner_step}, {{columns[counter]}});
-    const ExpressionPtr is_first =
-        MakePredicate("=", {MakeColumn(numbered->columns.back()), MakeConstant(BigInt(1), kBigintType)});
+    const ExpressionPtr is_first = MakePredicate(
+        Function::kEqual, {MakeColumn(numbered->columns.back()), MakeConstant(BigInt(1), kBigintType)});
     return builder_.AddProject(MakeFilter(numbered, is_first), columns);
   }
 

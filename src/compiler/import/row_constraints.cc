@@ -55,7 +55,7 @@ std::optional<KeyedScan> FindKeyedScan(const RowConstraints& constraints, size_t
     }
     for (const PlanColumn& column : source->columns) {
       if (RejectsNull(constraints, MakeColumn(column)))
-        result.constraints.conjuncts.push_back(MakePredicate("is_not_null", {renaming.at(column.id)}));
+        result.constraints.conjuncts.push_back(MakePredicate(Function::kIsNotNull, {renaming.at(column.id)}));
     }
     return result;
   }
@@ -63,14 +63,14 @@ std::optional<KeyedScan> FindKeyedScan(const RowConstraints& constraints, size_t
 }
 
 bool ExcludesPredicate(const RowConstraints& constraints, const ExpressionPtr& predicate) {
-  if (IsCallOf(predicate, {"or"})) {
+  if (IsCallOf(predicate, {Function::kOr})) {
     return std::ranges::all_of(predicate->arguments, [&](const ExpressionPtr& term) {
       return ExcludesPredicate(constraints, term);
     });
   }
-  if (IsCallOf(predicate, {"is_null"})) return RejectsNull(constraints, predicate->arguments.front());
-  if (!IsCallOf(predicate, {"="})) return false;
-  const ExpressionPtr negation = MakePredicate("<>", predicate->arguments);
+  if (IsCallOf(predicate, {Function::kIsNull})) return RejectsNull(constraints, predicate->arguments.front());
+  if (!IsCallOf(predicate, {Function::kEqual})) return false;
+  const ExpressionPtr negation = MakePredicate(Function::kNotEqual, predicate->arguments);
   return std::ranges::any_of(constraints.conjuncts, [&](const ExpressionPtr& conjunct) {
     return AreEqual(conjunct, negation) || AreEqual(conjunct, MirrorComparison(negation));
   });

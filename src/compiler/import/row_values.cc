@@ -7,14 +7,15 @@ namespace {
 
 // `left` < `right` for distinct values, where NULL is the largest value.
 ExpressionPtr MakeFieldLessThan(const ExpressionPtr& left, const ExpressionPtr& right) {
-  return MakePredicate("coalesce", {MakePredicate("<", {left, right}), MakePredicate("is_not_null", {left})});
+  return MakePredicate(Function::kCoalesce, {MakePredicate(Function::kLess, {left, right}),
+                                             MakePredicate(Function::kIsNotNull, {left})});
 }
 
 ExpressionPtr MakeRowLessThan(const std::vector<ExpressionPtr>& first,
                               const std::vector<ExpressionPtr>& second) {
   std::vector<ExpressionPtr> branches;
   for (size_t index = 0; index < first.size(); ++index) {
-    branches.push_back(MakePredicate("is_distinct_from", {first[index], second[index]}));
+    branches.push_back(MakePredicate(Function::kIsDistinctFrom, {first[index], second[index]}));
     branches.push_back(MakeFieldLessThan(first[index], second[index]));
   }
   branches.push_back(MakeBoolean(false));
@@ -30,23 +31,24 @@ bool IsRowValue(const Json& json) {
   return json.value("name", "") == "row" && HasValue(json, "children");
 }
 
-ExpressionPtr CompareRows(const std::string& comparison, const std::vector<ExpressionPtr>& left,
+ExpressionPtr CompareRows(Function comparison, const std::vector<ExpressionPtr>& left,
                           const std::vector<ExpressionPtr>& right) {
-  if (comparison == "<" || comparison == ">=") {
+  if (comparison == Function::kLess || comparison == Function::kGreaterEqual) {
     const ExpressionPtr is_less = MakeRowLessThan(left, right);
-    return comparison == "<" ? is_less : MakePredicate("not", {is_less});
+    return comparison == Function::kLess ? is_less : MakePredicate(Function::kNot, {is_less});
   }
-  if (comparison == ">" || comparison == "<=") {
+  if (comparison == Function::kGreater || comparison == Function::kLessEqual) {
     const ExpressionPtr is_greater = MakeRowLessThan(right, left);
-    return comparison == ">" ? is_greater : MakePredicate("not", {is_greater});
+    return comparison == Function::kGreater ? is_greater : MakePredicate(Function::kNot, {is_greater});
   }
   std::vector<ExpressionPtr> equalities;
   equalities.reserve(left.size());
   for (size_t index = 0; index < left.size(); ++index)
-    equalities.push_back(MakePredicate("is_not_distinct_from", {left[index], right[index]}));
+    equalities.push_back(MakePredicate(Function::kIsNotDistinctFrom, {left[index], right[index]}));
   const ExpressionPtr are_equal = MakeConjunction(std::move(equalities));
-  return comparison == "=" || comparison == "is_not_distinct_from" ? are_equal
-                                                                   : MakePredicate("not", {are_equal});
+  return comparison == Function::kEqual || comparison == Function::kIsNotDistinctFrom
+             ? are_equal
+             : MakePredicate(Function::kNot, {are_equal});
 }
 
 PlanPtr RewriteDistinctRowCount(PlanBuilder& builder, PlanPtr input, std::vector<ExpressionPtr> groups,
@@ -54,9 +56,9 @@ PlanPtr RewriteDistinctRowCount(PlanBuilder& builder, PlanPtr input, std::vector
   for (const ExpressionPtr& field : call.arguments) FindOrAppend(groups, field);
   if (call.filter != nullptr) FindOrAppend(groups, call.filter);
   PlanPtr numbered = builder.AddRowNumber(std::move(input), std::move(groups), {});
-  const ExpressionPtr is_first =
-      MakePredicate("=", {MakeColumn(numbered->columns.back()), MakeConstant(BigInt(1), kBigintType)});
-  call = {.function = "count_star",
+  const ExpressionPtr is_first = MakePredicate(
+      Function::kEqual, {MakeColumn(numbered->columns.back()), MakeConstant(BigInt(1), kBigintType)});
+  call = {.function = Function::kCountStar,
           .filter = call.filter != nullptr ? MakeConjunction({call.filter, is_first}) : is_first};
   return numbered;
 }

@@ -15,7 +15,7 @@ bool IsRowValue(const Json& json);
 // Applies `comparison`, a name in plan/expression.h, to two rows with equal field types. As in DuckDB, the
 // order is lexicographic, a NULL field equals NULL and exceeds all other values, and the result is never
 // NULL.
-ExpressionPtr CompareRows(const std::string& comparison, const std::vector<ExpressionPtr>& left,
+ExpressionPtr CompareRows(Function comparison, const std::vector<ExpressionPtr>& left,
                           const std::vector<ExpressionPtr>& right);
 
 // Rewrites `call`, a count of the distinct rows of its arguments within `groups`, as a count of the first

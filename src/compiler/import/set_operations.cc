@@ -23,13 +23,14 @@ Relation BuildSetOperation(PlanBuilder& builder, SetOperation operation, bool ke
   const ExpressionPtr is_left = groups.back();
   groups.pop_back();
   const PlanPtr grouped = builder.AddAggregate(
-      tagged, groups, {{{"bool_or", {is_left}}, kBooleanType}, {{"bool_and", {is_left}}, kBooleanType}});
+      tagged, groups,
+      {{{Function::kBoolOr, {is_left}}, kBooleanType}, {{Function::kBoolAnd, {is_left}}, kBooleanType}});
   const ExpressionPtr occurs_left = MakeColumn(grouped->columns[groups.size()]);
   const ExpressionPtr occurs_only_left = MakeColumn(grouped->columns.back());
-  Relation result = MakeRelation(
-      MakeFilter(grouped, operation == SetOperation::kExcept
-                              ? occurs_only_left
-                              : MakeConjunction({occurs_left, MakePredicate("not", {occurs_only_left})})));
+  Relation result = MakeRelation(MakeFilter(
+      grouped, operation == SetOperation::kExcept
+                   ? occurs_only_left
+                   : MakeConjunction({occurs_left, MakePredicate(Function::kNot, {occurs_only_left})})));
   result.columns.resize(column_count);
   return result;
 }

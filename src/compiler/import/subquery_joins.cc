@@ -7,21 +7,22 @@
 namespace tercet::importer {
 namespace {
 
-const TypedCall kCountStar{{"count_star"}, kBigintType};
+const TypedCall kCountStar{{Function::kCountStar}, kBigintType};
 
 ExpressionPtr MakeGreaterThan(const PlanColumn& count, int bound) {
-  return MakePredicate(">", {MakeColumn(count), MakeConstant(BigInt(bound), kBigintType)});
+  return MakePredicate(Function::kGreater, {MakeColumn(count), MakeConstant(BigInt(bound), kBigintType)});
 }
 
 ExpressionPtr MakeDisjunction(std::vector<ExpressionPtr> terms) {
   std::erase_if(terms, [](const ExpressionPtr& term) { return AreEqual(term, MakeBoolean(false)); });
   if (terms.empty()) return MakeBoolean(false);
-  return terms.size() == 1 ? terms.front() : MakePredicate("or", std::move(terms));
+  return terms.size() == 1 ? terms.front() : MakePredicate(Function::kOr, std::move(terms));
 }
 
 ExpressionPtr RequireOneRow(const PlanColumn& row_count, const ExpressionPtr& value) {
   const ExpressionPtr message = MakeConstant("a scalar subquery returned more than one row", kVarcharType);
-  return MakeCase({MakeGreaterThan(row_count, 1), MakeFunction("error", {message}, value->type), value});
+  return MakeCase(
+      {MakeGreaterThan(row_count, 1), MakeFunction(Function::kError, {message}, value->type), value});
 }
 
 ExpressionPtr CombineConditions(const Subquery& subquery) {
@@ -51,7 +52,7 @@ ExpressionPtr AddExists(PlanBuilder& builder, const Subquery& subquery, Expressi
   condition = MakeConjunction(pulled.predicates);
   if (pulled.plan == nullptr) {
     outer = extended;
-    return MakeFunction("coalesce", {condition, MakeBoolean(false)}, kBooleanType);
+    return MakeFunction(Function::kCoalesce, {condition, MakeBoolean(false)}, kBooleanType);
   }
   if (pulled.predicates.empty()) {
     outer = builder.AddJoin(JoinType::kInner, extended, builder.AddAggregate(pulled.plan, {}, {kCountStar}),
@@ -68,7 +69,7 @@ ExpressionPtr MakeNullTest(const Subquery& subquery, size_t side) {
   std::vector<ExpressionPtr> terms;
   terms.reserve(subquery.comparisons.size());
   for (const ExpressionPtr& comparison : subquery.comparisons) {
-    terms.push_back(MakePredicate("is_null", {comparison->arguments[side]}));
+    terms.push_back(MakePredicate(Function::kIsNull, {comparison->arguments[side]}));
   }
   return MakeDisjunction(std::move(terms));
 }
@@ -118,15 +119,16 @@ Relation BuildScalarJoin(PlanBuilder& builder, const Subquery& subquery) {
   groups.reserve(subquery.keys.size());
   for (const ExpressionPtr& key : subquery.keys) groups.push_back(key->arguments[1]);
   const ExpressionPtr value = subquery.inner.columns.at(0);
-  const PlanPtr counted =
-      builder.AddAggregate(subquery.inner.plan, groups, {{{"min", {value}}, value->type}, kCountStar});
+  const PlanPtr counted = builder.AddAggregate(subquery.inner.plan, groups,
+                                               {{{Function::kMin, {value}}, value->type}, kCountStar});
   Subquery grouped{
       subquery.outer,
       {counted, {RequireOneRow(counted->columns.back(), MakeColumn(counted->columns[groups.size()]))}},
       subquery.domain};
   for (size_t index = 0; index < groups.size(); ++index) {
-    grouped.keys.push_back(MakePredicate(
-        "is_not_distinct_from", {subquery.keys[index]->arguments[0], MakeColumn(counted->columns[index])}));
+    grouped.keys.push_back(
+        MakePredicate(Function::kIsNotDistinctFrom,
+                      {subquery.keys[index]->arguments[0], MakeColumn(counted->columns[index])}));
   }
   // Nothing reads the subquery's other columns, which are the keys and ORDER BY expressions.
   grouped.inner.columns.resize(subquery.inner.columns.size());
@@ -135,7 +137,7 @@ Relation BuildScalarJoin(PlanBuilder& builder, const Subquery& subquery) {
 
 Relation BuildScalarValue(PlanBuilder& builder, const PlanPtr& plan, const ExpressionPtr& value) {
   if (HasExactlyOneRow(plan)) return {plan, {value}};
-  const TypedCall only_value{{"min", {value}}, value->type};
+  const TypedCall only_value{{Function::kMin, {value}}, value->type};
   if (HasAtMostOneRow(plan)) return MakeRelation(builder.AddAggregate(plan, {}, {only_value}));
   const PlanPtr counted = builder.AddAggregate(plan, {}, {only_value, kCountStar});
   return MakeRelation(

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "common/error.h"
+#include "compiler/import/function_allow_list.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -22,8 +23,8 @@ SqlType GetElementType(const SqlType& list_type) {
 // The elements of a list that reads no column.
 std::vector<SqlRow> EvaluateElements(PublicDatabase& database, const ExpressionPtr& list) {
   CheckListSize(database, list);
-  const auto elements =
-      database.EvaluateExpression(MakeFunction("unnest", {list}, GetElementType(list->type)), {}, {{}});
+  const auto elements = database.EvaluateExpression(
+      MakeFunction(Function::kUnnest, {list}, GetElementType(list->type)), {}, {{}});
   if (!elements)
     RefuseConstruct("a list of type " + list->type.name,
                     "list numbers, strings, Booleans, dates or timestamps");
@@ -40,9 +41,9 @@ std::vector<ExpressionPtr> ListElements(PublicDatabase& database, const Expressi
       elements.push_back(MakeConstant(row.front(), GetElementType(list->type)));
     return elements;
   }
-  if (list->kind == ExpressionKind::kCast && list->function.empty())
+  if (list->kind == ExpressionKind::kCast && list->function == Function::kNone)
     elements = ListElements(database, list->arguments.front());
-  else if (IsCallOf(list, {"list_value"}))
+  else if (IsCallOf(list, {Function::kListValue}))
     elements = list->arguments;
   else
     RefuseVariableList();
@@ -63,14 +64,14 @@ Substitution InlineTopProjection(Relation& relation) {
 
 }  // namespace
 
-bool IsRowGenerator(std::string_view function) {
-  return function == "generate_series" || function == "range" || function == "unnest";
+bool IsRowGenerator(std::string_view name) {
+  return name == "generate_series" || name == "range" || name == "unnest";
 }
 
 void CheckListSize(PublicDatabase& database, const ExpressionPtr& list) {
   if (!GetColumns(list).empty()) RefuseVariableList();
   const auto length =
-      database.EvaluateExpression(MakeFunction("array_length", {list}, kBigintType), {}, {{}});
+      database.EvaluateExpression(MakeFunction(Function::kArrayLength, {list}, kBigintType), {}, {{}});
   if (!length || length->front() > SqlValue(BigInt(kMaxGeneratedRowCount))) {
     throw UserError(
         std::format("a series or list is invalid, or has more than {} elements; check its bounds and its "
@@ -86,9 +87,10 @@ Relation ImportRowGenerator(PlanBuilder& builder, PublicDatabase& database, cons
   if (json.at("returned_types").size() != 1)
     RefuseConstruct("WITH ORDINALITY, or UNNEST of structs,", "write a VALUES list");
   const SqlType type = ImportType(json.at("returned_types").at(0));
-  const std::string& function = GetString(json, "name");
+  const std::string& name = GetString(json, "name");
   const ExpressionPtr list =
-      function == "unnest" ? arguments.at(0) : MakeFunction(function, arguments, ParseType(type.name + "[]"));
+      name == "unnest" ? arguments.at(0)
+                       : MakeFunction(ResolveScalarFunction(name), arguments, ParseType(type.name + "[]"));
   return MakeRelation(builder.AddLeaf(Values{EvaluateElements(database, list)}, {type}));
 }
 
@@ -116,8 +118,8 @@ Relation UnnestLists(PlanBuilder& builder, PublicDatabase& database, Relation in
     std::vector<ExpressionPtr> branches;
     for (size_t index = 0; index < elements[list].size(); ++index) {
       if (IsConstant(elements[list][index])) continue;
-      branches.push_back(MakePredicate(
-          "=", {MakeColumn(indexes->columns.front()), MakeConstant(BigInt(index), kBigintType)}));
+      branches.push_back(MakePredicate(Function::kEqual, {MakeColumn(indexes->columns.front()),
+                                                          MakeConstant(BigInt(index), kBigintType)}));
       branches.push_back(elements[list][index]);
     }
     branches.push_back(MakeColumn(indexes->columns[list + 1]));

@@ -9,7 +9,7 @@ namespace tercet::importer {
 
 inline constexpr size_t kMaxGeneratedRowCount = 100'000;
 
-bool IsRowGenerator(std::string_view function);
+bool IsRowGenerator(std::string_view name);
 
 // Throws UserError unless `list` reads no column, and has at most kMaxGeneratedRowCount elements.
 void CheckListSize(PublicDatabase& database, const ExpressionPtr& list);

@@ -175,8 +175,8 @@ class LineageTracer {
       return known->second;
     const std::vector<ExpressionPtr>& arguments = expression->arguments;
     // A scalar subquery fails on a second row.
-    if (expression->kind == ExpressionKind::kCase && IsCallOf(arguments[0], {">"}) &&
-        IsConstant(arguments[0]->arguments[1], 1) && ContainsCallOf(arguments[1], "error")) {
+    if (expression->kind == ExpressionKind::kCase && IsCallOf(arguments[0], {Function::kGreater}) &&
+        IsConstant(arguments[0]->arguments[1], 1) && ContainsCallOf(arguments[1], Function::kError)) {
       ExposeSingleRows(arguments[0]->arguments[0]);
     }
     Sources sources;
@@ -294,8 +294,8 @@ class LineageTracer {
       for (const Source& source : right) equal_sources_[source.origin].insert(left.begin(), left.end());
     }
     for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
-      if (IsCallOf(conjunct, {"=", "<=", "<"}) &&
-          IsConstant(conjunct->arguments[1], conjunct->function == "<" ? 2 : 1))
+      if (IsCallOf(conjunct, {Function::kEqual, Function::kLessEqual, Function::kLess}) &&
+          IsConstant(conjunct->arguments[1], conjunct->function == Function::kLess ? 2 : 1))
         ExposeSingleRows(conjunct->arguments[0]);
     }
   }
@@ -389,7 +389,7 @@ class LineageTracer {
   }
 
   Sources TraceProtectedValues(const AggregateCall& call) {
-    if (call.function.starts_with("count") || call.arguments.empty()) return {};
+    if (HasProperty(call.function, FunctionProperty::kCountsRows) || call.arguments.empty()) return {};
     Sources sources = TraceValue(call.arguments[0]);
     const std::set<Source> protected_sources = ListProtectedSources(ListExactSources(sources));
     std::erase_if(sources, [&](const auto& entry) { return !protected_sources.contains(entry.first); });
@@ -406,13 +406,14 @@ class LineageTracer {
       if (source.use == kRowValue && single_row_scans.contains(source.origin.scan_id))
         result[source].Merge(resolution);
     }
-    static const std::set<std::string> kRowPickers = {"first",       "arg_min",    "arg_max",
-                                                      "first_value", "last_value", "nth_value"};
+    static const std::set<Function> kRowPickers = {Function::kFirst,     Function::kArgMin,
+                                                   Function::kArgMax,    Function::kFirstValue,
+                                                   Function::kLastValue, Function::kNthValue};
     const bool has_many_groups =
         std::ranges::any_of(grouping, [&](const Source& source) { return HasManyValues(source.origin); });
     if (has_many_groups && kRowPickers.contains(call.function))
       MergeSources(result, TraceProtectedValues(call));
-    if (call.function.starts_with("list") || call.function.starts_with("string_agg")) {
+    if (call.function == Function::kList || call.function == Function::kStringAgg) {
       for (const Source& source : ListProtectedSources(ListExactSources(TraceValue(call.arguments.at(0)))))
         result[source] = Resolution(kVarcharType);
     }
@@ -425,8 +426,8 @@ class LineageTracer {
     Sources sources = TraceValue(group);
     const bool is_exact = !ListProtectedSources(ListExactSources(sources)).empty();
     const auto is_protected = [&](const auto& entry) { return !ListProtectedSources({entry.first}).empty(); };
-    const bool is_remainder = (ContainsCallOf(group, "%") || ContainsCallOf(group, "mod")) &&
-                              std::ranges::any_of(sources, is_protected);
+    const bool is_remainder =
+        ContainsCallOf(group, Function::kModulo) && std::ranges::any_of(sources, is_protected);
     if (!is_exact && !is_remainder) return sources;
     const uint64_t result_count = std::max<uint64_t>(options_.count_results(input, group), 1);
     const bool is_bucket =
@@ -457,7 +458,7 @@ class LineageTracer {
       values[column] = TraceProtectedValues(aggregate.calls[index]);
     }
     for (size_t index = 0; index < aggregate.calls.size(); ++index) {
-      if (aggregate.calls[index].function == "count_star" && !aggregate.calls[index].filter)
+      if (aggregate.calls[index].function == Function::kCountStar && !aggregate.calls[index].filter)
         counted_values_[plan->columns[groups.size() + index].id] = values;
     }
     for (size_t index = 0; index < groups.size(); ++index)
@@ -468,13 +469,14 @@ class LineageTracer {
   // Whether `call` gives nearly every row of a partition, or every value of a column with many, a result of
   // its own.
   bool IsRowNumber(const Window& window, const AggregateCall& call) {
-    static const std::set<std::string> kRanks = {"rank",      "dense_rank", "percent_rank",
-                                                 "cume_dist", "count",      "count_star"};
-    if (call.function == "ntile") {
+    static const std::set<Function> kRanks = {Function::kRank,        Function::kDenseRank,
+                                              Function::kPercentRank, Function::kCumeDist,
+                                              Function::kCount,       Function::kCountStar};
+    if (call.function == Function::kNtile) {
       const ExpressionPtr count = StripLosslessCasts(call.arguments.at(0));
       return !IsConstant(count) || count->value > SqlValue(BigInt(kFewValuesBound));
     }
-    return call.function == "row_number" ||
+    return call.function == Function::kRowNumber ||
            (kRanks.contains(call.function) && HasManyValues(GetExpressions(Window{{}, window.order})));
   }
 

@@ -203,9 +203,10 @@ std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call,
       arguments.size() == 2 ? FindNumber(arguments[1 - argument_index]) : std::nullopt;
   Resolution ratio = *this;
   if (min_bucket_width_ != kInfinity) ratio.min_bucket_width_ = kRatioBucketWidth;
-  if (IsCallOf(call, {"*"})) return Scale(operand.value_or(factor <= FactorKind::kMeasure ? 1 : kInfinity));
-  if (IsCallOf(call, {"ln", "log", "log2", "log10"})) return ratio;
-  if (IsCallOf(call, {"/", "//"})) {
+  if (IsCallOf(call, {Function::kMultiply}))
+    return Scale(operand.value_or(factor <= FactorKind::kMeasure ? 1 : kInfinity));
+  if (IsCallOf(call, {Function::kLn, Function::kLog, Function::kLog2, Function::kLog10})) return ratio;
+  if (IsCallOf(call, {Function::kDivide, Function::kIntegerDivide})) {
     Resolution quotient = factor == FactorKind::kRate ? *this : ratio;
     if (factor == FactorKind::kUnknown) quotient = Scale(kInfinity);
     if (operand) quotient = Scale(argument_index == 0 && *operand != 0 ? 1 / *operand : kInfinity);
@@ -216,9 +217,9 @@ std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call,
     return Bucket(std::pow(10, -operand.value_or(0)));
   }
   if (!operand || !IsExactType(call->type)) return std::nullopt;
-  if (IsCallOf(call, {"%"}) && argument_index == 0)
+  if (IsCallOf(call, {Function::kModulo}) && argument_index == 0)
     return TakeResidue(call, *operand * std::pow(10, call->type.scale));
-  if (IsCallOf(call, {"&"}) && *operand >= 0) return TakeResidue(call, *operand + 1);
+  if (IsCallOf(call, {Function::kBitwiseAnd}) && *operand >= 0) return TakeResidue(call, *operand + 1);
   return std::nullopt;
 }
 
@@ -241,7 +242,8 @@ std::optional<Resolution> Resolution::ApplyDateFunction(const ExpressionPtr& cal
     return result;
   }
   const bool names_part = IsCallOf(call, {"date_part", "date_trunc", "date_diff", "date_sub"});
-  const std::optional<DatePart> part = FindDatePart(names_part ? first_text : call->function);
+  const std::optional<DatePart> part =
+      FindDatePart(names_part ? first_text : GetFunctionName(call->function));
   if (!part) return std::nullopt;
   if (IsCallOf(call, {"date_diff", "date_sub"})) return Scale(1 / part->days).Bucket(1);
   return IsCallOf(call, {"date_trunc"}) ? Bucket(part->days) : extract_part(*part);
@@ -254,8 +256,10 @@ Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_inde
     return Classify();
   if (call->kind == ExpressionKind::kCast) return ApplyCast(call);
   if (call->kind == ExpressionKind::kCase ||
-      IsCallOf(call, {"+", "-", "abs", "coalesce", "greatest", "least", "try", "age", "lower", "upper"}) ||
-      (IsCallOf(call, {"trim"}) && arguments.size() == 1)) {
+      IsCallOf(call,
+               {Function::kAdd, Function::kSubtract, Function::kAbs, Function::kCoalesce, Function::kGreatest,
+                Function::kLeast, Function::kTry, Function::kAge, Function::kLower, Function::kUpper}) ||
+      (IsCallOf(call, {Function::kTrim}) && arguments.size() == 1)) {
     return *this;
   }
   if (IsCallOf(call, {"left", "right"}) && argument_index == 0)

@@ -47,7 +47,7 @@ std::optional<KeyPrefix> FindVisiblePrefix(PlanAnalyzer& analyzer,
 }
 
 PlanPtr RankKeysInReverse(const PlanPtr& key_list, size_t column_count) {
-  Window window{.calls = {{.call = {.function = "row_number"}}}, .is_per_owner = true};
+  Window window{.calls = {{.call = {.function = Function::kRowNumber}}}, .is_per_owner = true};
   std::vector<PlanColumn> columns = key_list->columns;
   for (size_t position = 0; position < columns.size(); ++position) {
     if (position < column_count) {

@@ -15,9 +15,8 @@ constexpr Cost kExchangedRowCost{.bytes = 300};
 constexpr Cost kRowInRunCost{.bytes = 160};
 constexpr uint64_t kMaxErrorPercent = 100;
 
-ExpressionPtr ApplyOperator(std::string function, ExpressionPtr left, int64_t right) {
-  return MakeFunction(std::move(function), {std::move(left), MakeConstant(BigInt(right), kBigintType)},
-                      kBigintType);
+ExpressionPtr ApplyOperator(Function function, ExpressionPtr left, int64_t right) {
+  return MakeFunction(function, {std::move(left), MakeConstant(BigInt(right), kBigintType)}, kBigintType);
 }
 
 // A position is the negated index of a row within its key, so the row that every run has sorts last in it.

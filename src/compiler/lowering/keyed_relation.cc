@@ -128,9 +128,9 @@ KeyedRelation RemoveListedKeys(KeyedRelation relation, const PlanPtr& key_list) 
   std::vector<ExpressionPtr> equalities;
   equalities.reserve(relation.key.size());
   for (size_t position = 0; position < relation.key.size(); ++position) {
-    equalities.push_back(
-        MakePredicate("is_not_distinct_from", {MakeColumn(FindColumn(relation.plan, relation.key[position])),
-                                               MakeColumn(keys->columns[position])}));
+    equalities.push_back(MakePredicate(Function::kIsNotDistinctFrom,
+                                       {MakeColumn(FindColumn(relation.plan, relation.key[position])),
+                                        MakeColumn(keys->columns[position])}));
   }
   relation.plan = MakeNode(Join{JoinType::kAnti, MakeConjunction(equalities)}, {relation.plan, keys},
                            relation.plan->columns);

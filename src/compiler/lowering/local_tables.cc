@@ -205,10 +205,11 @@ Grouping LocalTables::SortKeys(const SharedKeys& keys, const std::vector<size_t>
 ValueId LocalTables::SharePrefixEnds(size_t layout, size_t column_count) {
   const PlanPtr key_list = registry_.GetPlan().relations[registry_.GetPlan().layouts[layout].keys].plan;
   const PlanPtr ranks = RankKeysInReverse(key_list, column_count);
-  const ColumnInput input{.layout = layout,
-                          .relation = registry_.AddRelation(ranks, key_list->columns.size()),
-                          .selector = MakePredicate("=", {MakeColumn(ranks->columns.back()),
-                                                          MakeConstant(BigInt(1), kBigintType)})};
+  const ColumnInput input{
+      .layout = layout,
+      .relation = registry_.AddRelation(ranks, key_list->columns.size()),
+      .selector = MakePredicate(Function::kEqual,
+                                {MakeColumn(ranks->columns.back()), MakeConstant(BigInt(1), kBigintType)})};
   const ValueId is_prefix_end = *ShareColumn(context_, registry_, MakePresenceInput(input)).bits;
   RecordOwnerErrors(context_, registry_, {layout, {input.relation}});
   return is_prefix_end;

@@ -44,7 +44,7 @@ ColumnInput MakeKeyInput(const BatchPlan& plan, size_t layout, size_t position, 
 }
 
 ColumnInput MakeNotNullInput(ColumnInput input) {
-  input.value = MakePredicate("is_not_null", {input.value});
+  input.value = MakePredicate(Function::kIsNotNull, {input.value});
   input.bounds = GetBitBounds();
   return input;
 }
@@ -148,7 +148,7 @@ ColumnInput OwnerBlockBuilder::MakeInput(size_t layout, const Source& source,
   std::vector<ExpressionPtr> conjuncts;
   for (size_t index = 0; index < pivot_values.size(); ++index) {
     const PlanColumn& pivot = columns[relation_.key.size() + index];
-    conjuncts.push_back(MakePredicate("is_not_distinct_from",
+    conjuncts.push_back(MakePredicate(Function::kIsNotDistinctFrom,
                                       {MakeColumn(pivot), MakeConstant(pivot_values[index], pivot.type)}));
   }
   return {.layout = layout,

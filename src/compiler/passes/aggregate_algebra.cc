@@ -8,23 +8,21 @@
 namespace tercet {
 namespace {
 
-bool IsCount(const AggregateCall& call) { return call.function == "count_star" || call.function == "count"; }
-
 // The COUNT that equals the sum of `argument` over one or more rows, if there is one.
 std::optional<AggregateCall> ToCount(const ExpressionPtr& argument) {
   if (argument->type.kind != TypeKind::kInteger) return std::nullopt;
-  if (IsConstant(argument, 1)) return AggregateCall{"count_star"};
+  if (IsConstant(argument, 1)) return AggregateCall{Function::kCountStar};
   const std::vector<ExpressionPtr>& operands = argument->arguments;
   const bool is_indicator = argument->kind == ExpressionKind::kCase && operands.size() == 3 &&
                             IsConstant(operands[1], 1) && IsConstant(operands[2], 0);
-  if (!is_indicator || !IsCallOf(operands[0], {"is_not_null"})) return std::nullopt;
-  return AggregateCall{"count", operands[0]->arguments};
+  if (!is_indicator || !IsCallOf(operands[0], {Function::kIsNotNull})) return std::nullopt;
+  return AggregateCall{Function::kCount, operands[0]->arguments};
 }
 
 }  // namespace
 
 SqlType DecomposableCall::GetType() const {
-  return function == "sum" ? GetSumType(argument->type) : argument->type;
+  return function == Function::kSum ? GetSumType(argument->type) : argument->type;
 }
 
 ExpressionPtr DecomposableCall::EvaluateOnRow() const {
@@ -32,28 +30,30 @@ ExpressionPtr DecomposableCall::EvaluateOnRow() const {
 }
 
 std::optional<DecomposableCall> ToMeasure(const AggregateCall& call) {
-  static const std::set<std::string> kDecomposable = {"sum", "min", "max", "bool_or", "bool_and"};
   if (call.is_distinct) return std::nullopt;
   if (IsCount(call)) {
     std::vector<ExpressionPtr> conditions;
     if (call.filter) conditions.push_back(call.filter);
     for (const ExpressionPtr& argument : call.arguments)
-      conditions.push_back(MakePredicate("is_not_null", {argument}));
+      conditions.push_back(MakePredicate(Function::kIsNotNull, {argument}));
     return DecomposableCall{
-        "sum", SimplifyExpression(MakeCase({MakeConjunction(conditions), MakeInteger(1), MakeInteger(0)}))};
+        Function::kSum,
+        SimplifyExpression(MakeCase({MakeConjunction(conditions), MakeInteger(1), MakeInteger(0)}))};
   }
-  if (!kDecomposable.contains(call.function) || call.arguments.size() != 1) return std::nullopt;
+  if (!HasProperty(call.function, FunctionProperty::kSelfCombining) || call.arguments.size() != 1)
+    return std::nullopt;
   const ExpressionPtr& argument = call.arguments.front();
   if (argument->type.kind == TypeKind::kOther) return std::nullopt;
-  const bool needs_integer = call.function == "sum" && argument->type == kBooleanType;
+  const bool needs_integer = call.function == Function::kSum && argument->type == kBooleanType;
   return DecomposableCall{
       call.function, ApplyFilter(needs_integer ? MakeCast(argument, kBigintType) : argument, call.filter)};
 }
 
 ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure, const SqlType& type) {
   const ExpressionPtr value =
-      IsCount(call) ? MakeFunction("coalesce", {measure, MakeInteger(0, measure->type)}, measure->type)
-                    : measure;
+      IsCount(call)
+          ? MakeFunction(Function::kCoalesce, {measure, MakeInteger(0, measure->type)}, measure->type)
+          : measure;
   return ConvertUnscaled(value, type);
 }
 
@@ -75,21 +75,22 @@ ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filte
 }
 
 ExpressionPtr MakeProduct(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type) {
-  if (type == kDoubleType) return MakeFunction("*", {MakeCast(left, type), MakeCast(right, type)}, type);
-  return SimplifyOperation(MakeFunction("exact_multiply", {left, right}, type));
+  if (type == kDoubleType)
+    return MakeFunction(Function::kMultiply, {MakeCast(left, type), MakeCast(right, type)}, type);
+  return SimplifyOperation(MakeFunction(Function::kExactMultiply, {left, right}, type));
 }
 
 ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type) {
-  return MakeFunction(type == kDoubleType ? "+" : "exact_add", {left, right}, type);
+  return MakeFunction(type == kDoubleType ? Function::kAdd : Function::kExactAdd, {left, right}, type);
 }
 
 ExpressionPtr MakeNegation(const ExpressionPtr& value) {
   return MakeProduct(value, MakeInteger(-1), GetSumType(value->type));
 }
 
-ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> arguments) {
+ExpressionPtr MakeRealFunction(Function function, std::vector<ExpressionPtr> arguments) {
   for (ExpressionPtr& argument : arguments) argument = MakeCast(argument, kDoubleType);
-  return MakeFunction(std::move(function), std::move(arguments), kDoubleType);
+  return MakeFunction(function, std::move(arguments), kDoubleType);
 }
 
 ExpressionPtr AggregateBuilder::AddGroup(const ExpressionPtr& expression) {
@@ -121,12 +122,12 @@ ExpressionPtr AggregateBuilder::AddCall(AggregateCall call, const SqlType& type)
 
 ExpressionPtr AggregateBuilder::AddMeasure(const DecomposableCall& measure) {
   const SqlType type = measure.GetType();
-  if (measure.function != "sum") return AddCall({measure.function, {measure.argument}}, type);
+  if (measure.function != Function::kSum) return AddCall({measure.function, {measure.argument}}, type);
   const ExpressionPtr operand = StripLosslessCasts(measure.argument);
   const ExpressionPtr& argument = GetSumType(operand->type) == type ? operand : measure.argument;
   // Without groups there may be no rows, and then a sum differs from a count.
   const std::optional<AggregateCall> count = HasGroups() ? ToCount(argument) : std::nullopt;
-  return count ? MakeCast(AddCall(*count, kBigintType), type) : AddCall({"sum", {argument}}, type);
+  return count ? MakeCast(AddCall(*count, kBigintType), type) : AddCall({Function::kSum, {argument}}, type);
 }
 
 PlanPtr AggregateBuilder::Build(PlanPtr input, bool is_per_owner) const {

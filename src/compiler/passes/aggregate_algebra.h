@@ -19,7 +19,7 @@ struct DecomposableCall {
   // The measure of a single row.
   ExpressionPtr EvaluateOnRow() const;
 
-  std::string function;
+  Function function = Function::kNone;
   ExpressionPtr argument;
 };
 
@@ -44,7 +44,7 @@ ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, con
 ExpressionPtr ConvertUnscaled(const ExpressionPtr& value, const SqlType& type);
 ExpressionPtr MakeNegation(const ExpressionPtr& value);
 // A function of type DOUBLE, whose arguments are cast to DOUBLE.
-ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> arguments);
+ExpressionPtr MakeRealFunction(Function function, std::vector<ExpressionPtr> arguments);
 
 // Collects distinct groups and calls. Each Add function returns the output that holds the value.
 class AggregateBuilder {

@@ -27,8 +27,8 @@ uint64_t FindNeededRank(const PlanPtr& root, ColumnId column, PlanAnalyzer& anal
 PlanPtr BoundNeededRanks(const PlanPtr& plan, PassContext& context) {
   return context.RewriteSecretNodes<Window>(plan, [&](const PlanPtr& node, Window window, PassContext&) {
     if (window.calls.size() != 1 || window.order.empty()) return node;
-    const std::string& function = window.calls.front().call.function;
-    if (function != "row_number" && function != "rank") return node;
+    const Function function = window.calls.front().call.function;
+    if (function != Function::kRowNumber && function != Function::kRank) return node;
     const ColumnId column = node->columns.back().id;
     window.max_rank = std::max<uint64_t>(FindNeededRank(plan, column, context.analyzer), 1);
     if (context.analyzer.GetColumnBounds(node).at(column).range.maximum <= *window.max_rank) return node;

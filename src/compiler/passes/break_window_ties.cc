@@ -10,12 +10,10 @@ namespace tercet {
 namespace {
 
 bool DependsOnOrderOfPeers(const WindowCall& window_call) {
-  static const std::set<std::string> kRanks = {"rank", "dense_rank", "percent_rank", "cume_dist"};
-  static const std::set<std::string> kPositional = {"row_number",  "ntile",      "lag",      "lead",
-                                                    "first_value", "last_value", "nth_value"};
   const auto& [call, frame] = window_call;
-  if (kRanks.contains(call.function)) return false;
-  return kPositional.contains(call.function) || (!frame.is_range && (frame.start || frame.end));
+  if (HasProperty(call.function, FunctionProperty::kRanksPeers)) return false;
+  return HasProperty(call.function, FunctionProperty::kPositional) ||
+         (!frame.is_range && (frame.start || frame.end));
 }
 
 // The columns of `input` that its local subplans define as a constant per owner come last.
@@ -56,15 +54,16 @@ struct WindowPart {
 void AddOrderDependentCall(const WindowCall& window_call, const PlanColumn& column, WindowPart& ordered,
                            WindowPart& peers, PassContext& context) {
   const auto& [call, frame] = window_call;
-  const bool is_first = call.function == "first_value";
-  const bool reads_peers = frame.is_range && (is_first || call.function == "last_value");
+  const bool is_first = call.function == Function::kFirstValue;
+  const bool reads_peers = frame.is_range && (is_first || call.function == Function::kLastValue);
   if (reads_peers &&
       (call.filter ? frame.start && frame.end : (is_first ? frame.start : frame.end).has_value())) {
     peers.AddCall({call, kWholePartition}, column);
   } else if (reads_peers && call.filter && (frame.start || frame.end)) {
     const PlanColumn row_result = context.MakeFreshColumn(column.type);
     ordered.AddCall({call, {.is_range = false, .start = frame.start, .end = frame.end}}, row_result);
-    peers.AddCall({{frame.start ? "first_value" : "last_value", {MakeColumn(row_result)}}, kWholePartition},
+    peers.AddCall({{frame.start ? Function::kFirstValue : Function::kLastValue, {MakeColumn(row_result)}},
+                   kWholePartition},
                   column);
   } else {
     ordered.AddCall(window_call, column);

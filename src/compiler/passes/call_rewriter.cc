@@ -31,7 +31,7 @@ std::vector<ExpressionPtr> CallRewriter::ListFrameValues(const ExpressionPtr& va
   std::vector<ExpressionPtr> values;
   for (int64_t offset = frame_.start.value(); offset <= frame_.end.value(); ++offset) {
     if (offset == 0 && frame_.excludes_current_row) continue;
-    window_.calls.push_back({{offset < 0 ? "lag" : "lead",
+    window_.calls.push_back({{offset < 0 ? Function::kLag : Function::kLead,
                               {value, MakeInteger(std::abs(offset)), MakeConstant({}, value->type)}}});
     values.push_back(MakeColumn(window_outputs_.emplace_back(context_.MakeFreshColumn(value->type))));
   }
@@ -69,7 +69,8 @@ std::vector<ExpressionPtr> CallRewriter::AddInputWindow(const std::vector<Expres
 
 ExpressionPtr CallRewriter::AddPosition(const std::vector<ExpressionPtr>& subpartitions,
                                         std::vector<SortKey> order) {
-  return AddInputWindow(subpartitions, std::move(order), {{.call = {"row_number"}}}, {kBigintType}).front();
+  return AddInputWindow(subpartitions, std::move(order), {{.call = {Function::kRowNumber}}}, {kBigintType})
+      .front();
 }
 
 PlanPtr CallRewriter::RewriteNode(const Rewrite& rewrite) {

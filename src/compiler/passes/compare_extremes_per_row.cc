@@ -58,12 +58,13 @@ class ComparisonRewriter {
       const AggregateCall& call = aggregate_.calls[index];
       const PlanColumn& column = GetCallColumn(node, index);
       if (call.is_distinct || !IsExactType(column.type)) continue;
-      if (call.function == "sum" || call.function == "count" || call.function == "count_star") {
+      if (call.function == Function::kSum || call.function == Function::kCount ||
+          call.function == Function::kCountStar) {
         window_.calls.push_back({call, kWholePartition});
         row_values_[column.id] =
             MakeColumn(window_columns_.emplace_back(context.MakeFreshColumn(column.type)));
-      } else if ((call.function == "min" || call.function == "max") && reader_counts.contains(column.id) &&
-                 reader_counts.at(column.id) == 1) {
+      } else if ((call.function == Function::kMin || call.function == Function::kMax) &&
+                 reader_counts.contains(column.id) && reader_counts.at(column.id) == 1) {
         extremes_[column.id] = call;
       }
     }
@@ -80,8 +81,9 @@ class ComparisonRewriter {
       const AggregateCall& extreme = extremes_.at(left->column);
       Substitution operands = row_values_;
       operands[left->column] = extreme.arguments.front();
-      const bool needs_all_rows = (extreme.function == "max") == IsCallOf(comparison, {"<", "<="});
-      aggregate_.calls.push_back({needs_all_rows ? "bool_and" : "bool_or",
+      const bool needs_all_rows = (extreme.function == Function::kMax) ==
+                                  IsCallOf(comparison, {Function::kLess, Function::kLessEqual});
+      aggregate_.calls.push_back({needs_all_rows ? Function::kBoolAnd : Function::kBoolOr,
                                   {Substitute(comparison, operands)},
                                   false,
                                   extreme.filter});

@@ -14,7 +14,7 @@ namespace {
 
 // A quotient, an average, or a cast, which divides by a power of ten.
 bool IsQuotient(const ExpressionPtr& expression) {
-  return IsCallOf(expression, {"/", "average"}) || FindCastOperand(expression);
+  return IsCallOf(expression, {Function::kDivide, Function::kFinishAverage}) || FindCastOperand(expression);
 }
 
 // A comparison of a constant with monotone steps of a value, or of its absolute value.
@@ -30,15 +30,17 @@ std::optional<QuotientTest> MatchTest(const ExpressionPtr& expression) {
       IsConstant(expression->arguments[0]) ? MirrorComparison(expression) : expression;
   if (!GetFiniteConstant(comparison->arguments[1])) return std::nullopt;
   const ExpressionPtr operand = StripMonotoneSteps(comparison->arguments[0]);
-  return QuotientTest{comparison, operand,
-                      IsCallOf(operand, {"abs"}) ? StripMonotoneSteps(operand->arguments[0]) : operand};
+  return QuotientTest{
+      comparison, operand,
+      IsCallOf(operand, {Function::kAbs}) ? StripMonotoneSteps(operand->arguments[0]) : operand};
 }
 
 // Moves each such comparison into the branches of a CASE or COALESCE that has a quotient.
 ExpressionPtr DistributeTests(const ExpressionPtr& expression) {
   const std::optional<QuotientTest> test = MatchTest(expression);
   const bool is_case = test && test->operand->kind == ExpressionKind::kCase;
-  if (!test || (!is_case && !IsCallOf(test->operand, {"coalesce"})) || !ContainsCallOf(test->operand, "/"))
+  if (!test || (!is_case && !IsCallOf(test->operand, {Function::kCoalesce})) ||
+      !ContainsCallOf(test->operand, Function::kDivide))
     return MapArguments(expression, DistributeTests);
   std::vector<ExpressionPtr> arguments = test->operand->arguments;
   for (size_t index = 0; index < arguments.size(); ++index) {
@@ -47,10 +49,10 @@ ExpressionPtr DistributeTests(const ExpressionPtr& expression) {
         is_condition ? arguments[index]
                      : ReplaceMonotoneOperand(test->comparison, test->operand, arguments[index]));
   }
-  return is_case ? MakeCase(std::move(arguments)) : MakePredicate("coalesce", std::move(arguments));
+  return is_case ? MakeCase(std::move(arguments)) : MakePredicate(Function::kCoalesce, std::move(arguments));
 }
 
-ExpressionPtr TestSign(const char* comparison, const ExpressionPtr& value) {
+ExpressionPtr TestSign(Function comparison, const ExpressionPtr& value) {
   return MakePredicate(comparison, {value, MakeInteger(0, value->type)});
 }
 
@@ -66,17 +68,20 @@ class QuotientComparer {
       return MapArguments(expression, [&](const ExpressionPtr& argument) { return Rewrite(argument); });
     ExpressionPtr is_at_least = TestLimit(*test, false);
     ExpressionPtr is_above = TestLimit(*test, true);
-    const std::string& function = test->comparison->function;
+    const Function function = test->comparison->function;
     if (!is_at_least || !is_above) return expression;
-    if (function == ">=") return is_at_least;
-    if (function == ">") return is_above;
-    if (function == "<" || function == "<=") return Negate(function == "<" ? is_at_least : is_above);
+    if (function == Function::kGreaterEqual) return is_at_least;
+    if (function == Function::kGreater) return is_above;
+    if (function == Function::kLess || function == Function::kLessEqual)
+      return Negate(function == Function::kLess ? is_at_least : is_above);
     const ExpressionPtr is_equal = MakeConjunction({is_at_least, Negate(is_above)});
-    return function == "=" ? is_equal : Negate(is_equal);
+    return function == Function::kEqual ? is_equal : Negate(is_equal);
   }
 
  private:
-  static ExpressionPtr Negate(const ExpressionPtr& condition) { return MakePredicate("not", {condition}); }
+  static ExpressionPtr Negate(const ExpressionPtr& condition) {
+    return MakePredicate(Function::kNot, {condition});
+  }
 
   // Null if only an infinite absolute value passes the limit.
   ExpressionPtr TestLimit(const QuotientTest& test, bool is_strict) const {
@@ -87,16 +92,17 @@ class QuotientComparer {
     if (!std::isfinite(threshold)) return nullptr;
     const ExpressionPtr& steps = test.operand->arguments[0];
     return MakePredicate(
-        "or", {TestAtLeast(test.quotient, FindThreshold(steps, test.quotient, threshold, false)),
-               Negate(TestAtLeast(test.quotient, FindThreshold(steps, test.quotient, -threshold, true)))});
+        Function::kOr,
+        {TestAtLeast(test.quotient, FindThreshold(steps, test.quotient, threshold, false)),
+         Negate(TestAtLeast(test.quotient, FindThreshold(steps, test.quotient, -threshold, true)))});
   }
 
   ExpressionPtr TestAtLeast(const ExpressionPtr& quotient, double threshold) const {
     const bool is_computed = std::ranges::any_of(
         computed_quotients_, [&](const ExpressionPtr& other) { return AreEqual(quotient, other); });
-    if (is_computed) return Negate(MakePredicate("<", {quotient, MakeReal(threshold)}));
+    if (is_computed) return Negate(MakePredicate(Function::kLess, {quotient, MakeReal(threshold)}));
     const ExpressionPtr exact = TestExactOperands(quotient, threshold);
-    return exact ? exact : MakePredicate(">=", {quotient, MakeReal(threshold)});
+    return exact ? exact : MakePredicate(Function::kGreaterEqual, {quotient, MakeReal(threshold)});
   }
 
   // Null unless a comparison of exact numbers is equivalent.
@@ -106,14 +112,15 @@ class QuotientComparer {
       const BigInt least = FindCastBoundary(threshold, value->type, GetRange(value));
       const bool is_exact =
           value->type.scale <= kMaxMonotoneCastScale && GetTypeRange(value->type).Contains({least, least});
-      return is_exact ? MakePredicate(">=", {value, MakeInteger(least, value->type)}) : nullptr;
+      return is_exact ? MakePredicate(Function::kGreaterEqual, {value, MakeInteger(least, value->type)})
+                      : nullptr;
     }
-    if (quotient->function == "average" && operands[0]->type == kDoubleType) return nullptr;
-    if (quotient->function == "average") {
+    if (quotient->function == Function::kFinishAverage && operands[0]->type == kDoubleType) return nullptr;
+    if (quotient->function == Function::kFinishAverage) {
       const ExpressionPtr test =
           CrossMultiply(operands[0], operands[1],
                         FindAverageBoundary(threshold, operands[2]->type, GetRange(operands[1]).maximum));
-      return test ? ApplyFilter(test, TestSign(">", operands[1])) : nullptr;
+      return test ? ApplyFilter(test, TestSign(Function::kGreater, operands[1])) : nullptr;
     }
     const ExpressionPtr dividend = FindCastOperand(operands[0]);
     const ExpressionPtr divisor = FindCastOperand(operands[1]);
@@ -135,17 +142,21 @@ class QuotientComparer {
         GetTypeRange(kHugeintType).maximum)
       return nullptr;
     const auto scale = [](const ExpressionPtr& value, const BigInt& factor) {
-      return MakeFunction("exact_multiply", {value, MakeInteger(factor, kHugeintType)}, kHugeintType);
+      return MakeFunction(Function::kExactMultiply, {value, MakeInteger(factor, kHugeintType)}, kHugeintType);
     };
     const ExpressionPtr excess =
         MakeSum(scale(dividend, denominator), scale(divisor, -numerator), kHugeintType);
     std::vector<ExpressionPtr> branches;
     if (divisor_range.IsSigned())
-      branches = {TestSign("<", divisor), TestSign(boundary->is_strict ? "<" : "<=", excess)};
+      branches = {TestSign(Function::kLess, divisor),
+                  TestSign(boundary->is_strict ? Function::kLess : Function::kLessEqual, excess)};
     // 0 / 0 is NaN, which is above every number. The factor 0 keeps a NULL divisor.
-    if (boundary->is_strict) branches.insert(branches.end(), {TestSign(">", divisor), TestSign(">", excess)});
+    if (boundary->is_strict)
+      branches.insert(branches.end(),
+                      {TestSign(Function::kGreater, divisor), TestSign(Function::kGreater, excess)});
     branches.push_back(TestSign(
-        ">=", boundary->is_strict ? MakeSum(scale(dividend, 1), scale(divisor, 0), kHugeintType) : excess));
+        Function::kGreaterEqual,
+        boundary->is_strict ? MakeSum(scale(dividend, 1), scale(divisor, 0), kHugeintType) : excess));
     return branches.size() == 1 ? branches.front() : MakeCase(std::move(branches));
   }
 
@@ -164,8 +175,9 @@ class QuotientComparer {
 // Appends the quotients of `expression` that are not only compared with a constant.
 void ListComputedQuotients(const ExpressionPtr& expression, std::vector<ExpressionPtr>& quotients) {
   const std::optional<QuotientTest> test = MatchTest(expression);
-  if (IsCallOf(expression, {"is_null", "is_not_null"})) return;
-  if (IsCallOf(expression, {"/", "average"})) FindOrAppend(quotients, expression);
+  if (IsCallOf(expression, {Function::kIsNull, Function::kIsNotNull})) return;
+  if (IsCallOf(expression, {Function::kDivide, Function::kFinishAverage}))
+    FindOrAppend(quotients, expression);
   for (const ExpressionPtr& argument : (test ? test->quotient : expression)->arguments)
     ListComputedQuotients(argument, quotients);
 }

@@ -27,8 +27,8 @@ std::set<double> ListCutoffs(const std::vector<ColumnUse>& uses) {
     const double value =
         is_real ? std::get<double>(constant.value) : std::get<BigInt>(constant.value).get_d();
     if (!std::isnormal(value) || value < 0) return {};
-    if (!IsCallOf(comparison, {">", "<="})) cutoffs.insert(value);
-    if (!IsCallOf(comparison, {">=", "<"}))
+    if (!IsCallOf(comparison, {Function::kGreater, Function::kLessEqual})) cutoffs.insert(value);
+    if (!IsCallOf(comparison, {Function::kGreaterEqual, Function::kLess}))
       cutoffs.insert(is_real ? std::nextafter(value, HUGE_VAL) : value + 1);
   }
   return cutoffs;
@@ -38,13 +38,14 @@ std::set<double> ListCutoffs(const std::vector<ColumnUse>& uses) {
 class Distribution {
  public:
   explicit Distribution(const AggregateCall& call) : function_(call.function) {
-    const auto* count = function_ == "ntile" ? std::get_if<BigInt>(&call.arguments.front()->value) : nullptr;
+    const auto* count =
+        function_ == Function::kNtile ? std::get_if<BigInt>(&call.arguments.front()->value) : nullptr;
     if (count != nullptr && *count > 1 && *count <= INT16_MAX) tile_count_ = count->get_si();
   }
 
-  bool IsSupported() const { return tile_count_ > 0 || function_ == "percent_rank" || CountsPeers(); }
+  bool IsSupported() const { return tile_count_ > 0 || function_ == Function::kPercentRank || CountsPeers(); }
   // Whether peers get the value of the last of them instead of the first.
-  bool CountsPeers() const { return function_ == "cume_dist"; }
+  bool CountsPeers() const { return function_ == Function::kCumeDist; }
 
   // The fraction of the size near which the call reaches `cutoff`, as Window::quantile_fractions requires.
   std::optional<double> FindFraction(double cutoff) const {
@@ -66,23 +67,26 @@ class Distribution {
   ExpressionPtr TestReached(const ExpressionPtr& position, const ExpressionPtr& size, double cutoff) const {
     if (tile_count_ > 0) {
       const ExpressionPtr tile = MakeInteger(cutoff - 1);
-      const auto apply = [](const char* function, const ExpressionPtr& left, const ExpressionPtr& right) {
+      const auto apply = [](Function function, const ExpressionPtr& left, const ExpressionPtr& right) {
         return MakeFunction(function, {left, right}, kBigintType);
       };
-      const ExpressionPtr end =
-          MakeSum(MakeProduct(tile, apply("//", size, MakeInteger(tile_count_)), kBigintType),
-                  apply("least", tile, apply("%", size, MakeInteger(tile_count_))), kBigintType);
-      return MakePredicate(">", {position, end});
+      const ExpressionPtr end = MakeSum(
+          MakeProduct(tile, apply(Function::kIntegerDivide, size, MakeInteger(tile_count_)), kBigintType),
+          apply(Function::kLeast, tile, apply(Function::kModulo, size, MakeInteger(tile_count_))),
+          kBigintType);
+      return MakePredicate(Function::kGreater, {position, end});
     }
     const ExpressionPtr offset = MakeInteger(CountsPeers() ? 0 : -1);
     const ExpressionPtr divisor =
-        MakeFunction("greatest", {MakeSum(size, offset, kBigintType), MakeInteger(1)}, kBigintType);
+        MakeFunction(Function::kGreatest, {MakeSum(size, offset, kBigintType), MakeInteger(1)}, kBigintType);
     return MakePredicate(
-        ">=", {MakeRealFunction("/", {MakeSum(position, offset, kBigintType), divisor}), MakeReal(cutoff)});
+        Function::kGreaterEqual,
+        {MakeRealFunction(Function::kDivide, {MakeSum(position, offset, kBigintType), divisor}),
+         MakeReal(cutoff)});
   }
 
  private:
-  std::string function_;
+  Function function_ = Function::kNone;
   int64_t tile_count_ = 0;
 };
 
@@ -92,11 +96,12 @@ ExpressionPtr TestFollows(std::span<const SortKey> order, std::span<const Expres
                           bool includes_peers) {
   if (order.empty()) return MakeBoolean(includes_peers);
   const std::vector<ExpressionPtr> operands = {order.front().expression, threshold.front()};
-  const std::string comparison = order.front().is_descending ? "<" : ">";
+  const Function comparison = order.front().is_descending ? Function::kLess : Function::kGreater;
   return MakePredicate(
-      "or", {MakePredicate(comparison, operands),
-             MakeConjunction({MakePredicate("is_not_distinct_from", operands),
-                              TestFollows(order.subspan(1), threshold.subspan(1), includes_peers)})});
+      Function::kOr,
+      {MakePredicate(comparison, operands),
+       MakeConjunction({MakePredicate(Function::kIsNotDistinctFrom, operands),
+                        TestFollows(order.subspan(1), threshold.subspan(1), includes_peers)})});
 }
 
 // The keys of `window` as columns of `input`. A BOOLEAN key before each nullable key orders its NULLs.
@@ -107,7 +112,8 @@ Window MaterializeKeys(const Window& window, PlanPtr& input, PassContext& contex
   for (const auto& [expression, is_descending, are_nulls_first] : window.order) {
     const ExpressionPtr key = context.AppendColumn(input, expression);
     if (context.analyzer.GetBounds(input, key).is_nullable)
-      result.order.push_back({context.AppendColumn(input, MakePredicate("is_null", {key})), are_nulls_first});
+      result.order.push_back(
+          {context.AppendColumn(input, MakePredicate(Function::kIsNull, {key})), are_nulls_first});
     result.order.push_back({key, is_descending});
   }
   return result;
@@ -117,7 +123,8 @@ PlanPtr JoinThresholds(const PlanPtr& node, const Distribution& distribution, co
                        PassContext& context) {
   PlanPtr input = node->inputs.front();
   Window window = MaterializeKeys(*node->GetIf<Window>(), input, context);
-  window.calls = {{.call = {"row_number"}}, {{"count", {window.order.front().expression}}, kWholePartition}};
+  window.calls = {{.call = {Function::kRowNumber}},
+                  {{Function::kCount, {window.order.front().expression}}, kWholePartition}};
   for (const double cutoff : cutoffs) window.quantile_fractions.push_back(*distribution.FindFraction(cutoff));
   std::vector<PlanColumn> columns = input->columns;
   const ExpressionPtr position = MakeColumn(columns.emplace_back(context.MakeFreshColumn(kBigintType)));
@@ -135,10 +142,10 @@ PlanPtr JoinThresholds(const PlanPtr& node, const Distribution& distribution, co
   std::map<double, std::vector<ExpressionPtr>> thresholds;
   for (const double cutoff : cutoffs) {
     const ExpressionPtr is_threshold =
-        MakeConjunction({test_reached(cutoff, 0), MakePredicate("not", {test_reached(cutoff, -1)})});
+        MakeConjunction({test_reached(cutoff, 0), MakePredicate(Function::kNot, {test_reached(cutoff, -1)})});
     for (const SortKey& key : window.order)
       thresholds[cutoff].push_back(
-          builder.AddCall({"max", {key.expression}, false, is_threshold}, key.expression->type));
+          builder.AddCall({Function::kMax, {key.expression}, false, is_threshold}, key.expression->type));
   }
   Substitution renaming;
   const PlanPtr aggregate = context.CopyPlan(builder.Build(MakeNode(window, {input}, columns)), renaming);
@@ -151,7 +158,7 @@ PlanPtr JoinThresholds(const PlanPtr& node, const Distribution& distribution, co
   }
   branches.push_back(distribution.MakeValue(0));
   for (ExpressionPtr& group : groups)
-    group = MakePredicate("is_not_distinct_from", {group, Substitute(group, renaming)});
+    group = MakePredicate(Function::kIsNotDistinctFrom, {group, Substitute(group, renaming)});
   return MakeProjection(MakeJoin(JoinType::kLeft, input, aggregate, MakeConjunction(std::move(groups))),
                         node->columns, {{node->columns.back().id, MakeCase(std::move(branches))}});
 }
@@ -159,24 +166,25 @@ PlanPtr JoinThresholds(const PlanPtr& node, const Distribution& distribution, co
 }  // namespace
 
 PlanPtr CompareWithQuantiles(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Window>(plan, [&](const PlanPtr& node, const Window& window,
-                                                      PassContext&) {
-    if (window.calls.size() != 1 || window.order.empty()) return node;
-    const AggregateCall& call = window.calls.front().call;
-    const Distribution distribution(call);
-    if (!distribution.IsSupported() || (call.function == "ntile" && CanHavePeers(context.analyzer, node)) ||
-        DependsOnTies(context.analyzer, node))
-      return node;
-    std::set<double> cutoffs = ListCutoffs(ListColumnUses(plan, node->columns.back().id));
-    std::erase_if(cutoffs, [&](double cutoff) { return distribution.IsTrivial(cutoff); });
-    if (cutoffs.empty() ||
-        !std::ranges::all_of(cutoffs,
-                             [&](double cutoff) { return distribution.FindFraction(cutoff).has_value(); }) ||
-        !context.decisions.ChooseBoolean({DecisionKind::kRewrite, "compare_with_quantiles"},
-                                         context.analyzer.GetRowBound(node) >= kMinRowCount))
-      return node;
-    return JoinThresholds(node, distribution, cutoffs, context);
-  });
+  return context.RewriteSecretNodes<Window>(
+      plan, [&](const PlanPtr& node, const Window& window, PassContext&) {
+        if (window.calls.size() != 1 || window.order.empty()) return node;
+        const AggregateCall& call = window.calls.front().call;
+        const Distribution distribution(call);
+        if (!distribution.IsSupported() ||
+            (call.function == Function::kNtile && CanHavePeers(context.analyzer, node)) ||
+            DependsOnTies(context.analyzer, node))
+          return node;
+        std::set<double> cutoffs = ListCutoffs(ListColumnUses(plan, node->columns.back().id));
+        std::erase_if(cutoffs, [&](double cutoff) { return distribution.IsTrivial(cutoff); });
+        if (cutoffs.empty() ||
+            !std::ranges::all_of(
+                cutoffs, [&](double cutoff) { return distribution.FindFraction(cutoff).has_value(); }) ||
+            !context.decisions.ChooseBoolean({DecisionKind::kRewrite, "compare_with_quantiles"},
+                                             context.analyzer.GetRowBound(node) >= kMinRowCount))
+          return node;
+        return JoinThresholds(node, distribution, cutoffs, context);
+      });
 }
 
 }  // namespace tercet

@@ -13,7 +13,7 @@ void RestrictCall(AggregateCall& call, const ExpressionPtr& condition) {
 }
 
 ExpressionPtr TestPosition(const ExpressionPtr& position, const ExpressionPtr& expected) {
-  return MakePredicate("=", {position, expected});
+  return MakePredicate(Function::kEqual, {position, expected});
 }
 
 // Replaces DISTINCT by a filter for each value's first row, if every frame that has the value has that row. A
@@ -35,10 +35,10 @@ ExpressionPtr DecomposeAverage(const AggregateCall& call, CallRewriter& rewriter
   if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal && type != kDoubleType)
     return nullptr;
   const ExpressionPtr sum =
-      rewriter.AddCall({"sum", call.arguments, call.is_distinct, call.filter}, GetSumType(type));
+      rewriter.AddCall({Function::kSum, call.arguments, call.is_distinct, call.filter}, GetSumType(type));
   const ExpressionPtr count =
-      rewriter.AddCall({"count", call.arguments, call.is_distinct, call.filter}, kBigintType);
-  return MakeFunction("average", {sum, count, MakeConstant({}, type)}, kDoubleType);
+      rewriter.AddCall({Function::kCount, call.arguments, call.is_distinct, call.filter}, kBigintType);
+  return MakeFunction(Function::kFinishAverage, {sum, count, MakeConstant({}, type)}, kDoubleType);
 }
 
 // DuckDB skips the rows in which either argument is NULL. Of rows that tie, the smallest value counts,
@@ -46,12 +46,13 @@ ExpressionPtr DecomposeAverage(const AggregateCall& call, CallRewriter& rewriter
 ExpressionPtr DecomposeArgumentOfExtreme(AggregateCall call, CallRewriter& rewriter) {
   if (!rewriter.CoversPartition()) return nullptr;
   const ExpressionPtr value = call.arguments.at(0);
-  RestrictCall(call, MakePredicate("is_not_null", {value}));
+  RestrictCall(call, MakePredicate(Function::kIsNotNull, {value}));
   const ExpressionPtr key = ApplyFilter(call.arguments.at(1), call.filter);
-  const ExpressionPtr position = rewriter.AddPosition({}, {{key, call.function == "arg_max"}, {value}});
+  const ExpressionPtr position =
+      rewriter.AddPosition({}, {{key, call.function == Function::kArgMax}, {value}});
   const ExpressionPtr is_first =
-      MakeConjunction({TestPosition(position, MakeInteger(1)), MakePredicate("is_not_null", {key})});
-  return rewriter.AddCall({"max", {value}, false, is_first}, value->type);
+      MakeConjunction({TestPosition(position, MakeInteger(1)), MakePredicate(Function::kIsNotNull, {key})});
+  return rewriter.AddCall({Function::kMax, {value}, false, is_first}, value->type);
 }
 
 // In a frame that starts with the partition, the value is that of the partition's n-th row once the frame has
@@ -63,10 +64,12 @@ ExpressionPtr DecomposeNthValue(const AggregateCall& call, CallRewriter& rewrite
   const ExpressionPtr is_selected = TestPosition(rewriter.AddPosition({}, rewriter.GetOrder()), ordinal);
   const ExpressionPtr selected =
       rewriter
-          .AddInputWindow({}, {}, {{{"max", {value}, false, is_selected}, kWholePartition}}, {value->type})
+          .AddInputWindow({}, {}, {{{Function::kMax, {value}, false, is_selected}, kWholePartition}},
+                          {value->type})
           .front();
-  return ApplyFilter(rewriter.AddCall({"first_value", {selected}}, value->type),
-                     MakePredicate(">=", {rewriter.AddCall({"count_star"}, kBigintType), ordinal}));
+  return ApplyFilter(rewriter.AddCall({Function::kFirstValue, {selected}}, value->type),
+                     MakePredicate(Function::kGreaterEqual,
+                                   {rewriter.AddCall({Function::kCountStar}, kBigintType), ordinal}));
 }
 
 ExpressionPtr DecomposeMedianDeviation(const AggregateCall& call, const SqlType& type,
@@ -74,45 +77,49 @@ ExpressionPtr DecomposeMedianDeviation(const AggregateCall& call, const SqlType&
   if (!rewriter.CoversPartition() || (type.kind != TypeKind::kDecimal && type != kDoubleType)) return nullptr;
   const auto make_median = [&](const ExpressionPtr& value) {
     return AggregateCall{
-        "quantile_cont", {value, MakeConstant(BigInt(5), MakeDecimalType(2, 1))}, false, call.filter};
+        Function::kQuantileCont, {value, MakeConstant(BigInt(5), MakeDecimalType(2, 1))}, false, call.filter};
   };
   const ExpressionPtr value = MakeCast(call.arguments.front(), type);
   const ExpressionPtr median =
       rewriter.AddInputWindow({}, {}, {{make_median(value), kWholePartition}}, {type}).front();
-  return rewriter.AddCall(make_median(MakeFunction("abs", {MakeFunction("-", {value, median}, type)}, type)),
-                          type);
+  return rewriter.AddCall(
+      make_median(
+          MakeFunction(Function::kAbs, {MakeFunction(Function::kSubtract, {value, median}, type)}, type)),
+      type);
 }
 
 // DuckDB interpolates the microseconds in floating point, and rounds. An infinite value fails the query.
 ExpressionPtr DecomposeTimestampQuantile(AggregateCall call, const SqlType& type, CallRewriter& rewriter) {
   const ExpressionPtr moment = MakeCast(call.arguments.front(), type);
-  const ExpressionPtr microseconds = MakeFunction("epoch_us", {moment}, kBigintType);
-  const ExpressionPtr is_infinite =
-      MakeConjunction({MakePredicate("is_null", {microseconds}), MakePredicate("is_not_null", {moment})});
+  const ExpressionPtr microseconds = MakeFunction(Function::kEpochUs, {moment}, kBigintType);
+  const ExpressionPtr is_infinite = MakeConjunction(
+      {MakePredicate(Function::kIsNull, {microseconds}), MakePredicate(Function::kIsNotNull, {moment})});
   const ExpressionPtr has_infinity =
-      rewriter.AddCall({"bool_or", {is_infinite}, false, call.filter}, kBooleanType);
+      rewriter.AddCall({Function::kBoolOr, {is_infinite}, false, call.filter}, kBooleanType);
   call.arguments.front() = microseconds;
-  const ExpressionPtr rounded = MakeRealFunction("round", {rewriter.AddCall(std::move(call), kDoubleType)});
-  return MakeErrorGuard(has_infinity, MakeFunction("make_timestamp", {MakeCast(rounded, kBigintType)}, type));
+  const ExpressionPtr rounded =
+      MakeRealFunction(Function::kRound, {rewriter.AddCall(std::move(call), kDoubleType)});
+  return MakeErrorGuard(has_infinity,
+                        MakeFunction(Function::kMakeTimestamp, {MakeCast(rounded, kBigintType)}, type));
 }
 
 ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewriter& rewriter) {
-  static const std::set<std::string> kIdempotent = {"min",      "max",     "bool_or",
-                                                    "bool_and", "arg_min", "arg_max"};
-  if (DependsOnRowOrder(call.function)) return DecomposeOrderedCall(call, rewriter);
-  if (kIdempotent.contains(call.function)) call.is_distinct = false;
+  if (HasProperty(call.function, FunctionProperty::kDependsOnRowOrder))
+    return DecomposeOrderedCall(call, rewriter);
+  if (HasProperty(call.function, FunctionProperty::kIgnoresDuplicates)) call.is_distinct = false;
   if (call.is_distinct && call.arguments.size() == 1) ExtractFilter(call);
   // RemoveDistinct has cheaper methods for the other calls of an Aggregate.
-  if (call.is_distinct && (rewriter.IsWindow() || IsMoment(call) || call.function == "mad"))
+  if (call.is_distinct && (rewriter.IsWindow() || IsMoment(call) || call.function == Function::kMad))
     KeepFirstOccurrences(call, rewriter);
   ExpressionPtr result;
-  if (call.function == "avg") result = DecomposeAverage(call, rewriter);
-  if (call.function == "arg_min" || call.function == "arg_max")
+  if (call.function == Function::kAvg) result = DecomposeAverage(call, rewriter);
+  if (call.function == Function::kArgMin || call.function == Function::kArgMax)
     result = DecomposeArgumentOfExtreme(call, rewriter);
-  if (call.function == "mad" && !call.is_distinct) result = DecomposeMedianDeviation(call, type, rewriter);
-  if (call.function == "quantile_cont" && type.kind == TypeKind::kTimestamp)
+  if (call.function == Function::kMad && !call.is_distinct)
+    result = DecomposeMedianDeviation(call, type, rewriter);
+  if (call.function == Function::kQuantileCont && type.kind == TypeKind::kTimestamp)
     result = DecomposeTimestampQuantile(call, type, rewriter);
-  if (call.function == "nth_value") result = DecomposeNthValue(call, rewriter);
+  if (call.function == Function::kNthValue) result = DecomposeNthValue(call, rewriter);
   if (IsMoment(call) && !call.is_distinct) result = DecomposeMoment(call, rewriter);
   return result ? result : rewriter.AddCall(std::move(call), type);
 }

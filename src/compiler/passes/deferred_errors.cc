@@ -22,20 +22,20 @@ ExpressionPtr RemoveGuards(const ExpressionPtr& expression) {
 
 // Holds where `parent` does not evaluate the arguments that follow `argument`.
 ExpressionPtr TestShortCircuit(const ExpressionPtr& parent, const ExpressionPtr& argument) {
-  if (IsCallOf(parent, {"coalesce"})) return MakePredicate("is_not_null", {argument});
-  if (IsCallOf(parent, {"and"})) return MakePredicate("not", {argument});
-  return IsCallOf(parent, {"or"}) ? argument : MakeBoolean(false);
+  if (IsCallOf(parent, {Function::kCoalesce})) return MakePredicate(Function::kIsNotNull, {argument});
+  if (IsCallOf(parent, {Function::kAnd})) return MakePredicate(Function::kNot, {argument});
+  return IsCallOf(parent, {Function::kOr}) ? argument : MakeBoolean(false);
 }
 
 // TRUE where the evaluation of `expression` reaches a guard that raises its error.
 ExpressionPtr TestFailure(const ExpressionPtr& expression) {
-  if (IsCallOf(expression, {"error"})) return MakeBoolean(true);
+  if (IsCallOf(expression, {Function::kError})) return MakeBoolean(true);
   ExpressionPtr failure = MakeBoolean(false);
-  if (!ContainsCallOf(expression, "error")) return failure;
+  if (!ContainsCallOf(expression, Function::kError)) return failure;
   const std::vector<ExpressionPtr>& arguments = expression->arguments;
   if (IsErrorGuard(expression))
     return SimplifyOperation(MakePredicate(
-        "or", {RemoveGuards(arguments[0]), TestFailure(arguments[0]), TestFailure(arguments[2])}));
+        Function::kOr, {RemoveGuards(arguments[0]), TestFailure(arguments[0]), TestFailure(arguments[2])}));
   const bool is_case = expression->kind == ExpressionKind::kCase;
   failure = TestFailure(arguments.back());
   for (size_t end = arguments.size() - 1; end > 0; end -= is_case ? 2 : 1) {
@@ -43,13 +43,14 @@ ExpressionPtr TestFailure(const ExpressionPtr& expression) {
     const ExpressionPtr later =
         is_case ? MakeCase({RemoveGuards(first), TestFailure(arguments[end - 1]), failure})
                 : MakeCase({TestShortCircuit(expression, RemoveGuards(first)), MakeBoolean(false), failure});
-    failure = SimplifyOperation(MakePredicate("or", {TestFailure(first), SimplifyOperation(later)}));
+    failure = SimplifyOperation(MakePredicate(Function::kOr, {TestFailure(first), SimplifyOperation(later)}));
   }
   return failure;
 }
 
 ExpressionPtr MakeCountGuard(const ExpressionPtr& count) {
-  return MakeErrorGuard(MakePredicate(">", {count, MakeInteger(0, count->type)}), MakeBoolean(true));
+  return MakeErrorGuard(MakePredicate(Function::kGreater, {count, MakeInteger(0, count->type)}),
+                        MakeBoolean(true));
 }
 
 // The column that `guard`, a result of MakeCountGuard, compares with 0, if pre-aggregation has only converted
@@ -57,15 +58,15 @@ ExpressionPtr MakeCountGuard(const ExpressionPtr& count) {
 ExpressionPtr FindCountColumn(const ExpressionPtr& guard) {
   if (!IsErrorGuard(guard) || !IsConstant(guard->arguments[2], 1)) return nullptr;
   const ExpressionPtr& test = guard->arguments[0];
-  if (!IsCallOf(test, {">"}) || !IsConstant(test->arguments[1], 0)) return nullptr;
+  if (!IsCallOf(test, {Function::kGreater}) || !IsConstant(test->arguments[1], 0)) return nullptr;
   ExpressionPtr count = StripLosslessCasts(test->arguments[0]);
-  while (IsCallOf(count, {"coalesce", "exact_add"}) && IsConstant(count->arguments[1], 0))
+  while (IsCallOf(count, {Function::kCoalesce, Function::kExactAdd}) && IsConstant(count->arguments[1], 0))
     count = StripLosslessCasts(count->arguments[0]);
   return IsColumn(count) ? count : nullptr;
 }
 
 void ListDisjuncts(const ExpressionPtr& expression, std::vector<ExpressionPtr>& disjuncts) {
-  if (IsCallOf(expression, {"or"})) {
+  if (IsCallOf(expression, {Function::kOr})) {
     for (const ExpressionPtr& argument : expression->arguments) ListDisjuncts(argument, disjuncts);
   } else if (std::ranges::none_of(disjuncts,
                                   [&](const ExpressionPtr& other) { return AreEqual(other, expression); })) {
@@ -93,7 +94,7 @@ PlanPtr TestFailuresSeparately(const PlanPtr& plan, const std::vector<Expression
   PlanPtr result = plan;
   for (const ExpressionPtr& failure : failures) {
     if (IsRedundant(failure, failures)) continue;
-    const Aggregate any{.calls = {{.function = "bool_or", .arguments = {failure}}}};
+    const Aggregate any{.calls = {{.function = Function::kBoolOr, .arguments = {failure}}}};
     const PlanPtr shared = MakeNode(any, plan->inputs, {context.MakeFreshColumn(kBooleanType)});
     const PlanPtr test =
         CopyWithFreshIds(PruneColumns(shared, GetColumnIds(shared->columns)), context.next_column_id);
@@ -107,13 +108,13 @@ PlanPtr TestFailuresSeparately(const PlanPtr& plan, const std::vector<Expression
 
 bool IsErrorGuard(const ExpressionPtr& expression) {
   return expression->kind == ExpressionKind::kCase && expression->arguments.size() == 3 &&
-         IsCallOf(expression->arguments[1], {"error"});
+         IsCallOf(expression->arguments[1], {Function::kError});
 }
 
 PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context) {
   std::vector<ExpressionPtr> failures;
   std::ranges::transform(GetExpressions(plan->op), std::back_inserter(failures), TestFailure);
-  const ExpressionPtr has_failed = SimplifyOperation(MakePredicate("or", std::move(failures)));
+  const ExpressionPtr has_failed = SimplifyOperation(MakePredicate(Function::kOr, std::move(failures)));
   if (IsConstant(has_failed, 0)) return plan;
   auto aggregate = std::get<Aggregate>(MapExpressions(plan->op, RemoveGuards));
   std::vector<ExpressionPtr> disjuncts;
@@ -122,7 +123,7 @@ PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context) {
       context.analyzer.GetRowBound(plan) <= kMaxSeparatelyTestedGroups)
     return TestFailuresSeparately(MakeNode(std::move(aggregate), plan->inputs, plan->columns), disjuncts,
                                   context);
-  aggregate.calls.push_back({.function = "count_star", .filter = has_failed});
+  aggregate.calls.push_back({.function = Function::kCountStar, .filter = has_failed});
   std::vector<PlanColumn> columns = plan->columns;
   const ExpressionPtr count = MakeColumn(columns.emplace_back(context.MakeFreshColumn(kBigintType)));
   return MakeFilter(MakeNode(std::move(aggregate), plan->inputs, std::move(columns)), MakeCountGuard(count));
@@ -140,7 +141,7 @@ PlanPtr TestFailedRows(const PlanPtr& plan, PassContext& context) {
   const std::optional<DecomposableCall> measure =
       ToMeasure(aggregate->calls[index - aggregate->groups.size()]);
   const PlanPtr& rows = input->inputs.front();
-  if (!measure || measure->function != "sum" ||
+  if (!measure || measure->function != Function::kSum ||
       context.analyzer.GetBounds(rows, measure->argument).range.IsSigned())
     return plan;
   return ReplaceInputs(input, {MakeFilter(rows, MakeCountGuard(measure->argument))});

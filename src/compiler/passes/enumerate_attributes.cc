@@ -33,8 +33,9 @@ class AttributeEnumerator {
   ExpressionPtr RewriteMeasure(const ExpressionPtr& expression, bool is_sum) {
     if (!NeedsEachRow(expression) || (is_sum && IsSeparableProduct(expression))) return expression;
     const std::vector<ExpressionPtr>& arguments = expression->arguments;
-    bool is_separable = expression->kind == ExpressionKind::kCase ||
-                        (is_sum && IsCallOf(expression, {"+", "-"}) && arguments.size() == 2);
+    bool is_separable =
+        expression->kind == ExpressionKind::kCase ||
+        (is_sum && IsCallOf(expression, {Function::kAdd, Function::kSubtract}) && arguments.size() == 2);
     for (size_t index = 0; expression->kind == ExpressionKind::kCase && index + 1 < arguments.size();
          index += 2)
       is_separable &= !NeedsEachRow(arguments[index]);
@@ -68,7 +69,8 @@ class AttributeEnumerator {
 
   bool IsSeparableProduct(const ExpressionPtr& expression) const {
     if (!NeedsEachRow(expression)) return true;
-    return (IsCallOf(expression, {"*", "exact_multiply"}) || IsLosslessCast(expression)) &&
+    return (IsCallOf(expression, {Function::kMultiply, Function::kExactMultiply}) ||
+            IsLosslessCast(expression)) &&
            std::ranges::all_of(expression->arguments,
                                [&](const ExpressionPtr& factor) { return IsSeparableProduct(factor); });
   }
@@ -102,7 +104,8 @@ class AttributeEnumerator {
     std::vector<ExpressionPtr> branches;
     for (const SqlValue& value : ListValues(attribute)) {
       const ExpressionPtr constant = MakeConstant(value, attribute->type);
-      branches.push_back(SimplifyOperation(MakePredicate("is_not_distinct_from", {attribute, constant})));
+      branches.push_back(
+          SimplifyOperation(MakePredicate(Function::kIsNotDistinctFrom, {attribute, constant})));
       branches.push_back(
           EnumerateValues(SimplifyExpression(ReplaceAttribute(expression, attribute, constant))));
     }
@@ -139,7 +142,7 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     std::optional<DecomposableCall> measure = ToMeasure(call);
     if (!measure) return plan;
     measure->argument =
-        enumerator.RewriteMeasure(SimplifyExpression(measure->argument), measure->function == "sum");
+        enumerator.RewriteMeasure(SimplifyExpression(measure->argument), measure->function == Function::kSum);
     results[column.id] = FinishCall(call, builder.AddMeasure(*measure), column.type);
   }
   const uint64_t branch_count = enumerator.GetBranchCount();

@@ -58,7 +58,7 @@ class QuantileExpander {
     const Ordering ordering = !rewriter_.CoversPartition() ? GetFrameOrdering(value)
                               : call.arguments.size() == 3 ? GetWeightedOrdering(value, call.arguments.back())
                                                            : GetOrdering(value);
-    return call.function == "quantile_cont"
+    return call.function == Function::kQuantileCont
                ? ExpandContinuous(ordering, fraction, type)
                : MakeCast(PickArgument(ordering, TestDiscretePosition(ordering, fraction)), type);
   }
@@ -66,7 +66,7 @@ class QuantileExpander {
  private:
   Ordering GetOrdering(const ExpressionPtr& value) {
     const std::vector<ExpressionPtr> outputs = rewriter_.AddInputWindow(
-        {}, {{value}}, {{.call = {"row_number"}}, {{"count", {value}}, kWholePartition}},
+        {}, {{value}}, {{.call = {Function::kRowNumber}}, {{Function::kCount, {value}}, kWholePartition}},
         {kBigintType, kBigintType}, ListQuantileFractions(rewriter_.GetNode(), context_));
     return {value, MakeInteger(1), outputs[0], outputs[1]};
   }
@@ -75,8 +75,8 @@ class QuantileExpander {
     const SqlType sum_type = GetSumType(weight->type);
     const std::vector<ExpressionPtr> outputs = rewriter_.AddInputWindow(
         {}, {{value}},
-        {{{"sum", {weight}}, {.is_range = false}},
-         {{"sum", {weight}, false, MakePredicate("is_not_null", {value})}, kWholePartition}},
+        {{{Function::kSum, {weight}}, {.is_range = false}},
+         {{Function::kSum, {weight}, false, MakePredicate(Function::kIsNotNull, {value})}, kWholePartition}},
         {sum_type, sum_type});
     return {value, ConvertUnscaled(weight, kBigintType), ConvertUnscaled(outputs[0], kBigintType),
             ConvertUnscaled(outputs[1], kBigintType)};
@@ -87,13 +87,14 @@ class QuantileExpander {
   Ordering GetFrameOrdering(const ExpressionPtr& value) {
     Ordering ordering{MakeColumn(context_.MakeFreshColumn(value->type)), MakeInteger(1),
                       MakeColumn(context_.MakeFreshColumn(kBigintType)),
-                      rewriter_.AddCall({"count", {value}}, kBigintType)};
+                      rewriter_.AddCall({Function::kCount, {value}}, kBigintType)};
     const std::vector<ExpressionPtr> values = rewriter_.ListFrameValues(value);
     for (size_t row = 0; row < values.size(); ++row) {
       ExpressionPtr position = MakeInteger(1);
       for (size_t other = 0; other < values.size(); ++other) {
         if (other == row) continue;
-        const ExpressionPtr is_before = MakePredicate(other < row ? "<=" : "<", {values[other], values[row]});
+        const ExpressionPtr is_before =
+            MakePredicate(other < row ? Function::kLessEqual : Function::kLess, {values[other], values[row]});
         position = MakeSum(position, MakeCase({is_before, MakeInteger(1), MakeInteger(0)}), kBigintType);
       }
       frame_rows_.push_back({{ordering.value->column, values[row]}, {ordering.position->column, position}});
@@ -116,11 +117,11 @@ class QuantileExpander {
       candidates.reserve(frame_rows_.size());
       for (const Substitution& row : frame_rows_)
         candidates.push_back(Substitute(ApplyFilter(value, is_selected), row));
-      return MakeFunction("coalesce", std::move(candidates), type);
+      return MakeFunction(Function::kCoalesce, std::move(candidates), type);
     }
     if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal)
-      return rewriter_.AddCall({"max", {value}, false, is_selected}, type);
-    return MakeCast(rewriter_.AddCall({"sum", {value}, false, is_selected}, GetSumType(type)), type);
+      return rewriter_.AddCall({Function::kMax, {value}, false, is_selected}, type);
+    return MakeCast(rewriter_.AddCall({Function::kSum, {value}, false, is_selected}, GetSumType(type)), type);
   }
 
   // Holds in the first row whose position is at least `count` * `fraction` + `offset` / denominator.
@@ -132,36 +133,39 @@ class QuantileExpander {
     const ExpressionPtr excess = MakeSum(scale(ordering.position, fraction.denominator),
                                          scale(ordering.count, -fraction.numerator), kHugeintType);
     return MakeConjunction(
-        {MakePredicate(">=", {excess, MakeInteger(offset, kHugeintType)}),
-         MakePredicate("<", {MakeSum(excess, scale(ordering.weight, -fraction.denominator), kHugeintType),
-                             MakeInteger(offset, kHugeintType)})});
+        {MakePredicate(Function::kGreaterEqual, {excess, MakeInteger(offset, kHugeintType)}),
+         MakePredicate(Function::kLess,
+                       {MakeSum(excess, scale(ordering.weight, -fraction.denominator), kHugeintType),
+                        MakeInteger(offset, kHugeintType)})});
   }
 
   static ExpressionPtr TestRealPosition(const Ordering& ordering, const ExpressionPtr& position) {
     const ExpressionPtr last = MakeCast(ordering.position, kDoubleType);
-    if (IsConstant(ordering.weight, 1)) return MakePredicate("=", {last, position});
+    if (IsConstant(ordering.weight, 1)) return MakePredicate(Function::kEqual, {last, position});
     const ExpressionPtr previous = MakeSum(ordering.position, MakeNegation(ordering.weight), kBigintType);
-    return MakeConjunction({MakePredicate("<", {MakeCast(previous, kDoubleType), position}),
-                            MakePredicate(">=", {last, position})});
+    return MakeConjunction({MakePredicate(Function::kLess, {MakeCast(previous, kDoubleType), position}),
+                            MakePredicate(Function::kGreaterEqual, {last, position})});
   }
 
   // DuckDB takes position max(1, n - floor(n - n * q)), exactly for a DECIMAL q and in floating point
   // otherwise.
   static ExpressionPtr TestDiscretePosition(const Ordering& ordering, const Fraction& fraction) {
-    if (fraction.real == 0) return MakePredicate("=", {ordering.position, ordering.weight});
+    if (fraction.real == 0) return MakePredicate(Function::kEqual, {ordering.position, ordering.weight});
     if (fraction.is_exact) return TestCeilingPosition(ordering, fraction, 0);
     const ExpressionPtr above = MakeRealFunction(
-        "-", {ordering.count, MakeRealFunction("*", {ordering.count, MakeReal(fraction.real)})});
+        Function::kSubtract,
+        {ordering.count, MakeRealFunction(Function::kMultiply, {ordering.count, MakeReal(fraction.real)})});
     const ExpressionPtr position =
-        MakeRealFunction("-", {ordering.count, MakeRealFunction("floor", {above})});
-    return TestRealPosition(ordering, MakeRealFunction("greatest", {position, MakeReal(1)}));
+        MakeRealFunction(Function::kSubtract, {ordering.count, MakeRealFunction(Function::kFloor, {above})});
+    return TestRealPosition(ordering, MakeRealFunction(Function::kGreatest, {position, MakeReal(1)}));
   }
 
   // DuckDB interpolates between the rows at the floor and the ceiling of the zero-based offset (n - 1) * q,
   // which it computes in floating point.
   ExpressionPtr ExpandContinuous(const Ordering& ordering, const Fraction& fraction, const SqlType& type) {
     const auto make_offset = [&](const ExpressionPtr& count) {
-      return MakeRealFunction("*", {MakeSum(count, MakeInteger(-1), kBigintType), MakeReal(fraction.real)});
+      return MakeRealFunction(Function::kMultiply,
+                              {MakeSum(count, MakeInteger(-1), kBigintType), MakeReal(fraction.real)});
     };
     const auto test_position = [&](const char* rounding) {
       // A fraction whose denominator is a small power of two gives an exact product.
@@ -171,14 +175,16 @@ class QuantileExpander {
       }
       return TestRealPosition(
           ordering,
-          MakeRealFunction("+", {MakeRealFunction(rounding, {make_offset(ordering.count)}), MakeReal(1)}));
+          MakeRealFunction(Function::kAdd,
+                           {MakeRealFunction(rounding, {make_offset(ordering.count)}), MakeReal(1)}));
     };
     const ExpressionPtr low = PickArgument(ordering, test_position("floor"));
     const ExpressionPtr high = PickArgument(ordering, test_position("ceil"));
     const ExpressionPtr offset =
         make_offset(frame_rows_.empty() ? PickValue(ordering.count, test_position("floor")) : ordering.count);
-    const ExpressionPtr weight = MakeRealFunction("-", {offset, MakeRealFunction("floor", {offset})});
-    return MakeCase({MakePredicate("=", {weight, MakeReal(0)}), MakeCast(low, type),
+    const ExpressionPtr weight =
+        MakeRealFunction(Function::kSubtract, {offset, MakeRealFunction(Function::kFloor, {offset})});
+    return MakeCase({MakePredicate(Function::kEqual, {weight, MakeReal(0)}), MakeCast(low, type),
                      InterpolateQuantile(low, high, weight, type)});
   }
 
@@ -197,7 +203,7 @@ PlanPtr CountEqualValues(const PlanPtr& plan, const Aggregate& original, PassCon
   Aggregate aggregate = original;
   for (ExpressionPtr& group : aggregate.groups) group = demand.AddKey(group);
   const ExpressionPtr value = demand.AddKey(original.calls.front().arguments.front());
-  const ExpressionPtr weight = demand.AddMeasure(*ToMeasure({"count_star"}));
+  const ExpressionPtr weight = demand.AddMeasure(*ToMeasure({Function::kCountStar}));
   for (AggregateCall& call : aggregate.calls) call.arguments = {value, call.arguments.back(), weight};
   const PartialAggregate partial = AggregatePartially(input, demand, context);
   if (context.analyzer.GetRowBound(partial.plan) >
@@ -219,7 +225,7 @@ PlanPtr CountEqualValues(const PlanPtr& plan, const Aggregate& original, PassCon
 bool CanBeNull(const PlanPtr& plan, const ExpressionPtr& expression, PassContext& context) {
   const auto* filter = plan->GetIf<Filter>();
   const auto excludes_null = [&](const ExpressionPtr& conjunct) {
-    return IsCallOf(conjunct, {"is_not_null"}) && AreEqual(conjunct->arguments.front(), expression);
+    return IsCallOf(conjunct, {Function::kIsNotNull}) && AreEqual(conjunct->arguments.front(), expression);
   };
   return (filter == nullptr || std::ranges::none_of(SplitConjunction(filter->predicate), excludes_null)) &&
          context.analyzer.GetBounds(plan, expression).is_nullable;
@@ -230,9 +236,11 @@ bool CanBeNull(const PlanPtr& plan, const ExpressionPtr& expression, PassContext
 ExpressionPtr InterpolateQuantile(const ExpressionPtr& low, const ExpressionPtr& high,
                                   const ExpressionPtr& weight, const SqlType& type) {
   const auto blend = [&](const ExpressionPtr& first, const ExpressionPtr& second) {
-    return MakeRealFunction("+",
-                            {MakeRealFunction("*", {first, MakeRealFunction("-", {MakeReal(1), weight})}),
-                             MakeRealFunction("*", {second, weight})});
+    return MakeRealFunction(
+        Function::kAdd,
+        {MakeRealFunction(Function::kMultiply,
+                          {first, MakeRealFunction(Function::kSubtract, {MakeReal(1), weight})}),
+         MakeRealFunction(Function::kMultiply, {second, weight})});
   };
   if (type == kDoubleType) return blend(low, high);
   if (type.kind != TypeKind::kDecimal) {
@@ -243,16 +251,17 @@ ExpressionPtr InterpolateQuantile(const ExpressionPtr& low, const ExpressionPtr&
   const ExpressionPtr unscaled_low = ConvertUnscaled(low, kHugeintType);
   const ExpressionPtr unscaled_high = ConvertUnscaled(high, kHugeintType);
   const auto truncate = [](const ExpressionPtr& real) {
-    return MakeCast(MakeRealFunction("trunc", {real}), kHugeintType);
+    return MakeCast(MakeRealFunction(Function::kTrunc, {real}), kHugeintType);
   };
   if (type.precision > kMaxInt64Precision)
     return ConvertUnscaled(truncate(blend(unscaled_low, unscaled_high)), type);
   const ExpressionPtr distance = MakeSum(unscaled_high, MakeNegation(unscaled_low), kHugeintType);
-  return MakeSum(low, truncate(MakeRealFunction("*", {distance, weight})), type);
+  return MakeSum(low, truncate(MakeRealFunction(Function::kMultiply, {distance, weight})), type);
 }
 
 bool IsPlainQuantile(const AggregateCall& call) {
-  return (call.function == "quantile_disc" || call.function == "quantile_cont") && !call.is_distinct;
+  return (call.function == Function::kQuantileDisc || call.function == Function::kQuantileCont) &&
+         !call.is_distinct;
 }
 
 std::vector<double> ListQuantileFractions(const PlanPtr& plan, PassContext& context) {

@@ -53,7 +53,7 @@ std::optional<Lookup> FindLookup(const std::vector<ColumnStep>& path, PassContex
       DependsOnTies(context.analyzer, lookup.relation))
     return std::nullopt;
   for (size_t index = 0; index < keys.left.size(); ++index) {
-    if (keys.conjuncts[index]->function != "=" || !IsColumn(keys.right[index]) ||
+    if (keys.conjuncts[index]->function != Function::kEqual || !IsColumn(keys.right[index]) ||
         keys.left[index]->type != keys.right[index]->type)
       return std::nullopt;
     for (const ExpressionPtr& key : {keys.left[index], keys.right[index]}) {
@@ -142,7 +142,8 @@ PlanPtr MoveLookupsAbove(const PlanPtr& selection, const std::vector<Lookup>& lo
     std::vector<ExpressionPtr> equalities;
     equalities.reserve(lookup.keys.size());
     for (const auto& [output, key] : lookup.keys)
-      equalities.push_back(MakePredicate("=", {MakeColumn(FindColumn(selection, output)), renaming.at(key)}));
+      equalities.push_back(
+          MakePredicate(Function::kEqual, {MakeColumn(FindColumn(selection, output)), renaming.at(key)}));
     for (const auto& [output, column] : lookup.columns) definitions[output] = renaming.at(column);
     result = MakeJoin(JoinType::kLeft, result, copy, MakeConjunction(std::move(equalities)));
   }

@@ -22,19 +22,21 @@ ExpressionPtr RewriteSum(const AggregateCall& call, CallRewriter& rewriter) {
   if (bounds.GetFixedPointWidth() > kMaxFixedPointWidth) return nullptr;
   const auto [integer, fraction_width] = MakeFixedPoint(value, rewriter);
   ExpressionPtr sum =
-      MakeRealFromFixedPoint({rewriter.AddCall({"sum", {integer}}, kHugeintType), fraction_width});
+      MakeRealFromFixedPoint({rewriter.AddCall({Function::kSum, {integer}}, kHugeintType), fraction_width});
   if (!bounds.may_be_nonfinite) return sum;
 
   const auto test_any = [&](const ExpressionPtr& condition) {
-    return rewriter.AddCall({"bool_or", {MakePredicate("coalesce", {condition, MakeBoolean(false)})}},
-                            kBooleanType);
+    return rewriter.AddCall(
+        {Function::kBoolOr, {MakePredicate(Function::kCoalesce, {condition, MakeBoolean(false)})}},
+        kBooleanType);
   };
   // A NaN has the effect of two infinities of opposite signs.
   const auto test_infinity = [&](int sign) {
-    const ExpressionPtr has_sign =
-        MakePredicate("=", {MakeFunction("sign", {value}, kBigintType), MakeInteger(sign)});
-    return test_any(MakePredicate("or", {MakePredicate("isnan", {value}),
-                                         MakeConjunction({MakePredicate("isinf", {value}), has_sign})}));
+    const ExpressionPtr has_sign = MakePredicate(
+        Function::kEqual, {MakeFunction(Function::kSign, {value}, kBigintType), MakeInteger(sign)});
+    return test_any(MakePredicate(Function::kOr,
+                                  {MakePredicate(Function::kIsNan, {value}),
+                                   MakeConjunction({MakePredicate(Function::kIsInf, {value}), has_sign})}));
   };
   const ExpressionPtr has_positive = test_infinity(1);
   const ExpressionPtr has_negative = test_infinity(-1);
@@ -49,7 +51,7 @@ ExpressionPtr RewriteSum(const AggregateCall& call, CallRewriter& rewriter) {
 ExpressionPtr RewriteCall(const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
   if (call.is_distinct) return nullptr;
   if (IsMoment(call)) return DecomposeMomentInFixedPoint(call, rewriter);
-  return call.function == "sum" && type == kDoubleType ? RewriteSum(call, rewriter) : nullptr;
+  return call.function == Function::kSum && type == kDoubleType ? RewriteSum(call, rewriter) : nullptr;
 }
 
 }  // namespace
@@ -58,14 +60,15 @@ FixedPointValue MakeFixedPoint(const ExpressionPtr& value, const CallRewriter& r
                                std::optional<int> fraction_width) {
   DoubleBounds bounds = rewriter.GetBounds(value).real;
   bounds.fraction_width = fraction_width.value_or(bounds.fraction_width);
-  return {MakeFunction("to_fixed_point",
+  return {MakeFunction(Function::kToFixedPoint,
                        {value, MakeInteger(bounds.fraction_width), MakeInteger(bounds.GetFixedPointWidth())},
                        kHugeintType),
           bounds.fraction_width};
 }
 
 ExpressionPtr MakeRealFromFixedPoint(const FixedPointValue& value) {
-  return MakeFunction("from_fixed_point", {value.integer, MakeInteger(value.fraction_width)}, kDoubleType);
+  return MakeFunction(Function::kFromFixedPoint, {value.integer, MakeInteger(value.fraction_width)},
+                      kDoubleType);
 }
 
 Query SumInFixedPoint(Query query, PlanAnalyzer& analyzer) {

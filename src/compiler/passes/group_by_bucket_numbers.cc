@@ -56,9 +56,9 @@ class BucketFinder {
     if (!buckets || !GetTypeRange(type).Contains({buckets->minimum, buckets->maximum}))
       return MapArguments(expression, [&](const ExpressionPtr& argument) { return BoundCasts(argument); });
     const ExpressionPtr at_least =
-        MakeFunction("greatest", {expression, MakeInteger(buckets->minimum, type)}, type);
-    return ApplyFilter(MakeFunction("least", {at_least, MakeInteger(buckets->maximum, type)}, type),
-                       MakePredicate("is_not_null", {expression}));
+        MakeFunction(Function::kGreatest, {expression, MakeInteger(buckets->minimum, type)}, type);
+    return ApplyFilter(MakeFunction(Function::kLeast, {at_least, MakeInteger(buckets->maximum, type)}, type),
+                       MakePredicate(Function::kIsNotNull, {expression}));
   }
 
  private:
@@ -69,8 +69,9 @@ class BucketFinder {
       return {EvaluateMonotoneSteps(expression, operand, minimum),
               EvaluateMonotoneSteps(expression, operand, maximum)};
     }
-    if (IsCallOf(expression, {"least", "greatest", "coalesce"})) return GetSelectionInterval(*expression);
-    if (IsCallOf(expression, {"log", "log10"}) && expression->arguments.size() == 1) {
+    if (IsCallOf(expression, {Function::kLeast, Function::kGreatest, Function::kCoalesce}))
+      return GetSelectionInterval(*expression);
+    if (IsCallOf(expression, {Function::kLog, Function::kLog10}) && expression->arguments.size() == 1) {
       // A decimal digit has more than three bits.
       const DoubleBounds operand = analyzer_.GetBounds(input_, expression->arguments.front()).real;
       if (!operand.may_be_nonfinite)
@@ -89,8 +90,9 @@ class BucketFinder {
     }
     for (const ExpressionPtr& argument : call.arguments) {
       const std::optional<double> limit = GetFiniteConstant(argument);
-      if (limit && call.function == "least") interval.maximum = std::min(interval.maximum, *limit);
-      if (limit && call.function == "greatest") interval.minimum = std::max(interval.minimum, *limit);
+      if (limit && call.function == Function::kLeast) interval.maximum = std::min(interval.maximum, *limit);
+      if (limit && call.function == Function::kGreatest)
+        interval.minimum = std::max(interval.minimum, *limit);
     }
     return interval;
   }

@@ -20,10 +20,11 @@ struct Monomial {
   bool Include(const ExpressionPtr& expression, bool is_divisor) {
     const std::vector<ExpressionPtr>& operands = expression->arguments;
     if (expression->type != kDoubleType) return false;
-    if (IsCallOf(expression, {"*", "/"}))
+    if (IsCallOf(expression, {Function::kMultiply, Function::kDivide}))
       return Include(operands[0], is_divisor) &&
-             Include(operands[1], is_divisor != (expression->function == "/"));
-    if (IsCallOf(expression, {"pow"}) && IsConstant(operands[1]) && operands[1]->value == SqlValue(2.0))
+             Include(operands[1], is_divisor != (expression->function == Function::kDivide));
+    if (IsCallOf(expression, {Function::kPow}) && IsConstant(operands[1]) &&
+        operands[1]->value == SqlValue(2.0))
       return Include(MakeProduct(operands[0], operands[0], kDoubleType), is_divisor);
     if (++operand_count > kMaxOperandCount) return false;
     if (const auto* real = std::get_if<double>(&expression->value);
@@ -51,7 +52,7 @@ ExpressionPtr GetUnscaled(const ExpressionPtr& cast) {
   return ConvertUnscaled(cast->arguments.front(), kHugeintType);
 }
 
-ExpressionPtr CompareWithZero(const char* comparison, const ExpressionPtr& value) {
+ExpressionPtr CompareWithZero(Function comparison, const ExpressionPtr& value) {
   return MakePredicate(comparison,
                        {value, value->type == kDoubleType ? MakeReal(0) : MakeInteger(0, value->type)});
 }
@@ -68,14 +69,14 @@ class DenominatorHoister {
   DenominatorHoister(const AggregateCall& call, const Monomial& monomial, CallRewriter& rewriter)
       : call_(call), monomial_(monomial), rewriter_(rewriter) {
     const ExpressionPtr denominator = GetUnscaled(monomial.denominator);
-    filter_ = MakePredicate("is_not_null", {denominator});
+    filter_ = MakePredicate(Function::kIsNotNull, {denominator});
     if (call.filter) filter_ = MakeConjunction({call.filter, filter_});
     denominator_ = denominator;
     if (monomial.degree == 0) return;
     // The mean of equal values is cheaper on shares than any_value.
-    const ExpressionPtr sum = rewriter.AddCall({"sum", {denominator}}, kHugeintType);
-    const ExpressionPtr count = rewriter.AddCall({"count_star"}, kBigintType);
-    denominator_ = MakeFunction("//", {sum, MakeCast(count, kHugeintType)}, kHugeintType);
+    const ExpressionPtr sum = rewriter.AddCall({Function::kSum, {denominator}}, kHugeintType);
+    const ExpressionPtr count = rewriter.AddCall({Function::kCountStar}, kBigintType);
+    denominator_ = MakeFunction(Function::kIntegerDivide, {sum, MakeCast(count, kHugeintType)}, kHugeintType);
   }
 
   // With `is_real` it multiplies DOUBLEs, which cannot overflow in an owner's cleartext.
@@ -96,10 +97,11 @@ class DenominatorHoister {
     };
     const bool is_square = factors.size() == 2 && AreEqual(factors[0], factors[1]);
     const ExpressionPtr is_nan =
-        MakeConjunction({CompareWithZero("=", denominator_),
-                         is_square ? TestAny("=", factors[0])
-                                   : MakeConjunction({TestAny("<=", numerator), TestAny(">=", numerator)})});
-    const ExpressionPtr sum = AddCall("sum", numerator, type);
+        MakeConjunction({CompareWithZero(Function::kEqual, denominator_),
+                         is_square ? TestAny(Function::kEqual, factors[0])
+                                   : MakeConjunction({TestAny(Function::kLessEqual, numerator),
+                                                      TestAny(Function::kGreaterEqual, numerator)})});
+    const ExpressionPtr sum = AddCall(Function::kSum, numerator, type);
     // The original operations on the sum give exactly DuckDB's result for a single row.
     if (factors.size() == 1) {
       const ExpressionPtr total = MakeCase({is_nan, scale(sum, 0), sum});
@@ -109,24 +111,27 @@ class DenominatorHoister {
     }
     const std::vector<ExpressionPtr> divisors(
         monomial_.degree, is_real ? CastLike(monomial_.denominator, denominator_) : denominator_);
-    return MakeRealFunction("/", {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
-                                  scale(MultiplyAll(divisors), coefficient.get_den())});
+    return MakeRealFunction(Function::kDivide,
+                            {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
+                             scale(MultiplyAll(divisors), coefficient.get_den())});
   }
 
   // The monomial has one factor, and degree 1.
   ExpressionPtr HoistFromExtreme() const {
-    const bool is_maximum = call_.function == "max";
+    const bool is_maximum = call_.function == Function::kMax;
     const ExpressionPtr value = GetUnscaled(monomial_.factors.front());
     const ExpressionPtr extreme = AddCall(call_.function, value, kHugeintType);
     // 0 / 0 is NaN, which is greater than infinity.
-    const ExpressionPtr is_special =
-        is_maximum ? TestAny("=", value)
-                   : MakeConjunction({CompareWithZero("=", extreme), TestAny("<>", value)});
-    std::vector<ExpressionPtr> branches = {MakeConjunction({CompareWithZero("=", denominator_), is_special}),
-                                           MakeInteger(is_maximum ? 0 : 1, kHugeintType)};
+    const ExpressionPtr is_special = is_maximum ? TestAny(Function::kEqual, value)
+                                                : MakeConjunction({CompareWithZero(Function::kEqual, extreme),
+                                                                   TestAny(Function::kNotEqual, value)});
+    std::vector<ExpressionPtr> branches = {
+        MakeConjunction({CompareWithZero(Function::kEqual, denominator_), is_special}),
+        MakeInteger(is_maximum ? 0 : 1, kHugeintType)};
     if (rewriter_.GetBounds(monomial_.denominator).real.may_be_negative)
-      branches.insert(branches.end(), {CompareWithZero("<", denominator_),
-                                       AddCall(is_maximum ? "min" : "max", value, kHugeintType)});
+      branches.insert(branches.end(),
+                      {CompareWithZero(Function::kLess, denominator_),
+                       AddCall(is_maximum ? Function::kMin : Function::kMax, value, kHugeintType)});
     branches.push_back(extreme);
     return ReplaceOperands(call_.arguments.front(),
                            CastLike(monomial_.factors.front(), MakeCase(std::move(branches))));
@@ -137,13 +142,12 @@ class DenominatorHoister {
     return ReplaceArguments(cast, {ConvertUnscaled(unscaled, cast->arguments.front()->type)});
   }
 
-  ExpressionPtr AddCall(const std::string& function, const ExpressionPtr& argument,
-                        const SqlType& type) const {
+  ExpressionPtr AddCall(Function function, const ExpressionPtr& argument, const SqlType& type) const {
     return rewriter_.AddCall({function, {argument}, false, filter_}, type);
   }
 
-  ExpressionPtr TestAny(const char* comparison, const ExpressionPtr& value) const {
-    return AddCall("bool_or", CompareWithZero(comparison, value), kBooleanType);
+  ExpressionPtr TestAny(Function comparison, const ExpressionPtr& value) const {
+    return AddCall(Function::kBoolOr, CompareWithZero(comparison, value), kBooleanType);
   }
 
   ExpressionPtr ReplaceOperands(const ExpressionPtr& expression, const ExpressionPtr& factor) const {
@@ -163,9 +167,9 @@ class DenominatorHoister {
 ExpressionPtr RewriteCall(AggregateCall call, CallRewriter& rewriter, PassContext& context) {
   const PlanPtr& node = rewriter.GetNode();
   const PlanPtr& input = node->inputs.front();
-  const bool is_sum = call.function == "sum";
+  const bool is_sum = call.function == Function::kSum;
   if (rewriter.IsWindow() || call.is_distinct || !context.IsSecret(input) ||
-      (!is_sum && call.function != "min" && call.function != "max"))
+      (!is_sum && call.function != Function::kMin && call.function != Function::kMax))
     return nullptr;
   ExtractFilter(call);
   const ExpressionPtr& argument = call.arguments.front();

@@ -70,7 +70,7 @@ class JoinAggregator {
 
   // True if duplicates do not matter to `demand`, and none of its measures reads `side`.
   bool TestsExistence(size_t side, const Demand& demand) {
-    const auto is_sum = [](const Demand::Item& item) { return item.measure.function == "sum"; };
+    const auto is_sum = [](const Demand::Item& item) { return item.measure.function == Function::kSum; };
     return (join_.type == JoinType::kInner || (join_.type == JoinType::kSemi && side == 0)) &&
            std::ranges::none_of(demand.items, is_sum) &&
            std::ranges::all_of(splitter_.GetDemand(side).items, &Demand::Item::IsKey);
@@ -113,7 +113,7 @@ class JoinAggregator {
       probe.plan = MakeJoin(JoinType::kInner, probe.plan, MakeNode(std::move(domain), {}, {column}),
                             MakeBoolean(true));
       probe.values[placeholder] = MakeColumn(column);
-      conjuncts.push_back(MakePredicate("is_not_distinct_from", {MakeColumn(column), key}));
+      conjuncts.push_back(MakePredicate(Function::kIsNotDistinctFrom, {MakeColumn(column), key}));
     }
     return true;
   }

@@ -9,15 +9,14 @@ namespace tercet {
 namespace {
 
 bool IsPartitionTotal(const WindowCall& call, const Window& window) {
-  static const std::set<std::string> kSortingFunctions = {
-      "row_number",    "rank",          "dense_rank", "rank_dense",  "percent_rank", "cume_dist",
-      "ntile",         "lag",           "lead",       "first_value", "last_value",   "nth_value",
-      "quantile_disc", "quantile_cont", "arg_min",    "arg_max"};
   const auto covers_all_rows = [&](const std::optional<int64_t>& bound) {
     return !bound || (call.frame.is_range && window.order.empty());
   };
   return !call.frame.excludes_current_row && covers_all_rows(call.frame.start) &&
-         covers_all_rows(call.frame.end) && !kSortingFunctions.contains(call.call.function);
+         covers_all_rows(call.frame.end) &&
+         !HasProperty(call.call.function, FunctionProperty::kRanksPeers | FunctionProperty::kPositional |
+                                              FunctionProperty::kQuantile |
+                                              FunctionProperty::kArgumentOfExtreme);
 }
 
 PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& context) {
@@ -39,7 +38,7 @@ PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& co
   std::vector<ExpressionPtr> conjuncts;
   conjuncts.reserve(groups.size());
   for (size_t group = 0; group < groups.size(); ++group) {
-    conjuncts.push_back(MakePredicate("is_not_distinct_from",
+    conjuncts.push_back(MakePredicate(Function::kIsNotDistinctFrom,
                                       {window.partitions[group], Substitute(groups[group], renaming)}));
   }
   // Every row has a match. Only a left join tells DeferLookups so.

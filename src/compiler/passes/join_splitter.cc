@@ -28,7 +28,7 @@ bool IsNumber(const ExpressionPtr& expression) {
   return kind == TypeKind::kInteger || kind == TypeKind::kDecimal || kind == TypeKind::kDouble;
 }
 
-bool IsBinaryArithmetic(const ExpressionPtr& expression, std::initializer_list<std::string_view> functions) {
+bool IsBinaryArithmetic(const ExpressionPtr& expression, std::initializer_list<Function> functions) {
   return IsCallOf(expression, functions) && expression->arguments.size() == 2 &&
          std::ranges::all_of(expression->arguments, IsNumber);
 }
@@ -60,7 +60,7 @@ ExpressionPtr JoinSplitter::SplitKey(const ExpressionPtr& expression) {
 
 ExpressionPtr JoinSplitter::CompareExtremes(const ExpressionPtr& conjunct,
                                             std::array<bool, 2> tests_existence) {
-  if (!IsComparison(conjunct) || conjunct->function == "=") return nullptr;
+  if (!IsComparison(conjunct) || conjunct->function == Function::kEqual) return nullptr;
   const ExpressionPtr inequality =
       FindSide(conjunct->arguments[0]) == 0 ? conjunct : MirrorComparison(conjunct);
   for (const size_t side : {0, 1}) {
@@ -74,17 +74,18 @@ ExpressionPtr JoinSplitter::CompareExtremes(const ExpressionPtr& conjunct,
   }
   if (!tests_existence[0] && !tests_existence[1]) return nullptr;
   std::vector<ExpressionPtr> alternatives;
-  for (const char direction : {'<', '>'}) {
-    if (inequality->function.find(direction) == std::string::npos) continue;
+  for (const bool is_less : {true, false}) {
+    if (!IsCallWith(inequality, is_less ? FunctionProperty::kHoldsIfLess : FunctionProperty::kHoldsIfGreater))
+      continue;
     std::vector<ExpressionPtr> operands = inequality->arguments;
     for (const size_t side : {0, 1}) {
-      const char* extreme = (direction == '<') == (side == 0) ? "min" : "max";
+      const Function extreme = is_less == (side == 0) ? Function::kMin : Function::kMax;
       operands[side] = tests_existence[side] ? demands_[side].AddMeasure({extreme, operands[side]})
                                              : demands_[side].AddKey(operands[side]);
     }
     alternatives.push_back(ReplaceArguments(inequality, std::move(operands)));
   }
-  return MakePredicate("or", std::move(alternatives));
+  return MakePredicate(Function::kOr, std::move(alternatives));
 }
 
 ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition,
@@ -110,10 +111,10 @@ ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition,
 ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
   const ExpressionPtr& argument = measure.argument;
   const std::optional<size_t> side = FindSide(argument);
-  if (!side && IsCallOf(argument, {"coalesce"}) && argument->arguments.size() == 2 &&
-      ContainsCallOf(argument, "/") && !CanFail(argument)) {
+  if (!side && IsCallOf(argument, {Function::kCoalesce}) && argument->arguments.size() == 2 &&
+      ContainsCallOf(argument, Function::kDivide) && !CanFail(argument)) {
     const std::vector<ExpressionPtr>& operands = argument->arguments;
-    const ExpressionPtr is_defined = SimplifyWithBounds(MakePredicate("is_not_null", {operands[0]}),
+    const ExpressionPtr is_defined = SimplifyWithBounds(MakePredicate(Function::kIsNotNull, {operands[0]}),
                                                         context_.analyzer.GetColumnBounds(join_), context_);
     return SplitMeasure({measure.function, MakeCase({is_defined, operands[0], operands[1]})});
   }
@@ -128,15 +129,17 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
     return MakeCase(std::move(operands));
   }
   if (ExpressionPtr quotient = side ? nullptr : SplitQuotient(measure)) return quotient;
-  if (measure.function != "sum") return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
+  if (measure.function != Function::kSum)
+    return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
-  return !side && IsBinaryArithmetic(argument, {"+", "-", "exact_add"}) ? SplitAddition(argument)
-                                                                        : SplitProduct(argument);
+  return !side && IsBinaryArithmetic(argument, {Function::kAdd, Function::kSubtract, Function::kExactAdd})
+             ? SplitAddition(argument)
+             : SplitProduct(argument);
 }
 
 void JoinSplitter::CollectFactors(const ExpressionPtr& expression, Factors& factors) const {
   const std::optional<size_t> side = FindSide(expression);
-  if (!side && IsBinaryArithmetic(expression, {"*", "exact_multiply"})) {
+  if (!side && IsBinaryArithmetic(expression, {Function::kMultiply, Function::kExactMultiply})) {
     for (const ExpressionPtr& argument : expression->arguments) CollectFactors(argument, factors);
   } else if (!side && IsLosslessCast(expression)) {
     const ExpressionPtr& operand = expression->arguments.front();
@@ -181,27 +184,29 @@ bool JoinSplitter::IsFreeKey(const ExpressionPtr& expression) const {
 
 ExpressionPtr JoinSplitter::SplitQuotient(const DecomposableCall& measure) {
   const ExpressionPtr& argument = measure.argument;
-  if (argument->type != kDoubleType || !IsBinaryArithmetic(argument, {"*", "/"}) ||
-      !ContainsCallOf(argument, "/") || CanFail(argument) || GetColumns(argument).empty())
+  if (argument->type != kDoubleType ||
+      !IsBinaryArithmetic(argument, {Function::kMultiply, Function::kDivide}) ||
+      !ContainsCallOf(argument, Function::kDivide) || CanFail(argument) || GetColumns(argument).empty())
     return nullptr;
   const std::vector<ExpressionPtr>& operands = argument->arguments;
-  if (argument->function == "/") {
-    const bool sums_reciprocals = measure.function == "sum" && IsFreeKey(operands[0]) &&
+  if (argument->function == Function::kDivide) {
+    const bool sums_reciprocals = measure.function == Function::kSum && IsFreeKey(operands[0]) &&
                                   FindSide(operands[1]) && !IsFreeKey(operands[1]);
     return sums_reciprocals ? SplitByDividend(argument) : SplitByDivisor(measure);
   }
   for (const size_t index : {0, 1}) {
-    if (measure.function != "sum" || !IsFreeKey(operands[index]) || FindSide(operands[1 - index])) continue;
+    if (measure.function != Function::kSum || !IsFreeKey(operands[index]) || FindSide(operands[1 - index]))
+      continue;
     const ExpressionPtr factor = SplitKey(operands[index]);
-    return MakeProduct(factor, SplitMeasure({"sum", operands[1 - index]}), kDoubleType);
+    return MakeProduct(factor, SplitMeasure({Function::kSum, operands[1 - index]}), kDoubleType);
   }
   return nullptr;
 }
 
 ExpressionPtr JoinSplitter::DivideByZero(const ExpressionPtr& dividend) const {
-  if (FindSide(dividend)) return MakeRealFunction("/", {dividend, MakeReal(0)});
+  if (FindSide(dividend)) return MakeRealFunction(Function::kDivide, {dividend, MakeReal(0)});
   const ExpressionPtr product = FindCastOperand(dividend);
-  if (!product || !IsBinaryArithmetic(product, {"*"})) return nullptr;
+  if (!product || !IsBinaryArithmetic(product, {Function::kMultiply})) return nullptr;
   for (const size_t index : {0, 1}) {
     const ExpressionPtr& other = product->arguments[1 - index];
     if (IsFreeKey(product->arguments[index]) && FindSide(other))
@@ -215,7 +220,7 @@ ExpressionPtr JoinSplitter::SplitByDivisor(const DecomposableCall& measure) {
   const ExpressionPtr& dividend = measure.argument->arguments[0];
   const ExpressionPtr& divisor = measure.argument->arguments[1];
   const DoubleBounds bounds = context_.analyzer.GetBounds(join_, divisor).real;
-  const bool is_sum = measure.function == "sum";
+  const bool is_sum = measure.function == Function::kSum;
   // An extreme needs a divisor that is finite and never -0. A negative one does not reverse the order of NaN.
   const bool is_monotone =
       FindCastOperand(divisor) &&
@@ -228,14 +233,18 @@ ExpressionPtr JoinSplitter::SplitByDivisor(const DecomposableCall& measure) {
   const ExpressionPtr key = SplitKey(divisor);
   std::vector<ExpressionPtr> branches;
   if (bounds.may_be_zero)
-    branches = {MakePredicate("=", {key, MakeReal(0)}), SplitMeasure({measure.function, infinity})};
+    branches = {MakePredicate(Function::kEqual, {key, MakeReal(0)}),
+                SplitMeasure({measure.function, infinity})};
   if (!is_sum && bounds.may_be_negative) {
-    branches.insert(branches.end(), {MakePredicate("<", {key, MakeReal(0)}),
-                                     SplitMeasure({measure.function == "max" ? "min" : "max", dividend})});
+    branches.insert(
+        branches.end(),
+        {MakePredicate(Function::kLess, {key, MakeReal(0)}),
+         SplitMeasure({measure.function == Function::kMax ? Function::kMin : Function::kMax, dividend})});
   }
   const ExpressionPtr exact = FindSide(dividend) || !is_sum ? nullptr : FindCastOperand(dividend);
   branches.push_back(MakeCast(SplitMeasure({measure.function, exact ? exact : dividend}), kDoubleType));
-  return MakeRealFunction("/", {branches.size() == 1 ? branches.front() : MakeCase(branches), key});
+  return MakeRealFunction(Function::kDivide,
+                          {branches.size() == 1 ? branches.front() : MakeCase(branches), key});
 }
 
 // A single divisor, as in a group of one row, is applied as written, so that its quotient is exact.
@@ -243,21 +252,24 @@ ExpressionPtr JoinSplitter::SplitByDividend(const ExpressionPtr& quotient) {
   const ExpressionPtr& divisor = quotient->arguments[1];
   if (!FindCastOperand(divisor)) return nullptr;
   const ExpressionPtr key = SplitKey(quotient->arguments[0]);
-  const ExpressionPtr least = SplitMeasure({"min", divisor});
-  const ExpressionPtr is_single = MakePredicate("=", {least, SplitMeasure({"max", divisor})});
-  const ExpressionPtr count = SplitMeasure(ToMeasure({"count", {divisor}}).value());
-  const ExpressionPtr reciprocals = SplitMeasure({"sum", MakeRealFunction("/", {MakeReal(1), divisor})});
-  return MakeProduct(MakeRealFunction("/", {key, MakeCase({is_single, least, MakeReal(1)})}),
+  const ExpressionPtr least = SplitMeasure({Function::kMin, divisor});
+  const ExpressionPtr is_single =
+      MakePredicate(Function::kEqual, {least, SplitMeasure({Function::kMax, divisor})});
+  const ExpressionPtr count = SplitMeasure(ToMeasure({Function::kCount, {divisor}}).value());
+  const ExpressionPtr reciprocals =
+      SplitMeasure({Function::kSum, MakeRealFunction(Function::kDivide, {MakeReal(1), divisor})});
+  return MakeProduct(MakeRealFunction(Function::kDivide, {key, MakeCase({is_single, least, MakeReal(1)})}),
                      MakeCase({is_single, MakeCast(count, kDoubleType), reciprocals}), kDoubleType);
 }
 
 ExpressionPtr JoinSplitter::SplitAddition(const ExpressionPtr& addition) {
-  const ExpressionPtr left = SplitMeasure({"sum", addition->arguments[0]});
-  const ExpressionPtr right = SplitMeasure({"sum", addition->arguments[1]});
+  const ExpressionPtr left = SplitMeasure({Function::kSum, addition->arguments[0]});
+  const ExpressionPtr right = SplitMeasure({Function::kSum, addition->arguments[1]});
   const ExpressionPtr sum =
-      MakeSum(left, addition->function == "-" ? MakeNegation(right) : right, GetSumType(addition->type));
+      MakeSum(left, addition->function == Function::kSubtract ? MakeNegation(right) : right,
+              GetSumType(addition->type));
   // A pair contributes neither term if one of them is NULL.
-  const ExpressionPtr is_defined = SimplifyWithBounds(MakePredicate("is_not_null", {addition}),
+  const ExpressionPtr is_defined = SimplifyWithBounds(MakePredicate(Function::kIsNotNull, {addition}),
                                                       context_.analyzer.GetColumnBounds(join_), context_);
   return ApplyFilter(sum, SplitKey(is_defined));
 }

@@ -16,9 +16,9 @@ PlanPtr LimitWindowInput(const PlanPtr& plan, const Filter& /*filter*/, PassCont
   BigInt limit = row_bound;
   size_t index = input->columns.size();
   for (const WindowCall& call : window->calls) {
-    const std::string& function = call.call.function;
-    const bool is_rank = function == "rank" || function == "dense_rank" || function == "rank_dense";
-    if (function != "row_number" && (!is_rank || has_ties)) return plan;
+    const Function function = call.call.function;
+    const bool is_rank = function == Function::kRank || function == Function::kDenseRank;
+    if (function != Function::kRowNumber && (!is_rank || has_ties)) return plan;
     limit =
         std::min(limit, context.analyzer.GetColumnBounds(plan).at(node->columns[index++].id).range.maximum);
   }

@@ -43,7 +43,8 @@ std::optional<Extreme> FindExtreme(PlanPtr build, EquiJoinKeys keys, const PassC
   }
   for (size_t index = 0; index < aggregate->calls.size(); ++index) {
     extreme.call = aggregate->calls[index];
-    const bool is_extreme = extreme.call.function == "min" || extreme.call.function == "max";
+    const bool is_extreme =
+        extreme.call.function == Function::kMin || extreme.call.function == Function::kMax;
     if (is_extreme && !extreme.call.filter && add_probe_column(extreme.groups.size() + index)) return extreme;
   }
   return std::nullopt;
@@ -80,8 +81,8 @@ PlanPtr JoinOwnerExtremes(const PlanPtr& original, const Extreme& extreme, PassC
   for (const ExpressionPtr& column : probe_columns) {
     const bool is_nullable = context.analyzer.GetBounds(probe, column).is_nullable;
     columns.push_back(context.MakeFreshColumn(column->type));
-    conjuncts.push_back(
-        MakePredicate(is_nullable ? "is_not_distinct_from" : "=", {column, MakeColumn(columns.back())}));
+    conjuncts.push_back(MakePredicate(is_nullable ? Function::kIsNotDistinctFrom : Function::kEqual,
+                                      {column, MakeColumn(columns.back())}));
   }
   const PlanPtr join =
       MakeJoin(JoinType::kInner, probe, MakeNode(std::move(aggregate), {input}, std::move(columns)),

@@ -11,13 +11,15 @@ namespace tercet {
 namespace {
 
 ExpressionPtr Divide(const ExpressionPtr& left, const ExpressionPtr& right) {
-  return MakeRealFunction("/", {left, right});
+  return MakeRealFunction(Function::kDivide, {left, right});
 }
-ExpressionPtr TestZero(const ExpressionPtr& real) { return MakePredicate("=", {real, MakeReal(0)}); }
+ExpressionPtr TestZero(const ExpressionPtr& real) {
+  return MakePredicate(Function::kEqual, {real, MakeReal(0)});
+}
 
 // The exact number that the binder cast to DOUBLE, or null.
 ExpressionPtr FindExactOperand(const ExpressionPtr& argument) {
-  const bool is_cast = argument->kind == ExpressionKind::kCast && argument->function.empty();
+  const bool is_cast = argument->kind == ExpressionKind::kCast && argument->function == Function::kNone;
   const ExpressionPtr& operand = is_cast ? argument->arguments.front() : argument;
   return operand->type.kind == TypeKind::kInteger || operand->type.kind == TypeKind::kDecimal ? operand
                                                                                               : nullptr;
@@ -28,8 +30,8 @@ bool HasExactOperands(const AggregateCall& call) {
       call.arguments, [](const ExpressionPtr& argument) { return FindExactOperand(argument) != nullptr; });
 }
 
-size_t CountOperands(const std::string& function) {
-  return function.starts_with("var_") || function.starts_with("stddev_") ? 1 : 2;
+size_t CountOperands(Function function) {
+  return HasProperty(function, FunctionProperty::kVariance | FunctionProperty::kStandardDeviation) ? 1 : 2;
 }
 
 // The sums over the rows in which no operand is NULL. Operand 0 is y and operand 1 is x, as in SQL.
@@ -50,7 +52,7 @@ class Moments {
       operands_.push_back(exact ? FixedPointValue{exact}
                                 : MakeFixedPoint(ApplyFilter(argument, filter_), rewriter));
     }
-    const AggregateCall count{"count", {arguments_.front()}, false, filter_};
+    const AggregateCall count{Function::kCount, {arguments_.front()}, false, filter_};
     count_ = weight_ ? FinishCall(count, AddSum(MakeInteger(1)), kBigintType)
                      : rewriter.AddCall(count, kBigintType);
   }
@@ -75,15 +77,16 @@ class Moments {
         lost_degrees == 0 ? count_ : MakeSum(count_, MakeInteger(-lost_degrees), kBigintType);
     const ExpressionPtr unit =
         MakeReal(GetPowerOfTen(left.integer->type.scale + right.integer->type.scale).get_d());
-    return ApplyFilter(Divide(ConvertSum(co_moment, {left_index, right_index}),
-                              MakeRealFunction("*", {MakeProduct(count_, degrees, kHugeintType), unit})),
-                       MakePredicate(">", {degrees, MakeInteger(0)}));
+    return ApplyFilter(
+        Divide(ConvertSum(co_moment, {left_index, right_index}),
+               MakeRealFunction(Function::kMultiply, {MakeProduct(count_, degrees, kHugeintType), unit})),
+        MakePredicate(Function::kGreater, {degrees, MakeInteger(0)}));
   }
 
  private:
   ExpressionPtr AddSum(const ExpressionPtr& value) const {
     return rewriter_.AddCall(
-        {"sum", {weight_ ? MakeProduct(weight_, value, kHugeintType) : value}, false, filter_},
+        {Function::kSum, {weight_ ? MakeProduct(weight_, value, kHugeintType) : value}, false, filter_},
         GetSumType(value->type));
   }
 
@@ -109,9 +112,9 @@ class Moments {
     }
     if (reals.empty()) return sum;
     if (weight_) reals.push_back(covariances_[factors.front() + factors.back()]);
-    for (ExpressionPtr& real : reals) real = MakePredicate("isfinite", {real});
+    for (ExpressionPtr& real : reals) real = MakePredicate(Function::kIsFinite, {real});
     const ExpressionPtr are_finite =
-        rewriter_.AddCall({"bool_and", {MakeConjunction(reals)}, false, filter_}, kBooleanType);
+        rewriter_.AddCall({Function::kBoolAnd, {MakeConjunction(reals)}, false, filter_}, kBooleanType);
     return MakeCase({are_finite, MakeRealFromFixedPoint({sum, fraction_width}),
                      MakeReal(std::numeric_limits<double>::quiet_NaN())});
   }
@@ -130,16 +133,16 @@ class Moments {
 // Skewness or excess kurtosis of a sample. Like DuckDB, it sums the powers of the values in floating point.
 ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) {
   const auto multiply = [](const ExpressionPtr& left, const ExpressionPtr& right) {
-    return MakeRealFunction("*", {left, right});
+    return MakeRealFunction(Function::kMultiply, {left, right});
   };
   const auto add = [&](const ExpressionPtr& left, double factor, const ExpressionPtr& right) {
-    return MakeRealFunction("+", {left, multiply(MakeReal(factor), right)});
+    return MakeRealFunction(Function::kAdd, {left, multiply(MakeReal(factor), right)});
   };
   const ExpressionPtr& value = call.arguments.front();
-  const ExpressionPtr count = rewriter.AddCall({"count", {value}, false, call.filter}, kBigintType);
+  const ExpressionPtr count = rewriter.AddCall({Function::kCount, {value}, false, call.filter}, kBigintType);
   const auto shift_count = [&](int offset) { return MakeSum(count, MakeInteger(offset), kBigintType); };
   const auto add_mean = [&](const ExpressionPtr& power) {
-    return Divide(rewriter.AddCall({"sum", {power}, false, call.filter}, kDoubleType), count);
+    return Divide(rewriter.AddCall({Function::kSum, {power}, false, call.filter}, kDoubleType), count);
   };
   const ExpressionPtr square = multiply(value, value);
   const ExpressionPtr mean = add_mean(value);
@@ -147,86 +150,86 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
   const ExpressionPtr second = add_mean(square);
   const ExpressionPtr third = add_mean(multiply(square, value));
   const ExpressionPtr variance = add(second, -1, squared_mean);
-  const ExpressionPtr is_constant = MakePredicate("<=", {variance, MakeReal(0)});
+  const ExpressionPtr is_constant = MakePredicate(Function::kLessEqual, {variance, MakeReal(0)});
   const ExpressionPtr null = MakeConstant({}, kDoubleType);
-  if (call.function == "skewness") {
+  if (call.function == Function::kSkewness) {
     const ExpressionPtr moment = add(add(third, -3, multiply(second, mean)), 2, multiply(squared_mean, mean));
     const ExpressionPtr correction =
-        Divide(MakeRealFunction("sqrt", {multiply(count, shift_count(-1))}), shift_count(-2));
-    return MakeCase(
-        {MakePredicate("<=", {count, MakeInteger(2)}), null, is_constant,
-         MakeReal(std::numeric_limits<double>::quiet_NaN()),
-         Divide(multiply(correction, moment), multiply(variance, MakeRealFunction("sqrt", {variance})))});
+        Divide(MakeRealFunction(Function::kSqrt, {multiply(count, shift_count(-1))}), shift_count(-2));
+    return MakeCase({MakePredicate(Function::kLessEqual, {count, MakeInteger(2)}), null, is_constant,
+                     MakeReal(std::numeric_limits<double>::quiet_NaN()),
+                     Divide(multiply(correction, moment),
+                            multiply(variance, MakeRealFunction(Function::kSqrt, {variance})))});
   }
   const ExpressionPtr moment = add(add(add(add_mean(multiply(square, square)), -4, multiply(third, mean)), 6,
                                        multiply(second, squared_mean)),
                                    -3, multiply(squared_mean, squared_mean));
   const ExpressionPtr excess =
       add(Divide(multiply(shift_count(1), moment), multiply(variance, variance)), -3, shift_count(-1));
-  return MakeCase({MakePredicate("<=", {count, MakeInteger(3)}), null, is_constant, null,
+  return MakeCase({MakePredicate(Function::kLessEqual, {count, MakeInteger(3)}), null, is_constant, null,
                    Divide(multiply(shift_count(-1), excess), multiply(shift_count(-2), shift_count(-3)))});
 }
 
-ExpressionPtr DecomposeRegression(const std::string& function, const Moments& moments) {
+ExpressionPtr DecomposeRegression(Function function, const Moments& moments) {
   const ExpressionPtr null = MakeConstant({}, kDoubleType);
   const ExpressionPtr not_a_number = MakeReal(std::numeric_limits<double>::quiet_NaN());
   const ExpressionPtr covariance = moments.ComputeCovariance(0, 1);
   const ExpressionPtr x_variance = moments.ComputeCovariance(1, 1);
   const ExpressionPtr slope = Divide(covariance, x_variance);
-  if (function == "regr_slope") return MakeCase({TestZero(x_variance), not_a_number, slope});
-  if (function == "regr_intercept") {
+  if (function == Function::kRegrSlope) return MakeCase({TestZero(x_variance), not_a_number, slope});
+  if (function == Function::kRegrIntercept) {
     const ExpressionPtr y_mean = moments.ComputeMean(0);
     return MakeCase(
         {TestZero(x_variance), null,
-         MakeRealFunction("-", {y_mean, MakeRealFunction("*", {slope, moments.ComputeMean(1)})})});
+         MakeRealFunction(Function::kSubtract,
+                          {y_mean, MakeRealFunction(Function::kMultiply, {slope, moments.ComputeMean(1)})})});
   }
   const ExpressionPtr y_variance = moments.ComputeCovariance(0, 0);
-  if (function == "regr_r2") {
+  if (function == Function::kRegrR2) {
     return MakeCase({TestZero(x_variance), null, TestZero(y_variance), MakeReal(1),
-                     MakeRealFunction("*", {slope, Divide(covariance, y_variance)})});
+                     MakeRealFunction(Function::kMultiply, {slope, Divide(covariance, y_variance)})});
   }
   // The product of two variances of DOUBLE values can overflow or underflow.
   if (!moments.IsExact()) {
     const ExpressionPtr deviations = MakeRealFunction(
-        "*", {MakeRealFunction("sqrt", {x_variance}), MakeRealFunction("sqrt", {y_variance})});
+        Function::kMultiply,
+        {MakeRealFunction(Function::kSqrt, {x_variance}), MakeRealFunction(Function::kSqrt, {y_variance})});
     return MakeCase({TestZero(deviations), not_a_number, Divide(covariance, deviations)});
   }
-  const ExpressionPtr variances = MakeRealFunction("*", {x_variance, y_variance});
-  return MakeCase(
-      {TestZero(variances), not_a_number, Divide(covariance, MakeRealFunction("sqrt", {variances}))});
+  const ExpressionPtr variances = MakeRealFunction(Function::kMultiply, {x_variance, y_variance});
+  return MakeCase({TestZero(variances), not_a_number,
+                   Divide(covariance, MakeRealFunction(Function::kSqrt, {variances}))});
 }
 
-ExpressionPtr FinishMoment(const std::string& function, const Moments& moments) {
-  if (function == "regr_count") return moments.GetCount();
-  if (function == "corr" || function.starts_with("regr_")) return DecomposeRegression(function, moments);
-  const ExpressionPtr covariance =
-      moments.ComputeCovariance(0, CountOperands(function) - 1, function.ends_with("_samp") ? 1 : 0);
-  return function.starts_with("stddev") ? MakeRealFunction("sqrt", {covariance}) : covariance;
+ExpressionPtr FinishMoment(Function function, const Moments& moments) {
+  if (function == Function::kRegrCount) return moments.GetCount();
+  if (HasProperty(function, FunctionProperty::kRegression)) return DecomposeRegression(function, moments);
+  const ExpressionPtr covariance = moments.ComputeCovariance(
+      0, CountOperands(function) - 1, HasProperty(function, FunctionProperty::kOfSample) ? 1 : 0);
+  return HasProperty(function, FunctionProperty::kStandardDeviation)
+             ? MakeRealFunction(Function::kSqrt, {covariance})
+             : covariance;
 }
 
 }  // namespace
 
-bool IsMoment(const AggregateCall& call) {
-  static const std::set<std::string> kFunctions = {
-      "var_samp",   "var_pop",        "stddev_samp", "stddev_pop", "covar_samp", "covar_pop", "corr",
-      "regr_slope", "regr_intercept", "regr_r2",     "regr_count", "skewness",   "kurtosis"};
-  return kFunctions.contains(call.function);
-}
+bool IsMoment(const AggregateCall& call) { return HasProperty(call.function, FunctionProperty::kMoment); }
 
 ExpressionPtr MakeMomentFilter(const AggregateCall& call) {
   if (call.arguments.size() == 1) return call.filter;
   std::vector<ExpressionPtr> conditions;
   if (call.filter) conditions.push_back(call.filter);
   for (const ExpressionPtr& argument : call.arguments)
-    conditions.push_back(
-        MakePredicate("is_not_null", {FindExactOperand(argument) ? FindExactOperand(argument) : argument}));
+    conditions.push_back(MakePredicate(Function::kIsNotNull,
+                                       {FindExactOperand(argument) ? FindExactOperand(argument) : argument}));
   return MakeConjunction(std::move(conditions));
 }
 
 ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter) {
-  const std::string& function = call.function;
-  if (function == "skewness" || function == "kurtosis") return DecomposeShape(call, rewriter);
-  if (!HasExactOperands(call) && function != "regr_count") return nullptr;
+  const Function function = call.function;
+  if (function == Function::kSkewness || function == Function::kKurtosis)
+    return DecomposeShape(call, rewriter);
+  if (!HasExactOperands(call) && function != Function::kRegrCount) return nullptr;
   return FinishMoment(function, Moments(call, rewriter));
 }
 

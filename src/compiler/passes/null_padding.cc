@@ -8,7 +8,7 @@ ExpressionPtr SelectUnlessPadded(PlanPtr& side, const ExpressionPtr& value, cons
                                  PassContext& context) {
   if (AreEqual(SubstituteNulls(value, GetColumns(side)), padded_value)) return value;
   const ExpressionPtr marker = context.AppendColumn(side, MakeBoolean(true));
-  return SimplifyOperation(MakeCase({MakePredicate("is_not_null", {marker}), value, padded_value}));
+  return SimplifyOperation(MakeCase({MakePredicate(Function::kIsNotNull, {marker}), value, padded_value}));
 }
 
 }  // namespace tercet

@@ -16,8 +16,11 @@ ExpressionPtr NumberRows(const ExpressionPtr& filter, std::vector<SortKey> order
 
 ExpressionPtr PickValue(const ExpressionPtr& value, const ExpressionPtr& position, size_t expected_position,
                         CallRewriter& rewriter) {
-  return rewriter.AddCall(
-      {"max", {value}, false, MakePredicate("=", {position, MakeInteger(expected_position)})}, value->type);
+  return rewriter.AddCall({Function::kMax,
+                           {value},
+                           false,
+                           MakePredicate(Function::kEqual, {position, MakeInteger(expected_position)})},
+                          value->type);
 }
 
 ExpressionPtr PickFirst(const ExpressionPtr& value, const ExpressionPtr& filter, std::vector<SortKey> order,
@@ -26,16 +29,16 @@ ExpressionPtr PickFirst(const ExpressionPtr& value, const ExpressionPtr& filter,
 }
 
 // The text of `value` in the result of `function`. NULL if string_agg skips it.
-ExpressionPtr FormatElement(const std::string& function, const ExpressionPtr& value) {
-  if (function == "string_agg") return MakeCast(value, kVarcharType);
+ExpressionPtr FormatElement(Function function, const ExpressionPtr& value) {
+  if (function == Function::kStringAgg) return MakeCast(value, kVarcharType);
   if (value->type.kind <= TypeKind::kDecimal || value->type == kDoubleType)
-    return MakeFunction("coalesce", {MakeCast(value, kVarcharType), MakeConstant("NULL", kVarcharType)},
-                        kVarcharType);
+    return MakeFunction(Function::kCoalesce,
+                        {MakeCast(value, kVarcharType), MakeConstant("NULL", kVarcharType)}, kVarcharType);
   // DuckDB quotes some strings in a list.
-  const ExpressionPtr list = MakeFunction("list_value", {value}, ParseType(value->type.name + "[]"));
+  const ExpressionPtr list = MakeFunction(Function::kListValue, {value}, ParseType(value->type.name + "[]"));
   return MakeFunction(
-      "left",
-      {MakeFunction("substring", {MakeCast(list, kVarcharType), MakeInteger(2)}, kVarcharType),
+      Function::kLeft,
+      {MakeFunction(Function::kSubstring, {MakeCast(list, kVarcharType), MakeInteger(2)}, kVarcharType),
        MakeInteger(-1)},
       kVarcharType);
 }
@@ -50,9 +53,9 @@ std::vector<ExpressionPtr> TestDomainValues(const AggregateCall& call, const Sor
   std::vector<ExpressionPtr> elements;
   for (const SqlValue& member : members) {
     const ExpressionPtr constant = MakeConstant(member, key.expression->type);
-    const ExpressionPtr is_member = MakePredicate("is_not_distinct_from", {key.expression, constant});
+    const ExpressionPtr is_member = MakePredicate(Function::kIsNotDistinctFrom, {key.expression, constant});
     const ExpressionPtr is_present =
-        rewriter.AddCall({"bool_or", {is_member}, false, call.filter}, kBooleanType);
+        rewriter.AddCall({Function::kBoolOr, {is_member}, false, call.filter}, kBooleanType);
     elements.push_back(ApplyFilter(FormatElement(call.function, constant), is_present));
   }
   return elements;
@@ -61,14 +64,15 @@ std::vector<ExpressionPtr> TestDomainValues(const AggregateCall& call, const Sor
 // `text` is NULL in the rows that do not count.
 std::vector<ExpressionPtr> PickElements(const ExpressionPtr& text, const std::vector<SortKey>& order,
                                         uint64_t max_count, CallRewriter& rewriter) {
-  const ExpressionPtr position = NumberRows(MakePredicate("is_not_null", {text}), order, rewriter);
+  const ExpressionPtr position = NumberRows(MakePredicate(Function::kIsNotNull, {text}), order, rewriter);
   std::vector<ExpressionPtr> elements;
   for (size_t index = 1; index <= std::clamp<uint64_t>(max_count, 1, kMaxConcatenatedValues); ++index)
     elements.push_back(PickValue(text, position, index, rewriter));
   if (max_count > kMaxConcatenatedValues) {
-    const ExpressionPtr count = rewriter.AddCall({"count", {text}}, kBigintType);
-    elements.back() = MakeErrorGuard(MakePredicate(">", {count, MakeInteger(kMaxConcatenatedValues)}),
-                                     elements.back(), kBoundExceededMessage);
+    const ExpressionPtr count = rewriter.AddCall({Function::kCount, {text}}, kBigintType);
+    elements.back() =
+        MakeErrorGuard(MakePredicate(Function::kGreater, {count, MakeInteger(kMaxConcatenatedValues)}),
+                       elements.back(), kBoundExceededMessage);
   }
   return elements;
 }
@@ -81,21 +85,22 @@ std::vector<ExpressionPtr> ListElements(const AggregateCall& call, const std::ve
   const ValueBounds bounds = rewriter.GetBounds(call.arguments.front());
   if (bounds.domain && !bounds.domain->empty() && bounds.domain->size() <= kMaxConcatenatedValues)
     return TestDomainValues(call, order.front(), bounds, rewriter);
-  const ExpressionPtr is_first = MakePredicate("=", {rewriter.AddPosition({text}, {}), MakeInteger(1)});
+  const ExpressionPtr is_first =
+      MakePredicate(Function::kEqual, {rewriter.AddPosition({text}, {}), MakeInteger(1)});
   return PickElements(ApplyFilter(text, is_first), order, rewriter.GetPartitionSizeBound(), rewriter);
 }
 
 ExpressionPtr ConcatenateValues(const AggregateCall& call, const std::vector<SortKey>& order,
                                 CallRewriter& rewriter) {
   const auto make_text = [](const char* text) { return MakeConstant(text, kVarcharType); };
-  const bool is_list = call.function == "list";
+  const bool is_list = call.function == Function::kList;
   std::vector<ExpressionPtr> arguments = ListElements(call, order, rewriter);
   arguments.insert(arguments.begin(), is_list ? make_text(", ") : call.arguments.at(1));
-  ExpressionPtr text = MakeFunction("concat_ws", std::move(arguments), kVarcharType);
-  if (is_list) text = MakeFunction("concat", {make_text("["), text, make_text("]")}, kVarcharType);
+  ExpressionPtr text = MakeFunction(Function::kConcatWs, std::move(arguments), kVarcharType);
+  if (is_list) text = MakeFunction(Function::kConcat, {make_text("["), text, make_text("]")}, kVarcharType);
   const ExpressionPtr counts =
-      is_list ? MakeBoolean(true) : MakePredicate("is_not_null", {call.arguments.front()});
-  return ApplyFilter(text, rewriter.AddCall({"bool_or", {counts}, false, call.filter}, kBooleanType));
+      is_list ? MakeBoolean(true) : MakePredicate(Function::kIsNotNull, {call.arguments.front()});
+  return ApplyFilter(text, rewriter.AddCall({Function::kBoolOr, {counts}, false, call.filter}, kBooleanType));
 }
 
 }  // namespace
@@ -104,13 +109,15 @@ ExpressionPtr DecomposeOrderedCall(const AggregateCall& call, CallRewriter& rewr
   if (!rewriter.CoversPartition()) return nullptr;
   AggregateCall unordered = call;
   std::vector<SortKey> order = DetachOrder(unordered);
-  if (call.function == "string_agg" || call.function == "list")
+  if (call.function == Function::kStringAgg || call.function == Function::kList)
     return ConcatenateValues(unordered, order, rewriter);
-  if (call.function == "first") return PickFirst(call.arguments.front(), call.filter, order, rewriter);
-  if (call.function != "mode" || call.is_distinct) return nullptr;
+  if (call.function == Function::kFirst)
+    return PickFirst(call.arguments.front(), call.filter, order, rewriter);
+  if (call.function != Function::kMode || call.is_distinct) return nullptr;
   const ExpressionPtr value = ApplyFilter(call.arguments.front(), call.filter);
   const ExpressionPtr frequency =
-      rewriter.AddInputWindow({value}, {}, {{{"count", {value}}, kWholePartition}}, {kBigintType}).front();
+      rewriter.AddInputWindow({value}, {}, {{{Function::kCount, {value}}, kWholePartition}}, {kBigintType})
+          .front();
   order.insert(order.begin(), {frequency, /*is_descending=*/true});
   return PickFirst(value, nullptr, std::move(order), rewriter);
 }

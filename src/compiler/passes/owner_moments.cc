@@ -27,20 +27,21 @@ class PartialMoments {
       const PlanPtr source = FindSource(maximums[index], operands[index]);
       if (!source || source != FindSource(maximums[0], operands[0])) return {};
     }
-    const auto add_call = [&](const char* function, std::vector<ExpressionPtr> arguments) {
+    const auto add_call = [&](Function function, std::vector<ExpressionPtr> arguments) {
       return AppendCall(FindSource(maximums[0], operands[0]), {function, std::move(arguments)});
     };
     std::vector<ExpressionPtr> arguments;
     for (size_t index = 0; index < operands.size(); ++index) {
       // The extremes make the mean of equal values exact.
-      const ExpressionPtr mean =
-          MakeRealFunction("least", {add_call("favg", {operands[index]}), maximums[index]});
-      arguments.push_back(MakeRealFunction("greatest", {mean, add_call("min", {operands[index]})}));
+      const ExpressionPtr mean = MakeRealFunction(
+          Function::kLeast, {add_call(Function::kKahanAvg, {operands[index]}), maximums[index]});
+      arguments.push_back(
+          MakeRealFunction(Function::kGreatest, {mean, add_call(Function::kMin, {operands[index]})}));
     }
     arguments.push_back(partial_.Resolve(weight));
     for (size_t left = 0; left < operands.size(); ++left) {
       for (size_t right = left; right < operands.size(); ++right)
-        arguments.push_back(add_call("covar_pop", {operands[left], operands[right]}));
+        arguments.push_back(add_call(Function::kCovarPop, {operands[left], operands[right]}));
     }
     // A Union or a Project above the source drops the new columns.
     if (!ReadsOnly(arguments.back(), GetColumns(partial_.plan))) return {};
@@ -54,7 +55,7 @@ class PartialMoments {
       if (!IsColumn(maximum) || aggregate == nullptr || !context_.IsLocal(node)) continue;
       for (size_t index = 0; index < aggregate->calls.size(); ++index) {
         const AggregateCall& call = aggregate->calls[index];
-        if (GetCallColumn(node, index).id == maximum->column && call.function == "max" &&
+        if (GetCallColumn(node, index).id == maximum->column && call.function == Function::kMax &&
             AreEqual(call.arguments.front(), operand))
           return node;
       }
@@ -92,11 +93,11 @@ CallDemand DemandCall(const AggregateCall& call, const PlanPtr& input, Demand& d
   if (IsMoment(call)) {
     for (const ExpressionPtr& argument : call.arguments) {
       result.operands.push_back(simplify(ApplyFilter(argument, MakeMomentFilter(call))));
-      result.maximums.push_back(demand.AddMeasure({"max", result.operands.back()}));
+      result.maximums.push_back(demand.AddMeasure({Function::kMax, result.operands.back()}));
     }
   }
   result.measure =
-      ToMeasure(IsMoment(call) ? AggregateCall{"count", {result.operands.front()}} : call).value();
+      ToMeasure(IsMoment(call) ? AggregateCall{Function::kCount, {result.operands.front()}} : call).value();
   result.measure.argument = demand.AddMeasure({result.measure.function, simplify(result.measure.argument)});
   return result;
 }

@@ -45,9 +45,10 @@ PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const Exp
   // An aggregate without groups would output a row for an empty input.
   if (!builder.HasGroups()) builder.AddGroup(MakeBoolean(true));
   for (const auto& [placeholder, measure] : demand.items) {
-    if (measure.function.empty()) continue;
-    const bool is_constant_per_group =
-        measure.function != "sum" && ReadsOnly(measure.argument, group_columns) && !CanFail(measure.argument);
+    if (measure.function == Function::kNone) continue;
+    const bool is_constant_per_group = measure.function != Function::kSum &&
+                                       ReadsOnly(measure.argument, group_columns) &&
+                                       !CanFail(measure.argument);
     result.values[placeholder] = is_constant_per_group ? measure.argument : builder.AddMeasure(measure);
   }
   result.plan = builder.Build(input, is_per_owner);
@@ -138,7 +139,7 @@ PartialAggregate AggregateInputs(const PlanPtr& plan, const Demand& demand, Pass
 }  // namespace
 
 ExpressionPtr Demand::AddKey(const ExpressionPtr& expression) {
-  return GetColumns(expression).empty() ? expression : AddMeasure({"", expression});
+  return GetColumns(expression).empty() ? expression : AddMeasure({Function::kNone, expression});
 }
 
 ExpressionPtr Demand::AddMeasure(const DecomposableCall& measure) {

@@ -15,7 +15,7 @@ class Demand {
     ColumnId placeholder = 0;
     DecomposableCall measure;  // for a key, `function` is empty
 
-    bool IsKey() const { return measure.function.empty(); }
+    bool IsKey() const { return measure.function == Function::kNone; }
   };
 
   explicit Demand(PassContext& context) : context_(&context) {}

@@ -84,7 +84,7 @@ PlanPtr SwapWithProjection(const PlanPtr& plan, const Filter& filter, PassContex
   const auto* project = input->GetIf<Project>();
   if (project == nullptr) return plan;
   const auto raises_error = [](const ExpressionPtr& expression) {
-    return ContainsCallOf(expression, "error");
+    return ContainsCallOf(expression, Function::kError);
   };
   const PlanPtr& source = input->inputs.front();
   if (std::ranges::any_of(project->expressions, raises_error) ||

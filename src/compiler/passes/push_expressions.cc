@@ -35,7 +35,7 @@ class ExpressionPusher {
     const ExpressionPtr operand = StripLosslessCasts(expression);
     const bool is_free = IsColumn(operand) && operand->type.scale == expression->type.scale;
     if (is_free || GetColumns(expression).empty()) return expression;
-    if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, "average")) {
+    if (expression->type.kind != TypeKind::kOther && !ContainsCallOf(expression, Function::kFinishAverage)) {
       for (PlanPtr& input : inputs_) {
         if (!ReadsOnly(expression, GetColumns(input)) ||
             HasWideArithmetic(expression, input, context_.analyzer))
@@ -119,7 +119,7 @@ class ExpressionPusher {
     if (!pushed) return nullptr;
     Operator op = plan->op;
     if (auto* aggregate = std::get_if<Aggregate>(&op)) {
-      aggregate->calls.push_back({.function = "any_value", .arguments = {pushed}});
+      aggregate->calls.push_back({.function = Function::kAnyValue, .arguments = {pushed}});
     } else {
       std::get<Project>(op).expressions.push_back(pushed);
     }
@@ -166,22 +166,23 @@ class ExpressionPusher {
   // Owners evaluate `expression` under TRY. The error is raised on shares, and only in a row that reaches it.
   ExpressionPtr PushWithDeferredError(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     // DuckDB refuses TRY around error().
-    if (ContainsCallOf(expression, "error")) return nullptr;
+    if (ContainsCallOf(expression, Function::kError)) return nullptr;
     const auto make_try = [](const ExpressionPtr& value) {
-      return MakeFunction("try", {value}, value->type);
+      return MakeFunction(Function::kTry, {value}, value->type);
     };
     ExpressionPtr value = make_try(expression);
     // Any value serves in a row that fails, and NULL would cost a bit in every row.
     if (const ValueBounds bounds = context_.analyzer.GetBounds(plan, expression);
         !bounds.is_nullable && IsExactType(value->type)) {
       const BigInt substitute = std::max(bounds.range.minimum, std::min(BigInt(0), bounds.range.maximum));
-      value = MakeFunction("coalesce", {value, MakeConstant(substitute, value->type)}, value->type);
+      value = MakeFunction(Function::kCoalesce, {value, MakeConstant(substitute, value->type)}, value->type);
     }
     value = PushInto(plan, value, scope);
     if (!value) return nullptr;
     // A hash is never NULL, not even that of NULL.
-    const ExpressionPtr hash = MakeFunction("hash", {expression}, ParseType("UBIGINT"));
-    const ExpressionPtr has_failed = PushInto(plan, MakePredicate("is_null", {make_try(hash)}), scope);
+    const ExpressionPtr hash = MakeFunction(Function::kHash, {expression}, ParseType("UBIGINT"));
+    const ExpressionPtr has_failed =
+        PushInto(plan, MakePredicate(Function::kIsNull, {make_try(hash)}), scope);
     return has_failed ? MakeErrorGuard(has_failed, value) : nullptr;
   }
 
@@ -192,8 +193,9 @@ class ExpressionPusher {
 
 // DuckDB evaluates the operands of such a conjunct on all rows of the inputs of `join`.
 bool ComparesInputs(const ExpressionPtr& conjunct, const PlanPtr& join) {
-  if (!IsComparison(conjunct) && !IsCallOf(conjunct, {"is_not_distinct_from"})) return false;
-  return !GetEquiJoinKeys(MakePredicate("=", conjunct->arguments), join->inputs[0], join->inputs[1])
+  if (!IsComparison(conjunct) && !IsCallOf(conjunct, {Function::kIsNotDistinctFrom})) return false;
+  return !GetEquiJoinKeys(MakePredicate(Function::kEqual, conjunct->arguments), join->inputs[0],
+                          join->inputs[1])
               .left.empty();
 }
 

@@ -68,7 +68,7 @@ Conjuncts RemoveOverflowing(Conjuncts implied, const PlanPtr& input, PassContext
 Conjuncts WeakenDisjunctions(const Conjuncts& conjuncts, const PlanPtr& input, PassContext& context) {
   Conjuncts implied;
   for (const ExpressionPtr& conjunct : conjuncts) {
-    if (!IsCallOf(conjunct, {"or"}) || !CanRelocate(conjunct)) continue;
+    if (!IsCallOf(conjunct, {Function::kOr}) || !CanRelocate(conjunct)) continue;
     const ExpressionPtr weakened = MapArguments(conjunct, [&](const ExpressionPtr& disjunct) {
       Conjuncts terms = SplitConjunction(disjunct);
       return MakeConjunction(RemoveOverflowing(ExtractReadingOnly(terms, input), input, context));
@@ -142,7 +142,7 @@ class FilterPusher {
   }
 
   bool SelectsUnmatchedRows(const ExpressionPtr& conjunct, const Join& join, const PlanPtr& right) const {
-    if (!IsCallOf(conjunct, {"is_null"}) || !IsColumn(conjunct->arguments.front())) return false;
+    if (!IsCallOf(conjunct, {Function::kIsNull}) || !IsColumn(conjunct->arguments.front())) return false;
     const ColumnId column = conjunct->arguments.front()->column;
     return GetColumns(right).contains(column) &&
            (RejectsNulls(join.condition, {column}) ||
@@ -154,7 +154,8 @@ class FilterPusher {
     const PlanPtr& left = plan->inputs[0];
     const PlanPtr& right = plan->inputs[1];
     for (const ExpressionPtr& conjunct : conjuncts) {
-      const ExpressionPtr& operand = IsCallOf(conjunct, {"not"}) ? conjunct->arguments.front() : conjunct;
+      const ExpressionPtr& operand =
+          IsCallOf(conjunct, {Function::kNot}) ? conjunct->arguments.front() : conjunct;
       if (join.type == JoinType::kMark && IsColumn(operand) && operand->column == plan->columns.back().id) {
         const bool is_semi = operand == conjunct;
         return PushIntoReplacement(

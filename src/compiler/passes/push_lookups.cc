@@ -59,7 +59,7 @@ class LookupPusher {
         (!is_reordered && analyzer.IsUnique(plan, GetPlainColumns({key}))))
       return nullptr;
     return MakeJoin(JoinType::kLeft, plan, relation_,
-                    MakePredicate("=", {key, MakeColumn(relation_->columns.front())}));
+                    MakePredicate(Function::kEqual, {key, MakeColumn(relation_->columns.front())}));
   }
 
   PlanPtr PushThroughDefinitions(const PlanPtr& plan, const ExpressionPtr& key, bool is_reordered) const {
@@ -98,8 +98,9 @@ PlanPtr PushLookupSide(const PlanPtr& plan, const Join& join, size_t side, PassC
   const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, rows, relation);
   for (size_t index = 0; index < keys.left.size(); ++index) {
     const ExpressionPtr& key = keys.right[index];
-    if (keys.conjuncts[index]->function != "=" || !IsColumn(key) || key->type != keys.left[index]->type ||
-        key->type == kDoubleType || !analyzer.IsUnique(relation, {key->column}))
+    if (keys.conjuncts[index]->function != Function::kEqual || !IsColumn(key) ||
+        key->type != keys.left[index]->type || key->type == kDoubleType ||
+        !analyzer.IsUnique(relation, {key->column}))
       continue;
     Substitution definitions;
     const PlanPtr copy = context.CopyPlan(relation, definitions);
@@ -116,10 +117,10 @@ PlanPtr PushLookupSide(const PlanPtr& plan, const Join& join, size_t side, PassC
     std::erase(conjuncts, keys.conjuncts[index]);
     if (std::ranges::any_of(conjuncts, CanFail) || (join.type != JoinType::kInner && !conjuncts.empty()))
       return nullptr;
-    const ExpressionPtr has_match = MakePredicate("is_not_null", {mark});
+    const ExpressionPtr has_match = MakePredicate(Function::kIsNotNull, {mark});
     if (join.type == JoinType::kMark)
       return MakeProjection(extended, plan->columns, {{plan->columns.back().id, has_match}});
-    if (join.type == JoinType::kAnti) return MakeFilter(extended, MakePredicate("is_null", {mark}));
+    if (join.type == JoinType::kAnti) return MakeFilter(extended, MakePredicate(Function::kIsNull, {mark}));
     if (join.type == JoinType::kLeft) {
       return MakeProjection(
           extended, plan->columns,

@@ -11,9 +11,8 @@ namespace tercet {
 namespace {
 
 bool IsRank(const WindowCall& call) {
-  const std::string& function = call.call.function;
-  return function == "row_number" || function == "rank" || function == "dense_rank" ||
-         function == "rank_dense";
+  const Function function = call.call.function;
+  return function == Function::kRowNumber || function == Function::kRank || function == Function::kDenseRank;
 }
 
 // The rows of `input` for which `window`, with one call, is at most `limit` at their owner.
@@ -21,7 +20,7 @@ PlanPtr KeepOwnFirstRows(const PlanPtr& input, Window window, const BigInt& limi
   window.is_per_owner = true;
   std::vector<PlanColumn> columns = input->columns;
   columns.push_back(context.MakeFreshColumn(kBigintType));
-  if (window.calls.front().call.function == "row_number" &&
+  if (window.calls.front().call.function == Function::kRowNumber &&
       CanHavePeers(context.analyzer, MakeNode(window, {input}, columns))) {
     const ColumnSet keys = GetPlainColumns(GetExpressions(window));
     for (const PlanColumn& column : input->columns) {
@@ -29,7 +28,7 @@ PlanPtr KeepOwnFirstRows(const PlanPtr& input, Window window, const BigInt& limi
     }
   }
   return MakeFilter(MakeNode(std::move(window), {input}, columns),
-                    MakePredicate("<=", {MakeColumn(columns.back()), MakeInteger(limit)}));
+                    MakePredicate(Function::kLessEqual, {MakeColumn(columns.back()), MakeInteger(limit)}));
 }
 
 PlanPtr RewriteFilter(const PlanPtr& plan, const Filter& /*filter*/, PassContext& context) {

@@ -18,8 +18,9 @@ PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& c
   if (!swept) return nullptr;
   if (join.type == JoinType::kMark)
     return MakeProjection(swept->plan, plan->columns, {{plan->columns.back().id, swept->is_matched}});
-  return MakeFilter(swept->plan, join.type == JoinType::kSemi ? swept->is_matched
-                                                              : MakePredicate("not", {swept->is_matched}));
+  return MakeFilter(swept->plan, join.type == JoinType::kSemi
+                                     ? swept->is_matched
+                                     : MakePredicate(Function::kNot, {swept->is_matched}));
 }
 
 // True if secure/joins/band_join.cc applies to `plan`, which unlike a sweep moves no probe column.
@@ -49,7 +50,7 @@ PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) 
   const std::vector<ExpressionPtr> conjuncts = SplitConjunction(join.condition);
   const bool is_range = std::ranges::count_if(conjuncts, IsOrderComparison) > 1 ||
                         std::ranges::any_of(conjuncts, [](const ExpressionPtr& conjunct) {
-                          return IsCallOf(conjunct, {"or"}) ||
+                          return IsCallOf(conjunct, {Function::kOr}) ||
                                  (IsOrderComparison(conjunct) && IsConstant(conjunct->arguments[1]));
                         });
   if (PlanPtr swept =

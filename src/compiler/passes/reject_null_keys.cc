@@ -15,8 +15,9 @@ PlanPtr FilterJoinInput(const PlanPtr& node, const Join& join, size_t side, Plan
   std::vector<ExpressionPtr> tests;
   for (size_t index = 0; index < keys.left.size(); ++index) {
     const ExpressionPtr key = StripLosslessCasts(keys.left[index]);
-    if (IsCallOf(keys.conjuncts[index], {"="}) && IsColumn(key) && analyzer.GetBounds(input, key).is_nullable)
-      FindOrAppend(tests, MakePredicate("is_not_null", {key}));
+    if (IsCallOf(keys.conjuncts[index], {Function::kEqual}) && IsColumn(key) &&
+        analyzer.GetBounds(input, key).is_nullable)
+      FindOrAppend(tests, MakePredicate(Function::kIsNotNull, {key}));
   }
   return MakeFilter(input, MakeConjunction(std::move(tests)));
 }

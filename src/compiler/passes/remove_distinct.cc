@@ -23,8 +23,9 @@ ExpressionPtr CountPresentValues(const AggregateCall& call, const std::vector<Sq
   const ExpressionPtr& argument = call.arguments.front();
   ExpressionPtr count = MakeInteger(0);
   for (const SqlValue& value : domain) {
-    const ExpressionPtr is_value = MakePredicate("=", {argument, MakeConstant(value, argument->type)});
-    const ExpressionPtr is_present = builder.AddMeasure({"bool_or", Conjoin(is_value, call.filter)});
+    const ExpressionPtr is_value =
+        MakePredicate(Function::kEqual, {argument, MakeConstant(value, argument->type)});
+    const ExpressionPtr is_present = builder.AddMeasure({Function::kBoolOr, Conjoin(is_value, call.filter)});
     count = MakeSum(count, MakeCase({is_present, MakeInteger(1), MakeInteger(0)}), kBigintType);
   }
   return count;
@@ -41,7 +42,7 @@ PlanPtr RewriteInPlace(const PlanPtr& plan, const Aggregate& aggregate, PassCont
     const PlanColumn& column = GetCallColumn(plan, index);
     call.is_distinct = call.is_distinct && !AreArgumentsDistinct(call, plan, context);
     const Domain domain =
-        call.is_distinct && call.function == "count"
+        call.is_distinct && call.function == Function::kCount
             ? context.analyzer.GetBounds(plan->inputs.front(), call.arguments.front()).domain
             : nullptr;
     const bool is_enumerated = domain && domain->size() <= kMaxEnumeratedDistinctValues;
@@ -80,8 +81,8 @@ PlanPtr JoinSeparateAggregates(const PlanPtr& plan, const Aggregate& aggregate, 
   std::vector<ExpressionPtr> conjuncts;
   for (size_t index = 0; index < aggregate.groups.size(); ++index) {
     const PlanColumn& group = plan->columns[index];
-    conjuncts.push_back(
-        MakePredicate("is_not_distinct_from", {MakeColumn(group), renaming.extract(group.id).mapped()}));
+    conjuncts.push_back(MakePredicate(Function::kIsNotDistinctFrom,
+                                      {MakeColumn(group), renaming.extract(group.id).mapped()}));
   }
   const PlanPtr others = SelectCalls(plan, aggregate, first, false, context);
   return MakeProjection(MakeJoin(JoinType::kInner, others, distinct, MakeConjunction(std::move(conjuncts))),
@@ -108,7 +109,7 @@ PlanPtr AggregateTwice(const PlanPtr& plan, const Aggregate& aggregate, const Ag
       results[column.id] =
           FinishCall(call, outer.AddMeasure({measure->function, inner.AddMeasure(*measure)}), column.type);
     } else {
-      const ExpressionPtr filter = call.filter ? inner.AddMeasure({"bool_or", call.filter}) : nullptr;
+      const ExpressionPtr filter = call.filter ? inner.AddMeasure({Function::kBoolOr, call.filter}) : nullptr;
       results[column.id] = outer.AddCall({call.function, arguments, false, filter}, column.type);
     }
   }
@@ -119,7 +120,7 @@ PlanPtr AggregateTwice(const PlanPtr& plan, const Aggregate& aggregate, const Ag
 PlanPtr FilterFirstOccurrences(const PlanPtr& plan, Aggregate aggregate, size_t call_index,
                                PassContext& context) {
   AggregateCall& call = aggregate.calls[call_index];
-  Window window{.partitions = aggregate.groups, .calls = {{.call = {"row_number"}}}};
+  Window window{.partitions = aggregate.groups, .calls = {{.call = {Function::kRowNumber}}}};
   for (const ExpressionPtr& argument : call.arguments) {
     if (!IsConstant(argument)) FindOrAppend(window.partitions, argument);
   }
@@ -127,7 +128,8 @@ PlanPtr FilterFirstOccurrences(const PlanPtr& plan, Aggregate aggregate, size_t 
   std::vector<PlanColumn> columns = plan->inputs.front()->columns;
   columns.push_back(context.MakeFreshColumn(kBigintType));
   call.is_distinct = false;
-  call.filter = Conjoin(MakePredicate("=", {MakeColumn(columns.back()), MakeInteger(1)}), call.filter);
+  call.filter =
+      Conjoin(MakePredicate(Function::kEqual, {MakeColumn(columns.back()), MakeInteger(1)}), call.filter);
   const PlanPtr numbered = MakeNode(std::move(window), plan->inputs, std::move(columns));
   return RemoveDistinctCalls(RebuildNode(plan, aggregate, {numbered}), aggregate, context);
 }

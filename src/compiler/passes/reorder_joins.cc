@@ -111,7 +111,7 @@ class JoinGraph {
   void AddConjuncts(const ExpressionPtr& predicate) {
     for (const ExpressionPtr& conjunct : SplitConjunction(predicate)) {
       const std::vector<ExpressionPtr>& operands = conjunct->arguments;
-      if (!IsCallOf(conjunct, {"="}) || !std::ranges::all_of(operands, IsColumn) ||
+      if (!IsCallOf(conjunct, {Function::kEqual}) || !std::ranges::all_of(operands, IsColumn) ||
           operands[0]->type != operands[1]->type || operands[0]->column == operands[1]->column) {
         conjuncts_.push_back(conjunct);
         continue;
@@ -134,7 +134,7 @@ class JoinGraph {
       ExpressionPtr first;
       for (const ExpressionPtr& member : members) {
         if (!columns.contains(member->column)) continue;
-        if (first) applicable.push_back(MakePredicate("=", {first, member}));
+        if (first) applicable.push_back(MakePredicate(Function::kEqual, {first, member}));
         if (!first) first = member;
       }
     }

@@ -43,14 +43,15 @@ PlanPtr JoinQuantiles(const PlanPtr& totals, const PlanPtr& plan, const Quantile
   std::vector<ExpressionPtr> conjuncts;
   for (size_t index = 0; index < aggregate.groups.size(); ++index) {
     const ExpressionPtr group = builder.AddGroup(Substitute(aggregate.groups[index], renaming));
-    conjuncts.push_back(MakePredicate("is_not_distinct_from", {MakeColumn(plan->columns[index]), group}));
+    conjuncts.push_back(
+        MakePredicate(Function::kIsNotDistinctFrom, {MakeColumn(plan->columns[index]), group}));
   }
   for (const size_t index : set.call_indexes) {
     const AggregateCall& call = aggregate.calls[index];
     const PlanColumn& column = GetCallColumn(plan, index);
     results[column.id] = builder.AddCall({call.function, {argument, call.arguments.back()}}, column.type);
   }
-  const PlanPtr quantiles = builder.Build(MakeFilter(input, MakePredicate("is_not_null", {argument})));
+  const PlanPtr quantiles = builder.Build(MakeFilter(input, MakePredicate(Function::kIsNotNull, {argument})));
   return MakeJoin(JoinType::kLeft, totals, quantiles, MakeConjunction(std::move(conjuncts)));
 }
 

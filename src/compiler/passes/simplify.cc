@@ -12,8 +12,8 @@ namespace tercet {
 namespace {
 
 bool TestsNulls(const ExpressionPtr& expression) {
-  return IsCallOf(expression,
-                  {"is_null", "is_not_null", "coalesce", "is_distinct_from", "is_not_distinct_from"});
+  return IsCallOf(expression, {Function::kIsNull, Function::kIsNotNull, Function::kCoalesce,
+                               Function::kIsDistinctFrom, Function::kIsNotDistinctFrom});
 }
 
 ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& columns,
@@ -22,18 +22,19 @@ ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& c
     return !ComputeExpressionBounds(argument, columns, /*is_cleartext=*/false, database).is_nullable;
   };
   const std::vector<ExpressionPtr>& arguments = call->arguments;
-  if (call->function == "coalesce") {
+  if (call->function == Function::kCoalesce) {
     const auto last = std::find_if(arguments.begin(), arguments.end() - 1, is_never_null);
     return SimplifyOperation(ReplaceArguments(call, {arguments.begin(), last + 1}));
   }
   if (arguments.size() == 1 && IsColumn(arguments.front())) {
     const ValueBounds& bounds = columns.at(arguments.front()->column);
     if (bounds.is_nullable && bounds.domain && bounds.domain->empty())
-      return MakeBoolean(call->function == "is_null");
+      return MakeBoolean(call->function == Function::kIsNull);
   }
   if (!std::ranges::all_of(arguments, is_never_null)) return call;
-  if (arguments.size() == 1) return MakeBoolean(call->function == "is_not_null");
-  return MakePredicate(call->function == "is_distinct_from" ? "<>" : "=", arguments);
+  if (arguments.size() == 1) return MakeBoolean(call->function == Function::kIsNotNull);
+  return MakePredicate(call->function == Function::kIsDistinctFrom ? Function::kNotEqual : Function::kEqual,
+                       arguments);
 }
 
 // True if the error guard `guard` tests `column > constant`, of integers, and the column's range excludes it.
@@ -42,7 +43,8 @@ bool IsGuardUnreachable(const ExpressionPtr& guard, const BoundsByColumn& column
   const auto is_integer = [](const ExpressionPtr& operand) {
     return operand->type.kind == TypeKind::kInteger;
   };
-  if (!IsCallOf(test, {">"}) || !std::ranges::all_of(test->arguments, is_integer)) return false;
+  if (!IsCallOf(test, {Function::kGreater}) || !std::ranges::all_of(test->arguments, is_integer))
+    return false;
   if (!IsColumn(test->arguments[0]) || !IsConstant(test->arguments[1])) return false;
   const auto compute_range = [&](const ExpressionPtr& operand) {
     return ComputeExpressionBounds(operand, columns, /*is_cleartext=*/false, database).range;

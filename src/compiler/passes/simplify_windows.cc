@@ -50,10 +50,10 @@ bool IsReadAbove(const PlanPtr& root, ColumnId anchor, ColumnId column) {
 
 // Rewrites `call`, of a window without peers, so that peers would not change it. False if that is impossible.
 bool IgnorePeers(WindowCall& call) {
-  std::string& function = call.call.function;
-  if (function == "rank" || function == "dense_rank" || function == "rank_dense") function = "row_number";
+  Function& function = call.call.function;
+  if (function == Function::kRank || function == Function::kDenseRank) function = Function::kRowNumber;
   call.frame.is_range = false;
-  return function != "percent_rank" && function != "cume_dist";
+  return function != Function::kPercentRank && function != Function::kCumeDist;
 }
 
 }  // namespace

@@ -25,9 +25,9 @@ std::optional<PairJoins> SplitOwnerInequality(const PlanPtr& plan, PassContext& 
   };
   const std::vector<ExpressionPtr> original = SplitConjunction(join->condition);
   for (size_t index = 0; index < original.size(); ++index) {
-    if (!IsCallOf(original[index], {"<>"})) continue;
+    if (!IsCallOf(original[index], {Function::kNotEqual})) continue;
     std::vector<ExpressionPtr> conjuncts = original;
-    conjuncts[index] = MakePredicate("=", original[index]->arguments);
+    conjuncts[index] = MakePredicate(Function::kEqual, original[index]->arguments);
     PlanPtr same_owner_pairs = make_join(conjuncts);
     // Only an equality of owner columns makes a secret join local.
     if (!context.IsSecret(plan) || !context.IsLocal(same_owner_pairs)) continue;
@@ -81,9 +81,10 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
   std::vector<std::pair<size_t, size_t>> call_terms;
   for (const AggregateCall& call : aggregate.calls) {
     const std::optional<DecomposableCall> measure = ToMeasure(call);
-    if (!measure || measure->function != "sum" || !IsExactType(measure->GetType())) return plan;
-    const ExpressionPtr indicator = SimplifyWithBounds(ToMeasure({"count", {measure->argument}})->argument,
-                                                       context.analyzer.GetColumnBounds(input), context);
+    if (!measure || measure->function != Function::kSum || !IsExactType(measure->GetType())) return plan;
+    const ExpressionPtr indicator =
+        SimplifyWithBounds(ToMeasure({Function::kCount, {measure->argument}})->argument,
+                           context.analyzer.GetColumnBounds(input), context);
     const size_t value_term = FindOrAppend(terms, measure->argument);
     call_terms.emplace_back(value_term, IsConstant(indicator, 1) ? 0 : FindOrAppend(terms, indicator));
   }
@@ -94,10 +95,10 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
   AggregateBuilder builder(context);
   builder.AddGroupsOf(plan, groups);
   const auto sum_term = [&](size_t term) {
-    return builder.AddMeasure({"sum", MakeColumn(pairs->columns[groups.size() + term])});
+    return builder.AddMeasure({Function::kSum, MakeColumn(pairs->columns[groups.size() + term])});
   };
   const auto test_positive = [&](size_t term) {
-    return MakePredicate(">", {sum_term(term), MakeInteger(0, GetSumType(terms[term]->type))});
+    return MakePredicate(Function::kGreater, {sum_term(term), MakeInteger(0, GetSumType(terms[term]->type))});
   };
   const ExpressionPtr has_pairs = groups.empty() ? MakeBoolean(true) : test_positive(0);
   Substitution results;

@@ -27,12 +27,13 @@ class Sweeper {
 
   SweptJoin Sweep(const std::vector<DecomposableCall>& measures) {
     SweptJoin result;
-    const ExpressionPtr has_match = TestPositive(AddTerm({"sum", MakeInteger(1)}));
+    const ExpressionPtr has_match = TestPositive(AddTerm({Function::kSum, MakeInteger(1)}));
     for (const DecomposableCall& measure : measures) {
       ExpressionPtr& total = result.totals.emplace_back(AddTerm(measure));
       // Subtracting the intervals that have ended leaves 0 where the sum of the others is NULL.
       if (condition_.IsInterval() && context_.analyzer.GetBounds(build_, measure.argument).is_nullable) {
-        total = ApplyFilter(total, TestPositive(AddTerm(ToMeasure({"count", {measure.argument}}).value())));
+        total = ApplyFilter(total,
+                            TestPositive(AddTerm(ToMeasure({Function::kCount, {measure.argument}}).value())));
       }
     }
     std::vector<ExpressionPtr> conjuncts = ListNotNullTests(condition_.keys.left, condition_.GetProbeValue());
@@ -51,10 +52,10 @@ class Sweeper {
 
   std::vector<ExpressionPtr> ListNotNullTests(const std::vector<ExpressionPtr>& keys,
                                               const ExpressionPtr& value) const {
-    std::vector<ExpressionPtr> tests = {MakePredicate("is_not_null", {value})};
+    std::vector<ExpressionPtr> tests = {MakePredicate(Function::kIsNotNull, {value})};
     for (size_t index = 0; index < keys.size(); ++index) {
-      if (condition_.keys.conjuncts[index]->function == "=")
-        tests.push_back(MakePredicate("is_not_null", {keys[index]}));
+      if (condition_.keys.conjuncts[index]->function == Function::kEqual)
+        tests.push_back(MakePredicate(Function::kIsNotNull, {keys[index]}));
     }
     return tests;
   }
@@ -93,10 +94,11 @@ class Sweeper {
     ExpressionPtr last = condition_.inequalities.back();
     std::vector<ExpressionPtr> can_match = ListNotNullTests(condition_.keys.right, first->arguments[0]);
     if (condition_.IsInterval()) {
-      ExpressionPtr is_nonempty = MakePredicate(IsInclusive(first) && IsInclusive(last) ? "<=" : "<",
-                                                {first->arguments[0], last->arguments[0]});
+      ExpressionPtr is_nonempty =
+          MakePredicate(IsInclusive(first) && IsInclusive(last) ? Function::kLessEqual : Function::kLess,
+                        {first->arguments[0], last->arguments[0]});
       if (const ExpressionPtr& is_endless = condition_.is_endless) {
-        is_nonempty = MakePredicate("or", {is_endless, is_nonempty});
+        is_nonempty = MakePredicate(Function::kOr, {is_endless, is_nonempty});
         // NULL sorts after every probe value.
         const ExpressionPtr& end = last->arguments[0];
         last = ReplaceArguments(
@@ -128,7 +130,7 @@ class Sweeper {
     }
     columns.insert(columns.end(), total_columns_.begin(), total_columns_.end());
     return MakeFilter(MakeNode(std::move(window), {rows}, std::move(columns)),
-                      MakePredicate("=", {tie_order, MakeTieOrder(TieOrder::kProbe)}));
+                      MakePredicate(Function::kEqual, {tie_order, MakeTieOrder(TieOrder::kProbe)}));
   }
 
   const PlanPtr& probe_;
@@ -142,10 +144,11 @@ class Sweeper {
 // Each probe row has an interval. Its matches are the build rows up to its end, minus those before its start.
 SweptJoin SweepProbeInterval(const PlanPtr& probe, const PlanPtr& build, const SweepCondition& condition,
                              const std::vector<DecomposableCall>& measures, PassContext& context) {
-  std::vector<DecomposableCall> terms = {{"sum", MakeInteger(1)}};
+  std::vector<DecomposableCall> terms = {{Function::kSum, MakeInteger(1)}};
   for (const DecomposableCall& measure : measures)
-    terms.insert(terms.end(), {measure, ToMeasure({"count", {measure.argument}}).value()});
-  const ExpressionPtr before_start = SimplifyOperation(MakePredicate("not", {condition.inequalities.back()}));
+    terms.insert(terms.end(), {measure, ToMeasure({Function::kCount, {measure.argument}}).value()});
+  const ExpressionPtr before_start =
+      SimplifyOperation(MakePredicate(Function::kNot, {condition.inequalities.back()}));
   const SweptJoin included =
       Sweeper(probe, build, {condition.keys, {condition.inequalities.front()}}, context).Sweep(terms);
   const SweptJoin excluded =
@@ -153,10 +156,10 @@ SweptJoin SweepProbeInterval(const PlanPtr& probe, const PlanPtr& build, const S
   const auto subtract = [&](size_t index) {
     const SqlType type = terms[index].GetType();
     const ExpressionPtr subtrahend =
-        MakeFunction("coalesce", {excluded.totals[index], MakeInteger(0, type)}, type);
+        MakeFunction(Function::kCoalesce, {excluded.totals[index], MakeInteger(0, type)}, type);
     return MakeSum(included.totals[index], MakeNegation(subtrahend), type);
   };
-  const ExpressionPtr has_start = MakePredicate("is_not_null", {before_start->arguments[1]});
+  const ExpressionPtr has_start = MakePredicate(Function::kIsNotNull, {before_start->arguments[1]});
   SweptJoin result{excluded.plan,
                    MakeConjunction({included.is_matched, has_start, TestPositive(subtract(0))})};
   for (size_t index = 1; index < terms.size(); index += 2)
@@ -167,8 +170,9 @@ SweptJoin SweepProbeInterval(const PlanPtr& probe, const PlanPtr& build, const S
 }  // namespace
 
 ExpressionPtr TestPositive(const ExpressionPtr& count) {
-  return MakePredicate("coalesce",
-                       {MakePredicate(">", {count, MakeInteger(0, count->type)}), MakeBoolean(false)});
+  return MakePredicate(
+      Function::kCoalesce,
+      {MakePredicate(Function::kGreater, {count, MakeInteger(0, count->type)}), MakeBoolean(false)});
 }
 
 std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, const ExpressionPtr& condition,
@@ -176,7 +180,7 @@ std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, c
   std::optional<SweepCondition> parsed = ParseSweepCondition(SplitConjunction(condition), probe, build);
   if (!parsed) return std::nullopt;
   const auto is_exact_sum = [](const DecomposableCall& measure) {
-    return measure.function == "sum" && IsExactType(measure.GetType());
+    return measure.function == Function::kSum && IsExactType(measure.GetType());
   };
   if (parsed->IsInterval() &&
       (!std::ranges::all_of(measures, is_exact_sum) || DependsOnTies(context.analyzer, build)))

@@ -33,24 +33,26 @@ std::vector<Substitution> ListCombinations(const ExpressionPtr& expression, cons
 ExpressionPtr TestCombination(const Substitution& combination) {
   std::vector<ExpressionPtr> tests;
   for (const auto& [column, value] : combination)
-    tests.push_back(MakePredicate("is_not_distinct_from", {MakeColumn(column, value->type), value}));
+    tests.push_back(MakePredicate(Function::kIsNotDistinctFrom, {MakeColumn(column, value->type), value}));
   return MakeConjunction(std::move(tests));
 }
 
 // The aggregate of `totals`, some of which may be NULL.
 ExpressionPtr CombineTotals(const DecomposableCall& measure, const std::vector<ExpressionPtr>& totals) {
   const SqlType type = measure.GetType();
-  if (measure.function != "sum")
-    return MakeFunction(measure.function == "min" || measure.function == "bool_and" ? "least" : "greatest",
+  if (measure.function != Function::kSum)
+    return MakeFunction(measure.function == Function::kMin || measure.function == Function::kBoolAnd
+                            ? Function::kLeast
+                            : Function::kGreatest,
                         totals, type);
   const ExpressionPtr zero = type == kDoubleType ? MakeReal(0) : MakeInteger(0, type);
   ExpressionPtr sum = zero;
   std::vector<ExpressionPtr> tests;
   for (const ExpressionPtr& total : totals) {
-    sum = MakeSum(sum, MakeFunction("coalesce", {total, zero}, type), type);
-    tests.push_back(MakePredicate("is_not_null", {total}));
+    sum = MakeSum(sum, MakeFunction(Function::kCoalesce, {total, zero}, type), type);
+    tests.push_back(MakePredicate(Function::kIsNotNull, {total}));
   }
-  return ApplyFilter(sum, MakePredicate("or", std::move(tests)));
+  return ApplyFilter(sum, MakePredicate(Function::kOr, std::move(tests)));
 }
 
 }  // namespace
@@ -75,7 +77,7 @@ std::optional<SweptJoin> SweepJoinWithResiduals(const PlanPtr& probe, const Plan
   std::vector<DecomposableCall> terms;
   for (const Substitution& combination : combinations) {
     const ExpressionPtr has_combination = TestCombination(combination);
-    terms.push_back({"sum", MakeCase({has_combination, MakeInteger(1), MakeInteger(0)})});
+    terms.push_back({Function::kSum, MakeCase({has_combination, MakeInteger(1), MakeInteger(0)})});
     for (const DecomposableCall& measure : measures)
       terms.push_back({measure.function, ApplyFilter(measure.argument, has_combination)});
   }
@@ -92,8 +94,9 @@ std::optional<SweptJoin> SweepJoinWithResiduals(const PlanPtr& probe, const Plan
   }
   SweptJoin result{
       swept->plan,
-      MakeConjunction({swept->is_matched, MakePredicate("coalesce", {MakePredicate("or", std::move(matches)),
-                                                                     MakeBoolean(false)})})};
+      MakeConjunction({swept->is_matched,
+                       MakePredicate(Function::kCoalesce, {MakePredicate(Function::kOr, std::move(matches)),
+                                                           MakeBoolean(false)})})};
   for (size_t index = 0; index < measures.size(); ++index)
     result.totals.push_back(CombineTotals(measures[index], totals[index]));
   return result;

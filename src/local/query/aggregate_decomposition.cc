@@ -15,7 +15,7 @@ constexpr double kMinRowsPerGroup = 64;
 
 // The sum of a wider type could overflow where its average does not.
 bool IsDecomposableAverage(const AggregateCall& call) {
-  if (call.function != "avg" || call.is_distinct) return false;
+  if (call.function != Function::kAvg || call.is_distinct) return false;
   const SqlType& type = call.arguments.front()->type;
   return type == kDoubleType || ((type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal) &&
                                  GetTypeRange(type).GetBitWidth() <= 64);
@@ -23,7 +23,8 @@ bool IsDecomposableAverage(const AggregateCall& call) {
 
 bool IsDecomposableDistinct(const AggregateCall& call) {
   return call.is_distinct && call.arguments.size() == 1 &&
-         (call.function == "count" || call.function == "sum" || call.function == "avg");
+         (call.function == Function::kCount || call.function == Function::kSum ||
+          call.function == Function::kAvg);
 }
 
 class AggregateDecomposer {
@@ -52,20 +53,22 @@ class AggregateDecomposer {
         const SqlType& type = call.arguments.front()->type;
         const SqlType exact_type =
             type.kind == TypeKind::kDecimal ? MakeDecimalType(38, type.scale) : kHugeintType;
-        const ExpressionPtr sum =
-            add_call({"sum", call.arguments, false, call.filter}, type == kDoubleType ? type : exact_type);
-        const ExpressionPtr count = add_call({"count", call.arguments, false, call.filter}, kBigintType);
-        results[column.id] = MakeFunction("average", {sum, count, MakeConstant({}, type)}, kDoubleType);
+        const ExpressionPtr sum = add_call({Function::kSum, call.arguments, false, call.filter},
+                                           type == kDoubleType ? type : exact_type);
+        const ExpressionPtr count =
+            add_call({Function::kCount, call.arguments, false, call.filter}, kBigintType);
+        results[column.id] =
+            MakeFunction(Function::kFinishAverage, {sum, count, MakeConstant({}, type)}, kDoubleType);
       } else {
         results[column.id] = add_call(call, column.type);
       }
     }
-    if (columns.empty()) add_call({"count_star"}, kBigintType);
+    if (columns.empty()) add_call({Function::kCountStar}, kBigintType);
     PlanPtr result = MakeNode(std::move(aggregate), plan->inputs, columns);
     for (const PlanPtr& other : distinct_aggregates) {
       std::vector<ExpressionPtr> equalities(group_count);
       for (size_t group = 0; group < group_count; ++group)
-        equalities[group] = MakePredicate("is_not_distinct_from",
+        equalities[group] = MakePredicate(Function::kIsNotDistinctFrom,
                                           {MakeColumn(columns[group]), MakeColumn(other->columns[group])});
       result = MakeJoin(JoinType::kInner, result, other, MakeConjunction(std::move(equalities)));
     }
@@ -84,7 +87,7 @@ class AggregateDecomposer {
       if (!positions) {
         std::vector<PlanColumn> count_columns = AllocateColumns(distinct.groups);
         count_columns.push_back(allocator_.AllocateColumn(kBigintType));
-        distinct.calls = {{"count_star"}};
+        distinct.calls = {{Function::kCountStar}};
         positions = AccumulateCounts(MakeNode(distinct, plan->inputs, count_columns), allocator_);
       }
       return SelectQuantile(positions, call, type, allocator_);

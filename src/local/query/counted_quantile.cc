@@ -12,12 +12,16 @@ ExpressionPtr TestDiscretePosition(const ExpressionPtr& position, const Expressi
                                    const ExpressionPtr& fraction) {
   if (const auto* numerator = std::get_if<BigInt>(&fraction->value)) {
     const ExpressionPtr denominator = MakeInteger(GetPowerOfTen(fraction->type.scale), kHugeintType);
-    return MakePredicate(">=", {MakeProduct(position, denominator, kHugeintType),
-                                MakeProduct(count, MakeInteger(*numerator, kHugeintType), kHugeintType)});
+    return MakePredicate(Function::kGreaterEqual,
+                         {MakeProduct(position, denominator, kHugeintType),
+                          MakeProduct(count, MakeInteger(*numerator, kHugeintType), kHugeintType)});
   }
-  const ExpressionPtr above = MakeRealFunction("-", {count, MakeRealFunction("*", {count, fraction})});
-  return MakePredicate(">=", {MakeCast(position, kDoubleType),
-                              MakeRealFunction("-", {count, MakeRealFunction("floor", {above})})});
+  const ExpressionPtr above = MakeRealFunction(
+      Function::kSubtract, {count, MakeRealFunction(Function::kMultiply, {count, fraction})});
+  return MakePredicate(
+      Function::kGreaterEqual,
+      {MakeCast(position, kDoubleType),
+       MakeRealFunction(Function::kSubtract, {count, MakeRealFunction(Function::kFloor, {above})})});
 }
 
 }  // namespace
@@ -25,7 +29,7 @@ ExpressionPtr TestDiscretePosition(const ExpressionPtr& position, const Expressi
 bool IsCountableQuantile(const AggregateCall& call) {
   if (!IsPlainQuantile(call) || call.arguments.size() != 2) return false;
   const TypeKind kind = call.arguments.front()->type.kind;
-  return call.function == "quantile_disc"
+  return call.function == Function::kQuantileDisc
              ? kind != TypeKind::kOther
              : kind == TypeKind::kInteger || kind == TypeKind::kDecimal || kind == TypeKind::kDouble;
 }
@@ -34,11 +38,11 @@ PlanPtr AccumulateCounts(const PlanPtr& counts, ColumnAllocator& allocator) {
   std::vector<PlanColumn> columns = counts->columns;
   const ExpressionPtr value = MakeColumn(columns[columns.size() - 2]);
   const ExpressionPtr count = MakeColumn(columns.back());
-  Window window{
-      .partitions = MakeColumns({columns.begin(), columns.end() - 2}),
-      .order = {{value}},
-      .calls = {{{"sum", {count}}, {.is_range = false}},
-                {{"sum", {count}, false, MakePredicate("is_not_null", {value})}, {.end = std::nullopt}}}};
+  Window window{.partitions = MakeColumns({columns.begin(), columns.end() - 2}),
+                .order = {{value}},
+                .calls = {{{Function::kSum, {count}}, {.is_range = false}},
+                          {{Function::kSum, {count}, false, MakePredicate(Function::kIsNotNull, {value})},
+                           {.end = std::nullopt}}}};
   for (size_t call = 0; call < window.calls.size(); ++call)
     columns.push_back(allocator.AllocateColumn(kHugeintType));
   return MakeNode(std::move(window), {counts}, std::move(columns));
@@ -58,25 +62,28 @@ PlanPtr SelectQuantile(const PlanPtr& positions, const AggregateCall& call, cons
     outputs.push_back(allocator.AllocateColumn(group->type));
   std::vector<PlanColumn> columns = outputs;
   const auto add_minimum = [&](const ExpressionPtr& argument, const ExpressionPtr& filter) {
-    aggregate.calls.push_back({"min", {argument}, false, filter});
+    aggregate.calls.push_back({Function::kMin, {argument}, false, filter});
     return MakeColumn(columns.emplace_back(allocator.AllocateColumn(argument->type)));
   };
   const auto make_offset = [&](const ExpressionPtr& row_count) {
-    return MakeRealFunction("*", {MakeRealFunction("-", {row_count, MakeReal(1)}), fraction});
+    return MakeRealFunction(Function::kMultiply,
+                            {MakeRealFunction(Function::kSubtract, {row_count, MakeReal(1)}), fraction});
   };
   const auto select_value = [&](const char* rounding) {
-    return add_minimum(value, MakePredicate(">", {MakeCast(position, kDoubleType),
-                                                  MakeRealFunction(rounding, {make_offset(count)})}));
+    return add_minimum(value,
+                       MakePredicate(Function::kGreater, {MakeCast(position, kDoubleType),
+                                                          MakeRealFunction(rounding, {make_offset(count)})}));
   };
   ExpressionPtr result;
-  if (call.function == "quantile_disc") {
+  if (call.function == Function::kQuantileDisc) {
     result = MakeCast(add_minimum(value, TestDiscretePosition(position, count, fraction)), type);
   } else {
     const ExpressionPtr low = select_value("floor");
     const ExpressionPtr high = select_value("ceil");
     const ExpressionPtr offset = make_offset(add_minimum(count, nullptr));
-    const ExpressionPtr weight = MakeRealFunction("-", {offset, MakeRealFunction("floor", {offset})});
-    result = MakeCase({MakePredicate("=", {weight, MakeReal(0)}), MakeCast(low, type),
+    const ExpressionPtr weight =
+        MakeRealFunction(Function::kSubtract, {offset, MakeRealFunction(Function::kFloor, {offset})});
+    result = MakeCase({MakePredicate(Function::kEqual, {weight, MakeReal(0)}), MakeCast(low, type),
                        InterpolateQuantile(low, high, weight, type)});
   }
   outputs.push_back(allocator.AllocateColumn(type));

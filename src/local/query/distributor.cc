@@ -91,14 +91,14 @@ bool SelectsFirstRanks(const PlanPtr& plan) {
   const auto* filter = plan->GetIf<Filter>();
   const auto* window = plan->inputs[0]->GetIf<Window>();
   if (filter == nullptr || window == nullptr || window->calls.size() != 1) return false;
-  const std::string& function = window->calls[0].call.function;
+  const Function function = window->calls[0].call.function;
   const ExpressionPtr& predicate = filter->predicate;
-  if ((function != "row_number" && function != "rank" && function != "dense_rank") ||
-      !IsCallOf(predicate, {"<", "<=", "="}))
+  if ((function != Function::kRowNumber && function != Function::kRank && function != Function::kDenseRank) ||
+      !IsCallOf(predicate, {Function::kLess, Function::kLessEqual, Function::kEqual}))
     return false;
   const ExpressionPtr& limit = predicate->arguments[1];
   return AreEqual(predicate->arguments[0], MakeColumn(plan->columns.back())) &&
-         (predicate->function == "=" ? IsConstant(limit, 1) : IsConstant(limit));
+         (predicate->function == Function::kEqual ? IsConstant(limit, 1) : IsConstant(limit));
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
 
 // The argument of `expression` if that is a cast from `kind`, and otherwise null.
 ExpressionPtr FindCastArgument(const ExpressionPtr& expression, TypeKind kind) {
-  const bool is_cast = expression->kind == ExpressionKind::kCast && expression->function.empty();
+  const bool is_cast = expression->kind == ExpressionKind::kCast && expression->function == Function::kNone;
   return is_cast && expression->arguments[0]->type.kind == kind ? expression->arguments[0] : nullptr;
 }
 
@@ -47,17 +47,15 @@ ExpressionPtr NarrowDecimalComparison(const ExpressionPtr& comparison) {
 
 ExpressionPtr NarrowComparisons(const ExpressionPtr& expression) {
   // TRY would turn the overflow of a narrowed operand into NULL.
-  if (IsCallOf(expression, {"try"})) return expression;
+  if (IsCallOf(expression, {Function::kTry})) return expression;
   const ExpressionPtr result = MapArguments(expression, NarrowComparisons);
   return IsComparison(result) ? NarrowDecimalComparison(NarrowDateComparison(result)) : result;
 }
 
 // True if one comparison is the negation of the other, and both are NULL on the same rows.
 bool AreComplements(const ExpressionPtr& left, const ExpressionPtr& right) {
-  static const std::set<std::pair<std::string, std::string>> kComplements = {
-      {"<", ">="}, {">=", "<"}, {">", "<="}, {"<=", ">"}, {"=", "<>"}, {"<>", "="}};
   return IsComparison(left) && IsComparison(right) &&
-         kComplements.contains({left->function, right->function}) &&
+         GetDefinition(left->function).relations.negation == right->function &&
          std::ranges::equal(left->arguments, right->arguments, AreEqual);
 }
 
@@ -113,7 +111,7 @@ class AggregateReducer {
       if (!IsExactType(columns_[i].type) && columns_[i].type.kind != TypeKind::kVarchar) continue;
       if (AreEqual(reduced_.groups[i], expression)) return MakeColumn(columns_[i]);
       if (AreComplements(reduced_.groups[i], expression))
-        return MakePredicate("not", {MakeColumn(columns_[i])});
+        return MakePredicate(Function::kNot, {MakeColumn(columns_[i])});
     }
     if (IsColumn(expression)) return nullptr;
     std::vector<ExpressionPtr> arguments;
@@ -131,12 +129,13 @@ class AggregateReducer {
     };
     const AggregateCall& sum = original_.calls[call];
     const SqlType& type = GetCallColumn(call).type;
-    if (sum.function != "sum" || !is_conditional(sum) || !IsExactType(type)) return nullptr;
+    if (sum.function != Function::kSum || !is_conditional(sum) || !IsExactType(type)) return nullptr;
     const std::vector<ExpressionPtr>& branches = sum.arguments[0]->arguments;
     if (branches.size() != 3 || !IsConstant(branches[2], 0)) return nullptr;
     const ExpressionPtr condition = DeriveFromGroups(branches[0]);
     const auto total = std::ranges::find_if(original_.calls, [&](const AggregateCall& other) {
-      return other.function == "sum" && !is_conditional(other) && AreEqual(other.arguments[0], branches[1]);
+      return other.function == Function::kSum && !is_conditional(other) &&
+             AreEqual(other.arguments[0], branches[1]);
     });
     if (!condition || total == original_.calls.end()) return nullptr;
     return MakeCase({condition, MakeColumn(GetCallColumn(total - original_.calls.begin())),

@@ -6,20 +6,19 @@
 namespace tercet {
 namespace {
 
-bool IsCount(const AggregateCall& call) { return call.function == "count" || call.function == "count_star"; }
-
 bool IsDecomposableCall(const AggregateCall& call) {
-  static const std::set<std::string> kSelfCombining = {"sum", "min", "max", "bool_and", "bool_or"};
   return !call.is_distinct && call.arguments.size() <= 1 &&
-         (IsCount(call) || kSelfCombining.contains(call.function));
+         (IsCount(call) || HasProperty(call.function, FunctionProperty::kSelfCombining));
 }
 
 bool IsVariance(const AggregateCall& call) {
-  return !call.is_distinct && (call.function.starts_with("var_") || call.function.starts_with("stddev_"));
+  return !call.is_distinct &&
+         HasProperty(call.function, FunctionProperty::kVariance | FunctionProperty::kStandardDeviation);
 }
 
 bool IsArgumentOfExtreme(const AggregateCall& call) {
-  return !call.is_distinct && call.function.starts_with("arg_") && call.arguments.size() == 2;
+  return !call.is_distinct && HasProperty(call.function, FunctionProperty::kArgumentOfExtreme) &&
+         call.arguments.size() == 2;
 }
 
 // The aggregation of partial results.
@@ -37,20 +36,19 @@ struct Combination {
 
 // Adds the variance between the parts' means to that within the parts. Subtracting the mean of the largest
 // part first avoids cancellation.
-ExpressionPtr CombineVariances(Combination& combination, const std::string& function,
-                               const ExpressionPtr& variance, const ExpressionPtr& row_count,
-                               const ExpressionPtr& mean) {
+ExpressionPtr CombineVariances(Combination& combination, Function function, const ExpressionPtr& variance,
+                               const ExpressionPtr& row_count, const ExpressionPtr& mean) {
   const auto apply = [](const char* name, const ExpressionPtr& left, const ExpressionPtr& right) {
     return MakeFunction(name, {left, right}, kDoubleType);
   };
   const ExpressionPtr weight = MakeCast(row_count, kDoubleType);
   const auto sum_weighted = [&](const ExpressionPtr& value) {
-    return MakeColumn(combination.AddCall({"sum", {apply("*", weight, value)}}, kDoubleType));
+    return MakeColumn(combination.AddCall({Function::kSum, {apply("*", weight, value)}}, kDoubleType));
   };
   std::vector<PlanColumn> columns = combination.input->columns;
   columns.push_back(combination.allocator.AllocateColumn(kDoubleType));
   const Window window{.partitions = combination.aggregate.groups,
-                      .calls = {{{"arg_max", {mean, row_count}}}}};
+                      .calls = {{{Function::kArgMax, {mean, row_count}}}}};
   combination.input = MakeNode(window, {combination.input}, columns);
   const ExpressionPtr offset = apply("-", mean, MakeColumn(columns.back()));
   const ExpressionPtr zero = MakeConstant(0.0, kDoubleType);
@@ -60,10 +58,13 @@ ExpressionPtr CombineVariances(Combination& combination, const std::string& func
   const ExpressionPtr square_sum = sum_weighted(apply("+", variance, apply("*", offset, offset)));
   const ExpressionPtr deviation_sum =
       apply("greatest", apply("-", square_sum, apply("*", offset_sum, apply("/", offset_sum, count))), zero);
-  const ExpressionPtr divisor = function.ends_with("_samp") ? apply("-", count, one) : count;
-  const ExpressionPtr result = MakeCase({MakePredicate(">", {divisor, zero}),
+  const ExpressionPtr divisor =
+      HasProperty(function, FunctionProperty::kOfSample) ? apply("-", count, one) : count;
+  const ExpressionPtr result = MakeCase({MakePredicate(Function::kGreater, {divisor, zero}),
                                          apply("/", deviation_sum, divisor), MakeConstant({}, kDoubleType)});
-  return function.starts_with("stddev") ? MakeFunction("sqrt", {result}, kDoubleType) : result;
+  return HasProperty(function, FunctionProperty::kStandardDeviation)
+             ? MakeFunction(Function::kSqrt, {result}, kDoubleType)
+             : result;
 }
 
 }  // namespace
@@ -79,7 +80,7 @@ bool IsDecomposable(const Aggregate& aggregate) {
 }
 
 AggregateCall MakeCombiningCall(const AggregateCall& call, ExpressionPtr partial) {
-  return {.function = IsCount(call) ? "sum" : call.function, .arguments = {std::move(partial)}};
+  return {.function = IsCount(call) ? Function::kSum : call.function, .arguments = {std::move(partial)}};
 }
 
 SqlType GetCombinedType(const AggregateCall& call, const SqlType& type) {
@@ -89,8 +90,8 @@ SqlType GetCombinedType(const AggregateCall& call, const SqlType& type) {
 ExpressionPtr FinishCombinedResult(const AggregateCall& call, const PlanColumn& combined,
                                    const SqlType& type) {
   if (!IsCount(call)) return MakeColumn(combined);
-  return MakeFunction("coalesce", {MakeCast(MakeColumn(combined), type), MakeConstant(BigInt(0), type)},
-                      type);
+  return MakeFunction(Function::kCoalesce,
+                      {MakeCast(MakeColumn(combined), type), MakeConstant(BigInt(0), type)}, type);
 }
 
 bool CanPreaggregate(const Aggregate& aggregate) {
@@ -110,14 +111,14 @@ PlanPtr BuildPartialAggregate(const PlanPtr& aggregate, ColumnAllocator& allocat
   for (size_t index = 0; index < original.calls.size(); ++index) {
     const AggregateCall& call = original.calls[index];
     if (IsVariance(call)) {
-      partial.calls[index].function = "var_pop";
-      add_call({"count", call.arguments, false, call.filter}, kBigintType);
+      partial.calls[index].function = Function::kVarPop;
+      add_call({Function::kCount, call.arguments, false, call.filter}, kBigintType);
       // Unlike avg, it is exact if all values are equal.
-      add_call({"min", call.arguments, false, call.filter}, kDoubleType);
-      add_call({"favg", call.arguments, false, call.filter}, kDoubleType);
+      add_call({Function::kMin, call.arguments, false, call.filter}, kDoubleType);
+      add_call({Function::kKahanAvg, call.arguments, false, call.filter}, kDoubleType);
     } else if (IsArgumentOfExtreme(call)) {
-      const ExpressionPtr has_value = MakePredicate("is_not_null", {call.arguments[0]});
-      add_call({call.function.substr(4),
+      const ExpressionPtr has_value = MakePredicate(Function::kIsNotNull, {call.arguments[0]});
+      add_call({call.function == Function::kArgMin ? Function::kMin : Function::kMax,
                 {call.arguments[1]},
                 false,
                 call.filter ? MakeConjunction({call.filter, has_value}) : has_value},
@@ -142,7 +143,8 @@ PlanPtr CombinePartials(const PlanPtr& aggregate, const PlanPtr& partials, Colum
     }
     const AggregateCall& call = original.calls[i - original.groups.size()];
     if (IsVariance(call)) {
-      const ExpressionPtr is_constant = MakePredicate("=", {partial, MakeConstant(0.0, kDoubleType)});
+      const ExpressionPtr is_constant =
+          MakePredicate(Function::kEqual, {partial, MakeConstant(0.0, kDoubleType)});
       const ExpressionPtr mean =
           MakeCase({is_constant, MakeColumn(extra_column[1]), MakeColumn(extra_column[2])});
       results.expressions.push_back(

@@ -38,10 +38,11 @@ ScanBranch ShiftColumnIds(ScanBranch branch, ColumnId offset) {
 std::vector<ExpressionPtr> ExtractEqualities(std::vector<ExpressionPtr>& conjuncts, ColumnId boundary) {
   std::map<std::pair<ColumnId, ColumnId>, ExpressionPtr> by_columns;
   std::erase_if(conjuncts, [&](const ExpressionPtr& conjunct) {
-    if (!IsCallOf(conjunct, {"="}) || !std::ranges::all_of(conjunct->arguments, IsColumn)) return false;
+    if (!IsCallOf(conjunct, {Function::kEqual}) || !std::ranges::all_of(conjunct->arguments, IsColumn))
+      return false;
     const auto [left, right] = std::ranges::minmax(conjunct->arguments, {}, &Expression::column);
     if (left->column >= boundary || right->column < boundary) return false;
-    by_columns[{left->column, right->column}] = MakePredicate("=", {left, right});
+    by_columns[{left->column, right->column}] = MakePredicate(Function::kEqual, {left, right});
     return true;
   });
   std::vector<ExpressionPtr> equalities;
@@ -116,7 +117,8 @@ std::optional<ScanBranch> FlattenScan(const Federation& federation, const PlanPt
 
 bool IsLosslessLookup(const OwnerData& data, const PlanPtr& source) {
   const auto* join = source->GetIf<Join>();
-  if (join == nullptr || join->type != JoinType::kInner || !IsCallOf(join->condition, {"="})) return false;
+  if (join == nullptr || join->type != JoinType::kInner || !IsCallOf(join->condition, {Function::kEqual}))
+    return false;
   PlanPtr base = source;
   while (!base->inputs.empty()) base = base->inputs[0];
   const ColumnReference key{base->GetIf<Scan>()->table, join->condition->arguments[0]->column};

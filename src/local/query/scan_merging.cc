@@ -94,7 +94,7 @@ std::string FindSelectiveConjunct(const PlanPtr& source, const ExpressionPtr& pr
   constexpr double kMaxSelectivity = 0.125;
   std::pair<double, std::string> best = {kMaxSelectivity, ""};
   for (const ExpressionPtr& conjunct : SplitConjunction(predicate)) {
-    if (!IsCallOf(conjunct, {"=", "in"}) || !IsColumn(conjunct->arguments[0]) ||
+    if (!IsCallOf(conjunct, {Function::kEqual, Function::kIn}) || !IsColumn(conjunct->arguments[0]) ||
         GetColumns(conjunct).size() > 1)
       continue;
     const double selectivity = static_cast<double>(conjunct->arguments.size() - 1) /

@@ -20,7 +20,7 @@ bool AreCallsEqual(const AggregateCall& left, const AggregateCall& right) {
 
 // No number of rows makes a sum of 64-bit integers overflow its 128 bits.
 bool CanOverflow(const AggregateCall& call) {
-  if (call.function != "sum") return false;
+  if (call.function != Function::kSum) return false;
   const SqlType& type = call.arguments[0]->type;
   return !IsExactType(type) || GetTypeRange(type).GetBitWidth() > 64;
 }
@@ -122,7 +122,7 @@ void SharedScan::AddCalls(size_t member, MemberResult& result, ColumnAllocator& 
   }
   if (definition.aggregate.groups.empty() || IsAlwaysTrue(definition.predicate)) return;
   const ExpressionPtr flag = AddCondition(definition.predicate, member, allocator);
-  result.is_present = MakeColumn(result.wide->AddCall({"bool_or", {flag}}, kBooleanType, allocator));
+  result.is_present = MakeColumn(result.wide->AddCall({Function::kBoolOr, {flag}}, kBooleanType, allocator));
 }
 
 PlanColumn SharedScan::AddSlot(AggregateCall call, const SqlType& type, size_t member,
@@ -155,7 +155,7 @@ PlanPtr SharedScan::BuildNarrowPlan(const std::set<size_t>* guarded_members) con
     for (ExpressionPtr& argument : call.arguments) {
       if (guarded_members) argument = GuardValue(argument, slot.uses, *guarded_members);
     }
-    if (call.function.empty()) {
+    if (call.function == Function::kNone) {
       aggregate.groups.push_back(call.arguments[0]);
       columns.push_back(slot.column);
     } else {

@@ -18,9 +18,9 @@ bool IsSmallDatePart(const ExpressionPtr& expression) {
   static const std::set<SqlValue> kParts = {"year", "quarter", "month",     "week",
                                             "day",  "dow",     "dayofweek", "isodow",
                                             "hour", "dayname", "monthname", "last_day"};
-  if (IsCallOf(expression, {"date_trunc"})) return kPeriods.contains(expression->arguments[0]->value);
-  return kParts.contains(IsCallOf(expression, {"date_part"}) ? expression->arguments[0]->value
-                                                             : expression->function);
+  if (IsCallOf(expression, {Function::kDateTrunc})) return kPeriods.contains(expression->arguments[0]->value);
+  return kParts.contains(IsCallOf(expression, {Function::kDatePart}) ? expression->arguments[0]->value
+                                                                     : GetFunctionName(expression->function));
 }
 
 }  // namespace
@@ -43,7 +43,7 @@ double SizeEstimator::EstimateValues(const PlanPtr& input, const ExpressionPtr& 
     for (const ExpressionPtr& argument : expression->arguments)
       value_count *= EstimateValues(input, argument);
   }
-  if (expression->type.kind == TypeKind::kDate || IsCallOf(expression, {"strftime"}))
+  if (expression->type.kind == TypeKind::kDate || IsCallOf(expression, {Function::kStrftime}))
     return std::min(value_count, kAssumedDateCount);
   return std::min(value_count, expression->type.kind == TypeKind::kBoolean ? 2 : kManyValues);
 }

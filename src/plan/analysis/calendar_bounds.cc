@@ -51,13 +51,13 @@ std::optional<Period> FindPeriod(const ExpressionPtr& call) {
       {"isoyear", Period::kWeek},   {"day", Period::kDay},      {"dayname", Period::kDay}};
   if (call->kind == ExpressionKind::kCast)
     return call->type.kind == TypeKind::kDate ? std::optional(Period::kDay) : std::nullopt;
-  if (IsCallOf(call, {"strftime"})) {
+  if (IsCallOf(call, {Function::kStrftime})) {
     for (const ExpressionPtr& argument : call->arguments) {
       if (const auto* format = std::get_if<std::string>(&argument->value)) return FindFormatPeriod(*format);
     }
   }
-  const auto period = kFieldPeriods.find(IsCallOf(call, {"date_trunc", "datetrunc"}) ? GetUnitName(call)
-                                                                                     : GetFieldName(call));
+  const auto period =
+      kFieldPeriods.find(IsCallOf(call, {Function::kDateTrunc}) ? GetUnitName(call) : GetFieldName(call));
   return period == kFieldPeriods.end() ? std::nullopt : std::optional(period->second);
 }
 

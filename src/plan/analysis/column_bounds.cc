@@ -194,32 +194,28 @@ class BoundsDeriver {
 
   // `row_count` bounds the number of rows in a group or frame.
   ValueBounds GetCallBounds(const AggregateCall& call, const SqlType& type, const Range& row_count) const {
-    static const std::set<std::string> kSelectingFunctions = {"min", "max", "bool_or", "bool_and",
-                                                              "quantile_disc"};
-    static const std::set<std::string> kPositionalFunctions = {
-        "first", "last", "any_value", "first_value", "last_value", "nth_value",
-        "lag",   "lead", "arg_min",   "arg_max",     "mode"};
-    const std::string& function = call.function;
+    const Function function = call.function;
     const ValueBounds argument =
         call.arguments.empty() ? ValueBounds{.is_nullable = false} : GetBounds(call.arguments.front());
     const bool can_be_empty = row_count.minimum == 0 || call.filter != nullptr || argument.is_nullable;
     ValueBounds bounds = GetTypeBounds(type);
-    if (function == "count_star" || function == "count") {
+    if (function == Function::kCountStar || function == Function::kCount) {
       bounds = {.is_nullable = false, .range = {can_be_empty ? 0 : 1, row_count.maximum}};
       if (call.is_distinct && argument.domain)
         bounds.range = ClampRange(bounds.range, {0, argument.domain->size()});
-    } else if (function == "row_number" || function == "rank" || function == "dense_rank" ||
-               function == "rank_dense") {
+    } else if (function == Function::kRowNumber || function == Function::kRank ||
+               function == Function::kDenseRank) {
       bounds = {.is_nullable = false, .range = {1, row_count.maximum}};
-    } else if (function == "ntile") {
+    } else if (function == Function::kNtile) {
       bounds = {.is_nullable = argument.is_nullable,
                 .range = {1, std::clamp<BigInt>(argument.range.maximum, 1, row_count.maximum)}};
-    } else if (function == "sum") {
+    } else if (function == Function::kSum) {
       bounds.is_nullable = can_be_empty;
       if (type == kDoubleType) bounds.real = GetDoubleSumBounds(argument.real, row_count.maximum);
       if (IsExactType(type))
         bounds.range = GetSumRange(call.arguments.front(), argument.range, row_count.maximum);
-    } else if (type == kDoubleType && (function == "avg" || function == "favg" || function == "covar_pop")) {
+    } else if (type == kDoubleType && (function == Function::kAvg || function == Function::kKahanAvg ||
+                                       function == Function::kCovarPop)) {
       std::vector<DoubleBounds> operands;
       operands.reserve(call.arguments.size());
       for (const ExpressionPtr& operand : call.arguments)
@@ -228,17 +224,20 @@ class BoundsDeriver {
       // The sum of exact numbers does not cancel to less than their unit.
       if (const SqlType& operand_type = call.arguments.front()->type; IsExactType(operand_type))
         bounds.real = ComputeDoubleBounds(
-            "/", {GetCastBounds(argument.range * Range{1, row_count.maximum}, operand_type.scale),
-                  GetCastBounds({1, row_count.maximum}, 0)});
-      if (function != "covar_pop")
+            Function::kDivide,
+            {GetCastBounds(argument.range * Range{1, row_count.maximum}, operand_type.scale),
+             GetCastBounds({1, row_count.maximum}, 0)});
+      if (function != Function::kCovarPop)
         bounds.real.max_exponent = std::min(bounds.real.max_exponent, operands.front().max_exponent + 1);
-    } else if (kSelectingFunctions.contains(function) && call.arguments.front()->type == type) {
+    } else if (HasProperty(function, FunctionProperty::kSelectsByValue) &&
+               call.arguments.front()->type == type) {
       bounds = argument;
       bounds.is_nullable = can_be_empty;
-    } else if (kPositionalFunctions.contains(function) && call.arguments.front()->type == type) {
+    } else if (HasProperty(function, FunctionProperty::kSelectsRow) && call.arguments.front()->type == type) {
       // The third argument of lag and lead is their default.
-      bounds = UniteBounds(
-          argument, function == "lag" || function == "lead" ? GetBounds(call.arguments.back()) : argument);
+      bounds = UniteBounds(argument, function == Function::kLag || function == Function::kLead
+                                         ? GetBounds(call.arguments.back())
+                                         : argument);
       bounds.is_nullable = true;
     }
     return TightenBounds(std::move(bounds), type, is_cleartext_);

@@ -42,7 +42,7 @@ Variables DefineVariables(DependencyGraph& graph, const std::vector<ExpressionPt
 void AddEqualities(DependencyGraph& graph, const ExpressionPtr& predicate, const ColumnSet& targets,
                    const Variables& guard) {
   for (const ExpressionPtr& conjunct : SplitConjunction(predicate)) {
-    if (!IsCallOf(conjunct, {"=", "is_not_distinct_from"})) continue;
+    if (!IsCallOf(conjunct, {Function::kEqual, Function::kIsNotDistinctFrom})) continue;
     for (const size_t side : {0, 1}) {
       const ExpressionPtr operand = StripLosslessCasts(conjunct->arguments[side]);
       if (!IsColumn(operand) || !targets.contains(operand->column)) continue;
@@ -287,9 +287,9 @@ class DependencyDeriver {
     for (const WindowCall& call : window.calls) {
       Variables position = partitions;
       position.push_back(graph_.columns.at(plan_->columns[index++].id));
-      const std::string& function = call.call.function;
-      if (function == "row_number") graph_.AddDependency(position, {graph_.row});
-      if (function == "rank" || function == "dense_rank" || function == "rank_dense")
+      const Function function = call.call.function;
+      if (function == Function::kRowNumber) graph_.AddDependency(position, {graph_.row});
+      if (function == Function::kRank || function == Function::kDenseRank)
         graph_.AddDependency(position, order);
     }
   }

@@ -60,37 +60,40 @@ ValueBounds ComputeSelectionBounds(const ExpressionPtr& call, const std::vector<
   result.is_nullable = std::ranges::all_of(arguments, &ValueBounds::is_nullable);
   for (const ValueBounds& argument : arguments) {
     if (argument.is_nullable) continue;
-    if (call->function == "greatest")
+    if (call->function == Function::kGreatest)
       result.range.minimum = std::max(result.range.minimum, argument.range.minimum);
-    if (call->function == "least")
+    if (call->function == Function::kLeast)
       result.range.maximum = std::min(result.range.maximum, argument.range.maximum);
   }
   return result;
 }
 
 bool IsResultNullable(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {
-  if (IsCallOf(call, {"is_null", "is_not_null", "is_distinct_from", "is_not_distinct_from", "concat"}))
+  if (IsCallOf(call, {Function::kIsNull, Function::kIsNotNull, Function::kIsDistinctFrom,
+                      Function::kIsNotDistinctFrom, Function::kConcat}))
     return false;
   if (std::ranges::any_of(arguments, &ValueBounds::is_nullable)) return true;
-  if (IsCallOf(call, {"//", "%", "mod"}) && IsExactType(call->type))
+  if (IsCallOf(call, {Function::kIntegerDivide, Function::kModulo}) && IsExactType(call->type))
     return arguments.back().range.Contains({0, 0});
   return !PreservesNotNull(call) && !IsFieldOfFiniteDate(call, arguments);
 }
 
 ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments,
                               PublicDatabase& database) {
-  if (call->kind == ExpressionKind::kCase || IsCallOf(call, {"coalesce", "greatest", "least"})) {
+  if (call->kind == ExpressionKind::kCase ||
+      IsCallOf(call, {Function::kCoalesce, Function::kGreatest, Function::kLeast})) {
     return ComputeSelectionBounds(call, arguments);
   }
   // No row that continues has the value of error().
-  if (IsCallOf(call, {"error"})) return GetBoundsOfValues({}, call->type);
-  if (IsCallOf(call, {"try"})) return UniteBounds(arguments.front(), GetConstantBounds({}));
+  if (IsCallOf(call, {Function::kError})) return GetBoundsOfValues({}, call->type);
+  if (IsCallOf(call, {Function::kTry})) return UniteBounds(arguments.front(), GetConstantBounds({}));
   if (IsLosslessCast(call) && call->type.scale == call->arguments.front()->type.scale)
     return arguments.front();
   ValueBounds result = GetTypeBounds(call->type);
   result.is_nullable = IsResultNullable(call, arguments);
   if (call->type == kDoubleType) result.real = ComputeRealBounds(*call, arguments);
-  if (IsCallOf(call, {"to_fixed_point"})) return {arguments[0].is_nullable, GetFixedPointRange(arguments)};
+  if (IsCallOf(call, {Function::kToFixedPoint}))
+    return {arguments[0].is_nullable, GetFixedPointRange(arguments)};
   if (!CanHaveDomain(call->type) || call->type == kBooleanType) return result;
   const std::optional<Range> range =
       IsExactType(call->type) ? ComputeResultRange(call, arguments) : std::nullopt;
@@ -99,7 +102,7 @@ ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<Value
     result.max_length = ComputeResultLength(call, arguments).value_or(result.max_length);
   if (const auto samples = SamplePeriods(call, arguments, kMaxPeriodCount))
     return EvaluateOnDomains(call, *samples, kMaxDomainSize, database).value_or(result);
-  if (IsCallOf(call, {"exact_add", "exact_multiply"}) ||
+  if (IsCallOf(call, {Function::kExactAdd, Function::kExactMultiply}) ||
       (range && range->maximum - range->minimum < kMaxEnumeratedRangeSize))
     return result;
   return EvaluateOnDomains(call, arguments, range ? kMaxEnumeratedRangeSize : kMaxDomainSize, database)
@@ -131,7 +134,7 @@ void NarrowDomain(const ExpressionPtr& predicate, const PlanColumn& column, Valu
 
 // Applies `predicate` if it compares the column, or a cast of it that keeps its encoding, with constants.
 void NarrowByConstants(const ExpressionPtr& predicate, const PlanColumn& column, ValueBounds& bounds) {
-  if (!IsComparison(predicate) && !IsCallOf(predicate, {"in"})) return;
+  if (!IsComparison(predicate) && !IsCallOf(predicate, {Function::kIn})) return;
   const std::vector<ExpressionPtr>& arguments = predicate->arguments;
   if (!IsColumn(StripLosslessCasts(arguments.front())) || arguments.front()->type.scale != column.type.scale)
     return;
@@ -141,13 +144,13 @@ void NarrowByConstants(const ExpressionPtr& predicate, const PlanColumn& column,
     if (!IsConstant(arguments[index]) || arguments[index]->type != arguments.front()->type) return;
     constants.push_back(arguments[index]->value);
   }
-  if (IsCallOf(predicate, {"=", "in"})) {
+  if (IsCallOf(predicate, {Function::kEqual, Function::kIn})) {
     bounds.domain = GetBoundsOfValues(std::move(constants), column.type).domain;
   } else if (const auto* limit = std::get_if<BigInt>(&constants.front());
-             limit != nullptr && predicate->function != "<>") {
-    const int gap = predicate->function.size() == 1 ? 1 : 0;
+             limit != nullptr && predicate->function != Function::kNotEqual) {
+    const int gap = HasProperty(predicate->function, FunctionProperty::kHoldsIfEqual) ? 0 : 1;
     Range& range = bounds.range;
-    if (predicate->function.front() == '<') {
+    if (HasProperty(predicate->function, FunctionProperty::kHoldsIfLess)) {
       range.maximum = std::clamp<BigInt>(*limit - gap, range.minimum, range.maximum);
     } else {
       range.minimum = std::clamp<BigInt>(*limit + gap, range.minimum, range.maximum);
@@ -247,7 +250,7 @@ void NarrowBounds(const ExpressionPtr& predicate, BoundsByColumn& columns, Publi
     ValueBounds& bounds = columns.at(column.id);
     if (bounds.domain) {
       NarrowDomain(conjunct, column, bounds, database);
-    } else if (IsCallOf(conjunct, {"is_null"}) && IsColumn(conjunct->arguments.front())) {
+    } else if (IsCallOf(conjunct, {Function::kIsNull}) && IsColumn(conjunct->arguments.front())) {
       bounds.domain = MakeDomain({});
     } else {
       NarrowByConstants(conjunct, column, bounds);

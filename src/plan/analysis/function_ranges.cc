@@ -65,7 +65,8 @@ std::optional<Range> ComputeSumRange(const ExpressionPtr& call, const std::vecto
       return std::nullopt;
   }
   const Range left = arguments.size() == 2 ? arguments.front().range : Range{0, 0};
-  return call->function == "-" ? left - arguments.back().range : left + arguments.back().range;
+  return call->function == Function::kSubtract ? left - arguments.back().range
+                                               : left + arguments.back().range;
 }
 
 size_t ComputeFormattedDateLength(std::string_view format) {
@@ -97,32 +98,35 @@ std::string GetUnitName(const ExpressionPtr& call) {
 }
 
 std::string GetFieldName(const ExpressionPtr& call) {
-  return IsCallOf(call, {"date_part", "datepart"}) ? GetUnitName(call) : call->function;
+  return IsCallOf(call, {Function::kDatePart}) ? GetUnitName(call) : GetFunctionName(call->function);
 }
 
 std::optional<Range> ComputeResultRange(const ExpressionPtr& call,
                                         const std::vector<ValueBounds>& arguments) {
   if (arguments.empty()) return std::nullopt;
   if (auto range = ComputeFieldRange(call, arguments.back().range)) return range;
-  if (IsCallOf(call, {"length", "strlen"}) && call->arguments[0]->type == kVarcharType)
+  if (IsCallOf(call, {Function::kLength, Function::kStrlen}) && call->arguments[0]->type == kVarcharType)
     return Range{0, arguments[0].max_length};
-  if (IsCallOf(call, {"sign"})) return Range{-1, 1};
+  if (IsCallOf(call, {Function::kSign})) return Range{-1, 1};
   if (!std::ranges::all_of(call->arguments, IsExactType, &Expression::type)) return std::nullopt;
-  if (IsCallOf(call, {"+", "-"})) return ComputeSumRange(call, arguments);
+  if (IsCallOf(call, {Function::kAdd, Function::kSubtract})) return ComputeSumRange(call, arguments);
   if (!std::ranges::all_of(call->arguments, IsNumeric) || !IsNumeric(call)) return std::nullopt;
   const Range& first = arguments.front().range;
   const Range& last = arguments.back().range;
   if (call->kind == ExpressionKind::kCast)
     return Rescale(first, call->arguments[0]->type.scale, call->type.scale);
-  if (IsCallOf(call, {"exact_add"})) return first + last;
-  if (IsCallOf(call, {"*", "exact_multiply"})) return first * last;
-  if (IsCallOf(call, {"abs"})) return Range{std::max<BigInt>(first.minimum, 0), first.GetMagnitude()};
-  if (IsCallOf(call, {"round", "trunc", "floor", "ceil", "ceiling"})) return ComputeRoundedRange(call, first);
-  if (IsCallOf(call, {"%", "mod"}) && call->arguments[0]->type.scale == call->arguments[1]->type.scale) {
+  if (IsCallOf(call, {Function::kExactAdd})) return first + last;
+  if (IsCallOf(call, {Function::kMultiply, Function::kExactMultiply})) return first * last;
+  if (IsCallOf(call, {Function::kAbs}))
+    return Range{std::max<BigInt>(first.minimum, 0), first.GetMagnitude()};
+  if (IsCallOf(call, {Function::kRound, Function::kTrunc, Function::kFloor, Function::kCeil}))
+    return ComputeRoundedRange(call, first);
+  if (IsCallOf(call, {Function::kModulo}) &&
+      call->arguments[0]->type.scale == call->arguments[1]->type.scale) {
     const BigInt limit = std::max<BigInt>(last.GetMagnitude() - 1, 0);
     return ClampRange(UniteRanges(first, {0, 0}), {-limit, limit});
   }
-  if (IsCallOf(call, {"//"}) && call->type.kind == TypeKind::kInteger) {
+  if (IsCallOf(call, {Function::kIntegerDivide}) && call->type.kind == TypeKind::kInteger) {
     if (last.minimum <= 0) return Range{-first.GetMagnitude(), first.GetMagnitude()};
     return UniteRanges({first.minimum / last.minimum, first.maximum / last.minimum},
                        {first.minimum / last.maximum, first.maximum / last.maximum});
@@ -139,25 +143,27 @@ std::optional<size_t> ComputeResultLength(const ExpressionPtr& call,
     if (type.kind == TypeKind::kInteger) return arguments[index].range.GetMagnitude().get_str().size() + 1;
     return type == kVarcharType ? arguments[index].max_length : kMaxFormattedLength;
   };
-  if (IsCallOf(call, {"strftime"})) {
+  if (IsCallOf(call, {Function::kStrftime})) {
     for (const ExpressionPtr& argument : call->arguments) {
       if (const auto* format = std::get_if<std::string>(&argument->value))
         return ComputeFormattedDateLength(*format);
     }
   }
   const std::optional<size_t> length = get_length(0);
-  if (!length || call->kind == ExpressionKind::kCast || IsCallOf(call, {"trim", "ltrim", "rtrim", "reverse"}))
+  if (!length || call->kind == ExpressionKind::kCast ||
+      IsCallOf(call, {Function::kTrim, Function::kLtrim, Function::kRtrim, Function::kReverse}))
     return length;
   // A change of case turns at most two bytes of UTF-8 into three.
-  if (IsCallOf(call, {"upper", "lower", "ucase", "lcase"})) return *length + *length / 2;
-  if (IsCallOf(call, {"left", "right", "substr", "substring"})) {
-    const bool has_count = arguments.size() == (IsCallOf(call, {"left", "right"}) ? 2 : 3);
+  if (IsCallOf(call, {Function::kUpper, Function::kLower})) return *length + *length / 2;
+  if (IsCallOf(call, {Function::kLeft, Function::kRight, Function::kSubstring})) {
+    const bool has_count = arguments.size() == (IsCallOf(call, {Function::kLeft, Function::kRight}) ? 2 : 3);
     const Range& count = arguments.back().range;
     if (!has_count || count.IsSigned() || count.maximum > *length) return length;
     return std::min(*length, kMaxBytesPerCharacter * count.maximum.get_ui());
   }
-  if (!IsCallOf(call, {"||", "concat", "concat_ws"})) return std::nullopt;
-  size_t total = IsCallOf(call, {"concat_ws"}) ? *length * arguments.size() : 0;
+  if (!IsCallOf(call, {Function::kConcatOperator, Function::kConcat, Function::kConcatWs}))
+    return std::nullopt;
+  size_t total = IsCallOf(call, {Function::kConcatWs}) ? *length * arguments.size() : 0;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const std::optional<size_t> part = get_length(index);
     if (!part) return std::nullopt;

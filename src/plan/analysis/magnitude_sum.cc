@@ -33,7 +33,7 @@ class MagnitudeSummer {
   std::optional<BigInt> SumOperation(const PlanPtr& plan, const ExpressionPtr& call, bool is_cleartext) {
     const std::vector<ExpressionPtr>& arguments = call->arguments;
     const auto sum = [&](size_t index) { return SumExpression(plan, arguments[index], is_cleartext); };
-    if (IsCallOf(call, {"*", "exact_multiply"})) {
+    if (IsCallOf(call, {Function::kMultiply, Function::kExactMultiply})) {
       return std::min<BigInt>(sum(0) * GetMagnitude(plan, arguments[1], is_cleartext),
                               sum(1) * GetMagnitude(plan, arguments[0], is_cleartext));
     }
@@ -41,10 +41,12 @@ class MagnitudeSummer {
     if (IsLosslessCast(call)) return sum(0) * GetPowerOfTen(scale_change);
     // Rounding to the nearest value at most doubles a magnitude, and rounding to a lower scale adds at
     // most 1.
-    if (IsCallOf(call, {"round"}) && scale_change <= 0)
+    if (IsCallOf(call, {Function::kRound}) && scale_change <= 0)
       return 2 * sum(0) / GetPowerOfTen(-scale_change) + analyzer_.GetRowBound(plan);
     const bool is_case = call->kind == ExpressionKind::kCase;
-    if (!is_case && !IsCallOf(call, {"+", "-", "exact_add", "abs", "try", "coalesce", "greatest", "least"}))
+    if (!is_case &&
+        !IsCallOf(call, {Function::kAdd, Function::kSubtract, Function::kExactAdd, Function::kAbs,
+                         Function::kTry, Function::kCoalesce, Function::kGreatest, Function::kLeast}))
       return std::nullopt;
     BigInt total = 0;
     for (size_t index = 0; index < arguments.size(); ++index) {
@@ -89,8 +91,11 @@ class MagnitudeSummer {
       if (index < aggregate->groups.size())
         return SumExpression(input, aggregate->groups[index], is_cleartext);
       const AggregateCall& call = aggregate->calls[index - aggregate->groups.size()];
-      if (call.function == "count_star" || call.function == "count") return analyzer_.GetRowBound(input);
-      if (call.function != "sum" && call.function != "min" && call.function != "max") return std::nullopt;
+      if (call.function == Function::kCountStar || call.function == Function::kCount)
+        return analyzer_.GetRowBound(input);
+      if (call.function != Function::kSum && call.function != Function::kMin &&
+          call.function != Function::kMax)
+        return std::nullopt;
       return SumExpression(input, call.arguments.front(), is_cleartext);
     }
     if (plan->GetIf<Union>() != nullptr) {

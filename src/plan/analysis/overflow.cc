@@ -43,7 +43,7 @@ bool CountsWeeks(const ExpressionPtr& call) {
 
 bool IsTimeArithmetic(const ExpressionPtr& call) {
   if (call->kind == ExpressionKind::kCast)
-    return call->function != "try" && call->type.kind == TypeKind::kTimestamp &&
+    return call->function != Function::kTry && call->type.kind == TypeKind::kTimestamp &&
            call->arguments[0]->type.kind == TypeKind::kDate;
   // These convert their arguments to microseconds.
   if (IsCallOf(call, {"epoch_us", "date_sub"})) return true;
@@ -60,7 +60,8 @@ bool IsTimeArithmetic(const ExpressionPtr& call) {
 bool IsCheckedOperation(const ExpressionPtr& call) {
   return (call->type.kind == TypeKind::kInteger || call->type.kind == TypeKind::kDecimal) &&
          (IsLosslessCast(call) ||
-          IsCallOf(call, {"+", "-", "*", "//", "abs", "round", "exact_add", "exact_multiply"}));
+          IsCallOf(call, {Function::kAdd, Function::kSubtract, Function::kMultiply, Function::kIntegerDivide,
+                          Function::kAbs, Function::kRound, Function::kExactAdd, Function::kExactMultiply}));
 }
 
 using BoundsGetter = std::function<ValueBounds(const ExpressionPtr&)>;

@@ -69,7 +69,7 @@ bool IsDistributive(const PlanPtr& plan, PlanAnalyzer& analyzer) {
 bool RequiresShares(const PlanPtr& plan) {
   if (const auto* sort = plan->GetIf<Sort>()) return !sort->limit && sort->offset == 0;
   return std::ranges::any_of(GetExpressions(plan->op), [](const ExpressionPtr& expression) {
-    return ContainsCallOf(expression, "average");
+    return ContainsCallOf(expression, Function::kFinishAverage);
   });
 }
 

@@ -14,16 +14,16 @@ DoubleBounds GetRoundedBounds(const DoubleBounds& value, const Range& digit_coun
   if (digit_counts.minimum != digit_counts.maximum || !Range{0, kMaxDigitCount}.Contains(digit_counts))
     return {};
   const DoubleBounds factor = GetDoubleBounds(std::pow(10.0, digit_counts.minimum.get_d()));
-  const DoubleBounds scaled = ComputeDoubleBounds("*", {value, factor});
+  const DoubleBounds scaled = ComputeDoubleBounds(Function::kMultiply, {value, factor});
   if (scaled.max_exponent == DoubleBounds::kMaxExponent) return {};
-  return ComputeDoubleBounds("/", {ComputeDoubleBounds("round", {scaled}), factor});
+  return ComputeDoubleBounds(Function::kDivide, {ComputeDoubleBounds(Function::kRound, {scaled}), factor});
 }
 
 // Whether the exact `value` is NULLIF(x, 0).
 bool IsNullForZero(const ExpressionPtr& value) {
   const std::vector<ExpressionPtr>& operands = value->arguments;
-  if (value->kind != ExpressionKind::kCase || operands.size() != 3 || !IsCallOf(operands[0], {"="}) ||
-      !IsNullConstant(operands[1]))
+  if (value->kind != ExpressionKind::kCase || operands.size() != 3 ||
+      !IsCallOf(operands[0], {Function::kEqual}) || !IsNullConstant(operands[1]))
     return false;
   const std::vector<ExpressionPtr>& compared = operands[0]->arguments;
   return IsConstant(compared[1], 0) &&
@@ -59,17 +59,18 @@ DoubleBounds ComputeRealBounds(const Expression& call, const std::vector<ValueBo
     reals.front().may_be_zero &= !IsNullForZero(call.arguments.front());
     return reals.front();
   }
-  if (call.function == "from_fixed_point")
+  if (call.function == Function::kFromFixedPoint)
     return GetFixedPointBounds(arguments[0].range, static_cast<int>(arguments[1].range.minimum.get_si()));
-  if (call.function == "average")
+  if (call.function == Function::kFinishAverage)
     return ComputeDoubleBounds(
-        "/", {reals[0], GetCastBounds({1, std::max<BigInt>(arguments[1].range.maximum, 1)}, 0)});
-  if ((call.function == "round" || call.function == "trunc") && reals.size() == 2)
+        Function::kDivide,
+        {reals[0], GetCastBounds({1, std::max<BigInt>(arguments[1].range.maximum, 1)}, 0)});
+  if ((call.function == Function::kRound || call.function == Function::kTrunc) && reals.size() == 2)
     return GetRoundedBounds(reals[0], arguments[1].range);
-  if (call.function == "pow" && call.arguments[1]->kind == ExpressionKind::kConstant &&
+  if (call.function == Function::kPow && call.arguments[1]->kind == ExpressionKind::kConstant &&
       call.arguments[1]->value == SqlValue(2.0)) {
-    const DoubleBounds magnitude = ComputeDoubleBounds("abs", {reals[0]});
-    return ComputeDoubleBounds("*", {magnitude, magnitude});
+    const DoubleBounds magnitude = ComputeDoubleBounds(Function::kAbs, {reals[0]});
+    return ComputeDoubleBounds(Function::kMultiply, {magnitude, magnitude});
   }
   return ComputeDoubleBounds(call.function, reals);
 }
@@ -82,13 +83,14 @@ Range GetFixedPointRange(const std::vector<ValueBounds>& arguments) {
 DoubleBounds GetMomentBounds(const std::vector<DoubleBounds>& operands, const BigInt& row_count) {
   if (operands.size() == 1)
     return ComputeDoubleBounds(
-        "/", {GetDoubleSumBounds(operands[0], row_count), GetCastBounds({1, row_count}, 0)});
+        Function::kDivide, {GetDoubleSumBounds(operands[0], row_count), GetCastBounds({1, row_count}, 0)});
   const auto get_deviation = [&](size_t index) {
-    return ComputeDoubleBounds("-", {operands[index], operands[index]});
+    return ComputeDoubleBounds(Function::kSubtract, {operands[index], operands[index]});
   };
-  return {
-      .max_exponent =
-          GetDoubleSumBounds(ComputeDoubleBounds("*", {get_deviation(0), get_deviation(1)}), 1).max_exponent};
+  return {.max_exponent =
+              GetDoubleSumBounds(
+                  ComputeDoubleBounds(Function::kMultiply, {get_deviation(0), get_deviation(1)}), 1)
+                  .max_exponent};
 }
 
 }  // namespace tercet

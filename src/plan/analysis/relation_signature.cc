@@ -25,7 +25,8 @@ std::string NameCall(const RelationSignature& input, const AggregateCall& call) 
   std::vector<std::string> arguments;
   arguments.reserve(call.arguments.size());
   for (const ExpressionPtr& argument : call.arguments) arguments.push_back(input.GetName(argument));
-  return HashParts(call.function, call.is_distinct, arguments, call.filter ? input.GetName(call.filter) : "");
+  return HashParts(GetFunctionName(call.function), call.is_distinct, arguments,
+                   call.filter ? input.GetName(call.filter) : "");
 }
 
 std::string NameOrder(const RelationSignature& input, const std::vector<SortKey>& keys) {
@@ -184,13 +185,16 @@ class SignatureDeriver {
 std::string RelationSignature::GetName(const ExpressionPtr& expression) const {
   if (IsColumn(expression)) return column_names.at(expression->column);
   if (IsConstant(expression)) return HashParts(GetFingerprint(expression));
-  if (IsCallOf(expression, {">", ">="})) return GetName(MirrorComparison(expression));
+  if (IsCallOf(expression, {Function::kGreater, Function::kGreaterEqual}))
+    return GetName(MirrorComparison(expression));
   std::vector<std::string> arguments;
   arguments.reserve(expression->arguments.size());
   for (const ExpressionPtr& argument : expression->arguments) arguments.push_back(GetName(argument));
-  if (IsCallOf(expression, {"=", "<>", "is_not_distinct_from", "and", "or"})) std::ranges::sort(arguments);
-  return HashParts(static_cast<int>(expression->kind), expression->function, expression->type.name,
-                   arguments);
+  if (IsCallOf(expression, {Function::kEqual, Function::kNotEqual, Function::kIsNotDistinctFrom,
+                            Function::kAnd, Function::kOr}))
+    std::ranges::sort(arguments);
+  return HashParts(static_cast<int>(expression->kind), GetFunctionName(expression->function),
+                   expression->type.name, arguments);
 }
 
 RelationSignature ComputeSignature(const PlanPtr& plan, PlanAnalyzer& analyzer,

@@ -20,9 +20,10 @@ bool KeepsRelativeError(const ExpressionPtr& parent, size_t index) {
 }
 
 bool KeepsRelativeError(const AggregateCall& call) {
-  static const std::set<std::string> kFunctions = {"sum", "avg",       "product",       "min",
-                                                   "max", "any_value", "first_value",   "last_value",
-                                                   "lag", "lead",      "quantile_cont", "quantile_disc"};
+  static const std::set<Function> kFunctions = {
+      Function::kSum, Function::kAvg,      Function::kProduct,      Function::kMin,
+      Function::kMax, Function::kAnyValue, Function::kFirstValue,   Function::kLastValue,
+      Function::kLag, Function::kLead,     Function::kQuantileCont, Function::kQuantileDisc};
   return !call.is_distinct && kFunctions.contains(call.function);
 }
 

@@ -132,7 +132,7 @@ void AggregateRequest::CarryDependentColumns(const std::vector<ColumnSet>& key) 
     return;
   std::erase_if(secret_columns, [&](ColumnId column) {
     if (determinants.contains(column)) return false;
-    measures.push_back({MeasureKind::kCombining, "any_value", FindColumn(node, column), {}});
+    measures.push_back({MeasureKind::kCombining, Function::kAnyValue, FindColumn(node, column), {}});
     return true;
   });
 }

@@ -213,12 +213,6 @@ Condition TestNotDistinct(const RowOperations& rows, const SecretValue& left, co
 
 }  // namespace
 
-bool IsComparison(const std::string& function) {
-  static const std::set<std::string> kComparisons = {
-      "=", "<>", "<", "<=", ">", ">=", "is_distinct_from", "is_not_distinct_from"};
-  return kComparisons.contains(function);
-}
-
 Condition RowOperations::TestNonzero(ValueId value, const Range& range) const {
   if (!range.Contains({0, 0}) || range.minimum == range.maximum) {
     return {.is_false = range.Contains({0, 0})};
@@ -242,20 +236,23 @@ Condition RowOperations::TestLessValues(const SecretValue& left, const SecretVal
   return CompareValues(*this, Relation::kLess, left, right);
 }
 
-SecretValue RowOperations::Compare(const std::string& function, const SecretValue& left,
+SecretValue RowOperations::Compare(Function function, const SecretValue& left,
                                    const SecretValue& right) const {
-  Check(IsComparison(function), "unknown comparison " + function);
-  if (function.starts_with("is_")) {
+  Check(HasProperty(function, FunctionProperty::kComparison), "function is not a comparison");
+  if (!HasProperty(function, FunctionProperty::kPropagatesNull)) {
     const Condition not_distinct = TestNotDistinct(*this, left, right);
-    return MakeBooleanValue(builder_, function == "is_distinct_from" ? Negate(not_distinct) : not_distinct);
+    return MakeBooleanValue(builder_,
+                            function == Function::kIsDistinctFrom ? Negate(not_distinct) : not_distinct);
   }
   Condition holds;
-  if (function == "=" || function == "<>") {
+  if (function == Function::kEqual || function == Function::kNotEqual) {
     holds = TestEqualValues(left, right);
   } else {
-    holds = function == "<" || function == ">=" ? TestLessValues(left, right) : TestLessValues(right, left);
+    holds = function == Function::kLess || function == Function::kGreaterEqual ? TestLessValues(left, right)
+                                                                               : TestLessValues(right, left);
   }
-  const bool is_negated = function.size() == 2;
+  const bool is_negated = function == Function::kNotEqual || function == Function::kLessEqual ||
+                          function == Function::kGreaterEqual;
   return Restrict(MakeBooleanValue(builder_, is_negated ? Negate(holds) : holds),
                   Conjoin(left.not_null, right.not_null));
 }

@@ -15,12 +15,13 @@ const SqlType kDateType = ParseType("DATE");
 const SqlType kTimestampType = ParseType("TIMESTAMP");
 
 ExpressionPtr AddDays(const ExpressionPtr& moment, const Formula& day_count) {
-  return MakeFunction(
-      "+", {MakeCast(moment, kDateType), MakeCast(day_count.expression, ParseType("INTEGER"))}, kDateType);
+  return MakeFunction(Function::kAdd,
+                      {MakeCast(moment, kDateType), MakeCast(day_count.expression, ParseType("INTEGER"))},
+                      kDateType);
 }
 
 Formula GetMicroseconds(const ExpressionPtr& moment) {
-  return ExtractField("epoch_us", MakeCast(moment, kTimestampType));
+  return ExtractField(Function::kEpochUs, MakeCast(moment, kTimestampType));
 }
 
 Formula GetTimeOfDay(const ExpressionPtr& moment) {
@@ -29,12 +30,13 @@ Formula GetTimeOfDay(const ExpressionPtr& moment) {
 
 // NULL for an infinite `moment`, as the fields are.
 ExpressionPtr AddMicroseconds(const ExpressionPtr& moment, const Formula& offset) {
-  return MakeFunction("make_timestamp", {(GetMicroseconds(moment) + offset).expression}, kTimestampType);
+  return MakeFunction(Function::kMakeTimestamp, {(GetMicroseconds(moment) + offset).expression},
+                      kTimestampType);
 }
 
 // `result`, or `moment` if that is infinite.
 ExpressionPtr KeepInfinity(const ExpressionPtr& moment, const ExpressionPtr& result) {
-  return MakeCase({MakePredicate("is_null", {GetMicroseconds(moment).expression}),
+  return MakeCase({MakePredicate(Function::kIsNull, {GetMicroseconds(moment).expression}),
                    MakeCast(moment, result->type), result});
 }
 
@@ -49,14 +51,15 @@ ExpressionPtr GetFirstOfMonth(const Formula& months) {
 }
 
 Formula CountMonths(const ExpressionPtr& moment) {
-  return ExtractField("year", moment) * 12 + ExtractField("month", moment) - 1;
+  return ExtractField(Function::kYear, moment) * 12 + ExtractField(Function::kMonth, moment) - 1;
 }
 
 ExpressionPtr GetLastOfMonth(const Formula& months) { return AddDays(GetFirstOfMonth(months + 1), -1); }
 
 // The day of `moment`, or the last day of the month `months` if that is earlier.
 Formula ClampDay(const ExpressionPtr& moment, const Formula& months) {
-  return ApplyOperator("least", ExtractField("day", moment), ExtractField("day", GetLastOfMonth(months)));
+  return ApplyOperator(Function::kLeast, ExtractField(Function::kDay, moment),
+                       ExtractField(Function::kDay, GetLastOfMonth(months)));
 }
 
 ExpressionPtr AddVariableMonths(const ExpressionPtr& moment, const Formula& month_count) {
@@ -69,12 +72,13 @@ ExpressionPtr AddVariableMonths(const ExpressionPtr& moment, const Formula& mont
 // earlier.
 Formula CountCompleteMonths(const ExpressionPtr& start, const ExpressionPtr& end, bool clamps_day) {
   const auto count_forward = [&](const ExpressionPtr& first, const ExpressionPtr& last) {
-    const Formula first_day = clamps_day ? ClampDay(first, CountMonths(last)) : ExtractField("day", first);
-    const Formula excess = (ExtractField("day", last) - first_day) * kMicrosecondsPerDay +
+    const Formula first_day =
+        clamps_day ? ClampDay(first, CountMonths(last)) : ExtractField(Function::kDay, first);
+    const Formula excess = (ExtractField(Function::kDay, last) - first_day) * kMicrosecondsPerDay +
                            GetTimeOfDay(last) - GetTimeOfDay(first);
-    return CountMonths(last) - CountMonths(first) - CompareFormulas("<", excess, 0);
+    return CountMonths(last) - CountMonths(first) - CompareFormulas(Function::kLess, excess, 0);
   };
-  return MakeCase({MakePredicate("<=", {start, end}), count_forward(start, end).expression,
+  return MakeCase({MakePredicate(Function::kLessEqual, {start, end}), count_forward(start, end).expression,
                    (0 - count_forward(end, start)).expression});
 }
 
@@ -86,48 +90,49 @@ std::optional<int64_t> FindMonthCount(const std::string& unit) {
 
 ExpressionPtr MakeDate(const Formula& year, const Formula& month, const Formula& day) {
   const ExpressionPtr date = AddDays(GetFirstOfMonth(year * 12 + month - 1), day - 1);
-  const ExpressionPtr is_invalid =
-      MakePredicate("or", {CompareFormulas("<>", ExtractField("month", date), month),
-                           CompareFormulas("<>", ExtractField("day", date), day)});
+  const ExpressionPtr is_invalid = MakePredicate(
+      Function::kOr, {CompareFormulas(Function::kNotEqual, ExtractField(Function::kMonth, date), month),
+                      CompareFormulas(Function::kNotEqual, ExtractField(Function::kDay, date), day)});
   return MakeErrorGuard(is_invalid, date);
 }
 
 ExpressionPtr ExpandField(const std::string& field, const ExpressionPtr& moment) {
   // An ISO week belongs to the year of its Thursday.
-  const ExpressionPtr thursday = AddDays(moment, 4 - ExtractField("isodow", moment));
-  const Formula week = (ExtractField("dayofyear", thursday) + 6) / 7;
-  const Formula iso_year = ExtractField("year", thursday);
+  const ExpressionPtr thursday = AddDays(moment, 4 - ExtractField(Function::kIsoDayOfWeek, moment));
+  const Formula week = (ExtractField(Function::kDayOfYear, thursday) + 6) / 7;
+  const Formula iso_year = ExtractField(Function::kYear, thursday);
   if (field == "week") return week.expression;
   if (field == "isoyear") return iso_year.expression;
   if (field == "yearweek")
-    return (iso_year * 100 +
-            MakeCase({CompareFormulas(">", iso_year, 0), week.expression, (0 - week).expression}))
+    return (iso_year * 100 + MakeCase({CompareFormulas(Function::kGreater, iso_year, 0), week.expression,
+                                       (0 - week).expression}))
         .expression;
-  if (field == "decade") return (ExtractField("year", moment) / 10).expression;
+  if (field == "decade") return (ExtractField(Function::kYear, moment) / 10).expression;
   if (field == "last_day") return GetLastOfMonth(CountMonths(moment));
   if (field == "epoch_m") return (GetMicroseconds(moment) / 1000).expression;
   if (field != "epoch") return nullptr;
   return MakeFunction(
-      "/", {MakeCast(GetMicroseconds(moment).expression, kDoubleType), MakeConstant(1e6, kDoubleType)},
+      Function::kDivide,
+      {MakeCast(GetMicroseconds(moment).expression, kDoubleType), MakeConstant(1e6, kDoubleType)},
       kDoubleType);
 }
 
 // The normalized name of the part that `call` extracts from its last argument, or that its first argument
 // names.
 std::string GetPartName(const ExpressionPtr& call) {
-  if (call->arguments.size() == 1) return NormalizePart(call->function);
+  if (call->arguments.size() == 1) return NormalizePart(GetFunctionName(call->function));
   const auto* name = std::get_if<std::string>(&call->arguments.front()->value);
   return name != nullptr ? NormalizePart(*name) : "";
 }
 
 bool IsTimestampDifference(const ExpressionPtr& interval) {
-  return IsCallOf(interval, {"-"}) && interval->arguments.front()->type == kTimestampType &&
+  return IsCallOf(interval, {Function::kSubtract}) && interval->arguments.front()->type == kTimestampType &&
          interval->type.name == "INTERVAL";
 }
 
 // The length of `interval` in microseconds, with 30 days per month, by which DuckDB compares intervals.
 std::optional<Formula> FindLength(const ExpressionPtr& interval) {
-  if (IsCallOf(interval, {"normalized_interval"})) return FindLength(interval->arguments.front());
+  if (IsCallOf(interval, {Function::kNormalizedInterval})) return FindLength(interval->arguments.front());
   if (const auto* text = std::get_if<std::string>(&interval->value)) {
     const Interval parsed = ParseInterval(*text);
     const BigInt length = parsed.months * 30 * kMicrosecondsPerDay + parsed.microseconds;
@@ -136,9 +141,9 @@ std::optional<Formula> FindLength(const ExpressionPtr& interval) {
   if (!IsTimestampDifference(interval)) return std::nullopt;
   const std::vector<ExpressionPtr>& operands = interval->arguments;
   const Formula length = GetMicroseconds(operands[0]) - GetMicroseconds(operands[1]);
-  const ExpressionPtr is_infinite = MakeConjunction({MakePredicate("is_null", {length.expression}),
-                                                     MakePredicate("is_not_null", {operands[0]}),
-                                                     MakePredicate("is_not_null", {operands[1]})});
+  const ExpressionPtr is_infinite = MakeConjunction({MakePredicate(Function::kIsNull, {length.expression}),
+                                                     MakePredicate(Function::kIsNotNull, {operands[0]}),
+                                                     MakePredicate(Function::kIsNotNull, {operands[1]})});
   return MakeErrorGuard(is_infinite, length.expression);
 }
 
@@ -150,20 +155,23 @@ ExpressionPtr ExpandPartOfDifference(const std::string& part, const Formula& len
   if (part == "hour" || part == "minute" || part == "second")
     return (rest / *FindUnitLength(part) % 60).expression;
   if (part != "epoch") return nullptr;
-  const ExpressionPtr seconds = MakeFunction(
-      "/", {MakeCast(rest.expression, kDoubleType), MakeConstant(1e6, kDoubleType)}, kDoubleType);
-  return MakeFunction("+", {MakeCast((days * 86'400).expression, kDoubleType), seconds}, kDoubleType);
+  const ExpressionPtr seconds =
+      MakeFunction(Function::kDivide,
+                   {MakeCast(rest.expression, kDoubleType), MakeConstant(1e6, kDoubleType)}, kDoubleType);
+  return MakeFunction(Function::kAdd, {MakeCast((days * 86'400).expression, kDoubleType), seconds},
+                      kDoubleType);
 }
 
 ExpressionPtr ExpandIntervalAddition(const ExpressionPtr& moment, int sign, const ExpressionPtr& interval) {
-  if (!interval->function.starts_with("to_") || !IsExactType(interval->arguments.front()->type))
+  if (!IsCallWith(interval, FunctionProperty::kMakesInterval) ||
+      !IsExactType(interval->arguments.front()->type))
     return nullptr;
-  const std::string unit = NormalizePart(interval->function.substr(3));
+  const std::string unit = NormalizePart(GetFunctionName(interval->function).substr(3));
   const Formula count = Formula(interval->arguments.front()) * sign;
   ExpressionPtr sum;
   if (const auto month_count = FindMonthCount(unit)) sum = AddVariableMonths(moment, count * *month_count);
   if (const auto length = FindUnitLength(unit)) sum = AddMicroseconds(moment, count * *length);
-  return sum ? MakeCase({MakePredicate("is_null", {count.expression}), MakeConstant({}, sum->type),
+  return sum ? MakeCase({MakePredicate(Function::kIsNull, {count.expression}), MakeConstant({}, sum->type),
                          KeepInfinity(moment, sum)})
              : nullptr;
 }
@@ -172,22 +180,22 @@ ExpressionPtr ExpandIntervalAddition(const ExpressionPtr& moment, int sign, cons
 
 ExpressionPtr ExpandDateFunction(const ExpressionPtr& call) {
   const std::vector<ExpressionPtr>& arguments = call->arguments;
-  if (IsCallOf(call, {"make_date"}) && arguments.size() == 3)
+  if (IsCallOf(call, {Function::kMakeDate}) && arguments.size() == 3)
     return MakeDate(arguments[0], arguments[1], arguments[2]);
   if (call->kind != ExpressionKind::kFunction || arguments.empty() || !IsTemporal(arguments.back()->type))
     return nullptr;
   const std::string part = GetPartName(call);
-  if (arguments.size() == 1 || IsCallOf(call, {"date_part"})) {
+  if (arguments.size() == 1 || IsCallOf(call, {Function::kDatePart})) {
     const ExpressionPtr field = ExpandField(part, arguments.back());
     return field ? MakeCast(field, call->type) : nullptr;
   }
-  if (IsCallOf(call, {"date_diff"}) && part == "week") {
+  if (IsCallOf(call, {Function::kDateDiff}) && part == "week") {
     const auto count_days = [&](size_t index) {
       return GetMicroseconds(MakeCast(arguments[index], kDateType)) / kMicrosecondsPerDay;
     };
     return ((count_days(2) - count_days(1)) / 7).expression;
   }
-  if (!IsCallOf(call, {"date_sub"})) return nullptr;
+  if (!IsCallOf(call, {Function::kDateSub})) return nullptr;
   if (const auto month_count = FindMonthCount(part))
     return (CountCompleteMonths(arguments[1], arguments[2], /*clamps_day=*/true) / *month_count).expression;
   const auto length = FindUnitLength(part);
@@ -200,10 +208,11 @@ ExpressionPtr ExpandIntervalFunction(const ExpressionPtr& call) {
   const ExpressionPtr& first = call->arguments.front();
   const ExpressionPtr& interval = call->arguments.back();
   if (interval->type.name != "INTERVAL" || call->type.kind == TypeKind::kOther) return nullptr;
-  if (IsCallOf(call, {"+", "-"}))
-    return IsTemporal(first->type) ? ExpandIntervalAddition(first, call->function == "+" ? 1 : -1, interval)
-                                   : nullptr;
-  if (IsCallOf(interval, {"age"})) {
+  if (IsCallOf(call, {Function::kAdd, Function::kSubtract}))
+    return IsTemporal(first->type)
+               ? ExpandIntervalAddition(first, call->function == Function::kAdd ? 1 : -1, interval)
+               : nullptr;
+  if (IsCallOf(interval, {Function::kAge})) {
     const std::string part = GetPartName(call);
     const Formula months =
         CountCompleteMonths(interval->arguments.at(1), interval->arguments[0], /*clamps_day=*/false);
@@ -211,7 +220,8 @@ ExpressionPtr ExpandIntervalFunction(const ExpressionPtr& call) {
   }
   const std::optional<Formula> length = FindLength(interval);
   if (!length) return nullptr;
-  if (IsCallOf(call, {"is_null", "is_not_null"})) return ReplaceArguments(call, {length->expression});
+  if (IsCallOf(call, {Function::kIsNull, Function::kIsNotNull}))
+    return ReplaceArguments(call, {length->expression});
   if (IsComparison(call)) {
     const std::optional<Formula> other = FindLength(first);
     return other ? ReplaceArguments(call, {other->expression, length->expression}) : nullptr;

@@ -163,7 +163,7 @@ const std::string* GetConstantText(const SecretValue& value) {
 
 std::optional<SecretValue> AddToMoment(const RowOperations& rows, const Expression& call,
                                        const SecretValue& moment, const SecretValue& other) {
-  const BigInt sign = call.function == "+" ? 1 : -1;
+  const BigInt sign = call.function == Function::kAdd ? 1 : -1;
   if (other.type.kind == TypeKind::kDate) {
     return CombineLinear(rows, {{1, moment}, {-1, other}}, call.type);
   }
@@ -180,15 +180,15 @@ std::optional<SecretValue> AddToMoment(const RowOperations& rows, const Expressi
 std::optional<SecretValue> ApplyPartFunction(const RowOperations& rows, const Expression& call,
                                              const std::string& part,
                                              const std::vector<SecretValue>& arguments) {
-  const std::string& function = call.function;
+  const Function function = call.function;
   const Moment moment(rows, arguments[1]);
-  if (function == "date_part") {
+  if (function == Function::kDatePart) {
     return moment.ExtractPart(part);
   }
-  if (function == "date_trunc") {
+  if (function == Function::kDateTrunc) {
     return moment.Truncate(part, call.type);
   }
-  if (function == "date_diff") {
+  if (function == Function::kDateDiff) {
     if (const auto start = moment.CountBoundaries(part)) {
       return CombineLinear(rows, {{1, *Moment(rows, arguments[2]).CountBoundaries(part)}, {-1, *start}},
                            call.type);
@@ -201,7 +201,7 @@ std::optional<SecretValue> ApplyPartFunction(const RowOperations& rows, const Ex
 
 std::optional<SecretValue> ApplyDateFunction(const RowOperations& rows, const Expression& call,
                                              const std::vector<SecretValue>& arguments) {
-  if (call.function == "make_timestamp" && arguments.size() == 1) {
+  if (call.function == Function::kMakeTimestamp && arguments.size() == 1) {
     return arguments[0];
   }
   const auto moment = std::ranges::find_if(arguments, IsTemporal, &SecretValue::type);
@@ -212,9 +212,9 @@ std::optional<SecretValue> ApplyDateFunction(const RowOperations& rows, const Ex
     return IsTemporal(call.type) ? std::optional(Moment(rows, *moment).CastTo(call.type)) : std::nullopt;
   }
   if (arguments.size() == 1) {
-    return Moment(rows, *moment).ExtractPart(NormalizePart(call.function));
+    return Moment(rows, *moment).ExtractPart(NormalizePart(GetFunctionName(call.function)));
   }
-  if (call.function == "+" || call.function == "-") {
+  if (call.function == Function::kAdd || call.function == Function::kSubtract) {
     return AddToMoment(rows, call, *moment, arguments[moment == arguments.begin() ? 1 : 0]);
   }
   const std::string* part = GetConstantText(arguments[0]);

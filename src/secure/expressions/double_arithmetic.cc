@@ -114,9 +114,9 @@ DoubleTerm AverageExactSum(const RowOperations& rows, const SecretValue& sum, co
   const SplitFloat divisor = RoundInteger(rows, scaled_count, precision);
   const SignificandQuotient division =
       DivideSignificands(rows, dividend.significand, divisor.significand, precision);
-  const DoubleBounds bounds =
-      ComputeDoubleBounds("/", {GetCastBounds(sum.bounds.range, 0),
-                                GetCastBounds({unit, std::max(unit, scaled_count.bounds.range.maximum)}, 0)});
+  const DoubleBounds bounds = ComputeDoubleBounds(
+      Function::kDivide, {GetCastBounds(sum.bounds.range, 0),
+                          GetCastBounds({unit, std::max(unit, scaled_count.bounds.range.maximum)}, 0)});
   return RoundToDouble(rows,
                        {DivideHeaders(rows, dividend, divisor, division.is_doubled), bounds.min_exponent - 1,
                         bounds.max_exponent, division.quotient, static_cast<int>(precision) - 1},
@@ -182,7 +182,7 @@ DoubleTerm RoundToDouble(const RowOperations& rows, const UnroundedFloat& number
 
 DoubleTerm MultiplyDoubleTerms(const RowOperations& rows, const DoubleTerm& left, const DoubleTerm& right) {
   if (left.constant && !right.constant) return MultiplyDoubleTerms(rows, right, left);
-  const DoubleBounds bounds = ComputeDoubleBounds("*", {left.bounds, right.bounds});
+  const DoubleBounds bounds = ComputeDoubleBounds(Function::kMultiply, {left.bounds, right.bounds});
   SecretValue factor = right.split.significand;
   int fraction_width = 2 * (kDoublePrecision - 1);
   if (right.constant) {
@@ -228,7 +228,7 @@ DoubleTerm DivideDoubleTerms(const RowOperations& rows, const DoubleTerm& divide
     reciprocal.not_null = not_null;
     return MultiplyDoubleTerms(rows, dividend, reciprocal);
   }
-  const DoubleBounds bounds = ComputeDoubleBounds("/", {dividend.bounds, divisor.bounds});
+  const DoubleBounds bounds = ComputeDoubleBounds(Function::kDivide, {dividend.bounds, divisor.bounds});
   const SignificandQuotient division =
       DivideSignificands(rows, dividend.split.significand, divisor.split.significand, kDoublePrecision);
   const CircuitOperand header = DivideHeaders(rows, dividend.split, divisor.split, division.is_doubled);
@@ -241,11 +241,12 @@ DoubleTerm DivideDoubleTerms(const RowOperations& rows, const DoubleTerm& divide
   // A subnormal result is rounded again. Two more bits record on which side of the first result the quotient
   // lies.
   const SecretValue zero = MakeInteger(0);
-  const SecretValue significand = CombineLinear(rows,
-                                                {{4, division.quotient},
-                                                 {1, rows.Compare(">", division.remainder, zero)},
-                                                 {-1, rows.Compare("<", division.remainder, zero)}},
-                                                kHugeintType);
+  const SecretValue significand =
+      CombineLinear(rows,
+                    {{4, division.quotient},
+                     {1, rows.Compare(Function::kGreater, division.remainder, zero)},
+                     {-1, rows.Compare(Function::kLess, division.remainder, zero)}},
+                    kHugeintType);
   return RoundToDouble(rows, {header, min_exponent, max_exponent, significand, kDoublePrecision + 1}, bounds,
                        not_null);
 }
@@ -256,7 +257,8 @@ SecretValue TestQuotientAtLeast(const RowOperations& rows, const DoubleTerm& div
                                 const DoubleTerm& divisor, double threshold) {
   const double inner = threshold > 0 ? std::nextafter(threshold, 0.0) : -threshold;
   if (!std::isnormal(inner)) {
-    return rows.Compare(">=", PackDoubleTerm(rows, DivideDoubleTerms(rows, dividend, divisor)),
+    return rows.Compare(Function::kGreaterEqual,
+                        PackDoubleTerm(rows, DivideDoubleTerms(rows, dividend, divisor)),
                         MakeConstantValue(threshold, kDoubleType));
   }
   const BigInt midpoint = 2 * MakeConstantTerm(inner).split.significand.bounds.range.minimum + 1;
@@ -318,7 +320,7 @@ DoubleTerm RoundToDigits(const RowOperations& rows, const DoubleTerm& term, int 
       [&](CircuitBuilder& builder, const auto& values) {
         return RoundFloatToIntegral(builder, values[0], rounding);
       },
-      ComputeDoubleBounds("round", {scaled.bounds}));
+      ComputeDoubleBounds(Function::kRound, {scaled.bounds}));
   DoubleTerm result = (digit_count < 0 ? MultiplyDoubleTerms : DivideDoubleTerms)(rows, rounded, factor);
   const DoubleTerm fallback =
       digit_count < 0 && rounding != Rounding::kTowardZero ? MakeConstantTerm(0) : term;

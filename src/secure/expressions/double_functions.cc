@@ -93,33 +93,34 @@ TermOperation MakeScaling(double factor) {
   };
 }
 
-// By name and argument count.
+// By function and argument count.
 std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
-  static const std::map<std::pair<std::string, size_t>, DoubleFunction> kFunctions = {
-      {{"+", 1}, {[](CircuitBuilder&, const Floats& values) { return values[0]; }}},
-      {{"-", 1}, {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
-      {{"abs", 1}, {ClearSign}},
+  static const std::map<std::pair<Function, size_t>, DoubleFunction> kFunctions = {
+      {{Function::kAdd, 1}, {[](CircuitBuilder&, const Floats& values) { return values[0]; }}},
+      {{Function::kSubtract, 1},
+       {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
+      {{Function::kAbs, 1}, {ClearSign}},
 
-      {{"sqrt", 1}, {AdaptUnary(ComputeSquareRoot), TestInvalidRoot}},
-      {{"cbrt", 1}, {AdaptUnary(ComputeCubeRoot)}},
-      {{"degrees", 1}, {MakeScaling(180 / std::numbers::pi)}},
-      {{"radians", 1}, {MakeScaling(std::numbers::pi / 180)}},
-      {{"sin", 1}, {AdaptUnary(ComputeSine), TestInfinite}},
-      {{"cos", 1}, {AdaptUnary(ComputeCosine), TestInfinite}},
-      {{"tan", 1}, {AdaptUnary(ComputeTangent), TestInfinite}},
-      {{"exp", 1}, {AdaptUnary(ComputeExponential)}},
-      {{"ln", 1}, {MakeLogarithm({}), TestInvalidLogarithm}},
-      {{"log", 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
-      {{"log10", 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
-      {{"log2", 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
-      {{"+", 2}, {AdaptBinary(AddFloats)}},
-      {{"-", 2}, {AdaptBinary(SubtractFloats)}},
-      {{"*", 2}, {AdaptBinary(MultiplyDoubleTerms)}},
-      {{"/", 2}, {AdaptBinary(DivideDoubleTerms)}},
-      {{"//", 2}, {AdaptBinary(DivideDoubleTerms)}},
-      {{"%", 2}, {AdaptBinary(ComputeFloatRemainder)}},
-      {{"log", 2}, {AdaptBinary(DivideLogarithms), TestInvalidLogarithm}},
-      {{"pow", 2}, {AdaptBinary(ComputePower)}},
+      {{Function::kSqrt, 1}, {AdaptUnary(ComputeSquareRoot), TestInvalidRoot}},
+      {{Function::kCbrt, 1}, {AdaptUnary(ComputeCubeRoot)}},
+      {{Function::kDegrees, 1}, {MakeScaling(180 / std::numbers::pi)}},
+      {{Function::kRadians, 1}, {MakeScaling(std::numbers::pi / 180)}},
+      {{Function::kSin, 1}, {AdaptUnary(ComputeSine), TestInfinite}},
+      {{Function::kCos, 1}, {AdaptUnary(ComputeCosine), TestInfinite}},
+      {{Function::kTan, 1}, {AdaptUnary(ComputeTangent), TestInfinite}},
+      {{Function::kExp, 1}, {AdaptUnary(ComputeExponential)}},
+      {{Function::kLn, 1}, {MakeLogarithm({}), TestInvalidLogarithm}},
+      {{Function::kLog, 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
+      {{Function::kLog10, 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
+      {{Function::kLog2, 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
+      {{Function::kAdd, 2}, {AdaptBinary(AddFloats)}},
+      {{Function::kSubtract, 2}, {AdaptBinary(SubtractFloats)}},
+      {{Function::kMultiply, 2}, {AdaptBinary(MultiplyDoubleTerms)}},
+      {{Function::kDivide, 2}, {AdaptBinary(DivideDoubleTerms)}},
+      {{Function::kIntegerDivide, 2}, {AdaptBinary(DivideDoubleTerms)}},
+      {{Function::kModulo, 2}, {AdaptBinary(ComputeFloatRemainder)}},
+      {{Function::kLog, 2}, {AdaptBinary(DivideLogarithms), TestInvalidLogarithm}},
+      {{Function::kPow, 2}, {AdaptBinary(ComputePower)}},
 
   };
   if (const auto rounding = FindRounding(call.function); rounding && call.arguments.size() == 1) {
@@ -139,49 +140,52 @@ Condition TestTerms(const RowOperations& rows, const std::vector<DoubleTerm>& te
       })}};
 }
 
-// `name` is "+" or "-". Both terms have a word.
-DoubleTerm AddPackedTerms(const RowOperations& rows, const std::string& name, const DoubleTerm& left,
+// `function` is kAdd or kSubtract. Both terms have a word.
+DoubleTerm AddPackedTerms(const RowOperations& rows, Function function, const DoubleTerm& left,
                           const DoubleTerm& right) {
   const ValueId word = ApplyCircuit(
-      rows, "double words " + name, {{left.word}, {right.word}},
+      rows, "double words " + GetFunctionName(function), {{left.word}, {right.word}},
       [&](CircuitBuilder& builder, auto words) {
         Word addend = words[1];
-        if (name == "-") addend.back() = CircuitBuilder::Not(addend.back());
+        if (function == Function::kSubtract) addend.back() = CircuitBuilder::Not(addend.back());
         return AddDoubleWords(builder, words[0], addend);
       },
       CircuitForm::kCarrySkip);
-  return UnpackDoubleTerm(rows, {.type = kDoubleType,
-                                 .bounds = {.real = ComputeDoubleBounds(name, {left.bounds, right.bounds})},
-                                 .bits = word,
-                                 .not_null = Conjoin(left.not_null, right.not_null)});
+  return UnpackDoubleTerm(rows,
+                          {.type = kDoubleType,
+                           .bounds = {.real = ComputeDoubleBounds(function, {left.bounds, right.bounds})},
+                           .bits = word,
+                           .not_null = Conjoin(left.not_null, right.not_null)});
 }
 
-DoubleTerm ApplyOperation(const RowOperations& rows, const std::string& name, const DoubleFunction& function,
+DoubleTerm ApplyOperation(const RowOperations& rows, Function function, const DoubleFunction& implementation,
                           const std::vector<DoubleTerm>& arguments) {
-  if (const auto* operation = std::get_if<TermOperation>(&function.operation))
+  if (const auto* operation = std::get_if<TermOperation>(&implementation.operation))
     return (*operation)(rows, arguments);
   std::vector<DoubleBounds> bounds;
   bounds.reserve(arguments.size());
   for (const DoubleTerm& argument : arguments) bounds.push_back(argument.bounds);
   const auto is_wide_word = [](const DoubleTerm& term) { return term.word && term.bounds.MayBeSubnormal(); };
-  if ((name == "+" || name == "-") && arguments.size() == 2 && std::ranges::all_of(arguments, is_wide_word))
-    return AddPackedTerms(rows, name, arguments[0], arguments[1]);
+  if ((function == Function::kAdd || function == Function::kSubtract) && arguments.size() == 2 &&
+      std::ranges::all_of(arguments, is_wide_word))
+    return AddPackedTerms(rows, function, arguments[0], arguments[1]);
   // The other functions have long chains of adders.
-  const bool is_short = name == "+" || name == "-" || FindRounding(name);
-  return CombineDoubleTerms(rows, name, arguments, std::get<FloatOperation>(function.operation),
-                            ComputeDoubleBounds(name, bounds),
-                            is_short ? CircuitForm::kCarrySkip : CircuitForm::kBlocked);
+  const bool is_short =
+      function == Function::kAdd || function == Function::kSubtract || FindRounding(function);
+  return CombineDoubleTerms(
+      rows, GetFunctionName(function), arguments, std::get<FloatOperation>(implementation.operation),
+      ComputeDoubleBounds(function, bounds), is_short ? CircuitForm::kCarrySkip : CircuitForm::kBlocked);
 }
 
 // The planes of sign(value), isnan(value), isinf(value) or isfinite(value).
-Word ClassifyFloat(CircuitBuilder& builder, const std::string& function, const Float& value) {
-  if (function == "sign") {
+Word ClassifyFloat(CircuitBuilder& builder, Function function, const Float& value) {
+  if (function == Function::kSign) {
     return {CircuitBuilder::Not(builder.Xor(value.is_zero, value.is_nan)), TestNegative(builder, value)};
   }
-  if (function == "isfinite") {
+  if (function == Function::kIsFinite) {
     return {CircuitBuilder::Not(TestNonfinite(builder, value))};
   }
-  return {function == "isnan" ? value.is_nan : value.is_infinite};
+  return {function == Function::kIsNan ? value.is_nan : value.is_infinite};
 }
 
 }  // namespace
@@ -199,10 +203,11 @@ FallibleTerm ApplyDoubleFunction(const RowOperations& rows, const Expression& ca
   const DoubleFunction function = *FindDoubleFunction(call);
   FallibleTerm result{ApplyOperation(rows, call.function, function, arguments)};
   if (function.test_error != nullptr) {
-    result.fails = Conjoin(result.term.not_null,
-                           TestTerms(rows, arguments, "error in " + call.function, function.test_error));
+    result.fails = Conjoin(
+        result.term.not_null,
+        TestTerms(rows, arguments, "error in " + GetFunctionName(call.function), function.test_error));
   }
-  if (call.function == "//") {
+  if (call.function == Function::kIntegerDivide) {
     const auto test_nonzero = [](CircuitBuilder&, const Floats& values) {
       return CircuitBuilder::Not(values[0].is_zero);
     };
@@ -217,7 +222,7 @@ std::optional<SecretValue> ApplyMixedDoubleFunction(const RowOperations& rows, c
   if (arguments.empty() || arguments[0].type.kind != TypeKind::kDouble) {
     return std::nullopt;
   }
-  const std::string& function = call.function;
+  const Function function = call.function;
   const DoubleTerm term = MakeDoubleTerm(rows, arguments[0]);
   if (const auto rounding = FindRounding(function);
       rounding && arguments.size() == 2 && arguments[1].constant) {
@@ -225,15 +230,16 @@ std::optional<SecretValue> ApplyMixedDoubleFunction(const RowOperations& rows, c
     const DoubleTerm rounded = RoundToDigits(rows, term, digit_count, *rounding);
     return rows.Restrict(PackDoubleTerm(rows, rounded), arguments[1].not_null);
   }
-  if (function != "sign" && function != "isnan" && function != "isinf" && function != "isfinite") {
+  if (function != Function::kSign && function != Function::kIsNan && function != Function::kIsInf &&
+      function != Function::kIsFinite) {
     return std::nullopt;
   }
-  const ValueId bits =
-      InspectDoubleTerms(rows, function, {term}, [&](CircuitBuilder& builder, const Floats& values) {
-        return ClassifyFloat(builder, function, values[0]);
-      });
+  const ValueId bits = InspectDoubleTerms(rows, GetFunctionName(function), {term},
+                                          [&](CircuitBuilder& builder, const Floats& values) {
+                                            return ClassifyFloat(builder, function, values[0]);
+                                          });
   return SimplifyValue({.type = call.type,
-                        .bounds = {.range = {function == "sign" ? -1 : 0, 1}},
+                        .bounds = {.range = {function == Function::kSign ? -1 : 0, 1}},
                         .bits = bits,
                         .not_null = term.not_null});
 }

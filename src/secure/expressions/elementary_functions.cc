@@ -291,12 +291,13 @@ DoubleTerm ComputeSquareRoot(const RowOperations& rows, const DoubleTerm& value)
   const FixedValue excess =
       fixed.Narrow(fixed.Add(fixed.Multiply(midpoint, midpoint), radicand, -1), 2 - kStoredWidth);
   const SecretValue rounded = CombineLinear(
-      rows, {{1, lower.integer}, {1, rows.Compare("<", excess.integer, MakeInteger(0))}}, kHugeintType);
+      rows, {{1, lower.integer}, {1, rows.Compare(Function::kLess, excess.integer, MakeInteger(0))}},
+      kHugeintType);
   return MakeSplitTerm(
       rows,
       {{rows.SliceBits(planes, 0, kFloatHeaderWidth)},
        NarrowValue(rows, rounded, {GetPowerOfTwo(kStoredWidth), GetPowerOfTwo(kDoublePrecision)})},
-      ComputeDoubleBounds("sqrt", {value.bounds}), value.not_null);
+      ComputeDoubleBounds(Function::kSqrt, {value.bounds}), value.not_null);
 }
 
 DoubleTerm ComputeCubeRoot(const RowOperations& rows, const DoubleTerm& value) {
@@ -319,14 +320,14 @@ DoubleTerm ComputeLogarithm(const RowOperations& rows, const DoubleTerm& value, 
       [&](CircuitBuilder& builder, auto words) {
         return FinishLogarithm(builder, words[0], words[1], logarithm.fraction_width, kDoublePrecision);
       },
-      ComputeDoubleBounds("ln", {value.bounds}), value.not_null);
+      ComputeDoubleBounds(Function::kLn, {value.bounds}), value.not_null);
 }
 
 DoubleTerm ComputeExponential(const RowOperations& rows, const DoubleTerm& value) {
   return ComputePowerOfTwo(
       rows, value.split,
       MakeExtendedConstant(GetPowerOfTwo(size_t{2} * kConstantWidth) / GetScaledLogarithm(2)),
-      ComputeDoubleBounds("exp", {value.bounds}), value.not_null);
+      ComputeDoubleBounds(Function::kExp, {value.bounds}), value.not_null);
 }
 
 DoubleTerm ComputePower(const RowOperations& rows, const DoubleTerm& base, const DoubleTerm& exponent) {

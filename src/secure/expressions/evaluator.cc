@@ -27,24 +27,26 @@ bool IsCheap(const Expression& call) {
   const auto are_arguments = [&](bool (*predicate)(const SqlType&)) {
     return std::ranges::all_of(call.arguments, predicate, &Expression::type);
   };
-  const std::string& function = call.function;
+  const Function function = call.function;
   if (call.kind == ExpressionKind::kCast) {
     return IsExactNumber(call.type) && are_arguments(IsExactNumber) &&
            call.type.scale >= call.arguments[0]->type.scale;
   }
-  if (function == "+" || function == "-" || function == "*") {
+  if (function == Function::kAdd || function == Function::kSubtract || function == Function::kMultiply) {
     return are_arguments(IsExactNumber);
   }
-  static const std::set<std::string> kCheapFunctions = {
-      "and", "or", "not", "is_null", "is_not_null", "coalesce", "exact_add", "exact_multiply"};
-  return (IsComparison(function) || kCheapFunctions.contains(function)) &&
+  static const std::set<Function> kCheapFunctions = {
+      Function::kAnd,       Function::kOr,       Function::kNot,      Function::kIsNull,
+      Function::kIsNotNull, Function::kCoalesce, Function::kExactAdd, Function::kExactMultiply};
+  return (HasProperty(function, FunctionProperty::kComparison) || kCheapFunctions.contains(function)) &&
          are_arguments(
              [](const SqlType& type) { return IsExactType(type) || type.kind == TypeKind::kVarchar; });
 }
 
 bool HasLargeCircuit(const Expression& call) {
-  static const std::set<std::string> kCalendarFunctions = {
-      "year", "quarter", "month", "week", "day", "date_part", "date_trunc", "last_day", "strftime"};
+  static const std::set<Function> kCalendarFunctions = {
+      Function::kYear,     Function::kQuarter,   Function::kMonth,   Function::kWeek,    Function::kDay,
+      Function::kDatePart, Function::kDateTrunc, Function::kLastDay, Function::kStrftime};
   const auto is_large = [](const ExpressionPtr& argument) { return HasLargeCircuit(*argument); };
   const auto* text = call.type.name == "INTERVAL" ? std::get_if<std::string>(&call.value) : nullptr;
   return call.type == kDoubleType || kCalendarFunctions.contains(call.function) ||
@@ -61,7 +63,7 @@ std::string GetRemedy(const Expression& call) {
   if (call.type.name == "INTERVAL")
     return "use date_diff('second', start, end) or another unit, which gives an integer";
   const bool reads_double = std::ranges::count(call.arguments, kDoubleType, &Expression::type) > 0;
-  if (reads_double && (call.type == kVarcharType || call.function == "quantile_list"))
+  if (reads_double && (call.type == kVarcharType || call.function == Function::kQuantileList))
     return "write round(x, 2)::VARCHAR for a DOUBLE x, or output each number as a column of its own";
   return "apply it to one owner's columns before they are joined or aggregated across owners, or declare "
          "`domains` for its columns in the federation file";
@@ -72,9 +74,10 @@ std::string GetRemedy(const Expression& call) {
   for (const ExpressionPtr& argument : call.arguments) {
     types += (types.empty() ? "" : ", ") + argument->type.name;
   }
-  const std::string description = call.kind == ExpressionKind::kCast
-                                      ? std::format("the cast from {} to {}", types, call.type.name)
-                                      : std::format("the function {}({})", call.function, types);
+  const std::string description =
+      call.kind == ExpressionKind::kCast
+          ? std::format("the cast from {} to {}", types, call.type.name)
+          : std::format("the function {}({})", GetFunctionName(call.function), types);
   throw UserError(description + " cannot be computed on secret shares; " + GetRemedy(call));
 }
 
@@ -105,12 +108,12 @@ class Evaluator {
     if (call.kind == ExpressionKind::kColumn) {
       return SimplifyValue(GetColumn(call.column));
     }
-    if (call.function == "error") {
+    if (call.function == Function::kError) {
       const bool exceeds_bound = call.arguments[0]->value == SqlValue(std::string(kBoundExceededMessage));
       RecordError({}, guard, exceeds_bound ? ErrorClass::kBoundExceeded : ErrorClass::kOutOfRange);
       return MakeConstantValue({}, call.type);
     }
-    if (call.function == "to_fixed_point") {
+    if (call.function == Function::kToFixedPoint) {
       return ConvertToFixedPointValue(rows_, Evaluate(call.arguments[0], guard), GetIntegerArgument(call, 1),
                                       GetIntegerArgument(call, 2), guard);
     }
@@ -127,10 +130,11 @@ class Evaluator {
         return Evaluate(expansion, guard);
       }
     }
-    if (call.kind == ExpressionKind::kCase || call.function == "coalesce") {
+    if (call.kind == ExpressionKind::kCase || call.function == Function::kCoalesce) {
       return EvaluateBranches(call, guard);
     }
-    if (call.function == ">=" && IsCallOf(call.arguments[0], {"/"}) && GetFiniteConstant(call.arguments[1])) {
+    if (call.function == Function::kGreaterEqual && IsCallOf(call.arguments[0], {Function::kDivide}) &&
+        GetFiniteConstant(call.arguments[1])) {
       const DoubleTerm dividend = EvaluateDoubleTerm(call.arguments[0]->arguments[0], guard);
       const DoubleTerm divisor = EvaluateDoubleTerm(call.arguments[0]->arguments[1], guard);
       return TestQuotientAtLeast(rows_, dividend, divisor, std::get<double>(call.arguments[1]->value));
@@ -142,8 +146,8 @@ class Evaluator {
         IsExactNumber(call.type)) {
       const FallibleValue cast =
           CastDoubleTerm(rows_, EvaluateDoubleTerm(call.arguments[0], guard), call.type);
-      return call.function == "try" ? rows_.Restrict(cast.value, rows_.Negate(cast.fails))
-                                    : RecordFailure(cast, guard);
+      return call.function == Function::kTry ? rows_.Restrict(cast.value, rows_.Negate(cast.fails))
+                                             : RecordFailure(cast, guard);
     }
     return ApplyFunction(call, EvaluateArguments(call, guard), guard);
   }
@@ -172,7 +176,7 @@ class Evaluator {
 
   // A lookup for the whole of `expression`, if its columns allow one and it has no cheaper form.
   std::optional<SecretValue> LookUpSubtree(const ExpressionPtr& expression, const Condition& guard) {
-    if (IsCheap(*expression) || ContainsCallOf(expression, "from_fixed_point")) {
+    if (IsCheap(*expression) || ContainsCallOf(expression, Function::kFromFixedPoint)) {
       return std::nullopt;
     }
     const ColumnSet columns = GetColumns(expression);
@@ -183,13 +187,13 @@ class Evaluator {
     const auto is_secret_column = [&](const ExpressionPtr& operand) {
       return IsColumn(operand) && !is_constant(operand->column);
     };
-    if (IsCallOf(expression, {"least", "greatest", "coalesce"}) &&
+    if (IsCallOf(expression, {Function::kLeast, Function::kGreatest, Function::kCoalesce}) &&
         std::ranges::all_of(expression->arguments, is_secret_column)) {
       return std::nullopt;
     }
     const bool is_selection =
         expression->kind == ExpressionKind::kCase ||
-        (expression->function == "in" && expression->arguments[0]->type.kind != TypeKind::kOther);
+        (expression->function == Function::kIn && expression->arguments[0]->type.kind != TypeKind::kOther);
     if (is_selection && (is_constant_subtree || std::ranges::any_of(columns, lacks_bits))) {
       return std::nullopt;
     }
@@ -236,9 +240,9 @@ class Evaluator {
     std::vector<SecretValue> arguments;
     for (const ExpressionPtr& argument : call.arguments) {
       arguments.push_back(Evaluate(argument, guard));
-      if (call.function == "and" || call.function == "or") {
-        const Condition decides =
-            call.function == "and" ? TestFalse(rows_, arguments.back()) : rows_.TestTrue(arguments.back());
+      if (call.function == Function::kAnd || call.function == Function::kOr) {
+        const Condition decides = call.function == Function::kAnd ? TestFalse(rows_, arguments.back())
+                                                                  : rows_.TestTrue(arguments.back());
         if (decides.IsTrue()) {
           return {arguments.back()};
         }
@@ -288,7 +292,8 @@ class Evaluator {
     if (call.kind == ExpressionKind::kCast) {
       return call.type.kind == TypeKind::kDouble && IsExactNumber(call.arguments[0]->type);
     }
-    return call.function == "average" || call.function == "from_fixed_point" || IsDoubleFunction(call);
+    return call.function == Function::kFinishAverage || call.function == Function::kFromFixedPoint ||
+           IsDoubleFunction(call);
   }
 
   // `expression` has type DOUBLE.
@@ -305,10 +310,10 @@ class Evaluator {
     if (call.kind == ExpressionKind::kCast) {
       return MakeDoubleTerm(rows_, Evaluate(call.arguments[0], guard));
     }
-    if (call.function == "from_fixed_point") {
+    if (call.function == Function::kFromFixedPoint) {
       return ConvertFixedPoint(rows_, Evaluate(call.arguments[0], guard), GetIntegerArgument(call, 1));
     }
-    if (call.function == "average") {
+    if (call.function == Function::kFinishAverage) {
       const std::vector<SecretValue> arguments = EvaluateArguments(call, guard);
       return MakeAverageTerm(rows_, arguments[0], arguments[1], arguments[2].type);
     }

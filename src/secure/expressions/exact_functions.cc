@@ -14,7 +14,7 @@ constexpr int kMaxDigitCount = 80;
 SecretValue CastNumber(const RowOperations& rows, const SecretValue& value, const SqlType& type,
                        bool is_try) {
   if (type.kind == TypeKind::kBoolean) {
-    return rows.Compare("<>", value, MakeInteger(0));
+    return rows.Compare(Function::kNotEqual, value, MakeInteger(0));
   }
   SecretValue result =
       RescaleValue(rows, value, type.scale - value.type.scale, Rounding::kHalfAwayFromZero, type);
@@ -70,13 +70,13 @@ std::optional<SecretValue> ApplyRounding(const RowOperations& rows, const Expres
 
 std::optional<SecretValue> ApplyUnary(const RowOperations& rows, const Expression& call,
                                       const SecretValue& value) {
-  if (call.function == "+" || call.function == "-") {
-    return CombineLinear(rows, {{call.function == "+" ? 1 : -1, value}}, call.type);
+  if (call.function == Function::kAdd || call.function == Function::kSubtract) {
+    return CombineLinear(rows, {{call.function == Function::kAdd ? 1 : -1, value}}, call.type);
   }
-  if (call.function == "abs") {
+  if (call.function == Function::kAbs) {
     return ComputeAbsolute(rows, value);
   }
-  if (call.function == "sign") {
+  if (call.function == Function::kSign) {
     return ComputeSign(rows, value, call.type);
   }
   return std::nullopt;
@@ -84,24 +84,25 @@ std::optional<SecretValue> ApplyUnary(const RowOperations& rows, const Expressio
 
 std::optional<SecretValue> ApplyBinary(const RowOperations& rows, const Expression& call,
                                        const SecretValue& left, const SecretValue& right) {
-  const std::string& function = call.function;
-  if (function == "*" || function == "exact_multiply") {
+  const Function function = call.function;
+  if (function == Function::kMultiply || function == Function::kExactMultiply) {
     return MultiplyValues(rows, left, right, call.type);
   }
-  if (function == "exact_add") {
+  if (function == Function::kExactAdd) {
     return CombineLinear(rows, {{1, left}, {1, right}}, call.type);
   }
   const auto align = [&](const SecretValue& value) {
     return RescaleValue(rows, value, call.type.scale - value.type.scale, Rounding::kHalfAwayFromZero,
                         call.type);
   };
-  if (function == "+" || function == "-") {
-    return CombineLinear(rows, {{1, align(left)}, {function == "+" ? 1 : -1, align(right)}}, call.type);
+  if (function == Function::kAdd || function == Function::kSubtract) {
+    return CombineLinear(rows, {{1, align(left)}, {function == Function::kAdd ? 1 : -1, align(right)}},
+                         call.type);
   }
-  if (function == "//") {
+  if (function == Function::kIntegerDivide) {
     return DivideValues(rows, left, right, call.type).quotient;
   }
-  if (function == "%" || function == "mod") {
+  if (function == Function::kModulo) {
     return DivideValues(rows, align(left), align(right), call.type).remainder;
   }
   return std::nullopt;
@@ -114,25 +115,25 @@ bool IsExactNumber(const SqlType& type) {
          type.kind == TypeKind::kDecimal;
 }
 
-std::optional<Rounding> FindRounding(const std::string& function) {
-  static const std::map<std::string, Rounding> kRoundings = {{"round", Rounding::kHalfAwayFromZero},
-                                                             {"trunc", Rounding::kTowardZero},
-                                                             {"floor", Rounding::kFloor},
-                                                             {"ceil", Rounding::kCeiling}};
+std::optional<Rounding> FindRounding(Function function) {
+  static const std::map<Function, Rounding> kRoundings = {{Function::kRound, Rounding::kHalfAwayFromZero},
+                                                          {Function::kTrunc, Rounding::kTowardZero},
+                                                          {Function::kFloor, Rounding::kFloor},
+                                                          {Function::kCeil, Rounding::kCeiling}};
   const auto found = kRoundings.find(function);
   return found == kRoundings.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::optional<SecretValue> ApplyExactFunction(const RowOperations& rows, const Expression& call,
                                               const std::vector<SecretValue>& arguments) {
-  const bool is_internal = call.function.starts_with("exact_");
+  const bool is_internal = call.function == Function::kExactAdd || call.function == Function::kExactMultiply;
   if (arguments.empty() ||
       (!is_internal &&
        (!IsExactNumber(call.type) || !std::ranges::all_of(arguments, IsExactNumber, &SecretValue::type)))) {
     return std::nullopt;
   }
   if (call.kind == ExpressionKind::kCast) {
-    return CastNumber(rows, arguments[0], call.type, call.function == "try");
+    return CastNumber(rows, arguments[0], call.type, call.function == Function::kTry);
   }
   if (auto rounded = ApplyRounding(rows, call, arguments)) {
     return rounded;

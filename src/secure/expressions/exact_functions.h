@@ -14,7 +14,7 @@ namespace tercet {
 bool IsExactNumber(const SqlType& type);
 
 // The rounding of round, trunc, floor or ceil; std::nullopt for any other `function`.
-std::optional<Rounding> FindRounding(const std::string& function);
+std::optional<Rounding> FindRounding(Function function);
 
 // The cast or function `call` on `arguments`, or std::nullopt if it is not one of this family.
 std::optional<SecretValue> ApplyExactFunction(const RowOperations& rows, const Expression& call,

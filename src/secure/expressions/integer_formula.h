@@ -13,33 +13,33 @@ struct IntegerFormula {
   ExpressionPtr expression;
 };
 
-inline IntegerFormula ApplyOperator(const char* function, const IntegerFormula& left,
+inline IntegerFormula ApplyOperator(Function function, const IntegerFormula& left,
                                     const IntegerFormula& right) {
   return MakeFunction(function, {left.expression, right.expression}, kBigintType);
 }
 inline IntegerFormula operator+(const IntegerFormula& left, const IntegerFormula& right) {
-  return ApplyOperator("+", left, right);
+  return ApplyOperator(Function::kAdd, left, right);
 }
 inline IntegerFormula operator-(const IntegerFormula& left, const IntegerFormula& right) {
-  return ApplyOperator("-", left, right);
+  return ApplyOperator(Function::kSubtract, left, right);
 }
 inline IntegerFormula operator*(const IntegerFormula& left, const IntegerFormula& right) {
-  return ApplyOperator("*", left, right);
+  return ApplyOperator(Function::kMultiply, left, right);
 }
 inline IntegerFormula operator/(const IntegerFormula& left, const IntegerFormula& right) {
-  return ApplyOperator("//", left, right);
+  return ApplyOperator(Function::kIntegerDivide, left, right);
 }
 inline IntegerFormula operator%(const IntegerFormula& left, const IntegerFormula& right) {
-  return ApplyOperator("%", left, right);
+  return ApplyOperator(Function::kModulo, left, right);
 }
 
-inline ExpressionPtr CompareFormulas(const char* comparison, const IntegerFormula& left,
+inline ExpressionPtr CompareFormulas(Function comparison, const IntegerFormula& left,
                                      const IntegerFormula& right) {
   return MakePredicate(comparison, {left.expression, right.expression});
 }
 
 // `function`, such as "year", of the DATE or TIMESTAMP `moment`.
-inline IntegerFormula ExtractField(const std::string& function, const ExpressionPtr& moment) {
+inline IntegerFormula ExtractField(Function function, const ExpressionPtr& moment) {
   return MakeFunction(function, {moment}, kBigintType);
 }
 

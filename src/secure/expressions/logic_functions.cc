@@ -26,7 +26,7 @@ SecretValue CombineBooleans(const RowOperations& rows, const std::vector<SecretV
 SecretValue TestMembership(const RowOperations& rows, const std::vector<SecretValue>& arguments) {
   std::vector<SecretValue> matches;
   for (size_t index = 1; index < arguments.size(); ++index) {
-    matches.push_back(rows.Compare("=", arguments[0], arguments[index]));
+    matches.push_back(rows.Compare(Function::kEqual, arguments[0], arguments[index]));
   }
   return CombineBooleans(rows, matches, false);
 }
@@ -67,32 +67,29 @@ Condition TestFalse(const RowOperations& rows, const SecretValue& value) {
 
 std::optional<SecretValue> ApplyLogicFunction(const RowOperations& rows, const Expression& call,
                                               const std::vector<SecretValue>& arguments) {
-  const std::string& function = call.function;
-  if (IsComparison(function)) {
+  const Function function = call.function;
+  if (HasProperty(function, FunctionProperty::kComparison)) {
     return rows.Compare(function, arguments[0], arguments[1]);
   }
-  if (function == "and" || function == "or") {
-    return CombineBooleans(rows, arguments, function == "and");
+  if (function == Function::kAnd || function == Function::kOr) {
+    return CombineBooleans(rows, arguments, function == Function::kAnd);
   }
-  if (function == "not") {
+  if (function == Function::kNot) {
     return rows.Restrict(MakeBooleanValue(rows.GetBuilder(), TestFalse(rows, arguments[0])),
                          arguments[0].not_null);
   }
-  if (function == "is_null" || function == "is_not_null") {
+  if (function == Function::kIsNull || function == Function::kIsNotNull) {
     const Condition& not_null = arguments[0].not_null;
-    return MakeBooleanValue(rows.GetBuilder(), function == "is_null" ? rows.Negate(not_null) : not_null);
+    return MakeBooleanValue(rows.GetBuilder(),
+                            function == Function::kIsNull ? rows.Negate(not_null) : not_null);
   }
-  if (function == "in") {
+  if (function == Function::kIn) {
     return TestMembership(rows, arguments);
   }
-  if (function == "nullif") {
-    return rows.Restrict(arguments[0],
-                         rows.Negate(rows.TestTrue(rows.Compare("=", arguments[0], arguments[1]))));
-  }
-  if (function == "greatest" || function == "least") {
+  if (function == Function::kGreatest || function == Function::kLeast) {
     SecretValue result = arguments[0];
     for (size_t index = 1; index < arguments.size(); ++index) {
-      result = SelectExtreme(rows, result, arguments[index], function == "greatest");
+      result = SelectExtreme(rows, result, arguments[index], function == Function::kGreatest);
     }
     return result;
   }

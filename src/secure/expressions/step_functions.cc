@@ -21,11 +21,12 @@ namespace {
 constexpr size_t kMaxStepCount = 256;
 
 bool IsLogarithm(const ExpressionPtr& call) {
-  return IsCallOf(call, {"ln", "log", "log10", "log2"}) && call->arguments.size() == 1;
+  return IsCallOf(call, {Function::kLn, Function::kLog, Function::kLog10, Function::kLog2}) &&
+         call->arguments.size() == 1;
 }
 
 bool IsClamp(const ExpressionPtr& call) {
-  return IsCallOf(call, {"least", "greatest"}) && call->arguments.size() == 2 &&
+  return IsCallOf(call, {Function::kLeast, Function::kGreatest}) && call->arguments.size() == 2 &&
          (GetFiniteConstant(call->arguments[0]) || GetFiniteConstant(call->arguments[1]));
 }
 
@@ -37,8 +38,8 @@ bool ReadsReal(const ExpressionPtr& expression) {
 ExpressionPtr FindOperand(const ExpressionPtr& call) {
   if (IsLogarithm(call)) return call->arguments[0];
   if (IsClamp(call)) return call->arguments[GetFiniteConstant(call->arguments[0]) ? 1 : 0];
-  const bool is_integer_cast =
-      call->kind == ExpressionKind::kCast && call->function.empty() && call->type.kind == TypeKind::kInteger;
+  const bool is_integer_cast = call->kind == ExpressionKind::kCast && call->function == Function::kNone &&
+                               call->type.kind == TypeKind::kInteger;
   return is_integer_cast && call->arguments[0]->type == kDoubleType ? call->arguments[0]
                                                                     : FindMonotoneOperand(call);
 }
@@ -65,16 +66,16 @@ std::optional<double> EvaluateAt(const ExpressionPtr& expression, std::optional<
   if (IsClamp(expression)) {
     const double limit =
         GetFiniteConstant(expression->arguments[operand == expression->arguments[0] ? 1 : 0]).value();
-    return expression->function == "least" ? std::min(value.value_or(limit), limit)
-                                           : std::max(value.value_or(limit), limit);
+    return expression->function == Function::kLeast ? std::min(value.value_or(limit), limit)
+                                                    : std::max(value.value_or(limit), limit);
   }
   if (!value) return value;
   if (expression->kind == ExpressionKind::kCast) return std::nearbyint(*value) + 0.0;
   if (!IsLogarithm(expression)) return EvaluateMonotoneSteps(expression, operand, *value);
   if (*value <= 0) return std::nan("");
-  const long double unit = expression->function == "ln"     ? 1
-                           : expression->function == "log2" ? std::numbers::ln2_v<long double>
-                                                            : std::numbers::ln10_v<long double>;
+  const long double unit = expression->function == Function::kLn     ? 1
+                           : expression->function == Function::kLog2 ? std::numbers::ln2_v<long double>
+                                                                     : std::numbers::ln10_v<long double>;
   return static_cast<double>(ComputeNaturalLogarithm(*value) / unit);
 }
 
@@ -141,7 +142,8 @@ ExpressionPtr FindStepArgument(const ExpressionPtr& expression) {
   ExpressionPtr innermost = expression;
   while (ExpressionPtr operand = FindOperand(innermost)) {
     is_rounded |=
-        IsCallOf(innermost, {"floor", "ceil", "trunc", "round"}) || innermost->kind == ExpressionKind::kCast;
+        IsCallOf(innermost, {Function::kFloor, Function::kCeil, Function::kTrunc, Function::kRound}) ||
+        innermost->kind == ExpressionKind::kCast;
     innermost = std::move(operand);
   }
   ExpressionPtr argument = is_rounded ? FindCastOperand(innermost) : nullptr;

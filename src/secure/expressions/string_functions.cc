@@ -155,11 +155,11 @@ SecretValue ApplyStringCircuit(
 }
 
 // The pattern that `function` matches with its second argument `text`.
-std::optional<std::vector<int>> ParsePattern(const std::string& function, const std::string& text) {
-  const bool is_like = function == "~~" || function == "!~~";
-  const bool is_prefix = function == "starts_with";
-  const bool is_suffix = function == "ends_with";
-  if (!is_like && !is_prefix && !is_suffix && function != "contains") {
+std::optional<std::vector<int>> ParsePattern(Function function, const std::string& text) {
+  const bool is_like = function == Function::kLike || function == Function::kNotLike;
+  const bool is_prefix = function == Function::kStartsWith;
+  const bool is_suffix = function == Function::kEndsWith;
+  if (!is_like && !is_prefix && !is_suffix && function != Function::kContains) {
     return std::nullopt;
   }
   std::vector<int> pattern(is_like || is_prefix ? 0 : 1, kAnySequence);
@@ -172,29 +172,29 @@ std::optional<std::vector<int>> ParsePattern(const std::string& function, const 
   return pattern;
 }
 
-std::optional<SecretValue> ApplyPattern(const RowOperations& rows, const std::string& function,
-                                        const SecretValue& text, const std::string& argument) {
+std::optional<SecretValue> ApplyPattern(const RowOperations& rows, Function function, const SecretValue& text,
+                                        const std::string& argument) {
   const std::optional<std::vector<int>> pattern = ParsePattern(function, argument);
   if (!pattern) {
     return std::nullopt;
   }
-  return ApplyStringCircuit(rows, function + " " + QuoteString(argument), {text},
-                            {.type = kBooleanType, .bounds = {.range = {0, 1}}},
-                            [&](CircuitBuilder& builder, const auto& texts) {
-                              const Wire matches = MatchPattern(builder, texts[0], *pattern);
-                              return Word{function == "!~~" ? CircuitBuilder::Not(matches) : matches};
-                            });
+  return ApplyStringCircuit(
+      rows, GetFunctionName(function) + " " + QuoteString(argument), {text},
+      {.type = kBooleanType, .bounds = {.range = {0, 1}}}, [&](CircuitBuilder& builder, const auto& texts) {
+        const Wire matches = MatchPattern(builder, texts[0], *pattern);
+        return Word{function == Function::kNotLike ? CircuitBuilder::Not(matches) : matches};
+      });
 }
 
 // left(text, count) or substring(text, start[, count]), for a positive start and a count of at least 0.
-std::optional<SecretValue> ApplySubstring(const RowOperations& rows, const std::string& function,
+std::optional<SecretValue> ApplySubstring(const RowOperations& rows, Function function,
                                           const std::vector<SecretValue>& arguments) {
   const size_t source_length = arguments[0].bounds.max_length;
-  const bool is_left = function == "left";
+  const bool is_left = function == Function::kLeft;
   const BigInt start = is_left ? BigInt(1) : arguments[1].bounds.range.minimum;
   const BigInt count =
       is_left || arguments.size() == 3 ? arguments.back().bounds.range.minimum : BigInt(source_length);
-  if ((!is_left && function != "substring") || start < 1 || count < 0) {
+  if ((!is_left && function != Function::kSubstring) || start < 1 || count < 0) {
     return std::nullopt;
   }
   const size_t first = std::min<BigInt>(start - 1, source_length).get_ui();
@@ -209,16 +209,17 @@ std::optional<SecretValue> ApplySubstring(const RowOperations& rows, const std::
 
 std::optional<SecretValue> ApplyLength(const RowOperations& rows, const Expression& call,
                                        const SecretValue& text) {
-  if (call.function != "length" && call.function != "strlen") {
+  if (call.function != Function::kLength && call.function != Function::kStrlen) {
     return std::nullopt;
   }
   const size_t max_length = text.bounds.max_length;
   return ApplyStringCircuit(
-      rows, call.function, {text}, {.type = call.type, .bounds = MakeRangeBounds({0, max_length})},
+      rows, GetFunctionName(call.function), {text},
+      {.type = call.type, .bounds = MakeRangeBounds({0, max_length})},
       [&](CircuitBuilder& builder, const auto& texts) {
         const Word& length = texts[0].length;
         const Word padding = SubtractWords(builder, MakeConstantWord(max_length, length.size()), length);
-        return call.function == "strlen"
+        return call.function == Function::kStrlen
                    ? length
                    : SubtractWords(builder, CountCharacters(builder, texts[0], max_length), padding);
       });
@@ -283,13 +284,13 @@ std::optional<SecretValue> ApplyStringFunction(const RowOperations& rows, const 
   if (arguments.empty() || arguments[0].type.kind != TypeKind::kVarchar) {
     return std::nullopt;
   }
-  if (call.function == "concat_ws") {
+  if (call.function == Function::kConcatWs) {
     const SecretValue joined = JoinValues(rows, arguments[0], std::span(arguments).subspan(1));
     return rows.Restrict(rows.Select(joined.not_null, joined, MakeConstantValue("", kVarcharType)),
                          arguments[0].not_null);
   }
-  if (call.function == "||" || call.function == "concat") {
-    return ApplyConcatenation(rows, arguments, call.function == "concat");
+  if (call.function == Function::kConcatOperator || call.function == Function::kConcat) {
+    return ApplyConcatenation(rows, arguments, call.function == Function::kConcat);
   }
   if (arguments.size() == 1) {
     return ApplyLength(rows, call, arguments[0]);

@@ -10,19 +10,19 @@ namespace {
 ExpressionPtr MakeText(std::string text) { return MakeConstant(std::move(text), kVarcharType); }
 
 ExpressionPtr Concatenate(const ExpressionPtr& left, const ExpressionPtr& right) {
-  return left ? MakeFunction("||", {left, right}, kVarcharType) : right;
+  return left ? MakeFunction(Function::kConcatOperator, {left, right}, kVarcharType) : right;
 }
 
 // `number` has few values.
 ExpressionPtr FormatDigits(const IntegerFormula& number, int min_digit_count) {
   const ExpressionPtr format = MakeText("%0" + std::to_string(min_digit_count) + "d");
-  return MakeFunction("printf", {format, number.expression}, kVarcharType);
+  return MakeFunction(Function::kPrintf, {format, number.expression}, kVarcharType);
 }
 
 // At least four digits, unless `year` is negative.
 ExpressionPtr FormatYear(const IntegerFormula& year) {
-  const ExpressionPtr is_short =
-      MakeConjunction({CompareFormulas(">=", year, 0), CompareFormulas("<", year, 1000)});
+  const ExpressionPtr is_short = MakeConjunction(
+      {CompareFormulas(Function::kGreaterEqual, year, 0), CompareFormulas(Function::kLess, year, 1000)});
   return MakeCase({is_short, FormatDigits(year % 1000, 4), MakeCast(year.expression, kVarcharType)});
 }
 
@@ -30,16 +30,16 @@ ExpressionPtr FormatYear(const IntegerFormula& year) {
 ExpressionPtr FormatDayOffset(const IntegerFormula& offset, const std::string& format) {
   const SqlType date_type = ParseType("DATE");
   const ExpressionPtr date = MakeFunction(
-      "+", {MakeConstant(BigInt(0), date_type), MakeCast(offset.expression, ParseType("INTEGER"))},
+      Function::kAdd, {MakeConstant(BigInt(0), date_type), MakeCast(offset.expression, ParseType("INTEGER"))},
       date_type);
-  return MakeFunction("strftime", {date, MakeText(format)}, kVarcharType);
+  return MakeFunction(Function::kStrftime, {date, MakeText(format)}, kVarcharType);
 }
 
 // Null for an unsupported `specifier`, which starts with "%".
 ExpressionPtr FormatField(const std::string& specifier, const ExpressionPtr& moment) {
-  static const std::map<char, std::string> kFields = {{'m', "month"},  {'d', "day"},    {'H', "hour"},
-                                                      {'M', "minute"}, {'S', "second"}, {'j', "dayofyear"},
-                                                      {'V', "week"}};
+  static const std::map<char, Function> kFields = {
+      {'m', Function::kMonth},  {'d', Function::kDay},       {'H', Function::kHour}, {'M', Function::kMinute},
+      {'S', Function::kSecond}, {'j', Function::kDayOfYear}, {'V', Function::kWeek}};
   const char letter = specifier.back();
   if (const auto field = kFields.find(letter); field != kFields.end()) {
     const ExpressionPtr timestamp = MakeCast(moment, ParseType("TIMESTAMP"));
@@ -48,15 +48,16 @@ ExpressionPtr FormatField(const std::string& specifier, const ExpressionPtr& mom
                         specifier[1] == '-' ? 1 : digit_count);
   }
   if (specifier == "%%") return MakeText("%");
-  if (specifier == "%Y") return FormatYear(ExtractField("year", moment));
+  if (specifier == "%Y") return FormatYear(ExtractField(Function::kYear, moment));
   if (specifier == "%y")
-    return FormatDigits(MakeFunction("abs", {(ExtractField("year", moment) % 100).expression}, kBigintType),
-                        2);
+    return FormatDigits(
+        MakeFunction(Function::kAbs, {(ExtractField(Function::kYear, moment) % 100).expression}, kBigintType),
+        2);
   if (specifier == "%b" || specifier == "%B")
-    return FormatDayOffset(ExtractField("month", moment) * 30 - 15, specifier);
+    return FormatDayOffset(ExtractField(Function::kMonth, moment) * 30 - 15, specifier);
   // 1970-01-04 is a Sunday.
   const bool is_weekday = std::string_view("aAuw").find(letter) != std::string_view::npos;
-  return is_weekday ? FormatDayOffset(ExtractField("dayofweek", moment) + 3, specifier) : nullptr;
+  return is_weekday ? FormatDayOffset(ExtractField(Function::kDayOfWeek, moment) + 3, specifier) : nullptr;
 }
 
 // NULL for an infinite `moment`. Null if `format` has an unsupported specifier.
@@ -75,15 +76,16 @@ ExpressionPtr FormatFiniteMoment(const ExpressionPtr& moment, const std::string&
 
 ExpressionPtr FormatInfinity(const ExpressionPtr& moment, const ExpressionPtr& finite_text) {
   const ExpressionPtr zero = MakeConstant(BigInt(0), moment->type);
-  return MakeCase({MakePredicate("is_not_null", {ExtractField("dayofweek", moment).expression}), finite_text,
-                   MakePredicate(">", {moment, zero}), MakeText("infinity"),
-                   MakePredicate("<", {moment, zero}), MakeText("-infinity"),
-                   MakeConstant({}, kVarcharType)});
+  return MakeCase(
+      {MakePredicate(Function::kIsNotNull, {ExtractField(Function::kDayOfWeek, moment).expression}),
+       finite_text, MakePredicate(Function::kGreater, {moment, zero}), MakeText("infinity"),
+       MakePredicate(Function::kLess, {moment, zero}), MakeText("-infinity"),
+       MakeConstant({}, kVarcharType)});
 }
 
 ExpressionPtr FormatDate(const ExpressionPtr& date) {
-  const IntegerFormula year = ExtractField("year", date);
-  const ExpressionPtr is_common_era = CompareFormulas(">", year, 0);
+  const IntegerFormula year = ExtractField(Function::kYear, date);
+  const ExpressionPtr is_common_era = CompareFormulas(Function::kGreater, year, 0);
   const ExpressionPtr year_text =
       FormatYear(MakeCase({is_common_era, year.expression, (1 - year).expression}));
   const ExpressionPtr era = MakeCase({is_common_era, MakeText(""), MakeText(" (BC)")});
@@ -98,11 +100,11 @@ ExpressionPtr ExpandPadding(const ExpressionPtr& call) {
       !IsConstant(characters))
     return nullptr;
   const ExpressionPtr text =
-      MakeFunction("left", {call->arguments[0], MakeCast(count, kBigintType)}, kVarcharType);
-  const IntegerFormula missing = IntegerFormula(count) - MakeFunction("length", {text}, kBigintType);
+      MakeFunction(Function::kLeft, {call->arguments[0], MakeCast(count, kBigintType)}, kVarcharType);
+  const IntegerFormula missing = IntegerFormula(count) - MakeFunction(Function::kLength, {text}, kBigintType);
   const ExpressionPtr padding =
       ReplaceArguments(call, {MakeText(""), MakeCast(missing.expression, count->type), characters});
-  return call->function == "lpad" ? Concatenate(padding, text) : Concatenate(text, padding);
+  return call->function == Function::kLpad ? Concatenate(padding, text) : Concatenate(text, padding);
 }
 
 ExpressionPtr FormatQuantiles(const ExpressionPtr& list) {
@@ -120,18 +122,19 @@ ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded) {
   const SqlValue digit_count = rounded->arguments.size() == 1 ? BigInt(0) : rounded->arguments.back()->value;
   if (digit_count < SqlValue(BigInt(0)) || digit_count > SqlValue(BigInt(3))) return nullptr;
   const auto make_real = [](double value) { return MakeConstant(value, kDoubleType); };
-  const ExpressionPtr magnitude = MakeFunction("abs", {rounded}, kDoubleType);
-  const IntegerFormula thousandths = MakeFunction("*", {magnitude, make_real(1000)}, kDoubleType);
+  const ExpressionPtr magnitude = MakeFunction(Function::kAbs, {rounded}, kDoubleType);
+  const IntegerFormula thousandths =
+      MakeFunction(Function::kMultiply, {magnitude, make_real(1000)}, kDoubleType);
   const ExpressionPtr digits =
-      MakeFunction("rtrim", {FormatDigits(thousandths % 1000, 3), MakeText("0")}, kVarcharType);
+      MakeFunction(Function::kRtrim, {FormatDigits(thousandths % 1000, 3), MakeText("0")}, kVarcharType);
   const ExpressionPtr fraction =
-      MakeCase({MakePredicate("=", {digits, MakeText("")}), MakeText("0"), digits});
+      MakeCase({MakePredicate(Function::kEqual, {digits, MakeText("")}), MakeText("0"), digits});
   // The reciprocal shows the sign of -0.0 too.
-  const ExpressionPtr is_negative =
-      MakePredicate("<", {MakeFunction("/", {make_real(1), rounded}, kDoubleType), make_real(0)});
+  const ExpressionPtr is_negative = MakePredicate(
+      Function::kLess, {MakeFunction(Function::kDivide, {make_real(1), rounded}, kDoubleType), make_real(0)});
   const ExpressionPtr integer = Concatenate(MakeCase({is_negative, MakeText("-"), MakeText("")}),
                                             MakeCast((thousandths / 1000).expression, kVarcharType));
-  return MakeErrorGuard(MakePredicate(">=", {magnitude, make_real(1e12)}),
+  return MakeErrorGuard(MakePredicate(Function::kGreaterEqual, {magnitude, make_real(1e12)}),
                         Concatenate(integer, Concatenate(MakeText("."), fraction)), kBoundExceededMessage);
 }
 
@@ -140,23 +143,24 @@ ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded) {
 ExpressionPtr ExpandTextCast(const ExpressionPtr& call) {
   if (call->kind != ExpressionKind::kCast || call->type != kVarcharType) return nullptr;
   const ExpressionPtr& operand = call->arguments.front();
-  if (IsCallOf(operand, {"quantile_list"})) return FormatQuantiles(operand);
-  return IsCallOf(operand, {"round"}) && operand->type == kDoubleType ? FormatRoundedDouble(operand)
-                                                                      : nullptr;
+  if (IsCallOf(operand, {Function::kQuantileList})) return FormatQuantiles(operand);
+  return IsCallOf(operand, {Function::kRound}) && operand->type == kDoubleType ? FormatRoundedDouble(operand)
+                                                                               : nullptr;
 }
 
 ExpressionPtr ExpandTextFunction(const ExpressionPtr& call) {
-  if (IsCallOf(call, {"lpad", "rpad"})) return ExpandPadding(call);
+  if (IsCallOf(call, {Function::kLpad, Function::kRpad})) return ExpandPadding(call);
   if (call->type != kVarcharType || call->arguments.empty() || !IsTemporal(call->arguments.front()->type))
     return nullptr;
   const ExpressionPtr& moment = call->arguments.front();
   if (call->kind == ExpressionKind::kCast)
     return moment->type.kind == TypeKind::kDate ? FormatDate(moment) : nullptr;
-  if (IsCallOf(call, {"dayname", "monthname"}))
-    return FormatField(call->function == "dayname" ? "%A" : "%B", moment);
+  if (IsCallOf(call, {Function::kDayName, Function::kMonthName}))
+    return FormatField(call->function == Function::kDayName ? "%A" : "%B", moment);
   const auto* format = std::get_if<std::string>(&call->arguments.back()->value);
-  const ExpressionPtr text =
-      IsCallOf(call, {"strftime"}) && format != nullptr ? FormatFiniteMoment(moment, *format) : nullptr;
+  const ExpressionPtr text = IsCallOf(call, {Function::kStrftime}) && format != nullptr
+                                 ? FormatFiniteMoment(moment, *format)
+                                 : nullptr;
   return text ? FormatInfinity(moment, text) : nullptr;
 }
 

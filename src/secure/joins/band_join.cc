@@ -86,14 +86,15 @@ class BandJoin final : public JoinMethod {
     for (ColumnId key = 0; key < GetValueColumn(); ++key) {
       event.columns[key] =
           context_.Evaluate(block, (is_probe ? condition_.keys.left : condition_.keys.right)[key]);
-      if (condition_.keys.conjuncts[key]->function == "=")
+      if (condition_.keys.conjuncts[key]->function == Function::kEqual)
         event.is_valid = Conjoin(event.is_valid, event.columns[key].not_null);
     }
     const ExpressionPtr can_match =
-        event_count == 1 ? MakePredicate("is_not_null", {inequalities[0]->arguments[operand]})
-                         : MakePredicate(std::ranges::all_of(inequalities, IsInclusive) ? "<=" : "<",
-                                         {inequalities[operand]->arguments[operand],
-                                          inequalities[1 - operand]->arguments[operand]});
+        event_count == 1
+            ? MakePredicate(Function::kIsNotNull, {inequalities[0]->arguments[operand]})
+            : MakePredicate(
+                  std::ranges::all_of(inequalities, IsInclusive) ? Function::kLessEqual : Function::kLess,
+                  {inequalities[operand]->arguments[operand], inequalities[1 - operand]->arguments[operand]});
     event.is_valid = Conjoin(event.is_valid, context_.TestConjuncts(block, {can_match}));
     for (size_t index = 0; index < event_count; ++index) {
       const bool is_build_first = IsInclusive(inequalities[index]) == (index == 0);

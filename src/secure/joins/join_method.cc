@@ -52,7 +52,8 @@ JoinRequest::JoinRequest(SecureContext& context, const PlanPtr& node, const Secr
   const EquiJoinKeys keys = GetEquiJoinKeys(node->GetIf<Join>()->condition, probe_plan, build_plan);
   for (size_t index = 0; index < keys.conjuncts.size(); ++index) {
     const ExpressionPtr& conjunct = keys.conjuncts[index];
-    equalities.push_back({conjunct, keys.left[index], keys.right[index], conjunct->function != "="});
+    equalities.push_back(
+        {conjunct, keys.left[index], keys.right[index], conjunct->function != Function::kEqual});
   }
 }
 

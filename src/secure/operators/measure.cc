@@ -14,15 +14,15 @@ constexpr size_t kMinimumRestartRows = size_t{1} << 22;
 constexpr size_t kMinimumReduction = 1024;
 
 MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
-  const std::string& function = call.function;
+  const Function function = call.function;
   const bool is_boolean = type.kind == TypeKind::kBoolean;
   if (!call.is_distinct) {
-    if (function == "count" || function == "count_star") return MeasureKind::kCount;
-    if (function == "sum") return IsExactType(type) ? MeasureKind::kSum : MeasureKind::kCombining;
-    if (function == "product") return MeasureKind::kCombining;
-    if (function == "bool_or" || function == "max" || function == "any_value")
+    if (function == Function::kCount || function == Function::kCountStar) return MeasureKind::kCount;
+    if (function == Function::kSum) return IsExactType(type) ? MeasureKind::kSum : MeasureKind::kCombining;
+    if (function == Function::kProduct) return MeasureKind::kCombining;
+    if (function == Function::kBoolOr || function == Function::kMax || function == Function::kAnyValue)
       return is_boolean ? MeasureKind::kAny : MeasureKind::kCombining;
-    if (function == "bool_and" || function == "min")
+    if (function == Function::kBoolAnd || function == Function::kMin)
       return is_boolean ? MeasureKind::kAll : MeasureKind::kCombining;
   }
   throw UserError(std::format(
@@ -30,7 +30,7 @@ MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
       "compute it per owner "
       "(group by the owner column), or use an aggregate that docs/sql.md lists for shares, over the whole "
       "partition or a ROWS frame of at most 32 rows",
-      function, call.is_distinct ? "(DISTINCT ...)" : ""));
+      GetFunctionName(function), call.is_distinct ? "(DISTINCT ...)" : ""));
 }
 
 // Keeps only the Boolean form, which each step of a chain of comparisons would otherwise recompute.
@@ -82,12 +82,14 @@ Combiner MakeCombiner(SecureContext& context, const Measure& measure) {
   const SqlType& type = measure.column.type;
   const std::vector<ExpressionPtr> operands = {MakeColumn(0, type), MakeColumn(1, type)};
   std::vector<ExpressionPtr> arguments = operands;
-  if (measure.function == "sum") arguments.insert(arguments.begin(), MakeFunction("+", operands, type));
-  if (measure.function == "product") arguments.insert(arguments.begin(), MakeFunction("*", operands, type));
-  if (measure.function == "last_value") std::swap(arguments[0], arguments[1]);
-  const char* function = measure.function == "min"   ? "least"
-                         : measure.function == "max" ? "greatest"
-                                                     : "coalesce";
+  if (measure.function == Function::kSum)
+    arguments.insert(arguments.begin(), MakeFunction(Function::kAdd, operands, type));
+  if (measure.function == Function::kProduct)
+    arguments.insert(arguments.begin(), MakeFunction(Function::kMultiply, operands, type));
+  if (measure.function == Function::kLastValue) std::swap(arguments[0], arguments[1]);
+  const Function function = measure.function == Function::kMin   ? Function::kLeast
+                            : measure.function == Function::kMax ? Function::kGreatest
+                                                                 : Function::kCoalesce;
   const ExpressionPtr expression = MakeFunction(function, arguments, type);
   return [&context, expression](Shape shape, const SecretValue& earlier, const SecretValue& later) {
     const Block block{.shape = shape, .columns = {{0, earlier}, {1, later}}};

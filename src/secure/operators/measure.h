@@ -15,7 +15,7 @@ enum class MeasureKind {
 
 struct Measure {
   MeasureKind kind = MeasureKind::kSum;
-  std::string function;
+  Function function = Function::kNone;
   PlanColumn column;
   ValueBounds bounds;  // of the result
 };

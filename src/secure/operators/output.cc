@@ -14,13 +14,13 @@ SecretValue EnforceTypeRange(SecureContext& context, const Block& block, const S
   ValueBounds bounds = value.bounds;
   if (IsExactType(value.type)) {
     const Range limits = GetTypeRange(value.type);
-    const auto check = [&](const std::string& comparison, const BigInt& limit) {
+    const auto check = [&](Function comparison, const BigInt& limit) {
       const Condition exceeds =
           rows.TestTrue(rows.Compare(comparison, value, MakeConstantValue(limit, value.type)));
       context.AddError({ErrorClass::kOutOfRange, block.shape, Conjoin(block.is_valid, exceeds)});
     };
-    if (bounds.range.minimum < limits.minimum) check("<", limits.minimum);
-    if (bounds.range.maximum > limits.maximum) check(">", limits.maximum);
+    if (bounds.range.minimum < limits.minimum) check(Function::kLess, limits.minimum);
+    if (bounds.range.maximum > limits.maximum) check(Function::kGreater, limits.maximum);
     bounds.range = UniteRanges(ClampRange(bounds.range, limits), {0, 0});
   }
   return rows.Reencode(value, bounds);

@@ -94,8 +94,8 @@ class DenseReducer final : public Reducer {
     std::vector<Condition> matches;
     matches.reserve(domain.size());
     for (const SqlValue& member : domain) {
-      matches.push_back(
-          rows.TestTrue(rows.Compare("is_not_distinct_from", value, MakeConstantValue(member, value.type))));
+      matches.push_back(rows.TestTrue(
+          rows.Compare(Function::kIsNotDistinctFrom, value, MakeConstantValue(member, value.type))));
     }
     std::vector<Condition> refined;
     for (const Condition& condition : conditions) {

@@ -58,7 +58,7 @@ std::vector<Block> SplitByValue(const SecureContext& context, const std::vector<
       const SecretValue constant = MakeConstantValue(possible_value, value.type);
       Block& part = result.emplace_back(block);
       part.is_valid =
-          Conjoin(block.is_valid, rows.TestTrue(rows.Compare("is_not_distinct_from", value, constant)));
+          Conjoin(block.is_valid, rows.TestTrue(rows.Compare(Function::kIsNotDistinctFrom, value, constant)));
       part.columns[column] = constant;
     }
   }

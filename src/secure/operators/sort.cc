@@ -27,15 +27,17 @@ void RecordUnevenPartitions(SecureContext& context, const Block& block, const Co
                             uint64_t row_bound) {
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations one_row = context.GetRows({});
-  const auto compare_count = [&](Shape shape, const Condition& condition, const std::string& comparison,
+  const auto compare_count = [&](Shape shape, const Condition& condition, Function comparison,
                                  uint64_t limit) {
     const ValueId count = SumPartitions(builder, builder.AddRowSum(context.GetIndicator(shape, condition)));
     return one_row.TestTrue(
         one_row.Compare(comparison, MakeArithmeticValue(count, kBigintType, {0, shape.GetTotalRowCount()}),
                         MakeConstantValue(BigInt(limit), kBigintType)));
   };
-  const Condition is_within_bound = compare_count(block.shape, block.is_valid, "<=", row_bound);
-  const Condition has_overflow = compare_count({block.shape.partition_count, 1}, has_dropped_rows, ">", 0);
+  const Condition is_within_bound =
+      compare_count(block.shape, block.is_valid, Function::kLessEqual, row_bound);
+  const Condition has_overflow =
+      compare_count({block.shape.partition_count, 1}, has_dropped_rows, Function::kGreater, 0);
   context.AddError({ErrorClass::kPartitionOverflow, {}, Conjoin(is_within_bound, has_overflow)});
 }
 

@@ -56,7 +56,7 @@ SecretTable SelectQuantileRows(const WindowRequest& request, const RankBrackets&
   const std::vector<PlanColumn> columns = request.ListCallColumns();
   for (size_t index = 0; index < columns.size(); ++index) {
     result.columns[columns[index].id] =
-        window.calls[index].call.function == "row_number" ? summary.position : summary.count;
+        window.calls[index].call.function == Function::kRowNumber ? summary.position : summary.count;
   }
   const size_t row_bound = group_count * window.quantile_fractions.size() * 2 * kQuantilePositionMargin;
   return {{CompactRows(context, {.blocks = {result}}, row_bound)}};

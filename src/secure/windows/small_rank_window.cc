@@ -21,12 +21,14 @@ SecretTable EvaluateSmallRanks(const WindowRequest& request, const RankBrackets&
   const BigInt large_rank = BigInt(*request.window.max_rank) + 1;
   // min(value + increment, large_rank), in as few planes as that needs.
   const auto clamp_rank = [&](Shape shape, const SecretValue& value, int increment) {
-    const ExpressionPtr rank = MakeFunction(
-        "+", {MakeColumn(0, kBigintType), MakeConstant(BigInt(increment), kBigintType)}, kBigintType);
+    const ExpressionPtr rank =
+        MakeFunction(Function::kAdd,
+                     {MakeColumn(0, kBigintType), MakeConstant(BigInt(increment), kBigintType)}, kBigintType);
     const RowOperations rows = context.GetRows(shape);
     SecretValue result = rows.Reencode(
-        context.Evaluate({shape, {}, {{0, value}}},
-                         MakeFunction("least", {rank, MakeConstant(large_rank, kBigintType)}, kBigintType)),
+        context.Evaluate(
+            {shape, {}, {{0, value}}},
+            MakeFunction(Function::kLeast, {rank, MakeConstant(large_rank, kBigintType)}, kBigintType)),
         {.is_nullable = false, .range = {1, large_rank}});
     result.bits = rows.GetBits(result);
     result.arithmetic.reset();
@@ -53,7 +55,7 @@ std::optional<WindowMethod> PlanSmallRankWindow(const WindowRequest& request) {
   const std::optional<SelectionInput> input = DescribeSelectionInput(request, 1);
   if (!input || !window.max_rank || request.row_limit) return std::nullopt;
   const bool has_peers = CanHavePeers(request.context.GetAnalyzer(), request.node);
-  const bool is_rank = window.calls.front().call.function == "rank";
+  const bool is_rank = window.calls.front().call.function == Function::kRank;
   const std::optional<RankBrackets> brackets =
       BracketFirstRows(*input, *window.max_rank, has_peers && !is_rank);
   if (!brackets) return std::nullopt;

@@ -8,7 +8,7 @@ namespace {
 
 // The number of brackets before the gap `zone`.
 ExpressionPtr CountEarlierBrackets(const ExpressionPtr& zone) {
-  return MakeFunction("//", {zone, MakeConstant(BigInt(2), kBigintType)}, kBigintType);
+  return MakeFunction(Function::kIntegerDivide, {zone, MakeConstant(BigInt(2), kBigintType)}, kBigintType);
 }
 
 // The tile of each row of `summary`. Records an error unless the gap after bracket i lies within tile i + 1.
@@ -20,11 +20,13 @@ SecretValue AssignTiles(SecureContext& context, const ZoneSummary& summary, int6
   const ExpressionPtr count = MakeColumn(1, kBigintType);
   const ExpressionPtr previous_tile = CountEarlierBrackets(MakeColumn(3, kBigintType));
   const ExpressionPtr expected_tile =
-      MakeFunction("+", {previous_tile, MakeConstant(BigInt(1), kBigintType)}, kBigintType);
-  const ExpressionPtr earlier_rows = MakeFunction("-", {position, MakeColumn(2, kBigintType)}, kBigintType);
-  const ExpressionPtr leaves_tile =
-      MakePredicate("or", {MakePredicate("<", {earlier_rows, BuildTileEnd(tile_count, previous_tile, count)}),
-                           MakePredicate(">", {position, BuildTileEnd(tile_count, expected_tile, count)})});
+      MakeFunction(Function::kAdd, {previous_tile, MakeConstant(BigInt(1), kBigintType)}, kBigintType);
+  const ExpressionPtr earlier_rows =
+      MakeFunction(Function::kSubtract, {position, MakeColumn(2, kBigintType)}, kBigintType);
+  const ExpressionPtr leaves_tile = MakePredicate(
+      Function::kOr,
+      {MakePredicate(Function::kLess, {earlier_rows, BuildTileEnd(tile_count, previous_tile, count)}),
+       MakePredicate(Function::kGreater, {position, BuildTileEnd(tile_count, expected_tile, count)})});
   context.AddError({ErrorClass::kPartitionOverflow, operands.shape,
                     Conjoin(summary.is_gap, context.TestConjuncts(operands, {leaves_tile}))});
   return context.Evaluate(operands, BuildTile(tile_count, position, count));
@@ -45,7 +47,7 @@ SecretTable EvaluateTiles(const WindowRequest& request, const RankBrackets& brac
       .type = kBigintType, .bounds = summary.zone.bounds, .bits = selector.GetZones().zone};
   const SecretValue gap_tile = context.Evaluate(
       {block.shape, {}, {{0, zone}}},
-      MakeFunction("+",
+      MakeFunction(Function::kAdd,
                    {CountEarlierBrackets(MakeColumn(0, kBigintType)), MakeConstant(BigInt(1), kBigintType)},
                    kBigintType));
   const RowOperations rows = context.GetRows(block.shape);
@@ -60,7 +62,7 @@ SecretTable EvaluateTiles(const WindowRequest& request, const RankBrackets& brac
 
 std::optional<WindowMethod> PlanTileWindow(const WindowRequest& request) {
   const std::vector<WindowCall>& calls = request.window.calls;
-  if (calls.size() != 1 || calls.front().call.function != "ntile" || request.window.order.empty())
+  if (calls.size() != 1 || calls.front().call.function != Function::kNtile || request.window.order.empty())
     return std::nullopt;
   const int64_t tile_count = GetTileCount(calls.front().call);
   const std::optional<SelectionInput> input = DescribeSelectionInput(request, 2 * tile_count);

@@ -11,8 +11,8 @@
 namespace tercet {
 namespace {
 
-constexpr std::array<std::string_view, 5> kFramelessFunctions = {"lag", "lead", "ntile", "percent_rank",
-                                                                 "cume_dist"};
+constexpr std::array<Function, 5> kFramelessFunctions = {Function::kLag, Function::kLead, Function::kNtile,
+                                                         Function::kPercentRank, Function::kCumeDist};
 
 // The number of first rows per SQL partition that suffice to compute the rows that `consumer` keeps.
 std::optional<uint64_t> FindRowLimit(PlanAnalyzer& analyzer, const PlanPtr& node, const PlanPtr& consumer) {
@@ -24,9 +24,8 @@ std::optional<uint64_t> FindRowLimit(PlanAnalyzer& analyzer, const PlanPtr& node
     const ColumnId column = node->columns[position++].id;
     const BigInt& maximum = analyzer.GetColumnBounds(consumer).at(column).range.maximum;
     const bool is_limited = maximum >= 0 && maximum < analyzer.GetColumnBounds(node).at(column).range.maximum;
-    const bool is_rank =
-        call.function == "rank" || call.function == "dense_rank" || call.function == "rank_dense";
-    if (call.function == "row_number" || (is_rank && !has_peers)) {
+    const bool is_rank = call.function == Function::kRank || call.function == Function::kDenseRank;
+    if (call.function == Function::kRowNumber || (is_rank && !has_peers)) {
       if (is_limited && maximum < row_limit.value_or(UINT64_MAX)) row_limit = maximum.get_ui();
     } else if (!is_rank) {
       const bool has_frame = std::ranges::count(kFramelessFunctions, call.function) == 0;

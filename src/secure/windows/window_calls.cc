@@ -12,7 +12,7 @@ namespace {
 // Up to this many tiles, one comparison per tile costs less than two divisions by a secret.
 constexpr int64_t kMaxComparedTiles = 32;
 
-ExpressionPtr ApplyFunction(const char* function, const ExpressionPtr& left, const ExpressionPtr& right) {
+ExpressionPtr ApplyFunction(Function function, const ExpressionPtr& left, const ExpressionPtr& right) {
   return MakeFunction(function, {left, right}, left->type);
 }
 
@@ -28,7 +28,7 @@ int64_t GetConstantArgument(const AggregateCall& call, size_t index, int64_t def
     throw UserError(
         std::format("argument {} of the window function {} must be a constant integer when the "
                     "window spans several owners' rows",
-                    index + 1, call.function));
+                    index + 1, GetFunctionName(call.function)));
   }
   return std::clamp<BigInt>(*value, -kMaxMagnitude, kMaxMagnitude).get_si();
 }
@@ -42,14 +42,14 @@ class WindowEvaluator {
   SecretValue Evaluate(const WindowCall& window_call, const PlanColumn& column,
                        const ValueBounds& bounds) const {
     const AggregateCall& call = window_call.call;
-    const std::string& function = call.function;
+    const Function function = call.function;
     const auto get_argument = [&](size_t index) { return context_.Evaluate(block_, call.arguments[index]); };
-    if (function == "row_number") return MakePosition(frames_.CountRows(kUpToCurrentRow));
-    if (function == "rank") return MakePosition(frames_.GetRank());
-    if (function == "dense_rank" || function == "rank_dense") return MakePosition(frames_.GetDenseRank());
-    if (function == "percent_rank" || function == "cume_dist" || function == "ntile")
+    if (function == Function::kRowNumber) return MakePosition(frames_.CountRows(kUpToCurrentRow));
+    if (function == Function::kRank) return MakePosition(frames_.GetRank());
+    if (function == Function::kDenseRank) return MakePosition(frames_.GetDenseRank());
+    if (function == Function::kPercentRank || function == Function::kCumeDist || function == Function::kNtile)
       return EvaluateDistribution(call);
-    if (call.filter && (function == "first_value" || function == "last_value"))
+    if (call.filter && (function == Function::kFirstValue || function == Function::kLastValue))
       return EvaluateAggregate(window_call, {MeasureKind::kCombining, function, column, bounds});
     if (function == "first_value") return frames_.GetFirstValue(get_argument(0), window_call.frame);
     if (function == "last_value") return frames_.GetLastValue(get_argument(0), window_call.frame);
@@ -82,9 +82,9 @@ class WindowEvaluator {
 
   // Functions of a row's position and its partition's size.
   SecretValue EvaluateDistribution(const AggregateCall& call) const {
-    const ValueId position = call.function == "percent_rank" ? frames_.GetRank()
-                             : call.function == "ntile"      ? frames_.CountRows(kUpToCurrentRow)
-                                                             : frames_.CountRows(WindowFrame{});
+    const ValueId position = call.function == Function::kPercentRank ? frames_.GetRank()
+                             : call.function == Function::kNtile     ? frames_.CountRows(kUpToCurrentRow)
+                                                                     : frames_.CountRows(WindowFrame{});
     const Block operands{
         .shape = block_.shape,
         .is_valid = block_.is_valid,
@@ -96,13 +96,14 @@ class WindowEvaluator {
   static ExpressionPtr BuildDistribution(const AggregateCall& call, const ExpressionPtr& position,
                                          const ExpressionPtr& size) {
     const auto divide = [&](const ExpressionPtr& dividend, const ExpressionPtr& divisor) {
-      return ApplyFunction("/", MakeCast(dividend, kDoubleType), MakeCast(divisor, kDoubleType));
+      return ApplyFunction(Function::kDivide, MakeCast(dividend, kDoubleType),
+                           MakeCast(divisor, kDoubleType));
     };
     const ExpressionPtr one = MakeBigint(1);
-    if (call.function == "ntile") return BuildTile(GetTileCount(call), position, size);
-    if (call.function == "cume_dist") return divide(position, size);
-    return divide(ApplyFunction("-", position, one),
-                  ApplyFunction("greatest", ApplyFunction("-", size, one), one));
+    if (call.function == Function::kNtile) return BuildTile(GetTileCount(call), position, size);
+    if (call.function == Function::kCumeDist) return divide(position, size);
+    return divide(ApplyFunction(Function::kSubtract, position, one),
+                  ApplyFunction(Function::kGreatest, ApplyFunction(Function::kSubtract, size, one), one));
   }
 
   SecureContext& context_;
@@ -150,8 +151,11 @@ int64_t GetTileCount(const AggregateCall& call) {
 
 // The first size % tile_count tiles have one row more than the others.
 ExpressionPtr BuildTileEnd(int64_t tile_count, const ExpressionPtr& tile, const ExpressionPtr& size) {
-  return ApplyFunction("+", ApplyFunction("*", tile, ApplyFunction("//", size, MakeBigint(tile_count))),
-                       ApplyFunction("least", tile, ApplyFunction("%", size, MakeBigint(tile_count))));
+  return ApplyFunction(
+      Function::kAdd,
+      ApplyFunction(Function::kMultiply, tile,
+                    ApplyFunction(Function::kIntegerDivide, size, MakeBigint(tile_count))),
+      ApplyFunction(Function::kLeast, tile, ApplyFunction(Function::kModulo, size, MakeBigint(tile_count))));
 }
 
 ExpressionPtr BuildTile(int64_t tile_count, const ExpressionPtr& position, const ExpressionPtr& size) {
@@ -160,18 +164,20 @@ ExpressionPtr BuildTile(int64_t tile_count, const ExpressionPtr& position, const
     ExpressionPtr result = one;
     for (int64_t tile = 1; tile < tile_count; ++tile) {
       const ExpressionPtr is_later =
-          MakePredicate(">", {position, BuildTileEnd(tile_count, MakeBigint(tile), size)});
-      result = ApplyFunction("+", result, MakeCase({is_later, one, MakeBigint(0)}));
+          MakePredicate(Function::kGreater, {position, BuildTileEnd(tile_count, MakeBigint(tile), size)});
+      result = ApplyFunction(Function::kAdd, result, MakeCase({is_later, one, MakeBigint(0)}));
     }
     return result;
   }
-  const ExpressionPtr index = ApplyFunction("-", position, one);
-  const ExpressionPtr filled_count = ApplyFunction("least", MakeBigint(tile_count), size);
-  const ExpressionPtr small_size = ApplyFunction("//", size, filled_count);
-  const ExpressionPtr large_count = ApplyFunction("%", size, filled_count);
-  const ExpressionPtr among_large = ApplyFunction("//", index, ApplyFunction("+", small_size, one));
-  const ExpressionPtr among_small = ApplyFunction("//", ApplyFunction("-", index, large_count), small_size);
-  return ApplyFunction("+", ApplyFunction("greatest", among_large, among_small), one);
+  const ExpressionPtr index = ApplyFunction(Function::kSubtract, position, one);
+  const ExpressionPtr filled_count = ApplyFunction(Function::kLeast, MakeBigint(tile_count), size);
+  const ExpressionPtr small_size = ApplyFunction(Function::kIntegerDivide, size, filled_count);
+  const ExpressionPtr large_count = ApplyFunction(Function::kModulo, size, filled_count);
+  const ExpressionPtr among_large =
+      ApplyFunction(Function::kIntegerDivide, index, ApplyFunction(Function::kAdd, small_size, one));
+  const ExpressionPtr among_small = ApplyFunction(
+      Function::kIntegerDivide, ApplyFunction(Function::kSubtract, index, large_count), small_size);
+  return ApplyFunction(Function::kAdd, ApplyFunction(Function::kGreatest, among_large, among_small), one);
 }
 
 }  // namespace tercet

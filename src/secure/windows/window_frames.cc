@@ -32,7 +32,8 @@ Condition WindowFrames::HasRowAt(int64_t offset) const {
   const RowOperations rows = context_.GetRows(GetShape());
   const SecretValue available = MakeArithmeticValue(CountRows(offset < 0 ? kUpToCurrentRow : kFromCurrentRow),
                                                     kBigintType, {1, row_count});
-  return rows.TestTrue(rows.Compare(">", available, MakeConstantValue(BigInt(distance), kBigintType)));
+  return rows.TestTrue(
+      rows.Compare(Function::kGreater, available, MakeConstantValue(BigInt(distance), kBigintType)));
 }
 
 SecretValue WindowFrames::ShiftValue(const SecretValue& value, int64_t offset) const {

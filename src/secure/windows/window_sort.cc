@@ -59,9 +59,9 @@ Block KeepFirstRows(const WindowRequest& request, const Block& block) {
   const RowOperations rows = context.GetRows(block.shape);
   const SecretValue row_number =
       MakeArithmeticValue(frames.CountRows(kUpToCurrentRow), kBigintType, {1, block.shape.row_count});
-  sorted.is_valid = Conjoin(
-      sorted.is_valid,
-      rows.TestTrue(rows.Compare("<=", row_number, MakeConstantValue(BigInt(row_limit), kBigintType))));
+  sorted.is_valid = Conjoin(sorted.is_valid,
+                            rows.TestTrue(rows.Compare(Function::kLessEqual, row_number,
+                                                       MakeConstantValue(BigInt(row_limit), kBigintType))));
   return CompactPartitions(context, sorted, capacity);
 }
 

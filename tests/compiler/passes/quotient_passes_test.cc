@@ -19,7 +19,7 @@ const std::string kTotals =
     "AS visits FROM visits GROUP BY ALL) ";
 
 // The kinds of the secret operators whose expressions call `function`, inputs first. Also checks the answer.
-std::vector<std::string> FindSecretCalls(const std::string& sql, const std::string& function,
+std::vector<std::string> FindSecretCalls(const std::string& sql, Function function,
                                          const std::set<std::string>& disabled_passes = {}) {
   static PlanChecker checker("clinics");
   OptimizeToOutline(sql, disabled_passes);

@@ -205,7 +205,7 @@ TEST_F(QueryJobTest, PivotsBySelector) {
   const ExpressionPtr currency = MakeColumn(batch_.GetPlan().relations[0].plan->columns[1]);
   for (InputSource& source : batch_.GetPlan().inputs) {
     if (auto* input = std::get_if<ColumnInput>(&source))
-      input->selector = MakePredicate("=", {currency, MakeConstant("JPY", kVarcharType)});
+      input->selector = MakePredicate(Function::kEqual, {currency, MakeConstant("JPY", kVarcharType)});
   }
   batch_.Run({});
   ExpectReferenceRows(

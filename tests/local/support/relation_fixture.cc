@@ -102,7 +102,7 @@ size_t RelationBatch::AddQuery(const std::string& sql, size_t key_count, const s
   };
   add_column(MakeBoolean(true));
   for (const PlanColumn& column : relation->columns) {
-    add_column(MakePredicate("is_not_null", {MakeColumn(column)}));
+    add_column(MakePredicate(Function::kIsNotNull, {MakeColumn(column)}));
     add_column(MakeColumn(column));
   }
   return queries_.size() - 1;

@@ -105,17 +105,17 @@ TEST(DoubleArithmeticTest, BucketsExactPowersAsDuckDbDoes) {
     std::vector<SqlValue> values;
     for (BigInt power = base == 2 ? 625 : 10; power < GetPowerOfTen(14); power *= base)
       values.insert(values.end(), {BigInt(power - 1), power, BigInt(power + 1)});
-    for (const std::string rounding : {"floor", "ceil"}) {
-      const std::string logarithm = "log" + std::to_string(base);
+    for (const Function rounding : {Function::kFloor, Function::kCeil}) {
+      const Function logarithm = base == 2 ? Function::kLog2 : Function::kLog10;
       const ExpressionPtr bucket = MakeFunction(
           rounding, {MakeFunction(logarithm, {MakeCast(MakeColumn(0, type), kDoubleType)}, kDoubleType)},
           kDoubleType);
       SecretRows table(values.size());
       const SecretValue column = table.AddColumn(type, {.range = GetTypeRange(type)}, values);
-      EXPECT_EQ(
-          table.OpenColumn(EvaluateSteps(table.GetOperations(), bucket, column).value().value).values,
-          QueryDuckDb(type, values,
-                      std::format("SELECT {}({}(x)) FROM samples ORDER BY row_index", rounding, logarithm)));
+      EXPECT_EQ(table.OpenColumn(EvaluateSteps(table.GetOperations(), bucket, column).value().value).values,
+                QueryDuckDb(type, values,
+                            std::format("SELECT {}({}(x)) FROM samples ORDER BY row_index",
+                                        GetFunctionName(rounding), GetFunctionName(logarithm))));
     }
   }
 }
@@ -246,8 +246,11 @@ TEST(DoubleArithmeticTest, SubtractsAsTheProcessorDoes) {
   const RowOperations& rows = table.GetOperations();
   const std::vector<DoubleTerm> terms = {MakeDoubleTerm(rows, table.AddColumn(kDoubleType, {}, left)),
                                          MakeDoubleTerm(rows, table.AddColumn(kDoubleType, {}, right))};
-  ExpectTerm(table, ApplyDoubleFunction(rows, {.function = "-", .arguments = {nullptr, nullptr}}, terms).term,
-             expected);
+  ExpectTerm(
+      table,
+      ApplyDoubleFunction(rows, {.function = Function::kSubtract, .arguments = {nullptr, nullptr}}, terms)
+          .term,
+      expected);
 }
 
 TEST(DoubleArithmeticTest, ComparesQuotientsAtTheRoundingBoundary) {

@@ -71,9 +71,10 @@ TEST_F(ValueOperationsTest, ProductsKeepAllZeroTermsAndSumsTheCommonOnes) {
                                                    {1, AddAmounts({ShareKind::kArithmetic, true})}};
   const ExpressionPtr first = MakeColumn(0, kBigintType);
   const ExpressionPtr product =
-      MakeFunction("exact_multiply", {first, MakeColumn(1, kBigintType)}, kHugeintType);
+      MakeFunction(Function::kExactMultiply, {first, MakeColumn(1, kBigintType)}, kHugeintType);
   EXPECT_EQ(Evaluate(product, columns).zero_unless, Conjoin(columns.at(0).not_null, columns.at(1).not_null));
-  const SecretValue sum = Evaluate(MakeFunction("exact_add", {product, first}, kHugeintType), columns);
+  const SecretValue sum =
+      Evaluate(MakeFunction(Function::kExactAdd, {product, first}, kHugeintType), columns);
   EXPECT_EQ(sum.zero_unless, columns.at(0).not_null);
   EXPECT_THAT(table_.OpenColumn(sum).values, ElementsAre(BigInt(42), kNull, BigInt(0), BigInt(810'900)));
 }
@@ -81,8 +82,8 @@ TEST_F(ValueOperationsTest, ProductsKeepAllZeroTermsAndSumsTheCommonOnes) {
 TEST_F(ValueOperationsTest, CoalesceWithZeroIsFreeWhereNullsAreZero) {
   const SecretValue amounts = AddAmounts({ShareKind::kArithmetic, true});
   const SecretValue result =
-      Evaluate(MakeFunction("coalesce", {MakeColumn(0, kBigintType), MakeConstant(BigInt(0), kBigintType)},
-                            kBigintType),
+      Evaluate(MakeFunction(Function::kCoalesce,
+                            {MakeColumn(0, kBigintType), MakeConstant(BigInt(0), kBigintType)}, kBigintType),
                {{0, amounts}});
   EXPECT_EQ(result.arithmetic, amounts.arithmetic);
   EXPECT_TRUE(result.not_null.IsTrue());
@@ -92,18 +93,20 @@ TEST_F(ValueOperationsTest, PredicatesThatConstantsOrBoundsDecideAreConstants) {
   const std::map<ColumnId, SecretValue> columns = {{0, AddAmounts({})},
                                                    {1, MakeConstantValue("bank1", kVarcharType)}};
   const auto exceed = [](int limit) {
-    return MakePredicate(">", {MakeColumn(0, kBigintType), MakeConstant(BigInt(limit), kBigintType)});
+    return MakePredicate(Function::kGreater,
+                         {MakeColumn(0, kBigintType), MakeConstant(BigInt(limit), kBigintType)});
   };
   const ExpressionPtr is_other_bank =
-      MakePredicate("=", {MakeColumn(1, kVarcharType), MakeConstant("bank2", kVarcharType)});
+      MakePredicate(Function::kEqual, {MakeColumn(1, kVarcharType), MakeConstant("bank2", kVarcharType)});
   EXPECT_EQ(Evaluate(MakeConjunction({exceed(0), is_other_bank}), columns).constant, SqlValue(BigInt(0)));
   EXPECT_TRUE(rows_.TestTrue(Evaluate(exceed(1000), columns)).is_false);
-  EXPECT_EQ(Evaluate(MakeFunction("upper", {MakeColumn(1, kVarcharType)}, kVarcharType), columns).constant,
-            SqlValue("BANK1"));
+  EXPECT_EQ(
+      Evaluate(MakeFunction(Function::kUpper, {MakeColumn(1, kVarcharType)}, kVarcharType), columns).constant,
+      SqlValue("BANK1"));
 }
 
 TEST_F(ValueOperationsTest, CaseOverStringConstantsHasADictionary) {
-  const ExpressionPtr is_null = MakePredicate("is_null", {MakeColumn(0, kBigintType)});
+  const ExpressionPtr is_null = MakePredicate(Function::kIsNull, {MakeColumn(0, kBigintType)});
   const SecretValue result =
       Evaluate(MakeCase({is_null, MakeConstant("none", kVarcharType), MakeConstant("some", kVarcharType)}),
                {{0, AddAmounts({})}});
@@ -147,10 +150,12 @@ TEST_F(ValueOperationsTest, TestsNonzeroArithmeticValues) {
 
 TEST_F(ValueOperationsTest, TheErrorFunctionFailsOnlyRowsThatReachIt) {
   const ExpressionPtr amount = MakeColumn(0, kBigintType);
-  const ExpressionPtr failure = MakeFunction("error", {MakeConstant("too large", kVarcharType)}, kBigintType);
-  const SecretValue result = Evaluate(
-      MakeCase({MakePredicate(">", {amount, MakeConstant(BigInt(1), kBigintType)}), failure, amount}),
-      {{0, AddAmounts({})}});
+  const ExpressionPtr failure =
+      MakeFunction(Function::kError, {MakeConstant("too large", kVarcharType)}, kBigintType);
+  const SecretValue result =
+      Evaluate(MakeCase({MakePredicate(Function::kGreater, {amount, MakeConstant(BigInt(1), kBigintType)}),
+                         failure, amount}),
+               {{0, AddAmounts({})}});
   ASSERT_EQ(errors_.size(), 1U);
   const OpenedColumn opened = table_.OpenColumn(result, errors_[0].condition);
   EXPECT_THAT(opened.conditions, ElementsAre(false, false, false, true));
@@ -160,7 +165,9 @@ TEST_F(ValueOperationsTest, TheErrorFunctionFailsOnlyRowsThatReachIt) {
 TEST_F(ValueOperationsTest, RefusesAFunctionWithoutACircuitAndNamesIt) {
   const SecretValue names = table_.AddColumn(kVarcharType, {.max_length = 8}, {"a", "b", "c", "d"});
   EXPECT_THAT(
-      [&] { Evaluate(MakeFunction("md5", {MakeColumn(0, kVarcharType)}, kVarcharType), {{0, names}}); },
+      [&] {
+        Evaluate(MakeFunction(Function::kMd5, {MakeColumn(0, kVarcharType)}, kVarcharType), {{0, names}});
+      },
       testing::ThrowsMessage<UserError>(
           testing::AllOf(testing::HasSubstr("md5(VARCHAR)"), testing::HasSubstr("`domains`"))));
 }
