@@ -19,6 +19,9 @@ void AppendUses(const ExpressionPtr& expression, const ColumnUse& use, std::vect
       std::ssize(arguments)) {
     if ((IsComparison(expression) || IsCallOf(expression, {Function::kIn})) && is_value(arguments.front()))
       return uses.push_back({use.source, use.column, expression});
+    if (IsCallOf(expression, {Function::kCoalesce}) && is_value(arguments.front()) && arguments.size() > 1 &&
+        IsConstant(arguments[1], 0))
+      return uses.push_back({.source = use.source, .column = use.column, .reads_null_as_zero = true});
     if (IsComparison(expression) && is_value(arguments.back()))
       return uses.push_back({use.source, use.column, MirrorComparison(expression)});
   }

@@ -12,6 +12,7 @@ struct ColumnUse {
   ColumnId column = 0;  // the name of the value there
   // If the value is only compared with constants here: that comparison or IN, with the value first.
   ExpressionPtr comparison;
+  bool reads_null_as_zero = false;  // the use is COALESCE(value, 0)
 };
 
 // The uses of `column` and of its aliases in `root`. Being an output of `root` is a use.

@@ -12,11 +12,6 @@ ExpressionPtr MakeSimplified(Function function, std::vector<ExpressionPtr> argum
   return SimplifyOperation(MakePredicate(function, std::move(arguments)));
 }
 
-bool Contains(const std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {
-  return std::ranges::any_of(expressions,
-                             [&](const ExpressionPtr& other) { return AreEqual(other, expression); });
-}
-
 // True for constants that compare in SQL as their SqlValues do.
 bool IsComparableConstant(const ExpressionPtr& expression) {
   return IsConstant(expression) && (IsExactType(expression->type) || expression->type == kVarcharType);
@@ -27,14 +22,14 @@ ExpressionPtr FactorDisjunction(const std::vector<ExpressionPtr>& disjuncts) {
   std::vector<ExpressionPtr> common = SplitConjunction(disjuncts.front());
   for (const ExpressionPtr& disjunct : disjuncts) {
     const std::vector<ExpressionPtr> conjuncts = SplitConjunction(disjunct);
-    std::erase_if(common,
-                  [&](const ExpressionPtr& term) { return !Contains(conjuncts, term) || CanFail(term); });
+    std::erase_if(
+        common, [&](const ExpressionPtr& term) { return !ContainsEqual(conjuncts, term) || CanFail(term); });
   }
   if (common.empty()) return nullptr;
   std::vector<ExpressionPtr> remainders;
   for (const ExpressionPtr& disjunct : disjuncts) {
     std::vector<ExpressionPtr> conjuncts = SplitConjunction(disjunct);
-    std::erase_if(conjuncts, [&](const ExpressionPtr& term) { return Contains(common, term); });
+    std::erase_if(conjuncts, [&](const ExpressionPtr& term) { return ContainsEqual(common, term); });
     remainders.push_back(MakeConjunction(std::move(conjuncts)));
   }
   common.push_back(MakeSimplified(Function::kOr, std::move(remainders)));
@@ -118,7 +113,8 @@ ExpressionPtr SimplifyCase(const ExpressionPtr& expression) {
   std::vector<ExpressionPtr> kept;
   size_t index = 0;
   for (; index + 1 < arguments.size() && !IsConstant(arguments[index], 1); index += 2) {
-    if (!IsConstant(arguments[index])) kept.insert(kept.end(), {arguments[index], arguments[index + 1]});
+    if (!IsConstant(arguments[index]))
+      kept.insert(kept.end(), {SimplifyCondition(arguments[index]), arguments[index + 1]});
   }
   const ExpressionPtr& fallback = arguments[std::min(index + 1, arguments.size() - 1)];
   while (!kept.empty() && AreEqual(kept.back(), fallback)) kept.resize(kept.size() - 2);
@@ -128,6 +124,9 @@ ExpressionPtr SimplifyCase(const ExpressionPtr& expression) {
     if (IsConstant(kept[1], 1) && IsConstant(fallback, 0)) return kept[0];
     if (IsConstant(kept[1], 0) && IsConstant(fallback, 1)) return MakeSimplified(Function::kNot, {kept[0]});
   }
+  if (kept.size() == 2 && IsCallOf(kept[0], {Function::kIsNull}) &&
+      AreEqual(kept[0]->arguments.front(), fallback))
+    return SimplifyOperation(MakeFunction(Function::kCoalesce, {fallback, kept[1]}, expression->type));
   kept.push_back(fallback);
   return ReplaceArguments(expression, std::move(kept));
 }
@@ -206,6 +205,16 @@ ExpressionPtr SimplifyOperation(const ExpressionPtr& expression) {
 
 ExpressionPtr SimplifyExpression(const ExpressionPtr& expression) {
   return SimplifyOperation(MapArguments(expression, SimplifyExpression));
+}
+
+ExpressionPtr SimplifyCondition(const ExpressionPtr& condition) {
+  if (IsNullConstant(condition)) return MakeBoolean(false);
+  if (IsCallOf(condition, {Function::kCoalesce}) && condition->arguments.size() == 2 &&
+      IsConstant(condition->arguments[1], 0))
+    return SimplifyCondition(condition->arguments.front());
+  return IsCallOf(condition, {Function::kAnd, Function::kOr})
+             ? SimplifyOperation(MapArguments(condition, SimplifyCondition))
+             : condition;
 }
 
 ExpressionPtr SubstituteNulls(const ExpressionPtr& expression, const ColumnSet& columns) {

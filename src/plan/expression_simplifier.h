@@ -11,6 +11,8 @@ namespace tercet {
 ExpressionPtr SimplifyExpression(const ExpressionPtr& expression);
 // The same for the outermost operation only; the arguments are simplified already.
 ExpressionPtr SimplifyOperation(const ExpressionPtr& expression);
+// For the condition of a filter, a join or a CASE, to which NULL and FALSE are alike.
+ExpressionPtr SimplifyCondition(const ExpressionPtr& condition);
 
 // `expression`, simplified, where all of `columns` are NULL.
 ExpressionPtr SubstituteNulls(const ExpressionPtr& expression, const ColumnSet& columns);

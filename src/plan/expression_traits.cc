@@ -148,6 +148,11 @@ ExpressionPtr MakeErrorGuard(const ExpressionPtr& has_failed, const ExpressionPt
        value});
 }
 
+bool ContainsEqual(const std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {
+  return std::ranges::any_of(expressions,
+                             [&](const ExpressionPtr& other) { return AreEqual(other, expression); });
+}
+
 size_t FindOrAppend(std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression) {
   const size_t index =
       std::ranges::find_if(expressions,

@@ -63,6 +63,7 @@ inline constexpr std::string_view kBoundExceededMessage = "a value exceeds its b
 ExpressionPtr MakeErrorGuard(const ExpressionPtr& has_failed, const ExpressionPtr& value,
                              std::string_view message = "an expression failed");
 
+bool ContainsEqual(const std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression);
 // Returns the index of `expression` in `expressions`, after appending it if no equal one is there.
 size_t FindOrAppend(std::vector<ExpressionPtr>& expressions, const ExpressionPtr& expression);
 

@@ -218,6 +218,14 @@ Substitution GetDefinitions(const PlanPtr& plan) {
   return definitions;
 }
 
+Substitution MapColumnsByIndex(const PlanPtr& from, const PlanPtr& to) {
+  Substitution substitution;
+  for (size_t index = 0; index < from->columns.size(); ++index) {
+    substitution[from->columns[index].id] = MakeColumn(to->columns.at(index));
+  }
+  return substitution;
+}
+
 PlanPtr CopyWithFreshIds(const PlanPtr& plan, ColumnId& next_id) {
   size_t node_count = 0;
   return CopyTree(plan, next_id, node_count);
@@ -227,6 +235,10 @@ std::vector<ColumnId> GetColumnIds(const std::vector<PlanColumn>& columns) {
   std::vector<ColumnId> ids;
   std::ranges::transform(columns, std::back_inserter(ids), &PlanColumn::id);
   return ids;
+}
+
+bool Intersects(const ColumnSet& left, const ColumnSet& right) {
+  return std::ranges::any_of(left, [&](ColumnId column) { return right.contains(column); });
 }
 
 }  // namespace tercet

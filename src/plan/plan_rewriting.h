@@ -46,6 +46,8 @@ PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns,
                        const Substitution& definitions);
 // The expression of each output of the Project `plan`, or of each group of the Aggregate `plan`.
 Substitution GetDefinitions(const PlanPtr& plan);
+// Replaces each column of `from` by the column of `to` with the same index.
+Substitution MapColumnsByIndex(const PlanPtr& from, const PlanPtr& to);
 // The column of `input` behind each output of the Union `plan`.
 Substitution GetUnionRenaming(const PlanPtr& plan, const PlanPtr& input);
 
@@ -55,5 +57,6 @@ PlanPtr CopyWithFreshIds(const PlanPtr& plan, ColumnId& next_id);
 
 // The ColumnIds of `columns`, in order.
 std::vector<ColumnId> GetColumnIds(const std::vector<PlanColumn>& columns);
+bool Intersects(const ColumnSet& left, const ColumnSet& right);
 
 }  // namespace tercet

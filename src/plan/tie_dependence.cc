@@ -27,8 +27,8 @@ bool IsEqualInPeers(const WindowCall& call) {
 bool HasFloatingPointAggregate(const PlanPtr& plan) {
   const auto is_inexact = [](const std::pair<AggregateCall, PlanColumn>& entry) {
     const auto& [call, result] = entry;
-    return result.type == kDoubleType && call.function != "min" && call.function != "max" &&
-           (call.function != "avg" || call.arguments.front()->type == kDoubleType);
+    return result.type == kDoubleType && call.function != Function::kMin && call.function != Function::kMax &&
+           (call.function != Function::kAvg || call.arguments.front()->type == kDoubleType);
   };
   return std::ranges::any_of(
       ListNodes(plan), [&](const PlanPtr& node) { return std::ranges::any_of(ListCalls(node), is_inexact); });
@@ -42,7 +42,7 @@ bool IsOrderDependent(PlanAnalyzer& analyzer, const PlanPtr& node) {
   const auto* window = node->GetIf<Window>();
   if (window == nullptr) return false;
   const bool are_peers_identical =
-      std::ranges::includes(GetKeyColumns(*window), GetColumns(node->inputs.front()));
+      analyzer.IsDetermined(node->inputs.front(), GetKeyColumns(*window), GetColumns(node->inputs.front()));
   return (!are_peers_identical && !std::ranges::all_of(window->calls, IsEqualInPeers) &&
           CanHavePeers(analyzer, node)) ||
          HasFloatingPointAggregate(node->inputs.front());
@@ -60,6 +60,22 @@ bool CanHavePeers(PlanAnalyzer& analyzer, const PlanPtr& node) {
 bool DependsOnTies(PlanAnalyzer& analyzer, const PlanPtr& plan) {
   return std::ranges::any_of(ListNodes(plan),
                              [&](const PlanPtr& node) { return IsOrderDependent(analyzer, node); });
+}
+
+std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std::vector<SortKey> keys,
+                               const std::vector<ExpressionPtr>& tie_breakers) {
+  for (const ExpressionPtr& tie_breaker : tie_breakers) {
+    ColumnSet columns;
+    for (const SortKey& key : keys) {
+      if (key.expression->kind == ExpressionKind::kColumn) columns.insert(key.expression->column);
+    }
+    if (analyzer.IsUnique(plan, columns)) break;
+    if (std::ranges::none_of(keys,
+                             [&](const SortKey& key) { return AreEqual(key.expression, tie_breaker); })) {
+      keys.push_back({.expression = tie_breaker});
+    }
+  }
+  return keys;
 }
 
 }  // namespace tercet

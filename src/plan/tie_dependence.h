@@ -12,4 +12,8 @@ bool CanHavePeers(PlanAnalyzer& analyzer, const PlanPtr& node);
 // different columns, may break them differently, so results that must agree have to come from one evaluation.
 bool DependsOnTies(PlanAnalyzer& analyzer, const PlanPtr& plan);
 
+// `keys`, followed by `tie_breakers` unless the keys already order all rows of `plan`.
+std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std::vector<SortKey> keys,
+                               const std::vector<ExpressionPtr>& tie_breakers);
+
 }  // namespace tercet

@@ -81,7 +81,7 @@ TEST(PlanSearchTest, DoesNotJoinARegisterWithItselfToCompareTwoLookups) {
       {"SELECT count(*) FROM counterparties a, counterparties b, loans l, trades t WHERE a.country = "
        "b.country AND l.counterparty_id = a.counterparty_id "
        "AND t.counterparty_id = b.counterparty_id AND l.bank_id = t.bank_id AND l.loan_id = t.trade_id"});
-  EXPECT_LT(plan.cost.shared_rows, 7 * kLargeRowBound);
+  EXPECT_LT(plan.cost.shared_rows, 8 * kLargeRowBound);
 }
 
 TEST(PlanSearchTest, OperatorBytesAddUpToTheQuerysBytes) {

@@ -12,14 +12,6 @@ Relation MakeRelation(PlanPtr plan) {
   return {std::move(plan), std::move(columns)};
 }
 
-Substitution MapColumnsByIndex(const PlanPtr& from, const PlanPtr& to) {
-  Substitution substitution;
-  for (size_t index = 0; index < from->columns.size(); ++index) {
-    substitution[from->columns[index].id] = MakeColumn(to->columns.at(index));
-  }
-  return substitution;
-}
-
 bool HasExactlyOneRow(const PlanPtr& plan) {
   if (const auto* aggregate = plan->GetIf<Aggregate>()) return aggregate->groups.empty();
   if (const auto* values = plan->GetIf<Values>()) return values->rows.size() == 1;

@@ -29,8 +29,6 @@ struct TypedCall {
 
 // A Relation of all columns of `plan`.
 Relation MakeRelation(PlanPtr plan);
-// Replaces each column of `from` by the column of `to` with the same index.
-Substitution MapColumnsByIndex(const PlanPtr& from, const PlanPtr& to);
 // True if the operators alone show that `plan` has exactly one row, or at most one.
 bool HasExactlyOneRow(const PlanPtr& plan);
 bool HasAtMostOneRow(const PlanPtr& plan);

@@ -9,6 +9,7 @@
 #include "plan/full_join_key.h"
 #include "plan/public_database.h"
 #include "plan/refusal_context.h"
+#include "plan/tie_dependence.h"
 #include "secure/operators/aggregate.h"
 #include "secure/operators/join.h"
 #include "secure/operators/row_operators.h"

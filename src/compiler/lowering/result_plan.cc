@@ -5,6 +5,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -61,22 +62,6 @@ ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
   if (!is_secret()) PushExpressions(result);
   result.sort.keys = BreakTies(analyzer, result.rows, result.sort.keys, result.outputs);
   return result;
-}
-
-std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std::vector<SortKey> keys,
-                               const std::vector<ExpressionPtr>& tie_breakers) {
-  for (const ExpressionPtr& tie_breaker : tie_breakers) {
-    ColumnSet columns;
-    for (const SortKey& key : keys) {
-      if (key.expression->kind == ExpressionKind::kColumn) columns.insert(key.expression->column);
-    }
-    if (analyzer.IsUnique(plan, columns)) break;
-    if (std::ranges::none_of(keys,
-                             [&](const SortKey& key) { return AreEqual(key.expression, tie_breaker); })) {
-      keys.push_back({.expression = tie_breaker});
-    }
-  }
-  return keys;
 }
 
 }  // namespace tercet

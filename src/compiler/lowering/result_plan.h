@@ -17,8 +17,4 @@ struct ResultPlan {
 
 ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root);
 
-// `keys`, followed by `tie_breakers` unless the keys already order all rows of `plan`.
-std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std::vector<SortKey> keys,
-                               const std::vector<ExpressionPtr>& tie_breakers);
-
 }  // namespace tercet

@@ -162,16 +162,17 @@ void ExtractFilter(AggregateCall& call) {
   call.arguments.front() = operands[1];
 }
 
-std::optional<DecomposableCall> FindContinuedMeasure(const AggregateCall& call, const PlanPtr& inner_plan) {
-  if (!ToMeasure(call) || call.filter || call.arguments.empty() || !IsColumn(call.arguments.front()))
-    return std::nullopt;
-  const std::vector<AggregateCall>& inner_calls = inner_plan->GetIf<Aggregate>()->calls;
-  for (size_t index = 0; index < inner_calls.size(); ++index) {
-    if (GetCallColumn(inner_plan, index).id != call.arguments.front()->column) continue;
-    const std::optional<DecomposableCall> measure = ToMeasure(inner_calls[index]);
-    if (measure && measure->function == call.function) return measure;
+PlanPtr ProjectRowsAsGroups(const PlanPtr& plan) {
+  const Aggregate& aggregate = *plan->GetIf<Aggregate>();
+  if (aggregate.groups.empty()) return nullptr;
+  Substitution definitions = GetDefinitions(plan);
+  for (size_t index = 0; index < aggregate.calls.size(); ++index) {
+    const std::optional<DecomposableCall> measure = ToMeasure(aggregate.calls[index]);
+    if (!measure) return nullptr;
+    const PlanColumn& column = GetCallColumn(plan, index);
+    definitions[column.id] = FinishCall(aggregate.calls[index], measure->EvaluateOnRow(), column.type);
   }
-  return std::nullopt;
+  return MakeProjection(plan->inputs.front(), plan->columns, definitions);
 }
 
 }  // namespace tercet

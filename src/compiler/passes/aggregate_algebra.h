@@ -76,7 +76,8 @@ uint64_t CountDomainCombinations(const PlanPtr& input, const std::vector<Express
 // The output of `aggregate.calls[call_index]`, where `plan` holds `aggregate`.
 const PlanColumn& GetCallColumn(const PlanPtr& plan, size_t call_index);
 
-// The measure of the Aggregate `inner_plan` whose results `call` combines, if there is one.
-std::optional<DecomposableCall> FindContinuedMeasure(const AggregateCall& call, const PlanPtr& inner_plan);
+// The outputs of the Aggregate `plan` if each input row formed a group of its own. Null if it has no groups,
+// or a call that is not decomposable.
+PlanPtr ProjectRowsAsGroups(const PlanPtr& plan);
 
 }  // namespace tercet

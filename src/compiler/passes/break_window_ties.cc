@@ -100,7 +100,10 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& co
 }  // namespace
 
 PlanPtr BreakWindowTies(const PlanPtr& plan, PassContext& context) {
-  return context.RewriteSecretNodes<Window>(plan, CompleteOrder);
+  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    const auto* window = node->GetIf<Window>();
+    return window != nullptr && !context.IsPublic(node) ? CompleteOrder(node, *window, context) : node;
+  });
 }
 
 }  // namespace tercet

@@ -1,11 +1,11 @@
-// Orders the rows that tie in a secret window by the other columns that the query reads, the owner column
+// Orders the rows that tie in a window by the other columns that the query reads, the owner column
 // last:
 //
 //   Window(ORDER BY a; ROW_NUMBER()) over (a, b)  ->  Window(ORDER BY a, b; ROW_NUMBER())
 //
 // Rows that still tie are interchangeable. The result is then a function of the rows' values, and tells
 // nothing about their internal order, which follows their owners (I5, I9). Calls that are equal in peers are
-// unchanged.
+// unchanged. Owners can also evaluate their windows twice with one result, which a key index requires.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

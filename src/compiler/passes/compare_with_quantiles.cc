@@ -19,7 +19,7 @@ constexpr uint64_t kMinRowCount = uint64_t{1} << 19;
 // The values v such that the outcomes of `value >= v` determine those of all `uses`. Empty if there are none.
 std::set<double> ListCutoffs(const std::vector<ColumnUse>& uses) {
   std::set<double> cutoffs;
-  for (const auto& [source, column, comparison] : uses) {
+  for (const auto& [source, column, comparison, reads_null_as_zero] : uses) {
     if (!comparison || !IsComparison(comparison) || IsNull(comparison->arguments.back()->value)) return {};
     const Expression& constant = *comparison->arguments.back();
     const bool is_real = constant.type == kDoubleType;

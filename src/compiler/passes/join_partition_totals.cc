@@ -1,37 +1,50 @@
 #include "compiler/passes/join_partition_totals.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "compiler/passes/aggregate_algebra.h"
+#include "plan/expression_traits.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
 
-bool IsPartitionTotal(const WindowCall& call, const Window& window) {
+bool AggregatesPartition(const WindowCall& call, const Window& window) {
   const auto covers_all_rows = [&](const std::optional<int64_t>& bound) {
     return !bound || (call.frame.is_range && window.order.empty());
   };
   return !call.frame.excludes_current_row && covers_all_rows(call.frame.start) &&
          covers_all_rows(call.frame.end) &&
-         !HasProperty(call.call.function, FunctionProperty::kRanksPeers | FunctionProperty::kPositional |
-                                              FunctionProperty::kQuantile |
-                                              FunctionProperty::kArgumentOfExtreme);
+         !HasProperty(call.call.function, FunctionProperty::kRanksPeers | FunctionProperty::kPositional);
 }
+
+// The Aggregate with one row per partition of a Window.
+struct PartitionAggregate {
+  PartitionAggregate(const PlanPtr& node, PassContext& context) : builder(context) {
+    const Window& window = *node->GetIf<Window>();
+    size_t index = node->inputs.front()->columns.size();
+    for (const WindowCall& call : window.calls) {
+      const PlanColumn& column = node->columns[index++];
+      totals[column.id] = builder.AddCall(call.call, column.type);
+    }
+    for (const ExpressionPtr& partition : window.partitions) groups.push_back(builder.AddGroup(partition));
+  }
+
+  AggregateBuilder builder;
+  Substitution totals;                // by the output of each call
+  std::vector<ExpressionPtr> groups;  // parallel to Window::partitions
+};
 
 PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
-  const auto is_total = [&](const WindowCall& call) { return IsPartitionTotal(call, window); };
+  const auto is_total = [&](const WindowCall& call) {
+    return AggregatesPartition(call, window) &&
+           !HasProperty(call.call.function,
+                        FunctionProperty::kQuantile | FunctionProperty::kArgumentOfExtreme);
+  };
   if (!std::ranges::all_of(window.calls, is_total) || DependsOnTies(context.analyzer, input)) return plan;
-  AggregateBuilder builder(context);
-  Substitution totals;
-  size_t index = input->columns.size();
-  for (const WindowCall& call : window.calls) {
-    const PlanColumn& column = plan->columns[index++];
-    totals[column.id] = builder.AddCall(call.call, column.type);
-  }
-  std::vector<ExpressionPtr> groups = window.partitions;
-  for (ExpressionPtr& group : groups) group = builder.AddGroup(group);
+  auto [builder, totals, groups] = PartitionAggregate(plan, context);
   Substitution renaming;
   const PlanPtr aggregate = context.CopyPlan(builder.Build(input), renaming);
   for (auto& [column, total] : totals) total = Substitute(total, renaming);
@@ -46,7 +59,48 @@ PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& co
                         plan->columns, totals);
 }
 
+ExpressionPtr ReadFromAggregate(const ExpressionPtr& expression, const Window& window,
+                                const PartitionAggregate& aggregate) {
+  for (size_t index = 0; index < window.partitions.size(); ++index) {
+    if (AreEqual(expression, window.partitions[index])) return aggregate.groups[index];
+  }
+  if (IsColumn(expression)) return Substitute(expression, aggregate.totals);
+  return MapArguments(expression, [&](const ExpressionPtr& argument) {
+    return ReadFromAggregate(argument, window, aggregate);
+  });
+}
+
+PlanPtr RewriteDistinct(const PlanPtr& plan, PassContext& context) {
+  std::vector<PlanPtr> consumers = {plan};
+  PlanPtr node = plan->inputs.front();
+  for (; node->GetIf<Filter>() != nullptr || node->GetIf<Project>() != nullptr; node = node->inputs.front())
+    consumers.push_back(node);
+  const auto* window = node->GetIf<Window>();
+  if (window == nullptr || std::ranges::count(window->partitions, kDoubleType, &Expression::type) > 0 ||
+      !std::ranges::all_of(window->calls,
+                           [&](const WindowCall& call) { return AggregatesPartition(call, *window); }))
+    return plan;
+  PartitionAggregate aggregate(node, context);
+  // An aggregate without groups would output a row for an empty input.
+  if (!aggregate.builder.HasGroups()) aggregate.builder.AddGroup(MakeBoolean(true));
+  PlanPtr result = aggregate.builder.Build(node->inputs.front());
+  for (const PlanPtr& consumer : std::views::reverse(consumers)) {
+    Operator op = MapExpressions(
+        consumer->op, [&](const ExpressionPtr& old) { return ReadFromAggregate(old, *window, aggregate); });
+    if (!std::ranges::includes(GetColumns(result), GetReferencedColumns(op))) return plan;
+    result = RebuildNode(consumer, std::move(op), {result});
+  }
+  return result;
+}
+
 }  // namespace
+
+PlanPtr AggregateDistinctPartitions(const PlanPtr& plan, PassContext& context) {
+  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+    const auto* aggregate = node->GetIf<Aggregate>();
+    return aggregate != nullptr && aggregate->calls.empty() ? RewriteDistinct(node, context) : node;
+  });
+}
 
 PlanPtr JoinPartitionTotals(const PlanPtr& plan, PassContext& context) {
   return context.RewriteSecretNodes<Window>(plan, RewriteWindow);

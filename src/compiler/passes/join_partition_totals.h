@@ -13,5 +13,7 @@
 namespace tercet {
 
 PlanPtr JoinPartitionTotals(const PlanPtr& plan, PassContext& context);
+// Under a DISTINCT that reads only its partitions and calls, such a window becomes the aggregate alone.
+PlanPtr AggregateDistinctPartitions(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet

@@ -1,10 +1,13 @@
-// Merges an aggregate into the aggregate below it, if each of its calls continues a decomposable call: a SUM
-// of a SUM or a COUNT, a MIN of a MIN. The finer groups are then neither shared nor formed on shares:
+// Removes a secret aggregate whose results only an aggregate above it combines: a SUM of a SUM or a COUNT, a
+// MIN of a MIN. A query that aggregates in steps thereby gets the plan of one that does not, and Preaggregate
+// chooses the steps of both:
 //
-//   Aggregate(a; SUM(partial))                  ->   Aggregate(a; SUM(x))
-//     Aggregate(a, b; SUM(x) AS partial)
+//   Aggregate(r.a; SUM(partial), COUNT(DISTINCT k))        Aggregate(r.a; SUM(x), COUNT(DISTINCT k))
+//     Join(k = r.key)                                 ->     Join(k = r.key)
+//       Aggregate(k, b; SUM(x) AS partial) over t              t
+//       register r                                             register r
 //
-// An inner group that is no column must remain a group, since its evaluation may raise an error.
+// Projections, filters, unions and lookups may lie between the two, if they read only the inner groups.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

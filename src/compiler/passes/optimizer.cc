@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <string_view>
 
 #include "compiler/passes/aggregate_by_join_key.h"
@@ -17,7 +18,9 @@
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/expose_full_join_keys.h"
 #include "compiler/passes/fetch_columns_late.h"
+#include "compiler/passes/group_before_lookups.h"
 #include "compiler/passes/group_by_bucket_numbers.h"
+#include "compiler/passes/hoist_call_filters.h"
 #include "compiler/passes/hoist_denominators.h"
 #include "compiler/passes/inline_published_values.h"
 #include "compiler/passes/join_partition_totals.h"
@@ -36,8 +39,11 @@
 #include "compiler/passes/remove_distinct.h"
 #include "compiler/passes/remove_unique_aggregates.h"
 #include "compiler/passes/reorder_joins.h"
+#include "compiler/passes/select_extremes.h"
 #include "compiler/passes/separate_quantiles.h"
 #include "compiler/passes/simplify.h"
+#include "compiler/passes/simplify_calls.h"
+#include "compiler/passes/simplify_joins.h"
 #include "compiler/passes/simplify_windows.h"
 #include "compiler/passes/split_wide_sums.h"
 #include "compiler/passes/subtract_same_owner_pairs.h"
@@ -59,6 +65,7 @@ struct Pass {
   std::string_view name;
   PlanPtr (*rewrite)(const PlanPtr& plan, PassContext& context);
   PassKind kind = PassKind::kImproving;
+  std::span<const Pass* const> cleanup;  // runs after the pass, if that changed the plan
 };
 
 PlanPtr PruneUnusedColumns(const PlanPtr& plan, PassContext& /*context*/) {
@@ -75,6 +82,13 @@ constexpr Pass kReadPublisherCopies{"read_publisher_copies", ReadPublisherCopies
 constexpr Pass kHoistDenominators{"hoist_denominators", HoistDenominators};
 constexpr Pass kPreaggregate{"preaggregate", Preaggregate};
 
+constexpr Pass kReorderJoins{"reorder_joins", ReorderJoins};
+
+constexpr std::array kNormalization = {&kInline, &kSimplify, &kPrune, &kPushFilters, &kInline};
+constexpr std::array kPlacement = {&kInline, &kPushFilters, &kInline, &kPrune, &kReorderJoins};
+
+constexpr Pass kSimplifyJoins{"simplify_joins", SimplifyJoins, PassKind::kImproving, kNormalization};
+
 constexpr std::array kPasses = {
     // Normalize. Simplification exposes the filters that decide join types, and pushing them down exposes
     // more.
@@ -86,18 +100,24 @@ constexpr std::array kPasses = {
     kPrune,
     Pass{"inline_published_values", InlinePublishedValues, PassKind::kHeuristic},
     kInline,
-    Pass{"join_partition_totals", JoinPartitionTotals, PassKind::kHeuristic},
-    Pass{"merge_aggregates", MergeAggregates},
-    Pass{"remove_unique_aggregates", RemoveUniquePublicAggregates},
-    kInline,
     kSimplify,
-    kPrune,
     kPushFilters,
     kInline,
+    // Give equivalent phrasings one form.
+    Pass{"aggregate_distinct_partitions", AggregateDistinctPartitions, PassKind::kImproving, kNormalization},
+    Pass{"remove_unique_aggregates", RemoveAllUniqueAggregates, PassKind::kImproving, kNormalization},
+    kSimplifyJoins,
+    Pass{"hoist_call_filters", HoistCallFilters, PassKind::kImproving, kNormalization},
+    Pass{"select_extremes", SelectExtremes, PassKind::kHeuristic, kNormalization},
+    Pass{"simplify_calls", SimplifyCalls, PassKind::kHeuristic, kNormalization},
+    Pass{"join_partition_totals", JoinPartitionTotals, PassKind::kHeuristic, kNormalization},
+    Pass{"merge_aggregates", MergeAggregates, PassKind::kImproving, kNormalization},
+    kSimplifyJoins,
     Pass{"compare_with_quantiles", CompareWithQuantiles},
     kPrune,
     // Place. From here on it is settled which operators are secret.
-    Pass{"reorder_joins", ReorderJoins},
+    kReorderJoins,
+    Pass{"group_before_lookups", GroupBeforeLookups, PassKind::kHeuristic, kPlacement},
     kReadPublisherCopies,
     Pass{"match_owner_extremes", MatchOwnerExtremes},
     Pass{"fetch_columns_late", FetchColumnsLate},
@@ -141,6 +161,7 @@ constexpr std::array kPasses = {
     Pass{"defer_lookups", DeferLookups, PassKind::kHeuristic},
     Pass{"rank_at_owners", RankAtOwners},
     Pass{"limit_ranked_rows", LimitRankedRows},
+    Pass{"limit_at_owners", LimitAtOwners},
     kReadPublisherCopies,
     // Leave to the owners what else they can compute, and share nothing more than is used.
     Pass{"push_expressions", PushExpressions},
@@ -152,6 +173,20 @@ constexpr std::array kPasses = {
     Pass{"remove_tie_breakers", RemoveTieBreakers},
     Pass{"bound_needed_ranks", BoundNeededRanks},
 };
+
+PlanPtr RunPass(const Pass& pass, const PlanPtr& plan, const std::set<std::string>& disabled_passes,
+                PassContext& context) {
+  if (disabled_passes.contains(std::string(pass.name))) return plan;
+  PlanPtr result = MakeProjection(pass.rewrite(plan, context), plan->columns, {});
+  if (result == plan ||
+      (pass.kind == PassKind::kHeuristic &&
+       !context.decisions.ChooseBoolean({DecisionKind::kRewrite, std::string(pass.name)}, true)))
+    return plan;
+  VerifyPlan(result, context.analyzer.GetCatalog(), pass.name);
+  VerifyVisibility(plan, result, context.analyzer, pass.name);
+  for (const Pass* cleanup : pass.cleanup) result = RunPass(*cleanup, result, disabled_passes, context);
+  return result;
+}
 
 }  // namespace
 
@@ -165,18 +200,7 @@ Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::str
   VerifyPlan(query.root, analyzer.GetCatalog(), "import");
   PassContext context{analyzer, decisions};
   query.root = CopyWithFreshIds(query.root, context.next_column_id);
-  const std::vector<PlanColumn> outputs = query.root->columns;
-  for (const Pass& pass : kPasses) {
-    if (disabled_passes.contains(std::string(pass.name))) continue;
-    const PlanPtr result = MakeProjection(pass.rewrite(query.root, context), outputs, {});
-    if (result == query.root) continue;
-    if (pass.kind == PassKind::kHeuristic &&
-        !decisions.ChooseBoolean({DecisionKind::kRewrite, std::string(pass.name)}, true))
-      continue;
-    VerifyPlan(result, analyzer.GetCatalog(), pass.name);
-    VerifyVisibility(query.root, result, analyzer, pass.name);
-    query.root = result;
-  }
+  for (const Pass& pass : kPasses) query.root = RunPass(pass, query.root, disabled_passes, context);
   return query;
 }
 

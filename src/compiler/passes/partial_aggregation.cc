@@ -103,33 +103,11 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const Demand& demand, 
   return result;
 }
 
-// Omits the secret Aggregate `plan` if `demand` only continues its measures, and the plan search finds that
-// cheaper.
-PartialAggregate AggregateBelowAggregate(const PlanPtr& plan, Demand demand, PassContext& context) {
-  const std::vector<ExpressionPtr>& groups = plan->GetIf<Aggregate>()->groups;
-  if (!context.IsSecret(plan) || groups.empty() || !std::ranges::all_of(groups, IsColumn)) return {plan};
-  const Substitution definitions = GetDefinitions(plan);
-  const auto is_group = [&](ColumnId column) { return definitions.contains(column); };
-  for (Demand::Item& item : demand.items) {
-    if (item.IsKey()) {
-      if (!std::ranges::all_of(GetColumns(item.measure.argument), is_group)) return {plan};
-      continue;
-    }
-    const std::optional<DecomposableCall> measure =
-        FindContinuedMeasure({item.measure.function, {item.measure.argument}}, plan);
-    if (!measure || measure->GetType() != item.measure.GetType() || CanFail(measure->argument)) return {plan};
-    item.measure = *measure;
-  }
-  if (demand.IsGroupedAbove() || !context.ChooseRewrite("omit inner aggregate", plan, false)) return {plan};
-  return AggregatePartially(plan->inputs.front(), demand.Rewrite(definitions), context);
-}
-
 // The result's plan is `plan` itself if nothing below it changes.
 PartialAggregate AggregateInputs(const PlanPtr& plan, const Demand& demand, PassContext& context) {
   if (plan->GetIf<Join>() != nullptr) return AggregateBelowJoin(plan, demand, context);
   if (plan->GetIf<Union>() != nullptr) return AggregateBelowUnion(plan, demand, context);
   if (plan->GetIf<Filter>() != nullptr) return AggregateBelowFilter(plan, demand, context);
-  if (plan->GetIf<Aggregate>() != nullptr) return AggregateBelowAggregate(plan, demand, context);
   if (plan->GetIf<Project>() == nullptr) return {plan};
   PartialAggregate result =
       AggregatePartially(plan->inputs.front(), demand.Rewrite(GetDefinitions(plan)), context);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "compiler/passes/join_keys.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
@@ -31,27 +32,13 @@ class LookupPusher {
       const bool is_padded = join != nullptr && IsNullSupplying(join->type, side);
       if (is_padded && !IsNullConstant(SubstituteNulls(key, GetColumns(key)))) continue;
       std::vector<PlanPtr> inputs = plan->inputs;
-      inputs[side] = PushInto(inputs[side], ReplaceByEqualColumns(plan, side, key), is_reordered);
+      inputs[side] = PushInto(inputs[side], Substitute(key, MapToEqualValues(plan, side)), is_reordered);
       if (inputs[side]) return ReplaceInputs(plan, std::move(inputs));
     }
     return nullptr;
   }
 
  private:
-  // Replaces each column of `key` that an inner join `plan` equates with a column of its input `side`.
-  static ExpressionPtr ReplaceByEqualColumns(const PlanPtr& plan, size_t side, const ExpressionPtr& key) {
-    const auto* join = plan->GetIf<Join>();
-    if (join == nullptr || join->type != JoinType::kInner) return key;
-    const auto [own, other, conjuncts] =
-        GetEquiJoinKeys(join->condition, plan->inputs[side], plan->inputs[1 - side]);
-    Substitution equal_columns;
-    for (size_t index = 0; index < own.size(); ++index) {
-      if (IsColumn(other[index]) && own[index]->type == other[index]->type && own[index]->type != kDoubleType)
-        equal_columns[other[index]->column] = own[index];
-    }
-    return Substitute(key, equal_columns);
-  }
-
   PlanPtr JoinAtOwner(const PlanPtr& plan, const ExpressionPtr& key, bool is_reordered) const {
     PlanAnalyzer& analyzer = context_.analyzer;
     if (analyzer.GetPlacement(plan).owners != analyzer.GetPlacement(relation_).owners ||

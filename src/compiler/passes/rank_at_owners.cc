@@ -4,6 +4,7 @@
 #include <span>
 
 #include "compiler/passes/aggregate_algebra.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/tie_dependence.h"
 
@@ -59,7 +60,45 @@ PlanPtr RewriteFilter(const PlanPtr& plan, const Filter& /*filter*/, PassContext
   return ReplaceInputs(plan, {RebuildNode(node, std::move(window), {first_rows})});
 }
 
+// `outputs` are the query's over the columns of `plan` if only projections lie above it, and otherwise empty.
+PlanPtr RewriteLimits(const PlanPtr& original, const std::vector<ExpressionPtr>& outputs,
+                      PassContext& context) {
+  if (!context.IsSecret(original)) return original;
+  std::vector<ExpressionPtr> input_outputs;
+  if (original->GetIf<Project>() != nullptr) {
+    for (const ExpressionPtr& output : outputs)
+      input_outputs.push_back(Substitute(output, GetDefinitions(original)));
+  }
+  PlanPtr plan =
+      MapInputs(original, [&](const PlanPtr& input) { return RewriteLimits(input, input_outputs, context); });
+  const auto* sort = plan->GetIf<Sort>();
+  const PlanPtr& input = plan->inputs.front();
+  if (sort == nullptr || sort->limit.value_or(0) == 0 || !context.IsLocal(input) ||
+      BigInt(*sort->limit) + sort->offset >= context.analyzer.GetRowBound(input))
+    return plan;
+  // Owners must break ties as the lowering does, or the answer would depend on who owns a row (I5).
+  const auto can_raise = [&](const ExpressionPtr& output) {
+    return CanRaiseError(output, input, context.analyzer);
+  };
+  const bool breaks_ties_by_outputs = !outputs.empty() && std::ranges::none_of(outputs, can_raise);
+  Sort total_order = *sort;
+  total_order.keys = BreakTies(context.analyzer, input, sort->keys,
+                               breaks_ties_by_outputs ? outputs : MakeColumns(input->columns));
+  const PlanPtr first_rows =
+      KeepOwnFirstRows(input, {.order = total_order.keys, .calls = {{.call = {Function::kRowNumber}}}},
+                       BigInt(*sort->limit) + sort->offset, context);
+  if (context.analyzer.GetRowBound(first_rows) >= context.analyzer.GetRowBound(input)) return plan;
+  const PlanPtr selected = RebuildNode(plan, std::move(total_order), {first_rows});
+  return outputs.empty() || breaks_ties_by_outputs
+             ? selected
+             : MakeNode(Sort{sort->keys}, {selected}, selected->columns);
+}
+
 }  // namespace
+
+PlanPtr LimitAtOwners(const PlanPtr& plan, PassContext& context) {
+  return RewriteLimits(plan, MakeColumns(plan->columns), context);
+}
 
 PlanPtr RankAtOwners(const PlanPtr& plan, PassContext& context) {
   return context.RewriteSecretNodes<Filter>(plan, RewriteFilter);

@@ -13,5 +13,7 @@
 namespace tercet {
 
 PlanPtr RankAtOwners(const PlanPtr& plan, PassContext& context);
+// The same below a secret ORDER BY with a LIMIT.
+PlanPtr LimitAtOwners(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet

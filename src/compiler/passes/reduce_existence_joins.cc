@@ -6,7 +6,6 @@
 #include "compiler/passes/sweep_residuals.h"
 #include "plan/expression_traits.h"
 #include "plan/sweep_condition.h"
-#include "secure/joins/join_method.h"
 
 namespace tercet {
 namespace {
@@ -36,16 +35,6 @@ bool IsBandJoin(const PlanPtr& plan, PassContext& context) {
 PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const PlanPtr& right = plan->inputs[1];
   if (join.type <= JoinType::kFull || context.IsPublic(right)) return plan;
-  // As an inner join, the few right rows can search the left side.
-  if (join.type == JoinType::kSemi && context.IsSecret(right) && context.IsLocal(plan->inputs[0]) &&
-      context.analyzer.GetRowBound(right) <=
-          std::min<uint64_t>(kMaxSearchedKeyCount,
-                             context.analyzer.GetRowBound(plan->inputs[0]) / kTileRowCount)) {
-    const ColumnSet keys = GetPlainColumns(GetEquiJoinKeys(join.condition, plan->inputs[0], right).right);
-    if (!keys.empty() && context.analyzer.IsUnique(right, keys))
-      return MakeProjection(MakeJoin(JoinType::kInner, plan->inputs[0], right, join.condition), plan->columns,
-                            {});
-  }
   // The extremes of the right side decide one plain inequality more cheaply.
   const std::vector<ExpressionPtr> conjuncts = SplitConjunction(join.condition);
   const bool is_range = std::ranges::count_if(conjuncts, IsOrderComparison) > 1 ||

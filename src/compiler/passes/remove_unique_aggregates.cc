@@ -10,14 +10,8 @@ PlanPtr RemoveIfUnique(const PlanPtr& plan, const Aggregate& aggregate, PassCont
   const PlanPtr& input = plan->inputs.front();
   if (aggregate.groups.empty() || !context.analyzer.IsUnique(input, GetPlainColumns(aggregate.groups)))
     return plan;
-  Substitution definitions = GetDefinitions(plan);
-  for (size_t index = 0; index < aggregate.calls.size(); ++index) {
-    const std::optional<DecomposableCall> measure = ToMeasure(aggregate.calls[index]);
-    if (!measure) return plan;
-    const PlanColumn& column = GetCallColumn(plan, index);
-    definitions[column.id] = FinishCall(aggregate.calls[index], measure->EvaluateOnRow(), column.type);
-  }
-  return MakeProjection(input, plan->columns, definitions);
+  const PlanPtr rows = ProjectRowsAsGroups(plan);
+  return rows ? rows : plan;
 }
 
 }  // namespace
@@ -26,10 +20,10 @@ PlanPtr RemoveUniqueAggregates(const PlanPtr& plan, PassContext& context) {
   return context.RewriteSecretNodes<Aggregate>(plan, RemoveIfUnique);
 }
 
-PlanPtr RemoveUniquePublicAggregates(const PlanPtr& plan, PassContext& context) {
+PlanPtr RemoveAllUniqueAggregates(const PlanPtr& plan, PassContext& context) {
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
     const auto* aggregate = node->GetIf<Aggregate>();
-    return aggregate != nullptr && context.IsPublic(node) ? RemoveIfUnique(node, *aggregate, context) : node;
+    return aggregate != nullptr ? RemoveIfUnique(node, *aggregate, context) : node;
   });
 }
 

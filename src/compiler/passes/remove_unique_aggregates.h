@@ -8,8 +8,8 @@ namespace tercet {
 
 // Rewrites secret aggregates.
 PlanPtr RemoveUniqueAggregates(const PlanPtr& plan, PassContext& context);
-// Rewrites public aggregates. The row count of a scalar subquery on a unique key becomes a constant, which
+// Also rewrites cleartext ones. The row count of a scalar subquery on a unique key becomes a constant, which
 // lets SimplifyPlan remove its error guard, and owners pre-aggregate the expressions that contain it.
-PlanPtr RemoveUniquePublicAggregates(const PlanPtr& plan, PassContext& context);
+PlanPtr RemoveAllUniqueAggregates(const PlanPtr& plan, PassContext& context);
 
 }  // namespace tercet

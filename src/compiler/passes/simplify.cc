@@ -37,19 +37,40 @@ ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& c
                        arguments);
 }
 
-// True if the error guard `guard` tests `column > constant`, of integers, and the column's range excludes it.
-bool IsGuardUnreachable(const ExpressionPtr& guard, const BoundsByColumn& columns, PublicDatabase& database) {
-  const ExpressionPtr& test = guard->arguments.front();
-  const auto is_integer = [](const ExpressionPtr& operand) {
-    return operand->type.kind == TypeKind::kInteger;
+// The outcome that the range of an integer column implies for its comparison `test` with a constant, in the
+// rows where it is not NULL.
+std::optional<bool> DecideComparison(const ExpressionPtr& test, const BoundsByColumn& columns) {
+  if (!IsComparison(test) || test->arguments[0]->type.kind != TypeKind::kInteger) return std::nullopt;
+  const ExpressionPtr column = StripLosslessCasts(test->arguments[0]);
+  const ExpressionPtr& constant = test->arguments[1];
+  if (!IsColumn(column) || !IsConstant(constant) || IsNullConstant(constant)) return std::nullopt;
+  const Range& range = columns.at(column->column).range;
+  const auto holds_for = [&](const BigInt& value) {
+    return IsConstant(
+        SimplifyOperation(ReplaceArguments(test, {MakeConstant(value, constant->type), constant})), 1);
   };
-  if (!IsCallOf(test, {Function::kGreater}) || !std::ranges::all_of(test->arguments, is_integer))
-    return false;
-  if (!IsColumn(test->arguments[0]) || !IsConstant(test->arguments[1])) return false;
-  const auto compute_range = [&](const ExpressionPtr& operand) {
-    return ComputeExpressionBounds(operand, columns, /*is_cleartext=*/false, database).range;
+  const bool outcome =
+      holds_for(std::max(range.minimum, std::min(std::get<BigInt>(constant->value), range.maximum)));
+  return holds_for(range.minimum) == outcome && holds_for(range.maximum) == outcome ? std::optional(outcome)
+                                                                                    : std::nullopt;
+}
+
+// Folds a comparison that a range decides. One of COALESCE(column, constant), such as the count of a
+// correlated subquery, becomes a NULL test.
+ExpressionPtr ResolveComparison(const ExpressionPtr& test, const BoundsByColumn& columns) {
+  const ExpressionPtr& operand = test->arguments.front();
+  if (const std::optional<bool> outcome = DecideComparison(test, columns))
+    return columns.at(StripLosslessCasts(operand)->column).is_nullable ? test : MakeBoolean(*outcome);
+  if (!IsCallOf(operand, {Function::kCoalesce}) || operand->arguments.size() != 2 ||
+      !IsConstant(operand->arguments[1]))
+    return test;
+  const auto test_argument = [&](size_t index) {
+    return SimplifyOperation(ReplaceArguments(test, {operand->arguments[index], test->arguments[1]}));
   };
-  return compute_range(test->arguments[0]).maximum <= compute_range(test->arguments[1]).minimum;
+  const std::optional<bool> outcome = DecideComparison(test_argument(0), columns);
+  if (!outcome) return test;
+  return SimplifyExpression(MakeCase(
+      {MakePredicate(Function::kIsNull, {operand->arguments[0]}), test_argument(1), MakeBoolean(*outcome)}));
 }
 
 PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& context) {
@@ -67,8 +88,15 @@ PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& c
     const BoundsByColumn& input_columns = context.analyzer.GetColumnBounds(input);
     columns.insert(input_columns.begin(), input_columns.end());
   }
-  Operator op = MapExpressions(
-      node->op, [&](const ExpressionPtr& old) { return SimplifyWithBounds(old, columns, context); });
+  const bool has_condition = node->GetIf<Filter>() != nullptr || node->GetIf<Join>() != nullptr;
+  Operator op = MapExpressions(node->op, [&](const ExpressionPtr& old) {
+    const ExpressionPtr simplified = SimplifyWithBounds(old, columns, context);
+    return has_condition ? SimplifyCondition(simplified) : simplified;
+  });
+  if (auto* aggregate = std::get_if<Aggregate>(&op)) {
+    for (AggregateCall& call : aggregate->calls)
+      call.filter = call.filter ? SimplifyCondition(call.filter) : nullptr;
+  }
   if (const auto* filter = std::get_if<Filter>(&op); filter != nullptr && IsConstant(filter->predicate, 1))
     return node->inputs.front();
   return GetExpressions(op) == GetExpressions(node->op) ? node
@@ -88,7 +116,9 @@ ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsBy
   if (result != call && TestsNulls(call)) return simplify(result);
   PublicDatabase& database = context.analyzer.GetDatabase();
   if (TestsNulls(result)) return ResolveNullTest(result, columns, database);
-  if (IsErrorGuard(result) && IsGuardUnreachable(result, columns, database)) return result->arguments.back();
+  if (IsErrorGuard(result) && DecideComparison(result->arguments.front(), columns) == false)
+    return result->arguments.back();
+  if (IsComparison(result)) result = ResolveComparison(result, columns);
   if (result->arguments.empty() || !std::ranges::all_of(result->arguments, [](const ExpressionPtr& argument) {
         return IsConstant(argument);
       })) {

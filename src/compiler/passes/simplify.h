@@ -1,4 +1,5 @@
-// Simplifies expressions, folds constants, resolves NULL tests of values that cannot be NULL, and removes
+// Simplifies expressions, folds constants, resolves NULL tests of values that cannot be NULL and
+// comparisons that ranges decide, and removes
 // error guards that no value can trigger, filters that are always TRUE and sorts whose order nothing
 // observes.
 #pragma once

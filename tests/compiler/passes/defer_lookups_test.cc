@@ -8,7 +8,7 @@ namespace {
 TEST(DeferLookupsTest, JoinsAfterRankFilter) {
   const std::string sql =
       "SELECT days, total FROM (SELECT *, sum(days) OVER (PARTITION BY diagnosis) total FROM "
-      "visits) QUALIFY rank() OVER (PARTITION BY diagnosis ORDER BY days) = 1";
+      "visits) QUALIFY rank() OVER (PARTITION BY diagnosis ORDER BY days) <= 2";
   EXPECT_EQ(OptimizeToOutline(sql), "LeftJoin(Filter(Window([visits])), Aggregate([Aggregate(visits)]))");
   EXPECT_EQ(OptimizeToOutline(sql, {"defer_lookups"}),
             "Filter(Window(LeftJoin([visits], Aggregate([Aggregate(visits)]))))");

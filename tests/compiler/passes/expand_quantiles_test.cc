@@ -21,7 +21,7 @@ TEST(ExpandQuantilesTest, InterpolatesEachStorageType) {
 
 TEST(ExpandQuantilesTest, AcceptsStringsFiltersAndRealFractions) {
   const std::string sql = "SELECT quantile_disc(diagnosis, 0.7::DOUBLE) FILTER (days > 0) FROM visits";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(Window([visits]))");
+  EXPECT_EQ(OptimizeToOutline(sql, {"hoist_call_filters"}), "Aggregate(Window([visits]))");
 }
 
 TEST(ExpandQuantilesTest, CountsEqualValuesAtTheOwnersIfTheyAreFew) {

@@ -31,8 +31,26 @@ TEST(MergeAggregatesTest, SkipsCallsThatDependOnTheInnerGroups) {
   EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part) FILTER (part > 9)", "sum(cost)")), kNestedOutline);
 }
 
-TEST(MergeAggregatesTest, KeepsComputedInnerGroup) {
-  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part)", "sum(cost)", "patient_id % 7")), kNestedOutline);
+TEST(MergeAggregatesTest, MergesCallsThatReadInnerGroups) {
+  EXPECT_EQ(OptimizeToOutline("SELECT sum(part) FILTER (patient_id > 2), max(patient_id) FROM (SELECT "
+                              "patient_id, sum(cost) part FROM visits GROUP BY ALL)"),
+            kMergedOutline);
+}
+
+TEST(MergeAggregatesTest, MergesThroughLookupsAndUnions) {
+  const std::string parts = "(SELECT patient_id, sum(days) part FROM visits GROUP BY ALL)";
+  EXPECT_EQ(OptimizeToOutline("SELECT region, sum(part) FROM " + parts +
+                              " JOIN patients USING (patient_id) GROUP BY ALL"),
+            "Aggregate(InnerJoin([Aggregate(visits)], [patients]))");
+  EXPECT_EQ(OptimizeToOutline("SELECT sum(part) FROM (" + parts +
+                              " UNION ALL SELECT patient_id, sum(dose) FROM prescriptions GROUP BY ALL)"),
+            "Aggregate([Aggregate(Union(visits, prescriptions))])");
+}
+
+TEST(MergeAggregatesTest, SkipsAJoinThatReadsTheInnerCall) {
+  EXPECT_EQ(OptimizeToOutline("SELECT sum(part) FROM (SELECT sum(days) part FROM visits GROUP BY patient_id) "
+                              "JOIN patients ON part = patient_id"),
+            "Aggregate(InnerJoin(Aggregate([Aggregate(visits)]), [patients]))");
 }
 
 }  // namespace

@@ -66,7 +66,7 @@ TEST(PushFiltersTest, DerivesFilterOfEachSideFromDisjunction) {
 
 TEST(PushFiltersTest, KeepsFilterAboveLimit) {
   const std::string sql = "SELECT * FROM (SELECT days FROM visits ORDER BY days DESC LIMIT 5) WHERE days < 9";
-  EXPECT_EQ(OptimizeToOutline(sql), "Filter(Limit([visits]))");
+  EXPECT_EQ(OptimizeToOutline(sql), "Filter(Limit([Filter(Window(visits))]))");
 }
 
 TEST(PushFiltersTest, KeepsFilterOnAggregateResult) {

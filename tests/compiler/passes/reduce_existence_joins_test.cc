@@ -20,7 +20,7 @@ TEST(ReduceExistenceJoinsTest, ReducesInequalityToExtremes) {
 
 TEST(ReduceExistenceJoinsTest, SkipsUniqueRightSide) {
   const std::string sql = "SELECT visit_id FROM visits WHERE patient_id IN (SELECT patient_id FROM patients)";
-  EXPECT_EQ(OptimizeToOutline(sql), "SemiJoin([visits], [patients])");
+  EXPECT_EQ(OptimizeToOutline(sql, {"simplify_joins"}), "SemiJoin([visits], [patients])");
 }
 
 }  // namespace

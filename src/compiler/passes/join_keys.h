@@ -1,0 +1,19 @@
+// What the equalities of a Join node imply.
+#pragma once
+
+#include "plan/plan_rewriting.h"
+#include "plan/properties.h"
+
+namespace tercet {
+
+// The columns of input `side` that `join` equates with expressions of its other input.
+ColumnSet GetJoinKeyColumns(const PlanPtr& join, size_t side);
+// True if a row of the other input matches at most one row of input `side`.
+bool IsUniqueOnJoinKey(const PlanPtr& join, size_t side, PlanAnalyzer& analyzer);
+// True if `join` outputs each row of the other input at most once, and no further rows.
+bool IsLookup(const PlanPtr& join, size_t side, PlanAnalyzer& analyzer);
+// Maps columns of the other input to the identical values of input `side`. Empty unless `plan` is an inner
+// join.
+Substitution MapToEqualValues(const PlanPtr& plan, size_t side);
+
+}  // namespace tercet

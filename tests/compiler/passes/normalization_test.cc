@@ -1,0 +1,153 @@
+// The passes that give equivalent phrasings one plan.
+#include <gmock/gmock.h>
+
+#include <format>
+
+#include "plan/plan_formatter.h"
+#include "tests/compiler/support/plan_checker.h"
+#include "tests/compiler/support/plan_outline.h"
+
+namespace tercet {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+// Also checks the answer.
+std::string OptimizeToText(const std::string& sql) {
+  OptimizeToOutline(sql);
+  return FormatPlan(GetPlanChecker("clinics").Optimize(sql).root);
+}
+
+TEST(AggregateDistinctPartitionsTest, TurnsDistinctWindowIntoAggregate) {
+  const std::string sql =
+      "SELECT DISTINCT site, days // 2, sum(cost) OVER (PARTITION BY site, days // 2) FROM visits";
+  EXPECT_EQ(OptimizeToOutline(sql), "[Aggregate(visits)]");
+  EXPECT_EQ(OptimizeToOutline(sql, {"aggregate_distinct_partitions"}), "[Aggregate(Window(visits))]");
+}
+
+TEST(AggregateDistinctPartitionsTest, OutputsNoRowForAnEmptyInput) {
+  EXPECT_EQ(OptimizeToOutline("SELECT DISTINCT count(*) OVER () FROM recalls"),
+            "Aggregate([Aggregate(recalls)])");
+}
+
+TEST(AggregateDistinctPartitionsTest, SkipsValuesThatVaryWithinAPartition) {
+  for (const char* outputs :
+       {"days, sum(cost) OVER (PARTITION BY site)", "sum(cost) OVER (PARTITION BY site ORDER BY days)"})
+    EXPECT_EQ(OptimizeToOutline(std::format("SELECT DISTINCT site, {} FROM visits", outputs)),
+              "[Aggregate(Window(visits))]");
+}
+
+TEST(HoistCallFiltersTest, NeedsAHavingClauseThatRejectsEmptyGroups) {
+  const std::string sql =
+      "SELECT diagnosis, sum(CASE WHEN is_urgent THEN cost END) FROM visits GROUP BY ALL HAVING ";
+  const std::string unfiltered = "Filter(Aggregate([Aggregate(visits)]))";
+  EXPECT_EQ(OptimizeToOutline(sql + "count(*) FILTER (is_urgent) > 0"),
+            "Aggregate([Aggregate(Filter(visits))])");
+  EXPECT_EQ(OptimizeToOutline(sql + "count(*) FILTER (is_urgent) > 0", {"hoist_call_filters"}), unfiltered);
+  EXPECT_EQ(OptimizeToOutline(sql + "count(*) FILTER (is_urgent) < 2"), unfiltered);
+  EXPECT_EQ(OptimizeToOutline(sql + "count(*) > 1"), unfiltered);
+}
+
+TEST(SimplifyCallsTest, GroupsByAValueThatTheGroupsDetermine) {
+  const std::string sql =
+      "SELECT max(birth_year), sum(cost) FROM visits JOIN patients USING (patient_id) GROUP BY ";
+  EXPECT_THAT(OptimizeToText(sql + "patient_id"), Not(HasSubstr("max(")));
+  EXPECT_THAT(OptimizeToText(sql + "region"), HasSubstr("max("));
+}
+
+TEST(SimplifyCallsTest, SumsTheOnlyValueOfAPivot) {
+  const std::string rows =
+      " FROM (SELECT patient_id, days, sum(cost) total FROM visits GROUP BY ALL) GROUP BY patient_id";
+  EXPECT_EQ(OptimizeToOutline("SELECT max(CASE WHEN days = 1 THEN total END)" + rows),
+            "Aggregate([Aggregate(visits)])");
+  EXPECT_THAT(OptimizeToText("SELECT max(CASE WHEN days > 1 THEN total END)" + rows), HasSubstr("max("));
+}
+
+TEST(SimplifyCallsTest, TestsExistenceInsteadOfCounting) {
+  const std::string sql =
+      "SELECT sum(days) FROM visits GROUP BY patient_id HAVING count(cost) FILTER (is_urgent) ";
+  for (const char* test : {"= 0", "> 0", ">= 1"})
+    EXPECT_THAT(OptimizeToText(sql + test), HasSubstr("bool_or("));
+  for (const char* test : {"= 1", "> 1"}) EXPECT_THAT(OptimizeToText(sql + test), Not(HasSubstr("bool_or(")));
+}
+
+TEST(SimplifyCallsTest, SumsZerosIfNullIsOnlyReadAsZero) {
+  const std::string rows =
+      " FROM (SELECT sum(days) FILTER (is_urgent) total FROM visits GROUP BY patient_id)";
+  EXPECT_THAT(OptimizeToText("SELECT coalesce(total, 0)" + rows), HasSubstr("ELSE 0 END"));
+  EXPECT_THAT(OptimizeToText("SELECT coalesce(total, 0), total" + rows), HasSubstr("ELSE NULL END"));
+}
+
+TEST(SimplifyJoinsTest, RemovesOnlyAnUnusedLookup) {
+  EXPECT_EQ(OptimizeToOutline("SELECT sum(cost) FROM visits LEFT JOIN patients USING (patient_id)"),
+            "Aggregate([Aggregate(visits)])");
+  EXPECT_THAT(OptimizeToOutline("SELECT sum(cost) FROM visits LEFT JOIN prescriptions USING (patient_id)"),
+              HasSubstr("LeftJoin"));
+  EXPECT_THAT(OptimizeToOutline("SELECT count(region) FROM visits LEFT JOIN patients USING (patient_id)"),
+              HasSubstr("LeftJoin"));
+}
+
+TEST(SimplifyJoinsTest, EvaluatesEqualSubqueriesOnce) {
+  const std::string sql =
+      "SELECT patient_id IN (SELECT patient_id FROM patients), days - (SELECT max(dose) FROM prescriptions)";
+  const std::string expected = OptimizeToOutline(sql + " FROM visits");
+  EXPECT_EQ(OptimizeToOutline(sql + ", patient_id NOT IN (SELECT patient_id FROM patients), (SELECT "
+                                    "max(dose) FROM prescriptions) FROM visits"),
+            expected);
+  EXPECT_NE(OptimizeToOutline(sql + ", days IN (SELECT patient_id FROM patients) FROM visits"), expected);
+  EXPECT_NE(OptimizeToOutline(sql + ", (SELECT min(dose) FROM prescriptions) FROM visits"), expected);
+}
+
+TEST(SimplifyJoinsTest, TurnsACountOfZeroIntoAnAntiJoin) {
+  EXPECT_EQ(OptimizeToOutline("SELECT sum(cost) FROM visits v WHERE (SELECT count(*) FROM patients p WHERE "
+                              "p.patient_id = v.patient_id) = 0"),
+            "Aggregate(AntiJoin([Aggregate(visits)], [patients]))");
+}
+
+TEST(SelectExtremesTest, ReplacesTheFirstRowOfAScalarSubquery) {
+  const std::string sql = "SELECT sum(days) FROM visits WHERE cost = ";
+  EXPECT_EQ(OptimizeToOutline(sql + "(SELECT cost FROM visits ORDER BY cost DESC LIMIT 1)"),
+            OptimizeToOutline(sql + "(SELECT max(cost) FROM visits)"));
+  EXPECT_THAT(OptimizeToText(sql + "(SELECT cost FROM visits ORDER BY cost NULLS FIRST LIMIT 1)"),
+              HasSubstr("LIMIT 1"));
+}
+
+TEST(SelectExtremesTest, ReplacesOnlyTheFirstRank) {
+  const std::string sql =
+      "SELECT visit_id FROM visits QUALIFY dense_rank() OVER (PARTITION BY patient_id ORDER BY cost) ";
+  EXPECT_THAT(OptimizeToOutline(sql + "= 1"), Not(HasSubstr("Window")));
+  EXPECT_THAT(OptimizeToOutline(sql + "<= 2"), HasSubstr("Window"));
+}
+
+TEST(GroupBeforeLookupsTest, LeavesAMedianAndItsHavingClauseToTheOwners) {
+  const std::string sql =
+      "SELECT site, region, median(cost) FROM visits JOIN patients p USING (patient_id) GROUP BY site, "
+      "p.patient_id, region HAVING count(*) > 1";
+  EXPECT_EQ(OptimizeToOutline(sql), "InnerJoin([Filter(Aggregate(visits))], [patients])");
+  EXPECT_THAT(OptimizeToOutline(sql, {"group_before_lookups"}), HasSubstr("Window"));
+}
+
+TEST(GroupBeforeLookupsTest, MovesAWindowOnlyIfItsPartitionsDetermineTheKey) {
+  const auto optimize = [](std::string_view window) {
+    return OptimizeToOutline(std::format(
+        "SELECT region, lag(cost) OVER ({}, visit_id) FROM visits JOIN patients USING (patient_id)", window));
+  };
+  EXPECT_EQ(optimize("PARTITION BY site, patient_id, region ORDER BY days"),
+            "InnerJoin([Window(visits)], [patients])");
+  EXPECT_EQ(optimize("PARTITION BY site, diagnosis ORDER BY days"),
+            "Window(InnerJoin([visits], [patients]))");
+  EXPECT_EQ(optimize("PARTITION BY site, patient_id ORDER BY days * birth_year % 7"),
+            "Window(InnerJoin([visits], [patients]))");
+}
+
+TEST(LimitAtOwnersTest, SharesOnlyTheFirstRowsOfEachOwner) {
+  const std::string sql = "SELECT cost, days FROM visits ORDER BY cost DESC, days LIMIT 2 OFFSET 1";
+  EXPECT_THAT(OptimizeToOutline(sql), HasSubstr("[Filter(Window(visits))]"));
+  EXPECT_THAT(OptimizeToOutline("SELECT sum(days) FROM (" + sql + ")"),
+              HasSubstr("[Filter(Window(visits))]"));
+  EXPECT_THAT(OptimizeToOutline(sql, {"limit_at_owners"}), HasSubstr("[visits]"));
+}
+
+}  // namespace
+}  // namespace tercet
