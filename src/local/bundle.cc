@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <format>
 #include <utility>
 
@@ -19,6 +20,38 @@ uint64_t ExtendChecksum(uint64_t checksum, std::string_view name, std::string_vi
   for (const std::string_view bytes : {name, content})
     checksum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), checksum);
   return checksum;
+}
+
+// Skips the sections that `names` lacks, unless it is null.
+void VisitSections(const std::filesystem::path& path, const std::set<std::string>* names,
+                   const std::function<void(std::string, std::string)>& visit_section) {
+  const auto file = GetSystemFileSystem().OpenForReading(path);
+  const uint64_t file_size = file->GetSize();
+  const auto make_error = [&] {
+    return EnvironmentError(std::format("{} does not match its checksum", path.string()));
+  };
+  uint64_t offset = 0;
+  const auto read_bytes = [&](uint64_t byte_count) {
+    if (byte_count > file_size - offset) throw make_error();
+    return file->ReadRange(std::exchange(offset, offset + byte_count), byte_count);
+  };
+  if (read_bytes(kFormatName.size()) != kFormatName)
+    throw EnvironmentError(std::format("{} is not a version 2 bundle", path.string()));
+  for (uint64_t checksum = 0;;) {
+    const std::string header_bytes = read_bytes(kSectionHeaderBytes);
+    BinaryReader header(header_bytes);
+    std::string name = read_bytes(header.ReadInteger());
+    if (names != nullptr && !name.empty() && !names->contains(name)) {
+      offset += std::min(header.ReadInteger(), file_size - offset);
+      checksum = header.ReadInteger();
+      continue;
+    }
+    std::string content = read_bytes(header.ReadInteger());
+    checksum = ExtendChecksum(checksum, name, content);
+    if (checksum != header.ReadInteger()) throw make_error();
+    if (name.empty()) return;
+    visit_section(std::move(name), std::move(content));
+  }
 }
 
 }  // namespace
@@ -46,28 +79,7 @@ void BundleWriter::FinishFile(const Bundle& last_sections) {
 
 void VisitBundle(const std::filesystem::path& path,
                  const std::function<void(std::string, std::string)>& visit_section) {
-  const auto file = GetSystemFileSystem().OpenForReading(path);
-  const uint64_t file_size = file->GetSize();
-  const auto make_error = [&] {
-    return EnvironmentError(std::format("{} does not match its checksum", path.string()));
-  };
-  uint64_t offset = 0;
-  const auto read_bytes = [&](uint64_t byte_count) {
-    if (byte_count > file_size - offset) throw make_error();
-    return file->ReadRange(std::exchange(offset, offset + byte_count), byte_count);
-  };
-  if (read_bytes(kFormatName.size()) != kFormatName)
-    throw EnvironmentError(std::format("{} is not a version 2 bundle", path.string()));
-  for (uint64_t checksum = 0;;) {
-    const std::string header_bytes = read_bytes(kSectionHeaderBytes);
-    BinaryReader header(header_bytes);
-    std::string name = read_bytes(header.ReadInteger());
-    std::string content = read_bytes(header.ReadInteger());
-    checksum = ExtendChecksum(checksum, name, content);
-    if (checksum != header.ReadInteger()) throw make_error();
-    if (name.empty()) return;
-    visit_section(std::move(name), std::move(content));
-  }
+  VisitSections(path, nullptr, visit_section);
 }
 
 void WriteBundle(const std::filesystem::path& path, const Bundle& bundle) {
@@ -79,6 +91,18 @@ Bundle ReadBundle(const std::filesystem::path& path) {
   VisitBundle(path, [&](std::string name, std::string content) {
     bundle.emplace(std::move(name), std::move(content));
   });
+  return bundle;
+}
+
+Bundle ReadBundleSections(const std::filesystem::path& path, const std::set<std::string>& names) {
+  Bundle bundle;
+  VisitSections(path, &names, [&](std::string name, std::string content) {
+    bundle.emplace(std::move(name), std::move(content));
+  });
+  for (const std::string& name : names) {
+    if (!bundle.contains(name))
+      throw EnvironmentError(std::format("{} has no section {}", path.string(), name));
+  }
   return bundle;
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "common/files.h"
@@ -39,6 +40,8 @@ void VisitBundle(const std::filesystem::path& path,
 void WriteBundle(const std::filesystem::path& path, const Bundle& bundle);
 // Throws EnvironmentError if the file is missing, corrupt or of another version.
 Bundle ReadBundle(const std::filesystem::path& path);
+// Reads and verifies only the sections of `names`. Also throws EnvironmentError if one of them is missing.
+Bundle ReadBundleSections(const std::filesystem::path& path, const std::set<std::string>& names);
 
 // The first section of that name. Throws InternalError if there is none.
 const std::string& GetSection(const Bundle& bundle, const std::string& name);

@@ -25,6 +25,8 @@ inline constexpr MessageType kReadJobDescription{
 inline constexpr MessageType kReadWorkerFile{.name = "runtime.read_file",
                                              .sender_roles = {Role::kCoordinator, Role::kWorker},
                                              .has_bulk_response = true};
+inline constexpr MessageType kReadBundleSections{
+    .name = "runtime.read_bundle_sections", .sender_roles = {Role::kWorker}, .has_bulk_response = true};
 inline constexpr MessageType kReadCheckpoints{.name = "runtime.read_checkpoints",
                                               .sender_roles = {Role::kCoordinator, Role::kWorker},
                                               .has_bulk_response = true};

@@ -14,6 +14,7 @@
 #include <tuple>
 #include <vector>
 
+#include "runtime/support/task_map.h"
 #include "runtime/worker_file.h"
 
 namespace tercet {
@@ -162,9 +163,9 @@ struct TaskDirective {
 
 struct BatchSchedule {
   std::string plan_hash;
-  bool is_queued = false;                    // behind earlier batches, so nobody loads it yet
-  std::string failure;                       // if not empty, every unfinished query fails with it
-  std::map<TaskIndex, TaskDirective> tasks;  // all tasks; none until the three parties have reported
+  bool is_queued = false;        // behind earlier batches, so nobody loads it yet
+  std::string failure;           // if not empty, every unfinished query fails with it
+  TaskMap<TaskDirective> tasks;  // all tasks; none until the three parties have reported
   std::set<std::string> waiting_for;
   SettingsByOwner settings;  // a restarted coordinator continues with these
 
@@ -194,9 +195,9 @@ struct BatchReport {
   bool is_ready = false;   // every live worker, and at least one, has reported its checkpoints
   bool is_broken = false;  // an InternalError prevents loading the batch
   // The outstanding tasks whose inputs this organization can supply (kOffered), or never will (kBroken).
-  std::map<TaskIndex, Participation> supplies;
+  TaskMap<Participation> supplies;
   std::map<TaskIndex, Participation> runs;
-  std::map<TaskIndex, CheckpointRecord> checkpoints;
+  TaskMap<CheckpointRecord> checkpoints;
   std::set<std::string> waiting_for;
   SettingsByOwner settings;  // its own, and for a restarted leader, those of the others in earlier schedules
 

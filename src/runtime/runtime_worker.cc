@@ -54,7 +54,7 @@ class RuntimeWorker::Implementation {
             transport, environment_.coordinator, kUpdateWorkerReport, environment_.options.timeouts)),
         services_(transport, environment_.federation, report_.id, run_directory_, config.thread_count,
                   segments, [this] { loop_.RequestPass(); }) {
-    ConfigureAllocator();
+    ConfigureAllocator(config.memory_budget_bytes / config.thread_count);
     transport.RegisterHandler(kUpdateWorkerAssignment, [this](const Request& request) {
       const std::lock_guard lock(mutex_);
       return assignment_.ApplyUpdate(request.header, [this] { loop_.RequestPass(); });
@@ -63,7 +63,7 @@ class RuntimeWorker::Implementation {
                               [this](const Request& request) { return ReadCheckpoints(request); });
     loop_.Start(environment_.options.timeouts.heartbeat_interval, [this] { RunPass(); });
     cleanup_loop_.Start(environment_.options.timeouts.heartbeat_interval * 4, [this] {
-      ReleaseFreeMemory();
+      if (!CanRetainFreeMemory()) ReleaseFreeMemory();
       RemoveUnassignedFiles();
     });
   }
@@ -95,6 +95,13 @@ class RuntimeWorker::Implementation {
       AppendToByteList(section.GetBytes(), list);
     }
     return {.payload = Payload(std::move(list))};
+  }
+
+  // Tasks would fault released pages in again at once.
+  bool CanRetainFreeMemory() {
+    const uint64_t resident_bytes = GetResidentBytes();
+    const std::lock_guard lock(mutex_);
+    return !jobs_.empty() && resident_bytes < report_.memory_budget_bytes / 2;
   }
 
   // Null until the coordinator has addressed this process.

@@ -25,5 +25,23 @@ TEST(BundleTest, DetectsEveryChangedByteAndTruncation) {
   }
 }
 
+TEST(BundleTest, ReadsSelectedSectionsCorrectlyOrThrows) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "bundle";
+  WriteBundle(path, {{"a", "first"}, {"b", "second"}, {"c", "third"}});
+  const Bundle expected = {{"b", "second"}};
+  ASSERT_EQ(ReadBundleSections(path, {"b"}), expected);
+  EXPECT_THROW(ReadBundleSections(path, {"b", "d"}), EnvironmentError);
+  std::string bytes = ReadFile(path);
+  const auto corrupt_content = [&](std::string_view content) {
+    bytes[bytes.find(content)] ^= 1;
+    GetSystemFileSystem().OpenForWriting(path, WriteMode::kTruncate)->Append(bytes);
+  };
+  corrupt_content("first");
+  EXPECT_EQ(ReadBundleSections(path, {"b"}), expected);
+  corrupt_content("second");
+  EXPECT_THROW(ReadBundleSections(path, {"b"}), EnvironmentError);
+}
+
 }  // namespace
 }  // namespace tercet

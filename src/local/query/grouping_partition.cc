@@ -148,8 +148,10 @@ Bundle BuildGroupingTarget(const BatchPlan& plan, const std::vector<const OwnerG
   return bundle;
 }
 
+std::string GetGroupingSection(const GroupingInput& input) { return GetSectionName(input.kind, input.key); }
+
 ClearColumn ReadGroupingInput(const Bundle& bundle, const GroupingInput& input, size_t bit_width) {
-  BinaryReader reader(GetSection(bundle, GetSectionName(input.kind, input.key)));
+  BinaryReader reader(GetSection(bundle, GetGroupingSection(input)));
   const size_t byte_width = reader.ReadInteger();
   const std::string_view values = reader.ReadString();
   ClearColumn column = ClearColumn::MakeZeros(values.size() / byte_width, bit_width);

@@ -24,6 +24,7 @@ GroupingSource BuildGroupingSource(const BatchPlan& plan, const OwnerGrouping& g
 Bundle BuildGroupingTarget(const BatchPlan& plan, const std::vector<const OwnerGrouping*>& groupings,
                            const std::vector<std::string_view>& cells);
 
+std::string GetGroupingSection(const GroupingInput& input);
 // The values of `input` modulo 2^bit_width, from the file of a partition of its layout.
 ClearColumn ReadGroupingInput(const Bundle& bundle, const GroupingInput& input, size_t bit_width);
 

@@ -53,8 +53,17 @@ struct LayoutPartition::State {
   }
 };
 
-LayoutPartition::LayoutPartition(const BatchPlan& plan, const std::filesystem::path& file) {
-  auto state = std::make_unique<State>(plan, ReadBundle(file));
+std::string GetPartitionSection(const BatchPlan& plan, size_t input_id) {
+  const InputSource& source = plan.inputs.at(input_id);
+  if (const auto* input = std::get_if<GroupingInput>(&source)) return GetGroupingSection(*input);
+  return std::holds_alternative<ColumnInput>(source) ? GetInputSection(input_id) : RelationErrors::kSection;
+}
+
+LayoutPartition::LayoutPartition(const BatchPlan& plan, const std::filesystem::path& file)
+    : LayoutPartition(plan, ReadBundle(file)) {}
+
+LayoutPartition::LayoutPartition(const BatchPlan& plan, Bundle sections) {
+  auto state = std::make_unique<State>(plan, std::move(sections));
   state->errors.MergeSection(state->bundle);
   state_ = std::move(state);
 }

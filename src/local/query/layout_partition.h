@@ -5,10 +5,14 @@
 #include <memory>
 #include <vector>
 
+#include "local/bundle.h"
 #include "mpc/clear_column.h"
 #include "plan/batch_plan.h"
 
 namespace tercet {
+
+// The section of a partition's file from which LayoutPartition::GetInput reads `plan.inputs[input_id]`.
+std::string GetPartitionSection(const BatchPlan& plan, size_t input_id);
 
 // Holds only the non-zero values, and expands a column on demand. Immutable and thread-safe.
 class LayoutPartition {
@@ -16,6 +20,8 @@ class LayoutPartition {
   // `file` is a copy of QueryJob::GetPartitionOutput. Throws EnvironmentError if it is missing or corrupt.
   // `plan` must outlive the object.
   LayoutPartition(const BatchPlan& plan, const std::filesystem::path& file);
+  // From some sections of that file: those of RelationErrors, and of the columns to get.
+  LayoutPartition(const BatchPlan& plan, Bundle sections);
   LayoutPartition(LayoutPartition&&) noexcept;
   ~LayoutPartition();
 

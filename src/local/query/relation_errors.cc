@@ -3,11 +3,6 @@
 #include "local/binary_format.h"
 
 namespace tercet {
-namespace {
-
-const std::string kSection = "errors";
-
-}  // namespace
 
 void RelationErrors::AddError(const std::set<size_t>& relations, ErrorClass error_class) {
   for (const size_t relation : relations) words_[relation] |= uint64_t{1} << static_cast<int>(error_class);

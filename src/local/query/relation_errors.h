@@ -12,6 +12,8 @@ namespace tercet {
 
 class RelationErrors {
  public:
+  static constexpr const char* kSection = "errors";
+
   void AddError(const std::set<size_t>& relations, ErrorClass error_class);
   // Bit i is ErrorClass i.
   uint64_t GetErrorWord(size_t relation) const;

@@ -7,6 +7,7 @@
 #include "local/job.h"
 #include "net/transport.h"
 #include "runtime/protocol.h"
+#include "runtime/support/byte_list.h"
 
 namespace tercet {
 namespace {
@@ -19,6 +20,15 @@ Message ReadChunk(const std::filesystem::path& path, uint64_t offset) {
                        Payload(file->ReadRange(offset, std::min(kChunkBytes, file->GetSize() - offset)))};
   response.header = file->GetSize();
   return response;
+}
+
+// The contents of the first sections as a byte list, which ends once it reaches the size of a chunk.
+Message EncodeFirstSections(const Bundle& sections) {
+  std::string list;
+  for (const auto& [name, content] : sections) {
+    if (list.size() < kChunkBytes) AppendToByteList(content, list);
+  }
+  return {.payload = Payload(std::move(list))};
 }
 
 bool IsNumber(const std::string& text) {
@@ -37,6 +47,10 @@ FileService::FileService(Transport& transport, std::string address, std::filesys
   transport_.RegisterHandler(kReadWorkerFile, [this](const Request& request) {
     return ReadChunk(ResolveName(request.header.at("name")), request.header.at("offset"));
   });
+  transport_.RegisterHandler(kReadBundleSections, [this](const Request& request) {
+    return EncodeFirstSections(ReadBundleSections(
+        ResolveName(request.header.at("name")), request.header.at("sections").get<std::set<std::string>>()));
+  });
 }
 
 std::filesystem::path FileService::ObtainFile(const WorkerFile& file, const std::filesystem::path& copy_path,
@@ -44,6 +58,22 @@ std::filesystem::path FileService::ObtainFile(const WorkerFile& file, const std:
   if (file.address == address_) return ResolveName(file.name);
   CopyWorkerFile(transport_, file, copy_path, stop_token);
   return copy_path;
+}
+
+Bundle FileService::ObtainSections(const WorkerFile& file, const std::set<std::string>& names,
+                                   const std::stop_token& stop_token) const {
+  if (file.address == address_) return ReadBundleSections(ResolveName(file.name), names);
+  const Endpoint endpoint{transport_.GetIdentity().GetPeer().organization, file.address};
+  Bundle sections;
+  for (auto name = names.begin(); name != names.end();) {
+    Message request;
+    request.header = {{"name", file.name}, {"sections", std::vector(name, names.end())}};
+    const Message response =
+        transport_.Call(endpoint, kReadBundleSections, std::move(request), {.stop_token = stop_token});
+    for (const Payload& content : SplitByteList(response.payload))
+      sections.emplace(*name++, content.GetBytes());
+  }
+  return sections;
 }
 
 // Accepts only the names that GetSegmentFile and GetLocalOutputFile produce.

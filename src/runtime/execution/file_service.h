@@ -5,6 +5,7 @@
 #include <stop_token>
 #include <string>
 
+#include "local/bundle.h"
 #include "local/snapshot/segment_store.h"
 #include "runtime/records.h"
 
@@ -23,6 +24,9 @@ class FileService {
   // The path of `file` if this worker holds it. Otherwise copies it to `copy_path`, and returns that.
   std::filesystem::path ObtainFile(const WorkerFile& file, const std::filesystem::path& copy_path,
                                    const std::stop_token& stop_token) const;
+  // ReadBundleSections of `file`, on whichever worker holds it. Blocks.
+  Bundle ObtainSections(const WorkerFile& file, const std::set<std::string>& names,
+                        const std::stop_token& stop_token) const;
 
  private:
   std::filesystem::path ResolveName(const std::string& name) const;

@@ -3,7 +3,9 @@
 #include <format>
 #include <ranges>
 
+#include "local/query/layout_columns.h"
 #include "local/query/layout_partition.h"
+#include "local/query/relation_errors.h"
 #include "mpc/hybrid_index.h"
 #include "mpc/input_sharing.h"
 #include "runtime/support/byte_list.h"
@@ -58,15 +60,34 @@ std::vector<ClearColumn> DecodeKeyColumns(const BatchPlan& plan, const HybridInd
   return columns;
 }
 
-LayoutPartitions LoadPartitions(const SecretRun& context) {
-  const FileService& files = context.services.files;
-  const std::filesystem::path copy_directory = files.GetRunDirectory(context.assignment.run.id);
+// A partition's file has the columns of all stages, of which a task reads few.
+std::map<size_t, std::set<std::string>> ListSectionsByLayout(const BatchPlan& plan, const Stage& stage,
+                                                             const StageSupply& supply) {
+  std::map<size_t, std::set<std::string>> sections;
+  for (const size_t layout : supply.layouts) sections[layout] = {RelationErrors::kSection};
+  for (const InputChunk& chunk : supply.owned_chunks) {
+    for (const size_t input_index : chunk.inputs) {
+      const size_t input_id = stage.inputs[input_index].input_id;
+      sections[GetInputLayout(plan.inputs[input_id])].insert(GetPartitionSection(plan, input_id));
+    }
+  }
+  for (const auto& [index, part] : supply.key_parts) {
+    const HybridIndex::Part& definition = plan.hybrid_indexes[index].parts[part];
+    for (size_t column = 0; column < definition.key_columns.size(); ++column)
+      sections[definition.layout].insert(GetKeyColumnSection(index, part, column));
+  }
+  return sections;
+}
+
+LayoutPartitions LoadPartitions(const SecretRun& context, const StageSupply& supply) {
+  const BatchPlan& plan = context.graph.GetPlan();
   LayoutPartitions partitions;
-  for (const auto& [layout, file] : context.assignment.partition_files) {
+  for (const auto& [layout, sections] : ListSectionsByLayout(plan, context.stage, supply)) {
     try {
-      const auto path =
-          files.ObtainFile(file, copy_directory / std::to_string(layout), context.run->GetStopToken());
-      partitions.try_emplace(layout, context.graph.GetPlan(), path);
+      partitions.try_emplace(
+          layout, plan,
+          context.services.files.ObtainSections(context.assignment.partition_files.at(layout), sections,
+                                                context.run->GetStopToken()));
     } catch (const EnvironmentError& error) {
       context.run->CheckNotStopped();
       throw UnreadableInputError(error.what());
@@ -77,7 +98,7 @@ LayoutPartitions LoadPartitions(const SecretRun& context) {
 
 Routine SupplyOwnedInputs(std::shared_ptr<SecretRun> context, const StageSupply& supply) {
   co_await context->services.blocking_pool.SwitchThread(context->assignment.run.ticket);
-  const auto partitions = std::make_shared<const LayoutPartitions>(LoadPartitions(*context));
+  const auto partitions = std::make_shared<const LayoutPartitions>(LoadPartitions(*context, supply));
   const BatchPlan& plan = context->graph.GetPlan();
   for (const IndexPart& part : supply.key_parts) {
     const LayoutPartition& partition =

@@ -12,6 +12,8 @@ namespace {
 
 // Added to each run's estimate, for its messages and bookkeeping.
 constexpr uint64_t kRunOverheadBytes = uint64_t{1} << 20;
+// Reading a task's inputs from another worker can take more bytes than the task sends to the other parties.
+constexpr double kInputHolderLoadWeight = 0.6;
 
 bool AreThreadsBusy(const LiveWorkers& workers) {
   size_t run_count = 0;
@@ -37,6 +39,13 @@ BatchDispatcher::BatchDispatcher(JobKey key, std::shared_ptr<const TaskGraph> gr
   if (query_job_ != nullptr) local_scheduler_.emplace(key_, query_job_, std::vector<std::string>());
   for (const Stage& stage : graph_->GetPlan().program.stages)
     link_loads_.emplace_back(stage, graph_->GetStages()[link_loads_.size()], graph_->GetNetwork());
+  for (TaskIndex task = 0; task < graph_->GetTaskCount(); ++task) {
+    auto& outputs = partition_outputs_.emplace_back();
+    const StageSupply* supply = FindValue(graph_->GetStage(task).supplies, organization_);
+    if (supply == nullptr) continue;
+    for (const size_t layout : supply->layouts)
+      outputs.emplace_back(layout, query_job_->GetPartitionOutput(layout, graph_->GetPartition(task)));
+  }
 }
 
 void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers& workers,
@@ -47,7 +56,6 @@ void BatchDispatcher::ObserveWorkers(const BatchSchedule* schedule, LiveWorkers&
     // Its runs would record the settings of an earlier process.
     if (settings_[owner] != settings) schedule_ = nullptr;
   }
-  previous_runs_ = std::move(report_.runs);
   report_ = {.plan_hash = graph_->GetPlan().hash, .settings = settings_};
   checkpoints_.clear();
   ObserveLoading(workers);
@@ -133,7 +141,7 @@ BatchDispatcher::StartedRun BatchDispatcher::CreateRun(TaskIndex task, const Run
     }
   }
   if (directive.IsRepair()) return run;
-  for (const auto& [layout, output] : ListPartitionOutputs(task)) {
+  for (const auto& [layout, output] : partition_outputs_[task]) {
     if (const auto held = local_scheduler_->FindOutput(output)) {
       run.assignment.partition_files[layout] = held->file;
       run.sources.push_back(held->worker);
@@ -161,7 +169,7 @@ void BatchDispatcher::ObserveRun(TaskIndex task, StartedRun& run, LiveWorkers& w
         run.sources, [&](const WorkerId& source) { return FindLiveWorker(workers, source) == nullptr; });
     if (job == nullptr || (state == RunState::kStarted && has_lost_source)) state = RunState::kFailed;
     if (state == RunState::kInputFailed) {
-      for (const auto& [layout, output] : ListPartitionOutputs(task))
+      for (const auto& [layout, output] : partition_outputs_[task])
         local_scheduler_->DiscardOutputs(output.task);
     }
   }
@@ -209,11 +217,12 @@ bool BatchDispatcher::OfferWorker(TaskIndex task, LiveWorkers& workers, LinkAdmi
   const bool was_offered = previous != nullptr && previous->run == run.id;
   const std::string preferred_worker = FindPreferredWorker(task);
   // The leader may be starting the previous offer, so it stands if it can. Otherwise the least loaded worker
-  // wins, and the one with the task's inputs wins a tie.
+  // wins, with an advantage for the one that holds the task's inputs.
   const auto get_rank = [&](const LiveWorker* worker) {
-    return std::tuple(!was_offered || previous->worker != worker->GetId(),
-                      worker->secret_load.memory_bytes / worker->report->thread_count,
-                      worker->GetId().name != preferred_worker);
+    const double weight = worker->GetId().name == preferred_worker ? kInputHolderLoadWeight : 1;
+    return std::pair(!was_offered || previous->worker != worker->GetId(),
+                     weight * static_cast<double>(worker->secret_load.memory_bytes + load.memory_bytes) /
+                         static_cast<double>(worker->report->thread_count));
   };
   std::vector<LiveWorker*> candidates = ListCandidates(load, workers);
   if (candidates.empty()) return true;
@@ -259,9 +268,10 @@ bool BatchDispatcher::ReportQueuedTask() {
 BatchReport BatchDispatcher::AssignRuns(LiveWorkers& workers, RuntimeClock::time_point now) {
   const std::vector<LiveWorker*> loaded_workers = ListLoadedWorkers(workers);
   std::set<TaskIndex> required_tasks;
+  report_.supplies.reserve(graph_->GetTaskCount());
   for (TaskIndex task = 0; task < graph_->GetTaskCount(); ++task) {
     if (!is_outstanding_[task] || !graph_->GetStage(task).supplies.contains(organization_)) continue;
-    for (const auto& [layout, output] : ListPartitionOutputs(task)) required_tasks.insert(output.task);
+    for (const auto& [layout, output] : partition_outputs_[task]) required_tasks.insert(output.task);
     if (!loaded_workers.empty()) ReportSupply(task, loaded_workers);
   }
   if (local_scheduler_) {
@@ -270,22 +280,24 @@ BatchReport BatchDispatcher::AssignRuns(LiveWorkers& workers, RuntimeClock::time
     if (!obstacle.empty()) report_.waiting_for.insert(obstacle + " at " + organization_);
   }
   for (const auto& [task, held] : checkpoints_) report_.checkpoints[task] = held.record;
-  return report_;
+  previous_runs_ = report_.runs;
+  return std::exchange(report_, {});
 }
 
 void BatchDispatcher::ReportSupply(TaskIndex task, const std::vector<LiveWorker*>& loaded_workers) {
-  Participation supply{.worker = loaded_workers[task % loaded_workers.size()]->GetId()};
+  const WorkerId* worker = &loaded_workers[task % loaded_workers.size()]->GetId();
+  RunState state = RunState::kOffered;
   bool is_complete = true;
-  for (const auto& [layout, output] : ListPartitionOutputs(task)) {
-    if (const auto held = local_scheduler_->FindOutput(output)) {
-      supply.worker = held->worker;
+  for (const auto& [layout, output] : partition_outputs_[task]) {
+    if (const WorkerId* holder = local_scheduler_->FindHolder(output.task)) {
+      worker = holder;
     } else if (local_scheduler_->FindFatalError(output.task) != nullptr) {
-      supply.state = RunState::kBroken;
+      state = RunState::kBroken;
     } else {
       is_complete = false;
     }
   }
-  if (is_complete || IsFatal(supply.state)) report_.supplies[task] = supply;
+  if (is_complete || IsFatal(state)) report_.supplies[task] = {.state = state, .worker = *worker};
 }
 
 std::optional<CheckpointSource> BatchDispatcher::FindCompletedCheckpoint(TaskIndex task) const {
@@ -311,16 +323,6 @@ bool BatchDispatcher::HasResult(TaskIndex task, const RunDirective& run) const {
   return held != nullptr && held->record.attempt == run.id && held->record.has_shares;
 }
 
-std::map<size_t, LocalOutput> BatchDispatcher::ListPartitionOutputs(TaskIndex task) const {
-  std::map<size_t, LocalOutput> outputs;
-  if (const StageSupply* supply = FindValue(graph_->GetStage(task).supplies, organization_)) {
-    for (const size_t layout : supply->layouts) {
-      outputs[layout] = query_job_->GetPartitionOutput(layout, graph_->GetPartition(task));
-    }
-  }
-  return outputs;
-}
-
 std::string BatchDispatcher::FindPreferredWorker(TaskIndex task) const {
   if (const HeldCheckpoint* held = FindShares(task)) return held->worker.name;
   for (const auto& [stage, reads_all_partitions] : graph_->GetStage(task).dependencies) {
@@ -329,8 +331,8 @@ std::string BatchDispatcher::FindPreferredWorker(TaskIndex task) const {
         FindShares(graph_->GetStages()[stage].first_task + graph_->GetPartition(task));
     if (held != nullptr) return held->worker.name;
   }
-  for (const auto& [layout, output] : ListPartitionOutputs(task)) {
-    if (const auto held = local_scheduler_->FindOutput(output)) return held->worker.name;
+  for (const auto& [layout, output] : partition_outputs_[task]) {
+    if (const WorkerId* holder = local_scheduler_->FindHolder(output.task)) return holder->name;
   }
   return {};
 }

@@ -73,8 +73,6 @@ class BatchDispatcher {
   const HeldCheckpoint* FindShares(TaskIndex task) const;
   // Whether this organization holds the checkpoint that `run` is to leave.
   bool HasResult(TaskIndex task, const RunDirective& run) const;
-  // By layout: the local outputs that this organization reads to supply `task`.
-  std::map<size_t, LocalOutput> ListPartitionOutputs(TaskIndex task) const;
   std::string FindPreferredWorker(TaskIndex task) const;
   std::vector<LiveWorker*> ListLoadedWorkers(LiveWorkers& workers) const;
   // The preferred workers among those whose budget suffices for `load`.
@@ -89,6 +87,8 @@ class BatchDispatcher {
   const std::shared_ptr<const QueryJob> query_job_;
   std::optional<LocalScheduler> local_scheduler_;
   std::vector<LinkLoadProfile> link_loads_;  // by stage
+  // By task: each layout and local output that this organization reads to supply it.
+  std::vector<std::vector<std::pair<size_t, LocalOutput>>> partition_outputs_;
 
   SettingsByOwner settings_;
   std::vector<bool> is_outstanding_;  // by task; kept while the leader restarts
@@ -96,7 +96,7 @@ class BatchDispatcher {
   std::map<TaskIndex, FailureHistory> failure_histories_;  // of outstanding tasks, at a computing party
   // Rebuilt in each pass.
   const BatchSchedule* schedule_ = nullptr;
-  std::map<TaskIndex, HeldCheckpoint> checkpoints_;
+  TaskMap<HeldCheckpoint> checkpoints_;
   BatchReport report_;
   std::map<TaskIndex, Participation> previous_runs_;
 };

@@ -65,6 +65,7 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
       has_adopted_checkpoints_ = true;
       MarkNeededTasks(finished_queries);
     } while (ForgetLostAttempts());
+    ObserveSupplies();
     for (TaskIndex index = 0; index < tasks_.size(); ++index) AdvanceRun(index, now);
     // Every organization sees the delays, and the duration of a local stage depends on private rows.
     for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of an owner");
@@ -74,9 +75,8 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
                          .waiting_for = waiting_for_,
                          .settings = settings_};
   if (has_adopted_checkpoints_ && failure_.empty()) {
-    for (TaskIndex index = 0; index < tasks_.size(); ++index) {
-      schedule.tasks.emplace_hint(schedule.tasks.end(), index, tasks_[index].directive);
-    }
+    schedule.tasks.reserve(tasks_.size());
+    for (TaskIndex index = 0; index < tasks_.size(); ++index) schedule.tasks[index] = tasks_[index].directive;
   }
   return schedule;
 }
@@ -100,7 +100,10 @@ bool BatchLeader::CheckReports(const BatchReports& reports) {
         failure_ = "an internal error occurred at " + organization + "; its log has the details";
       }
     }
-    if (graph_->FindParty(organization) != kNoParty && (report == nullptr || !report->is_ready)) {
+    const int party = graph_->FindParty(organization);
+    if (party == kNoParty) continue;
+    party_reports_[party] = report;
+    if (report == nullptr || !report->is_ready) {
       are_parties_ready = false;
       AddDelay(organization, "the workers of " + organization);
     }
@@ -248,18 +251,27 @@ bool BatchLeader::ForgetLostAttempts() {
   return has_lost_attempt;
 }
 
-bool BatchLeader::CanRun(TaskIndex index, RuntimeClock::time_point now) {
-  Task& task = tasks_[index];
-  bool has_inputs = true;
-  if (task.directive.attempt == 0) {
-    has_inputs = task.upstream.is_available;
-    for (const std::string& supplier : std::views::keys(graph_->GetStage(index).supplies)) {
-      const Participation* supply = FindSupply(supplier, index);
-      if (supply == nullptr) late_suppliers_.insert(supplier);
-      task.has_internal_error |= supply != nullptr && IsFatal(supply->state);
-      has_inputs &= supply != nullptr;
+void BatchLeader::ObserveSupplies() {
+  for (const StageNode& stage : graph_->GetStages()) {
+    for (const std::string& supplier : std::views::keys(stage.supplies)) {
+      const BatchReport* report = FindReport(supplier);
+      bool is_late = false;
+      for (TaskIndex index = stage.first_task; index < stage.first_task + stage.task_count; ++index) {
+        Task& task = tasks_[index];
+        if (!task.directive.IsOutstanding() || task.directive.run.IsStarted()) continue;
+        const Participation* supply = report == nullptr ? nullptr : FindValue(report->supplies, index);
+        is_late |= supply == nullptr;
+        task.upstream.is_available &= supply != nullptr;
+        task.has_internal_error |= supply != nullptr && IsFatal(supply->state);
+      }
+      if (is_late) late_suppliers_.insert(supplier);
     }
   }
+}
+
+bool BatchLeader::CanRun(TaskIndex index, RuntimeClock::time_point now) {
+  const Task& task = tasks_[index];
+  const bool has_inputs = task.directive.attempt != 0 || task.upstream.is_available;
   if (task.retry_delay.GetFailureCount() > 1)
     waiting_for_.insert("a retry of stage " + std::to_string(graph_->GetStageIndex(index)));
   return has_inputs && !task.has_internal_error && task.retry_delay.IsElapsed(now);
@@ -301,14 +313,14 @@ void BatchLeader::StartRun(TaskIndex index) {
   }
   if (!run.IsRepair()) {
     for (const std::string& supplier : std::views::keys(graph_->GetStage(index).supplies)) {
-      participants.emplace(supplier, FindSupply(supplier, index)->worker);
+      participants.emplace(supplier, FindValue(FindReport(supplier)->supplies, index)->worker);
     }
   }
   run.participants = std::move(participants);
 }
 
 const CheckpointRecord* BatchLeader::FindCheckpoint(int party, TaskIndex index, AttemptId attempt) const {
-  const CheckpointRecord* record = FindValue(reports_.at(graph_->GetParties()[party])->checkpoints, index);
+  const CheckpointRecord* record = FindValue(party_reports_[party]->checkpoints, index);
   return record != nullptr && record->attempt == attempt && record->has_shares ? record : nullptr;
 }
 
@@ -320,16 +332,16 @@ int BatchLeader::CountHolders(TaskIndex index, AttemptId attempt) const {
   return holder_count;
 }
 
-const Participation* BatchLeader::FindSupply(const std::string& organization, TaskIndex index) const {
+const BatchReport* BatchLeader::FindReport(const std::string& organization) const {
   const BatchReport* const* report = FindValue(reports_, organization);
-  return report != nullptr && *report != nullptr ? FindValue((*report)->supplies, index) : nullptr;
+  return report == nullptr ? nullptr : *report;
 }
 
 // Null unless `organization` has reported on the task's current run.
 const Participation* BatchLeader::FindParticipation(const std::string& organization, TaskIndex index) const {
-  const BatchReport* const* report = FindValue(reports_, organization);
-  if (report == nullptr || *report == nullptr) return nullptr;
-  const Participation* participation = FindValue((*report)->runs, index);
+  const BatchReport* report = FindReport(organization);
+  if (report == nullptr) return nullptr;
+  const Participation* participation = FindValue(report->runs, index);
   return participation != nullptr && participation->run == tasks_[index].directive.run.id ? participation
                                                                                           : nullptr;
 }

@@ -55,7 +55,7 @@ class BatchLeader {
     bool has_internal_error = false;
     RetryDelay retry_delay;
     // Derived in each pass.
-    Summary upstream;
+    Summary upstream;  // with the suppliers
     int holder_count = 0;
 
     Summary GetSummary() const;
@@ -68,13 +68,14 @@ class BatchLeader {
   void ObserveTasks(RuntimeClock::time_point now);
   void MarkNeededTasks(const std::set<size_t>& finished_queries);
   bool ForgetLostAttempts();
+  void ObserveSupplies();
   bool CanRun(TaskIndex index, RuntimeClock::time_point now);
   void AdvanceRun(TaskIndex index, RuntimeClock::time_point now);
   void StartRun(TaskIndex index);
 
   const CheckpointRecord* FindCheckpoint(int party, TaskIndex index, AttemptId attempt) const;
   int CountHolders(TaskIndex index, AttemptId attempt) const;
-  const Participation* FindSupply(const std::string& organization, TaskIndex index) const;
+  const BatchReport* FindReport(const std::string& organization) const;
   const Participation* FindParticipation(const std::string& organization, TaskIndex index) const;
   void AddDelay(const std::string& organization, const std::string& default_cause);
 
@@ -86,6 +87,7 @@ class BatchLeader {
   std::vector<uint64_t> settings_digests_;  // by stage
   // Valid during one pass.
   BatchReports reports_;
+  std::array<const BatchReport*, kPartyCount> party_reports_{};
   std::set<std::string> waiting_for_;
   std::set<std::string> late_suppliers_;
 };

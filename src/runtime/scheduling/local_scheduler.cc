@@ -276,6 +276,10 @@ std::optional<LocalScheduler::HeldOutput> LocalScheduler::FindOutput(const Local
   return HeldOutput{run.worker, GetLocalOutputFile(run.worker.address, run.id, output.output)};
 }
 
+const WorkerId* LocalScheduler::FindHolder(TaskIndex task) const {
+  return tasks_.at(task).IsDone() ? &tasks_[task].runs[0].worker : nullptr;
+}
+
 const RunStatus* LocalScheduler::FindFatalError(TaskIndex task) const {
   return tasks_.at(task).fatal_error.get();
 }

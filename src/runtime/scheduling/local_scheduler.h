@@ -41,6 +41,8 @@ class LocalScheduler {
                   RuntimeClock::time_point now);
 
   std::optional<HeldOutput> FindOutput(const LocalOutput& output) const;
+  // The worker with the outputs of `task`, or null. Valid until the next call of a non-const method.
+  const WorkerId* FindHolder(TaskIndex task) const;
   // The UserError or InternalError of `task`, or of a task that it depends on. Null if there is none.
   const RunStatus* FindFatalError(TaskIndex task) const;
   // Makes `task` run again, because its outputs are unreadable.

@@ -2,15 +2,19 @@
 
 #include <malloc.h>
 
+#include <algorithm>
+
 namespace tercet {
 
-void ConfigureAllocator() {
-  constexpr int kMinMappedBytes = 2 << 20;
+void ConfigureAllocator(uint64_t thread_budget_bytes) {
+  constexpr uint64_t kBudgetDivisor = 128;
+  // The largest threshold that mallopt(3) accepts is 32 MiB.
+  const auto min_mapped_bytes =
+      static_cast<int>(std::clamp<uint64_t>(thread_budget_bytes / kBudgetDivisor, 2 << 20, 32 << 20));
+  mallopt(M_MMAP_THRESHOLD, min_mapped_bytes);
   // Setting either threshold disables glibc's adjustment of both. Its default trim threshold of 128 KiB would
   // then return and fault in the top of an arena for every temporary vector.
-  constexpr int kMinTrimmedBytes = 8 << 20;
-  mallopt(M_MMAP_THRESHOLD, kMinMappedBytes);
-  mallopt(M_TRIM_THRESHOLD, kMinTrimmedBytes);
+  mallopt(M_TRIM_THRESHOLD, 4 * min_mapped_bytes);
 }
 
 void ReleaseFreeMemory() { malloc_trim(0); }

@@ -4,10 +4,13 @@
 // threads, so each arena grows to the task's peak (journal/runtime_memory.md).
 #pragma once
 
+#include <cstdint>
+
 namespace tercet {
 
-// Affects the whole process: large blocks are mapped separately, and unmapped when they are freed.
-void ConfigureAllocator();
+// Affects the whole process: large blocks are mapped separately, and unmapped when they are freed. Each
+// mapping costs page faults, so the threshold grows with the memory budget per thread.
+void ConfigureAllocator(uint64_t thread_budget_bytes);
 // Returns the arenas' free pages to the operating system.
 void ReleaseFreeMemory();
 

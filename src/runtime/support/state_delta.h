@@ -43,7 +43,7 @@ nlohmann::json ComputeMapDelta(const Map& base, const Map& target) {
 
 template <typename T>
 nlohmann::json ComputeDelta(const T& base, const T& target) {
-  if (base == target) return nullptr;
+  if (!IsMap<T> && base == target) return nullptr;
   if constexpr (HasFields<T>) {
     return std::apply(
         [&](auto... fields) {
