@@ -131,14 +131,18 @@ def initialize_organization(executable: Path, deployment: Deployment, organizati
     return federation_lines
 
 
-def write_node_settings(deployment: Deployment, host: Host, node: str) -> None:
+def write_node_settings(
+    deployment: Deployment, host: Host, node: str, computing_host_count: int | None = None
+) -> None:
     path = deployment.get_config_path(host.organization, node)
     settings = tomllib.loads(path.read_text())
     settings["state_directory"] = str(deployment.get_state_directory(host.organization, node))
     if node != "coordinator":
         settings["import_directory"] = str(deployment.data_directory / host.organization)
         settings["thread_count"] = host.core_count
-        settings["avoids_secret_tasks"] = host.avoids_secret_tasks
+        settings["avoids_secret_tasks"] = host.avoids_secret_tasks or (
+            computing_host_count is not None and deployment.get_shard_index(host) >= computing_host_count
+        )
     path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
 
 

@@ -9,13 +9,21 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import timeline
 from answers import find_wrong_answers
-from deployment import HOST_SYNTAX, BenchmarkError, Deployment, run_command, write_deployment
+from deployment import (
+    HOST_SYNTAX,
+    BenchmarkError,
+    Deployment,
+    run_command,
+    write_deployment,
+    write_node_settings,
+)
 from nightly import DEFAULT_EXECUTABLE, clear_index_cache, print_figures
 
 POLL_SECONDS = 0.5
@@ -68,6 +76,7 @@ def serve_nodes(arguments: argparse.Namespace) -> None:
     deployment = Deployment(arguments.deployment)
     host = deployment.find_host(arguments.host)
     nodes = deployment.list_nodes(host)
+    write_node_settings(deployment, host, deployment.get_worker_name(host), arguments.computing_hosts)
     state_directories = [deployment.get_state_directory(host.organization, node) for node in nodes]
     import_directory = deployment.data_directory / host.organization
     for directory in [arguments.output_directory, import_directory, *state_directories]:
@@ -146,6 +155,18 @@ def measure_batch(user: User, batch_id: str, queries: list[Path]) -> dict[str, A
     }
 
 
+def read_link_bytes(executable: Path, deployment: Deployment, batch_id: str) -> Counter[timeline.Link]:
+    link_bytes: Counter[timeline.Link] = Counter()
+    for sender in deployment.federation["organizations"]:
+        for row in User(executable, deployment, sender).request_json("audit", batch_id)["egress"]:
+            link_bytes[sender, row["recipient"]] += row["byte_count"]
+    return link_bytes
+
+
+def get_network(arguments: argparse.Namespace) -> timeline.Network:
+    return timeline.Network(arguments.bandwidth_mbit, arguments.organization_mbit, arguments.delay_ms)
+
+
 def run_batch(arguments: argparse.Namespace) -> None:
     deployment = Deployment(arguments.deployment)
     user = User(arguments.executable, deployment, deployment.federation["recipients"][0])
@@ -162,12 +183,15 @@ def run_batch(arguments: argparse.Namespace) -> None:
     print_figures(
         {
             "answers equal to DuckDB's": f"{query_count - len(wrong_names)} of {query_count}",
-            "batch": f"{batch['seconds']:.1f} s",
-            "rounds": batch["rounds"],
+            "answers after, s": " ".join(
+                f"{seconds:g}" for seconds in sorted(batch["query_seconds"].values())
+            ),
         }
     )
     if wrong_names:
         raise BenchmarkError(f"wrong answers: {', '.join(wrong_names)}")
+    link_bytes = read_link_bytes(arguments.executable, deployment, arguments.batch_id)
+    print_figures(timeline.summarize_roofline(batch, link_bytes, get_network(arguments)))
 
 
 def print_report(arguments: argparse.Namespace) -> None:
@@ -179,8 +203,9 @@ def print_report(arguments: argparse.Namespace) -> None:
     samples = timeline.read_samples(arguments.directory, start_time, start_time + batch["seconds"])
     if not any(sample.sent_bytes for sample in samples):
         raise BenchmarkError(f"{arguments.directory} has no samples from the time of the batch")
-    bytes_per_second = arguments.bandwidth_mbit * 1e6 / 8
-    print_figures(timeline.summarize_batch(batch, samples, bytes_per_second, arguments.delay_ms / 1000))
+    bytes_per_second = arguments.bandwidth_mbit * timeline.BYTES_PER_MBIT
+    roofline = timeline.summarize_roofline(batch, timeline.sum_link_bytes(samples), get_network(arguments))
+    print_figures(roofline | timeline.summarize_peaks(samples))
     print("\n" + timeline.format_link_table(samples) + "\n")
     print(timeline.format_timeline(batch, samples, bytes_per_second, arguments.interval_seconds))
 
@@ -199,6 +224,10 @@ def parse_arguments() -> argparse.Namespace:
             command.add_argument("host", help="this machine in the host list: HOST or HOST:PORT")
         if "queries" in operands:
             command.add_argument("queries", type=Path, nargs="+", help="SQL files")
+        if "network" in operands:
+            command.add_argument("--bandwidth-mbit", type=float, default=1000, help="per directed link")
+            command.add_argument("--organization-mbit", type=float, help="of all links of an organization")
+            command.add_argument("--delay-ms", type=float, default=30, help="each way")
         return command
 
     command = add_command("configure", configure_hosts, "anywhere: write all configurations", "deployment")
@@ -216,6 +245,9 @@ def parse_arguments() -> argparse.Namespace:
         "serve", serve_nodes, "on each host: run its nodes until SIGTERM", "deployment", "host"
     )
     command.add_argument("--output-directory", type=Path, required=True, help="for logs and samples")
+    command.add_argument(
+        "--computing-hosts", type=int, help="only so many first hosts of each party take secret tasks"
+    )
 
     add_command("load", load_snapshots, "on each coordinator: add the snapshots", "deployment", "host")
     add_command("approve", approve_queries, "on each coordinator: approve", "deployment", "host", "queries")
@@ -224,17 +256,17 @@ def parse_arguments() -> argparse.Namespace:
     )
 
     command = add_command(
-        "run", run_batch, "at the recipient: time and check a batch", "deployment", "queries"
+        "run", run_batch, "at the recipient: time and check a batch", "deployment", "queries", "network"
     )
     command.add_argument("--batch-id", required=True)
     command.add_argument("--expected-directory", type=Path, required=True, help="DuckDB's answers")
     command.add_argument("--output-directory", type=Path, required=True, help="for the answers and times")
 
-    command = add_command("report", print_report, "anywhere: print a batch's roofline and timeline")
+    command = add_command(
+        "report", print_report, "anywhere: print a batch's roofline and timeline", "network"
+    )
     command.add_argument("directory", type=Path, help="holds copies of all hosts' output directories")
     command.add_argument("--batch-id", required=True)
-    command.add_argument("--bandwidth-mbit", type=float, default=1000, help="per directed link")
-    command.add_argument("--delay-ms", type=float, default=30, help="each way")
     command.add_argument("--interval-seconds", type=int, default=10, help="per line of the timeline")
     return parser.parse_args()
 

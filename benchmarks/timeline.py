@@ -1,5 +1,6 @@
 """Samples of each host's cores, memory and traffic, and the report that combines them for one batch."""
 
+import gzip
 import json
 import shutil
 import time
@@ -12,6 +13,7 @@ from typing import Any
 SAMPLE_FILE_SUFFIX = ".samples.jsonl"
 # A node appends to its ledger once a second, and the ledger is read once a second.
 LEDGER_DELAY_SECONDS = 2
+BYTES_PER_MBIT = 125_000
 
 Link = tuple[str, str]
 
@@ -101,11 +103,15 @@ class HostSampler:
             file.write(json.dumps(asdict(sample), separators=(",", ":")) + "\n")
 
 
+def read_sample_text(path: Path) -> str:
+    return gzip.decompress(path.read_bytes()).decode() if path.suffix == ".gz" else path.read_text()
+
+
 def read_samples(directory: Path, start_time: float, end_time: float) -> list[Sample]:
     samples = (
         Sample(**json.loads(line))
-        for path in directory.rglob(f"*{SAMPLE_FILE_SUFFIX}")
-        for line in path.read_text().split("\n")[:-1]
+        for path in directory.rglob(f"*{SAMPLE_FILE_SUFFIX}*")
+        for line in read_sample_text(path).split("\n")[:-1]
     )
     return [sample for sample in samples if start_time <= sample.time <= end_time + LEDGER_DELAY_SECONDS]
 
@@ -118,21 +124,44 @@ def sum_link_bytes(samples: Iterable[Sample]) -> Counter[Link]:
     return link_bytes
 
 
-def summarize_batch(
-    batch: dict[str, Any], samples: Sequence[Sample], bytes_per_second: float, delay_seconds: float
+@dataclass(frozen=True)
+class Network:
+    bandwidth_mbit: float  # of each directed link
+    organization_mbit: float | None  # of all links of one organization together, in each direction
+    delay_ms: float
+
+
+def summarize_roofline(
+    batch: dict[str, Any], link_bytes: Counter[Link], network: Network
 ) -> dict[str, object]:
-    link_bytes = sum_link_bytes(samples)
-    [((sender, recipient), busiest_bytes)] = link_bytes.most_common(1)
-    link_seconds = busiest_bytes / bytes_per_second
-    round_seconds = batch["rounds"] * delay_seconds
-    roofline_seconds = max(link_seconds, round_seconds)
+    """The roofline is the longest time that a link, an organization's connection or the rounds need."""
+    bounds = {"rounds": (f"{batch['rounds']}", batch["rounds"] * network.delay_ms / 1000)}
+
+    def add_bound(name: str, byte_counts: Counter[Link], mbit: float) -> None:
+        [(link, byte_count)] = byte_counts.most_common(1)
+        bounds[name] = (
+            f"{' to '.join(link)}, {byte_count / 1e9:,.2f} GB",
+            byte_count / (mbit * BYTES_PER_MBIT),
+        )
+
+    add_bound("busiest link", link_bytes, network.bandwidth_mbit)
+    if network.organization_mbit:
+        organization_bytes: Counter[Link] = Counter()
+        for (sender, recipient), byte_count in link_bytes.items():
+            organization_bytes.update({(sender, "all"): byte_count, ("all", recipient): byte_count})
+        add_bound("busiest organization", organization_bytes, network.organization_mbit)
+    roofline_seconds = max(seconds for _, seconds in bounds.values())
+    return {
+        "batch": f"{batch['seconds']:.1f} s, {batch['seconds'] / roofline_seconds:.2f} times the roofline",
+        **{name: f"{text}, {seconds:.1f} s" for name, (text, seconds) in bounds.items()},
+        "between organizations": f"{link_bytes.total() / 1e9:,.2f} GB",
+    }
+
+
+def summarize_peaks(samples: Sequence[Sample]) -> dict[str, object]:
     largest = max(samples, key=lambda sample: sample.peak_resident_bytes)
     fullest = max(samples, key=lambda sample: sample.used_disk_bytes)
     return {
-        "batch": f"{batch['seconds']:.1f} s, {batch['seconds'] / roofline_seconds:.2f} times the roofline",
-        "busiest link": f"{busiest_bytes / 1e9:,.2f} GB, {link_seconds:.1f} s ({sender} to {recipient})",
-        "rounds": f"{batch['rounds']}, {round_seconds:.1f} s",
-        "between organizations": f"{link_bytes.total() / 1e9:,.2f} GB",
         "peak memory": f"{largest.peak_resident_bytes / 2**20:,.0f} MiB ({largest.format_node()})",
         "peak disk use": f"{fullest.used_disk_bytes / 2**20:,.0f} MiB ({fullest.format_node()})",
     }

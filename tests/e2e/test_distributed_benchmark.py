@@ -64,7 +64,14 @@ def test_measures_and_checks_a_batch(driver_command, tmp_path):
             )
 
         for host in hosts:
-            command = [*driver_command, "serve", "hybrid", host, "--output-directory=output"]
+            command = [
+                *driver_command,
+                "serve",
+                "hybrid",
+                host,
+                "--output-directory=output",
+                "--computing-hosts=1",
+            ]
             stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
         run_on_hosts("generate", nightly.NIGHTLY_DIRECTORY / "generate.py", *DATA_OPTIONS)
         run_on_hosts("load")
@@ -77,7 +84,8 @@ def test_measures_and_checks_a_batch(driver_command, tmp_path):
             "--expected-directory=expected",
             "--output-directory=output",
         ]
-        assert "2 of 2" in run_driver(driver_command, *run_arguments, "--batch-id=first")
+        output = run_driver(driver_command, *run_arguments, "--batch-id=first", "--organization-mbit=2000")
+        assert "2 of 2" in output and "times the roofline" in output and "busiest organization" in output
         assert "exists" in run_driver(
             driver_command, *run_arguments, "--batch-id=first", expected_exit_code=1
         )
