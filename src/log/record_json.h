@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchQuery, name, sql, refusal, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_hash, policy_hash, recipient,
                                                 hash_seed, versions, queries, plan_hash, business_date,
                                                 absent_owners, fingerprint_seed, sort_divisor,
-                                                partition_divisor, size_index)
+                                                partition_divisor, size_index, disk_percent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRecord, versions, sizes, base_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredOutput, query, attempt_id, rounds)

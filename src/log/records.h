@@ -132,7 +132,8 @@ struct BatchRecord {
   // They divide limits.max_task_rows and the rows of a partition, so that the tasks fit the workers' memory.
   uint64_t sort_divisor = 1;
   uint64_t partition_divisor = 1;
-  uint64_t size_index = 0;  // the plan uses the size records up to this entry
+  uint64_t size_index = 0;    // the plan uses the size records up to this entry
+  uint64_t disk_percent = 0;  // its checkpoints, of the least room that a computing party has for them
 };
 
 struct StoredOutput {

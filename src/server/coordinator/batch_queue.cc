@@ -43,6 +43,7 @@ std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& ba
                                        const Federation& federation) {
   std::vector<size_t> positions;
   std::vector<BatchNeeds> running;
+  uint64_t disk_percent = 0;  // with the waiting batches, so that no later batch takes their room
   for (const BatchRecord* batch : batches) {
     BatchNeeds needs = GetNeeds(*batch, federation);
     const size_t blocking_count = std::ranges::count_if(running, [&](const BatchNeeds& earlier) {
@@ -50,10 +51,13 @@ std::vector<size_t> ListQueuePositions(const std::vector<const BatchRecord*>& ba
              std::ranges::includes(needs.owners, earlier.owners);
     });
     const size_t total_count = std::ranges::count(running, needs.is_small, &BatchNeeds::is_small);
-    const bool can_run =
+    disk_percent += batch->disk_percent;
+    const bool has_disk_space = batch->disk_percent == 0 || disk_percent <= 100;
+    const bool is_below_count_limits =
         needs.is_small
             ? blocking_count < kMaxRunningSmallBatchCount && total_count < kMaxTotalSmallBatchCount
             : blocking_count < kMaxRunningLargeBatchCount && total_count < kMaxTotalLargeBatchCount;
+    const bool can_run = has_disk_space && is_below_count_limits;
     positions.push_back(can_run ? 0 : positions.size());
     if (can_run) running.push_back(std::move(needs));
   }

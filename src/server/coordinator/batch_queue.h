@@ -3,6 +3,7 @@
 // A batch waits only behind batches whose stall would stall it too: those with the same policy that read no
 // other owners' tables than it does. Batches that wait for an absent owner therefore block no batch without
 // that owner. Small batches, of a few queries on few shared rows, have a queue of their own.
+// The one exception is the disk: a batch waits until its checkpoints fit beside those of all earlier batches.
 #pragma once
 
 #include <vector>

@@ -90,7 +90,11 @@ bool FitBatchToCapacities(const TaskGraph& graph, const std::vector<PartyCapacit
   }
   const PartyCapacity disk = std::ranges::min(capacities, {}, &PartyCapacity::checkpoint_bytes);
   const uint64_t checkpoint_bytes = EstimatePeakCheckpointBytes(graph);
-  if (checkpoint_bytes <= std::max(disk.checkpoint_bytes, kMaxUncheckedCheckpointBytes)) return true;
+  if (checkpoint_bytes <= kMaxUncheckedCheckpointBytes) return true;
+  if (checkpoint_bytes <= disk.checkpoint_bytes) {
+    batch.disk_percent = (100 * checkpoint_bytes - 1) / disk.checkpoint_bytes + 1;
+    return true;
+  }
   RefuseLargestQuery(
       graph, std::vector<bool>(graph.GetStages().size(), true),
       std::format("the batch needs {} MiB of checkpoints, but the workers of {} have room for {} MiB; free "

@@ -15,7 +15,7 @@ namespace tercet {
 struct PartyCapacity {
   std::string party;
   uint64_t task_memory_bytes = 0;  // of one secret task
-  uint64_t checkpoint_bytes = 0;   // of one batch
+  uint64_t checkpoint_bytes = 0;   // of all running batches
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartyCapacity, party, task_memory_bytes, checkpoint_bytes)
 
@@ -28,8 +28,8 @@ inline constexpr Method<NoBody, PartyCapacity> kGetPartyCapacity{{.name = "party
 // Throws EnvironmentError if `workers` is empty.
 PartyCapacity ComputePartyCapacity(const std::string& party, std::vector<WorkerStatus> workers);
 
-// Returns whether `graph`, the plan of `batch`, fits each of `capacities`. Otherwise it raises a divisor of
-// `batch` or refuses a query, and the caller must compile again.
+// Returns whether `graph`, the plan of `batch`, fits each of `capacities`, and then sets its `disk_percent`.
+// Otherwise it raises a divisor of `batch` or refuses a query, and the caller must compile again.
 bool FitBatchToCapacities(const TaskGraph& graph, const std::vector<PartyCapacity>& capacities,
                           BatchRecord& batch);
 // The same, with the capacities of the computing parties. It does not ask them about a small plan.

@@ -66,6 +66,15 @@ TEST_F(BatchQueueTest, BatchesOfAnotherPolicyBlockNothing) {
   EXPECT_THAT(ListLaterPositions(), ElementsAre(0));
 }
 
+TEST_F(BatchQueueTest, BatchWaitsUntilItsCheckpointsFitBesideThoseOfEarlierBatches) {
+  const BatchRecord large{.disk_percent = 60};
+  const BatchRecord medium{.disk_percent = 20};
+  const BatchRecord small;
+  EXPECT_THAT(ListQueuePositions({&large, &medium, &large, &medium, &small}, federation_),
+              ElementsAre(0, 0, 2, 3, 0));
+  EXPECT_THAT(ListQueuePositions({&medium, &large, &medium}, federation_), ElementsAre(0, 0, 0));
+}
+
 TEST(StalledBatchesTest, BatchWithoutTheAbsentOwnerFinishes) {
   TestDeployment deployment;
   deployment.AddDefaultSnapshots();

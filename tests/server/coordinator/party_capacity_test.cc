@@ -29,6 +29,7 @@ class PartyCapacityTest : public testing::Test {
 
 TEST_F(PartyCapacityTest, LeavesABatchThatFits) {
   EXPECT_TRUE(FitBatch(4000, 1000));
+  EXPECT_EQ(batch_.disk_percent, 40);
   EXPECT_EQ(batch_.sort_divisor * batch_.partition_divisor, 1);
 }
 
