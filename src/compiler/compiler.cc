@@ -16,15 +16,12 @@
 #include "compiler/passes/release_policy.h"
 #include "compiler/query_tiers.h"
 #include "compiler/search/plan_search.h"
-#include "compiler/search/work_budget.h"
 
 namespace tercet {
 namespace {
 
 // Each thread holds the programs of two trials.
 constexpr unsigned kMaxThreadCount = 8;
-// The second pass of the search gets this fraction of the first pass's budget.
-constexpr uint64_t kRetryBudgetDivisor = 4;
 
 // A missing owner is never omitted (I10).
 void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
@@ -110,12 +107,6 @@ class BatchCompiler {
   // Describes each query, and checks its limits, as if it ran alone.
   void SearchPlans() {
     const KeyListUses key_list_uses = CountKeyListUses();
-    std::vector<uint64_t> byte_counts(queries_.size());
-    for (const size_t index : ListAcceptedQueries()) {
-      const Trial& trial = searches_[index].GetBestTrial();
-      if (!trial.refusal) byte_counts[index] = trial.cost->bytes;
-    }
-    const std::vector<uint64_t> budgets = DivideWorkBudget(byte_counts, catalog_.federation.network);
     ForEachAcceptedQuery([&](size_t index) {
       PlanSearch& search = searches_[index];
       const Trial& trial = search.GetBestTrial();
@@ -127,9 +118,7 @@ class BatchCompiler {
         return;
       }
       // Whether a query is refused must not depend on the rest of the batch.
-      if (!options_.decision_seed)
-        search.ImprovePlan(trial.refusal ? kMaxQueryWork : budgets[index],
-                           trial.refusal ? KeyListUses() : key_list_uses);
+      if (!options_.decision_seed) search.ImprovePlan(trial.refusal ? KeyListUses() : key_list_uses);
       if (trial.refusal) throw UserError(*trial.refusal);
     });
     // A query pays more for a key list that other queries have stopped using.
@@ -142,8 +131,7 @@ class BatchCompiler {
       PlanSearch& search = searches_[index];
       const Trial& trial = search.GetBestTrial();
       if (trial.refusal) return;
-      if (std::ranges::any_of(search.ListKeyLists(), has_fewer_uses))
-        search.RetryKeyDecisions(budgets[index] / kRetryBudgetDivisor, final_uses);
+      if (std::ranges::any_of(search.ListKeyLists(), has_fewer_uses)) search.RetryKeyDecisions(final_uses);
       queries_[index].cost = *trial.cost;
       queries_[index].steps = trial.lowered.steps;
       queries_[index].operators = trial.lowered.operators;

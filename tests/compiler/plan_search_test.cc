@@ -7,7 +7,6 @@
 #include <random>
 
 #include "compiler/compiler.h"
-#include "compiler/search/work_budget.h"
 #include "plan/decisions.h"
 #include "tests/compiler/support/large_catalog.h"
 
@@ -52,7 +51,7 @@ Catalog DrawCatalog(uint64_t seed) {
   return catalog;
 }
 
-TEST(PlanSearchTest, FromOrderChangesTheBytesByAtMostAQuarter) {
+TEST(PlanSearchTest, FromOrderDoesNotChangeTheBytes) {
   const std::vector<std::pair<std::vector<std::string>, std::string>> joins = {
       {{"counterparties c", "counterparties p", "loans l", "trades t"},
        "l.counterparty_id = c.counterparty_id AND c.parent_id = p.counterparty_id AND t.counterparty_id = "
@@ -71,7 +70,7 @@ TEST(PlanSearchTest, FromOrderChangesTheBytesByAtMostAQuarter) {
                       fmt::join(tables, ", "), condition);
       byte_counts.push_back(CompileQueries(catalog, {sql}).cost.bytes);
     }
-    EXPECT_LE(4 * std::ranges::max(byte_counts), 5 * std::ranges::min(byte_counts)) << "seed " << seed;
+    EXPECT_EQ(std::ranges::max(byte_counts), std::ranges::min(byte_counts)) << "seed " << seed;
   }
 }
 
@@ -139,13 +138,11 @@ TEST(PlanSearchTest, RefusesTooManyConstantRows) {
   EXPECT_THAT(plan.queries.front().refusal.value_or(""), HasSubstr("reads no private table has more than"));
 }
 
-TEST(WorkBudgetTest, FollowsTheBytesUpToTheLimits) {
-  EXPECT_THAT(DivideWorkBudget({1'000'000, UINT64_MAX}, {}), testing::ElementsAre(0, kMaxQueryWork));
-  std::vector<uint64_t> byte_counts(30, 1'000'000'000);
-  byte_counts.front() *= 4;
-  const std::vector<uint64_t> budgets = DivideWorkBudget(byte_counts, {});
-  EXPECT_LE(std::reduce(budgets.begin(), budgets.end()), kMaxBatchWork);
-  EXPECT_EQ(budgets.front() / budgets.back(), 4);
+TEST(PlanSearchTest, ExpensiveQueryDoesNotShortenTheSearchOfAnother) {
+  std::vector<std::string> queries(8, "SELECT median(outstanding_amount) FROM loans");
+  queries.front() = kCompactedWindow;
+  EXPECT_EQ(CompileQueries(MakeLargeCatalog(), queries).queries.front().cost.bytes,
+            CompileQueries(MakeLargeCatalog(), {kCompactedWindow}).cost.bytes);
 }
 
 TEST(DecisionsTest, TakesTheDefaultUnlessAnAlternativeIsSet) {

@@ -10,6 +10,14 @@
 namespace tercet {
 namespace {
 
+// In units of Trial::work.
+constexpr uint64_t kMaxQueryWork = 700'000;
+// Every node compiles a batch before it starts, so a search may take only this fraction of its query's time
+// on the links.
+constexpr uint64_t kLinkTimeDivisor = 8;
+// The second pass of the search gets this fraction of the first pass's budget.
+constexpr uint64_t kRetryBudgetDivisor = 4;
+
 // Other queries are likelier to share the operations of a default, so a change must save at least this.
 uint64_t GetMinSaving(uint64_t bytes) { return std::min<uint64_t>(bytes / 32, 250'000'000); }
 
@@ -42,7 +50,8 @@ void PlanSearch::RunFirstTrial(Query imported) {
   best_ = RunTrial(analyzer_, imported_, options_, {}, nullptr);
 }
 
-void PlanSearch::ImprovePlan(uint64_t work_budget, const KeyListUses& key_list_uses) {
+void PlanSearch::ImprovePlan(const KeyListUses& key_list_uses) {
+  const uint64_t work_budget = ComputeWorkBudget();
   for (uint64_t work = 0; work + best_.work <= work_budget;) {
     const std::optional<Change> change = FindNextChange();
     if (!change) return;
@@ -51,13 +60,21 @@ void PlanSearch::ImprovePlan(uint64_t work_budget, const KeyListUses& key_list_u
   }
 }
 
-void PlanSearch::RetryKeyDecisions(uint64_t work_budget, const KeyListUses& key_list_uses) {
+void PlanSearch::RetryKeyDecisions(const KeyListUses& key_list_uses) {
+  const uint64_t work_budget = ComputeWorkBudget() / kRetryBudgetDivisor;
   uint64_t work = 0;
   for (const Change& change : tried_changes_) {
     if (change.first.kind == DecisionKind::kKey &&
         !best_.decisions.GetAlternatives().contains(change.first) && work + best_.work <= work_budget)
       work += TryChange(change, key_list_uses);
   }
+}
+
+uint64_t PlanSearch::ComputeWorkBudget() const {
+  if (best_.refusal) return kMaxQueryWork;
+  const Network& network = analyzer_.GetCatalog().federation.network;
+  const uint64_t bytes_per_microsecond = network.GetBytesPerRound() / network.delay_ms / 1000 + 1;
+  return std::min(best_.cost->bytes / bytes_per_microsecond / kLinkTimeDivisor, kMaxQueryWork);
 }
 
 uint64_t PlanSearch::TryChange(const Change& change, const KeyListUses& key_list_uses) {

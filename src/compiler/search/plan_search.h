@@ -27,10 +27,11 @@ class PlanSearch {
 
   // Must precede the functions below.
   void RunFirstTrial(Query imported);
-  // Runs trials until their Trial::work reaches `work_budget`, or no alternative is left.
-  void ImprovePlan(uint64_t work_budget, const KeyListUses& key_list_uses);
+  // Runs trials until their Trial::work reaches a budget that depends on this query alone, or no alternative
+  // is left.
+  void ImprovePlan(const KeyListUses& key_list_uses);
   // Repeats the rejected alternatives of key decisions, under other `key_list_uses`.
-  void RetryKeyDecisions(uint64_t work_budget, const KeyListUses& key_list_uses);
+  void RetryKeyDecisions(const KeyListUses& key_list_uses);
 
   Trial& GetBestTrial() { return best_; }
   // The fingerprints of the key lists of the best trial's indexes.
@@ -39,6 +40,7 @@ class PlanSearch {
  private:
   using Change = std::pair<DecisionId, size_t>;
 
+  uint64_t ComputeWorkBudget() const;
   std::optional<Change> FindNextChange() const;
   // Keeps `change` if it saves enough. Returns the work of its trial.
   uint64_t TryChange(const Change& change, const KeyListUses& key_list_uses);
