@@ -91,19 +91,32 @@ ExpressionPtr SimplifyIn(const ExpressionPtr& expression) {
   return MakeSimplified(Function::kOr, std::move(equalities));
 }
 
+template <typename Mapper>
+ExpressionPtr MapCaseResults(const ExpressionPtr& expression, const Mapper& mapper) {
+  std::vector<ExpressionPtr> arguments = expression->arguments;
+  for (size_t index = 1; index < arguments.size(); index += 2) arguments[index] = mapper(arguments[index]);
+  arguments.back() = mapper(arguments.back());
+  return SimplifyOperation(MakeCase(std::move(arguments)));
+}
+
+// A unary plus protects the rounding of its operand (protect_summands.h), and a CASE does not round.
+ExpressionPtr SimplifyUnaryPlus(const ExpressionPtr& expression) {
+  const ExpressionPtr& operand = expression->arguments.front();
+  if (operand->kind != ExpressionKind::kCase) return IsConstant(operand) ? operand : expression;
+  return MapCaseResults(operand, [&](const ExpressionPtr& result) {
+    return SimplifyOperation(ReplaceArguments(expression, {result}));
+  });
+}
+
 ExpressionPtr SimplifyNullTest(const ExpressionPtr& expression) {
   const ExpressionPtr& operand = expression->arguments.front();
   const bool is_null_test = expression->function == Function::kIsNull;
   if (IsConstant(operand)) return MakeBoolean(IsNull(operand->value) == is_null_test);
   if (CanFail(operand)) return expression;
   const auto test = [&](const ExpressionPtr& value) { return MakeSimplified(expression->function, {value}); };
-  std::vector<ExpressionPtr> arguments = operand->arguments;
-  if (operand->kind == ExpressionKind::kCase) {
-    for (size_t index = 1; index < arguments.size(); index += 2) arguments[index] = test(arguments[index]);
-    arguments.back() = test(arguments.back());
-    return SimplifyOperation(MakeCase(std::move(arguments)));
-  }
+  if (operand->kind == ExpressionKind::kCase) return MapCaseResults(operand, test);
   if (!PropagatesNull(operand) || !PreservesNotNull(operand)) return expression;
+  std::vector<ExpressionPtr> arguments = operand->arguments;
   std::ranges::transform(arguments, arguments.begin(), test);
   return MakeSimplified(is_null_test ? Function::kOr : Function::kAnd, std::move(arguments));
 }
@@ -187,17 +200,15 @@ ExpressionPtr SimplifyOperation(const ExpressionPtr& expression) {
   }
   if (expression->kind == ExpressionKind::kCase) return SimplifyCase(expression);
   if (expression->kind == ExpressionKind::kCast) return SimplifyCast(expression);
-  if (IsCallOf(expression, {Function::kAnd, Function::kOr})) return SimplifyConnective(expression);
-  if (IsCallOf(expression, {Function::kExactAdd, Function::kExactMultiply}))
-    return SimplifyExactOperation(expression);
-  if (IsCallOf(expression, {Function::kArrayExtract, Function::kListExtract}))
-    return SimplifyListElement(expression);
-  if (IsCallOf(expression, {Function::kNot})) return SimplifyNot(expression);
-  if (IsCallOf(expression, {Function::kIn})) return SimplifyIn(expression);
-  if (IsCallOf(expression, {Function::kIsNull, Function::kIsNotNull})) return SimplifyNullTest(expression);
-  if (IsCallOf(expression, {Function::kCoalesce})) return SimplifyCoalesce(expression);
-  if (IsComparison(expression) ||
-      IsCallOf(expression, {Function::kIsDistinctFrom, Function::kIsNotDistinctFrom})) {
+  if (IsUnaryPlus(expression)) return SimplifyUnaryPlus(expression);
+  if (IsCallOf(expression, {"and", "or"})) return SimplifyConnective(expression);
+  if (IsCallOf(expression, {"exact_add", "exact_multiply"})) return SimplifyExactOperation(expression);
+  if (IsCallOf(expression, {"array_extract", "list_extract"})) return SimplifyListElement(expression);
+  if (IsCallOf(expression, {"not"})) return SimplifyNot(expression);
+  if (IsCallOf(expression, {"in"})) return SimplifyIn(expression);
+  if (IsCallOf(expression, {"is_null", "is_not_null"})) return SimplifyNullTest(expression);
+  if (IsCallOf(expression, {"coalesce"})) return SimplifyCoalesce(expression);
+  if (IsComparison(expression) || IsCallOf(expression, {"is_distinct_from", "is_not_distinct_from"})) {
     return SimplifyComparison(expression);
   }
   return expression;

@@ -107,8 +107,8 @@ TEST(WideMomentsTest, ProductsMayExceedTheirType) {
         "accounts, events)",
         "SELECT stddev(x) FROM (SELECT wide AS x FROM postings JOIN accounts USING (account) UNION ALL "
         "SELECT id FROM events)",
-        "SELECT account, var_pop(credit), covar_pop(credit, tier) FROM accounts SEMI JOIN events USING "
-        "(account) GROUP BY 1",
+        "SELECT account, var_pop(tier * 1e30::HUGEINT) FROM accounts SEMI JOIN events USING (account) GROUP "
+        "BY 1",
         "SELECT stddev(huge) FILTER (account > 1) FROM postings",
         "SELECT stddev(9000000000000000000 - id * 100000000000000000) FROM events",
         "SELECT max(s) FROM (SELECT stddev(huge) OVER (ORDER BY account) s FROM postings WHERE account < 9)",

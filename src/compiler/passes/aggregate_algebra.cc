@@ -80,6 +80,13 @@ ExpressionPtr MakeProduct(const ExpressionPtr& left, const ExpressionPtr& right,
   return SimplifyOperation(MakeFunction(Function::kExactMultiply, {left, right}, type));
 }
 
+ExpressionPtr MultiplyAll(const std::vector<ExpressionPtr>& factors, const SqlType& type) {
+  ExpressionPtr product = factors.front();
+  for (size_t index = 1; index < factors.size(); ++index)
+    product = MakeProduct(product, factors[index], type);
+  return product;
+}
+
 ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type) {
   return MakeFunction(type == kDoubleType ? Function::kAdd : Function::kExactAdd, {left, right}, type);
 }

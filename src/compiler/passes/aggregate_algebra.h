@@ -38,6 +38,8 @@ ExpressionPtr ApplyFilter(const ExpressionPtr& value, const ExpressionPtr& filte
 void ExtractFilter(AggregateCall& call);
 // Exact unless `type` is DOUBLE, and then not limited by the precision of the operands' types.
 ExpressionPtr MakeProduct(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);
+// From left to right.
+ExpressionPtr MultiplyAll(const std::vector<ExpressionPtr>& factors, const SqlType& type = kDoubleType);
 ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, const SqlType& type);
 // The value of `type` with the unscaled integer of `value`. Unlike a narrowing cast it is known not to fail,
 // which leaves later passes free to move it.

@@ -1,20 +1,28 @@
 #include "compiler/passes/call_rewriter.h"
 
 #include "compiler/passes/remove_distinct.h"
+#include "plan/analysis/rounding_sensitivity.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
 
 PlanPtr CallRewriter::RewriteCalls(const PlanPtr& plan, PassContext& context, const Rewrite& rewrite) {
+  const ColumnSet sensitive_columns = FindRoundingSensitiveColumns(plan);
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
     const bool has_calls = node->GetIf<Aggregate>() != nullptr || node->GetIf<Window>() != nullptr;
-    return has_calls && context.IsSecret(node) ? CallRewriter(node, context).RewriteNode(rewrite) : node;
+    return has_calls && context.IsSecret(node)
+               ? CallRewriter(node, sensitive_columns, context).RewriteNode(rewrite)
+               : node;
   });
 }
 
-CallRewriter::CallRewriter(PlanPtr plan, PassContext& context)
-    : plan_(std::move(plan)), context_(context), input_(plan_->inputs.front()), aggregate_(context) {}
+CallRewriter::CallRewriter(PlanPtr plan, const ColumnSet& sensitive_columns, PassContext& context)
+    : plan_(std::move(plan)),
+      sensitive_columns_(sensitive_columns),
+      context_(context),
+      input_(plan_->inputs.front()),
+      aggregate_(context) {}
 
 bool CallRewriter::CoversPartition() const {
   return !frame_.excludes_current_row && !frame_.start &&
@@ -90,6 +98,7 @@ PlanPtr CallRewriter::RewriteNode(const Rewrite& rewrite) {
   for (const auto& [call, frame] : calls) {
     frame_ = frame;
     const PlanColumn& column = plan_->columns[index++];
+    output_ = column.id;
     const ExpressionPtr result = rewrite(call, column.type, *this);
     is_rewritten = is_rewritten || result != nullptr;
     results[column.id] = result != nullptr ? MakeCast(result, column.type) : AddCall(call, column.type);

@@ -28,6 +28,7 @@ class CallRewriter {
   const PlanPtr& GetNode() const { return plan_; }
   bool IsWindow() const { return plan_->GetIf<Window>() != nullptr; }
   // Of the call that is being rewritten.
+  bool IsRoundingSensitive() const { return sensitive_columns_.contains(output_); }
   const WindowFrame& GetFrame() const { return frame_; }
   const std::vector<SortKey>& GetOrder() const { return window_.order; }
   bool CoversPartition() const;
@@ -55,15 +56,17 @@ class CallRewriter {
   ExpressionPtr AddPosition(const std::vector<ExpressionPtr>& subpartitions, std::vector<SortKey> order);
 
  private:
-  CallRewriter(PlanPtr plan, PassContext& context);
+  CallRewriter(PlanPtr plan, const ColumnSet& sensitive_columns, PassContext& context);
   PlanPtr RewriteNode(const Rewrite& rewrite);
 
   PlanPtr plan_;
+  const ColumnSet& sensitive_columns_;  // see rounding_sensitivity.h
   PassContext& context_;
   PlanPtr input_;
   AggregateBuilder aggregate_;
   Window window_;  // for an Aggregate, only its groups as partitions
   std::vector<PlanColumn> window_outputs_;
+  ColumnId output_ = 0;
   WindowFrame frame_ = kWholePartition;
   std::map<std::string, std::vector<ExpressionPtr>> input_windows_;  // by fingerprint
 };

@@ -121,7 +121,8 @@ ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewrite
     result = DecomposeTimestampQuantile(call, type, rewriter);
   if (call.function == Function::kNthValue) result = DecomposeNthValue(call, rewriter);
   if (IsMoment(call) && !call.is_distinct) result = DecomposeMoment(call, rewriter);
-  return result ? result : rewriter.AddCall(std::move(call), type);
+  if (!result) result = rewriter.AddCall(call, type);
+  return call.is_distinct ? result : RoundPairsLikeDuckDb(call, result, rewriter);
 }
 
 }  // namespace

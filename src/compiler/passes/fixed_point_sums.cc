@@ -19,7 +19,12 @@ ExpressionPtr RewriteSum(const AggregateCall& call, CallRewriter& rewriter) {
   using Limits = std::numeric_limits<double>;
   const ExpressionPtr value = ApplyFilter(call.arguments.front(), call.filter);
   const DoubleBounds bounds = rewriter.GetBounds(value).real;
-  if (bounds.GetFixedPointWidth() > kMaxFixedPointWidth) return nullptr;
+  if (rewriter.IsRoundingSensitive() || bounds.GetFixedPointWidth() > kMaxFixedPointWidth) {
+    if (!bounds.may_be_negative) return nullptr;
+    // DuckDB's sum starts from +0, so it is never -0.
+    const ExpressionPtr sum = rewriter.AddCall(call, kDoubleType);
+    return MakeCase({MakePredicate("=", {sum, MakeReal(0)}), MakeReal(0), sum});
+  }
   const auto [integer, fraction_width] = MakeFixedPoint(value, rewriter);
   ExpressionPtr sum =
       MakeRealFromFixedPoint({rewriter.AddCall({Function::kSum, {integer}}, kHugeintType), fraction_width});

@@ -5,7 +5,8 @@
 //   sum(x)  ->  CASE WHEN bool_or(isnan(x)) THEN 'NaN' ... ELSE from_fixed_point(sum(to_fixed_point(x))) END
 //
 // This needs a public bound on the exponents of x, as a quotient of exact numbers has. Variances and
-// regressions follow from such sums (moments.h). Nothing is revealed.
+// regressions follow from such sums (moments.h). A sum whose last bit matters keeps its floating-point
+// additions, because the exact sum can differ from that of every order. Nothing is revealed.
 #pragma once
 
 #include "compiler/passes/call_rewriter.h"

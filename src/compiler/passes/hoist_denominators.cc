@@ -57,13 +57,6 @@ ExpressionPtr CompareWithZero(Function comparison, const ExpressionPtr& value) {
                        {value, value->type == kDoubleType ? MakeReal(0) : MakeInteger(0, value->type)});
 }
 
-ExpressionPtr MultiplyAll(const std::vector<ExpressionPtr>& factors) {
-  ExpressionPtr product = factors.front();
-  for (size_t index = 1; index < factors.size(); ++index)
-    product = MakeProduct(product, factors[index], product->type);
-  return product;
-}
-
 class DenominatorHoister {
  public:
   DenominatorHoister(const AggregateCall& call, const Monomial& monomial, CallRewriter& rewriter)
@@ -90,7 +83,7 @@ class DenominatorHoister {
         factor = GetUnscaled(factor);
       }
     }
-    const ExpressionPtr numerator = MultiplyAll(factors);
+    const ExpressionPtr numerator = MultiplyAll(factors, factors.front()->type);
     const SqlType& type = numerator->type;
     const auto scale = [&](const ExpressionPtr& value, const BigInt& factor) {
       return MakeProduct(value, is_real ? MakeReal(factor.get_d()) : MakeInteger(factor, type), type);
@@ -111,9 +104,8 @@ class DenominatorHoister {
     }
     const std::vector<ExpressionPtr> divisors(
         monomial_.degree, is_real ? CastLike(monomial_.denominator, denominator_) : denominator_);
-    return MakeRealFunction(Function::kDivide,
-                            {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
-                             scale(MultiplyAll(divisors), coefficient.get_den())});
+    return MakeRealFunction("/", {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
+                                  scale(MultiplyAll(divisors, type), coefficient.get_den())});
   }
 
   // The monomial has one factor, and degree 1.

@@ -132,9 +132,12 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
   if (measure.function != Function::kSum)
     return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
-  return !side && IsBinaryArithmetic(argument, {Function::kAdd, Function::kSubtract, Function::kExactAdd})
-             ? SplitAddition(argument)
-             : SplitProduct(argument);
+  const bool is_addition = !side && IsBinaryArithmetic(argument, {"+", "-", "exact_add"});
+  return is_addition && !CanCancel(argument) ? SplitAddition(argument) : SplitProduct(argument);
+}
+
+bool JoinSplitter::CanCancel(const ExpressionPtr& addition) const {
+  return addition->type == kDoubleType && context_.analyzer.GetBounds(join_, addition).real.may_be_negative;
 }
 
 void JoinSplitter::CollectFactors(const ExpressionPtr& expression, Factors& factors) const {

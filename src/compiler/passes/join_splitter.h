@@ -44,6 +44,8 @@ class JoinSplitter {
   ExpressionPtr SplitQuotient(const DecomposableCall& measure);
   ExpressionPtr SplitByDivisor(const DecomposableCall& measure);
   ExpressionPtr SplitByDividend(const ExpressionPtr& quotient);
+  // Whether `addition` can be far smaller than the rounding errors in the sums of its operands.
+  bool CanCancel(const ExpressionPtr& addition) const;
   ExpressionPtr SplitAddition(const ExpressionPtr& addition);
 
   PlanPtr join_;

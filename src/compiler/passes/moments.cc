@@ -130,44 +130,53 @@ class Moments {
   ExpressionPtr count_;
 };
 
-// Skewness or excess kurtosis of a sample. Like DuckDB, it sums the powers of the values in floating point.
+ExpressionPtr Add(const ExpressionPtr& left, const ExpressionPtr& right) {
+  return MakeRealFunction("+", {left, right});
+}
+ExpressionPtr Subtract(const ExpressionPtr& left, const ExpressionPtr& right) {
+  return MakeRealFunction("-", {left, right});
+}
+ExpressionPtr Raise(const ExpressionPtr& base, double exponent) {
+  return MakeRealFunction("pow", {base, MakeReal(exponent)});
+}
+
+// Skewness or excess kurtosis of a sample. DuckDB subtracts sums of powers in floating point, which magnifies
+// each rounding error by up to (mean / deviation)^4. The operations therefore have DuckDB's order.
 ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) {
-  const auto multiply = [](const ExpressionPtr& left, const ExpressionPtr& right) {
-    return MakeRealFunction(Function::kMultiply, {left, right});
-  };
-  const auto add = [&](const ExpressionPtr& left, double factor, const ExpressionPtr& right) {
-    return MakeRealFunction(Function::kAdd, {left, multiply(MakeReal(factor), right)});
-  };
   const ExpressionPtr& value = call.arguments.front();
   const ExpressionPtr count = rewriter.AddCall({Function::kCount, {value}, false, call.filter}, kBigintType);
   const auto shift_count = [&](int offset) { return MakeSum(count, MakeInteger(offset), kBigintType); };
-  const auto add_mean = [&](const ExpressionPtr& power) {
-    return Divide(rewriter.AddCall({Function::kSum, {power}, false, call.filter}, kDoubleType), count);
+  const auto add_sum = [&](const ExpressionPtr& power) {
+    return rewriter.AddCall({"sum", {power}, false, call.filter}, kDoubleType);
   };
-  const ExpressionPtr square = multiply(value, value);
-  const ExpressionPtr mean = add_mean(value);
-  const ExpressionPtr squared_mean = multiply(mean, mean);
-  const ExpressionPtr second = add_mean(square);
-  const ExpressionPtr third = add_mean(multiply(square, value));
-  const ExpressionPtr variance = add(second, -1, squared_mean);
-  const ExpressionPtr is_constant = MakePredicate(Function::kLessEqual, {variance, MakeReal(0)});
+  const ExpressionPtr square = MultiplyAll({value, value});
+  const ExpressionPtr sum = add_sum(value);
+  const ExpressionPtr square_sum = add_sum(square);
+  const ExpressionPtr cube_sum = add_sum(MultiplyAll({square, value}));
+  const ExpressionPtr weight = Divide(MakeReal(1), count);
+  const ExpressionPtr variance = MultiplyAll({weight, Subtract(square_sum, MultiplyAll({sum, sum, weight}))});
+  const ExpressionPtr is_constant = MakePredicate("<=", {variance, MakeReal(0)});
   const ExpressionPtr null = MakeConstant({}, kDoubleType);
-  if (call.function == Function::kSkewness) {
-    const ExpressionPtr moment = add(add(third, -3, multiply(second, mean)), 2, multiply(squared_mean, mean));
+  if (call.function == "skewness") {
+    const ExpressionPtr moment = Add(Subtract(cube_sum, MultiplyAll({MakeReal(3), square_sum, sum, weight})),
+                                     MultiplyAll({MakeReal(2), Raise(sum, 3), weight, weight}));
     const ExpressionPtr correction =
-        Divide(MakeRealFunction(Function::kSqrt, {multiply(count, shift_count(-1))}), shift_count(-2));
-    return MakeCase({MakePredicate(Function::kLessEqual, {count, MakeInteger(2)}), null, is_constant,
+        Divide(MakeRealFunction("sqrt", {MultiplyAll({count, shift_count(-1)})}), shift_count(-2));
+    const ExpressionPtr divisor = MultiplyAll({variance, MakeRealFunction("sqrt", {variance})});
+    return MakeCase({MakePredicate("<=", {count, MakeInteger(2)}), null, is_constant,
                      MakeReal(std::numeric_limits<double>::quiet_NaN()),
-                     Divide(multiply(correction, moment),
-                            multiply(variance, MakeRealFunction(Function::kSqrt, {variance})))});
+                     Divide(MultiplyAll({correction, weight, moment}), divisor)});
   }
-  const ExpressionPtr moment = add(add(add(add_mean(multiply(square, square)), -4, multiply(third, mean)), 6,
-                                       multiply(second, squared_mean)),
-                                   -3, multiply(squared_mean, squared_mean));
+  ExpressionPtr moment =
+      Subtract(add_sum(MultiplyAll({square, square})), MultiplyAll({MakeReal(4), cube_sum, sum, weight}));
+  moment = Add(moment, MultiplyAll({MakeReal(6), square_sum, sum, sum, weight, weight}));
+  moment = Subtract(moment, MultiplyAll({MakeReal(3), Raise(sum, 4), Raise(weight, 3)}));
   const ExpressionPtr excess =
-      add(Divide(multiply(shift_count(1), moment), multiply(variance, variance)), -3, shift_count(-1));
-  return MakeCase({MakePredicate(Function::kLessEqual, {count, MakeInteger(3)}), null, is_constant, null,
-                   Divide(multiply(shift_count(-1), excess), multiply(shift_count(-2), shift_count(-3)))});
+      Subtract(Divide(MultiplyAll({weight, moment, shift_count(1)}), MultiplyAll({variance, variance})),
+               MultiplyAll({MakeReal(3), shift_count(-1)}));
+  return MakeCase(
+      {MakePredicate("<=", {count, MakeInteger(3)}), null, is_constant, null,
+       Divide(MultiplyAll({shift_count(-1), excess}), MultiplyAll({shift_count(-2), shift_count(-3)}))});
 }
 
 ExpressionPtr DecomposeRegression(Function function, const Moments& moments) {
@@ -231,6 +240,24 @@ ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter)
     return DecomposeShape(call, rewriter);
   if (!HasExactOperands(call) && function != Function::kRegrCount) return nullptr;
   return FinishMoment(function, Moments(call, rewriter));
+}
+
+ExpressionPtr RoundPairsLikeDuckDb(const AggregateCall& call, const ExpressionPtr& result,
+                                   CallRewriter& rewriter) {
+  if (!rewriter.IsRoundingSensitive() ||
+      (!call.function.starts_with("var_") && call.function != "stddev_pop"))
+    return result;
+  const ExpressionPtr exact = FindExactOperand(call.arguments.front());
+  const ExpressionPtr& value = exact ? exact : call.arguments.front();
+  const ExpressionPtr count = rewriter.AddCall({"count", {value}, false, call.filter}, kBigintType);
+  const ExpressionPtr first = rewriter.AddCall({"min", {value}, false, call.filter}, value->type);
+  const ExpressionPtr second = rewriter.AddCall({"max", {value}, false, call.filter}, value->type);
+  const ExpressionPtr difference = Subtract(second, first);
+  const ExpressionPtr mean = Add(first, MultiplyAll({difference, MakeReal(0.5)}));
+  ExpressionPtr pair_result = MultiplyAll({Subtract(second, mean), difference});
+  if (call.function != "var_samp") pair_result = MultiplyAll({pair_result, MakeReal(0.5)});
+  if (call.function == "stddev_pop") pair_result = MakeRealFunction("sqrt", {pair_result});
+  return MakeCase({MakePredicate("=", {count, MakeInteger(2)}), pair_result, result});
 }
 
 ExpressionPtr DecomposeMomentInFixedPoint(const AggregateCall& call, CallRewriter& rewriter) {

@@ -16,6 +16,11 @@ ExpressionPtr MakeMomentFilter(const AggregateCall& call);
 
 // `call` must not be DISTINCT. Null if it is left to DecomposeMomentInFixedPoint.
 ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter);
+// `result`, which is the value of `call`, but with the roundings of DuckDB's Welford update for two values,
+// if the last bit matters. Their variance is often a decimal tie, as is their stddev_pop, which is half their
+// distance.
+ExpressionPtr RoundPairsLikeDuckDb(const AggregateCall& call, const ExpressionPtr& result,
+                                   CallRewriter& rewriter);
 // Also accepts the calls of owner_moments.h.
 ExpressionPtr DecomposeMomentInFixedPoint(const AggregateCall& call, CallRewriter& rewriter);
 

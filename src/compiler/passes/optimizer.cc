@@ -8,6 +8,7 @@
 #include "compiler/passes/aggregate_by_join_key.h"
 #include "compiler/passes/bound_needed_ranks.h"
 #include "compiler/passes/break_window_ties.h"
+#include "compiler/passes/check_cube_roots.h"
 #include "compiler/passes/compare_extremes_per_row.h"
 #include "compiler/passes/compare_quotients.h"
 #include "compiler/passes/compare_with_quantiles.h"
@@ -29,6 +30,7 @@
 #include "compiler/passes/merge_aggregates.h"
 #include "compiler/passes/place_real_expressions.h"
 #include "compiler/passes/preaggregate.h"
+#include "compiler/passes/protect_summands.h"
 #include "compiler/passes/push_expressions.h"
 #include "compiler/passes/push_filters.h"
 #include "compiler/passes/push_lookups.h"
@@ -98,6 +100,7 @@ constexpr std::array kPasses = {
     kInline,
     Pass{"merge_window_calls", MergeWindowCalls},
     kPrune,
+    Pass{"protect_summands", ProtectSummands, PassKind::kRequired},
     Pass{"inline_published_values", InlinePublishedValues, PassKind::kHeuristic},
     kInline,
     kSimplify,
@@ -150,6 +153,7 @@ constexpr std::array kPasses = {
     kInline,
     Pass{"remove_unique_aggregates", RemoveUniqueAggregates},
     kInline,
+    Pass{"unprotect_summands", UnprotectSummands},
     Pass{"compare_extremes_per_row", CompareExtremesPerRow, PassKind::kHeuristic},
     Pass{"expand_quantiles", ExpandQuantiles, PassKind::kRequired},
     kInline,
@@ -172,6 +176,7 @@ constexpr std::array kPasses = {
     kPrune,
     Pass{"remove_tie_breakers", RemoveTieBreakers},
     Pass{"bound_needed_ranks", BoundNeededRanks},
+    Pass{"check_cube_roots", CheckCubeRoots, PassKind::kRequired},
 };
 
 PlanPtr RunPass(const Pass& pass, const PlanPtr& plan, const std::set<std::string>& disabled_passes,

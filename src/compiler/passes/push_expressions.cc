@@ -89,6 +89,8 @@ class ExpressionPusher {
   // Returns what replaces `expression` above `plan`, which it updates, or null if nothing does.
   ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     if (!ReadsOnly(expression, GetColumns(plan))) return nullptr;
+    // DuckDB refuses TRY around error().
+    if (ContainsCallOf(expression, "try") && ContainsCallOf(expression, "error")) return nullptr;
     if (!context_.IsSecret(plan)) {
       const bool is_free = scope != PushScope::kAllOperators && IsConstantPerBlock(plan, expression);
       return is_free ? nullptr : context_.AppendColumn(plan, expression);
@@ -165,8 +167,6 @@ class ExpressionPusher {
 
   // Owners evaluate `expression` under TRY. The error is raised on shares, and only in a row that reaches it.
   ExpressionPtr PushWithDeferredError(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
-    // DuckDB refuses TRY around error().
-    if (ContainsCallOf(expression, Function::kError)) return nullptr;
     const auto make_try = [](const ExpressionPtr& value) {
       return MakeFunction(Function::kTry, {value}, value->type);
     };

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "mpc/circuits/float_arithmetic.h"
+#include "mpc/circuits/integer_circuits.h"
 #include "mpc/circuits/trigonometric_functions.h"
 #include "secure/expressions/elementary_functions.h"
 #include "secure/expressions/exact_functions.h"
@@ -82,9 +83,38 @@ TermOperation MakeLogarithm(std::optional<int> base) {
   };
 }
 
+// See kLog10Of2High.
+DoubleTerm ComputeDecimalLogarithm(const RowOperations& rows, const DoubleTerm& value) {
+  const auto reduce = [](CircuitBuilder&, const Floats& values) {
+    Float result = values[0];
+    result.exponent = Word(kExponentWidth, result.exponent.back());
+    return result;
+  };
+  const DoubleTerm reduced = CombineDoubleTerms(
+      rows, "reduced argument", {value}, reduce,
+      {.min_exponent = -1, .max_exponent = 0, .may_be_nonfinite = value.bounds.may_be_nonfinite});
+  const BigInt limit = GetPowerOfTwo(kExponentWidth - 1);
+  const ValueId exponent_bits = InspectDoubleTerms(
+      rows, "removed exponent", {value}, [](CircuitBuilder& builder, const Floats& values) {
+        return ResizeWord(IncrementWordIf(builder, values[0].exponent.back(), values[0].exponent),
+                          kExponentWidth);
+      });
+  const DoubleTerm exponent = MakeDoubleTerm(
+      rows,
+      SimplifyValue({.type = kBigintType, .bounds = {.range = {-limit, limit - 1}}, .bits = exponent_bits}));
+  DoubleTerm sum =
+      MultiplyDoubleTerms(rows, ComputeLogarithm(rows, reduced), MakeConstantTerm(std::numbers::log10e));
+  for (const double factor : {kLog10Of2Low, kLog10Of2High}) {
+    const DoubleTerm addend = MultiplyDoubleTerms(rows, exponent, MakeConstantTerm(factor));
+    sum = CombineDoubleTerms(rows, "+", {sum, addend}, AdaptBinary(AddFloats),
+                             ComputeDoubleBounds("ln", {value.bounds}));
+  }
+  return sum;
+}
+
 DoubleTerm DivideLogarithms(const RowOperations& rows, const DoubleTerm& base, const DoubleTerm& value) {
-  const DoubleTerm dividend = ComputeLogarithm(rows, value, 10);
-  return DivideDoubleTerms(rows, dividend, ComputeLogarithm(rows, base, 10));
+  const DoubleTerm dividend = ComputeDecimalLogarithm(rows, value);
+  return DivideDoubleTerms(rows, dividend, ComputeDecimalLogarithm(rows, base));
 }
 
 TermOperation MakeScaling(double factor) {
@@ -101,26 +131,26 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
        {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
       {{Function::kAbs, 1}, {ClearSign}},
 
-      {{Function::kSqrt, 1}, {AdaptUnary(ComputeSquareRoot), TestInvalidRoot}},
-      {{Function::kCbrt, 1}, {AdaptUnary(ComputeCubeRoot)}},
-      {{Function::kDegrees, 1}, {MakeScaling(180 / std::numbers::pi)}},
-      {{Function::kRadians, 1}, {MakeScaling(std::numbers::pi / 180)}},
-      {{Function::kSin, 1}, {AdaptUnary(ComputeSine), TestInfinite}},
-      {{Function::kCos, 1}, {AdaptUnary(ComputeCosine), TestInfinite}},
-      {{Function::kTan, 1}, {AdaptUnary(ComputeTangent), TestInfinite}},
-      {{Function::kExp, 1}, {AdaptUnary(ComputeExponential)}},
-      {{Function::kLn, 1}, {MakeLogarithm({}), TestInvalidLogarithm}},
-      {{Function::kLog, 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
-      {{Function::kLog10, 1}, {MakeLogarithm(10), TestInvalidLogarithm}},
-      {{Function::kLog2, 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
-      {{Function::kAdd, 2}, {AdaptBinary(AddFloats)}},
-      {{Function::kSubtract, 2}, {AdaptBinary(SubtractFloats)}},
-      {{Function::kMultiply, 2}, {AdaptBinary(MultiplyDoubleTerms)}},
-      {{Function::kDivide, 2}, {AdaptBinary(DivideDoubleTerms)}},
-      {{Function::kIntegerDivide, 2}, {AdaptBinary(DivideDoubleTerms)}},
-      {{Function::kModulo, 2}, {AdaptBinary(ComputeFloatRemainder)}},
-      {{Function::kLog, 2}, {AdaptBinary(DivideLogarithms), TestInvalidLogarithm}},
-      {{Function::kPow, 2}, {AdaptBinary(ComputePower)}},
+      {{"sqrt", 1}, {AdaptUnary(ComputeSquareRoot), TestInvalidRoot}},
+      {{"cbrt", 1}, {AdaptUnary(ComputeCubeRoot)}},
+      {{"degrees", 1}, {MakeScaling(180 / std::numbers::pi)}},
+      {{"radians", 1}, {MakeScaling(std::numbers::pi / 180)}},
+      {{"sin", 1}, {AdaptUnary(ComputeSine), TestInfinite}},
+      {{"cos", 1}, {AdaptUnary(ComputeCosine), TestInfinite}},
+      {{"tan", 1}, {AdaptUnary(ComputeTangent), TestInfinite}},
+      {{"exp", 1}, {AdaptUnary(ComputeExponential)}},
+      {{"ln", 1}, {MakeLogarithm({}), TestInvalidLogarithm}},
+      {{"log", 1}, {AdaptUnary(ComputeDecimalLogarithm), TestInvalidLogarithm}},
+      {{"log10", 1}, {AdaptUnary(ComputeDecimalLogarithm), TestInvalidLogarithm}},
+      {{"log2", 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
+      {{"+", 2}, {AdaptBinary(AddFloats)}},
+      {{"-", 2}, {AdaptBinary(SubtractFloats)}},
+      {{"*", 2}, {AdaptBinary(MultiplyDoubleTerms)}},
+      {{"/", 2}, {AdaptBinary(DivideDoubleTerms)}},
+      {{"//", 2}, {AdaptBinary(DivideDoubleTerms)}},
+      {{"%", 2}, {AdaptBinary(ComputeFloatRemainder)}},
+      {{"log", 2}, {AdaptBinary(DivideLogarithms), TestInvalidLogarithm}},
+      {{"pow", 2}, {AdaptBinary(ComputePower)}},
 
   };
   if (const auto rounding = FindRounding(call.function); rounding && call.arguments.size() == 1) {

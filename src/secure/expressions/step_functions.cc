@@ -12,6 +12,7 @@
 #include "plan/expression_traits.h"
 #include "plan/monotone_chain.h"
 #include "secure/expressions/double_circuits.h"
+#include "secure/expressions/elementary_functions.h"
 #include "secure/expressions/exact_arithmetic.h"
 #include "secure/expressions/row_circuit.h"
 
@@ -57,6 +58,16 @@ long double ComputeNaturalLogarithm(double value) {
   return series * ratio + exponent * std::numbers::ln2_v<long double>;
 }
 
+// See kLog10Of2High. `volatile` keeps the C++ compiler from fusing a product and a sum.
+double ComputeDecimalLogarithm(double value) {
+  if (std::isinf(value)) return value;
+  const int exponent = std::ilogb(value) + (value < 1 ? 1 : 0);
+  const volatile double fraction =
+      std::numbers::log10e * static_cast<double>(ComputeNaturalLogarithm(std::ldexp(value, -exponent)));
+  const volatile double correction = exponent * kLog10Of2Low;
+  return (fraction + correction) + exponent * kLog10Of2High;
+}
+
 // `expression` where its innermost DOUBLE has `value`. std::nullopt stands for NULL, and NaN for an error.
 std::optional<double> EvaluateAt(const ExpressionPtr& expression, std::optional<double> value) {
   const ExpressionPtr operand = FindOperand(expression);
@@ -73,9 +84,8 @@ std::optional<double> EvaluateAt(const ExpressionPtr& expression, std::optional<
   if (expression->kind == ExpressionKind::kCast) return std::nearbyint(*value) + 0.0;
   if (!IsLogarithm(expression)) return EvaluateMonotoneSteps(expression, operand, *value);
   if (*value <= 0) return std::nan("");
-  const long double unit = expression->function == Function::kLn     ? 1
-                           : expression->function == Function::kLog2 ? std::numbers::ln2_v<long double>
-                                                                     : std::numbers::ln10_v<long double>;
+  if (!IsCallOf(expression, {"ln", "log2"})) return ComputeDecimalLogarithm(*value);
+  const long double unit = IsCallOf(expression, {"ln"}) ? 1 : std::numbers::ln2_v<long double>;
   return static_cast<double>(ComputeNaturalLogarithm(*value) / unit);
 }
 

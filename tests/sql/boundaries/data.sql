@@ -1,5 +1,5 @@
 -- owner: office
-INSERT INTO accounts VALUES (1, 1, 1e30), (2, 1, -1e25), (3, 2, NULL);
+INSERT INTO accounts VALUES (1, 1), (2, 1), (3, 2);
 
 -- owner: north
 INSERT INTO events VALUES (1, 1, '-infinity', 'infinity', 'XK42'), (2, 1, '2026-08-01', '2026-08-01 10:30:15', ''),

@@ -42,3 +42,6 @@ SELECT tier, max(week(DATE '-5877641-07-04' + (9 - postings.account) % 9 * 400))
 
 -- query: difference_of_infinite_timestamps
 SELECT tier, max(epoch(ts - TIMESTAMP '2026-01-01')) FROM events JOIN accounts ON id = 3 * accounts.account - 1 GROUP BY tier;
+
+-- query: guard_inside_a_guarded_expression
+SELECT sum(narrow * id) FROM (SELECT (id::HUGEINT * id * account)::BIGINT AS narrow, id FROM (SELECT *, count(*) OVER (PARTITION BY account) AS n FROM events) WHERE n > 0);

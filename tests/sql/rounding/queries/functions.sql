@@ -1,0 +1,21 @@
+-- query: exact_results
+SELECT n, floor(sqrt(n * n)), pow(n, 3)::BIGINT, pow(n * n, 0.5) = n, ceil(log2(pow(2, n))), floor(log10(pow(10, n - 20))), floor(exp(ln(n))),
+       floor(pow(n * n * n, 1 / 3)), floor(ln(n * n * n) / ln(n)), exp(n - n) = 1
+FROM (SELECT sum(basket) // 2 + 2 AS n FROM items GROUP BY basket);
+
+-- query: logarithms_to_a_base
+SELECT n, floor(log(n, n * n * n)), ceil(log(n, n * n * n * n * n)), log(11, pow(11, n % 15)) - n % 15, log10(n / 7) - log10(n) + log10(7)
+FROM (SELECT sum(basket) // 2 + 2 AS n FROM items GROUP BY basket);
+
+-- query: logarithms_below_a_power_of_ten
+SELECT basket, floor(log10(99999999999999.99 - sum(basket) // 2 * 0.01)) FROM items GROUP BY basket;
+
+-- query: cube_root
+SELECT cbrt(sum(price)) FROM items;
+
+-- query: rounded_cube_root_at_owners
+SELECT sum(floor(cbrt(basket * basket * basket))) FROM items;
+
+-- query: rounded_cube_root_on_shares
+-- expect plan refusal: write pow(x, 1 / 3)
+SELECT floor(cbrt(sum(price))) FROM items;

@@ -1,0 +1,37 @@
+-- query: shares_against_one
+SELECT basket, sum(price / total) >= 1, sum(price / total) - 1, floor(2 * avg(price / total)) FROM items JOIN baskets USING (basket) GROUP BY 1;
+
+-- query: filter_on_shares
+SELECT count(*) FROM (SELECT basket FROM items JOIN baskets USING (basket) GROUP BY 1 HAVING sum(price / total) = 1);
+
+-- query: order_of_shares
+SELECT basket FROM items JOIN baskets USING (basket) GROUP BY 1 ORDER BY sum(price / total), basket;
+
+-- query: rounded_products
+SELECT basket, round(sum(price * rate / 100), 2), sum(CASE WHEN rate > 0 THEN price::DOUBLE * (rate / 500) END)::DECIMAL(9,2)
+FROM items JOIN baskets USING (basket) GROUP BY 1;
+
+-- query: shares_of_a_window_total
+SELECT basket, sum(share) >= 1 FROM (SELECT basket, price / sum(price) OVER (PARTITION BY basket) AS share FROM items) GROUP BY 1;
+
+-- query: three_shares
+SELECT trio, sum(share) >= 1 FROM (SELECT trio, price / sum(price) OVER (PARTITION BY trio) AS share FROM trios) GROUP BY 1;
+
+-- query: three_shares_of_one_total
+SELECT sum(price / (SELECT sum(price) FROM trios WHERE trio = 0)) >= 1 FROM trios WHERE trio = 0;
+
+-- query: running_shares
+SELECT trio, price, sum(share) OVER (PARTITION BY trio ORDER BY price) >= 1
+FROM (SELECT *, price / sum(price) OVER (PARTITION BY trio) AS share FROM trios);
+
+-- query: differences_across_a_join
+SELECT sum(reading - baseline), avg(reading + -baseline) FROM items JOIN baskets USING (basket);
+
+-- query: shape_of_a_narrow_distribution
+SELECT basket % 3, skewness(year), kurtosis(year) FROM items GROUP BY 1;
+
+-- query: deviations_of_two_values
+WITH pairs AS (SELECT basket, round(stddev_pop(price), 2) AS deviation, round(var_samp(price), 4) AS variance,
+                      min(price)::DOUBLE AS low, max(price)::DOUBLE AS high FROM items GROUP BY 1)
+-- The condition holds where Welford's update has the same result in both orders.
+SELECT basket, deviation, variance FROM pairs WHERE high - (low + (high - low) / 2) = (high + (low - high) / 2) - low;
