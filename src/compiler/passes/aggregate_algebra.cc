@@ -95,7 +95,11 @@ ExpressionPtr MakeNegation(const ExpressionPtr& value) {
   return MakeProduct(value, MakeInteger(-1), GetSumType(value->type));
 }
 
-ExpressionPtr MakeRealFunction(Function function, std::vector<ExpressionPtr> arguments) {
+ExpressionPtr TestPositiveSign(const ExpressionPtr& real) {
+  return MakePredicate(">=", {MakeRealFunction("/", {MakeReal(1), real}), MakeReal(0)});
+}
+
+ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> arguments) {
   for (ExpressionPtr& argument : arguments) argument = MakeCast(argument, kDoubleType);
   return MakeFunction(function, std::move(arguments), kDoubleType);
 }

@@ -45,6 +45,8 @@ ExpressionPtr MakeSum(const ExpressionPtr& left, const ExpressionPtr& right, con
 // which leaves later passes free to move it.
 ExpressionPtr ConvertUnscaled(const ExpressionPtr& value, const SqlType& type);
 ExpressionPtr MakeNegation(const ExpressionPtr& value);
+// Tells 0.0 from -0.0: TRUE for the first, and for every positive `real`.
+ExpressionPtr TestPositiveSign(const ExpressionPtr& real);
 // A function of type DOUBLE, whose arguments are cast to DOUBLE.
 ExpressionPtr MakeRealFunction(Function function, std::vector<ExpressionPtr> arguments);
 

@@ -6,6 +6,7 @@
 #include "compiler/passes/aggregate_algebra.h"
 #include "plan/expression_traits.h"
 #include "plan/monotone_chain.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -110,8 +111,15 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& original, PassCon
     ExpressionPtr& group = aggregate.groups[index];
     if (const ExpressionPtr bucket = IsColumn(group) ? nullptr : finder.FindBucketOf(group)) {
       columns[index] = context.MakeFreshColumn(kBigintType);
-      definitions[plan->columns[index].id] =
-          ReplaceMonotoneOperand(group, bucket, MakeCast(MakeColumn(columns[index]), kDoubleType));
+      ExpressionPtr value = MakeCast(MakeColumn(columns[index]), kDoubleType);
+      if (CanBeNegativeZero(bucket) &&
+          context.analyzer.GetBounds(plan->inputs.front(), bucket).real.may_be_negative) {
+        aggregate.calls.push_back({"bool_or", {TestPositiveSign(bucket)}});
+        const ExpressionPtr is_positive =
+            MakeColumn(columns.emplace_back(context.MakeFreshColumn(kBooleanType)));
+        value = MakeCase({is_positive, value, MakeRealFunction("-", {MakeRealFunction("abs", {value})})});
+      }
+      definitions[plan->columns[index].id] = ReplaceMonotoneOperand(group, bucket, value);
       group = MakeCast(bucket, kBigintType);
     }
     group = finder.BoundCasts(group);

@@ -7,6 +7,7 @@
 #include "compiler/passes/split_wide_sums.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -53,9 +54,16 @@ std::optional<size_t> JoinSplitter::FindSide(const ExpressionPtr& expression) co
   return std::nullopt;
 }
 
-ExpressionPtr JoinSplitter::SplitKey(const ExpressionPtr& expression) {
-  if (const std::optional<size_t> side = FindSide(expression)) return demands_[*side].AddKey(expression);
-  return MapArguments(expression, [&](const ExpressionPtr& argument) { return SplitKey(argument); });
+ExpressionPtr JoinSplitter::SplitKey(const ExpressionPtr& expression, bool keeps_sign_of_zero) {
+  keeps_sign_of_zero = keeps_sign_of_zero && CanBeNegativeZero(expression);
+  if (const std::optional<size_t> side = FindSide(expression)) {
+    if (keeps_sign_of_zero && !IsFreeKey(expression)) demands_[*side].AddKey(TestPositiveSign(expression));
+    return demands_[*side].AddKey(expression);
+  }
+  size_t index = 0;
+  return MapArguments(expression, [&](const ExpressionPtr& argument) {
+    return SplitKey(argument, ObservesSignOfZero(expression, index++) || keeps_sign_of_zero);
+  });
 }
 
 ExpressionPtr JoinSplitter::CompareExtremes(const ExpressionPtr& conjunct,
@@ -233,7 +241,7 @@ ExpressionPtr JoinSplitter::SplitByDivisor(const DecomposableCall& measure) {
     return nullptr;
   const ExpressionPtr infinity = DivideByZero(dividend);
   if (bounds.may_be_zero && !infinity) return nullptr;
-  const ExpressionPtr key = SplitKey(divisor);
+  const ExpressionPtr key = SplitKey(divisor, /*keeps_sign_of_zero=*/true);
   std::vector<ExpressionPtr> branches;
   if (bounds.may_be_zero)
     branches = {MakePredicate(Function::kEqual, {key, MakeReal(0)}),

@@ -15,7 +15,7 @@ class JoinSplitter {
   JoinSplitter(const PlanPtr& join, PassContext& context);
 
   // Each maximal subexpression that reads one input, and cannot fail, becomes a key of that input.
-  ExpressionPtr SplitKey(const ExpressionPtr& expression);
+  ExpressionPtr SplitKey(const ExpressionPtr& expression, bool keeps_sign_of_zero = false);
   // Like SplitKey. The operands of an equi-join may fail, since any join evaluates them on all rows.
   // Of a side for which it only matters whether some row matches, one inequality needs just the extremes of
   // its operand.

@@ -5,6 +5,7 @@
 
 #include "plan/analysis/magnitude_sum.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -26,7 +27,9 @@ Variable DefineVariable(DependencyGraph& graph, const ExpressionPtr& expression)
   const ExpressionPtr operand = StripLosslessCasts(expression);
   if (IsColumn(operand)) return graph.columns.at(operand->column);
   const Variable variable = graph.AddVariable();
-  graph.AddDependency(graph.GetVariables(GetColumns(expression)), {variable});
+  graph.AddDependency(
+      ObservesSignOfZero(expression) ? Variables{graph.row} : graph.GetVariables(GetColumns(expression)),
+      {variable});
   return variable;
 }
 

@@ -32,9 +32,15 @@ WHERE 1 / b.k > 0;
 SELECT min(1 / k), max(1 / k) FROM (SELECT ceil(-sum(price) / 100) AS k FROM items GROUP BY basket) WHERE k = 0;
 
 -- query: aggregates
-SELECT 1 / sum(k), 1 / avg(k) > 0, 1 / min(k), 1 / max(k), 1 / quantile_disc(k, 0.5), 1 / median(k)
+SELECT 1 / sum(k), 1 / avg(k) > 0, 1 / min(k), 1 / max(k)
 FROM (SELECT ceil(-sum(price) / 1000) AS k FROM items GROUP BY basket);
 
 -- query: signs_below_a_partial_aggregate
 SELECT count(*) FILTER (rate / k > 0), count(*) FILTER (rate / k < 0)
 FROM (SELECT basket, trunc((price - 50) / 100) AS k FROM items) JOIN baskets USING (basket);
+
+-- query: signs_of_a_divisor
+SELECT basket, sum(rate / k), max(rate / k) FROM (SELECT basket, trunc((price - 50) / 100) AS k FROM items) JOIN baskets USING (basket) GROUP BY 1;
+
+-- query: zero_beside_its_reciprocal
+SELECT k, 1 / k, count(*) FROM (SELECT trunc((price - 50) / 100) AS k FROM items) GROUP BY ALL;

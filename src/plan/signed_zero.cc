@@ -1,0 +1,50 @@
+#include "plan/signed_zero.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/expression_traits.h"
+#include "plan/monotone_chain.h"
+
+namespace tercet {
+namespace {
+
+// True if a DOUBLE column reaches `expression` through DOUBLE operations alone.
+bool InheritsSignOfZero(const ExpressionPtr& expression) {
+  return expression->type == kDoubleType &&
+         (IsColumn(expression) || std::ranges::any_of(expression->arguments, InheritsSignOfZero));
+}
+
+}  // namespace
+
+bool CanBeNegativeZero(const ExpressionPtr& expression) {
+  if (expression->type != kDoubleType || FindCastOperand(expression) ||
+      IsCallOf(expression, {"ln", "log10", "log2"}))
+    return false;
+  if (IsConstant(expression)) {
+    const auto* value = std::get_if<double>(&expression->value);
+    return value != nullptr && *value == 0 && std::signbit(*value);
+  }
+  const bool inherits_sign = expression->kind == ExpressionKind::kCase ||
+                             IsCallOf(expression, {"floor", "+", "least", "greatest", "coalesce"});
+  return !inherits_sign || std::ranges::any_of(expression->arguments, CanBeNegativeZero);
+}
+
+bool ObservesSignOfZero(const ExpressionPtr& parent, size_t index) {
+  if (!CanBeNegativeZero(parent->arguments[index])) return false;
+  if (IsCallOf(parent, {"/"})) return index == 1;
+  if (IsCallOf(parent, {"pow"})) return index == 0 && !(GetFiniteConstant(parent->arguments[1]) >= 0.0);
+  return parent->type == kVarcharType || IsCallOf(parent, {"atan2", "cot", "signbit"});
+}
+
+bool ObservesSignOfZero(const ExpressionPtr& expression) {
+  for (size_t index = 0; index < expression->arguments.size(); ++index) {
+    const ExpressionPtr& argument = expression->arguments[index];
+    if (ObservesSignOfZero(argument) ||
+        (InheritsSignOfZero(argument) && ObservesSignOfZero(expression, index)))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace tercet
