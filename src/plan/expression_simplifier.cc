@@ -99,13 +99,15 @@ ExpressionPtr MapCaseResults(const ExpressionPtr& expression, const Mapper& mapp
   return SimplifyOperation(MakeCase(std::move(arguments)));
 }
 
-// A unary plus protects the rounding of its operand (protect_summands.h), and a CASE does not round.
+// A unary plus protects the rounding of its operand (protect_summands.h), and a selection does not round.
 ExpressionPtr SimplifyUnaryPlus(const ExpressionPtr& expression) {
   const ExpressionPtr& operand = expression->arguments.front();
-  if (operand->kind != ExpressionKind::kCase) return IsConstant(operand) ? operand : expression;
-  return MapCaseResults(operand, [&](const ExpressionPtr& result) {
-    return SimplifyOperation(ReplaceArguments(expression, {result}));
-  });
+  const auto protect = [&](const ExpressionPtr& value) {
+    return SimplifyOperation(ReplaceArguments(expression, {value}));
+  };
+  if (operand->kind == ExpressionKind::kCase) return MapCaseResults(operand, protect);
+  if (IsCallOf(operand, {Function::kCoalesce})) return MapArguments(operand, protect);
+  return IsConstant(operand) ? operand : expression;
 }
 
 ExpressionPtr SimplifyNullTest(const ExpressionPtr& expression) {
@@ -201,14 +203,17 @@ ExpressionPtr SimplifyOperation(const ExpressionPtr& expression) {
   if (expression->kind == ExpressionKind::kCase) return SimplifyCase(expression);
   if (expression->kind == ExpressionKind::kCast) return SimplifyCast(expression);
   if (IsUnaryPlus(expression)) return SimplifyUnaryPlus(expression);
-  if (IsCallOf(expression, {"and", "or"})) return SimplifyConnective(expression);
-  if (IsCallOf(expression, {"exact_add", "exact_multiply"})) return SimplifyExactOperation(expression);
-  if (IsCallOf(expression, {"array_extract", "list_extract"})) return SimplifyListElement(expression);
-  if (IsCallOf(expression, {"not"})) return SimplifyNot(expression);
-  if (IsCallOf(expression, {"in"})) return SimplifyIn(expression);
-  if (IsCallOf(expression, {"is_null", "is_not_null"})) return SimplifyNullTest(expression);
-  if (IsCallOf(expression, {"coalesce"})) return SimplifyCoalesce(expression);
-  if (IsComparison(expression) || IsCallOf(expression, {"is_distinct_from", "is_not_distinct_from"})) {
+  if (IsCallOf(expression, {Function::kAnd, Function::kOr})) return SimplifyConnective(expression);
+  if (IsCallOf(expression, {Function::kExactAdd, Function::kExactMultiply}))
+    return SimplifyExactOperation(expression);
+  if (IsCallOf(expression, {Function::kArrayExtract, Function::kListExtract}))
+    return SimplifyListElement(expression);
+  if (IsCallOf(expression, {Function::kNot})) return SimplifyNot(expression);
+  if (IsCallOf(expression, {Function::kIn})) return SimplifyIn(expression);
+  if (IsCallOf(expression, {Function::kIsNull, Function::kIsNotNull})) return SimplifyNullTest(expression);
+  if (IsCallOf(expression, {Function::kCoalesce})) return SimplifyCoalesce(expression);
+  if (IsComparison(expression) ||
+      IsCallOf(expression, {Function::kIsDistinctFrom, Function::kIsNotDistinctFrom})) {
     return SimplifyComparison(expression);
   }
   return expression;

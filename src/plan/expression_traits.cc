@@ -77,7 +77,7 @@ bool ReadsOnly(const ExpressionPtr& expression, const ColumnSet& columns) {
 }
 
 bool IsUnaryPlus(const ExpressionPtr& expression) {
-  return IsCallOf(expression, {"+"}) && expression->arguments.size() == 1;
+  return IsCallOf(expression, {Function::kAdd}) && expression->arguments.size() == 1;
 }
 
 bool IsComparison(const ExpressionPtr& expression) {
@@ -142,6 +142,14 @@ ExpressionPtr ReplaceArguments(const ExpressionPtr& expression, std::vector<Expr
   Expression result = *expression;
   result.arguments = std::move(arguments);
   return std::make_shared<const Expression>(std::move(result));
+}
+
+ExpressionPtr ReplaceSubexpression(const ExpressionPtr& expression, const ExpressionPtr& target,
+                                   const ExpressionPtr& replacement) {
+  if (AreEqual(expression, target)) return replacement;
+  return MapArguments(expression, [&](const ExpressionPtr& argument) {
+    return ReplaceSubexpression(argument, target, replacement);
+  });
 }
 
 ExpressionPtr MakeErrorGuard(const ExpressionPtr& has_failed, const ExpressionPtr& value,

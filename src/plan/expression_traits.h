@@ -57,6 +57,10 @@ ExpressionPtr MapArguments(const ExpressionPtr& expression, const Mapper& mapper
   return ReplaceArguments(expression, std::move(arguments));
 }
 
+// Replaces each subexpression that equals `target`.
+ExpressionPtr ReplaceSubexpression(const ExpressionPtr& expression, const ExpressionPtr& target,
+                                   const ExpressionPtr& replacement);
+
 // The error() of this message is an ErrorClass::kBoundExceeded, and any other an ErrorClass::kOutOfRange.
 inline constexpr std::string_view kBoundExceededMessage = "a value exceeds its bound";
 

@@ -63,12 +63,4 @@ double EvaluateMonotoneSteps(const ExpressionPtr& expression, const ExpressionPt
   return function == Function::kMultiply ? left * right : left / right;
 }
 
-ExpressionPtr ReplaceMonotoneOperand(const ExpressionPtr& expression, const ExpressionPtr& operand,
-                                     const ExpressionPtr& replacement) {
-  if (expression == operand) return replacement;
-  return MapArguments(expression, [&](const ExpressionPtr& argument) {
-    return ReplaceMonotoneOperand(argument, operand, replacement);
-  });
-}
-
 }  // namespace tercet

@@ -19,8 +19,5 @@ ExpressionPtr FindMonotoneOperand(const ExpressionPtr& expression);
 ExpressionPtr StripMonotoneSteps(ExpressionPtr expression);
 // The value of `expression` where its subexpression `operand`, which such steps lead to, has `value`.
 double EvaluateMonotoneSteps(const ExpressionPtr& expression, const ExpressionPtr& operand, double value);
-// `expression` with `replacement` in place of that `operand`.
-ExpressionPtr ReplaceMonotoneOperand(const ExpressionPtr& expression, const ExpressionPtr& operand,
-                                     const ExpressionPtr& replacement);
 
 }  // namespace tercet

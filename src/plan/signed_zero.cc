@@ -19,22 +19,25 @@ bool InheritsSignOfZero(const ExpressionPtr& expression) {
 
 bool CanBeNegativeZero(const ExpressionPtr& expression) {
   if (expression->type != kDoubleType || FindCastOperand(expression) ||
-      IsCallOf(expression, {"ln", "log10", "log2"}))
+      IsCallOf(expression, {Function::kLn, Function::kLog10, Function::kLog2}))
     return false;
   if (IsConstant(expression)) {
     const auto* value = std::get_if<double>(&expression->value);
     return value != nullptr && *value == 0 && std::signbit(*value);
   }
   const bool inherits_sign = expression->kind == ExpressionKind::kCase ||
-                             IsCallOf(expression, {"floor", "+", "least", "greatest", "coalesce"});
+                             IsCallOf(expression, {Function::kFloor, Function::kAdd, Function::kLeast,
+                                                   Function::kGreatest, Function::kCoalesce});
   return !inherits_sign || std::ranges::any_of(expression->arguments, CanBeNegativeZero);
 }
 
 bool ObservesSignOfZero(const ExpressionPtr& parent, size_t index) {
   if (!CanBeNegativeZero(parent->arguments[index])) return false;
-  if (IsCallOf(parent, {"/"})) return index == 1;
-  if (IsCallOf(parent, {"pow"})) return index == 0 && !(GetFiniteConstant(parent->arguments[1]) >= 0.0);
-  return parent->type == kVarcharType || IsCallOf(parent, {"atan2", "cot", "signbit"});
+  if (IsCallOf(parent, {Function::kDivide})) return index == 1;
+  if (IsCallOf(parent, {Function::kPow}))
+    return index == 0 && !(GetFiniteConstant(parent->arguments[1]) >= 0.0);
+  return parent->type == kVarcharType ||
+         IsCallOf(parent, {Function::kAtan2, Function::kCot, Function::kSignbit});
 }
 
 bool ObservesSignOfZero(const ExpressionPtr& expression) {

@@ -96,10 +96,11 @@ ExpressionPtr MakeNegation(const ExpressionPtr& value) {
 }
 
 ExpressionPtr TestPositiveSign(const ExpressionPtr& real) {
-  return MakePredicate(">=", {MakeRealFunction("/", {MakeReal(1), real}), MakeReal(0)});
+  return MakePredicate(Function::kGreaterEqual,
+                       {MakeRealFunction(Function::kDivide, {MakeReal(1), real}), MakeReal(0)});
 }
 
-ExpressionPtr MakeRealFunction(std::string function, std::vector<ExpressionPtr> arguments) {
+ExpressionPtr MakeRealFunction(Function function, std::vector<ExpressionPtr> arguments) {
   for (ExpressionPtr& argument : arguments) argument = MakeCast(argument, kDoubleType);
   return MakeFunction(function, std::move(arguments), kDoubleType);
 }

@@ -8,7 +8,7 @@ namespace tercet {
 
 PlanPtr CheckCubeRoots(const PlanPtr& plan, PassContext& context) {
   VisitRoundingSensitiveExpressions(plan, [&](const PlanPtr& node, const ExpressionPtr& expression) {
-    if (IsCallOf(expression, {"cbrt"}) && context.IsSecret(node)) {
+    if (IsCallOf(expression, {Function::kCbrt}) && context.IsSecret(node)) {
       throw UserError(
           "cbrt(x) on secret shares cannot be rounded, compared, ordered or subtracted, because its last bit "
           "would "

@@ -47,7 +47,7 @@ ExpressionPtr DistributeTests(const ExpressionPtr& expression) {
     const bool is_condition = is_case && index % 2 == 0 && index + 1 < arguments.size();
     arguments[index] = DistributeTests(
         is_condition ? arguments[index]
-                     : ReplaceMonotoneOperand(test->comparison, test->operand, arguments[index]));
+                     : ReplaceSubexpression(test->comparison, test->operand, arguments[index]));
   }
   return is_case ? MakeCase(std::move(arguments)) : MakePredicate(Function::kCoalesce, std::move(arguments));
 }

@@ -69,6 +69,10 @@ class AttributeEnumerator {
 
   bool IsSeparableProduct(const ExpressionPtr& expression) const {
     if (!NeedsEachRow(expression)) return true;
+    if (IsCallOf(expression, {Function::kDivide}) && IsConstant(expression->arguments[1])) {
+      const ExpressionPtr exact = FindCastOperand(expression->arguments[0]);
+      return IsSeparableProduct(exact ? exact : expression->arguments[0]);
+    }
     return (IsCallOf(expression, {Function::kMultiply, Function::kExactMultiply}) ||
             IsLosslessCast(expression)) &&
            std::ranges::all_of(expression->arguments,
@@ -87,14 +91,6 @@ class AttributeEnumerator {
     return nullptr;
   }
 
-  static ExpressionPtr ReplaceAttribute(const ExpressionPtr& expression, const ExpressionPtr& attribute,
-                                        const ExpressionPtr& value) {
-    if (AreEqual(expression, attribute)) return value;
-    return MapArguments(expression, [&](const ExpressionPtr& argument) {
-      return ReplaceAttribute(argument, attribute, value);
-    });
-  }
-
   ExpressionPtr EnumerateValues(const ExpressionPtr& expression) {
     const ExpressionPtr attribute = branch_count_ <= kMaxBranchCount ? FindAttribute(expression) : nullptr;
     if (!attribute) {
@@ -107,7 +103,7 @@ class AttributeEnumerator {
       branches.push_back(
           SimplifyOperation(MakePredicate(Function::kIsNotDistinctFrom, {attribute, constant})));
       branches.push_back(
-          EnumerateValues(SimplifyExpression(ReplaceAttribute(expression, attribute, constant))));
+          EnumerateValues(SimplifyExpression(ReplaceSubexpression(expression, attribute, constant))));
     }
     branches.erase(branches.end() - 2);
     return MakeCase(std::move(branches));

@@ -104,8 +104,8 @@ class QuantileExpander {
 
   // Monotone steps, such as the - 1 of a growth rate, are applied to the selected rows only.
   ExpressionPtr PickArgument(const Ordering& ordering, const ExpressionPtr& is_selected) {
-    return ReplaceMonotoneOperand(argument_, StripMonotoneSteps(argument_),
-                                  PickValue(ordering.value, is_selected));
+    return ReplaceSubexpression(argument_, StripMonotoneSteps(argument_),
+                                PickValue(ordering.value, is_selected));
   }
 
   // The value in the one row of each group that satisfies `is_selected`. A sum of one row is cheaper than

@@ -23,7 +23,7 @@ ExpressionPtr RewriteSum(const AggregateCall& call, CallRewriter& rewriter) {
     if (!bounds.may_be_negative) return nullptr;
     // DuckDB's sum starts from +0, so it is never -0.
     const ExpressionPtr sum = rewriter.AddCall(call, kDoubleType);
-    return MakeCase({MakePredicate("=", {sum, MakeReal(0)}), MakeReal(0), sum});
+    return MakeCase({MakePredicate(Function::kEqual, {sum, MakeReal(0)}), MakeReal(0), sum});
   }
   const auto [integer, fraction_width] = MakeFixedPoint(value, rewriter);
   ExpressionPtr sum =

@@ -114,12 +114,14 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& original, PassCon
       ExpressionPtr value = MakeCast(MakeColumn(columns[index]), kDoubleType);
       if (CanBeNegativeZero(bucket) &&
           context.analyzer.GetBounds(plan->inputs.front(), bucket).real.may_be_negative) {
-        aggregate.calls.push_back({"bool_or", {TestPositiveSign(bucket)}});
+        aggregate.calls.push_back({Function::kBoolOr, {TestPositiveSign(bucket)}});
         const ExpressionPtr is_positive =
             MakeColumn(columns.emplace_back(context.MakeFreshColumn(kBooleanType)));
-        value = MakeCase({is_positive, value, MakeRealFunction("-", {MakeRealFunction("abs", {value})})});
+        value =
+            MakeCase({is_positive, value,
+                      MakeRealFunction(Function::kSubtract, {MakeRealFunction(Function::kAbs, {value})})});
       }
-      definitions[plan->columns[index].id] = ReplaceMonotoneOperand(group, bucket, value);
+      definitions[plan->columns[index].id] = ReplaceSubexpression(group, bucket, value);
       group = MakeCast(bucket, kBigintType);
     }
     group = finder.BoundCasts(group);

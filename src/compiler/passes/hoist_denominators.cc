@@ -90,10 +90,12 @@ class DenominatorHoister {
     };
     const bool is_square = factors.size() == 2 && AreEqual(factors[0], factors[1]);
     const ExpressionPtr is_nan =
-        MakeConjunction({CompareWithZero(Function::kEqual, denominator_),
-                         is_square ? TestAny(Function::kEqual, factors[0])
-                                   : MakeConjunction({TestAny(Function::kLessEqual, numerator),
-                                                      TestAny(Function::kGreaterEqual, numerator)})});
+        monomial_.degree == 0
+            ? MakeBoolean(false)
+            : MakeConjunction({CompareWithZero(Function::kEqual, denominator_),
+                               is_square ? TestAny(Function::kEqual, factors[0])
+                                         : MakeConjunction({TestAny(Function::kLessEqual, numerator),
+                                                            TestAny(Function::kGreaterEqual, numerator)})});
     const ExpressionPtr sum = AddCall(Function::kSum, numerator, type);
     // The original operations on the sum give exactly DuckDB's result for a single row.
     if (factors.size() == 1) {
@@ -104,8 +106,9 @@ class DenominatorHoister {
     }
     const std::vector<ExpressionPtr> divisors(
         monomial_.degree, is_real ? CastLike(monomial_.denominator, denominator_) : denominator_);
-    return MakeRealFunction("/", {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
-                                  scale(MultiplyAll(divisors, type), coefficient.get_den())});
+    return MakeRealFunction(Function::kDivide,
+                            {scale(MakeCase({is_nan, scale(sum, 0), sum}), coefficient.get_num()),
+                             scale(MultiplyAll(divisors, type), coefficient.get_den())});
   }
 
   // The monomial has one factor, and degree 1.

@@ -140,12 +140,10 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
   if (measure.function != Function::kSum)
     return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
-  const bool is_addition = !side && IsBinaryArithmetic(argument, {"+", "-", "exact_add"});
-  return is_addition && !CanCancel(argument) ? SplitAddition(argument) : SplitProduct(argument);
-}
-
-bool JoinSplitter::CanCancel(const ExpressionPtr& addition) const {
-  return addition->type == kDoubleType && context_.analyzer.GetBounds(join_, addition).real.may_be_negative;
+  if (!side && IsUnaryPlus(argument)) return SplitProtectedSum(argument);
+  if (side || !IsBinaryArithmetic(argument, {Function::kAdd, Function::kSubtract, Function::kExactAdd}))
+    return SplitProduct(argument);
+  return CanCancel(argument) ? SplitAdditionByHalves(argument) : SplitAddition(argument);
 }
 
 void JoinSplitter::CollectFactors(const ExpressionPtr& expression, Factors& factors) const {
@@ -206,10 +204,27 @@ ExpressionPtr JoinSplitter::SplitQuotient(const DecomposableCall& measure) {
     return sums_reciprocals ? SplitByDividend(argument) : SplitByDivisor(measure);
   }
   for (const size_t index : {0, 1}) {
-    if (measure.function != Function::kSum || !IsFreeKey(operands[index]) || FindSide(operands[1 - index]))
-      continue;
-    const ExpressionPtr factor = SplitKey(operands[index]);
-    return MakeProduct(factor, SplitMeasure({Function::kSum, operands[1 - index]}), kDoubleType);
+    const ExpressionPtr& other = operands[1 - index];
+    if (measure.function != Function::kSum || FindSide(other)) continue;
+    if (IsFreeKey(operands[index])) {
+      const ExpressionPtr factor = SplitKey(operands[index]);
+      return MakeProduct(factor, SplitMeasure({Function::kSum, other}), kDoubleType);
+    }
+    if (FindSide(operands[index])) {
+      if (const ExpressionPtr merged = MergeFactor(other, operands[index]))
+        return SplitMeasure({Function::kSum, merged});
+    }
+  }
+  return nullptr;
+}
+
+ExpressionPtr JoinSplitter::MergeFactor(const ExpressionPtr& product, const ExpressionPtr& factor) const {
+  if (FindSide(product) == FindSide(factor)) return MakeProduct(product, factor, kDoubleType);
+  if (!IsBinaryArithmetic(product, {Function::kMultiply, Function::kDivide})) return nullptr;
+  for (size_t index = 0; index < (product->function == Function::kMultiply ? 2U : 1U); ++index) {
+    std::vector<ExpressionPtr> operands = product->arguments;
+    operands[index] = MergeFactor(operands[index], factor);
+    if (operands[index]) return ReplaceArguments(product, std::move(operands));
   }
   return nullptr;
 }
@@ -258,19 +273,13 @@ ExpressionPtr JoinSplitter::SplitByDivisor(const DecomposableCall& measure) {
                           {branches.size() == 1 ? branches.front() : MakeCase(branches), key});
 }
 
-// A single divisor, as in a group of one row, is applied as written, so that its quotient is exact.
 ExpressionPtr JoinSplitter::SplitByDividend(const ExpressionPtr& quotient) {
   const ExpressionPtr& divisor = quotient->arguments[1];
   if (!FindCastOperand(divisor)) return nullptr;
   const ExpressionPtr key = SplitKey(quotient->arguments[0]);
-  const ExpressionPtr least = SplitMeasure({Function::kMin, divisor});
-  const ExpressionPtr is_single =
-      MakePredicate(Function::kEqual, {least, SplitMeasure({Function::kMax, divisor})});
-  const ExpressionPtr count = SplitMeasure(ToMeasure({Function::kCount, {divisor}}).value());
-  const ExpressionPtr reciprocals =
-      SplitMeasure({Function::kSum, MakeRealFunction(Function::kDivide, {MakeReal(1), divisor})});
-  return MakeProduct(MakeRealFunction(Function::kDivide, {key, MakeCase({is_single, least, MakeReal(1)})}),
-                     MakeCase({is_single, MakeCast(count, kDoubleType), reciprocals}), kDoubleType);
+  return MakeProduct(
+      key, SplitMeasure({Function::kSum, MakeRealFunction(Function::kDivide, {MakeReal(1), divisor})}),
+      kDoubleType);
 }
 
 ExpressionPtr JoinSplitter::SplitAddition(const ExpressionPtr& addition) {

@@ -38,15 +38,24 @@ class JoinSplitter {
   ExpressionPtr SplitProduct(const ExpressionPtr& product);
   // Whether `expression` is constant, or reads an input of which an owner has one row per join key.
   bool IsFreeKey(const ExpressionPtr& expression) const;
+  // `product` with `factor` multiplied into its factor of the same side. Null if it has none.
+  ExpressionPtr MergeFactor(const ExpressionPtr& product, const ExpressionPtr& factor) const;
   // dividend / 0 in a form that SplitMeasure can split, or null.
   ExpressionPtr DivideByZero(const ExpressionPtr& dividend) const;
   // Null unless the argument is a DOUBLE quotient that reads both sides, or one scaled by a value of one row.
   ExpressionPtr SplitQuotient(const DecomposableCall& measure);
   ExpressionPtr SplitByDivisor(const DecomposableCall& measure);
   ExpressionPtr SplitByDividend(const ExpressionPtr& quotient);
-  // Whether `addition` can be far smaller than the rounding errors in the sums of its operands.
-  bool CanCancel(const ExpressionPtr& addition) const;
   ExpressionPtr SplitAddition(const ExpressionPtr& addition);
+
+  // These limit the rounding errors that splitting adds to a DOUBLE sum; see join_splitter_rounding.cc.
+  using Operands = std::array<std::vector<ExpressionPtr>, 2>;
+  bool CanCancel(const ExpressionPtr& addition) const;
+  ExpressionPtr SplitAdditionByHalves(const ExpressionPtr& addition);
+  void CollectSummedOperands(const ExpressionPtr& expression, Operands& operands) const;
+  Operands AddOperandsOfTwoRows(size_t side, const std::vector<ExpressionPtr>& operands,
+                                const ExpressionPtr& filter);
+  ExpressionPtr SplitProtectedSum(const ExpressionPtr& summand);
 
   PlanPtr join_;
   PassContext& context_;

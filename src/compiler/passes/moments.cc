@@ -131,13 +131,13 @@ class Moments {
 };
 
 ExpressionPtr Add(const ExpressionPtr& left, const ExpressionPtr& right) {
-  return MakeRealFunction("+", {left, right});
+  return MakeRealFunction(Function::kAdd, {left, right});
 }
 ExpressionPtr Subtract(const ExpressionPtr& left, const ExpressionPtr& right) {
-  return MakeRealFunction("-", {left, right});
+  return MakeRealFunction(Function::kSubtract, {left, right});
 }
 ExpressionPtr Raise(const ExpressionPtr& base, double exponent) {
-  return MakeRealFunction("pow", {base, MakeReal(exponent)});
+  return MakeRealFunction(Function::kPow, {base, MakeReal(exponent)});
 }
 
 // Skewness or excess kurtosis of a sample. DuckDB subtracts sums of powers in floating point, which magnifies
@@ -147,7 +147,7 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
   const ExpressionPtr count = rewriter.AddCall({Function::kCount, {value}, false, call.filter}, kBigintType);
   const auto shift_count = [&](int offset) { return MakeSum(count, MakeInteger(offset), kBigintType); };
   const auto add_sum = [&](const ExpressionPtr& power) {
-    return rewriter.AddCall({"sum", {power}, false, call.filter}, kDoubleType);
+    return rewriter.AddCall({Function::kSum, {power}, false, call.filter}, kDoubleType);
   };
   const ExpressionPtr square = MultiplyAll({value, value});
   const ExpressionPtr sum = add_sum(value);
@@ -155,15 +155,15 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
   const ExpressionPtr cube_sum = add_sum(MultiplyAll({square, value}));
   const ExpressionPtr weight = Divide(MakeReal(1), count);
   const ExpressionPtr variance = MultiplyAll({weight, Subtract(square_sum, MultiplyAll({sum, sum, weight}))});
-  const ExpressionPtr is_constant = MakePredicate("<=", {variance, MakeReal(0)});
+  const ExpressionPtr is_constant = MakePredicate(Function::kLessEqual, {variance, MakeReal(0)});
   const ExpressionPtr null = MakeConstant({}, kDoubleType);
-  if (call.function == "skewness") {
+  if (call.function == Function::kSkewness) {
     const ExpressionPtr moment = Add(Subtract(cube_sum, MultiplyAll({MakeReal(3), square_sum, sum, weight})),
                                      MultiplyAll({MakeReal(2), Raise(sum, 3), weight, weight}));
     const ExpressionPtr correction =
-        Divide(MakeRealFunction("sqrt", {MultiplyAll({count, shift_count(-1)})}), shift_count(-2));
-    const ExpressionPtr divisor = MultiplyAll({variance, MakeRealFunction("sqrt", {variance})});
-    return MakeCase({MakePredicate("<=", {count, MakeInteger(2)}), null, is_constant,
+        Divide(MakeRealFunction(Function::kSqrt, {MultiplyAll({count, shift_count(-1)})}), shift_count(-2));
+    const ExpressionPtr divisor = MultiplyAll({variance, MakeRealFunction(Function::kSqrt, {variance})});
+    return MakeCase({MakePredicate(Function::kLessEqual, {count, MakeInteger(2)}), null, is_constant,
                      MakeReal(std::numeric_limits<double>::quiet_NaN()),
                      Divide(MultiplyAll({correction, weight, moment}), divisor)});
   }
@@ -175,7 +175,7 @@ ExpressionPtr DecomposeShape(const AggregateCall& call, CallRewriter& rewriter) 
       Subtract(Divide(MultiplyAll({weight, moment, shift_count(1)}), MultiplyAll({variance, variance})),
                MultiplyAll({MakeReal(3), shift_count(-1)}));
   return MakeCase(
-      {MakePredicate("<=", {count, MakeInteger(3)}), null, is_constant, null,
+      {MakePredicate(Function::kLessEqual, {count, MakeInteger(3)}), null, is_constant, null,
        Divide(MultiplyAll({shift_count(-1), excess}), MultiplyAll({shift_count(-2), shift_count(-3)}))});
 }
 
@@ -245,19 +245,20 @@ ExpressionPtr DecomposeMoment(const AggregateCall& call, CallRewriter& rewriter)
 ExpressionPtr RoundPairsLikeDuckDb(const AggregateCall& call, const ExpressionPtr& result,
                                    CallRewriter& rewriter) {
   if (!rewriter.IsRoundingSensitive() ||
-      (!call.function.starts_with("var_") && call.function != "stddev_pop"))
+      (call.function != Function::kVarPop && call.function != Function::kVarSamp &&
+       call.function != Function::kStddevPop))
     return result;
   const ExpressionPtr exact = FindExactOperand(call.arguments.front());
   const ExpressionPtr& value = exact ? exact : call.arguments.front();
-  const ExpressionPtr count = rewriter.AddCall({"count", {value}, false, call.filter}, kBigintType);
-  const ExpressionPtr first = rewriter.AddCall({"min", {value}, false, call.filter}, value->type);
-  const ExpressionPtr second = rewriter.AddCall({"max", {value}, false, call.filter}, value->type);
+  const ExpressionPtr count = rewriter.AddCall({Function::kCount, {value}, false, call.filter}, kBigintType);
+  const ExpressionPtr first = rewriter.AddCall({Function::kMin, {value}, false, call.filter}, value->type);
+  const ExpressionPtr second = rewriter.AddCall({Function::kMax, {value}, false, call.filter}, value->type);
   const ExpressionPtr difference = Subtract(second, first);
   const ExpressionPtr mean = Add(first, MultiplyAll({difference, MakeReal(0.5)}));
   ExpressionPtr pair_result = MultiplyAll({Subtract(second, mean), difference});
-  if (call.function != "var_samp") pair_result = MultiplyAll({pair_result, MakeReal(0.5)});
-  if (call.function == "stddev_pop") pair_result = MakeRealFunction("sqrt", {pair_result});
-  return MakeCase({MakePredicate("=", {count, MakeInteger(2)}), pair_result, result});
+  if (call.function != Function::kVarSamp) pair_result = MultiplyAll({pair_result, MakeReal(0.5)});
+  if (call.function == Function::kStddevPop) pair_result = MakeRealFunction(Function::kSqrt, {pair_result});
+  return MakeCase({MakePredicate(Function::kEqual, {count, MakeInteger(2)}), pair_result, result});
 }
 
 ExpressionPtr DecomposeMomentInFixedPoint(const AggregateCall& call, CallRewriter& rewriter) {

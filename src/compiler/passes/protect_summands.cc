@@ -24,11 +24,11 @@ PlanPtr ProtectSummands(const PlanPtr& plan, PassContext& /*context*/) {
     Operator op = node->op;
     size_t index = 0;
     for (const auto& [call, column] : ListCalls(node)) {
-      if ((call.function == "sum" || call.function == "avg") && call.arguments.front()->type == kDoubleType &&
-          sensitive_columns.contains(column.id)) {
+      if ((call.function == Function::kSum || call.function == Function::kAvg) &&
+          call.arguments.front()->type == kDoubleType && sensitive_columns.contains(column.id)) {
         auto* aggregate = std::get_if<Aggregate>(&op);
         (aggregate != nullptr ? aggregate->calls[index] : std::get<Window>(op).calls[index].call)
-            .arguments = {MakeFunction("+", call.arguments, kDoubleType)};
+            .arguments = {MakeFunction(Function::kAdd, call.arguments, kDoubleType)};
       }
       ++index;
     }

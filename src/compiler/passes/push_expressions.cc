@@ -90,7 +90,8 @@ class ExpressionPusher {
   ExpressionPtr PushInto(PlanPtr& plan, const ExpressionPtr& expression, PushScope scope) {
     if (!ReadsOnly(expression, GetColumns(plan))) return nullptr;
     // DuckDB refuses TRY around error().
-    if (ContainsCallOf(expression, "try") && ContainsCallOf(expression, "error")) return nullptr;
+    if (ContainsCallOf(expression, Function::kTry) && ContainsCallOf(expression, Function::kError))
+      return nullptr;
     if (!context_.IsSecret(plan)) {
       const bool is_free = scope != PushScope::kAllOperators && IsConstantPerBlock(plan, expression);
       return is_free ? nullptr : context_.AppendColumn(plan, expression);

@@ -107,7 +107,7 @@ DoubleTerm ComputeDecimalLogarithm(const RowOperations& rows, const DoubleTerm& 
   for (const double factor : {kLog10Of2Low, kLog10Of2High}) {
     const DoubleTerm addend = MultiplyDoubleTerms(rows, exponent, MakeConstantTerm(factor));
     sum = CombineDoubleTerms(rows, "+", {sum, addend}, AdaptBinary(AddFloats),
-                             ComputeDoubleBounds("ln", {value.bounds}));
+                             ComputeDoubleBounds(Function::kLn, {value.bounds}));
   }
   return sum;
 }
@@ -131,26 +131,26 @@ std::optional<DoubleFunction> FindDoubleFunction(const Expression& call) {
        {[](CircuitBuilder&, const Floats& values) { return NegateFloat(values[0]); }}},
       {{Function::kAbs, 1}, {ClearSign}},
 
-      {{"sqrt", 1}, {AdaptUnary(ComputeSquareRoot), TestInvalidRoot}},
-      {{"cbrt", 1}, {AdaptUnary(ComputeCubeRoot)}},
-      {{"degrees", 1}, {MakeScaling(180 / std::numbers::pi)}},
-      {{"radians", 1}, {MakeScaling(std::numbers::pi / 180)}},
-      {{"sin", 1}, {AdaptUnary(ComputeSine), TestInfinite}},
-      {{"cos", 1}, {AdaptUnary(ComputeCosine), TestInfinite}},
-      {{"tan", 1}, {AdaptUnary(ComputeTangent), TestInfinite}},
-      {{"exp", 1}, {AdaptUnary(ComputeExponential)}},
-      {{"ln", 1}, {MakeLogarithm({}), TestInvalidLogarithm}},
-      {{"log", 1}, {AdaptUnary(ComputeDecimalLogarithm), TestInvalidLogarithm}},
-      {{"log10", 1}, {AdaptUnary(ComputeDecimalLogarithm), TestInvalidLogarithm}},
-      {{"log2", 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
-      {{"+", 2}, {AdaptBinary(AddFloats)}},
-      {{"-", 2}, {AdaptBinary(SubtractFloats)}},
-      {{"*", 2}, {AdaptBinary(MultiplyDoubleTerms)}},
-      {{"/", 2}, {AdaptBinary(DivideDoubleTerms)}},
-      {{"//", 2}, {AdaptBinary(DivideDoubleTerms)}},
-      {{"%", 2}, {AdaptBinary(ComputeFloatRemainder)}},
-      {{"log", 2}, {AdaptBinary(DivideLogarithms), TestInvalidLogarithm}},
-      {{"pow", 2}, {AdaptBinary(ComputePower)}},
+      {{Function::kSqrt, 1}, {AdaptUnary(ComputeSquareRoot), TestInvalidRoot}},
+      {{Function::kCbrt, 1}, {AdaptUnary(ComputeCubeRoot)}},
+      {{Function::kDegrees, 1}, {MakeScaling(180 / std::numbers::pi)}},
+      {{Function::kRadians, 1}, {MakeScaling(std::numbers::pi / 180)}},
+      {{Function::kSin, 1}, {AdaptUnary(ComputeSine), TestInfinite}},
+      {{Function::kCos, 1}, {AdaptUnary(ComputeCosine), TestInfinite}},
+      {{Function::kTan, 1}, {AdaptUnary(ComputeTangent), TestInfinite}},
+      {{Function::kExp, 1}, {AdaptUnary(ComputeExponential)}},
+      {{Function::kLn, 1}, {MakeLogarithm({}), TestInvalidLogarithm}},
+      {{Function::kLog, 1}, {AdaptUnary(ComputeDecimalLogarithm), TestInvalidLogarithm}},
+      {{Function::kLog10, 1}, {AdaptUnary(ComputeDecimalLogarithm), TestInvalidLogarithm}},
+      {{Function::kLog2, 1}, {MakeLogarithm(2), TestInvalidLogarithm}},
+      {{Function::kAdd, 2}, {AdaptBinary(AddFloats)}},
+      {{Function::kSubtract, 2}, {AdaptBinary(SubtractFloats)}},
+      {{Function::kMultiply, 2}, {AdaptBinary(MultiplyDoubleTerms)}},
+      {{Function::kDivide, 2}, {AdaptBinary(DivideDoubleTerms)}},
+      {{Function::kIntegerDivide, 2}, {AdaptBinary(DivideDoubleTerms)}},
+      {{Function::kModulo, 2}, {AdaptBinary(ComputeFloatRemainder)}},
+      {{Function::kLog, 2}, {AdaptBinary(DivideLogarithms), TestInvalidLogarithm}},
+      {{Function::kPow, 2}, {AdaptBinary(ComputePower)}},
 
   };
   if (const auto rounding = FindRounding(call.function); rounding && call.arguments.size() == 1) {

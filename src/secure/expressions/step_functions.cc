@@ -84,8 +84,8 @@ std::optional<double> EvaluateAt(const ExpressionPtr& expression, std::optional<
   if (expression->kind == ExpressionKind::kCast) return std::nearbyint(*value) + 0.0;
   if (!IsLogarithm(expression)) return EvaluateMonotoneSteps(expression, operand, *value);
   if (*value <= 0) return std::nan("");
-  if (!IsCallOf(expression, {"ln", "log2"})) return ComputeDecimalLogarithm(*value);
-  const long double unit = IsCallOf(expression, {"ln"}) ? 1 : std::numbers::ln2_v<long double>;
+  if (!IsCallOf(expression, {Function::kLn, Function::kLog2})) return ComputeDecimalLogarithm(*value);
+  const long double unit = IsCallOf(expression, {Function::kLn}) ? 1 : std::numbers::ln2_v<long double>;
   return static_cast<double>(ComputeNaturalLogarithm(*value) / unit);
 }
 

@@ -35,3 +35,21 @@ WITH pairs AS (SELECT basket, round(stddev_pop(price), 2) AS deviation, round(va
                       min(price)::DOUBLE AS low, max(price)::DOUBLE AS high FROM items GROUP BY 1)
 -- The condition holds where Welford's update has the same result in both orders.
 SELECT basket, deviation, variance FROM pairs WHERE high - (low + (high - low) / 2) = (high + (low - high) / 2) - low;
+
+-- query: differences_of_three_rows
+SELECT trio, sum(1e9 + price / 1e5 + trio / 7 - baseline) FROM trios JOIN baskets ON trio = basket GROUP BY 1;
+
+-- query: reciprocals
+SELECT basket, sum(total / price) - 4 = max(total) / min(price) + max(total) / max(price) - 4 FROM items JOIN baskets USING (basket) GROUP BY 1;
+
+-- query: two_operands_of_one_side
+SELECT basket, (sum(price / total * year) * 1e13)::HUGEINT, (sum(price / total - nullif(year, 2022) / rate) * 1e16)::HUGEINT, sum(100 * (price / total) * year)
+FROM items JOIN baskets USING (basket) GROUP BY 1;
+
+-- query: shares_in_an_outer_join
+SELECT baskets.basket, (sum(coalesce(price / total, 0.1)) * 1e17)::HUGEINT, (avg(price / total - 1) * 1e17)::HUGEINT
+FROM baskets LEFT JOIN items ON items.basket = baskets.basket AND year <> 2022 GROUP BY 1;
+
+-- query: products_of_two_aggregated_sides
+SELECT trio, (sum(items.price::DOUBLE * trios.price) * 1e14)::HUGEINT
+FROM items JOIN (FROM trios QUALIFY price = max(price) OVER (PARTITION BY trio)) trios ON trio = basket GROUP BY 1;
