@@ -11,7 +11,30 @@ namespace {
 // How one component is transmitted. A neutral component is zero, or the identity permutation.
 enum class Encoding { kNeutral, kSeed, kExplicit };
 
+// The components that `party` holds. An addend is numbered like one of the parties that hold it.
+std::vector<int> ListHeldComponents(const Operation& input, size_t partition, int party) {
+  if (input.sharing.IsReplicated()) return {party, GetNextParty(party)};
+  const int pair = input.sharing.rotation.GetPair(partition);
+  return {input.sharing.form == Sharing::Form::kSplit && IsInPair(party, pair) ? pair : party};
+}
+
+// A supplier that alone holds an addend keeps the whole value.
+Encoding GetAddendEncoding(const Operation& input, size_t partition, int addend) {
+  const auto& [input_id, supplier] = std::get<operation::Input>(input.parameters);
+  const int outsider = GetOutsider(input.sharing.rotation.GetPair(partition));
+  int explicit_addend = outsider;
+  const bool is_two_party = input.sharing.form == Sharing::Form::kTwoParty;
+  if (addend == (is_two_party ? outsider : GetNextParty(outsider))) return Encoding::kNeutral;
+  if (is_two_party) {
+    const RoleAssignment roles{0, partition, input_id + input.GetRoleShift(partition)};
+    explicit_addend = supplier && supplier != outsider ? *supplier : roles.ChooseReceiver(outsider);
+  }
+  if (addend == explicit_addend) return Encoding::kExplicit;
+  return explicit_addend == supplier ? Encoding::kNeutral : Encoding::kSeed;
+}
+
 Encoding GetEncoding(const Operation& input, size_t partition, int component) {
+  if (!input.sharing.IsReplicated()) return GetAddendEncoding(input, partition, component);
   const auto& [input_id, supplier] = std::get<operation::Input>(input.parameters);
   if (supplier && !IsInPair(*supplier, component)) return Encoding::kNeutral;
   const size_t rotation = input_id + partition + input.GetRoleShift(partition);
@@ -101,9 +124,10 @@ template <typename Component>
 Shares DecodeShares(const Operation& input, size_t partition, int party, const ShareMessage& message) {
   MessageReader reader(message.bytes);
   PartyShares<Component> shares;
-  shares.first = DecodeComponent<Component>(input, GetEncoding(input, partition, party), reader);
-  shares.second =
-      DecodeComponent<Component>(input, GetEncoding(input, partition, GetNextParty(party)), reader);
+  const std::vector<int> components = ListHeldComponents(input, partition, party);
+  shares.first = DecodeComponent<Component>(input, GetEncoding(input, partition, components[0]), reader);
+  if (components.size() > 1)
+    shares.second = DecodeComponent<Component>(input, GetEncoding(input, partition, components[1]), reader);
   reader.RequireEnd();
   return shares;
 }
@@ -117,7 +141,7 @@ std::array<ShareMessage, kPartyCount> ShareInput(const Operation& input, size_t 
   for (int party = 0; party < kPartyCount; ++party) {
     std::vector<uint8_t>& bytes = messages[party].bytes;
     bytes.reserve(GetInputMessageSize(input, partition, party));
-    for (const int component : {party, GetNextParty(party)}) {
+    for (const int component : ListHeldComponents(input, partition, party)) {
       bytes.insert(bytes.end(), encoded[component].begin(), encoded[component].end());
     }
   }
@@ -132,7 +156,7 @@ Shares ReceiveInput(const Operation& input, size_t partition, int party, const S
 
 uint64_t GetInputMessageSize(const Operation& input, size_t partition, int party) {
   uint64_t size = 0;
-  for (const int component : {party, GetNextParty(party)}) {
+  for (const int component : ListHeldComponents(input, partition, party)) {
     const Encoding encoding = GetEncoding(input, partition, component);
     if (encoding == Encoding::kSeed) size += sizeof(PairKey);
     if (encoding == Encoding::kExplicit) size += GetPackedSize(input.shape.row_count, input.bit_width);

@@ -1,7 +1,8 @@
 // Turns a supplier's cleartext into one message per computing party, and each message into shares.
 //
 // Every component but one is a 16-byte seed. A value therefore costs two words on the wire, or one if the
-// supplier is a computing party, and the explicit component rotates with the partition. Reveals nothing.
+// supplier is a computing party, and the explicit component rotates with the partition. An input
+// that is not replicated costs one word, or nothing if the supplier alone holds an addend. Reveals nothing.
 #pragma once
 
 #include <array>

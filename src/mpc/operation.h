@@ -43,10 +43,11 @@ struct Sharing {
     kThreeParty,  // each party holds one addend
     kTwoParty,    // each party of `rotation` holds one addend; the third party holds zero
     kOneParty,    // one party holds the cleartext; the others hold nothing
+    kSplit,       // both parties of `rotation` hold one addend; the third party holds the other
   };
 
   Form form = Form::kReplicated;
-  PairRotation rotation;  // for kOneParty, the party in every entry; otherwise all zero unless kTwoParty
+  PairRotation rotation;  // for kOneParty, the party in every entry; zero for kReplicated and kThreeParty
 
   static Sharing MakeOneParty(int party) {
     Sharing sharing{Form::kOneParty};
@@ -79,7 +80,7 @@ struct Linear {
   std::vector<BigInt> coefficients;  // one per operand
   BigInt constant;
 };
-// Multiplies each row by its own public factor.
+// Multiplies each row by its own public factor, or by its row index if `factors` is null.
 struct ScaleRows {
   PublicValues factors;
 };

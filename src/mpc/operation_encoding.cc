@@ -54,7 +54,10 @@ class OperationEncoder {
   void Encode(const operation::Constant& constant) { Encode(*constant.values); }
   void Encode(const operation::EvaluateCircuit& circuit) { Encode(circuit.schedule); }
   void Encode(const operation::Linear& linear) { EncodeAll(linear.coefficients, linear.constant); }
-  void Encode(const operation::ScaleRows& scale) { Encode(*scale.factors); }
+  void Encode(const operation::ScaleRows& scale) {
+    Encode(scale.factors != nullptr);
+    if (scale.factors) Encode(*scale.factors);
+  }
   void Encode(const operation::ToArithmetic& conversion) {
     EncodeAll(conversion.is_signed, conversion.adder);
   }

@@ -282,6 +282,11 @@ ValueId ProgramBuilder::AddProducts(const std::vector<std::pair<ValueId, ValueId
   return AddLinear(terms);
 }
 
+ValueId ProgramBuilder::AddRowIndexProduct(ValueId value) {
+  state_->CheckKind(value, ShareKind::kArithmetic);
+  return state_->InternOperation(state_->DeriveOperation(operation::ScaleRows{}, {value}));
+}
+
 // An arithmetic mask converts the bit once for all the values that it masks; Finish fuses a single use.
 ValueId ProgramBuilder::AddMask(ValueId bit, ValueId value) {
   Check(GetBitWidth(bit) == 1, "the bit of a mask has more than one plane");
@@ -380,6 +385,17 @@ void ProgramBuilder::DeclareEquivalent(ValueId boolean, ValueId arithmetic) {
   state_->CheckOperand(boolean, ShareKind::kBoolean, GetShape(arithmetic));
   state_->CheckKind(arithmetic, ShareKind::kArithmetic);
   state_->arithmetic_equivalents.try_emplace(boolean, arithmetic);
+}
+
+std::optional<ValueId> ProgramBuilder::FindIndicatedBit(ValueId value) {
+  if (const BigInt* uniform = state_->GetUniformValue(value);
+      uniform != nullptr && (*uniform == 0 || *uniform == 1))
+    return AddConstant(ShareKind::kBoolean, GetShape(value), {*uniform}, 1);
+  const Operation& source = state_->operations.at(value);
+  const auto* conversion = std::get_if<operation::ToArithmetic>(&source.parameters);
+  if (conversion == nullptr || conversion->is_signed || GetBitWidth(source.operands[0]) != 1)
+    return std::nullopt;
+  return source.operands[0];
 }
 
 ValueId ProgramBuilder::AddRows(const std::vector<RowSegment>& segments) {

@@ -107,6 +107,8 @@ class ProgramBuilder {
   ValueId AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms, const BigInt& constant = 0);
   // Sum of products, row by row: one ring element per row and party, whatever the number of pairs.
   ValueId AddProducts(const std::vector<std::pair<ValueId, ValueId>>& pairs);
+  // Each row of the arithmetic `value` times its index in the partition. Local.
+  ValueId AddRowIndexProduct(ValueId value);
   // `value` where the one-plane `bit` is 1, else zero. Arithmetic or Boolean.
   ValueId AddMask(ValueId bit, ValueId value);
   // Row i of the result is the sum of the rows congruent to i modulo `row_count`. Arithmetic, local. A sum
@@ -134,6 +136,9 @@ class ProgramBuilder {
   ValueId AddArithmetic(ValueId value, bool is_signed);
   // Makes AddArithmetic(boolean, ...) return `arithmetic`, which holds the same integers.
   void DeclareEquivalent(ValueId boolean, ValueId arithmetic);
+  // The one-plane value that equals the arithmetic `value`, if that is a converted bit or the constant 0
+  // or 1.
+  std::optional<ValueId> FindIndicatedBit(ValueId value);
 
   // Concatenates `segments`. Local. The sources have one kind, bit width and partition count, and at
   // least one segment has a source.

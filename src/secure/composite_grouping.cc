@@ -4,10 +4,14 @@
 #include <map>
 #include <ranges>
 
+#include "mpc/planning/radix_sort.h"
 #include "secure/vectors.h"
 
 namespace tercet {
 namespace {
+
+// A wider suffix may be cheaper to sort by comparisons.
+constexpr size_t kMaxRadixSuffixWidth = 20;
 
 // Counts from 1.
 ValueId NumberRows(ProgramBuilder& builder, Shape shape) {
@@ -69,18 +73,24 @@ std::vector<Grouping> FindAllPrefixRuns(ProgramBuilder& builder, const std::vect
   return runs;
 }
 
+// The permutation after which the rows of each suffix are adjacent, in the order `by_prefix` or its reverse.
+ValueId SortBySuffix(ProgramBuilder& builder, ValueId by_prefix, ValueId suffix) {
+  if (builder.GetBitWidth(suffix) <= kMaxRadixSuffixWidth)
+    return AddReflectedRadixSort(builder, suffix, by_prefix);
+  const ValueId by_suffix = builder.AddSort(builder.AddPermute(by_prefix, suffix));
+  const ValueId positions = builder.AddLinear({{1, NumberRows(builder, builder.GetShape(suffix))}}, -1);
+  return builder.AddPlacement(
+      builder.AddPermute(by_prefix, builder.AddPermute(by_suffix, positions, true), true));
+}
+
 // Finishes the order `by_prefix`. `run_numbers` has the planes of the number of each run's prefix. The
 // padding's number is 0, as SpreadGroups requires.
 Grouping GroupBySuffix(ProgramBuilder& builder, const std::vector<Grouping>& runs, ValueId by_prefix,
                        ValueId run_numbers, ValueId suffix) {
-  const Shape shape = builder.GetShape(suffix);
-  const ValueId by_suffix = builder.AddSort(builder.AddPermute(by_prefix, suffix));
-  const ValueId positions = builder.AddLinear({{1, NumberRows(builder, shape)}}, -1);
-  const ValueId sort = builder.AddPlacement(
-      builder.AddPermute(by_prefix, builder.AddPermute(by_suffix, positions, true), true));
+  const ValueId sort = SortBySuffix(builder, by_prefix, suffix);
 
   const ValueId key =
-      RowOperations(builder, shape)
+      RowOperations(builder, builder.GetShape(suffix))
           .ConcatenateBits({MapParts(builder, runs, run_numbers, &Grouping::SpreadGroups), suffix});
   const ValueId is_group_end = Grouping::FindRuns(builder, builder.AddPermute(sort, key)).GetGroupEnds();
   return {builder, sort, is_group_end, BuildCompaction(builder, is_group_end), runs.size()};

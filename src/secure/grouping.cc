@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "mpc/planning/radix_sort.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -239,16 +240,7 @@ SecretValue Grouping::ContinueScan(const SecretValue& scanned, const Combiner& c
 }
 
 ValueId BuildCompaction(ProgramBuilder& builder, ValueId bit) {
-  const Shape shape = builder.GetShape(bit);
-  const ValueId rank = builder.AddPrefixSum(builder.AddArithmetic(bit, false));
-  const ValueId total = builder.AddRows(
-      {{.source = rank, .count = shape.row_count, .start = shape.row_count - 1, .stride = 0}});
-  const ValueId row_number = builder.AddPrefixSum(builder.AddConstant(ShareKind::kArithmetic, shape, {1}));
-  // A marked row goes to rank - 1, and another row to total + (row_number - rank) - 1.
-  const ValueId unmarked = builder.AddLinear({{1, total}, {1, row_number}, {-1, rank}}, -1);
-  const ValueId correction = builder.AddLinear({{2, rank}, {-1, total}, {-1, row_number}});
-  const ValueId product = builder.AddProducts({{builder.AddArithmetic(bit, false), correction}});
-  return builder.AddPlacement(AddVectors(builder, {unmarked, product}));
+  return builder.AddPlacement(AddReflectedDestinations(builder, bit, true));
 }
 
 SecretValue MapValue(ProgramBuilder& builder, Shape shape, const SecretValue& value,

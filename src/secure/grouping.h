@@ -78,8 +78,8 @@ class Grouping {
   size_t max_group_size_;
 };
 
-// The permutation that moves the rows where the one-plane `bit` is 1 first, keeping the order of both
-// classes.
+// The permutation that moves the rows where the one-plane `bit` is 1 first, in their order. The other
+// rows follow in reverse order.
 ValueId BuildCompaction(ProgramBuilder& builder, ValueId bit);
 
 // Applies `map`, whose output rows are copies of input rows or zero, to every form of `value`.

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kFingerprintSecurityBits = 50;
 // Per row of the index: what a KeyTransfer saves for each value, and what building it costs.
 constexpr size_t kWordsSavedByTransfer = 7;
-constexpr size_t kRowIndexesPerTransfer = 40;
+constexpr size_t kRowIndexesPerTransfer = 22;
 
 // Multiplies the input by a Toeplitz matrix over GF(2) that `seed` selects: a universal hash.
 Circuit BuildFingerprintCircuit(uint64_t seed, size_t input_width, size_t output_width) {

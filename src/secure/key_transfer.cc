@@ -1,18 +1,33 @@
 #include "secure/key_transfer.h"
 
+#include <algorithm>
+
+#include "mpc/planning/radix_sort.h"
 #include "secure/vectors.h"
 
 namespace tercet {
 
 KeyTransfer::KeyTransfer(ProgramBuilder& builder, const Grouping& grouping,
-                         std::vector<size_t> part_row_counts, std::set<size_t> sources,
+                         std::vector<size_t> part_row_counts, const std::set<size_t>& sources,
                          std::set<size_t> targets)
     : builder_(builder),
       part_row_counts_(std::move(part_row_counts)),
-      sources_(std::move(sources)),
       targets_(std::move(targets)),
-      repeats_sources_(CountPartRows(sources_) <= CountPartRows(targets_)),
-      placement_(BuildPlacement(grouping)) {}
+      common_key_bound_(std::min(CountPartRows(sources), CountPartRows(targets_))) {
+  const RowOperations groups(builder, grouping.GetShape());
+  // The count of the padding may wrap to zero, which only excludes the padding.
+  const auto test_has_rows = [&](const std::set<size_t>& parts) {
+    return groups.TestNonzero(
+        grouping.SumGroups(grouping.Sort(MarkParts(grouping, parts, ShareKind::kArithmetic))),
+        {0, GetMaxRowsPerKey(grouping, parts)});
+  };
+  Condition is_common = grouping.IsGroup();
+  for (const std::set<size_t>& parts : {sources, targets_})
+    is_common = Conjoin(is_common, test_has_rows(parts));
+  const ValueId is_common_key = groups.GetBit(is_common);
+  source_side_ = BuildSide(grouping, sources, is_common_key, common_key_bound_);
+  target_side_ = BuildSide(grouping, targets_, is_common_key, 1);
+}
 
 size_t KeyTransfer::CountPartRows(const std::set<size_t>& parts) const {
   size_t row_count = 0;
@@ -20,66 +35,81 @@ size_t KeyTransfer::CountPartRows(const std::set<size_t>& parts) const {
   return row_count;
 }
 
-// Orders the outer rows, the inner rows and the outer rows again by key, and within a key in that sequence.
-ValueId KeyTransfer::BuildPlacement(const Grouping& grouping) const {
-  const std::set<size_t>& outer_parts = repeats_sources_ ? sources_ : targets_;
-  const std::set<size_t>& inner_parts = repeats_sources_ ? targets_ : sources_;
-  const ValueId ones = builder_.AddConstant(ShareKind::kArithmetic, grouping.GetShape(), {1});
-  // In sorted order: the number of rows of `parts` up to and including each row.
-  const auto rank_rows = [&](const std::set<size_t>& parts) {
-    std::vector<RowSegment> indicator;
-    indicator.reserve(part_row_counts_.size());
-    for (size_t part = 0; part < part_row_counts_.size(); ++part)
-      indicator.push_back(
-          {parts.contains(part) ? std::optional(ones) : std::nullopt, part_row_counts_[part]});
-    return builder_.AddPrefixSum(grouping.Sort(builder_.AddRows(indicator)));
-  };
-  const ValueId outer_ranks = rank_rows(outer_parts);
-  const ValueId inner_ranks = rank_rows(inner_parts);
-  // In group order: the number of rows up to the end of the group, and before its start.
-  const ValueId outer_ends = grouping.TakeLast(outer_ranks);
-  const ValueId inner_ends = grouping.TakeLast(inner_ranks);
-  const ValueId outer_starts = ShiftRows(builder_, outer_ends, -1);
-  const ValueId inner_starts = ShiftRows(builder_, inner_ends, -1);
+size_t KeyTransfer::GetMaxRowsPerKey(const Grouping& grouping, const std::set<size_t>& parts) const {
+  return grouping.GetMaxGroupSize() <= part_row_counts_.size() ? parts.size() : CountPartRows(parts);
+}
 
-  std::vector<RowSegment> destinations;
-  const auto append_rows = [&](const std::set<size_t>& parts, ValueId ranks,
-                               const std::vector<ValueId>& others) {
-    const ValueId offsets = builder_.AddMask(*grouping.IsGroup().terms.begin(), AddVectors(builder_, others));
-    const ValueId all_parts =
-        grouping.Unsort(builder_.AddLinear({{1, ranks}, {1, grouping.SpreadGroups(offsets)}}, -1));
-    size_t start = 0;
-    for (size_t part = 0; part < part_row_counts_.size(); start += part_row_counts_[part++]) {
-      if (parts.contains(part)) destinations.push_back({all_parts, part_row_counts_[part], start});
-    }
+// In the original order: 1 in the rows of `parts`, else 0.
+ValueId KeyTransfer::MarkParts(const Grouping& grouping, const std::set<size_t>& parts,
+                               ShareKind kind) const {
+  const ValueId ones = builder_.AddConstant(kind, grouping.GetShape(), {1}, 1);
+  std::vector<RowSegment> segments;
+  segments.reserve(part_row_counts_.size());
+  for (size_t part = 0; part < part_row_counts_.size(); ++part)
+    segments.push_back({parts.contains(part) ? std::optional(ones) : std::nullopt, part_row_counts_[part]});
+  return builder_.AddRows(segments);
+}
+
+ValueId KeyTransfer::SelectParts(ValueId value, const std::set<size_t>& parts) const {
+  std::vector<RowSegment> segments;
+  for (size_t part = 0, start = 0; part < part_row_counts_.size(); start += part_row_counts_[part++]) {
+    if (parts.contains(part)) segments.push_back({value, part_row_counts_[part], start});
+  }
+  return builder_.AddRows(segments);
+}
+
+// `is_common_key` is in group order.
+KeyTransfer::Side KeyTransfer::BuildSide(const Grouping& grouping, const std::set<size_t>& parts,
+                                         ValueId is_common_key, size_t appended_row_count) const {
+  const ValueId ranks = builder_.AddPrefixSum(
+      builder_.AddArithmetic(grouping.Sort(MarkParts(grouping, parts, ShareKind::kBoolean)), false));
+  const ValueId by_key =
+      builder_.AddPlacement(builder_.AddLinear({{1, SelectParts(grouping.Unsort(ranks), parts)}}, -1));
+  const auto spread_by_key = [&](ValueId group_bit) {
+    return builder_.AddPermute(by_key, SelectParts(grouping.Unsort(grouping.SpreadGroups(group_bit)), parts));
   };
-  append_rows(outer_parts, outer_ranks, {outer_starts, inner_starts});
-  append_rows(inner_parts, inner_ranks, {outer_starts, outer_ends});
-  append_rows(outer_parts, outer_ranks, {outer_ends, inner_ends});
-  return builder_.AddPlacement(builder_.AddRows(destinations));
+  // The parity of the number of common keys so far changes in the first row of each.
+  const ValueId group_parity = builder_.AddPrefixSum(is_common_key);
+  const ValueId parity = spread_by_key(builder_.AddMask(*grouping.IsGroup().terms.begin(), group_parity));
+  const ValueId is_first_row = SubtractVectors(builder_, parity, ShiftRows(builder_, parity, -1));
+  const auto [partition_count, row_count] = builder_.GetShape(parity);
+  const ValueId appended =
+      builder_.AddConstant(ShareKind::kBoolean, {partition_count, appended_row_count}, {1}, 1);
+
+  if (GetMaxRowsPerKey(grouping, parts) == 1) {
+    const ValueId destinations =
+        AddReflectedDestinations(builder_, ConcatenateRows(builder_, {is_first_row, appended}), true);
+    const ValueId own_destinations =
+        builder_.AddPermute(by_key, SliceRows(builder_, destinations, 0, row_count), true);
+    return {.compaction = builder_.AddPlacement(builder_.AddRows(
+                {{own_destinations, row_count}, {destinations, appended_row_count, row_count}}))};
+  }
+  const ValueId destinations = ReverseRows(
+      builder_,
+      AddReflectedDestinations(builder_, ReverseRows(builder_, spread_by_key(is_common_key)), false));
+  const ValueId sort = builder_.AddPlacement(builder_.AddPermute(by_key, destinations, true));
+  const ValueId marks = builder_.AddPermute(sort, builder_.AddPermute(by_key, is_first_row, true));
+  return {sort, BuildCompaction(builder_, ConcatenateRows(builder_, {marks, appended}))};
 }
 
 ValueId KeyTransfer::SumIntoPart(ValueId source_rows, size_t target) const {
-  const size_t source_count = CountPartRows(sources_);
-  const size_t target_count = CountPartRows(targets_);
-  const size_t start = CountPartRows({targets_.begin(), targets_.find(target)});
-  const auto accumulate = [&](const std::vector<RowSegment>& segments) {
-    const ValueId sums = builder_.AddPrefixSum(builder_.AddPermute(placement_, builder_.AddRows(segments)));
-    return builder_.AddPermute(placement_, sums, true);
+  ValueId value = source_rows;
+  const auto compact = [&](const Side& side, bool is_inverse, size_t row_count) {
+    const ValueId padded = PadRows(builder_, value, builder_.GetShape(side.compaction).row_count);
+    value = SliceRows(builder_, builder_.AddPermute(side.compaction, padded, is_inverse), 0, row_count);
   };
-  const auto slice_target = [&](ValueId sums, size_t offset) {
-    return SliceRows(builder_, sums, offset + start, part_row_counts_[target]);
-  };
-  if (repeats_sources_) {
-    const bool is_boolean = builder_.GetKind(source_rows) == ShareKind::kBoolean;
-    const ValueId negated = is_boolean ? source_rows : builder_.AddLinear({{-1, source_rows}});
-    return slice_target(
-        accumulate({{source_rows, source_count}, {.count = target_count}, {negated, source_count}}),
-        source_count);
+  if (source_side_.sort) {
+    const ValueId sorted = builder_.AddPermute(*source_side_.sort, value);
+    value = ReverseRows(builder_, builder_.AddPrefixSum(ReverseRows(builder_, sorted)));
   }
-  const ValueId sums =
-      accumulate({{.count = target_count}, {source_rows, source_count}, {.count = target_count}});
-  return SubtractVectors(builder_, slice_target(sums, target_count + source_count), slice_target(sums, 0));
+  compact(source_side_, false, common_key_bound_);
+  if (source_side_.sort) value = SubtractVectors(builder_, value, ShiftRows(builder_, value, 1));
+  // The appended target row receives the difference that follows the last key.
+  if (target_side_.sort) value = SubtractVectors(builder_, value, ShiftRows(builder_, value, -1));
+  compact(target_side_, true, CountPartRows(targets_));
+  if (target_side_.sort) value = builder_.AddPermute(*target_side_.sort, builder_.AddPrefixSum(value), true);
+  return SliceRows(builder_, value, CountPartRows({targets_.begin(), targets_.find(target)}),
+                   part_row_counts_[target]);
 }
 
 }  // namespace tercet

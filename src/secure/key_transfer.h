@@ -1,10 +1,13 @@
 // The linear map that gives each row of some parts of a key index the sum of its key's rows in other parts.
 //
-// One side's rows occur twice, before and after the other side's rows of the same key. A prefix sum between
-// one permutation and its inverse then gives exact sums, and zero for a key without source rows. The route
-// through the group order needs four permutations and a mask. Nothing is opened.
+// Only the keys that occur on both sides take part. The source rows are summed into a list of these keys,
+// which is followed by zeros, and the transpose of such a sum copies the list to the target rows. With S
+// source and T target rows, a value passes through permutations of 2 S + 2 T + min(S, T) rows; a side with
+// distinct keys counts once. Only shuffled destinations are opened, as by AddPlacement
+// (journal/key_transfers.md).
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -15,24 +18,37 @@ namespace tercet {
 class KeyTransfer {
  public:
   // `grouping` has RowScope::kPartition, and its original order is the concatenation of parts of
-  // `part_row_counts` rows. `sources` and `targets` are indexes of parts, and may overlap. Building costs
-  // about 40 row indexes per row, or one if a computing party supplied `grouping`.
+  // `part_row_counts` rows. If its groups have at most as many rows as there are parts, the rows that matter
+  // have distinct keys in each part. `sources` and `targets` are indexes of parts, and may overlap. Building
+  // costs about 22 row indexes per row, or two if a computing party supplied `grouping`.
   KeyTransfer(ProgramBuilder& builder, const Grouping& grouping, std::vector<size_t> part_row_counts,
-              std::set<size_t> sources, std::set<size_t> targets);
+              const std::set<size_t>& sources, std::set<size_t> targets);
 
   // `source_rows` is the concatenation of the source parts. The result has the rows of the part `target`.
   ValueId SumIntoPart(ValueId source_rows, size_t target) const;
 
  private:
+  // The permutations of the source or target rows.
+  struct Side {
+    // Moves the rows of the common keys last, in key order. Absent if the keys are distinct.
+    std::optional<ValueId> sort;
+    // Of those rows and appended ones: moves the first row of each common key first, then the appended rows.
+    ValueId compaction = 0;
+  };
+
   size_t CountPartRows(const std::set<size_t>& parts) const;
-  ValueId BuildPlacement(const Grouping& grouping) const;
+  size_t GetMaxRowsPerKey(const Grouping& grouping, const std::set<size_t>& parts) const;
+  ValueId MarkParts(const Grouping& grouping, const std::set<size_t>& parts, ShareKind kind) const;
+  ValueId SelectParts(ValueId value, const std::set<size_t>& parts) const;
+  Side BuildSide(const Grouping& grouping, const std::set<size_t>& parts, ValueId is_common_key,
+                 size_t appended_row_count) const;
 
   ProgramBuilder& builder_;
   std::vector<size_t> part_row_counts_;
-  std::set<size_t> sources_;
   std::set<size_t> targets_;
-  bool repeats_sources_;
-  ValueId placement_;
+  size_t common_key_bound_;
+  Side source_side_;
+  Side target_side_;
 };
 
 }  // namespace tercet

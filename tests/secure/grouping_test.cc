@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "mpc/planning/radix_sort.h"
 #include "tests/mpc/support/three_party_harness.h"
 
 namespace tercet {
@@ -82,11 +83,23 @@ TEST_P(GroupingTest, GroupsASubsetOfTheRowsWithoutAnotherSort) {
   for (const auto& [key, sum] : expected) EXPECT_EQ(sums[row++], sum);
 }
 
-TEST_P(GroupingTest, CompactionKeepsTheOrderOfBothClasses) {
+TEST_P(GroupingTest, CompactionKeepsTheOrderOfMarkedRowsAndReversesTheOthers) {
   const ValueId is_odd = RowOperations(builder_, {1, GetParam()}).SliceBits(bits_, 0, 1);
   std::vector<BigInt> expected = values_;
-  std::ranges::stable_partition(expected, [](const BigInt& value) { return value % 2 == 1; });
+  std::ranges::reverse(
+      std::ranges::stable_partition(expected, [](const BigInt& value) { return value % 2 == 1; }));
   EXPECT_EQ(Open(builder_.AddPermute(BuildCompaction(builder_, is_odd), bits_)), expected);
+}
+
+TEST_P(GroupingTest, ReflectedRadixSortReversesTheRowsOfOddKeys) {
+  std::vector<BigInt> expected;
+  for (const auto& [key, sum] : sums_) {
+    for (size_t index = 0; index < GetParam(); ++index) {
+      const size_t row = key % 2 == 0 ? index : GetParam() - 1 - index;
+      if (keys_[row] == key) expected.push_back(values_[row]);
+    }
+  }
+  EXPECT_EQ(Open(builder_.AddPermute(AddReflectedRadixSort(builder_, key_), bits_)), expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(RowCounts, GroupingTest, testing::Values(1, 2, 65, 700));

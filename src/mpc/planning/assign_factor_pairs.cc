@@ -1,5 +1,8 @@
 #include <algorithm>
+#include <map>
 #include <optional>
+#include <queue>
+#include <tuple>
 
 #include "mpc/planning/plan_program.h"
 #include "mpc/protocols/roles.h"
@@ -56,15 +59,64 @@ bool IsInverse(const Operation& permute) {
   return std::get<operation::Permute>(permute.parameters).is_inverse;
 }
 
-// Makes `permutation`, or its inverse, start where the Permute `earlier` ends, unless it already has pairs.
-void ChainPermutation(std::vector<Operation>& operations, const Operation& earlier, Operation& permutation,
-                      bool is_inverse) {
-  RequireFactorPairs(operations, earlier.operands[0]);
-  if (!permutation.factor_pairs.empty()) return;
-  permutation.factor_pairs =
-      CompleteFactorPairs(operations[earlier.operands[0]].GetFirstPairs(!IsInverse(earlier)),
-                          GetSupplierParty(operations, permutation));
-  if (is_inverse) std::ranges::reverse(permutation.factor_pairs);
+// The first or the last factor of a permutation.
+struct PermutationEnd {
+  ValueId permutation = 0;
+  bool is_last = false;
+
+  auto operator<=>(const PermutationEnd&) const = default;
+};
+
+// The bits that flow between two ends, in both orders. They need a further message unless the pairs are
+// equal.
+using Flows = std::map<PermutationEnd, std::map<PermutationEnd, uint64_t>>;
+
+Flows ListFlows(const std::vector<Operation>& operations) {
+  Flows flows;
+  // The end of the last Permute from which each value derives through linear operations.
+  std::vector<std::optional<PermutationEnd>> origins(operations.size());
+  for (ValueId value = 0; value < operations.size(); ++value) {
+    const Operation& operation = operations[value];
+    if (operation.sharing.IsOneParty()) continue;
+    if (operation.IsLinear()) {
+      for (const ValueId operand : operation.operands)
+        origins[value] = std::max(origins[value], origins[operand]);
+    }
+    PermutationEnd start{value, false};
+    if (operation.Is<operation::Permute>()) {
+      start = {operation.operands[0], IsInverse(operation)};
+      origins[value] = {start.permutation, !start.is_last};
+    } else if (!operation.Is<operation::Placement>()) {
+      continue;
+    }
+    if (const std::optional<PermutationEnd> origin = origins[operation.operands.back()])
+      flows[start][*origin] = flows[*origin][start] +=
+          operation.shape.GetTotalRowCount() * operation.bit_width;
+  }
+  return flows;
+}
+
+// Gives the permutations without pairs that `flows` connect to `roots` the pairs of their neighbors in a
+// maximum spanning forest (Prim's algorithm). `roots` have pairs.
+void ChainPermutations(std::vector<Operation>& operations, Flows& flows, const std::vector<ValueId>& roots) {
+  std::priority_queue<std::tuple<uint64_t, PermutationEnd, PermutationEnd>> candidates;
+  const auto add_candidates = [&](ValueId permutation) {
+    for (const bool is_last : {false, true}) {
+      const PermutationEnd end{permutation, is_last};
+      for (const auto& [neighbor, bit_count] : flows[end]) candidates.emplace(bit_count, end, neighbor);
+    }
+  };
+  std::ranges::for_each(roots, add_candidates);
+  while (!candidates.empty()) {
+    const auto [bit_count, end, neighbor] = candidates.top();
+    candidates.pop();
+    Operation& permutation = operations[neighbor.permutation];
+    if (!permutation.factor_pairs.empty()) continue;
+    permutation.factor_pairs = CompleteFactorPairs(operations[end.permutation].GetFirstPairs(end.is_last),
+                                                   GetSupplierParty(operations, permutation));
+    if (neighbor.is_last) std::ranges::reverse(permutation.factor_pairs);
+    if (!permutation.factor_pairs.empty()) add_candidates(neighbor.permutation);
+  }
 }
 
 // The pairs of a cached group do not depend on the rest of the program. Each permutation starts where the
@@ -94,28 +146,25 @@ void AssignFactorPairs(std::vector<Operation>& operations) {
     AssignCachedPairs(operations, operation);
     operation.factor_pairs = operations[operation.operands[load->position]].factor_pairs;
   }
-  // The last Permute from which each value derives through linear operations.
-  std::vector<const Operation*> origins(operations.size());
-  for (ValueId value = 0; value < operations.size(); ++value) {
-    Operation& operation = operations[value];
-    if (operation.sharing.IsOneParty()) continue;
-    if (operation.Is<operation::Permute>()) {
-      if (const Operation* origin = origins[operation.operands[1]]) {
-        ChainPermutation(operations, *origin, operations[operation.operands[0]], IsInverse(operation));
-      }
-      origins[value] = &operation;
-    } else if (operation.Is<operation::Placement>()) {
-      if (const Operation* origin = origins[operation.operands[0]])
-        ChainPermutation(operations, *origin, operation, false);
-    } else if (operation.IsLinear()) {
-      for (const ValueId operand : operation.operands)
-        origins[value] = std::max(origins[value], origins[operand], std::less<>());
-    } else if (operation.IsCrossPartition() && operation.kind == ShareKind::kPermutation) {
+  for (Operation& operation : operations) {
+    if (operation.IsCrossPartition() && operation.kind == ShareKind::kPermutation)
       InheritFactorPairs(operations, operation);
-    }
   }
+  Flows flows = ListFlows(operations);
+  std::vector<ValueId> assigned;
+  std::vector<ValueId> unassigned;
   for (ValueId value = 0; value < operations.size(); ++value) {
-    if (operations[value].kind == ShareKind::kPermutation) RequireFactorPairs(operations, value);
+    if (operations[value].kind == ShareKind::kPermutation)
+      (operations[value].factor_pairs.empty() ? unassigned : assigned).push_back(value);
+  }
+  ChainPermutations(operations, flows, assigned);
+  // A supplied permutation cannot adopt pairs that lack its supplier, so its neighbors adopt its pairs.
+  std::ranges::stable_partition(
+      unassigned, [&](ValueId value) { return GetSupplierParty(operations, operations[value]).has_value(); });
+  for (const ValueId value : unassigned) {
+    if (!operations[value].factor_pairs.empty()) continue;
+    RequireFactorPairs(operations, value);
+    ChainPermutations(operations, flows, {value});
   }
 }
 

@@ -50,14 +50,20 @@ class SharingPlanner {
         values_(graph_.operations.size()) {}
 
   OperationGraph Plan() && {
-    for (ValueId value = 0; value < values_.size(); ++value)
+    for (ValueId value = 0; value < values_.size(); ++value) {
       values_[value].first_pairs = GetFirstPairs(value);
+      values_[value].source_pairs = GetSourcePairs(value);
+    }
     for (ValueId value = values_.size(); value-- > 0;) PropagatePreferredPairs(value);
     for (ValueId value = 0; value < values_.size(); ++value) {
       ValueState& state = values_[value];
       state.lazy_sharing = GetLazySharing(value);
       if (graph_.operations[value].Is<operation::DivideAddends>())
         state.first_pairs = state.lazy_sharing.rotation;
+      if (ShouldReshareOperands(value)) {
+        state.first_pairs = state.preferred_pairs;
+        state.lazy_sharing = {Form::kTwoParty, state.preferred_pairs.value()};
+      }
     }
     for (ValueId value = values_.size(); value-- > 0;) PropagateCost(value);
     result_.operations.reserve(values_.size() + values_.size() / 2);
@@ -68,10 +74,12 @@ class SharingPlanner {
 
  private:
   struct ValueState {
-    std::optional<PairRotation>
-        first_pairs;  // who must hold the last operand, if the operation prescribes it
-    std::optional<PairRotation>
-        preferred_pairs;       // the first pairs of a permutation that the value flows into
+    // Who must hold the additive operands, if the operation prescribes it.
+    std::optional<PairRotation> first_pairs;
+    // The first pairs of a permutation that the value flows into.
+    std::optional<PairRotation> preferred_pairs;
+    // The last pairs of a permutation that the value derives from, or that it is added to.
+    std::optional<PairRotation> source_pairs;
     Sharing lazy_sharing;      // if no ancestor is replicated before it has to be
     double consumer_cost = 0;  // in bits, if consumers read the additive shares
     bool stays_additive = false;
@@ -84,12 +92,46 @@ class SharingPlanner {
     return GetKernel(operation).GetOperandPairs({graph_.operations, {value}});
   }
 
+  std::optional<PairRotation> GetSourcePairs(ValueId value) const {
+    const Operation& operation = graph_.operations[value];
+    if (operation.sharing.IsOneParty()) return std::nullopt;
+    if (operation.Is<operation::Permute>()) return GetLazySharing(value).rotation;
+    if (!operation.IsLinear() && !operation.Is<operation::DivideAddends>()) return std::nullopt;
+    for (const ValueId operand : operation.operands) {
+      if (values_[operand].source_pairs && levels_[operand] == levels_[value])
+        return values_[operand].source_pairs;
+    }
+    return std::nullopt;
+  }
+
   void PropagatePreferredPairs(ValueId value) {
     const Operation& operation = graph_.operations[value];
     const ValueState& state = values_[value];
-    if (state.first_pairs) values_[operation.operands.back()].preferred_pairs = state.first_pairs;
-    if (!operation.IsLinear() || !state.preferred_pairs) return;
-    for (const ValueId operand : operation.operands) values_[operand].preferred_pairs = state.preferred_pairs;
+    for (const ValueId operand : operation.operands) {
+      ValueState& operand_state = values_[operand];
+      if (levels_[operand] != levels_[value]) continue;
+      if (state.first_pairs) operand_state.preferred_pairs = state.first_pairs;
+      if (!operation.IsLinear()) continue;
+      if (state.preferred_pairs) operand_state.preferred_pairs = state.preferred_pairs;
+      if (!operand_state.source_pairs) operand_state.source_pairs = state.source_pairs;
+    }
+  }
+
+  // Whether the linear `value` must move to other pairs, and has more rows than its additive operands.
+  bool ShouldReshareOperands(ValueId value) const {
+    const ValueState& state = values_[value];
+    return graph_.operations[value].IsLinear() && state.preferred_pairs &&
+           !state.lazy_sharing.IsReplicated() &&
+           state.lazy_sharing != Sharing{Form::kTwoParty, *state.preferred_pairs} &&
+           CountAdditiveOperandRows(value) < GetRowCount(value);
+  }
+
+  double CountAdditiveOperandRows(ValueId value) const {
+    double row_count = 0;
+    for (const ValueId operand : graph_.operations[value].operands) {
+      if (IsAdditiveOperand(value, operand)) row_count += GetRowCount(operand);
+    }
+    return row_count;
   }
 
   // Additive shares cannot cross a stage boundary, since they could not be repaired.
@@ -113,8 +155,8 @@ class SharingPlanner {
         return {Form::kTwoParty, ChooseConversionPairs(operand, operation.shape.partition_count)};
       }
       case ResultSharing::kAnyPair:
-        return {Form::kTwoParty, values_[value].preferred_pairs.value_or(
-                                     ChooseConversionPairs(value, operation.shape.partition_count))};
+        return {Form::kTwoParty, values_[value].preferred_pairs.value_or(values_[value].source_pairs.value_or(
+                                     ChooseConversionPairs(value, operation.shape.partition_count)))};
       case ResultSharing::kLastFactorPair: {
         const bool is_inverse = std::get<operation::Permute>(operation.parameters).is_inverse;
         return {Form::kTwoParty, graph_.operations[operation.operands[0]].GetFirstPairs(!is_inverse)};
@@ -147,10 +189,8 @@ class SharingPlanner {
     const double replication_cost =
         CountBits(operation) * (state.lazy_sharing.form == Form::kTwoParty ? 2 : 3);
     state.stays_additive = state.consumer_cost <= kTieTolerance * replication_cost;
-    double additive_row_count = 0;
-    for (const ValueId operand : operation.operands) {
-      if (IsAdditiveOperand(value, operand)) additive_row_count += GetRowCount(operand);
-    }
+    if (operation.IsLinear() && !state.stays_additive) state.first_pairs.reset();
+    const double additive_row_count = CountAdditiveOperandRows(value);
     for (const ValueId operand : operation.operands) {
       double cost = kInfiniteCost;
       if (IsAdditiveOperand(value, operand)) {

@@ -16,9 +16,13 @@ constexpr size_t kAdderLevelCount = 2;
 class BitRewriter {
  public:
   explicit BitRewriter(std::vector<Operation>& operations)
-      : operations_(operations), use_counts_(operations.size()) {
+      : operations_(operations), use_counts_(operations.size()), mask_counts_(operations.size()) {
     for (const Operation& operation : operations) {
-      for (const ValueId operand : operation.operands) ++use_counts_[operand];
+      for (const ValueId operand : operation.operands) {
+        ++use_counts_[operand];
+        if (IsProductOfTwo(operation) && operation.shape == operations[operand].shape)
+          ++mask_counts_[operand];
+      }
     }
   }
 
@@ -70,13 +74,15 @@ class BitRewriter {
 
   // A conversion with two other uses is replicated anyway, and its sum is then free.
   bool CountByAdders(ValueId value) {
-    if (!operations_[value].Is<operation::RowSum>() || operations_[value].shape.row_count != 1) return false;
+    if (!operations_[value].Is<operation::RowSum>()) return false;
+    const size_t sum_count = operations_[value].shape.row_count;
     const ValueId conversion = operations_[value].operands[0];
     if (!IsConvertedBit(conversion) || use_counts_[conversion] > 2 ||
+        operations_[conversion].shape.row_count < kAddendCount * kAddendCount * sum_count ||
         operations_[conversion].shape.GetTotalRowCount() < kMinimumCountedRows)
       return false;
     ValueId counts = GetBit(conversion);
-    for (size_t level = 0; level < kAdderLevelCount; ++level) counts = AddSlices(counts);
+    for (size_t level = 0; level < kAdderLevelCount; ++level) counts = AddSlices(counts, sum_count);
     const ValueId converted =
         Append({operation::ToArithmetic{}, {counts}, ShareKind::kArithmetic, operations_[counts].shape});
     operations_[value].operands = {converted};
@@ -86,11 +92,12 @@ class BitRewriter {
   bool FuseProduct(ValueId value) {
     Operation& product = operations_[value];
     if (!IsProductOfTwo(product)) return false;
-    const auto is_single_use_bit = [&](ValueId operand) {
-      return IsConvertedBit(operand) && HasOneUse(operand);
+    const auto is_fusable = [&](ValueId operand) {
+      return IsConvertedBit(operand) &&
+             (HasOneUse(operand) || (use_counts_[operand] == 2 && mask_counts_[operand] == 2));
     };
-    if (is_single_use_bit(product.operands[1])) std::swap(product.operands[0], product.operands[1]);
-    if (!is_single_use_bit(product.operands[0])) return false;
+    if (is_fusable(product.operands[1])) std::swap(product.operands[0], product.operands[1]);
+    if (!is_fusable(product.operands[0])) return false;
     product.parameters = operation::BitProduct{};
     product.operands[0] = GetBit(product.operands[0]);
     return true;
@@ -128,11 +135,13 @@ class BitRewriter {
     return operations_.size() - 1;
   }
 
-  // Cuts the unsigned Boolean `value` into kAddendCount slices, padded with zeros, and adds them.
-  ValueId AddSlices(ValueId value) {
+  // Cuts the unsigned Boolean `value` into kAddendCount slices, padded with zeros, and adds them. The rows
+  // of a slice are a multiple of `sum_count`.
+  ValueId AddSlices(ValueId value, size_t sum_count) {
     const size_t row_count = operations_[value].shape.row_count;
     const size_t bit_width = operations_[value].bit_width;
-    const Shape shape{operations_[value].shape.partition_count, (row_count - 1) / kAddendCount + 1};
+    const Shape shape{operations_[value].shape.partition_count,
+                      ((row_count - 1) / (kAddendCount * sum_count) + 1) * sum_count};
     std::vector<ValueId> slices;
     for (size_t start = 0; start < row_count; start += shape.row_count) {
       const size_t count = std::min(shape.row_count, row_count - start);
@@ -147,7 +156,8 @@ class BitRewriter {
   }
 
   std::vector<Operation>& operations_;
-  std::vector<uint32_t> use_counts_;  // of the original operations
+  std::vector<uint32_t> use_counts_;   // of the original operations
+  std::vector<uint32_t> mask_counts_;  // the uses by products whose rows are not summed
 };
 
 }  // namespace

@@ -16,7 +16,8 @@ bool MergeNestedMasks(std::vector<Operation>& operations);
 // Counts many bits with adders across rows, and converts only the partial counts: about 5 bits per row.
 bool CountBitsByAdders(std::vector<Operation>& operations);
 
-// Replaces the one product that reads a converted bit by a BitProduct, which costs two words.
+// Replaces the products that read a converted bit by BitProducts, if it has one use, or two whose rows are
+// not summed. Each costs two words, and leaves two-party instead of three-party shares.
 bool FuseBitProducts(std::vector<Operation>& operations);
 
 }  // namespace tercet

@@ -113,6 +113,7 @@ Program PlanProgram(std::span<const Operation> operations, const std::vector<Val
   AssignRingWidths(graph.operations);  // of the new Reshare operations
   AssignConversionAdders(graph.operations);
   Program program = CutStages(std::move(graph), output_tiers);
+  ReduceInputSharings(program);
   for (Stage& stage : program.stages) {
     EstimateStage(program, stage);
     BalanceLinks(program, stage);

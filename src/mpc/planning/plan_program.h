@@ -42,6 +42,10 @@ OperationGraph AssignSharings(OperationGraph graph);
 // and links the stages. Sets no estimates.
 Program CutStages(OperationGraph graph, const std::vector<uint32_t>& output_tiers);
 
+// Gives an input that stays within one stage two-party or split shares, if all its consumers can use those at
+// no cost. Its supplier then sends one word less per row.
+void ReduceInputSharings(Program& program);
+
 // Greedily gives the operations and inputs of an estimated stage the roles that use the least loaded links.
 // Rotation alone leaves an imbalance: a computing party's permutations load only the links between the other
 // two. Sets Stage::link_bytes.

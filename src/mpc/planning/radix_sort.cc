@@ -32,6 +32,23 @@ ValueId AddIndicator(ProgramBuilder& builder, ValueId digit, size_t value) {
   return builder.AddArithmetic(is_equal, false);
 }
 
+// Plane `plane` of the reflected binary code of `key`. Local.
+ValueId AddGrayCodePlane(ProgramBuilder& builder, ValueId key, size_t plane) {
+  const size_t key_width = builder.GetBitWidth(key);
+  return builder.AddCircuit(std::format("Gray code plane {}", plane), {key}, [&] {
+    CircuitBuilder circuit;
+    return circuit.Finish({circuit.XorAll(SliceWord(circuit.AddInput(key_width), plane, 2))});
+  });
+}
+
+// `order`, followed by a move to the destinations that `get_destinations` derives from the reordered `digit`.
+ValueId AddRadixPass(ProgramBuilder& builder, std::optional<ValueId> order, ValueId digit,
+                     const std::function<ValueId(ValueId)>& get_destinations) {
+  if (!order) return builder.AddPlacement(get_destinations(digit));
+  return builder.AddPlacement(
+      builder.AddPermute(*order, get_destinations(builder.AddPermute(*order, digit)), true));
+}
+
 }  // namespace
 
 ValueId AddDigitDestinations(ProgramBuilder& builder, ValueId digit) {
@@ -61,13 +78,33 @@ bool IsRadixSortCheaper(size_t key_width, Operation sort) {
 }
 
 ValueId AddRadixSort(ProgramBuilder& builder, ValueId key) {
-  ValueId permutation = builder.AddPlacement(AddDigitDestinations(builder, AddDigit(builder, key, 0)));
-  for (size_t bit = kDigitWidth; bit < builder.GetBitWidth(key); bit += kDigitWidth) {
-    const ValueId destinations =
-        AddDigitDestinations(builder, builder.AddPermute(permutation, AddDigit(builder, key, bit)));
-    permutation = builder.AddPlacement(builder.AddPermute(permutation, destinations, true));
+  std::optional<ValueId> order;
+  for (size_t bit = 0; bit < builder.GetBitWidth(key); bit += kDigitWidth) {
+    order = AddRadixPass(builder, order, AddDigit(builder, key, bit),
+                         [&](ValueId digit) { return AddDigitDestinations(builder, digit); });
   }
-  return permutation;
+  return order.value();
+}
+
+// A first row goes to rank - 1, and row i otherwise to row_count - (i + 1 - rank).
+ValueId AddReflectedDestinations(ProgramBuilder& builder, ValueId bit, bool first_value) {
+  const ValueId converted = builder.AddArithmetic(bit, false);
+  const ValueId is_first = first_value ? converted : builder.AddLinear({{-1, converted}}, 1);
+  const ValueId is_last = builder.AddLinear({{-1, is_first}}, 1);
+  return builder.AddLinear({{1, builder.AddPrefixSum(is_first)},
+                            {builder.GetShape(bit).row_count, is_last},
+                            {-1, builder.AddRowIndexProduct(is_last)}},
+                           -1);
+}
+
+// A pass reverses the rows in which its plane is 1, as the Gray code reverses the lower planes.
+ValueId AddReflectedRadixSort(ProgramBuilder& builder, ValueId key, std::optional<ValueId> initial_order) {
+  std::optional<ValueId> order = initial_order;
+  for (size_t plane = 0; plane < builder.GetBitWidth(key); ++plane) {
+    order = AddRadixPass(builder, order, AddGrayCodePlane(builder, key, plane),
+                         [&](ValueId bit) { return AddReflectedDestinations(builder, bit, false); });
+  }
+  return order.value();
 }
 
 }  // namespace tercet

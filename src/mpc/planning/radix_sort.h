@@ -19,4 +19,13 @@ ValueId AddDigitDestinations(ProgramBuilder& builder, ValueId digit);
 // The permutation that sorts stably by the Boolean `key`.
 ValueId AddRadixSort(ProgramBuilder& builder, ValueId key);
 
+// The position of each row if those in which the one-plane `bit` equals `first_value` come first, in their
+// order, and the others follow in reverse order. It is linear in `bit`, and so costs one row index per row.
+ValueId AddReflectedDestinations(ProgramBuilder& builder, ValueId bit, bool first_value);
+// The permutation that sorts by the Boolean `key`, for 6 row indexes per row and plane. Rows with equal keys
+// are in `initial_order`, by default their own, if the key is even, and in the reverse of it if the key is
+// odd.
+ValueId AddReflectedRadixSort(ProgramBuilder& builder, ValueId key,
+                              std::optional<ValueId> initial_order = std::nullopt);
+
 }  // namespace tercet

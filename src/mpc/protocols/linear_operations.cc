@@ -80,8 +80,13 @@ RingVector ComputeComponent(const operation::Linear& linear, const Operation& op
 RingVector ComputeComponent(const operation::ScaleRows& scale, const Operation& operation,
                             const ComponentOperands<RingVector>& operands) {
   RingVector result = RingVector::MakeZeros(operation.shape.row_count, operation.bit_width);
-  AddRowProducts(result, RingVector::MakeFromValues(result.row_count, result.bit_width, *scale.factors),
-                 *operands.vectors[0]);
+  RingVector factors = result;
+  if (scale.factors) {
+    factors = RingVector::MakeFromValues(result.row_count, result.bit_width, *scale.factors);
+  } else {
+    for (size_t row = 0; row < factors.row_count; ++row) *factors.GetRow(row) = row;
+  }
+  AddRowProducts(result, factors, *operands.vectors[0]);
   return result;
 }
 
@@ -100,14 +105,18 @@ Vector ComputeAddend(const ProtocolContext& context, const Parameters& parameter
   if (is_two_party && !IsInPair(context.GetParty(), pair)) {
     return Vector::MakeZeros(operation.shape.row_count, operation.bit_width);
   }
-  ComponentOperands<Vector> addends{.holds_constants = context.GetParty() == pair};
+  const bool is_split = operation.sharing.form == Sharing::Form::kSplit;
+  ComponentOperands<Vector> addends{.holds_constants =
+                                        context.GetParty() == (is_split ? GetOutsider(pair) : pair)};
   std::deque<Vector> converted;
   for (const Operand& operand : operands) {
     const Vector* addend = &operand.GetShares<Vector>().first;
-    if (is_two_party && operand.definition->sharing.IsReplicated()) {
-      addend =
-          &converted.emplace_back(ExtractAddend(context, operand.GetShares<Vector>(), {}, operation.sharing,
-                                                std::min(operation.bit_width, addend->bit_width)));
+    const Sharing& source = operand.definition->sharing;
+    if (source.IsReplicated() ? is_two_party || is_split
+                              : source.form == Sharing::Form::kSplit && !is_split) {
+      addend = &converted.emplace_back(ExtractAddend(context, operand.GetShares<Vector>(), source,
+                                                     operation.sharing,
+                                                     std::min(operation.bit_width, addend->bit_width)));
     }
     addends.vectors.push_back(addend);
   }

@@ -8,9 +8,16 @@ Shares ProductsKernel::Compute(ProtocolContext& /*context*/, const Operation& op
                                Operands operands) const {
   RingVector sum = RingVector::MakeZeros(operation.shape.row_count, operation.bit_width);
   for (size_t i = 0; i < operands.size(); i += 2) {
-    const ArithmeticShares& left = operands[i].GetShares<RingVector>();
-    const ArithmeticShares& right = operands[i + 1].GetShares<RingVector>();
-    AddCrossProducts(sum, left.first, left.second, right.first, right.second);
+    const bool is_first_split = operands[i].definition->sharing.form == Sharing::Form::kSplit;
+    const ArithmeticShares& left = operands[is_first_split ? i + 1 : i].GetShares<RingVector>();
+    const Operand& right_operand = operands[is_first_split ? i : i + 1];
+    const ArithmeticShares& right = right_operand.GetShares<RingVector>();
+    if (right_operand.definition->sharing.IsReplicated()) {
+      AddCrossProducts(sum, left.first, left.second, right.first, right.second);
+    } else {
+      AddRowProducts(sum, left.first, right.first);
+      AddRowProducts(sum, left.second, right.first);
+    }
   }
   return ArithmeticShares{std::move(sum), {}};
 }
@@ -26,7 +33,8 @@ Shares ProductsKernel::ComputeCleartext(ProtocolContext& /*context*/, const Oper
 }
 
 ProtocolCost BitProductKernel::DeclareCost(const OperationInstance& instance) const {
-  const MaskedTransfer transfer = GetOutsiderTransfer(instance.roles, instance.roles.ChoosePair());
+  const MaskedTransfer transfer = GetOutsiderTransfer(
+      instance.roles, instance.GetOperation().sharing.rotation.GetPair(instance.roles.partition));
   const uint64_t vector_size =
       GetPackedSize(instance.GetOperand(0).shape.row_count, instance.GetOperation().bit_width);
   ProtocolCost cost{.round_count = 1};
@@ -35,46 +43,48 @@ ProtocolCost BitProductKernel::DeclareCost(const OperationInstance& instance) co
 }
 
 // The outsider knows the bit b and the addend x; the pair knows the bit c and the addend y. Then
-//   (b XOR c)(x + y) = b x + c y + c u + b v,  where u = (1 - 2b) x and v = (1 - 2c) y.
-// The outsider shares u and b between the members of the pair, who know c and v.
+//   (b XOR c)(x + y) = c (x + y) + (1 - 2c)(b x + b y).
+// The outsider shares b x and b between the members of the pair, who already share x + y.
 Protocol<Shares> BitProductKernel::Evaluate(ProtocolContext& context, const Operation& operation,
                                             Operands operands) const {
   const BooleanShares& bit = operands[0].GetShares<BitPlanes>();
   const ArithmeticShares& value = operands[1].GetShares<RingVector>();
   const int party = context.GetParty();
-  const int pair = context.GetRoles().ChoosePair();
+  const int pair = operation.sharing.rotation.GetPair(context.GetPartition());
   const MaskedTransfer transfer = GetOutsiderTransfer(context.GetRoles(), pair);
   const size_t row_count = bit.first.row_count;
   const size_t ring_width = operation.bit_width;
-  const bool is_outsider = party == transfer.sender;
-  BitPlanes own_bit = SelectComponent(bit, party, pair);
-  RingVector own_addend = TruncateVector(SelectComponent(value, party, pair), ring_width);
-  if (is_outsider) {
-    AddVector(own_bit, bit.first);
-    AddVector(own_addend, value.first);
+  RingVector bit_share = RingVector::MakeZeros(row_count, ring_width);
+  RingVector product_share = bit_share;
+  if (party == transfer.sender) {
+    BitPlanes own_bit = bit.first;
+    AddVector(own_bit, bit.second);
+    AddPlaneBits(bit_share, own_bit.GetPlane(0));
+    AddRowProducts(product_share, bit_share, value.first);
+    AddRowProducts(product_share, bit_share, value.second);
   }
-  RingVector bit_value = RingVector::MakeZeros(row_count, ring_width);
-  AddPlaneBits(bit_value, own_bit.GetPlane(0));
-  RingVector sum = RingVector::MakeZeros(operation.shape.row_count, ring_width);
-  if (party != transfer.GetHelper()) AddRowProducts(sum, bit_value, own_addend);
-  NegateRows(own_addend, own_bit.GetPlane(0));
-
-  const std::array masks = {context.DrawStream(transfer.GetMaskPair()),
-                            context.DrawStream(transfer.GetMaskPair())};
-  if (is_outsider) {
-    AddMask(own_addend, *masks[0]);
-    AddMask(bit_value, *masks[1]);
-    context.SendVector(transfer.receiver, own_addend);
-    context.SendVector(transfer.receiver, bit_value);
+  for (RingVector* share : {&product_share, &bit_share}) {
+    const std::optional<RandomStream> mask = context.DrawStream(transfer.GetMaskPair());
+    if (party == transfer.GetHelper()) SubtractMask(*share, mask.value());
+    if (party != transfer.sender) continue;
+    AddMask(*share, mask.value());
+    context.SendVector(transfer.receiver, *share);
   }
   co_await context.AwaitRound();
-  for (size_t i = 0; i < masks.size() && !is_outsider; ++i) {
-    RingVector share = party == transfer.receiver
-                           ? context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width)
-                           : RingVector::MakeZeros(row_count, ring_width);
-    if (party == transfer.GetHelper()) SubtractMask(share, *masks[i]);
-    AddRowProducts(sum, share, i == 0 ? bit_value : own_addend);
+
+  RingVector sum = RingVector::MakeZeros(operation.shape.row_count, ring_width);
+  if (party == transfer.sender) co_return ArithmeticShares{std::move(sum), {}};
+  if (party == transfer.receiver) {
+    product_share = context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width);
+    bit_share = context.ReceiveVector<RingVector>(transfer.sender, row_count, ring_width);
   }
+  const uint64_t* pair_bits = SelectComponent(bit, party, pair).GetPlane(0);
+  AddRowProducts(product_share, bit_share, SelectComponent(value, party, pair));
+  NegateRows(product_share, pair_bits);
+  AddVector(sum, product_share);
+  RingVector pair_bit_values = RingVector::MakeZeros(row_count, ring_width);
+  AddPlaneBits(pair_bit_values, pair_bits);
+  AddRowProducts(sum, pair_bit_values, ExtractAddend(context, value, {}, operation.sharing, ring_width));
   co_return ArithmeticShares{std::move(sum), {}};
 }
 

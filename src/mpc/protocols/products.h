@@ -1,12 +1,13 @@
-// Products of secret values. Both protocols leave three-party shares, which are not masked: Reshare masks
-// them before they are sent.
+// Products of secret values. Both protocols leave additive shares, which Reshare masks
+// before they are sent.
 #pragma once
 
 #include "mpc/protocols/kernel.h"
 
 namespace tercet {
 
-// A sum of any number of products of replicated values (Araki et al., CCS 2016).
+// A sum of any number of products of replicated values (Araki et al., CCS 2016). One factor of a product
+// may be split, if its third party has shared the other factor, of which the pair's component is then zero.
 class ProductsKernel final : public LocalKernel, public CleartextForm {
  public:
   using Parameters = operation::Products;
@@ -25,7 +26,7 @@ class BitProductKernel final : public Kernel {
  public:
   using Parameters = operation::BitProduct;
 
-  ResultSharing GetResultSharing() const override { return ResultSharing::kThreeParty; }
+  ResultSharing GetResultSharing() const override { return ResultSharing::kAnyPair; }
   ProtocolCost DeclareCost(const OperationInstance& instance) const override;
   Protocol<Shares> Evaluate(ProtocolContext& context, const Operation& operation,
                             Operands operands) const override;

@@ -77,7 +77,7 @@ Protocol<Shares> ReshareVector(ProtocolContext& context, const Operation& operat
 template <typename Vector>
 Shares OpenOwnInput(const PartyShares<Vector>& shares, size_t bit_width) {
   Vector sum = TruncateVector(shares.first, bit_width);
-  AddVector(sum, shares.second);
+  if (!shares.second.words.empty()) AddVector(sum, shares.second);
   return PartyShares<Vector>{std::move(sum), {}};
 }
 
@@ -86,13 +86,20 @@ Shares OpenOwnInput(const PartyShares<Vector>& shares, size_t bit_width) {
 template <typename Vector>
 Vector ExtractAddend(const ProtocolContext& context, const PartyShares<Vector>& shares, const Sharing& source,
                      const Sharing& target, size_t bit_width) {
-  if (!source.IsReplicated() || target.form != Sharing::Form::kTwoParty) {
-    return TruncateVector(shares.first, bit_width);
-  }
+  using Form = Sharing::Form;
+  const int party = context.GetParty();
   const int pair = target.rotation.GetPair(context.GetPartition());
-  if (!IsInPair(context.GetParty(), pair)) return Vector::MakeZeros(shares.first.row_count, bit_width);
+  const bool holds_no_addend = target.form == Form::kTwoParty
+                                   ? !IsInPair(party, pair)
+                                   : target.form == Form::kThreeParty && source.form == Form::kSplit &&
+                                         party == source.rotation.GetPair(context.GetPartition());
+  if (holds_no_addend) return Vector::MakeZeros(shares.first.row_count, bit_width);
+  if (!source.IsReplicated() || target.form == Form::kThreeParty)
+    return TruncateVector(shares.first, bit_width);
+  if (target.form == Form::kSplit && IsInPair(party, pair))
+    return TruncateVector(SelectComponent(shares, party, pair), bit_width);
   Vector addend = TruncateVector(shares.first, bit_width);
-  if (context.GetParty() == pair) AddVector(addend, shares.second);
+  if (target.form == Form::kSplit || party == pair) AddVector(addend, shares.second);
   return addend;
 }
 

@@ -10,8 +10,9 @@
 
 namespace tercet {
 
-// This party's addend, truncated to `bit_width`, in the two-party or three-party sharing `target`. Local:
-// `source` is replicated, equals `target`, or `target` is three-party.
+// This party's addend, truncated to `bit_width`, in the additive sharing `target`. Local: `source` is
+// replicated, equals `target`, or is split with its third party in the pair of `target`; or `target` is
+// three-party.
 template <typename Vector>
 Vector ExtractAddend(const ProtocolContext& context, const PartyShares<Vector>& shares, const Sharing& source,
                      const Sharing& target, size_t bit_width);

@@ -1,6 +1,6 @@
 // Aggregates into few possible groups with one permutation per measure (journal/few_groups.md).
 //
-// Each partition gets chunk_size - 1 neutral rows per group, and a stable radix sort by the group's number
+// Each partition gets chunk_size - 1 neutral rows per group, and a radix sort by the group's number
 // places them after that group's rows. No run of chunk_size sorted rows then has input rows of two groups,
 // and its last row has their group's number. Summing such chunks is local, and leaves so few rows that one
 // indicator per chunk and group is cheap. Opens only what AddPlacement opens.
@@ -83,14 +83,20 @@ class BucketReducer final : public Reducer {
     const size_t neutral_row_count = (group_count + 1) * (chunk_size_ - 1);
     shape_ = {input.partition_count, RoundUpToMultiple(input.row_count + neutral_row_count, chunk_size_)};
     const ValueId all_numbers = ListNumbers(0, group_count + 1, bit_width);
-    const ValueId key =
-        builder_.AddRows({{ConcatenateRows(builder_, numbers), input.row_count},
-                          {.source = all_numbers, .count = neutral_row_count, .repeat = chunk_size_ - 1},
-                          {.source = all_numbers,
-                           .count = shape_.row_count - input.row_count - neutral_row_count,
-                           .start = group_count,
-                           .stride = 0}});
-    sort_ = AddRadixSort(builder_, key);
+    // The sort reverses the rows of an odd number, so its neutral rows precede the input.
+    leading_row_count_ = (group_count + 1) / 2 * (chunk_size_ - 1);
+    const auto list_neutral_rows = [&](size_t first_number, size_t count) {
+      return RowSegment{.source = all_numbers,
+                        .count = count,
+                        .start = first_number,
+                        .stride = 2,
+                        .repeat = chunk_size_ - 1};
+    };
+    const ValueId key = builder_.AddRows({list_neutral_rows(1, leading_row_count_),
+                                          {ConcatenateRows(builder_, numbers), input.row_count},
+                                          list_neutral_rows(0, neutral_row_count - leading_row_count_),
+                                          {.count = shape_.row_count - input.row_count - neutral_row_count}});
+    sort_ = AddReflectedRadixSort(builder_, key);
     // Row chunk * group_count + group tells whether the chunk belongs to the group.
     const size_t pair_count = CountChunks() * group_count;
     const ValueId chunk_numbers = builder_.AddRows({{.source = builder_.AddPermute(sort_, key),
@@ -109,8 +115,7 @@ class BucketReducer final : public Reducer {
   Condition GetAppliedCondition(size_t block_index) const override { return parts_[block_index].is_valid; }
 
   ValueId Sum(const std::vector<ValueId>& values) const override {
-    const ValueId chunk_sums =
-        builder_.AddRowSum(SortByChunk(ConcatenateRows(builder_, values)), CountChunks());
+    const ValueId chunk_sums = builder_.AddRowSum(SortSummands(values), CountChunks());
     const ValueId indicators = context_.GetIndicator(pairs_.shape, pairs_.is_valid);
     std::vector<ValueId> weights;
     weights.reserve(groups_.shape.row_count);
@@ -125,12 +130,15 @@ class BucketReducer final : public Reducer {
 
   SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
     std::vector<Block> parts;
-    parts.reserve(values.size() + 1);
+    parts.reserve(values.size() + 2);
+    const auto append_nulls = [&](size_t row_count) {
+      parts.push_back({.shape = {shape_.partition_count, row_count},
+                       .columns = {{0, MakeConstantValue({}, values.front().type)}}});
+    };
+    append_nulls(leading_row_count_);
     for (size_t part = 0; part < values.size(); ++part)
       parts.push_back({.shape = parts_[part].shape, .columns = {{0, values[part]}}});
-    parts.push_back(
-        {.shape = {shape_.partition_count, shape_.row_count - row_count_ / shape_.partition_count},
-         .columns = {{0, MakeConstantValue({}, values.front().type)}}});
+    append_nulls(shape_.row_count - leading_row_count_ - row_count_ / shape_.partition_count);
     const Block sorted = MapRows(builder_, parts, shape_, [&](const std::vector<ValueId>& forms) {
       return SortByChunk(ConcatenateRows(builder_, forms));
     });
@@ -152,10 +160,25 @@ class BucketReducer final : public Reducer {
                                 bit_width);
   }
 
-  // Pads `value` with zeros. In the result, the rows of a chunk are congruent modulo CountChunks().
+  // In the result, the rows of a chunk are congruent modulo CountChunks().
   ValueId SortByChunk(ValueId value) const {
-    return TransposeRows(builder_, builder_.AddPermute(sort_, PadRows(builder_, value, shape_.row_count)),
-                         chunk_size_);
+    return TransposeRows(builder_, builder_.AddPermute(sort_, value), chunk_size_);
+  }
+
+  // Indicators move as one plane, and are converted afterwards.
+  ValueId SortSummands(const std::vector<ValueId>& values) const {
+    std::vector<ValueId> bits;
+    for (const ValueId value : values) {
+      if (const std::optional<ValueId> bit = builder_.FindIndicatedBit(value)) bits.push_back(*bit);
+    }
+    const bool are_indicators = bits.size() == values.size();
+    const ValueId rows = ConcatenateRows(builder_, are_indicators ? bits : values);
+    const size_t row_count = builder_.GetShape(rows).row_count;
+    const ValueId sorted =
+        SortByChunk(builder_.AddRows({{.count = leading_row_count_},
+                                      {rows, row_count},
+                                      {.count = shape_.row_count - leading_row_count_ - row_count}}));
+    return are_indicators ? builder_.AddArithmetic(sorted, false) : sorted;
   }
 
   const SecureContext& context_;
@@ -164,7 +187,8 @@ class BucketReducer final : public Reducer {
   Block groups_;
   std::vector<Block> parts_;  // without columns; their invalid rows belong to no group
   size_t chunk_size_ = 0;
-  Shape shape_;  // of the input rows and the neutral rows
+  size_t leading_row_count_ = 0;  // the neutral rows before the input rows
+  Shape shape_;                   // of the input rows and the neutral rows
   ValueId sort_ = 0;
   Block pairs_;  // without columns; valid where a chunk belongs to a group
 };

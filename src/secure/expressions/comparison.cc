@@ -34,15 +34,16 @@ ValueId ExtractSign(const RowOperations& rows, ValueId value, const Range& range
       });
 }
 
-// Whether `value`, which lies in `range`, is zero.
+// Whether `value`, which lies in `range`, is zero. Two addends have the sum -1 only if they differ in every
+// bit.
 ValueId ExtractZero(const RowOperations& rows, ValueId value, const Range& range) {
   const size_t bit_width = GetBitLength(range.GetMagnitude());
-  return ApplyCircuit(
-      rows, "zero test of addends", {{rows.GetBuilder().AddAddends(value, bit_width)}},
-      [&](CircuitBuilder& builder, auto words) {
-        return Word{TestSumEqual(builder, SliceWord(words[0], 0, bit_width),
-                                 SliceWord(words[0], bit_width, bit_width), Word(bit_width, kFalseWire))};
-      });
+  const ValueId predecessor = rows.GetBuilder().AddLinear({{1, value}}, -1);
+  return ApplyCircuit(rows, "zero test of addends", {{rows.GetBuilder().AddAddends(predecessor, bit_width)}},
+                      [&](CircuitBuilder& builder, auto words) {
+                        return Word{TestEqual(builder, SliceWord(words[0], 0, bit_width),
+                                              InvertWord(SliceWord(words[0], bit_width, bit_width)))};
+                      });
 }
 
 // Whether `planes` hold `code`. All codes share the one-hot forms of the two halves of `planes`, after

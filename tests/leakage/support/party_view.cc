@@ -1,5 +1,7 @@
 #include "tests/leakage/support/party_view.h"
 
+#include <gtest/gtest.h>
+
 #include <format>
 #include <random>
 
@@ -42,10 +44,34 @@ void ReplaceComponents(const Operation& input, size_t partition, int third_pair,
       InvertPermutation(compose_factors(third + 1, pairs.end())));
 }
 
+// FixObserverShares for two-party and split shares.
+template <typename Vector>
+void FixObserverAddend(const Operation& input, size_t partition, int observer, const Vector& observed,
+                       PerParty<Shares>& shares) {
+  const auto get_addend = [&](int party) -> Vector& {
+    return std::get<PartyShares<Vector>>(shares[party]).first;
+  };
+  const int pair = input.sharing.rotation.GetPair(partition);
+  const bool is_split = input.sharing.form == Sharing::Form::kSplit;
+  Vector difference = get_addend(observer);
+  SubtractVector(difference, observed);
+  for (int party = 0; party < kPartyCount; ++party) {
+    if (party == observer || (is_split && IsInPair(party, pair) && IsInPair(observer, pair))) {
+      get_addend(party) = observed;
+    } else if (is_split || IsInPair(party, pair)) {
+      AddVector(get_addend(party), difference);
+    }
+  }
+}
+
 // Reshares the value of `shares` so that `observer` holds `observed`.
 template <typename Component>
 void FixObserverShares(const Operation& input, size_t partition, int observer,
                        const PartyShares<Component>& observed, PerParty<Shares>& shares) {
+  if constexpr (!std::is_same_v<Component, Permutation>) {
+    if (!input.sharing.IsReplicated())
+      return FixObserverAddend(input, partition, observer, observed.first, shares);
+  }
   Components<Component> components;
   for (int party = 0; party < kPartyCount; ++party)
     components[party] = std::get<PartyShares<Component>>(shares[party]).first;
@@ -59,6 +85,12 @@ Shares CombineComponents(Shares shares) {
   if (auto* arithmetic = std::get_if<ArithmeticShares>(&shares))
     AddVector(arithmetic->first, arithmetic->second);
   if (auto* boolean = std::get_if<BooleanShares>(&shares)) AddVector(boolean->first, boolean->second);
+  return shares;
+}
+
+// SerializeShares needs two components.
+Shares RepeatAddend(Shares shares) {
+  std::visit([](auto& components) { components.second = components.first; }, shares);
   return shares;
 }
 
@@ -91,7 +123,7 @@ class ViewSampler {
   void FixInputShares(const Operation& input, size_t partition, PerParty<Shares>& shares) {
     const Shares& drawn = shares[options_.observer];
     const size_t index = input_count_++;
-    RecordShares(std::format("input {}", index), drawn);
+    RecordShares(std::format("input {}", index), input.sharing.IsReplicated() ? drawn : RepeatAddend(drawn));
     if (index == first_shares_.size()) first_shares_.push_back(drawn);
     std::visit(
         [&](const auto& fixed) { FixObserverShares(input, partition, options_.observer, fixed, shares); },
@@ -144,6 +176,24 @@ std::optional<std::string> FindViewDifference(const Program& program, const Inpu
   ViewSampler sampler(program, options);
   const BitSample first = sampler.SampleView(first_inputs);
   return FindBitDifference(first, sampler.SampleView(second_inputs));
+}
+
+void ExpectViewIndependentOfInputs(const Program& program, int observer) {
+  const auto provide_inputs = [observer](bool is_varied) -> InputProvider {
+    return [=](size_t input_id, size_t partition, const Operation& input) {
+      std::mt19937_64 random(1000 * input_id + partition);
+      std::vector<BigInt> values(input.shape.row_count);
+      if (is_varied || std::get<operation::Input>(input.parameters).supplier_party == observer)
+        std::ranges::generate(values, std::ref(random));
+      return MakeColumn(values, input.bit_width);
+    };
+  };
+  for (const bool knows_third_key : {false, true}) {
+    const std::optional<std::string> difference =
+        FindViewDifference(program, provide_inputs(true), provide_inputs(false),
+                           {.observer = observer, .knows_third_key = knows_third_key});
+    EXPECT_EQ(difference.has_value(), knows_third_key) << difference.value_or("");
+  }
 }
 
 }  // namespace tercet

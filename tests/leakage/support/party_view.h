@@ -27,4 +27,8 @@ struct ViewOptions {
 std::optional<std::string> FindViewDifference(const Program& program, const InputProvider& first_inputs,
                                               const InputProvider& second_inputs, const ViewOptions& options);
 
+// Expects equal views of `observer` for pseudorandom and for zero inputs of the other organizations, and
+// different views if it knows the third key. `program` has no permutation input.
+void ExpectViewIndependentOfInputs(const Program& program, int observer);
+
 }  // namespace tercet

@@ -79,6 +79,21 @@ TEST_F(AssignSharingsTest, MaskedSumsShareOneConversion) {
   ExpectWordsPerRow(program_.AddLinear({{1, first}, {1, second}}), 3);
 }
 
+TEST_F(AssignSharingsTest, MaskedValueIsLeftWithThePairOfItsOtherTerm) {
+  const ValueId masked = program_.AddMask(program_.AddRandomInput(kBoolean, kShape, 1), AddValue());
+  const ValueId permuted = program_.AddPermute(AddPermutation(1), AddValue());
+  ExpectWordsPerRow(AddSquareSum(program_.AddLinear({{1, masked}, {1, permuted}})), 2 + 1 + 2);
+}
+
+TEST_F(AssignSharingsTest, ProductMovesToAPairBeforeItIsPadded) {
+  const ValueId product = program_.AddProducts({{AddValue(), AddValue()}});
+  const ValueId padded = program_.AddRows({{product, kShape.row_count}, {std::nullopt, kShape.row_count}});
+  const ValueId permutation =
+      program_.AddRandomInput(kPermutation, {kShape.partition_count, 2 * kShape.row_count}, 0, 0);
+  ExpectWordsPerRow(program_.AddRowSum(program_.AddPrefixSum(program_.AddPermute(permutation, padded))),
+                    1 + 2);
+}
+
 TEST_F(AssignSharingsTest, PermutationSendsFourWordsEvenlyOverAllLinks) {
   ExpectWordsPerRow(AddSquareSum(program_.AddPermute(AddPermutation(std::nullopt), AddValue())), 4);
   const double link_share = static_cast<double>(cost_.total_bytes - cost_.input_bytes) / 6;

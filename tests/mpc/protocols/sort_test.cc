@@ -73,7 +73,7 @@ TEST(SortTest, MeasuredCostIsNearTheDeclaredCost) {
     double byte_ratio = 0;
     double round_ratio = 0;
     for (int run = 0; run < kRunCount; ++run) {
-      const ProgramCost measured = program.ExpectCorrectRun();
+      const ProgramCost measured = program.ExpectCorrectRun({.seed = static_cast<uint64_t>(run) + 1});
       byte_ratio += static_cast<double>(measured.total_bytes) / declared.total_bytes / kRunCount;
       round_ratio += static_cast<double>(measured.round_count) / declared.round_count / kRunCount;
     }
