@@ -13,14 +13,14 @@ size_t GetPivotCount(const SortParameters& parameters, size_t active_row_count) 
   return std::max<size_t>(parameters.pass_budget / active_row_count, 1);
 }
 
-// A sample of this size costs half as many comparisons as a pass over its segment.
-size_t GetSampleSize(size_t size, size_t pivot_count) {
-  return static_cast<size_t>(std::sqrt(size * pivot_count));
-}
-
-// Whether a pass that only sorts a sample pays off: the sample must supply the pivots of several passes.
-bool IsSamplePassUseful(size_t size, size_t pivot_count) {
-  return GetSampleSize(size, pivot_count) >= 2 * (pivot_count + 1) * (pivot_count + 1);
+// The size of the sample that a pass of its own sorts, or 0 if that does not pay off: the sample must supply
+// the pivots of several passes. It costs half as many comparisons as a pass over the segment, or far fewer if
+// one pivot will remove most rows, because only `limit` are needed.
+size_t ChooseSampleSize(size_t size, size_t pivot_count, size_t limit) {
+  const auto sample_size = static_cast<size_t>(std::sqrt(size * pivot_count));
+  const size_t min_sample_size = 2 * (pivot_count + 1) * (pivot_count + 1);
+  if (sample_size < min_sample_size) return 0;
+  return limit <= size / 16 && sample_size >= 16 * min_sample_size ? sample_size / 4 : sample_size;
 }
 
 // The rank of a pivot that exceeds the first `limit` of `size` rows by a margin of two standard deviations.
@@ -50,10 +50,8 @@ void SampleSorter::ChoosePivots(Segment& segment, size_t pivot_count) const {
   }
   if (segment.sample_size == 0) {
     segment.is_sample_new = true;
-    if (IsSamplePassUseful(segment.size, pivot_count)) {
-      segment.sample_size = GetSampleSize(segment.size, pivot_count);
-      return;
-    }
+    segment.sample_size = ChooseSampleSize(segment.size, pivot_count, parameters_.limit - segment.begin);
+    if (segment.sample_size > 0) return;
     segment.sample_size = pivot_count;
   }
   const size_t limit_rank =
@@ -145,14 +143,14 @@ std::vector<size_t> EstimateSortPasses(const SortParameters& parameters) {
       passes.push_back(active_row_count * (size - 1) / 2);
       break;
     }
-    if (sample_size == 0 && IsSamplePassUseful(size, pivot_count)) {
-      sample_size = GetSampleSize(size, pivot_count);
-      passes.push_back(active_row_count * pivot_count / 2);
-      continue;
+    if (sample_size == 0) {
+      sample_size = ChooseSampleSize(size, pivot_count, parameters.limit);
+      if (sample_size > 0) passes.push_back(sample_size * sample_size / 2 * active_row_count / size);
     }
-    passes.push_back(active_row_count * pivot_count);
     const size_t limit_rank = GetLimitRank(parameters.limit, size, sample_size);
-    if (limit_rank < sample_size / (pivot_count + 1)) {
+    const bool splits_at_limit = limit_rank < sample_size / (pivot_count + 1);
+    passes.push_back(active_row_count * (splits_at_limit ? 1 : pivot_count));
+    if (splits_at_limit) {
       size = size * (limit_rank + 1) / (sample_size + 1);
       sample_size = limit_rank;
     } else {

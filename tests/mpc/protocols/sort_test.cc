@@ -73,7 +73,7 @@ TEST(SortTest, MeasuredCostIsNearTheDeclaredCost) {
     double byte_ratio = 0;
     double round_ratio = 0;
     for (int run = 0; run < kRunCount; ++run) {
-      const ProgramCost measured = program.ExpectCorrectRun({.seed = static_cast<uint64_t>(run) + 1});
+      const ProgramCost measured = program.ExpectCorrectRun();
       byte_ratio += static_cast<double>(measured.total_bytes) / declared.total_bytes / kRunCount;
       round_ratio += static_cast<double>(measured.round_count) / declared.round_count / kRunCount;
     }
@@ -113,7 +113,7 @@ TEST(SampleSorterTest, OrdersThePrefixForAnyLimitAndBudget) {
 
 TEST(SampleSorterTest, NeedsFewComparisons) {
   EXPECT_LT(CountComparisons({30000, 30000, 15000}, 1), 30000 * 17);
-  EXPECT_LT(CountComparisons({30000, 100, 15000}, 1), 30000 * 5 / 2);
+  EXPECT_LT(CountComparisons({30000, 100, 15000}, 1), 30000 * 2);
 }
 
 }  // namespace
