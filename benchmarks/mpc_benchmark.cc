@@ -4,7 +4,7 @@
 
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/hybrid_index.h"
-#include "mpc/kernels/bit_packing.h"
+#include "mpc/vectors/bit_packing.h"
 #include "tests/mpc/support/three_party_harness.h"
 
 namespace tercet {

@@ -13,8 +13,8 @@
 
 #include "runtime/scheduling/link_load.h"
 #include "runtime/scheduling/task_order.h"
-#include "server/client.h"
-#include "server/manifest_file.h"
+#include "server/client/client.h"
+#include "server/plans/manifest_file.h"
 
 namespace tercet {
 namespace {

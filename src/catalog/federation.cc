@@ -1,8 +1,9 @@
 #include "catalog/federation.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
-#include <format>
 #include <regex>
 #include <sstream>
 
@@ -42,7 +43,7 @@ std::string ReadAddress(const TomlEntry& entry) {
     const char* end = address.data() + address.size();
     if (std::from_chars(address.data() + colon + 1, end, port).ptr == end && port != 0) return address;
   }
-  entry.Fail(std::format("expected \"host:port\", not \"{}\"", address));
+  entry.Fail(fmt::format("expected \"host:port\", not \"{}\"", address));
 }
 
 std::string ReadCertificate(const TomlEntry& entry, const std::filesystem::path& directory) {
@@ -100,7 +101,7 @@ SizeDisclosure ReadSizeDisclosure(const TomlEntry& entry) {
   const std::string value = entry.GetString();
   if (value == "approved_queries") return SizeDisclosure::kApprovedQueries;
   if (value != "tables")
-    entry.Fail(std::format(R"(expected "tables" or "approved_queries", not "{}")", value));
+    entry.Fail(fmt::format(R"(expected "tables" or "approved_queries", not "{}")", value));
   return SizeDisclosure::kTables;
 }
 
@@ -111,7 +112,7 @@ void ReadRoles(const TomlEntry& root, Federation& federation) {
   const TomlEntry parties = root.GetMember("computing_parties");
   const std::vector<std::string> names = ReadOrganizationNames(parties, federation);
   if (names.size() != federation.computing_parties.size()) {
-    parties.Fail(std::format("expected exactly 3 organizations, not {}", names.size()));
+    parties.Fail(fmt::format("expected exactly 3 organizations, not {}", names.size()));
   }
   std::ranges::copy(names, federation.computing_parties.begin());
   const TomlEntry recipients = root.GetMember("recipients");
@@ -130,7 +131,7 @@ void ReadSchema(const TomlEntry& entry, Federation& federation) {
   try {
     federation.tables = ParseSchema(federation.schema_sql);
   } catch (const UserError& error) {
-    entry.Fail(std::format("{}: {}", entry.GetString(), error.what()));
+    entry.Fail(fmt::format("{}: {}", entry.GetString(), error.what()));
   }
 }
 
@@ -159,7 +160,7 @@ Network ReadNetwork(const TomlEntry& entry) {
     const auto member = entry.FindMember(key);
     if (!member) return;
     value = member->GetPositiveInteger();
-    if (value > kMaxValue) member->Fail(std::format("expected at most {}, not {}", kMaxValue, value));
+    if (value > kMaxValue) member->Fail(fmt::format("expected at most {}, not {}", kMaxValue, value));
   };
   read_value("bandwidth_mbit", network.bandwidth_mbit);
   read_value("delay_ms", network.delay_ms);
@@ -207,7 +208,7 @@ std::optional<std::string> FindOrganizationNameError(const std::string& name) {
   static const std::regex kNamePattern("[A-Za-z0-9][A-Za-z0-9_-]*");
   if (name.size() <= kMaxNameLength && std::regex_match(name, kNamePattern) && name != "public")
     return std::nullopt;
-  return std::format(
+  return fmt::format(
       "a name has 1 to {} letters, digits, '_' or '-', starts with a letter or digit, and is not 'public'",
       kMaxNameLength);
 }

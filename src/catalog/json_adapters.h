@@ -4,7 +4,16 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "catalog/serialization.h"
+#include "common/sql_type.h"
+
+namespace tercet {
+
+// Lossless: null, a string, {"integer": "-12"}, or {"double": "0.1"} (which covers infinities and NaN).
+nlohmann::json SerializeValue(const SqlValue& value);
+// Throws UserError if `json` is malformed.
+SqlValue DeserializeValue(const nlohmann::json& json);
+
+}  // namespace tercet
 
 template <>
 struct nlohmann::adl_serializer<tercet::SqlValue> {

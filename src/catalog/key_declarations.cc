@@ -1,6 +1,7 @@
 #include "catalog/key_declarations.h"
 
-#include <format>
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "catalog/toml_entry.h"
@@ -32,9 +33,9 @@ std::string ReplaceDeclaredKeys(std::string text, const KeysByTable& keys) {
       const size_t start = FindByteOffset(text, entry->source().begin);
       text.replace(start, FindByteOffset(text, entry->source().end) - start, value);
     } else if (const size_t start = FindByteOffset(text, table.source().begin); text[start] == '[') {
-      text.insert(text.find('\n', start) + 1, std::format("keys = {}\n", value));
+      text.insert(text.find('\n', start) + 1, fmt::format("keys = {}\n", value));
     } else {
-      throw UserError(std::format(
+      throw UserError(fmt::format(
           "the federation file has no [tables.{}] header; add keys = {} to that table", name, value));
     }
   }

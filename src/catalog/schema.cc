@@ -1,8 +1,10 @@
 #include "catalog/schema.h"
 
-#include <algorithm>
-#include <format>
+#include <fmt/format.h>
 
+#include <algorithm>
+
+#include "common/ascii.h"
 #include "common/duckdb.h"
 #include "common/error.h"
 
@@ -24,8 +26,6 @@ constexpr const char* kColumnsQuery = R"(
     SELECT table_name, column_name, data_type, is_nullable FROM duckdb_columns()
     WHERE NOT internal ORDER BY table_name, column_index)";
 
-char ConvertToLowerCase(char letter) { return letter >= 'A' && letter <= 'Z' ? letter - 'A' + 'a' : letter; }
-
 }  // namespace
 
 std::map<std::string, TableDefinition> ParseSchema(const std::string& sql) {
@@ -38,7 +38,7 @@ std::map<std::string, TableDefinition> ParseSchema(const std::string& sql) {
     throw UserError(error.what());
   }
   if (const RowSet objects = connection.QueryRows(kUnsupportedObjectsQuery); !objects.rows.empty()) {
-    throw UserError(std::format("the schema defines {}; only plain CREATE TABLE statements are supported",
+    throw UserError(fmt::format("the schema defines {}; only plain CREATE TABLE statements are supported",
                                 std::get<std::string>(objects.rows[0][0])));
   }
   std::map<std::string, TableDefinition> tables;
@@ -54,7 +54,7 @@ std::map<std::string, TableDefinition> ParseSchema(const std::string& sql) {
 }
 
 bool AreIdentifiersEqual(std::string_view left, std::string_view right) {
-  return std::ranges::equal(left, right, {}, ConvertToLowerCase, ConvertToLowerCase);
+  return std::ranges::equal(left, right, {}, ConvertLetterToLowerCase, ConvertLetterToLowerCase);
 }
 
 std::optional<size_t> FindColumnIndex(const TableDefinition& table, std::string_view name) {

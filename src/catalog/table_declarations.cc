@@ -1,7 +1,8 @@
 #include "catalog/table_declarations.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "catalog/schema.h"
 #include "common/duckdb.h"
@@ -13,7 +14,7 @@ namespace {
 std::string ReadOrganizationName(const TomlEntry& entry, const Federation& federation) {
   std::string name = entry.GetString();
   if (!federation.organizations.contains(name)) {
-    entry.Fail(std::format("unknown organization '{0}'; add an [organizations.{0}] section", name));
+    entry.Fail(fmt::format("unknown organization '{0}'; add an [organizations.{0}] section", name));
   }
   return name;
 }
@@ -22,12 +23,12 @@ TableDefinition& ResolveTable(const TomlEntry& entry, std::string_view name, Fed
   for (auto& [table_name, table] : federation.tables) {
     if (AreIdentifiersEqual(table_name, name)) return table;
   }
-  entry.Fail(std::format("the schema has no table '{}'", name));
+  entry.Fail(fmt::format("the schema has no table '{}'", name));
 }
 
 size_t ResolveColumn(const TomlEntry& entry, std::string_view name, const TableDefinition& table) {
   const std::optional<size_t> index = FindColumnIndex(table, name);
-  if (!index) entry.Fail(std::format("table '{}' has no column '{}'", table.name, name));
+  if (!index) entry.Fail(fmt::format("table '{}' has no column '{}'", table.name, name));
   return *index;
 }
 
@@ -118,8 +119,8 @@ class DeclarationReader {
     std::vector<SqlRow> texts;
     texts.reserve(entries.size());
     for (const TomlEntry& entry : entries) texts.push_back({entry.GetScalarText()});
-    const bool is_number = type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
-    const RowSet converted = connection_.QueryRows(std::format(
+    const bool is_number = IsIntegerOrDecimal(type);
+    const RowSet converted = connection_.QueryRows(fmt::format(
         "SELECT TRY_CAST(text AS {}) AS value, {} FROM ({}) AS texts(text)", type.name,
         is_number ? "TRY_CAST(value::VARCHAR AS DOUBLE) = TRY_CAST(text AS DOUBLE)" : "value IS NOT NULL",
         FormatRowsLiteral({kVarcharType}, texts)));
@@ -127,7 +128,7 @@ class DeclarationReader {
     for (size_t index = 0; index < entries.size(); ++index) {
       if (converted.rows[index][1] != SqlValue(BigInt(1))) {
         entries[index].Fail(
-            std::format("'{}' is not a value of type {}", entries[index].GetScalarText(), type.name));
+            fmt::format("'{}' is not a value of type {}", entries[index].GetScalarText(), type.name));
       }
       values.push_back(converted.rows[index][0]);
     }
@@ -153,7 +154,7 @@ class DeclarationReader {
 
   void ReadDomain(const TomlEntry& entry, ColumnDefinition& column) {
     if (column.type.kind == TypeKind::kDouble || column.type.kind == TypeKind::kOther) {
-      entry.Fail(std::format("a column of type {} cannot have a domain", column.type.name));
+      entry.Fail(fmt::format("a column of type {} cannot have a domain", column.type.name));
     }
     if (entry.IsString()) {
       column.domain_source = ReadDomainSource(entry, column.type);
@@ -171,19 +172,19 @@ class DeclarationReader {
     if (dot == std::string::npos)
       entry.Fail("expected an array of values, or \"table.column\" of a public table");
     const TableDefinition& table = ResolveTable(entry, text.substr(0, dot), federation_);
-    if (!table.is_public) entry.Fail(std::format("table '{}' is not public", table.name));
+    if (!table.is_public) entry.Fail(fmt::format("table '{}' is not public", table.name));
     const size_t column = ResolveColumn(entry, text.substr(dot + 1), table);
     const SqlType& source_type = table.columns[column].type;
     if (source_type.kind != type.kind || source_type.scale != type.scale) {
       entry.Fail(
-          std::format("{} has type {}, but the column has type {}", text, source_type.name, type.name));
+          fmt::format("{} has type {}, but the column has type {}", text, source_type.name, type.name));
     }
     return {table.name, column};
   }
 
   void ReadRange(const TomlEntry& entry, ColumnDefinition& column) {
     if (!IsExactType(column.type)) {
-      entry.Fail(std::format("a column of type {} cannot have a range", column.type.name));
+      entry.Fail(fmt::format("a column of type {} cannot have a range", column.type.name));
     }
     const std::vector<SqlValue> ends = ReadValues(entry.GetElements(), column.type);
     if (ends.size() != 2 || ends[1] < ends[0])
@@ -206,7 +207,7 @@ std::vector<std::string> ReadOrganizationNames(const TomlEntry& entry, const Fed
   std::vector<std::string> names;
   for (const TomlEntry& element : entry.GetElements()) {
     std::string name = ReadOrganizationName(element, federation);
-    if (std::ranges::count(names, name) > 0) element.Fail(std::format("'{}' is listed twice", name));
+    if (std::ranges::count(names, name) > 0) element.Fail(fmt::format("'{}' is listed twice", name));
     names.push_back(std::move(name));
   }
   return names;
@@ -224,7 +225,7 @@ void ReadTableDeclarations(const TomlEntry& tables, Federation& federation) {
   }
   for (const auto& [name, table] : federation.tables) {
     if (!declared.contains(name))
-      tables.Fail(std::format("the schema's table '{0}' needs a [tables.{0}] section", name));
+      tables.Fail(fmt::format("the schema's table '{0}' needs a [tables.{0}] section", name));
   }
   DeclarationReader reader(federation);
   for (const TomlEntry& entry : tables.GetMembers()) {

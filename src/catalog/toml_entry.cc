@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 #include <sstream>
 
 #include "common/error.h"
@@ -14,7 +13,7 @@ toml::table ParseToml(std::string_view text, const std::string& file_name) {
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    throw UserError(std::format("{}:{}:{}: {}", file_name, error.source().begin.line,
+    throw UserError(fmt::format("{}:{}:{}: {}", file_name, error.source().begin.line,
                                 error.source().begin.column, error.description()));
   }
 }
@@ -23,8 +22,8 @@ TomlEntry::TomlEntry(const toml::table& document, std::string file_name)
     : node_(&document), file_name_(std::move(file_name)) {}
 
 void TomlEntry::Fail(std::string_view problem) const {
-  if (dotted_key_.empty()) throw UserError(std::format("{}: {}", file_name_, problem));
-  throw UserError(std::format("{}:{}: {}: {}", file_name_, node_->source().begin.line, dotted_key_, problem));
+  if (dotted_key_.empty()) throw UserError(fmt::format("{}: {}", file_name_, problem));
+  throw UserError(fmt::format("{}:{}: {}: {}", file_name_, node_->source().begin.line, dotted_key_, problem));
 }
 
 void TomlEntry::CheckKeys(std::initializer_list<std::string_view> known_keys) const {
@@ -42,7 +41,7 @@ std::optional<TomlEntry> TomlEntry::FindMember(std::string_view key) const {
 
 TomlEntry TomlEntry::GetMember(std::string_view key) const {
   std::optional<TomlEntry> member = FindMember(key);
-  if (!member) Fail(std::format("missing key '{}'", key));
+  if (!member) Fail(fmt::format("missing key '{}'", key));
   return *std::move(member);
 }
 
@@ -58,7 +57,7 @@ std::vector<TomlEntry> TomlEntry::GetElements() const {
   for (const toml::node& node : *node_->as_array()) {
     elements.push_back(*this);
     elements.back().node_ = &node;
-    elements.back().dotted_key_ += std::format("[{}]", elements.size() - 1);
+    elements.back().dotted_key_ += fmt::format("[{}]", elements.size() - 1);
   }
   return elements;
 }
@@ -82,7 +81,7 @@ std::string TomlEntry::GetScalarText() const {
   if (!node_->is_value()) Fail("expected a string, number, Boolean or date");
   if (node_->is_string()) return GetString();
   if (node_->is_integer()) return std::to_string(node_->as_integer()->get());
-  if (node_->is_floating_point()) return std::format("{}", node_->as_floating_point()->get());
+  if (node_->is_floating_point()) return fmt::format("{}", node_->as_floating_point()->get());
   std::ostringstream text;
   text << toml::toml_formatter(*node_);
   return text.str();

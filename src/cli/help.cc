@@ -1,7 +1,8 @@
 #include "cli/help.h"
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
-#include <format>
 
 #include "cli/commands.h"
 
@@ -16,10 +17,10 @@ std::string DescribeUsageError(const CLI::App* command, const CLI::Error& error)
   }
   if (command->get_require_subcommand_min() > 0) {
     const std::vector<std::string> arguments = command->remaining();
-    return (arguments.empty() ? "" : std::format("error: unknown command {} {}\n\n", name, arguments[0])) +
+    return (arguments.empty() ? "" : fmt::format("error: unknown command {} {}\n\n", name, arguments[0])) +
            command->help();
   }
-  return std::format("error: {}\nSee `{} --help`.\n", error.what(), name);
+  return fmt::format("error: {}\nSee `{} --help`.\n", error.what(), name);
 }
 
 }  // namespace
@@ -27,7 +28,7 @@ std::string DescribeUsageError(const CLI::App* command, const CLI::Error& error)
 void CompleteHelp(CLI::App& command) {
   const std::string footer = command.get_footer();
   command.footer(
-      std::format("{}Exit codes: 0 success; {} invalid input or a failed operation; {} invalid command line; "
+      fmt::format("{}Exit codes: 0 success; {} invalid input or a failed operation; {} invalid command line; "
                   "{} a node or "
                   "a disk is unavailable, so retry; {} a bug.",
                   footer.empty() ? "" : footer + "\n\n", kExitFailure, kExitUsage, kExitEnvironmentError,

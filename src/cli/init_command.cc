@@ -1,5 +1,6 @@
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
-#include <format>
 #include <iostream>
 #include <regex>
 #include <set>
@@ -40,21 +41,21 @@ std::map<std::string, Role> ListFurtherUsers(const InitOptions& options) {
   for (const std::string& name : options.analysts) users[name] = Role::kAnalyst;
   for (const std::string& name : options.loaders) {
     if (users.emplace(name, Role::kLoader).first->second != Role::kLoader)
-      throw UserError(std::format("'{}' is both an --analyst and a --loader", name));
+      throw UserError(fmt::format("'{}' is both an --analyst and a --loader", name));
   }
   return users;
 }
 
 void ValidateOptions(const InitOptions& options) {
   if (const auto cause = FindOrganizationNameError(options.organization)) {
-    throw UserError(std::format("invalid --organization '{}': {}", options.organization, *cause));
+    throw UserError(fmt::format("invalid --organization '{}': {}", options.organization, *cause));
   }
   const std::regex user_pattern(
       "(?!(ca|coordinator|federation|user|worker[0-9]+)$)[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   for (const auto& [name, role] : ListFurtherUsers(options)) {
     if (!std::regex_match(name, user_pattern)) {
       throw UserError(
-          std::format("invalid --{} '{}': use up to 64 letters, digits, '.', '_' or '-', and none of "
+          fmt::format("invalid --{} '{}': use up to 64 letters, digits, '.', '_' or '-', and none of "
                       "ca, coordinator, federation, user and workerN",
                       GetRoleName(role), name));
     }
@@ -65,7 +66,7 @@ void ValidateOptions(const InitOptions& options) {
     throw UserError("two nodes have the same address");
   for (const std::string& address : addresses) {
     if (ParseAddress(address).port == 0)
-      throw UserError(std::format("the address {} needs a fixed port", address));
+      throw UserError(fmt::format("the address {} needs a fixed port", address));
   }
 }
 
@@ -81,7 +82,7 @@ void ValidateExistingFiles(const InitOptions& options) {
     if (!fs::exists(path)) return;
     if (const std::string existing = LoadNodeConfig(path).advertised_address; existing != address) {
       throw UserError(
-          std::format("{} has the address {}, not {}; list the existing nodes first, or edit that file",
+          fmt::format("{} has the address {}, not {}; list the existing nodes first, or edit that file",
                       path.string(), existing, address));
     }
   };
@@ -135,7 +136,7 @@ void AddNode(const InitOptions& options, const OrganizationDirectory& directory,
   if (!fs::exists(path)) directory.WriteNode(MakeNodeConfig(options, role, name, address));
   directory.RemoveCredentialsToRenew(name, options.renews_certificates);
   directory.IssueMissingCredentials(role, name);
-  std::cerr << std::format("on {}: tercet node --config {}\n", ParseAddress(address).host, path.string());
+  std::cerr << fmt::format("on {}: tercet node --config {}\n", ParseAddress(address).host, path.string());
 }
 
 void AddUser(const InitOptions& options, const OrganizationDirectory& directory, Role role,
@@ -144,23 +145,23 @@ void AddUser(const InitOptions& options, const OrganizationDirectory& directory,
   if (!fs::exists(path)) directory.WriteUser(role, name);
   directory.RemoveCredentialsToRenew(name, options.renews_certificates);
   directory.IssueMissingCredentials(role, name);
-  std::cerr << std::format("as {}: export TERCET_CONFIG={}\n", GetRoleName(role), path.string());
+  std::cerr << fmt::format("as {}: export TERCET_CONFIG={}\n", GetRoleName(role), path.string());
   if (const auto url = FormatPostgresUrl(options.directory, name))
-    std::cerr << std::format("  or: psql '{}'\n", *url);
+    std::cerr << fmt::format("  or: psql '{}'\n", *url);
 }
 
 std::optional<Federation> LoadPolicy(const InitOptions& options) {
   if (options.policy_file.empty()) return std::nullopt;
   Federation federation = LoadFederation(options.policy_file);
   if (!federation.organizations.contains(options.organization)) {
-    throw UserError(std::format("invalid --organization '{0}': {1} has no [organizations.{0}]",
+    throw UserError(fmt::format("invalid --organization '{0}': {1} has no [organizations.{0}]",
                                 options.organization, options.policy_file.string()));
   }
   // The copy would fix the member files' present content in its own sections.
   if (std::error_code error;
       fs::equivalent(fs::absolute(options.policy_file).parent_path(), options.directory, error)) {
     throw UserError(
-        std::format("invalid --policy: keep the original outside {}", options.directory.string()));
+        fmt::format("invalid --policy: keep the original outside {}", options.directory.string()));
   }
   return federation;
 }
@@ -185,7 +186,7 @@ void InitializeOrganization(InitOptions options) {
   AddUser(options, directory, Role::kOwner, std::string(kOwnerUserName));
   for (const auto& [name, role] : ListFurtherUsers(options)) AddUser(options, directory, role, name);
   const fs::path members_directory = (options.directory / federation_file).parent_path() / "members";
-  std::cerr << std::format("Send {}, printed below, to every other organization, and save theirs in {}/:\n",
+  std::cerr << fmt::format("Send {}, printed below, to every other organization, and save theirs in {}/:\n",
                            GetMemberFilePath(options.directory, options.organization).string(),
                            members_directory.string());
   std::cout << member_lines;

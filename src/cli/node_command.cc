@@ -1,13 +1,13 @@
+#include <fmt/format.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <format>
 
 #include "cli/commands.h"
 #include "cli/log_format.h"
-#include "server/node.h"
+#include "server/node/node.h"
 
 namespace tercet {
 namespace {
@@ -24,7 +24,7 @@ void RunNode(const std::filesystem::path& config_path) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   const NodeConfig config = LoadNodeConfig(config_path);
-  SetLogfmtPattern(std::format("{}/{}", config.organization, config.name));
+  SetLogfmtPattern(fmt::format("{}/{}", config.organization, config.name));
   const std::unique_ptr<Node> node = StartNode(config, {.owns_process = true});
   int signal_number = 0;
   sigwait(&signals, &signal_number);

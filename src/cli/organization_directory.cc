@@ -1,8 +1,8 @@
 #include "cli/organization_directory.h"
 
+#include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <format>
 #include <regex>
 #include <sstream>
 
@@ -23,7 +23,7 @@ std::string EncodeUrlPath(const fs::path& path) {
   for (const unsigned char byte : fs::absolute(path).lexically_normal().string()) {
     const bool is_literal = std::isalnum(byte) != 0 ||
                             std::string_view("/-._~").find(static_cast<char>(byte)) != std::string_view::npos;
-    encoded += is_literal ? std::string(1, static_cast<char>(byte)) : std::format("%{:02X}", byte);
+    encoded += is_literal ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
   }
   return encoded;
 }
@@ -48,10 +48,10 @@ CredentialFiles GetCredentialFiles(const fs::path& directory, const std::string&
 
 }  // namespace
 
-std::string GetWorkerName(size_t worker_index) { return std::format("worker{}", worker_index + 1); }
+std::string GetWorkerName(size_t worker_index) { return fmt::format("worker{}", worker_index + 1); }
 
 fs::path GetConfigPath(const fs::path& directory, std::string_view name) {
-  return directory / std::format("{}.toml", name);
+  return directory / fmt::format("{}.toml", name);
 }
 
 std::optional<std::string> FormatPostgresUrl(const fs::path& directory, std::string_view user_name) {
@@ -59,7 +59,7 @@ std::optional<std::string> FormatPostgresUrl(const fs::path& directory, std::str
   if (coordinator.postgres_listen_address.empty()) return std::nullopt;
   const Address address{ParseAddress(coordinator.advertised_address).host,
                         ParseAddress(coordinator.postgres_listen_address).port};
-  return std::format(
+  return fmt::format(
       "postgresql://{0}@{1}/tercet?sslmode=verify-full&sslrootcert={2}&sslcert={3}.crt&sslkey={3}.key",
       user_name, FormatAddress(address), EncodeUrlPath(directory / "ca.crt"),
       EncodeUrlPath(directory / user_name));
@@ -77,7 +77,7 @@ std::vector<std::string> ListNodeNames(const fs::path& directory) {
 NodeSpecification DescribeNodeProcess(const fs::path& directory, const std::string& name) {
   const fs::path config_path = GetConfigPath(directory, name);
   const NodeConfig config = LoadNodeConfig(config_path);
-  return {.name = std::format("{}/{}", config.organization, name),
+  return {.name = fmt::format("{}/{}", config.organization, name),
           .address = config.advertised_address,
           .command = {fs::read_symlink("/proc/self/exe"), "node", "--config", config_path},
           .log_file = directory / (name + ".log"),
@@ -101,7 +101,7 @@ void CheckExistingCredentials(const fs::path& directory, const Peer& expected_pe
   const CredentialFiles files = GetCredentialFiles(directory, expected_peer.name);
   if (!fs::exists(files.certificate)) return;
   if (const Identity identity(LoadCredentials(files)); identity.GetPeer() != expected_peer) {
-    throw UserError(std::format("{} already identifies {}", files.certificate.string(),
+    throw UserError(fmt::format("{} already identifies {}", files.certificate.string(),
                                 DescribePeer(identity.GetPeer())));
   }
 }
@@ -109,7 +109,7 @@ void CheckExistingCredentials(const fs::path& directory, const Peer& expected_pe
 void CheckRevocable(const fs::path& directory, const std::string& name) {
   const fs::path path = GetCredentialFiles(directory, name).certificate;
   if (name == "ca" || !fs::exists(path)) {
-    throw UserError(std::format("invalid --revoke '{}': {} is not the certificate of a node or user", name,
+    throw UserError(fmt::format("invalid --revoke '{}': {} is not the certificate of a node or user", name,
                                 path.string()));
   }
   ComputeCertificateFingerprint(ReadFile(path));  // throws if the certificate is malformed
@@ -126,7 +126,7 @@ OrganizationDirectory::OrganizationDirectory(fs::path directory, std::string org
   authority_ = LoadCredentials(files);
   if (const std::string owner = GetCertificateOrganization(authority_.certificate); owner != organization_) {
     throw UserError(
-        std::format("{} holds the CA of {}, not of {}", directory_.string(), owner, organization_));
+        fmt::format("{} holds the CA of {}, not of {}", directory_.string(), owner, organization_));
   }
 }
 
@@ -180,15 +180,15 @@ void OrganizationDirectory::RevokeCredentials(const std::string& name) const {
 }
 
 std::string OrganizationDirectory::WriteMemberFile() const {
-  std::string text = std::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = \"\"\"\n{}\"\"\"\n",
+  std::string text = fmt::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = \"\"\"\n{}\"\"\"\n",
                                  organization_, coordinator_address_, authority_.certificate);
   std::string fingerprints;
   for (const std::string& name : GetSystemFileSystem().ListDirectory(directory_ / "revoked")) {
     if (!name.ends_with(".crt")) continue;
     fingerprints +=
-        std::format("  \"{}\",\n", ComputeCertificateFingerprint(ReadFile(directory_ / "revoked" / name)));
+        fmt::format("  \"{}\",\n", ComputeCertificateFingerprint(ReadFile(directory_ / "revoked" / name)));
   }
-  if (!fingerprints.empty()) text += std::format("revoked_certificates = [\n{}]\n", fingerprints);
+  if (!fingerprints.empty()) text += fmt::format("revoked_certificates = [\n{}]\n", fingerprints);
   WriteFileAtomically(GetMemberFilePath(directory_, organization_), text);
   return text;
 }

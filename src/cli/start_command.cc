@@ -1,7 +1,7 @@
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <format>
 
 #include "cli/commands.h"
 #include "cli/dev/process_lifetime.h"
@@ -37,7 +37,7 @@ void RunNodes(const StartOptions& options) {
   }
   if (nodes.empty()) {
     throw UserError(
-        std::format("{} holds no node's configuration; see `tercet init`", options.directory.string()));
+        fmt::format("{} holds no node's configuration; see `tercet init`", options.directory.string()));
   }
   SetLogfmtPattern("supervisor");
   for (const NodeSpecification& node : nodes) {

@@ -1,11 +1,10 @@
 #include "common/crypto.h"
 
+#include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
-
-#include <format>
 
 #include "common/error.h"
 
@@ -58,12 +57,12 @@ std::string EncodeHex(std::string_view bytes) {
 }
 
 std::string DecodeHex(std::string_view text) {
-  if (text.size() % 2 != 0) throw UserError(std::format("hexadecimal text has odd length {}", text.size()));
+  if (text.size() % 2 != 0) throw UserError(fmt::format("hexadecimal text has odd length {}", text.size()));
   std::string bytes(text.size() / 2, '\0');
   for (size_t index = 0; index < text.size(); ++index) {
     const int digit = OPENSSL_hexchar2int(text[index]);
     if (digit < 0)
-      throw UserError(std::format("the character at index {} is not a hexadecimal digit", index));
+      throw UserError(fmt::format("the character at index {} is not a hexadecimal digit", index));
     bytes[index / 2] = static_cast<char>(bytes[index / 2] << 4 | digit);
   }
   return bytes;

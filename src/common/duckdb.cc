@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <format>
 
 #include "common/error.h"
 #include "common/row_literal.h"
@@ -60,7 +59,7 @@ void CallAdbc(Function function, Arguments... arguments) {
   const std::string message = error.message != nullptr ? error.message : "";
   if (error.release != nullptr) error.release(&error);
   if (status == ADBC_STATUS_OK) return;
-  throw DuckDbError(message.empty() ? std::format("ADBC Error: a call failed with status {}", status)
+  throw DuckDbError(message.empty() ? fmt::format("ADBC Error: a call failed with status {}", status)
                                     : message);
 }
 
@@ -97,7 +96,7 @@ std::vector<std::pair<std::string, std::string>> ListSettings(const DuckDbOption
       {"temp_directory", options.temp_directory.string()},
       {"enable_external_access", options.enable_external_access ? "true" : "false"}};
   if (options.memory_limit_bytes) {
-    settings.emplace_back("memory_limit", std::format("{}B", *options.memory_limit_bytes));
+    settings.emplace_back("memory_limit", fmt::format("{}B", *options.memory_limit_bytes));
   }
   return settings;
 }
@@ -148,7 +147,7 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
   connection.Execute(fmt::format("SET disabled_optimizers = '{}'", fmt::join(disabled_optimizers, ",")));
   // DuckDB 1.5.1 ignores this setting among the options of a new database.
   if (options.spill_limit_bytes)
-    connection.Execute(std::format("SET max_temp_directory_size = '{}B'", *options.spill_limit_bytes));
+    connection.Execute(fmt::format("SET max_temp_directory_size = '{}B'", *options.spill_limit_bytes));
 }
 
 struct ResultStream::State {
@@ -230,7 +229,7 @@ RowSet DuckDbConnection::QueryRows(const std::string& sql) {
     result.column_names.push_back(std::get<std::string>(column[0]));
     result.column_types.push_back(ParseType(std::get<std::string>(column[1])));
     const bool is_other = result.column_types.back().kind == TypeKind::kOther;
-    outputs.push_back(std::format("#{}{}", outputs.size() + 1, is_other ? "::VARCHAR" : ""));
+    outputs.push_back(fmt::format("#{}{}", outputs.size() + 1, is_other ? "::VARCHAR" : ""));
   }
   result.rows = ReadAllRows(StreamQuery(fmt::format("SELECT {} FROM query({})", fmt::join(outputs, ", "),
                                                     QuoteString(sql))))
@@ -263,7 +262,7 @@ void DuckDbConnection::InsertRows(std::string_view table, const std::vector<SqlT
   constexpr size_t kRowsPerStatement = 65'536;
   for (size_t begin = 0; begin < rows.size(); begin += kRowsPerStatement) {
     const auto part = rows.subspan(begin, std::min(kRowsPerStatement, rows.size() - begin));
-    Execute(std::format("INSERT INTO {} {}", QuoteIdentifier(table), FormatRowsLiteral(types, part)));
+    Execute(fmt::format("INSERT INTO {} {}", QuoteIdentifier(table), FormatRowsLiteral(types, part)));
   }
 }
 

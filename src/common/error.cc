@@ -1,12 +1,13 @@
 #include "common/error.h"
 
+#include <fmt/format.h>
+
 #include <filesystem>
-#include <format>
 
 namespace tercet {
 
 void FailCheck(std::string_view message, std::source_location location) {
-  throw InternalError(std::format("internal error at {}:{}: {}",
+  throw InternalError(fmt::format("internal error at {}:{}: {}",
                                   std::filesystem::path(location.file_name()).filename().string(),
                                   location.line(), message));
 }

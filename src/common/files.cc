@@ -1,12 +1,12 @@
 #include "common/files.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <format>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -18,14 +18,14 @@ namespace fs = std::filesystem;
 
 [[noreturn]] void FailOperation(std::string_view operation, const fs::path& path,
                                 std::error_code error = {errno, std::generic_category()}) {
-  throw EnvironmentError(std::format("cannot {} {}: {}", operation, path.string(), error.message()));
+  throw EnvironmentError(fmt::format("cannot {} {}: {}", operation, path.string(), error.message()));
 }
 
 fs::path GetParent(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
 void CheckRange(const fs::path& path, uint64_t file_size, uint64_t offset, uint64_t byte_count) {
   if (offset <= file_size && byte_count <= file_size - offset) return;
-  throw EnvironmentError(std::format("cannot read {} bytes at offset {} of {}, which has {} bytes",
+  throw EnvironmentError(fmt::format("cannot read {} bytes at offset {} of {}, which has {} bytes",
                                      byte_count, offset, path.string(), file_size));
 }
 
@@ -183,7 +183,7 @@ std::string ReadFile(const fs::path& path, FileSystem& file_system) { return fil
 
 void WriteFileAtomically(const fs::path& path, std::span<const std::string_view> parts,
                          FileSystem& file_system, WriteMode mode) {
-  const fs::path temporary_path = std::format("{}.{}.tmp", path.string(), EncodeHex(GenerateRandomBytes(6)));
+  const fs::path temporary_path = fmt::format("{}.{}.tmp", path.string(), EncodeHex(GenerateRandomBytes(6)));
   file_system.CreateDirectories(GetParent(path));
   const auto file = file_system.OpenForWriting(temporary_path, mode);
   try {

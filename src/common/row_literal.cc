@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <format>
 #include <nlohmann/json.hpp>
 
 namespace tercet {
@@ -10,7 +9,7 @@ namespace {
 
 nlohmann::json EncodeValue(const SqlValue& value) {
   if (const auto* exact = std::get_if<BigInt>(&value)) return exact->get_str();
-  if (const auto* real = std::get_if<double>(&value)) return std::format("{}", *real);
+  if (const auto* real = std::get_if<double>(&value)) return FormatShortest(*real);
   if (const auto* text = std::get_if<std::string>(&value)) return *text;
   return nullptr;
 }
@@ -19,15 +18,15 @@ nlohmann::json EncodeValue(const SqlValue& value) {
 std::string PrintDecoder(const std::string& text, const SqlType& type) {
   std::string value = text;
   if (type.kind == TypeKind::kDecimal) {
-    value = ShiftDecimalPoint(std::format("CAST({} AS DECIMAL(38,0))", text), type.scale);
-  } else if (type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp) {
+    value = ShiftDecimalPoint(fmt::format("CAST({} AS DECIMAL(38,0))", text), type.scale);
+  } else if (IsTemporal(type)) {
     const std::string finite = type.kind == TypeKind::kDate
-                                   ? std::format("DATE '1970-01-01' + CAST({} AS INTEGER)", text)
-                                   : std::format("make_timestamp(CAST({} AS BIGINT))", text);
-    value = std::format("CASE {0} WHEN '{1}' THEN 'infinity' WHEN '-{1}' THEN '-infinity' ELSE {2} END", text,
+                                   ? fmt::format("DATE '1970-01-01' + CAST({} AS INTEGER)", text)
+                                   : fmt::format("make_timestamp(CAST({} AS BIGINT))", text);
+    value = fmt::format("CASE {0} WHEN '{1}' THEN 'infinity' WHEN '-{1}' THEN '-infinity' ELSE {2} END", text,
                         GetTypeRange(type).maximum.get_str(), finite);
   }
-  return std::format("CAST({} AS {})", value, type.name);
+  return fmt::format("CAST({} AS {})", value, type.name);
 }
 
 }  // namespace
@@ -38,10 +37,10 @@ std::string FormatRowsLiteral(const std::vector<SqlType>& types, std::span<const
   for (size_t column = 0; column < types.size(); ++column) {
     nlohmann::json values = nlohmann::json::array();
     for (const SqlRow& row : rows) values.push_back(EncodeValue(row.at(column)));
-    const std::string name = std::format("v{}", column);
+    const std::string name = fmt::format("v{}", column);
     encoded_columns.push_back(
-        std::format("unnest(from_json({}, '[\"VARCHAR\"]')) AS {}", QuoteString(values.dump()), name));
-    decoders.push_back(std::format("{} AS d{}", PrintDecoder(name, types[column]), column));
+        fmt::format("unnest(from_json({}, '[\"VARCHAR\"]')) AS {}", QuoteString(values.dump()), name));
+    decoders.push_back(fmt::format("{} AS d{}", PrintDecoder(name, types[column]), column));
   }
   return fmt::format("SELECT {} FROM (SELECT {})", fmt::join(decoders, ", "),
                      fmt::join(encoded_columns, ", "));
@@ -49,7 +48,7 @@ std::string FormatRowsLiteral(const std::vector<SqlType>& types, std::span<const
 
 std::string ShiftDecimalPoint(const std::string& operand, int added_scale) {
   if (added_scale == 0) return operand;
-  return std::format("({} * {})", operand, FormatLiteral(BigInt(1), MakeDecimalType(38, added_scale)));
+  return fmt::format("({} * {})", operand, FormatLiteral(BigInt(1), MakeDecimalType(38, added_scale)));
 }
 
 }  // namespace tercet

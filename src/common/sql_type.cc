@@ -1,6 +1,9 @@
 #include "common/sql_type.h"
 
-#include <format>
+#include <fmt/format.h>
+
+#include <array>
+#include <charconv>
 #include <map>
 #include <ranges>
 
@@ -36,8 +39,8 @@ std::string FormatExactValue(const BigInt& value, const SqlType& type) {
     return QuoteString(FormatScaledInteger(value, type.scale));
   }
   if (abs(value) == GetTypeRange(type).maximum) return value < 0 ? "'-infinity'" : "'infinity'";
-  return type.kind == TypeKind::kDate ? std::format("DATE '1970-01-01' + ({})", value.get_str())
-                                      : std::format("make_timestamp(CAST('{}' AS BIGINT))", value.get_str());
+  return type.kind == TypeKind::kDate ? fmt::format("DATE '1970-01-01' + ({})", value.get_str())
+                                      : fmt::format("make_timestamp(CAST('{}' AS BIGINT))", value.get_str());
 }
 
 std::string Quote(std::string_view text, char quote) {
@@ -65,10 +68,31 @@ SqlType ParseType(std::string_view name) {
 }
 
 SqlType MakeDecimalType(int precision, int scale) {
-  return {TypeKind::kDecimal, std::format("DECIMAL({},{})", precision, scale), precision, scale};
+  return {TypeKind::kDecimal, fmt::format("DECIMAL({},{})", precision, scale), precision, scale};
 }
 
 bool IsExactType(const SqlType& type) { return type.kind <= TypeKind::kTimestamp; }
+
+bool IsExactNumber(const SqlType& type) {
+  return type.kind == TypeKind::kBoolean || IsIntegerOrDecimal(type);
+}
+
+bool IsIntegerOrDecimal(const SqlType& type) {
+  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
+}
+
+bool IsNumberType(const SqlType& type) { return IsIntegerOrDecimal(type) || type.kind == TypeKind::kDouble; }
+
+bool IsTemporal(const SqlType& type) {
+  return type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp;
+}
+
+SqlType GetSumType(const SqlType& type) {
+  if (type.kind == TypeKind::kDecimal) return MakeDecimalType(38, type.scale);
+  return IsExactType(type) ? kHugeintType : kDoubleType;
+}
+
+int64_t GetUnitsPerDay(const SqlType& type) { return type.kind == TypeKind::kDate ? 1 : kMicrosecondsPerDay; }
 
 Range GetTypeRange(const SqlType& type) {
   switch (type.kind) {
@@ -101,12 +125,17 @@ std::string FormatScaledInteger(const BigInt& value, int scale) {
   return text.insert(text.size() - scale, 1, '.');
 }
 
+std::string FormatShortest(double value) {
+  std::array<char, 32> text{};
+  return {text.data(), std::to_chars(text.data(), text.data() + text.size(), value).ptr};
+}
+
 std::string FormatLiteral(const SqlValue& value, const SqlType& type) {
   std::string text = "NULL";
   if (const auto* exact = std::get_if<BigInt>(&value)) text = FormatExactValue(*exact, type);
-  if (const auto* real = std::get_if<double>(&value)) text = std::format("'{}'", *real);
+  if (const auto* real = std::get_if<double>(&value)) text = QuoteString(FormatShortest(*real));
   if (const auto* string = std::get_if<std::string>(&value)) text = QuoteString(*string);
-  return std::format("CAST({} AS {})", text, type.name);
+  return fmt::format("CAST({} AS {})", text, type.name);
 }
 
 std::string QuoteString(std::string_view text) {

@@ -42,8 +42,28 @@ inline const SqlType kVarcharType{TypeKind::kVarchar, "VARCHAR"};
 
 // True if values of `type` are represented as a BigInt: kBoolean to kTimestamp.
 bool IsExactType(const SqlType& type);
+// A BOOLEAN, which counts as 0 or 1, an integer or a DECIMAL.
+bool IsExactNumber(const SqlType& type);
+bool IsIntegerOrDecimal(const SqlType& type);
+// An integer, a DECIMAL or a DOUBLE.
+bool IsNumberType(const SqlType& type);
+// A DATE or a TIMESTAMP.
+bool IsTemporal(const SqlType& type);
 // All values of an exact type.
 Range GetTypeRange(const SqlType& type);
+// DuckDB's result type of SUM.
+SqlType GetSumType(const SqlType& type);
+
+// The widest DECIMALs that DuckDB stores in 16 and in 64 bits.
+inline constexpr int kMaxInt16Precision = 4;
+inline constexpr int kMaxInt64Precision = 18;
+
+inline constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
+inline constexpr int64_t kMicrosecondsPerMinute = 60 * kMicrosecondsPerSecond;
+inline constexpr int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
+inline constexpr int64_t kMicrosecondsPerDay = 24 * kMicrosecondsPerHour;
+// The increase of a value of the temporal `type` in one day.
+int64_t GetUnitsPerDay(const SqlType& type);
 
 // NULL, an exact value, a DOUBLE, or a string. A value of TypeKind::kOther is its VARCHAR cast.
 // Values of one type compare as in SQL, with NULL first.
@@ -54,6 +74,8 @@ inline bool IsNull(const SqlValue& value) { return std::holds_alternative<std::m
 
 // The decimal notation of `value` / 10^`scale`, such as "-0.50".
 std::string FormatScaledInteger(const BigInt& value, int scale);
+// The shortest text that parses to `value`, such as "0.1" or "1e+05". Stored hashes depend on it.
+std::string FormatShortest(double value);
 // SQL text that evaluates to exactly `value` with exactly `type`.
 std::string FormatLiteral(const SqlValue& value, const SqlType& type);
 std::string QuoteString(std::string_view text);

@@ -1,9 +1,10 @@
 #include "common/text_table.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstdint>
-#include <format>
 
 namespace tercet {
 namespace {
@@ -42,9 +43,9 @@ std::string EscapeControlCharacters(std::string_view text, std::string_view kept
     if (length > 0 && (!IsControl(code_point) || kept.find(text[0]) != std::string_view::npos)) {
       escaped += text.substr(0, length);
     } else if (code_point >= 0x7F) {
-      escaped += std::format("\\u{:04x}", static_cast<uint32_t>(code_point));
+      escaped += fmt::format("\\u{:04x}", static_cast<uint32_t>(code_point));
     } else {
-      escaped += std::format("\\x{:02x}", static_cast<unsigned char>(text[0]));
+      escaped += fmt::format("\\x{:02x}", static_cast<unsigned char>(text[0]));
     }
     text.remove_prefix(std::max<size_t>(length, 1));
   }

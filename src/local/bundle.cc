@@ -1,13 +1,13 @@
 #include "local/bundle.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
-#include <format>
 #include <utility>
 
+#include "common/encoding.h"
 #include "common/files.h"
-#include "local/binary_format.h"
 
 namespace tercet {
 namespace {
@@ -28,7 +28,7 @@ void VisitSections(const std::filesystem::path& path, const std::set<std::string
   const auto file = GetSystemFileSystem().OpenForReading(path);
   const uint64_t file_size = file->GetSize();
   const auto make_error = [&] {
-    return EnvironmentError(std::format("{} does not match its checksum", path.string()));
+    return EnvironmentError(fmt::format("{} does not match its checksum", path.string()));
   };
   uint64_t offset = 0;
   const auto read_bytes = [&](uint64_t byte_count) {
@@ -36,7 +36,7 @@ void VisitSections(const std::filesystem::path& path, const std::set<std::string
     return file->ReadRange(std::exchange(offset, offset + byte_count), byte_count);
   };
   if (read_bytes(kFormatName.size()) != kFormatName)
-    throw EnvironmentError(std::format("{} is not a version 2 bundle", path.string()));
+    throw EnvironmentError(fmt::format("{} is not a version 2 bundle", path.string()));
   for (uint64_t checksum = 0;;) {
     const std::string header_bytes = read_bytes(kSectionHeaderBytes);
     BinaryReader header(header_bytes);
@@ -101,7 +101,7 @@ Bundle ReadBundleSections(const std::filesystem::path& path, const std::set<std:
   });
   for (const std::string& name : names) {
     if (!bundle.contains(name))
-      throw EnvironmentError(std::format("{} has no section {}", path.string(), name));
+      throw EnvironmentError(fmt::format("{} has no section {}", path.string(), name));
   }
   return bundle;
 }

@@ -1,8 +1,9 @@
 #include "local/exchange.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 #include <ranges>
 
 #include "local/columnar/parquet_writer.h"
@@ -45,7 +46,7 @@ std::string FormatSentColumns(const std::vector<NamedColumn>& columns) {
   std::vector<std::string> items;
   items.reserve(columns.size());
   for (const auto& [name, type] : columns)
-    items.push_back(std::format("CAST({} AS {})", QuoteIdentifier(name),
+    items.push_back(fmt::format("CAST({} AS {})", QuoteIdentifier(name),
                                 type == kHugeintType ? type.name : GetStoredType(type).name));
   return items.empty() ? "TRUE" : JoinSql(items);
 }
@@ -118,7 +119,7 @@ class StatementSender {
     // DuckDB does not count this file as spilled bytes. Equal rows occupy no bytes, but the receiver's time.
     if (std::max(byte_count_, row_count_ * sizeof(uint64_t) * (columns_.size() + 1)) >=
         limits_.spill_bytes.value_or(UINT64_MAX))
-      throw DuckDbError(std::format("a task sends {} or more rows", row_count_),
+      throw DuckDbError(fmt::format("a task sends {} or more rows", row_count_),
                         DuckDbErrorKind::kLimitExceeded);
     file_->Append(bytes);
   }
@@ -149,14 +150,14 @@ std::string FormatClusteringHash(const std::vector<std::string>& expressions) {
   shifted_strings.reserve(expressions.size());
   for (const std::string& expression : expressions) {
     shifted_strings.push_back(
-        std::format("CASE WHEN typeof({0}) = 'VARCHAR' THEN '____' || ({0})::VARCHAR END", expression));
+        fmt::format("CASE WHEN typeof({0}) = 'VARCHAR' THEN '____' || ({0})::VARCHAR END", expression));
   }
   // DuckDB's hash tables use the bits of hash(key), which must not be constant within a bucket.
-  return std::format("hash(hash({}, {}))", JoinSql(expressions), JoinSql(shifted_strings));
+  return fmt::format("hash(hash({}, {}))", JoinSql(expressions), JoinSql(shifted_strings));
 }
 
 std::string FormatHashBucket(const std::vector<std::string>& expressions, size_t bucket_count) {
-  return std::format("{} % {}", FormatClusteringHash(expressions), bucket_count);
+  return fmt::format("{} % {}", FormatClusteringHash(expressions), bucket_count);
 }
 
 size_t GetBucketRank(size_t bucket, size_t bucket_count) {
@@ -174,7 +175,7 @@ void ExchangeWriter::SendRows(const std::string& channel, const std::string& sou
   try {
     StatementSender sender(path, database_.GetLimits(), channel, columns, stream_count);
     ResultStream result = database_.GetConnection().StreamQuery(
-        std::format("SELECT {}, {} FROM {} AS source", FormatSentColumns(columns),
+        fmt::format("SELECT {}, {} FROM {} AS source", FormatSentColumns(columns),
                     stream_count == 1 ? "0" : bucket, source));
     while (const std::optional<ResultBatch> batch = result.ReadBatch()) sender.AppendRows(*batch);
     sections = sender.FinishSections();
@@ -235,7 +236,7 @@ std::string ExchangeReader::GetSource(const std::string& channel) const {
       FormatParquetSource(parts_.at(GetSectionName(channel, true)).files, wide.columns);
   return wide.files.empty()
              ? narrow_source
-             : std::format("({} UNION ALL {})", narrow_source, FormatParquetSource(wide.files, wide.columns));
+             : fmt::format("({} UNION ALL {})", narrow_source, FormatParquetSource(wide.files, wide.columns));
 }
 
 }  // namespace tercet

@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <format>
-
 namespace tercet {
 namespace {
 
@@ -39,16 +37,16 @@ std::string FormatParquetSource(const std::vector<std::filesystem::path>& files,
   for (const NamedColumn& column : columns) {
     const std::string name = QuoteIdentifier(column.name);
     items.push_back(
-        std::format("CAST({} AS {}) AS {}", files.empty() ? "NULL" : name, column.type.name, name));
+        fmt::format("CAST({} AS {}) AS {}", files.empty() ? "NULL" : name, column.type.name, name));
   }
-  if (files.empty()) return std::format("(SELECT {} WHERE FALSE)", FormatSelectList(items));
+  if (files.empty()) return fmt::format("(SELECT {} WHERE FALSE)", FormatSelectList(items));
   std::vector<std::string> paths;
   paths.reserve(files.size());
   for (const auto& file : files) paths.push_back(QuoteInputPath(file));
-  const std::string filter = rows ? std::format(" WHERE {0} >= {1} AND {0} < {2}", kRowNumberColumn,
+  const std::string filter = rows ? fmt::format(" WHERE {0} >= {1} AND {0} < {2}", kRowNumberColumn,
                                                 rows->first, rows->first + rows->count)
                                   : "";
-  return std::format("(SELECT {} FROM read_parquet([{}], hive_partitioning = false){})",
+  return fmt::format("(SELECT {} FROM read_parquet([{}], hive_partitioning = false){})",
                      FormatSelectList(items), JoinSql(paths), filter);
 }
 

@@ -1,9 +1,9 @@
 #include "local/task_database.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
-#include <format>
 #include <mutex>
 #include <set>
 
@@ -80,7 +80,7 @@ void TaskDatabase::RunWithMaxMemory(const std::function<void()>& run_sql) {
   while (!lock.try_lock_until(std::chrono::system_clock::now() + std::chrono::milliseconds(100)))
     ThrowIfStopped(stop_token_);
   const auto set_limit = [&](uint64_t byte_count) {
-    GetConnection().Execute(std::format("SET memory_limit = '{}B'", byte_count));
+    GetConnection().Execute(fmt::format("SET memory_limit = '{}B'", byte_count));
   };
   set_limit(limits_.max_memory_bytes);
   try {

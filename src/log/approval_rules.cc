@@ -1,9 +1,8 @@
 #include "log/approval_rules.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 
@@ -48,7 +47,7 @@ class ApprovalCheck {
         return std::nullopt;
       }
     } catch (const UserError& error) {
-      return std::format("for these arguments ({})", error.what());
+      return fmt::format("for these arguments ({})", error.what());
     }
     return "for this text, which differs from the approved template";
   }
@@ -57,7 +56,7 @@ class ApprovalCheck {
     for (const auto& [table, parts] : approval_.query.required_versions) {
       for (const auto& [owner, version] : parts) {
         if (FindVersion(batch_.versions, table, owner) == version) continue;
-        return std::format(
+        return fmt::format(
             "for these input versions: the approval pins snapshot {} of {}; pass --snapshot, or each must "
             "run "
             "`tercet approve`",
@@ -70,7 +69,7 @@ class ApprovalCheck {
   Objection CheckAbsentOwners() const {
     for (const std::string& owner : query_.absent_owners) {
       if (!approval_.terms.absent_owners.contains(owner))
-        return std::format("for a run without {0}; each must run `tercet approve --allow-absent {0}`", owner);
+        return fmt::format("for a run without {0}; each must run `tercet approve --allow-absent {0}`", owner);
     }
     return std::nullopt;
   }
@@ -95,7 +94,7 @@ class ApprovalCheck {
             !IsSuperseded(version)) {
           continue;
         }
-        return std::format(
+        return fmt::format(
             "for the superseded snapshot {0} of {1}; consent takes `tercet approve --snapshot {0}`", version,
             table);
       }
@@ -174,7 +173,7 @@ void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const
         continue;
       objections.emplace(
           owner,
-          std::format(
+          fmt::format(
               "for answers both with and without its data, of which batch {} has one; "
               "the other owners must add new snapshots, or it must consent by running `tercet approve` again",
               run.batch->record->batch_id));
@@ -188,7 +187,7 @@ SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
                               const std::string& organization) {
   SnapshotVersions inputs;
   for (const std::string& table : query.tables) {
-    if (!batch.versions.contains(table)) throw UserError(std::format("table {} has no snapshot", table));
+    if (!batch.versions.contains(table)) throw UserError(fmt::format("table {} has no snapshot", table));
     for (const auto& [owner, version] : batch.versions.at(table)) {
       if (organization.empty() || owner == organization) inputs[table][owner] = version;
     }
@@ -204,7 +203,7 @@ std::map<std::string, std::string> ListObjections(const LogState& state, const B
     const Approval* approval =
         state.GetApprovals().FindApproval(owner, sql_hash, batch.recipient, batch.policy_hash);
     if (approval == nullptr || query.absent_owners.contains(owner)) {
-      objections[owner] = std::format(
+      objections[owner] = fmt::format(
           "for this text, recipient ({}) and policy; each must run `tercet approve`", batch.recipient);
     } else if (Objection objection = ApprovalCheck(state, batch, query, *approval).CheckRun(unix_time)) {
       objections[owner] = *objection;

@@ -1,6 +1,6 @@
 #include "log/approvals.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -19,7 +19,7 @@ void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record)
     if (decision != decisions_.end() && decision->second.approvals.empty() &&
         decision->second.base_index >= record.base_index) {
       throw UserError(
-          std::format("{} was revoked at the same time; approve it again if it should run", query.name));
+          fmt::format("{} was revoked at the same time; approve it again if it should run", query.name));
     }
     last_hashes[query.name] = query.sql_hash;
   }

@@ -1,9 +1,8 @@
 #include "log/entry.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -17,12 +16,12 @@ std::string FormatSignedStatement(const Statement& statement) {
 }
 
 std::string FormatSignedPosition(uint64_t epoch, const LogPosition& position) {
-  return std::format("tercet commit 1\n{}\n{}\n{}", epoch, position.index, position.hash);
+  return fmt::format("tercet commit 1\n{}\n{}\n{}", epoch, position.index, position.hash);
 }
 
 LogPosition ComputeNextPosition(const LogPosition& previous, int64_t unix_time, const Statement& statement) {
   const uint64_t index = previous.index + 1;
-  return {index, ComputeSha256Hex(std::format("tercet entry 1\n{}\n{}\n{}\n{}\n{}", index, previous.hash,
+  return {index, ComputeSha256Hex(fmt::format("tercet entry 1\n{}\n{}\n{}\n{}\n{}", index, previous.hash,
                                               unix_time, statement.ComputeId(), statement.signature))};
 }
 
@@ -37,14 +36,14 @@ Peer FindSigner(const std::string& organization, std::string_view bytes, std::st
     }
   }
   throw UserError(
-      std::format("a signature of {} is invalid ({}); if its CA was replaced, list the old one in "
+      fmt::format("a signature of {} is invalid ({}); if its CA was replaced, list the old one in "
                   "retired_ca_certificates",
                   organization, first_error));
 }
 
 void CheckCoordinator(const std::string& organization, const Peer& signer) {
   if (signer.organization != organization || signer.role != Role::kCoordinator) {
-    throw UserError(std::format("expected a signature by the coordinator of {}, found one by {}",
+    throw UserError(fmt::format("expected a signature by the coordinator of {}, found one by {}",
                                 organization, DescribePeer(signer)));
   }
 }
@@ -58,7 +57,7 @@ void VerifyCoordinatorSignature(const std::string& organization, std::string_vie
 
 std::string Statement::ComputeId() const {
   Sha256 digest;
-  digest.Update(std::format("{}:{}", author.size(), author));
+  digest.Update(fmt::format("{}:{}", author.size(), author));
   digest.Update(text);
   return EncodeHex(digest.Finish());
 }
@@ -71,7 +70,7 @@ Statement SignStatement(const Identity& identity, std::string text) {
 
 void VerifyStatement(const Statement& statement, std::span<const TrustStore> trust_stores) {
   if (statement.text.size() > kMaxStatementBytes) {
-    throw UserError(std::format("the log statement has {} bytes; the limit is {}", statement.text.size(),
+    throw UserError(fmt::format("the log statement has {} bytes; the limit is {}", statement.text.size(),
                                 kMaxStatementBytes));
   }
   VerifyCoordinatorSignature(statement.author, FormatSignedStatement(statement), statement.signature,
@@ -100,7 +99,7 @@ LogPosition VerifyChain(const LogPosition& previous, std::span<const LogEntry> e
   for (const LogEntry& entry : entries) {
     position = ComputeNextPosition(position, entry.unix_time, entry.statement);
     if (position != entry.position) {
-      throw EnvironmentError(std::format("the log's hash chain is broken at index {}", position.index));
+      throw EnvironmentError(fmt::format("the log's hash chain is broken at index {}", position.index));
     }
   }
   return position;

@@ -1,8 +1,8 @@
 #include "log/log_store.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <limits>
 
 #include "common/crypto.h"
@@ -50,13 +50,13 @@ void LogStore::OpenDatabase(const std::filesystem::path& directory) {
   const std::string version = ReadPragma(*database_, "user_version");
   if (version == "0") {
     database_->ExecuteScript(
-        std::format("BEGIN; {0} PRAGMA user_version = {1}; PRAGMA application_id = {1}; COMMIT", kSchema,
+        fmt::format("BEGIN; {0} PRAGMA user_version = {1}; PRAGMA application_id = {1}; COMMIT", kSchema,
                     kFormatVersion));
     GetSystemFileSystem().Sync(directory);
   } else if (version != std::to_string(kFormatVersion)) {
     if (version != ReadPragma(*database_, "application_id"))
       throw CorruptDatabaseError("the log's header is damaged");
-    throw EnvironmentError(std::format("{} has log format {}; this program reads format {}",
+    throw EnvironmentError(fmt::format("{} has log format {}; this program reads format {}",
                                        directory.string(), version, kFormatVersion));
   }
   if (database_->IsReadOnly() || ReadPragma(*database_, "quick_check") != "ok") {
@@ -86,7 +86,7 @@ void LogStore::LoadContent() {
   });
   const LogPosition& committed = metadata_.certificate.position;
   if (FindPosition(committed.index) != committed) {
-    throw CorruptDatabaseError(std::format("the committed log entry {} is missing", committed.index));
+    throw CorruptDatabaseError(fmt::format("the committed log entry {} is missing", committed.index));
   }
 }
 

@@ -1,9 +1,9 @@
 #include "log/query_log.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "common/threads.h"
@@ -39,7 +39,7 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
   if (type.name == kFollowLog.name) return GetSequencer().ReadCommitted(request);
   if (type.name == kGetCommittedIndex.name) return GetSequencer().GetCommittedIndex();
   if (sender != context_.parties[0]) {
-    throw UserError(std::format("only the sequencer, {}, may send {}", context_.parties[0], type.name));
+    throw UserError(fmt::format("only the sequencer, {}, may send {}", context_.parties[0], type.name));
   }
   if (type.name == kProbeReplica.name) return replica_.GetSummary();
   if (type.name == kPromiseEpoch.name) return replica_.PromiseEpoch(request);
@@ -49,7 +49,7 @@ nlohmann::json QueryLog::HandleRequest(const std::string& sender, const MessageT
 }
 
 Sequencer& QueryLog::GetSequencer() {
-  if (!sequencer_) throw UserError(std::format("the log's sequencer is {}", context_.parties[0]));
+  if (!sequencer_) throw UserError(fmt::format("the log's sequencer is {}", context_.parties[0]));
   return *sequencer_;
 }
 
@@ -75,7 +75,7 @@ FollowResponse QueryLog::RequestEntries(const FollowRequest& request) const {
     return context_.call(context_.parties[0], kFollowLog, request, context_.timeouts.call_timeout,
                          stop_source_.get_token());
   } catch (const std::runtime_error& error) {
-    throw EnvironmentError(std::format("the log's sequencer at {} ({})", context_.parties[0], error.what()));
+    throw EnvironmentError(fmt::format("the log's sequencer at {} ({})", context_.parties[0], error.what()));
   }
 }
 
@@ -99,7 +99,7 @@ void QueryLog::FetchEntries() {
     const std::scoped_lock lock(mutex_);
     // Nothing acts on a state that has fallen behind the stored log.
     if (state_.GetIndex() < replica_.GetCertificate().position.index) is_ready_ = false;
-    throw EnvironmentError(std::format("{} to store and apply the log ({})",
+    throw EnvironmentError(fmt::format("{} to store and apply the log ({})",
                                        context_.identity.GetPeer().organization, error.what()));
   }
   {
@@ -135,7 +135,7 @@ uint64_t QueryLog::GetIndex() const {
 std::string QueryLog::GetStallReason() const {
   const std::scoped_lock lock(mutex_);
   if (Clock::now() - last_response_time_ > 3 * context_.timeouts.poll_interval) {
-    return std::format("the log's sequencer at {} (no response)", context_.parties[0]);
+    return fmt::format("the log's sequencer at {} (no response)", context_.parties[0]);
   }
   return stall_reason_.empty() && !is_ready_ ? "the log's reconciliation" : stall_reason_;
 }

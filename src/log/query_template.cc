@@ -1,12 +1,12 @@
 #include "log/query_template.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <chrono>
-#include <format>
 #include <regex>
 
+#include "common/ascii.h"
 #include "common/crypto.h"
 #include "common/error.h"
 #include "common/sql_type.h"
@@ -18,7 +18,7 @@ constexpr size_t kMaxValueBytes = 1024;
 constexpr size_t kMaxBoundSqlBytes = size_t{16} << 20;
 
 [[noreturn]] void FailValue(std::string_view text, std::string_view expected) {
-  throw UserError(std::format("'{:.80}' is not {}", text, expected));
+  throw UserError(fmt::format("'{:.80}' is not {}", text, expected));
 }
 
 BigInt ParseNumber(const SqlType& type, const std::string& text) {
@@ -35,13 +35,13 @@ BigInt ParseNumber(const SqlType& type, const std::string& text) {
 // Ordered as in SQL. Dates stay text.
 SqlValue ParseValue(const SqlType& type, std::string text) {
   if (text.size() > kMaxValueBytes || text.find('\0') != std::string::npos)
-    FailValue(text, std::format("a value of at most {} bytes without NUL", kMaxValueBytes));
+    FailValue(text, fmt::format("a value of at most {} bytes without NUL", kMaxValueBytes));
   switch (type.kind) {
     case TypeKind::kInteger:
     case TypeKind::kDecimal:
       return ParseNumber(type, text);
     case TypeKind::kBoolean:
-      std::ranges::transform(text, text.begin(), [](unsigned char letter) { return std::tolower(letter); });
+      text = ConvertToLowerCase(text);
       if (text != "true" && text != "false") FailValue(text, "true or false");
       return text;
     case TypeKind::kDate:
@@ -50,7 +50,7 @@ SqlValue ParseValue(const SqlType& type, std::string text) {
     case TypeKind::kVarchar:
       return text;
     default:
-      throw UserError(std::format(
+      throw UserError(fmt::format(
           "the type {} is unsupported; use BOOLEAN, INTEGER, BIGINT, DECIMAL(p,s), DATE or VARCHAR",
           type.name));
   }
@@ -93,9 +93,9 @@ std::string DescribeParameter(const QueryParameter& parameter) {
 std::string QueryTemplate::ComputeId() const {
   // No SQL text starts with NUL, so the ID is the hash of none.
   std::string text = '\0' + std::string("tercet template 1\n");
-  for (const std::string& fragment : fragments) text += std::format("{}:{}", fragment.size(), fragment);
+  for (const std::string& fragment : fragments) text += fmt::format("{}:{}", fragment.size(), fragment);
   for (const std::string& name : placeholders)
-    text += std::format("${} {}\n", name, parameters.at(name).type);
+    text += fmt::format("${} {}\n", name, parameters.at(name).type);
   return ComputeSha256Hex(text);
 }
 
@@ -103,12 +103,12 @@ QueryArguments QueryTemplate::SelectArguments(const QueryArguments& arguments) c
   QueryArguments selected;
   for (const auto& [name, parameter] : parameters) {
     try {
-      if (!arguments.contains(name)) throw UserError(std::format("pass a value with --param {}=VALUE", name));
+      if (!arguments.contains(name)) throw UserError(fmt::format("pass a value with --param {}=VALUE", name));
       const std::string& value = selected[name] = CanonicalizeValue(parameter.type, arguments.at(name));
       if (!IsPermitted(parameter, value))
         FailValue(value, "a permitted value: " + DescribeParameter(parameter));
     } catch (const UserError& error) {
-      throw UserError(std::format("parameter ${}: {}", name, error.what()));
+      throw UserError(fmt::format("parameter ${}: {}", name, error.what()));
     }
   }
   return selected;
@@ -120,11 +120,11 @@ std::string QueryTemplate::BindArguments(const QueryArguments& arguments) const 
   std::string sql = fragments[0];
   for (size_t index = 0; index < placeholders.size(); ++index) {
     const std::string& name = placeholders[index];
-    if (!selected.contains(name)) throw UserError(std::format("parameter ${} is not declared", name));
-    sql += std::format("CAST({} AS {}){}", QuoteString(selected.at(name)), parameters.at(name).type,
+    if (!selected.contains(name)) throw UserError(fmt::format("parameter ${} is not declared", name));
+    sql += fmt::format("CAST({} AS {}){}", QuoteString(selected.at(name)), parameters.at(name).type,
                        fragments[index + 1]);
     if (sql.size() > kMaxBoundSqlBytes)
-      throw UserError(std::format("the query and its arguments exceed {} bytes", kMaxBoundSqlBytes));
+      throw UserError(fmt::format("the query and its arguments exceed {} bytes", kMaxBoundSqlBytes));
   }
   return sql;
 }

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/json_adapters.h"
+#include "catalog/serialization.h"
 #include "log/records.h"
 
 namespace tercet {

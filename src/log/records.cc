@@ -1,7 +1,8 @@
 #include "log/records.h"
 
+#include <fmt/format.h>
+
 #include <array>
-#include <format>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -19,7 +20,7 @@ constexpr std::array<std::string_view, std::variant_size_v<Record>> kTypeNames =
 template <size_t Index = 0>
 Record ParseBody(const std::string& type_name, const nlohmann::json& body) {
   if constexpr (Index == kTypeNames.size()) {
-    throw UserError(std::format("the record type \"{}\" is unknown", type_name));
+    throw UserError(fmt::format("the record type \"{}\" is unknown", type_name));
   } else {
     if (type_name == kTypeNames[Index]) return body.get<std::variant_alternative_t<Index, Record>>();
     return ParseBody<Index + 1>(type_name, body);
@@ -50,13 +51,13 @@ Record ParseRecord(std::string_view text, int* format) {
     const nlohmann::json document = nlohmann::json::parse(text);
     const int version = document.at("format");
     if (version < 1 || version > kFormatVersion) {
-      throw UserError(std::format("the record has format {}; this program reads formats 1 to {}", version,
+      throw UserError(fmt::format("the record has format {}; this program reads formats 1 to {}", version,
                                   kFormatVersion));
     }
     if (format != nullptr) *format = version;
     return ParseBody(document.at("type"), document.at("body"));
   } catch (const nlohmann::json::exception& error) {
-    throw UserError(std::format("the record is malformed: {}", error.what()));
+    throw UserError(fmt::format("the record is malformed: {}", error.what()));
   }
 }
 

@@ -1,6 +1,6 @@
 #include "log/replica.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/crypto.h"
 
@@ -28,7 +28,7 @@ ReplicaSummary LogReplica::PromiseEpoch(const PromiseRequest& request) {
   LogMetadata metadata = store_.GetMetadata();
   // Each epoch is promised once, so two incarnations of the sequencer never both obtain it.
   if (request.incarnation != incarnation_ || request.epoch <= metadata.promised_epoch) {
-    throw EnvironmentError(std::format("epoch {} is obsolete", request.epoch));
+    throw EnvironmentError(fmt::format("epoch {} is obsolete", request.epoch));
   }
   metadata.promised_epoch = request.epoch;
   store_.WriteUpdate(store_.GetLastPosition().index, {}, metadata);
@@ -39,7 +39,7 @@ std::string LogReplica::AppendEntries(const AppendRequest& request) {
   const std::scoped_lock lock(mutex_);
   LogMetadata metadata = store_.GetMetadata();
   if (request.incarnation != incarnation_ || request.epoch != metadata.promised_epoch) {
-    throw EnvironmentError(std::format("epoch {} is obsolete", request.epoch));
+    throw EnvironmentError(fmt::format("epoch {} is obsolete", request.epoch));
   }
   const LogPosition last = VerifyChain(request.previous, request.entries);
   // The first complete append of an epoch discards what earlier epochs left beyond it.
@@ -63,7 +63,7 @@ void LogReplica::CommitEntries(const LogPosition& previous, std::span<const LogE
   VerifyCommitCertificate(certificate, context_.parties, context_.GetCurrentTrust());
   if (VerifyChain(previous, entries) != certificate.position) {
     throw EnvironmentError(
-        std::format("the certificate of index {} does not cover its entries", certificate.position.index));
+        fmt::format("the certificate of index {} does not cover its entries", certificate.position.index));
   }
   const std::scoped_lock lock(mutex_);
   LogMetadata metadata = store_.GetMetadata();
@@ -75,7 +75,7 @@ void LogReplica::CommitEntries(const LogPosition& previous, std::span<const LogE
 void LogReplica::MergeEntries(const LogPosition& previous, std::span<const LogEntry> entries,
                               bool drops_suffix, const LogMetadata& metadata) {
   if (store_.FindPosition(previous.index) != previous) {
-    throw EnvironmentError(std::format("this copy of the log differs at index {}", previous.index));
+    throw EnvironmentError(fmt::format("this copy of the log differs at index {}", previous.index));
   }
   uint64_t kept_index = previous.index;
   while (!entries.empty() && store_.FindPosition(kept_index + 1) == entries.front().position) {
@@ -84,7 +84,7 @@ void LogReplica::MergeEntries(const LogPosition& previous, std::span<const LogEn
   }
   if (entries.empty() && !drops_suffix) kept_index = store_.GetLastPosition().index;
   if (kept_index < store_.GetMetadata().certificate.position.index) {
-    throw EnvironmentError(std::format("refusing to replace the committed log entry {}", kept_index + 1));
+    throw EnvironmentError(fmt::format("refusing to replace the committed log entry {}", kept_index + 1));
   }
   for (const LogEntry& entry : entries) VerifyLoggedStatement(entry.statement, context_.trust_stores);
   store_.WriteUpdate(kept_index, entries, metadata);

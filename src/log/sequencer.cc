@@ -1,9 +1,9 @@
 #include "log/sequencer.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "common/threads.h"
@@ -78,7 +78,7 @@ FollowResponse Sequencer::ReadCommitted(const FollowRequest& request) {
   }
   const uint64_t committed_index = response.certificate.position.index;
   if (request.known.index > committed_index || replica_.FindPosition(request.known.index) != request.known) {
-    throw EnvironmentError(std::format(
+    throw EnvironmentError(fmt::format(
         "the sequencer's log lacks the follower's entry {}: restore a computing party's log from a backup",
         request.known.index));
   }
@@ -127,7 +127,7 @@ std::string Sequencer::CopyLog(const Epoch& epoch, size_t source, size_t target)
     if (request.previous != epoch.last) {
       request.entries = CallParty(source, kReadTail, request.previous.index + 1);
       if (request.entries.empty()) {
-        throw EnvironmentError(std::format("a repair of the log: {} has committed entries that {} lacks",
+        throw EnvironmentError(fmt::format("a repair of the log: {} has committed entries that {} lacks",
                                            context_.parties[target], context_.parties[source]));
       }
     }
@@ -193,7 +193,7 @@ std::string Sequencer::DescribeStall() const {
   const auto threshold = std::chrono::steady_clock::now() - 2 * context_.timeouts.poll_interval;
   for (size_t party = 0; party < call_start_times_.size(); ++party) {
     if (call_start_times_[party] && *call_start_times_[party] < threshold) {
-      return std::format("the coordinator of {} (no response)", context_.parties[party]);
+      return fmt::format("the coordinator of {} (no response)", context_.parties[party]);
     }
   }
   return stall_reason_;
@@ -212,7 +212,7 @@ nlohmann::json Sequencer::CallParty(size_t party, const MessageType& type, const
     return response;
   } catch (const std::exception& error) {
     set_start_time(std::nullopt);
-    throw EnvironmentError(std::format("the coordinator of {} ({})", context_.parties[party], error.what()));
+    throw EnvironmentError(fmt::format("the coordinator of {} ({})", context_.parties[party], error.what()));
   }
 }
 

@@ -1,15 +1,14 @@
 #include "log/sqlite_database.h"
 
+#include <fmt/format.h>
 #include <sqlite3.h>
-
-#include <format>
 
 namespace tercet {
 namespace {
 
 int CheckResult(sqlite3* database, int result) {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
-  const std::string message = std::format("the log's database failed: {}", sqlite3_errmsg(database));
+  const std::string message = fmt::format("the log's database failed: {}", sqlite3_errmsg(database));
   // The statements are fixed, so SQLITE_ERROR means a damaged header or schema, as does SQLITE_READONLY.
   if (result == SQLITE_CORRUPT || result == SQLITE_NOTADB || result == SQLITE_ERROR ||
       result == SQLITE_READONLY)

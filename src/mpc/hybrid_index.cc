@@ -4,7 +4,7 @@
 #include <span>
 
 #include "common/error.h"
-#include "mpc/kernels/permutation.h"
+#include "mpc/vectors/permutation.h"
 
 namespace tercet {
 namespace {

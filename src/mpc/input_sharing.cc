@@ -2,8 +2,8 @@
 
 #include "common/crypto.h"
 #include "common/error.h"
-#include "mpc/kernels/bit_packing.h"
-#include "mpc/kernels/random_stream.h"
+#include "mpc/vectors/bit_packing.h"
+#include "mpc/vectors/random_stream.h"
 
 namespace tercet {
 namespace {

@@ -11,8 +11,8 @@
 #include <variant>
 #include <vector>
 
-#include "mpc/kernels/group_routing.h"
 #include "mpc/program_builder.h"
+#include "mpc/vectors/group_routing.h"
 
 namespace tercet {
 
@@ -136,7 +136,7 @@ struct RandomBits {};
 // Only the party that knows the operand evaluates it. The planes of the result are the destinations of the
 // sort, those of the compaction, and three flags: see ComputeKnownRouting.
 struct RouteKnownGroups {
-  RoutingCells cells;
+  RoutingSubpartitions subpartitions;
 };
 
 }  // namespace operation

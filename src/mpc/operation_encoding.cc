@@ -1,5 +1,7 @@
 #include "mpc/operation_encoding.h"
 
+#include "common/encoding.h"
+
 namespace tercet {
 namespace {
 
@@ -24,7 +26,7 @@ class OperationEncoder {
 
   template <typename Field>
   void Encode(const Field& field) {
-    if constexpr (!std::is_empty_v<Field>) EncodeNumber(output_, static_cast<uint64_t>(field));
+    if constexpr (!std::is_empty_v<Field>) AppendVarint(output_, static_cast<uint64_t>(field));
   }
   template <typename Element>
   void Encode(const std::vector<Element>& elements) {
@@ -76,8 +78,9 @@ class OperationEncoder {
   }
   void Encode(const operation::Exchange& exchange) { Encode(exchange.stays_known); }
   void Encode(const operation::RouteKnownGroups& routing) {
-    const RoutingCells& cells = routing.cells;
-    EncodeAll(cells.seed, cells.cell_count, cells.cell_rows, cells.has_separators);
+    const RoutingSubpartitions& subpartitions = routing.subpartitions;
+    EncodeAll(subpartitions.seed, subpartitions.subpartition_count, subpartitions.subpartition_rows,
+              subpartitions.has_separators);
   }
   void Encode(const operation::Permute& permute) { Encode(permute.is_inverse); }
 
@@ -86,12 +89,6 @@ class OperationEncoder {
 };
 
 }  // namespace
-
-// LEB128.
-void EncodeNumber(std::string& output, uint64_t number) {
-  for (; number >= 0x80; number >>= 7) output.push_back(static_cast<char>(number | 0x80));
-  output.push_back(static_cast<char>(number));
-}
 
 void EncodeOperation(std::string& output, const Operation& operation,
                      const CircuitNumbering& number_circuit) {

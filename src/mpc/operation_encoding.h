@@ -12,7 +12,6 @@ namespace tercet {
 // Returns a number that is equal only for equal circuits.
 using CircuitNumbering = std::function<uint64_t(const CircuitSchedule&)>;
 
-void EncodeNumber(std::string& output, uint64_t number);
 void EncodeOperation(std::string& output, const Operation& operation, const CircuitNumbering& number_circuit);
 
 }  // namespace tercet

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "common/crypto.h"
+#include "common/encoding.h"
 #include "mpc/circuit_schedule.h"
 #include "mpc/input_sharing.h"
 #include "mpc/operation_encoding.h"
@@ -51,7 +52,7 @@ uint64_t CountRounds(const Program& program) {
 }
 
 void EncodeNumbers(std::string& output, std::span<const uint32_t> numbers) {
-  EncodeNumber(output, numbers.size());
+  AppendVarint(output, numbers.size());
   output.append(reinterpret_cast<const char*>(numbers.data()), numbers.size_bytes());
 }
 
@@ -141,14 +142,14 @@ std::string HashProgram(const Program& program) {
     return entry->second;
   };
   for (const size_t number : {kProtocolVersion, program.operations.size(), program.stages.size()}) {
-    EncodeNumber(encoding, number);
+    AppendVarint(encoding, number);
   }
   for (const Operation& operation : program.operations) EncodeOperation(encoding, operation, number_circuit);
   for (const Stage& stage : program.stages) {
     EncodeNumbers(encoding, stage.operations);
     EncodeNumbers(encoding, stage.exports);
   }
-  for (const ProgramOutput& output : program.outputs) EncodeNumber(encoding, output.value);
+  for (const ProgramOutput& output : program.outputs) AppendVarint(encoding, output.value);
   return ComputeSha256Hex(encoding + circuit_digest.Finish());
 }
 

@@ -18,8 +18,9 @@ struct StageInput {
   enum class Source {
     kSupplier,       // an organization shares it: see input_sharing.h
     kSamePartition,  // partition p of the export
-    kExchange,       // ConcatenateShares of cell p (SliceCell) of every partition of the export, in order
-    kBroadcast,      // partition 0 of the export
+    kExchange,   // ConcatenateShares of subpartition p (SliceSubpartition) of every partition of the export,
+                 // in order
+    kBroadcast,  // partition 0 of the export
   };
 
   ValueId value = 0;  // Program::operations[value] has the kind, shape and bit width

@@ -6,16 +6,17 @@
 #include <unordered_map>
 #include <utility>
 
+#include "common/encoding.h"
 #include "common/error.h"
 #include "mpc/circuit_schedule.h"
 #include "mpc/circuits/integer_circuits.h"
-#include "mpc/kernels/permutation.h"
 #include "mpc/operation_encoding.h"
 #include "mpc/planning/cached_values.h"
 #include "mpc/planning/known_values.h"
 #include "mpc/planning/plan_program.h"
 #include "mpc/planning/radix_sort.h"
 #include "mpc/protocols/known_routing.h"
+#include "mpc/vectors/permutation.h"
 
 namespace tercet {
 namespace {
@@ -203,10 +204,10 @@ ValueId ProgramBuilder::AddCircuit(const std::string& name, const std::vector<Va
   Check(!inputs.empty(), "a circuit has no inputs");
   std::string key;
   size_t input_count = 0;
-  EncodeNumber(key, inputs.size());
+  AppendVarint(key, inputs.size());
   for (const ValueId input : inputs) {
     state_->CheckOperand(input, ShareKind::kBoolean, GetShape(inputs[0]));
-    EncodeNumber(key, GetBitWidth(input));
+    AppendVarint(key, GetBitWidth(input));
     input_count += GetBitWidth(input);
   }
   std::shared_ptr<const CircuitSchedule>& schedule = state_->circuits[key + name];
@@ -463,16 +464,16 @@ ValueId ProgramBuilder::AddPermute(ValueId permutation, ValueId value, bool is_i
       state_->DeriveOperation(operation::Permute{is_inverse}, {permutation, value}));
 }
 
-KnownRouting ProgramBuilder::AddKnownRouting(ValueId key, const RoutingCells& cells) {
+KnownRouting ProgramBuilder::AddKnownRouting(ValueId key, const RoutingSubpartitions& subpartitions) {
   state_->CheckKind(key, ShareKind::kBoolean);
   Check(FindKnowingParty(key).has_value(), "no party knows the key of a routing");
-  const Shape shape{GetShape(key).partition_count, CountRoutingRows(GetShape(key).row_count, cells)};
-  const ValueId planes = state_->InternOperation({operation::RouteKnownGroups{cells},
+  const Shape shape{GetShape(key).partition_count, CountRoutingRows(GetShape(key).row_count, subpartitions)};
+  const ValueId planes = state_->InternOperation({operation::RouteKnownGroups{subpartitions},
                                                   {key},
                                                   ShareKind::kBoolean,
                                                   shape,
                                                   2 * GetIndexBitWidth(shape.row_count) + kRoutingFlagCount});
-  return UnpackKnownRouting(*this, planes, GetShape(key).row_count, cells);
+  return UnpackKnownRouting(*this, planes, GetShape(key).row_count, subpartitions);
 }
 
 ValueId ProgramBuilder::AddExchange(ValueId value, size_t partition_count, bool stays_known) {

@@ -23,7 +23,7 @@
 namespace tercet {
 
 struct Program;
-struct RoutingCells;
+struct RoutingSubpartitions;
 
 using ValueId = uint32_t;
 
@@ -66,7 +66,7 @@ struct KnownRouting {
   ValueId sort = 0;
   ValueId is_group_end = 0;
   ValueId compaction = 0;
-  ValueId is_group = 0;      // for each row of the cells
+  ValueId is_group = 0;      // for each row of the subpartitions
   ValueId has_overflow = 0;  // one row
 };
 
@@ -156,11 +156,11 @@ class ProgramBuilder {
 
   // RouteGroups on the Boolean `key`, which one party knows. Rows in which its first plane is 0
   // belong to no group. Opens nothing, and costs one row index per row of each permutation.
-  KnownRouting AddKnownRouting(ValueId key, const RoutingCells& cells);
+  KnownRouting AddKnownRouting(ValueId key, const RoutingSubpartitions& subpartitions);
 
-  // Splits each partition into `partition_count` equal cells. Output partition d is the concatenation of
-  // every input partition's cell d. With partition_count = 1 it collects all rows.
-  // With `stays_known`, one party must know `value`, and then knows the result.
+  // Splits each partition into `partition_count` equal subpartitions. Output partition d is the concatenation
+  // of every input partition's subpartition d. With partition_count = 1 it collects all rows. With
+  // `stays_known`, one party must know `value`, and then knows the result.
   ValueId AddExchange(ValueId value, size_t partition_count, bool stays_known = false);
   // Copies a value of one partition to `partition_count` partitions.
   ValueId AddBroadcast(ValueId value, size_t partition_count);

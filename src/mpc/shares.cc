@@ -1,10 +1,11 @@
 #include "mpc/shares.h"
 
-#include <format>
+#include <fmt/format.h>
 
+#include "common/encoding.h"
 #include "common/error.h"
-#include "mpc/kernels/bit_packing.h"
 #include "mpc/operation.h"
+#include "mpc/vectors/bit_packing.h"
 
 namespace tercet {
 namespace {
@@ -24,7 +25,7 @@ void WriteComponent(ShareMessage& message, size_t kind, const Vector& vector) {
   const ComponentHeader header{kFormatVersion, static_cast<uint32_t>(kind),
                                static_cast<uint32_t>(vector.row_count),
                                static_cast<uint32_t>(vector.bit_width)};
-  std::memcpy(ExtendBuffer(message.bytes, sizeof(header)).data(), &header, sizeof(header));
+  std::ranges::copy(ViewBytes(header), ExtendBuffer(message.bytes, sizeof(header)).begin());
   AppendPacked(message.bytes, vector);
 }
 
@@ -33,10 +34,9 @@ void WriteComponent(ShareMessage& message, size_t kind, const Permutation& permu
 }
 
 ComponentHeader ReadHeader(MessageReader& reader) {
-  ComponentHeader header;
-  std::memcpy(&header, reader.ReadBytes(sizeof(header)).data(), sizeof(header));
+  const auto header = DecodeFixed<ComponentHeader>(reader.ReadBytes(sizeof(ComponentHeader)).data());
   if (header.version != kFormatVersion || header.kind >= std::variant_size_v<Shares>) {
-    throw EnvironmentError(std::format("serialized shares have version {} and kind {}; expected version {}",
+    throw EnvironmentError(fmt::format("serialized shares have version {} and kind {}; expected version {}",
                                        header.version, header.kind, kFormatVersion));
   }
   return header;
@@ -112,36 +112,38 @@ Shares DeserializeShares(std::span<const uint8_t> bytes) {
   return shares;
 }
 
-Shares SliceCell(const Shares& shares, size_t cell, size_t cell_count) {
+Shares SliceSubpartition(const Shares& shares, size_t subpartition, size_t subpartition_count) {
   return VisitVectorShares(shares, [&]<typename Vector>(const PartyShares<Vector>& source) -> Shares {
-    Check(cell < cell_count && source.first.row_count % cell_count == 0,
-          "cell_count does not divide row_count");
-    const size_t row_count = source.first.row_count / cell_count;
+    Check(subpartition < subpartition_count && source.first.row_count % subpartition_count == 0,
+          "subpartition_count does not divide row_count");
+    const size_t row_count = source.first.row_count / subpartition_count;
     PartyShares<Vector> slice{Vector::MakeZeros(row_count, source.first.bit_width),
                               Vector::MakeZeros(row_count, source.first.bit_width)};
-    CopyRows(slice.first, 0, source.first, cell * row_count, row_count);
-    CopyRows(slice.second, 0, source.second, cell * row_count, row_count);
+    CopyRows(slice.first, 0, source.first, subpartition * row_count, row_count);
+    CopyRows(slice.second, 0, source.second, subpartition * row_count, row_count);
     return slice;
   });
 }
 
-Shares ConcatenateShares(std::span<const Shares> cells) {
-  Check(!cells.empty(), "cells is empty");
-  return VisitVectorShares(cells[0], [&]<typename Vector>(const PartyShares<Vector>& model) -> Shares {
-    size_t row_count = 0;
-    for (const Shares& cell : cells) row_count += std::get<PartyShares<Vector>>(cell).first.row_count;
-    PartyShares<Vector> result{Vector::MakeZeros(row_count, model.first.bit_width),
-                               Vector::MakeZeros(row_count, model.first.bit_width)};
-    size_t row = 0;
-    for (const Shares& cell : cells) {
-      const auto& source = std::get<PartyShares<Vector>>(cell);
-      Check(source.first.bit_width == model.first.bit_width, "cells differ in bit_width");
-      CopyRows(result.first, row, source.first, 0, source.first.row_count);
-      CopyRows(result.second, row, source.second, 0, source.first.row_count);
-      row += source.first.row_count;
-    }
-    return result;
-  });
+Shares ConcatenateShares(std::span<const Shares> subpartitions) {
+  Check(!subpartitions.empty(), "subpartitions is empty");
+  return VisitVectorShares(
+      subpartitions[0], [&]<typename Vector>(const PartyShares<Vector>& model) -> Shares {
+        size_t row_count = 0;
+        for (const Shares& subpartition : subpartitions)
+          row_count += std::get<PartyShares<Vector>>(subpartition).first.row_count;
+        PartyShares<Vector> result{Vector::MakeZeros(row_count, model.first.bit_width),
+                                   Vector::MakeZeros(row_count, model.first.bit_width)};
+        size_t row = 0;
+        for (const Shares& subpartition : subpartitions) {
+          const auto& source = std::get<PartyShares<Vector>>(subpartition);
+          Check(source.first.bit_width == model.first.bit_width, "subpartitions differ in bit_width");
+          CopyRows(result.first, row, source.first, 0, source.first.row_count);
+          CopyRows(result.second, row, source.second, 0, source.first.row_count);
+          row += source.first.row_count;
+        }
+        return result;
+      });
 }
 
 ShareMessage ExtractRepairMessage(const Shares& shares, int holder_party, int lost_party) {
@@ -166,7 +168,7 @@ ClearColumn OpenShares(std::span<const Shares, 3> shares) {
   for (int party = 0; party < kPartyCount; ++party) {
     const int next = GetNextParty(party);
     if (ExtractRepairMessage(shares[party], party, next) != ExtractRepairMessage(shares[next], next, party)) {
-      throw EnvironmentError(std::format("parties {} and {} hold shares of different sharings", party, next));
+      throw EnvironmentError(fmt::format("parties {} and {} hold shares of different sharings", party, next));
     }
   }
   return VisitVectorShares(shares[0], [&]<typename Vector>(const PartyShares<Vector>& components) {

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "mpc/clear_column.h"
-#include "mpc/kernels/bit_planes.h"
-#include "mpc/kernels/permutation.h"
-#include "mpc/kernels/ring_vector.h"
 #include "mpc/share_message.h"
+#include "mpc/vectors/bit_planes.h"
+#include "mpc/vectors/permutation.h"
+#include "mpc/vectors/ring_vector.h"
 
 namespace tercet {
 
@@ -35,10 +35,10 @@ ShareMessage SerializeShares(const Shares& shares);
 // Throws EnvironmentError if `bytes` is not a result of SerializeShares.
 Shares DeserializeShares(std::span<const uint8_t> bytes);
 
-// Cell `cell` of `cell_count` equal cells of arithmetic or Boolean shares.
-Shares SliceCell(const Shares& shares, size_t cell, size_t cell_count);
-// The rows of all `cells`, in order. There is at least one.
-Shares ConcatenateShares(std::span<const Shares> cells);
+// Subpartition `subpartition` of `subpartition_count` equal subpartitions of arithmetic or Boolean shares.
+Shares SliceSubpartition(const Shares& shares, size_t subpartition, size_t subpartition_count);
+// The rows of all `subpartitions`, in order. There is at least one.
+Shares ConcatenateShares(std::span<const Shares> subpartitions);
 
 // The one component of `shares`, held by `holder_party`, that `lost_party` held too.
 ShareMessage ExtractRepairMessage(const Shares& shares, int holder_party, int lost_party);

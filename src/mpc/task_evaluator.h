@@ -16,9 +16,9 @@
 #include <optional>
 #include <vector>
 
-#include "mpc/kernels/random_stream.h"
 #include "mpc/program.h"
 #include "mpc/shares.h"
+#include "mpc/vectors/random_stream.h"
 
 namespace tercet {
 

@@ -1,7 +1,8 @@
 #include "net/access_token.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
-#include <format>
 
 #include "common/error.h"
 
@@ -13,12 +14,12 @@ using std::chrono::system_clock;
 constexpr std::chrono::hours kMaxClockSkew{1};
 
 std::string FormatSignedContent(int64_t expiry_unix_time) {
-  return std::format("access token until {}", expiry_unix_time);
+  return fmt::format("access token until {}", expiry_unix_time);
 }
 
 void CheckNotExpired(const Signer& signer) {
   if (signer.certificate_expiry > system_clock::to_time_t(system_clock::now())) return;
-  throw UserError(std::format("the certificate of {} has expired; repeat `tercet init` to renew it",
+  throw UserError(fmt::format("the certificate of {} has expired; repeat `tercet init` to renew it",
                               DescribePeer(signer.peer)));
 }
 
@@ -27,7 +28,7 @@ void CheckNotExpired(const Signer& signer) {
 std::string CreateAccessToken(const Identity& user, system_clock::time_point expiry_time) {
   CheckNotExpired({user.GetPeer(), GetCertificateExpiry(user.GetCredentials().certificate)});
   const int64_t expiry_unix_time = system_clock::to_time_t(expiry_time);
-  return std::format("{}.{}", expiry_unix_time, user.Sign(FormatSignedContent(expiry_unix_time)));
+  return fmt::format("{}.{}", expiry_unix_time, user.Sign(FormatSignedContent(expiry_unix_time)));
 }
 
 Peer VerifyAccessToken(const TrustStore& trust_store, const std::string& organization,
@@ -45,14 +46,14 @@ Peer VerifyAccessToken(const TrustStore& trust_store, const std::string& organiz
     throw UserError("the access token has expired; `tercet token` prints a new one");
   if (expiry_unix_time > system_clock::to_time_t(now + kMaxAccessTokenLifetime + kMaxClockSkew)) {
     throw UserError(
-        std::format("the access token is valid for more than {} days", kMaxAccessTokenLifetime.count()));
+        fmt::format("the access token is valid for more than {} days", kMaxAccessTokenLifetime.count()));
   }
   return user;
 }
 
 void CheckOrganizationUser(const Peer& peer, const std::string& organization) {
   if (peer.organization != organization || (peer.role != Role::kOwner && peer.role != Role::kAnalyst))
-    throw UserError(std::format("{} is not a user of {}", DescribePeer(peer), organization));
+    throw UserError(fmt::format("{} is not a user of {}", DescribePeer(peer), organization));
 }
 
 }  // namespace tercet

@@ -1,9 +1,10 @@
 #include "net/address.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cctype>
 #include <charconv>
-#include <format>
 
 #include "common/error.h"
 
@@ -25,12 +26,12 @@ Address ParseAddress(std::string_view text) {
     const auto [end, error] = std::from_chars(text.begin() + colon + 1, text.end(), address.port);
     if (error == std::errc() && end == text.end()) return address;
   }
-  throw UserError(std::format("invalid address '{}'; expected HOST:PORT with a port up to 65535", text));
+  throw UserError(fmt::format("invalid address '{}'; expected HOST:PORT with a port up to 65535", text));
 }
 
 std::string FormatAddress(const Address& address) {
-  return address.host.find(':') == std::string::npos ? std::format("{}:{}", address.host, address.port)
-                                                     : std::format("[{}]:{}", address.host, address.port);
+  return address.host.find(':') == std::string::npos ? fmt::format("{}:{}", address.host, address.port)
+                                                     : fmt::format("[{}]:{}", address.host, address.port);
 }
 
 }  // namespace tercet

@@ -1,9 +1,8 @@
 #include "net/certificate_authority.h"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
-
-#include <format>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -37,7 +36,7 @@ CertificatePtr CreateUnsignedCertificate(EVP_PKEY& key) {
 void AddSubjectAttribute(X509& certificate, int nid, std::string_view value) {
   if (X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), nid, MBSTRING_UTF8,
                                  GetUnsignedData(value), static_cast<int>(value.size()), -1, 0) != 1) {
-    throw UserError(std::format("'{}' is not a valid name in a certificate: {}", value, TakeOpenSslError()));
+    throw UserError(fmt::format("'{}' is not a valid name in a certificate: {}", value, TakeOpenSslError()));
   }
 }
 

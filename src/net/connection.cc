@@ -1,13 +1,14 @@
 #include "net/connection.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/co_spawn.hpp>
 #include <asio/connect.hpp>
 #include <asio/post.hpp>
 #include <asio/use_awaitable.hpp>
-#include <format>
 
+#include "common/encoding.h"
 #include "net/sockets.h"
 
 namespace tercet {
@@ -88,13 +89,13 @@ void Connection::Close(const std::string& cause) {
 }
 
 std::exception_ptr Connection::MakeError(std::string_view cause) const {
-  return std::make_exception_ptr(EnvironmentError(std::format("call to {} failed: {}", description_, cause)));
+  return std::make_exception_ptr(EnvironmentError(fmt::format("call to {} failed: {}", description_, cause)));
 }
 
 // Handshake.
 
 void Connection::StartDialing(const Endpoint& endpoint) {
-  description_ = std::format("{} at {}", endpoint.organization, endpoint.address);
+  description_ = fmt::format("{} at {}", endpoint.organization, endpoint.address);
   PostToStrand([this, endpoint] { SpawnCoroutine(Dial(endpoint)); });
 }
 
@@ -116,7 +117,7 @@ asio::awaitable<void> Connection::Dial(Endpoint endpoint) {
   Peer peer = co_await Authenticate(TlsStream::Side::kClient);
   if (peer.organization != endpoint.organization || !IsNodeRole(peer.role)) {
     throw EnvironmentError(
-        std::format("expected a node of {}, but {} answered", endpoint.organization, DescribePeer(peer)));
+        fmt::format("expected a node of {}, but {} answered", endpoint.organization, DescribePeer(peer)));
   }
   StartTransfer(std::move(peer));
 }
@@ -137,7 +138,7 @@ void Connection::StartHandshakeTimer() {
   handshake_timer_.expires_after(kHandshakeTimeout);
   handshake_timer_.async_wait([self = shared_from_this()](std::error_code error) {
     if (!error && !self->peer_)
-      self->Close(std::format("no TLS handshake within {} s", kHandshakeTimeout.count()));
+      self->Close(fmt::format("no TLS handshake within {} s", kHandshakeTimeout.count()));
   });
 }
 
@@ -179,7 +180,7 @@ void Connection::RegisterCall(uint64_t call_id, const Responder& completion, con
     call.timer.emplace(strand_, *options.timeout);
     call.timer->async_wait(
         [self = shared_from_this(), call_id, timeout = *options.timeout](std::error_code error) {
-          if (!error) self->AbandonCall(call_id, std::format("no response within {} ms", timeout.count()));
+          if (!error) self->AbandonCall(call_id, fmt::format("no response within {} ms", timeout.count()));
         });
   }
   if (options.stop_token.stop_possible()) {
@@ -214,9 +215,7 @@ asio::awaitable<void> Connection::WriteFrames() {
     const OutgoingFrame frame = std::move(write_queue_.front());
     write_queue_.pop_front();
     if (PassEgressGate(frame)) {
-      const std::string head =
-          std::string(reinterpret_cast<const char*>(&frame.prefix), sizeof(frame.prefix)) +
-          frame.name_and_header;
+      const std::string head = std::string(ViewBytes(frame.prefix)) + frame.name_and_header;
       co_await stream_->Write(head);
       co_await stream_->Write(frame.message.payload.GetBytes());
       if (frame.prefix.kind == FrameKind::kOneWay) CompleteCall(frame.prefix.call_id, nullptr);

@@ -1,6 +1,6 @@
 #include "net/dispatcher.h"
 
-#include <format>
+#include <fmt/format.h>
 
 namespace tercet {
 namespace {
@@ -13,7 +13,7 @@ constexpr size_t kMaxThreadCount = 1024;
 void Dispatcher::RegisterAsyncHandler(const MessageType& type, AsyncHandler handler) {
   const std::lock_guard lock(registrations_mutex_);
   const bool is_new = registrations_.emplace(type.name, Registration{type, std::move(handler)}).second;
-  Check(is_new, std::format("the message type {} already has a handler", type.name));
+  Check(is_new, fmt::format("the message type {} already has a handler", type.name));
 }
 
 void Dispatcher::RegisterBlockingHandler(const MessageType& type, Handler handler) {
@@ -34,13 +34,13 @@ const Dispatcher::Registration& Dispatcher::AuthorizeRequest(const Peer& peer,
   const auto entry = registrations_.find(type_name);
   if (entry == registrations_.end()) {
     throw EnvironmentError(
-        std::format("this node of {} does not handle {} messages", organization_, type_name));
+        fmt::format("this node of {} does not handle {} messages", organization_, type_name));
   }
   const MessageType& type = entry->second.type;
   const bool may_cross_organizations = type.request_class != EgressClass::kInternal && IsNodeRole(peer.role);
   if (!type.sender_roles.Contains(peer.role) ||
       (peer.organization != organization_ && !may_cross_organizations)) {
-    throw UserError(std::format("permission denied: {} may not send {} messages to a node of {}",
+    throw UserError(fmt::format("permission denied: {} may not send {} messages to a node of {}",
                                 DescribePeer(peer), type_name, organization_));
   }
   return entry->second;

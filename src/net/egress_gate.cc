@@ -1,6 +1,7 @@
 #include "net/egress_gate.h"
 
-#include <format>
+#include <fmt/format.h>
+
 #include <mutex>
 
 namespace tercet {
@@ -31,7 +32,7 @@ void EgressGate::CheckMessage(const EgressKey& key) const {
   const std::shared_lock lock(mutex_);
   if (allowed_keys_.contains(key)) return;
   throw EgressDenied(
-      std::format("the egress gate has no rule for class {} with label '{}' to {} in batch '{}'",
+      fmt::format("the egress gate has no rule for class {} with label '{}' to {} in batch '{}'",
                   GetEgressClassName(key.egress_class), key.label, key.recipient, key.batch_id));
 }
 

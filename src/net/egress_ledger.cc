@@ -1,12 +1,12 @@
 #include "net/egress_ledger.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
 #include <condition_variable>
-#include <format>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -150,7 +150,7 @@ EgressTotals ReadEgressLedger(const std::filesystem::path& path, FileSystem& fil
       for (const auto& record : line.at("records")) AddRecord(totals, record);
     } catch (const std::exception& error) {
       throw EnvironmentError(
-          std::format("cannot read the egress ledger {}: {}", path.string(), error.what()));
+          fmt::format("cannot read the egress ledger {}: {}", path.string(), error.what()));
     }
   }
   return totals;

@@ -1,8 +1,8 @@
 #include "net/frame.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <system_error>
 
 namespace tercet {
@@ -88,7 +88,7 @@ OutgoingFrame EncodeFrame(FrameKind kind, const MessageType& type, Message messa
   json::to_msgpack(message.header, name_and_header);
   const size_t header_bytes = name_and_header.size() - name_bytes;
   if (header_bytes > kMaxHeaderBytes || message.payload.size() > kMaxPayloadBytes) {
-    throw UserError(std::format("a {} message has {} header and {} payload bytes; the limits are {} and {}",
+    throw UserError(fmt::format("a {} message has {} header and {} payload bytes; the limits are {} and {}",
                                 type.name, header_bytes, message.payload.size(), kMaxHeaderBytes,
                                 kMaxPayloadBytes));
   }
@@ -110,7 +110,7 @@ OutgoingFrame EncodeErrorFrame(const MessageType& type, const std::exception_ptr
   const bool is_withheld = leaves_organization && (is_internal || !type.has_public_errors);
   if (is_internal || is_withheld) spdlog::warn("event=request_failed type={} cause={:?}", type.name, text);
   if (is_withheld)
-    text = std::format("{} failed at another organization, whose log has the cause", type.name);
+    text = fmt::format("{} failed at another organization, whose log has the cause", type.name);
   Message message;
   message.header = {{"class", error_class}, {"text", text.substr(0, kMaxErrorTextBytes)}};
   return EncodeFrame(FrameKind::kError, type, std::move(message));
@@ -119,11 +119,11 @@ OutgoingFrame EncodeErrorFrame(const MessageType& type, const std::exception_ptr
 void ValidatePrefix(const FramePrefix& prefix) {
   if (prefix.version != kWireVersion) {
     throw EnvironmentError(
-        std::format("the peer uses wire version {}; expected {}", prefix.version, kWireVersion));
+        fmt::format("the peer uses wire version {}; expected {}", prefix.version, kWireVersion));
   }
   if (prefix.kind > FrameKind::kError) throw EnvironmentError("the peer sent a frame of an unknown kind");
   if (prefix.header_bytes > kMaxHeaderBytes || prefix.payload_bytes > kMaxPayloadBytes) {
-    throw EnvironmentError(std::format("the peer sent an oversized frame of {} header and {} payload bytes",
+    throw EnvironmentError(fmt::format("the peer sent an oversized frame of {} header and {} payload bytes",
                                        prefix.header_bytes, prefix.payload_bytes));
   }
 }

@@ -1,11 +1,11 @@
 #include "net/identity.h"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 
 #include <array>
 #include <chrono>
 #include <ctime>
-#include <format>
 
 #include "common/crypto.h"
 #include "common/error.h"
@@ -24,7 +24,7 @@ constexpr size_t kSignatureBytes = 64;
 
 // The same key signs TLS handshakes, whose signed content starts with 64 spaces (RFC 8446, section 4.4.3).
 std::string PrependSignatureContext(std::string_view bytes) {
-  return std::format("tercet signature 1\n{}", bytes);
+  return fmt::format("tercet signature 1\n{}", bytes);
 }
 
 Peer ReadSubject(const X509& certificate) {
@@ -56,11 +56,11 @@ Role ParseRole(std::string_view name) {
     if (kRoleNames[index] == name) return static_cast<Role>(index);
   }
   throw UserError(
-      std::format("unknown role '{}'; expected coordinator, worker, owner, analyst or loader", name));
+      fmt::format("unknown role '{}'; expected coordinator, worker, owner, analyst or loader", name));
 }
 
 std::string DescribePeer(const Peer& peer) {
-  return std::format("{} {} of {}", GetRoleName(peer.role), peer.name, peer.organization);
+  return fmt::format("{} {} of {}", GetRoleName(peer.role), peer.name, peer.organization);
 }
 
 Credentials LoadCredentials(const CredentialFiles& files) {
@@ -72,7 +72,7 @@ Credentials LoadCredentials(const CredentialFiles& files) {
   }
   if ((fs::status(files.private_key).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
       fs::perms::none) {
-    throw UserError(std::format("the private key {0} is accessible to other users; run: chmod 600 {0}",
+    throw UserError(fmt::format("the private key {0} is accessible to other users; run: chmod 600 {0}",
                                 files.private_key.string()));
   }
   return credentials;
@@ -101,7 +101,7 @@ Identity::Identity(Credentials credentials) : credentials_(std::move(credentials
   const CertificatePtr certificate = ParsePemCertificate(credentials_.certificate);
   peer_ = ReadSubject(*certificate);
   if (X509_check_private_key(certificate.get(), ParsePemPrivateKey(credentials_.private_key).get()) != 1) {
-    throw UserError(std::format("the private key does not match the certificate of {}: {}",
+    throw UserError(fmt::format("the private key does not match the certificate of {}: {}",
                                 DescribePeer(peer_), TakeOpenSslError()));
   }
 }
@@ -124,14 +124,14 @@ TrustStore::TrustStore(std::map<std::string, std::string> ca_certificates)
   for (const auto& [organization, pem] : ca_certificates_) {
     try {
       if (pem.empty())
-        throw UserError(std::format(
+        throw UserError(fmt::format(
             "missing; save the member file that {0} sent as members/{0}.toml beside the federation file",
             organization));
       const std::string subject = GetCertificateOrganization(pem);
-      if (subject != organization) throw UserError(std::format("it is the certificate of '{}'", subject));
+      if (subject != organization) throw UserError(fmt::format("it is the certificate of '{}'", subject));
     } catch (const UserError& error) {
       throw UserError(
-          std::format("CA certificate of '{}' in the federation file: {}", organization, error.what()));
+          fmt::format("CA certificate of '{}' in the federation file: {}", organization, error.what()));
     }
   }
 }
@@ -146,18 +146,18 @@ Peer TrustStore::VerifyCertificate(std::string_view der_certificate) const {
   Peer peer = ReadSubject(*certificate);
   const auto authority = ca_certificates_.find(peer.organization);
   if (authority == ca_certificates_.end()) {
-    throw UserError(std::format("the organization '{}' is not in the federation file", peer.organization));
+    throw UserError(fmt::format("the organization '{}' is not in the federation file", peer.organization));
   }
   if (X509_verify(certificate.get(), X509_get0_pubkey(ParsePemCertificate(authority->second).get())) != 1) {
     ERR_clear_error();
     throw UserError(
-        std::format("the certificate of {} was not issued by the CA that the federation file pins for {}",
+        fmt::format("the certificate of {} was not issued by the CA that the federation file pins for {}",
                     DescribePeer(peer), peer.organization));
   }
   const auto revoked = revoked_certificates_.find(peer.organization);
   if (revoked != revoked_certificates_.end() &&
       revoked->second.contains(ComputeSha256Hex(EncodeDerCertificate(*certificate)))) {
-    throw UserError(std::format("the certificate of {} has been revoked", DescribePeer(peer)));
+    throw UserError(fmt::format("the certificate of {} has been revoked", DescribePeer(peer)));
   }
   return peer;
 }
@@ -181,7 +181,7 @@ Signer ReadSigner(std::string_view bytes, std::string_view signature) {
                        content.size()) != 1) {
     ERR_clear_error();
     throw UserError(
-        std::format("the signature of {} does not match the signed content", DescribePeer(signer.peer)));
+        fmt::format("the signature of {} does not match the signed content", DescribePeer(signer.peer)));
   }
   signer.certificate_expiry = ReadExpiry(*certificate);
   return signer;

@@ -1,9 +1,9 @@
 #include "net/node_config.h"
 
+#include <fmt/format.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
-#include <format>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -32,7 +32,7 @@ class ConfigReader {
       throw UserError(error.what());
     } catch (const toml::parse_error& error) {
       throw UserError(
-          std::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+          fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
     }
   }
 
@@ -56,7 +56,7 @@ class ConfigReader {
     if (!HasKey(key)) return default_value;
     const auto value = FindValue(key).value_exact<int64_t>();
     if (!value || *value < 1 || *value > maximum)
-      FailKey(key, std::format("expected an integer from 1 to {}", maximum));
+      FailKey(key, fmt::format("expected an integer from 1 to {}", maximum));
     return *value;
   }
 
@@ -74,7 +74,7 @@ class ConfigReader {
     if (table == nullptr) FailKey(key, "expected a table of addresses");
     for (const auto& [name, value] : *table) {
       addresses.emplace(name.str(),
-                        ValidateAddress(std::format("{}.{}", key, name.str()), value.value_or("")));
+                        ValidateAddress(fmt::format("{}.{}", key, name.str()), value.value_or("")));
     }
     return addresses;
   }
@@ -86,7 +86,7 @@ class ConfigReader {
   }
 
   [[noreturn]] void FailKey(std::string_view key, std::string_view cause) const {
-    throw UserError(std::format("{}: {}: {}", path_.string(), key, cause));
+    throw UserError(fmt::format("{}: {}: {}", path_.string(), key, cause));
   }
 
  private:
@@ -175,7 +175,7 @@ NodeConfig LoadNodeConfig(const fs::path& path) {
   if (const std::string host = ParseAddress(config.advertised_address).host;
       host == "0.0.0.0" || host == "::") {
     reader.FailKey("advertised_address",
-                   std::format("other nodes cannot dial {}; give this machine's name", host));
+                   fmt::format("other nodes cannot dial {}; give this machine's name", host));
   }
   config.state_directory = reader.ReadPath("state_directory");
   if (reader.HasKey("import_directory")) config.import_directory = reader.ReadPath("import_directory");
@@ -194,7 +194,7 @@ ClientConfig LoadClientConfig(const fs::path& path) {
   ConfigReader reader(path);
   if (reader.HasKey("listen_address")) {
     throw UserError(
-        std::format("{} configures a node; this command needs a user's configuration", path.string()));
+        fmt::format("{} configures a node; this command needs a user's configuration", path.string()));
   }
   auto config = ReadCommonKeys<ClientConfig>(reader);
   reader.RejectUnreadKeys();

@@ -1,9 +1,8 @@
 #include "net/openssl.h"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
-
-#include <format>
 
 #include "common/error.h"
 
@@ -16,7 +15,7 @@ template <typename Pointer, typename Read>
 Pointer ParseObject(std::string_view bytes, std::string_view description, Read read) {
   const BioPtr input(BIO_new_mem_buf(bytes.data(), static_cast<int>(bytes.size())));
   Pointer object(input ? read(input.get()) : nullptr);
-  if (!object) throw UserError(std::format("malformed {}: {}", description, TakeOpenSslError()));
+  if (!object) throw UserError(fmt::format("malformed {}: {}", description, TakeOpenSslError()));
   return object;
 }
 
@@ -38,7 +37,7 @@ std::string TakeOpenSslError() {
 }
 
 void CheckOpenSsl(long result, std::string_view operation) {
-  if (result <= 0) FailCheck(std::format("OpenSSL failed in {}: {}", operation, TakeOpenSslError()));
+  if (result <= 0) FailCheck(fmt::format("OpenSSL failed in {}: {}", operation, TakeOpenSslError()));
 }
 
 CertificatePtr ParsePemCertificate(std::string_view pem) {
@@ -74,7 +73,7 @@ std::string EncodePemPrivateKey(const EVP_PKEY& key) {
 std::string GetSubjectAttribute(const X509& certificate, int nid) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
   const int index = X509_NAME_get_index_by_NID(subject, nid, -1);
-  if (index < 0) throw UserError(std::format("the certificate's subject has no {}", OBJ_nid2ln(nid)));
+  if (index < 0) throw UserError(fmt::format("the certificate's subject has no {}", OBJ_nid2ln(nid)));
   const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
           static_cast<size_t>(ASN1_STRING_length(value))};

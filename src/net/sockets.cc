@@ -1,5 +1,6 @@
 #include "net/sockets.h"
 
+#include <fmt/format.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
@@ -9,7 +10,6 @@
 #include <asio/steady_timer.hpp>
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
-#include <format>
 
 #include "common/error.h"
 #include "net/address.h"
@@ -39,7 +39,7 @@ tcp::acceptor OpenAcceptor(const asio::any_io_executor& executor, const std::str
         tcp::resolver(executor).resolve(host, std::to_string(port), tcp::resolver::passive);
     return {executor, endpoints.begin()->endpoint(), /*reuse_addr=*/true};
   } catch (const std::system_error& error) {
-    throw EnvironmentError(std::format("cannot listen on {}: {}", address, error.code().message()));
+    throw EnvironmentError(fmt::format("cannot listen on {}: {}", address, error.code().message()));
   }
 }
 
@@ -74,7 +74,7 @@ asio::awaitable<tcp::resolver::results_type> ResolveAddress(tcp::resolver& resol
 
 asio::awaitable<void> RequestTunnel(tcp::socket& socket, std::string address) {
   const std::string request =
-      std::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n\r\n", FormatAddress(ParseAddress(address)));
+      fmt::format("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n\r\n", FormatAddress(ParseAddress(address)));
   co_await asio::async_write(socket, asio::buffer(request), asio::use_awaitable);
   const std::string status_line = co_await ReadHttpStartLine(socket);
   if (!status_line.starts_with("HTTP/1.1 2") && !status_line.starts_with("HTTP/1.0 2")) {

@@ -1,11 +1,11 @@
 #include "net/tls_stream.h"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 
 #include <asio/post.hpp>
 #include <asio/use_awaitable.hpp>
 #include <csignal>
-#include <format>
 
 #include "common/error.h"
 
@@ -138,12 +138,12 @@ void TlsStream::FailOperation(int ssl_error) const {
   const std::string text = TakeOpenSslError();
   if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     throw EnvironmentError(
-        std::format("the peer's certificate is not valid under the CAs of the federation file ({})",
+        fmt::format("the peer's certificate is not valid under the CAs of the federation file ({})",
                     X509_verify_cert_error_string(result)));
   }
   if (reason == SSL_R_TLSV1_ALERT_UNKNOWN_CA || reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR) {
     throw EnvironmentError(
-        std::format("the peer rejected our certificate; its federation file must pin our CA ({})", text));
+        fmt::format("the peer rejected our certificate; its federation file must pin our CA ({})", text));
   }
   throw EnvironmentError("TLS error: " + text);
 }

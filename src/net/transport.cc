@@ -1,5 +1,6 @@
 #include "net/transport.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
@@ -9,7 +10,6 @@
 #include <asio/post.hpp>
 #include <asio/strand.hpp>
 #include <deque>
-#include <format>
 #include <future>
 
 #include "net/connection.h"
@@ -148,7 +148,7 @@ class Transport::Implementation {
     });
     if (handshaking_connections_.size() >= kMaxHandshakeCount) {
       if (const auto oldest = handshaking_connections_.front().lock())
-        oldest->RequestClose(std::format("more than {} handshakes are in progress", kMaxHandshakeCount));
+        oldest->RequestClose(fmt::format("more than {} handshakes are in progress", kMaxHandshakeCount));
       handshaking_connections_.pop_front();
     }
     const std::shared_ptr<Connection> connection = AddConnection(std::move(socket));

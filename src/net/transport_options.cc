@@ -1,5 +1,6 @@
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "net/openssl.h"
 #include "net/transport.h"
@@ -17,7 +18,7 @@ TransportOptions LoadOptions(const CredentialFiles& files, const std::string& or
   const Peer peer = options.trust_store.VerifyCertificate(
       EncodeDerCertificate(*ParsePemCertificate(options.identity.GetCredentials().certificate)));
   if (peer.organization != organization) {
-    throw UserError(std::format("{} identifies {}, but the configuration names the organization {}",
+    throw UserError(fmt::format("{} identifies {}, but the configuration names the organization {}",
                                 files.certificate.string(), DescribePeer(peer), organization));
   }
   return options;
@@ -29,13 +30,13 @@ TransportOptions MakeTransportOptions(const NodeConfig& config, const Federation
   TransportOptions options = LoadOptions(config.credentials, config.organization, federation);
   if (const Peer expected{config.organization, config.role, config.name};
       options.identity.GetPeer() != expected) {
-    throw UserError(std::format("{} identifies {}, but the configuration is for {}",
+    throw UserError(fmt::format("{} identifies {}, but the configuration is for {}",
                                 config.credentials.certificate.string(),
                                 DescribePeer(options.identity.GetPeer()), DescribePeer(expected)));
   }
   for (const auto& [organization, proxy] : config.proxies) {
     if (!federation.organizations.contains(organization)) {
-      throw UserError(std::format("proxies.{}: the federation file has no such organization", organization));
+      throw UserError(fmt::format("proxies.{}: the federation file has no such organization", organization));
     }
   }
   options.listen_address = config.listen_address;

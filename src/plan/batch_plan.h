@@ -92,9 +92,10 @@ struct IndexInput {
 
 // The grouping of rows of one owner by columns that this owner supplies, and therefore knows.
 // A seeded hash assigns each group to a target partition. A source partition sends each target partition a
-// cell of `cell_rows` rows: one row per group that the two have in common, padding, and a last row that
-// belongs to no group. Both `source` and `target` are layouts that hold only GroupingInputs. Several
-// groupings may have one target, which then receives their cells in the order of their indexes.
+// subpartition of `subpartition_rows` rows: one row per group that the two have in common, padding, and a
+// last row that belongs to no group. Both `source` and `target` are layouts that hold only GroupingInputs.
+// Several groupings may have one target, which then receives their subpartitions in the order of their
+// indexes.
 struct OwnerGrouping {
   // `keys` and `filters` are indexes in BatchPlan::inputs of ColumnInputs of `layout`. Rows that agree on
   // `keys` form a group. A row in which one of `filters` is zero belongs to no group.
@@ -105,23 +106,26 @@ struct OwnerGrouping {
   };
 
   std::vector<Part> parts;  // equal in their partition counts and in the encodings of their keys
-  size_t cell_rows = 0;
+  size_t subpartition_rows = 0;
   size_t source = 0;  // the rows of the parts, then one separator row per target partition
   size_t target = 0;  // one row per group, then padding
 };
 
 // A value that an owner derives for one partition of `layout`, the source or the target of an OwnerGrouping.
-// The input rows of a source partition are its own, and those of a target partition are the received cells.
+// The input rows of a source partition are its own, and those of a target partition are the received
+// subpartitions.
 struct GroupingInput {
   enum class Kind {
     // The permutation that brings each group's input rows together. Rows without a group come last, except
-    // that each separator follows the groups of its cell.
+    // that each separator follows the groups of its subpartition.
     kSort,
     kIsGroupEnd,  // in sorted order, one plane: the next row does not belong to the same group
-    // The permutation that moves each group's last sorted row to the group's row in the cells or in the
-    // target, and each separator to its cell's last row. Sorted rows are padded to at least that many rows.
+    // The permutation that moves each group's last sorted row to the group's row in the subpartitions or in
+    // the
+    // target, and each separator to its subpartition's last row. Sorted rows are padded to at least that many
+    // rows.
     kCompaction,
-    kOverflow,  // one row and plane: a cell or the target partition was too small, and lacks groups
+    kOverflow,  // one row and plane: a subpartition or the target partition was too small, and lacks groups
     kIsGroup,   // target only, one plane: the row is not padding
     kKey,       // target only: key column `key` of each group
   };

@@ -1,7 +1,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 
 #include "plan/arithmetic_printer.h"
 #include "plan/expression_traits.h"
@@ -13,9 +12,9 @@ namespace {
 std::string PrintCase(const std::vector<std::string>& arguments) {
   std::string text = "(CASE";
   for (size_t index = 0; index + 1 < arguments.size(); index += 2) {
-    text += std::format(" WHEN {} THEN {}", arguments[index], arguments[index + 1]);
+    text += fmt::format(" WHEN {} THEN {}", arguments[index], arguments[index + 1]);
   }
-  return std::format("{} ELSE {} END)", text, arguments.back());
+  return fmt::format("{} ELSE {} END)", text, arguments.back());
 }
 
 // The predicates that SQL spells with keywords or symbols.
@@ -36,10 +35,10 @@ std::optional<std::string> PrintPredicate(Function function, const std::vector<s
   if (const auto infix = kInfixOperators.find(function); infix != kInfixOperators.end()) {
     return fmt::format("({})", fmt::join(arguments, infix->second));
   }
-  if (function == Function::kNot) return std::format("(NOT {})", arguments.at(0));
+  if (function == Function::kNot) return fmt::format("(NOT {})", arguments.at(0));
 
-  if (function == Function::kIsNull) return std::format("({} IS NULL)", arguments.at(0));
-  if (function == Function::kIsNotNull) return std::format("({} IS NOT NULL)", arguments.at(0));
+  if (function == Function::kIsNull) return fmt::format("({} IS NULL)", arguments.at(0));
+  if (function == Function::kIsNotNull) return fmt::format("({} IS NOT NULL)", arguments.at(0));
   if (function != Function::kIn) return std::nullopt;
   return fmt::format("({} IN ({}))", arguments.at(0),
                      fmt::join(arguments.begin() + 1, arguments.end(), ", "));
@@ -72,7 +71,7 @@ std::string PrintFunction(const Expression& call, const std::vector<std::string>
   // TRY. It also copies the selected rows: inside a CASE branch, the TRY of DuckDB 1.5.1 returns values of
   // other rows.
   if (call.function == Function::kTry)
-    return std::format("list_transform([0], lambda unused: TRY({}))[1]",
+    return fmt::format("list_transform([0], lambda unused: TRY({}))[1]",
                        ContainsCallOf(call.arguments.at(0), Function::kCoalesce)
                            ? PrintExpression(ExpandCoalesce(call.arguments[0]))
                            : arguments.at(0));
@@ -92,12 +91,12 @@ std::string PrintFunction(const Expression& call, const std::vector<std::string>
         call.function == Function::kCoalesce ? "COALESCE" : QuoteIdentifier(GetFunctionName(call.function));
     text = fmt::format("{}({})", name, fmt::join(arguments, ", "));
   }
-  return std::format("CAST({} AS {})", text, call.type.name);
+  return fmt::format("CAST({} AS {})", text, call.type.name);
 }
 
 }  // namespace
 
-std::string GetSqlColumnName(ColumnId column) { return std::format("c{}", column); }
+std::string GetSqlColumnName(ColumnId column) { return fmt::format("c{}", column); }
 
 std::string PrintExpression(const ExpressionPtr& expression) {
   std::vector<std::string> arguments;
@@ -108,7 +107,7 @@ std::string PrintExpression(const ExpressionPtr& expression) {
     case ExpressionKind::kConstant:
       return FormatLiteral(expression->value, expression->type);
     case ExpressionKind::kCast:
-      return std::format("{}({} AS {})", GetFunctionName(expression->function) == "try" ? "TRY_CAST" : "CAST",
+      return fmt::format("{}({} AS {})", GetFunctionName(expression->function) == "try" ? "TRY_CAST" : "CAST",
                          arguments.at(0), expression->type.name);
     case ExpressionKind::kCase:
       return PrintCase(arguments);

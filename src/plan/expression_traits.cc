@@ -7,17 +7,13 @@ namespace {
 
 constexpr size_t kMaxRelocatedOperationCount = 200;
 
-bool IsNumber(const SqlType& type) {
-  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
-}
-
 bool CanCastFail(const ExpressionPtr& cast) {
   const SqlType& source = cast->arguments.front()->type;
   const SqlType& target = cast->type;
   if (cast->function == Function::kTry || IsLosslessCast(cast) || target.kind == TypeKind::kVarchar)
     return false;
   if (source.kind == TypeKind::kBoolean) return target.kind != TypeKind::kInteger && target != kDoubleType;
-  if (IsNumber(source) && IsNumber(target)) {
+  if (IsIntegerOrDecimal(source) && IsIntegerOrDecimal(target)) {
     // Rounding to a lower scale adds at most one unit.
     const BigInt margin = target.scale < source.scale ? 1 : 0;
     const Range range = GetTypeRange(source);
@@ -26,11 +22,8 @@ bool CanCastFail(const ExpressionPtr& cast) {
     };
     return !GetTypeRange(target).Contains({rescale(range.minimum) - margin, rescale(range.maximum) + margin});
   }
-  if (IsNumber(source)) return target != kDoubleType && target != kBooleanType;
-  const auto is_temporal = [](const SqlType& type) {
-    return type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp;
-  };
-  return !is_temporal(source) || !is_temporal(target);
+  if (IsIntegerOrDecimal(source)) return target != kDoubleType && target != kBooleanType;
+  return !IsTemporal(source) || !IsTemporal(target);
 }
 
 size_t CountOperations(const ExpressionPtr& expression) {
@@ -114,7 +107,7 @@ bool IsLosslessCast(const ExpressionPtr& expression) {
   if (expression->kind != ExpressionKind::kCast || expression->function == Function::kTry) return false;
   const SqlType& source = expression->arguments.front()->type;
   const SqlType& target = expression->type;
-  if (!IsNumber(source) || !IsNumber(target) || target.scale < source.scale) return false;
+  if (!IsIntegerOrDecimal(source) || !IsIntegerOrDecimal(target) || target.scale < source.scale) return false;
   // The binder caps the precision of its implicit casts at 18 or 38 digits, which 2^127 exceeds.
   return target.precision == 38 || GetTypeRange(target).Contains(GetTypeRange(source));
 }

@@ -1,7 +1,8 @@
 #include "plan/plan.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 
@@ -44,7 +45,7 @@ ColumnSet GetColumns(const PlanPtr& plan) {
 
 const PlanColumn& FindColumn(const PlanPtr& plan, ColumnId column) {
   const auto found = std::ranges::find(plan->columns, column, &PlanColumn::id);
-  if (found == plan->columns.end()) FailCheck(std::format("the plan does not output column {}", column));
+  if (found == plan->columns.end()) FailCheck(fmt::format("the plan does not output column {}", column));
   return *found;
 }
 

@@ -1,4 +1,5 @@
-#include <format>
+
+#include <fmt/format.h>
 
 #include "plan/canonical_plan.h"
 
@@ -14,7 +15,7 @@ std::string FormatList(const std::vector<Item>& items, const Formatter& format_i
 
 std::string FormatValue(const SqlValue& value) {
   if (const auto* exact = std::get_if<BigInt>(&value)) return exact->get_str();
-  if (const auto* real = std::get_if<double>(&value)) return std::format("{}", *real);
+  if (const auto* real = std::get_if<double>(&value)) return FormatShortest(*real);
   return IsNull(value) ? "NULL" : QuoteString(std::get<std::string>(value));
 }
 
@@ -33,7 +34,7 @@ std::string FormatBound(const std::optional<Integer>& bound) {
 }
 
 std::string FormatWindowCall(const WindowCall& call) {
-  return std::format("{} {} {} to {}{}", GetFingerprint(call.call), call.frame.is_range ? "range" : "rows",
+  return fmt::format("{} {} {} to {}{}", GetFingerprint(call.call), call.frame.is_range ? "range" : "rows",
                      FormatBound(call.frame.start), FormatBound(call.frame.end),
                      call.frame.excludes_current_row ? " exclude" : "");
 }
@@ -53,22 +54,22 @@ struct OperatorFormatter {
   }
   std::string operator()(const Join& join) const {
     static const std::vector<std::string> kTypeNames = {"inner", "left", "full", "semi", "anti", "mark"};
-    return std::format("Join {} {}", kTypeNames.at(static_cast<size_t>(join.type)),
+    return fmt::format("Join {} {}", kTypeNames.at(static_cast<size_t>(join.type)),
                        GetFingerprint(join.condition));
   }
   std::string operator()(const Aggregate& aggregate) const {
-    return std::format(
+    return fmt::format(
         "Aggregate {}{} {}", aggregate.is_per_owner ? "per owner " : "", FormatExpressions(aggregate.groups),
         FormatList(aggregate.calls, [](const AggregateCall& call) { return GetFingerprint(call); }));
   }
   std::string operator()(const Window& window) const {
-    return std::format("Window {}{} {} {}", window.is_per_owner ? "per owner " : "",
+    return fmt::format("Window {}{} {} {}", window.is_per_owner ? "per owner " : "",
                        FormatExpressions(window.partitions), FormatList(window.order, FormatSortKey),
                        FormatList(window.calls, FormatWindowCall));
   }
   std::string operator()(const Union& /*union_all*/) const { return "Union"; }
   std::string operator()(const Sort& sort) const {
-    return std::format("Sort {} limit {} offset {}", FormatList(sort.keys, FormatSortKey),
+    return fmt::format("Sort {} limit {} offset {}", FormatList(sort.keys, FormatSortKey),
                        FormatBound(sort.limit), sort.offset);
   }
 };
@@ -77,7 +78,7 @@ void AppendNode(const PlanPtr& plan, size_t depth, std::string& text) {
   text.append(2 * depth, ' ');
   text += std::visit(OperatorFormatter{}, plan->op) + " -> ";
   text += FormatList(plan->columns, [](const PlanColumn& column) {
-    return std::format("#{} {}", column.id, column.type.name);
+    return fmt::format("#{} {}", column.id, column.type.name);
   });
   text += '\n';
   for (const PlanPtr& input : plan->inputs) AppendNode(input, depth + 1, text);
@@ -97,7 +98,7 @@ std::string GetFingerprint(const AggregateCall& call) {
 }
 
 std::string GetFingerprint(const ExpressionPtr& expression) {
-  if (expression->kind == ExpressionKind::kColumn) return std::format("#{}", expression->column);
+  if (expression->kind == ExpressionKind::kColumn) return fmt::format("#{}", expression->column);
   std::string text = GetFunctionName(expression->function);
   if (expression->kind == ExpressionKind::kCast) text += "cast";
   if (expression->kind == ExpressionKind::kCase) text += "case";

@@ -1,11 +1,11 @@
 #include "plan/plan_formatter.h"
 
+#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 #include <array>
 #include <cctype>
 #include <chrono>
-#include <format>
 
 #include "plan/ordered_call.h"
 #include "plan/plan_rewriting.h"
@@ -17,15 +17,14 @@ using Strings = std::vector<std::string>;
 
 std::string FormatConstant(const SqlValue& value, const SqlType& type) {
   if (IsNull(value)) return "NULL";
-  if (const auto* real = std::get_if<double>(&value)) return std::format("{}", *real);
+  if (const auto* real = std::get_if<double>(&value)) return FormatShortest(*real);
   if (const auto* text = std::get_if<std::string>(&value)) return QuoteString(*text);
   const auto& exact = std::get<BigInt>(value);
   if (type.kind == TypeKind::kBoolean) return exact == 0 ? "FALSE" : "TRUE";
-  if (type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal)
-    return FormatScaledInteger(exact, type.scale);
+  if (IsIntegerOrDecimal(type)) return FormatScaledInteger(exact, type.scale);
   constexpr int kMaxFormattedDays = 700'000;
   if (type.kind == TypeKind::kDate && abs(exact) < kMaxFormattedDays) {
-    return std::format("DATE '{}'", std::chrono::sys_days(std::chrono::days(exact.get_si())));
+    return fmt::format("DATE '{:%F}'", std::chrono::sys_days(std::chrono::days(exact.get_si())));
   }
   return FormatLiteral(value, type);
 }
@@ -83,7 +82,7 @@ std::string FormatCall(AggregateCall call, const ColumnNames& names) {
           ? "count(*)"
           : fmt::format("{}({}{}{})", GetFunctionName(call.function), call.is_distinct ? "DISTINCT " : "",
                         fmt::join(FormatAll(call.arguments, names), ", "), order);
-  if (call.filter) text += std::format(" FILTER ({})", FormatExpression(call.filter, names));
+  if (call.filter) text += fmt::format(" FILTER ({})", FormatExpression(call.filter, names));
   return text;
 }
 
@@ -93,7 +92,7 @@ std::string FormatWindowCall(const WindowCall& call, const ColumnNames& names) {
   };
   const WindowFrame& frame = call.frame;
   if (frame.is_range && !frame.start && frame.end == 0) return FormatCall(call.call, names);
-  return std::format("{} {} [{}..{}]{}", FormatCall(call.call, names), frame.is_range ? "RANGE" : "ROWS",
+  return fmt::format("{} {} [{}..{}]{}", FormatCall(call.call, names), frame.is_range ? "RANGE" : "ROWS",
                      format_bound(frame.start), format_bound(frame.end),
                      frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : "");
 }
@@ -178,20 +177,20 @@ std::string FormatExpression(const ExpressionPtr& expression, const ColumnNames&
   switch (expression->kind) {
     case ExpressionKind::kColumn: {
       const auto name = names.find(expression->column);
-      return name != names.end() ? name->second : std::format("#{}", expression->column);
+      return name != names.end() ? name->second : fmt::format("#{}", expression->column);
     }
     case ExpressionKind::kConstant:
       return FormatConstant(expression->value, expression->type);
     case ExpressionKind::kCast:
-      return std::format("{}({} AS {})", GetFunctionName(expression->function) == "try" ? "TRY_CAST" : "CAST",
+      return fmt::format("{}({} AS {})", GetFunctionName(expression->function) == "try" ? "TRY_CAST" : "CAST",
                          FormatExpression(expression->arguments[0], names), expression->type.name);
     case ExpressionKind::kCase: {
       const Strings items = FormatAll(expression->arguments, names);
       std::string text = "CASE";
       for (size_t index = 0; index + 1 < items.size(); index += 2) {
-        text += std::format(" WHEN {} THEN {}", items[index], items[index + 1]);
+        text += fmt::format(" WHEN {} THEN {}", items[index], items[index + 1]);
       }
-      return std::format("{} ELSE {} END", text, items.back());
+      return fmt::format("{} ELSE {} END", text, items.back());
     }
     case ExpressionKind::kFunction:
       break;
@@ -204,14 +203,14 @@ std::string FormatNode(const PlanPtr& plan, const ColumnNames& names) {
   const Strings assignments = FormatAssignments(*plan, names);
   if (const auto* scan = plan->GetIf<Scan>()) return "Scan " + scan->table + columns;
   if (const auto* values = plan->GetIf<Values>())
-    return std::format("Values ({} rows){}", values->rows.size(), columns);
+    return fmt::format("Values ({} rows){}", values->rows.size(), columns);
   if (const auto* filter = plan->GetIf<Filter>())
     return "Filter " + FormatExpression(filter->predicate, names);
   if (plan->GetIf<Project>() != nullptr) return "Project" + FormatClause("", assignments);
   if (const auto* join = plan->GetIf<Join>()) {
     constexpr std::array kTypeNames = {"inner", "left", "full", "semi", "anti", "mark"};
     const std::string mark = join->type == JoinType::kMark ? " -> " + FormatColumns(*plan, names).back() : "";
-    return std::format("Join {} ON {}{}", kTypeNames.at(static_cast<size_t>(join->type)),
+    return fmt::format("Join {} ON {}{}", kTypeNames.at(static_cast<size_t>(join->type)),
                        FormatExpression(join->condition, names), mark);
   }
   if (const auto* aggregate = plan->GetIf<Aggregate>()) {
@@ -226,8 +225,8 @@ std::string FormatNode(const PlanPtr& plan, const ColumnNames& names) {
   }
   if (const auto* sort = plan->GetIf<Sort>()) {
     return "Sort" + FormatOrder(sort->keys, names) +
-           (sort->limit ? std::format(" LIMIT {}", *sort->limit) : "") +
-           (sort->offset > 0 ? std::format(" OFFSET {}", sort->offset) : "");
+           (sort->limit ? fmt::format(" LIMIT {}", *sort->limit) : "") +
+           (sort->offset > 0 ? fmt::format(" OFFSET {}", sort->offset) : "");
   }
   return "Union" + columns;
 }

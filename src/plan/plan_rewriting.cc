@@ -1,7 +1,8 @@
 #include "plan/plan_rewriting.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <unordered_map>
 
 #include "common/error.h"
@@ -68,7 +69,7 @@ std::vector<PlanColumn> ListPassedColumns(const Operator& op, const std::vector<
 PlanPtr CopyTree(const PlanPtr& plan, ColumnId& next_id, size_t& node_count) {
   if (++node_count > kMaxTreeNodeCount) {
     throw UserError(
-        std::format("the query has more than {} operators once its common table expressions "
+        fmt::format("the query has more than {} operators once its common table expressions "
                     "are inlined; split it into smaller queries",
                     kMaxTreeNodeCount));
   }

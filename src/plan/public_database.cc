@@ -1,7 +1,8 @@
 #include "plan/public_database.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <mutex>
 #include <unordered_map>
 
@@ -83,12 +84,12 @@ PublicDatabase::PublicDatabase(const Catalog& catalog) : state_(new State{Create
 PublicDatabase::~PublicDatabase() = default;
 
 std::string PublicDatabase::SerializeSyntaxTree(const std::string& sql) {
-  return state_->QueryString(std::format("SELECT json_serialize_sql({})::VARCHAR", QuoteString(sql)));
+  return state_->QueryString(fmt::format("SELECT json_serialize_sql({})::VARCHAR", QuoteString(sql)));
 }
 
 std::vector<std::string> PublicDatabase::GetColumnNames(const std::string& sql) {
   std::vector<std::string> names;
-  for (const SqlRow& column : state_->QueryRows(std::format("DESCRIBE FROM query({})", QuoteString(sql)))) {
+  for (const SqlRow& column : state_->QueryRows(fmt::format("DESCRIBE FROM query({})", QuoteString(sql)))) {
     names.push_back(std::get<std::string>(column[0]));
   }
   return names;
@@ -96,23 +97,23 @@ std::vector<std::string> PublicDatabase::GetColumnNames(const std::string& sql) 
 
 std::string PublicDatabase::SerializePlan(const std::string& sql) {
   return state_->QueryString(
-      std::format("SELECT json_serialize_plan({}, optimize := false)::VARCHAR", QuoteString(sql)));
+      fmt::format("SELECT json_serialize_plan({}, optimize := false)::VARCHAR", QuoteString(sql)));
 }
 
 const std::vector<SqlRow>& PublicDatabase::EvaluatePlan(const PlanPtr& plan) {
   for (const auto& [table, columns] : ListScannedColumns(plan))
     Check(!state_->large_tables.contains(table), "the compiler has no rows of a large public table");
   std::string sql = PrintPlan(plan);
-  if (!IsOrdered(plan)) sql = std::format("SELECT * FROM ({}) ORDER BY ALL NULLS FIRST", sql);
+  if (!IsOrdered(plan)) sql = fmt::format("SELECT * FROM ({}) ORDER BY ALL NULLS FIRST", sql);
   const std::scoped_lock lock(state_->mutex);
   if (const auto cached = state_->plan_results.find(sql); cached != state_->plan_results.end()) {
     return cached->second;
   }
   const uint64_t max_row_count = kMaxPlanValueCount / std::max<size_t>(plan->columns.size(), 2);
-  if (!state_->QueryRows(std::format("SELECT 1 FROM ({}) LIMIT 1 OFFSET {}", PrintPlan(plan), max_row_count))
+  if (!state_->QueryRows(fmt::format("SELECT 1 FROM ({}) LIMIT 1 OFFSET {}", PrintPlan(plan), max_row_count))
            .empty()) {
     throw UserError(
-        std::format("a part of the query that reads no private table has more than {} rows; filter or "
+        fmt::format("a part of the query that reads no private table has more than {} rows; filter or "
                     "aggregate it, or join it with a private table first",
                     max_row_count));
   }
@@ -124,7 +125,7 @@ const std::vector<SqlRow>& PublicDatabase::EvaluatePlan(const PlanPtr& plan) {
 std::optional<std::vector<SqlValue>> PublicDatabase::EvaluateExpression(
     const ExpressionPtr& expression, const std::vector<PlanColumn>& columns,
     const std::vector<SqlRow>& rows) {
-  std::string sql = std::format("SELECT CAST({} AS {})", PrintExpression(expression), expression->type.name);
+  std::string sql = fmt::format("SELECT CAST({} AS {})", PrintExpression(expression), expression->type.name);
   if (!columns.empty() || rows.size() != 1)
     sql += " FROM (" + PrintPlan(MakeNode(Values{rows}, {}, columns)) + ")";
   const std::scoped_lock lock(state_->mutex);

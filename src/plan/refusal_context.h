@@ -1,7 +1,8 @@
 // Relates a refusal to the part of the query that caused it.
 #pragma once
 
-#include <format>
+#include <fmt/format.h>
+
 #include <string_view>
 
 #include "common/error.h"
@@ -16,7 +17,7 @@ auto ComputeNamedColumn(std::string_view alias, const Function& compute) {
     return compute();
   } catch (const UserError& error) {
     if (alias.empty()) throw;
-    throw UserError(std::format("{} (in the column \"{}\")", error.what(), alias));
+    throw UserError(fmt::format("{} (in the column \"{}\")", error.what(), alias));
   }
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/row_literal.h"
 #include "plan/ordered_call.h"
@@ -27,7 +26,7 @@ Strings PrintColumns(const std::vector<PlanColumn>& columns) {
   return names;
 }
 
-std::string PrintPosition(size_t index) { return std::format("#{}", index + 1); }
+std::string PrintPosition(size_t index) { return fmt::format("#{}", index + 1); }
 
 // "SELECT" with `items`, cast to the types of `columns` and named after them.
 std::string PrintSelectList(const Strings& items, const std::vector<PlanColumn>& columns) {
@@ -36,7 +35,7 @@ std::string PrintSelectList(const Strings& items, const std::vector<PlanColumn>&
   for (size_t index = 0; index < columns.size(); ++index) {
     if (items.at(index) == outputs[index]) continue;
     outputs[index] =
-        std::format("CAST({} AS {}) AS {}", items[index], columns[index].type.name, outputs[index]);
+        fmt::format("CAST({} AS {}) AS {}", items[index], columns[index].type.name, outputs[index]);
   }
   return "SELECT " + JoinWithCommas(outputs);
 }
@@ -45,13 +44,13 @@ std::string PrintSelectList(const Strings& items, const std::vector<PlanColumn>&
 std::string PrintRenaming(const std::string& source, const std::vector<PlanColumn>& columns) {
   Strings positions;
   for (size_t index = 0; index < columns.size(); ++index) positions.push_back(PrintPosition(index));
-  return std::format("{} FROM {}", PrintSelectList(positions, columns), source);
+  return fmt::format("{} FROM {}", PrintSelectList(positions, columns), source);
 }
 
 std::string PrintOrder(const std::vector<SortKey>& keys) {
   Strings items;
   for (const SortKey& key : keys) {
-    items.push_back(std::format("{} {} NULLS {}", PrintExpression(key.expression),
+    items.push_back(fmt::format("{} {} NULLS {}", PrintExpression(key.expression),
                                 key.is_descending ? "DESC" : "ASC", key.are_nulls_first ? "FIRST" : "LAST"));
   }
   return items.empty() ? "" : " ORDER BY " + JoinWithCommas(items);
@@ -59,22 +58,22 @@ std::string PrintOrder(const std::vector<SortKey>& keys) {
 
 std::string PrintCall(AggregateCall call) {
   if (call.filter && (call.function == Function::kFirstValue || call.function == Function::kLastValue))
-    return std::format("{}({} IGNORE NULLS)", GetFunctionName(call.function),
+    return fmt::format("{}({} IGNORE NULLS)", GetFunctionName(call.function),
                        PrintExpression(call.arguments.front()));
   const std::string order = PrintOrder(DetachOrder(call));
   std::string text = call.function == Function::kCountStar
                          ? "count(*)"
-                         : std::format("{}({}{})", QuoteIdentifier(GetFunctionName(call.function)),
+                         : fmt::format("{}({}{})", QuoteIdentifier(GetFunctionName(call.function)),
                                        call.is_distinct ? "DISTINCT " : "",
                                        JoinWithCommas(PrintExpressions(call.arguments)) + order);
-  if (call.filter) text += std::format(" FILTER (WHERE {})", PrintExpression(call.filter));
+  if (call.filter) text += fmt::format(" FILTER (WHERE {})", PrintExpression(call.filter));
   return text;
 }
 
 std::string PrintFrameBound(std::optional<int64_t> offset, const char* unbounded) {
   if (!offset) return unbounded;
   if (*offset == 0) return "CURRENT ROW";
-  return std::format("{} {}", std::abs(*offset), *offset < 0 ? "PRECEDING" : "FOLLOWING");
+  return fmt::format("{} {}", std::abs(*offset), *offset < 0 ? "PRECEDING" : "FOLLOWING");
 }
 
 // DuckDB's filter pushdown takes exponential time on the nested unions and joins of an unrolled recursion.
@@ -87,7 +86,7 @@ class PlanPrinter {
   std::string PrintStatement(const PlanPtr& plan) {
     CountParents(plan);
     const std::string body = PrintNode(plan);
-    return definitions_.empty() ? body : std::format("WITH {} {}", JoinWithCommas(definitions_), body);
+    return definitions_.empty() ? body : fmt::format("WITH {} {}", JoinWithCommas(definitions_), body);
   }
 
  private:
@@ -124,9 +123,9 @@ class PlanPrinter {
     if (state.parent_count == 1 && !state.is_materialized) return "(" + PrintNode(plan) + ")";
     if (state.shared_name.empty()) {
       const std::string body = PrintNode(plan);
-      state.shared_name = QuoteIdentifier(std::format("shared node {}", definitions_.size()));
+      state.shared_name = QuoteIdentifier(fmt::format("shared node {}", definitions_.size()));
       definitions_.push_back(
-          std::format("{} AS {}({})", state.shared_name, state.is_materialized ? "MATERIALIZED " : "", body));
+          fmt::format("{} AS {}({})", state.shared_name, state.is_materialized ? "MATERIALIZED " : "", body));
     }
     return state.shared_name;
   }
@@ -146,25 +145,25 @@ class PlanPrinter {
   std::string PrintOperator(const Scan& scan, const PlanNode& node, const Strings& /*inputs*/) const {
     Strings positions;
     std::ranges::transform(scan.column_indexes, std::back_inserter(positions), PrintPosition);
-    return std::format(
+    return fmt::format(
         "{} FROM {}", PrintSelectList(positions, node.columns),
         sources_.get_table_source ? sources_.get_table_source(scan.table) : QuoteIdentifier(scan.table));
   }
 
   static std::string PrintOperator(const Values& values, const PlanNode& node, const Strings& /*inputs*/) {
-    if (node.columns.empty()) return PrintRenaming(std::format("range({})", values.rows.size()), {});
+    if (node.columns.empty()) return PrintRenaming(fmt::format("range({})", values.rows.size()), {});
     std::vector<SqlType> types;
     std::ranges::transform(node.columns, std::back_inserter(types), &PlanColumn::type);
     return PrintRenaming("(" + FormatRowsLiteral(types, values.rows) + ")", node.columns);
   }
 
   static std::string PrintOperator(const Filter& filter, const PlanNode& node, const Strings& inputs) {
-    return std::format("{} FROM {} WHERE {}", PrintPassThrough(node), inputs[0],
+    return fmt::format("{} FROM {} WHERE {}", PrintPassThrough(node), inputs[0],
                        PrintExpression(filter.predicate));
   }
 
   static std::string PrintOperator(const Project& project, const PlanNode& node, const Strings& inputs) {
-    return std::format("{} FROM {}", PrintSelectList(PrintExpressions(project.expressions), node.columns),
+    return fmt::format("{} FROM {}", PrintSelectList(PrintExpressions(project.expressions), node.columns),
                        inputs[0]);
   }
 
@@ -176,12 +175,12 @@ class PlanPrinter {
                                                               {JoinType::kAnti, "ANTI"}};
     const std::string condition = PrintExpression(join.condition);
     if (join.type != JoinType::kMark) {
-      return std::format("{} FROM {} AS l {} JOIN {} AS r ON {}", PrintPassThrough(node), inputs[0],
+      return fmt::format("{} FROM {} AS l {} JOIN {} AS r ON {}", PrintPassThrough(node), inputs[0],
                          kKeywords.at(join.type), inputs[1], condition);
     }
     Strings items = PrintColumns(node.columns);
-    items.back() = std::format("EXISTS (SELECT 1 FROM {} AS r WHERE {})", inputs[1], condition);
-    return std::format("{} FROM {} AS l", PrintSelectList(items, node.columns), inputs[0]);
+    items.back() = fmt::format("EXISTS (SELECT 1 FROM {} AS r WHERE {})", inputs[1], condition);
+    return fmt::format("{} FROM {} AS l", PrintSelectList(items, node.columns), inputs[0]);
   }
 
   static std::string PrintOperator(const Aggregate& aggregate, const PlanNode& node, const Strings& inputs) {
@@ -190,7 +189,7 @@ class PlanPrinter {
     Strings ordinals;
     for (size_t index = 0; index < items.size(); ++index) ordinals.push_back(std::to_string(index + 1));
     std::ranges::transform(aggregate.calls, std::back_inserter(items), PrintCall);
-    return std::format("{} FROM {} GROUP BY {}", PrintSelectList(items, node.columns), inputs[0],
+    return fmt::format("{} FROM {} GROUP BY {}", PrintSelectList(items, node.columns), inputs[0],
                        ordinals.empty() ? "()" : JoinWithCommas(ordinals));
   }
 
@@ -202,13 +201,13 @@ class PlanPrinter {
     const std::string partitions = "PARTITION BY " + JoinWithCommas(keys);
     Strings items = PrintColumns(node.inputs[0]->columns);
     for (const auto& [call, frame] : window.calls) {
-      items.push_back(std::format("{} OVER ({}{} {} BETWEEN {} AND {}{})", PrintCall(call), partitions,
+      items.push_back(fmt::format("{} OVER ({}{} {} BETWEEN {} AND {}{})", PrintCall(call), partitions,
                                   PrintOrder(window.order), frame.is_range ? "RANGE" : "ROWS",
                                   PrintFrameBound(frame.start, "UNBOUNDED PRECEDING"),
                                   PrintFrameBound(frame.end, "UNBOUNDED FOLLOWING"),
                                   frame.excludes_current_row ? " EXCLUDE CURRENT ROW" : ""));
     }
-    return std::format("{} FROM {}", PrintSelectList(items, node.columns), inputs[0]);
+    return fmt::format("{} FROM {}", PrintSelectList(items, node.columns), inputs[0]);
   }
 
   static std::string PrintOperator(const Union& /*op*/, const PlanNode& node, const Strings& inputs) {
@@ -217,9 +216,9 @@ class PlanPrinter {
   }
 
   static std::string PrintOperator(const Sort& sort, const PlanNode& node, const Strings& inputs) {
-    std::string text = std::format("{} FROM {}{}", PrintPassThrough(node), inputs[0], PrintOrder(sort.keys));
-    if (sort.limit) text += std::format(" LIMIT {}", *sort.limit);
-    if (sort.offset > 0) text += std::format(" OFFSET {}", sort.offset);
+    std::string text = fmt::format("{} FROM {}{}", PrintPassThrough(node), inputs[0], PrintOrder(sort.keys));
+    if (sort.limit) text += fmt::format(" LIMIT {}", *sort.limit);
+    if (sort.offset > 0) text += fmt::format(" OFFSET {}", sort.offset);
     return text;
   }
 

@@ -1,7 +1,8 @@
 #include "plan/verifier.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "plan/canonical_plan.h"
@@ -66,7 +67,7 @@ class NodeVerifier {
  private:
   void Require(bool condition, std::string_view problem) const {
     if (condition) return;
-    FailCheck(std::format("invalid plan after {}: {} in\n{}", producer_, problem, GetFingerprint(plan_)));
+    FailCheck(fmt::format("invalid plan after {}: {} in\n{}", producer_, problem, GetFingerprint(plan_)));
   }
 
   bool HasExpectedInputCount() const {

@@ -1,6 +1,6 @@
 #include "plan/visibility_verifier.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "catalog/publisher_copy.h"
 #include "common/error.h"
@@ -28,7 +28,7 @@ ScannedColumns ListSchemaColumns(const PlanPtr& plan) {
 void VerifyVisibility(const PlanPtr& original, const PlanPtr& rewritten, PlanAnalyzer& analyzer,
                       std::string_view producer) {
   const auto fail = [&](const std::string& problem) {
-    FailCheck(std::format("invalid plan after {}: {}", producer, problem));
+    FailCheck(fmt::format("invalid plan after {}: {}", producer, problem));
   };
   const ScannedColumns approved = ListSchemaColumns(original);
   for (const auto& [name, columns] : ListSchemaColumns(rewritten)) {
@@ -37,7 +37,7 @@ void VerifyVisibility(const PlanPtr& original, const PlanPtr& rewritten, PlanAna
     for (const size_t column : columns) {
       const bool is_owner_column = table.owner_column && table.owner_column->column == column;
       if (!is_owner_column && !approved.at(name).contains(column))
-        fail(std::format("it reads the further column {}.{}", name, table.columns[column].name));
+        fail(fmt::format("it reads the further column {}.{}", name, table.columns[column].name));
     }
   }
   for (const PlanPtr& node : ListNodes(rewritten)) {

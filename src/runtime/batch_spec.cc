@@ -2,13 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/serialization.h"
 #include "common/error.h"
+#include "compiler/compiler_json.h"
 
 namespace tercet {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompileOptions, recipient, hash_seed, fingerprint_seed, partition_rows,
-                                   sort_divisor, disabled_passes, absent_owners)
 
 std::string SerializeBatchSpec(const BatchSpec& spec) {
   nlohmann::json json;
@@ -19,10 +16,9 @@ std::string SerializeBatchSpec(const BatchSpec& spec) {
   json["public_statistics"] = spec.catalog.public_statistics;
   json["options"] = spec.options;
   json["versions"] = spec.versions;
-  for (const auto& [table, rows] : spec.catalog.public_rows) json["public_rows"][table] = SerializeRows(rows);
+  json["public_rows"] = spec.catalog.public_rows;
   for (const auto& [table, snapshot] : spec.snapshots) json["snapshots"][table] = SerializeSnapshot(snapshot);
-  for (const QueryText& query : spec.queries)
-    json["queries"].push_back(nlohmann::json::array({query.name, query.sql}));
+  json["queries"] = spec.queries;
   std::string bytes;
   nlohmann::json::to_cbor(json, bytes);
   return bytes;
@@ -40,15 +36,11 @@ BatchSpec ParseBatchSpec(const std::string& bytes, const Federation& federation)
   json.at("public_statistics").get_to(spec.catalog.public_statistics);
   json.at("options").get_to(spec.options);
   json.at("versions").get_to(spec.versions);
-  for (const auto& [table, rows] : json["public_rows"].items()) {
-    spec.catalog.public_rows[table] = DeserializeRows(rows);
-  }
+  json.at("public_rows").get_to(spec.catalog.public_rows);
   for (const auto& [table, snapshot] : json["snapshots"].items()) {
     spec.snapshots[table] = ParseSnapshot(snapshot.get<std::string>());
   }
-  for (const nlohmann::json& query : json["queries"]) {
-    spec.queries.push_back({.name = query.at(0), .sql = query.at(1)});
-  }
+  json.at("queries").get_to(spec.queries);
   return spec;
 }
 

@@ -1,7 +1,8 @@
 #include "runtime/task_graph.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "mpc/input_sharing.h"
@@ -87,8 +88,8 @@ void TaskGraph::AddSupplies(size_t stage) {
   for (const auto& [organization, supply] : node.supplies) organizations_.insert(organization);
 }
 
-// A whole export is stored once, whatever the number of its consumers. The cells of an exchange are grouped
-// by consumer, so that a task reads one section of each upstream checkpoint.
+// A whole export is stored once, whatever the number of its consumers. The subpartitions of an exchange are
+// grouped by consumer, so that a task reads one section of each upstream checkpoint.
 void TaskGraph::AddImports(size_t stage) {
   StageNode& node = stages_[stage];
   const std::vector<StageInput>& inputs = plan_->program.stages[stage].inputs;
@@ -128,18 +129,19 @@ void TaskGraph::AddOutputs() {
   }
 }
 
-size_t TaskGraph::AddSectionGroup(size_t stage, std::vector<size_t> exports, size_t cell_count) {
+size_t TaskGraph::AddSectionGroup(size_t stage, std::vector<size_t> exports, size_t subpartition_count) {
   StageNode& node = stages_[stage];
   for (const SectionGroup& group : node.section_groups) {
-    if (group.cell_count == cell_count && group.exports == exports) return group.first_section;
+    if (group.subpartition_count == subpartition_count && group.exports == exports)
+      return group.first_section;
   }
   const Program& program = plan_->program;
   for (const size_t export_index : exports) {
     node.checkpoint_bytes +=
         EstimateSerializedBytes(program.operations[program.stages[stage].exports[export_index]]);
   }
-  node.section_groups.push_back({std::move(exports), cell_count, node.section_count});
-  node.section_count += cell_count;
+  node.section_groups.push_back({std::move(exports), subpartition_count, node.section_count});
+  node.section_count += subpartition_count;
   return node.section_groups.back().first_section;
 }
 
@@ -164,7 +166,7 @@ std::vector<TaskIndex> TaskGraph::ListUpstreamTasks(TaskIndex task) const {
 }
 
 std::string TaskGraph::DescribeTask(TaskIndex task) const {
-  return std::format("stage {}, partition {}", GetStageIndex(task), GetPartition(task));
+  return fmt::format("stage {}, partition {}", GetStageIndex(task), GetPartition(task));
 }
 
 std::shared_ptr<const QueryJob> CreateQueryJob(const TaskGraph& graph, const BatchSpec& spec,

@@ -46,11 +46,11 @@ struct StageSupply {
   std::map<size_t, std::vector<InputChunk>> index_chunks;  // IndexInputs, by hybrid index
 };
 
-// One section of a checkpoint holds cell `cell` of `cell_count` of each of `exports`. Each consumer reads
-// whole sections.
+// One section of a checkpoint holds subpartition `subpartition` of `subpartition_count` of each of `exports`.
+// Each consumer reads whole sections.
 struct SectionGroup {
   std::vector<size_t> exports;
-  size_t cell_count = 1;
+  size_t subpartition_count = 1;
   size_t first_section = 0;
 };
 
@@ -117,7 +117,7 @@ class TaskGraph {
   void AddSupplies(size_t stage);
   void AddImports(size_t stage);
   void AddOutputs();
-  size_t AddSectionGroup(size_t stage, std::vector<size_t> exports, size_t cell_count);
+  size_t AddSectionGroup(size_t stage, std::vector<size_t> exports, size_t subpartition_count);
 
   const std::shared_ptr<const BatchPlan> plan_;
   const std::array<std::string, kPartyCount> parties_;

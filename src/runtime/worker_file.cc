@@ -1,6 +1,6 @@
 #include "runtime/worker_file.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/files.h"
 #include "net/transport.h"
@@ -31,7 +31,7 @@ WorkerFile GetSegmentFile(const std::string& address, const std::string& segment
 }
 
 WorkerFile GetLocalOutputFile(const std::string& address, uint64_t run_id, size_t output) {
-  return {address, std::format("runs/{}/{}", run_id, output)};
+  return {address, fmt::format("runs/{}/{}", run_id, output)};
 }
 
 std::string ReadWorkerFile(Transport& transport, const WorkerFile& file, const std::stop_token& stop_token) {

@@ -1,9 +1,10 @@
 #include "secure/equality_grouping.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "common/security_parameters.h"
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/planning/radix_sort.h"
 #include "secure/vectors.h"
@@ -11,8 +12,6 @@
 namespace tercet {
 namespace {
 
-// As for fingerprints: 40 bits of statistical security for a batch of up to 2^10 hashed blocks.
-constexpr size_t kSecurityBits = 50;
 // The second sort costs as many bytes as about 8 key bits in the first.
 constexpr size_t kMinimumSavedWidth = 12;
 // With fewer rows, the saved bytes are worth less than the rounds of the second sort.
@@ -26,7 +25,7 @@ Circuit BuildShortKeyCircuit(uint64_t seed, size_t key_width, size_t short_key_w
   const Word key = circuit.AddInput(key_width);
   Word short_key = SliceWord(key, 0, short_key_width);
   for (size_t column = short_key_width; column < key_width; ++column) {
-    const std::string entries = ComputeSha256(std::format("short key {} {}", seed, column));
+    const std::string entries = ComputeSha256(fmt::format("short key {} {}", seed, column));
     for (size_t row = 0; row < short_key_width; ++row) {
       if ((static_cast<uint8_t>(entries.at(row / 8)) >> (row % 8) & 1) != 0)
         short_key[row] = circuit.Xor(short_key[row], key[column]);
@@ -39,7 +38,7 @@ Circuit BuildShortKeyCircuit(uint64_t seed, size_t key_width, size_t short_key_w
 
 size_t GetShortKeyWidth(Shape shape) {
   const BigInt triple_bound = BigInt(shape.GetTotalRowCount()) * shape.row_count * shape.row_count / 6 + 1;
-  return (kSecurityBits + GetBitLength(triple_bound) + 1) / 2;
+  return (kTableSecurityBits + GetBitLength(triple_bound) + 1) / 2;
 }
 
 Grouping GroupByShortKey(ProgramBuilder& builder, ValueId key, size_t short_key_width,
@@ -50,7 +49,7 @@ Grouping GroupByShortKey(ProgramBuilder& builder, ValueId key, size_t short_key_
         "short_key_width leaves too few high planes of the key");
   const size_t high_width = key_width - short_key_width;
   const ValueId short_key =
-      builder.AddCircuit(std::format("short key {} {}", options.hash_seed, short_key_width), {key},
+      builder.AddCircuit(fmt::format("short key {} {}", options.hash_seed, short_key_width), {key},
                          [&] { return BuildShortKeyCircuit(options.hash_seed, key_width, short_key_width); });
   const ValueId by_short_key = builder.AddSort(short_key);
   const ValueId high_planes =

@@ -5,6 +5,7 @@
 #include <format>
 
 #include "common/crypto.h"
+#include "common/security_parameters.h"
 #include "mpc/circuits/circuit_builder.h"
 #include "secure/equality_grouping.h"
 #include "secure/vectors.h"
@@ -12,8 +13,6 @@
 namespace tercet {
 namespace {
 
-// 40 bits of statistical security for a batch of up to 2^10 fingerprinted blocks.
-constexpr size_t kFingerprintSecurityBits = 50;
 // Per row of the index: what a KeyTransfer saves for each value, and what building it costs.
 constexpr size_t kWordsSavedByTransfer = 7;
 constexpr size_t kRowIndexesPerTransfer = 22;
@@ -155,8 +154,8 @@ ValueId BuildEqualityKey(const SecureContext& context, const Block& block,
   const size_t key_width = builder.GetBitWidth(key);
   const size_t scope_rows =
       scope == RowScope::kTable ? block.shape.GetTotalRowCount() : block.shape.row_count;
-  const size_t fingerprint_width = kFingerprintSecurityBits + std::bit_width(block.shape.GetTotalRowCount()) +
-                                   std::bit_width(scope_rows) - 1;
+  const size_t fingerprint_width =
+      kTableSecurityBits + std::bit_width(block.shape.GetTotalRowCount()) + std::bit_width(scope_rows) - 1;
   if (key_width <= fingerprint_width) return key;
   return builder.AddCircuit(
       std::format("fingerprint {} {}", context.GetHashSeed(), fingerprint_width), {key},

@@ -7,16 +7,17 @@ namespace tercet {
 namespace {
 
 // Partition p of the result is partition p + offset of `value`, or zero. After an exchange every task has a
-// cell of each partition, so the shift is local there.
+// subpartition of each partition, so the shift is local there.
 ValueId ShiftPartitions(ProgramBuilder& builder, ValueId value, int64_t offset) {
   if (offset == 0) return value;
   const auto [partition_count, row_count] = builder.GetShape(value);
-  const size_t cell_count = row_count < partition_count ? 1 : partition_count;
-  const size_t padded_count = RoundUpToMultiple(row_count, cell_count);
-  const ValueId cells = builder.AddExchange(
+  const size_t subpartition_count = row_count < partition_count ? 1 : partition_count;
+  const size_t padded_count = RoundUpToMultiple(row_count, subpartition_count);
+  const ValueId subpartitions = builder.AddExchange(
       builder.AddRows({{.source = value, .count = row_count}, {.count = padded_count - row_count}}),
-      cell_count);
-  const ValueId shifted = ShiftRows(builder, cells, offset * static_cast<int64_t>(padded_count / cell_count));
+      subpartition_count);
+  const ValueId shifted =
+      ShiftRows(builder, subpartitions, offset * static_cast<int64_t>(padded_count / subpartition_count));
   return SliceRows(builder, builder.AddExchange(shifted, partition_count), 0, row_count);
 }
 

@@ -107,11 +107,12 @@ ValueId RowSort::SendRanges(ValueId value, const BigInt& last_margin_value) cons
   }
   const ValueId extended =
       builder_->AddRows({{.count = margin_}, {.source = value, .count = row_count}, last_margin});
-  std::vector<RowSegment> cells;
-  cells.reserve(partition_count);
-  for (size_t cell = 0; cell < partition_count; ++cell)
-    cells.push_back({.source = extended, .count = range_size + 2 * margin_, .start = cell * range_size});
-  return TransposeRows(*builder_, builder_->AddExchange(builder_->AddRows(cells), partition_count),
+  std::vector<RowSegment> subpartitions;
+  subpartitions.reserve(partition_count);
+  for (size_t subpartition = 0; subpartition < partition_count; ++subpartition)
+    subpartitions.push_back(
+        {.source = extended, .count = range_size + 2 * margin_, .start = subpartition * range_size});
+  return TransposeRows(*builder_, builder_->AddExchange(builder_->AddRows(subpartitions), partition_count),
                        range_size + 2 * margin_);
 }
 
@@ -119,19 +120,20 @@ ValueId RowSort::SendRanges(ValueId value, const BigInt& last_margin_value) cons
 ValueId RowSort::ReturnRanges(ValueId ranges) const {
   const auto [partition_count, row_count] = shape_;
   const size_t range_size = row_count / partition_count;
-  const ValueId cells =
+  const ValueId subpartitions =
       builder_->AddExchange(TransposeRows(*builder_, ranges, partition_count), partition_count);
   std::vector<RowSegment> middles;
   std::vector<RowSegment> leading_margins;
   std::vector<RowSegment> trailing_margins;
   const RowSegment gap{.count = range_size - margin_};
-  for (size_t cell = 0; cell < partition_count; ++cell) {
-    const size_t start = cell * (range_size + 2 * margin_);
-    middles.push_back({.source = cells, .count = range_size, .start = start + margin_});
-    leading_margins.insert(leading_margins.end(), {gap, {.source = cells, .count = margin_, .start = start}});
+  for (size_t subpartition = 0; subpartition < partition_count; ++subpartition) {
+    const size_t start = subpartition * (range_size + 2 * margin_);
+    middles.push_back({.source = subpartitions, .count = range_size, .start = start + margin_});
+    leading_margins.insert(leading_margins.end(),
+                           {gap, {.source = subpartitions, .count = margin_, .start = start}});
     trailing_margins.insert(
         trailing_margins.end(),
-        {{.source = cells, .count = margin_, .start = start + margin_ + range_size}, gap});
+        {{.source = subpartitions, .count = margin_, .start = start + margin_ + range_size}, gap});
   }
   const auto offset = static_cast<int64_t>(range_size);
   return AddVectors(*builder_, {builder_->AddRows(middles),

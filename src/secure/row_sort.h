@@ -7,8 +7,8 @@
 //  3. Send each partition its range of that sequence, with a margin of P^2 rows on both sides. It sorts
 //     them stably and drops the margins.
 // If partitions are large, steps 1 and 2 leave short runs unordered, and the margin grows accordingly.
-// Cells are full whatever the keys are, so nothing overflows, and only the local sorts open anything (I4).
-// Costs two to three local sorts, and three uses of a permutation for each column.
+// Subpartitions are full whatever the keys are, so nothing overflows, and only the local sorts open anything
+// (I4). Costs two to three local sorts, and three uses of a permutation for each column.
 #pragma once
 
 #include <functional>

@@ -1,7 +1,8 @@
 #include "secure/secure_context.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <numeric>
 
 #include "plan/analysis/dependency_graph.h"
@@ -69,7 +70,7 @@ size_t SecureContext::FindBestMethod(const std::vector<MethodOption>& options, u
     if (get_bytes(index) == kUnaffordableCost.bytes) break;
     if (options[index].name == forced_method_) return index;
     if (get_bytes(index) > max_bytes) continue;
-    decision.id.name += std::format("{} {} ", options[index].name, get_bytes(index));
+    decision.id.name += fmt::format("{} {} ", options[index].name, get_bytes(index));
     ++decision.alternative_count;
   }
   return indexes[decisions_.Choose(std::move(decision))];

@@ -13,7 +13,12 @@ TEST(SerializationTest, RoundTripsRows) {
   const std::vector<SqlRow> rows = {{SqlValue(), BigInt(-GetPowerOfTwo(127)), std::string("12")},
                                     {0.1, 5e-324, -std::numeric_limits<double>::infinity()},
                                     {}};
-  EXPECT_EQ(DeserializeRows(nlohmann::json::parse(SerializeRows(rows).dump())), rows);
+  EXPECT_EQ(nlohmann::json::parse(nlohmann::json(rows).dump()).get<std::vector<SqlRow>>(), rows);
+}
+
+TEST(SerializationTest, KeepsTheTextOnWhichDomainHashesDepend) {
+  const std::vector<SqlRow> rows = {{100000.0, 0.25, BigInt(7), std::string("a")}};
+  EXPECT_EQ(nlohmann::json(rows).dump(), R"([[{"double":"1e+05"},{"double":"0.25"},{"integer":"7"},"a"]])");
 }
 
 TEST(SerializationTest, RoundTripsAManifest) {
@@ -25,9 +30,9 @@ TEST(SerializationTest, RoundTripsAManifest) {
   EXPECT_TRUE(copy.columns.at(1).has_few_values);
 }
 
-TEST(SerializationTest, RefusesMalformedRows) {
-  for (const char* text : {"{}", "[1]", "[[1]]", R"([[{"integer": "1x"}]])", R"([[{"double": ""}]])"}) {
-    EXPECT_THROW(DeserializeRows(nlohmann::json::parse(text)), UserError) << text;
+TEST(SerializationTest, RefusesMalformedValues) {
+  for (const char* text : {"{}", "[1]", "1", R"({"integer": "1x"})", R"({"double": ""})"}) {
+    EXPECT_THROW(DeserializeValue(nlohmann::json::parse(text)), UserError) << text;
   }
 }
 

@@ -1,9 +1,9 @@
 #include "compiler/compiler.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <format>
 #include <nlohmann/json.hpp>
 
 #include "compiler/explain.h"
@@ -249,13 +249,13 @@ constexpr std::string_view kChainedJoins =
     "JOIN largest c ON a.total < b.total + c.total JOIN largest d ON a.total < b.total + c.total + d.total";
 
 TEST(CompilerTest, UsesNestedLoopInsteadOfBroadcastAboveTheBlockLimit) {
-  const BatchPlan plan = Compile(MakeNightlyCatalog(), {{"query", std::format(kChainedJoins, "largest")}});
+  const BatchPlan plan = Compile(MakeNightlyCatalog(), {{"query", fmt::format(kChainedJoins, "largest")}});
   EXPECT_EQ(plan.queries.front().refusal, std::nullopt);
   EXPECT_THAT(plan.queries.front().steps, Contains(HasSubstr("nested loop")));
 }
 
 TEST(CompilerTest, UsesNestedLoopWhereBroadcastsMultiplyBlocksBeyondTheLimit) {
-  const std::string sql = std::format(
+  const std::string sql = fmt::format(
       kChainedJoins, "(SELECT SUM(notional_amount) AS total FROM trades GROUP BY counterparty_id)");
   EXPECT_THAT(Compile(MakeNightlyCatalog(), {{"query", sql}}).queries.front().steps,
               Contains(HasSubstr("nested loop")));

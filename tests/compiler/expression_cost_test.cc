@@ -1,7 +1,6 @@
 // Limits the traffic and rounds of scalar expressions on many rows. docs/protocols.md lists these costs.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
-
-#include <format>
 
 #include "compiler/import/importer.h"
 #include "mpc/program.h"
@@ -47,7 +46,7 @@ RowCost MeasureExpression(const std::string& sql, size_t row_count) {
     return catalog;
   }();
   static PublicDatabase database(kCatalog);
-  const PlanPtr plan = ImportQuery(database, kCatalog, std::format("SELECT {}, count1 + 1 FROM t", sql)).root;
+  const PlanPtr plan = ImportQuery(database, kCatalog, fmt::format("SELECT {}, count1 + 1 FROM t", sql)).root;
   const PlanPtr& scan = plan->inputs.at(0);
   ProgramBuilder builder;
   const RowOperations rows(builder, {1, row_count});

@@ -1,9 +1,9 @@
 // Evaluates SQL expressions on shares, and compares every row, errors included, with DuckDB. It is a test
 // of secure/expressions/, but needs the importer.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
-#include <format>
 #include <limits>
 #include <random>
 
@@ -127,7 +127,7 @@ struct TestTable {
     try {
       for (SqlRow& row :
            connection
-               .QueryRows(std::format("SELECT {} FROM t WHERE rowid >= {} AND rowid < {}", sql, first, end))
+               .QueryRows(fmt::format("SELECT {} FROM t WHERE rowid >= {} AND rowid < {}", sql, first, end))
                .rows) {
         results.emplace_back(std::move(row[0]));
       }
@@ -196,11 +196,11 @@ void ExpectAgreement(const std::vector<std::string>& expressions, double toleran
     // The second output keeps a Project and a Scan in the plan, even if `sql` is a column or a constant.
     // The second output keeps a Project and a Scan in the plan, even if `sql` is a column or a constant.
     const PlanPtr plan =
-        ImportQuery(*table.database, table.catalog, std::format("SELECT {}, i + 1 FROM t", sql)).root;
+        ImportQuery(*table.database, table.catalog, fmt::format("SELECT {}, i + 1 FROM t", sql)).root;
     const SqlType& type = plan->columns[0].type;
     const auto expected = table.QueryReference(sql, 0, kRowCount);
     for (const size_t variant : {0, 1, 2}) {
-      SCOPED_TRACE(std::format("{}, variant {}", sql, variant));
+      SCOPED_TRACE(fmt::format("{}, variant {}", sql, variant));
       const OpenedColumn opened = EvaluateOnShares(table, plan, [&](size_t index) {
         const bool is_arithmetic = variant == 2 ? index % 2 == 0 : variant == 1;
         return InputForm{is_arithmetic ? ShareKind::kArithmetic : ShareKind::kBoolean, variant > 0};
@@ -261,7 +261,7 @@ std::string GenerateExpression(std::mt19937_64& random, char placeholder, int de
     sql += character == '#' || character == '?' ? GenerateExpression(random, character, depth - 1)
                                                 : std::string(1, character);
   }
-  return std::format("CAST({} AS {})", sql, is_integer ? "HUGEINT" : "BOOLEAN");
+  return fmt::format("CAST({} AS {})", sql, is_integer ? "HUGEINT" : "BOOLEAN");
 }
 
 TEST(SecretExpressionTest, AgreesOnRandomNestedExpressions) {
@@ -296,7 +296,7 @@ TEST(SecretExpressionTest, Compares) {
                                                                                       {"s", "label"},
                                                                                       {"grade", "3"},
                                                                                       {"e", "ts"}}) {
-      ExpectAgreement({std::format("{} {} {}", left, comparison, right)});
+      ExpectAgreement({fmt::format("{} {} {}", left, comparison, right)});
     }
   }
 }

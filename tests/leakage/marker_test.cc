@@ -2,15 +2,15 @@
 // I6).
 #include "tests/leakage/support/marker.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
-#include <format>
 #include <fstream>
 
 #include "runtime/protocol.h"
-#include "server/answer_writer.h"
-#include "server/api_json.h"
+#include "server/answers/answer_writer.h"
+#include "server/api/api_json.h"
 #include "tests/leakage/support/tapped_deployment.h"
 
 namespace tercet {
@@ -84,7 +84,7 @@ class MarkerTest : public testing::TestWithParam<Policy> {
   void SearchBytes(const std::string& holder, const std::string& medium, std::string_view bytes) {
     for (const auto& [owner, name, marker] : kMarkers) {
       if (owner != holder && marker.OccursIn(bytes, plane_row_counts_))
-        findings_.insert(std::format("{} of {} in {} of {}", name, owner, medium, holder));
+        findings_.insert(fmt::format("{} of {} in {} of {}", name, owner, medium, holder));
     }
   }
 
@@ -100,7 +100,7 @@ class MarkerTest : public testing::TestWithParam<Policy> {
   void SearchTraffic(const std::vector<LinkMessage>& messages) {
     for (const LinkMessage& tapped : messages) {
       SearchBytes(tapped.key.recipient,
-                  std::format("{} traffic", GetEgressClassName(tapped.key.egress_class)),
+                  fmt::format("{} traffic", GetEgressClassName(tapped.key.egress_class)),
                   tapped.EncodeBytes());
     }
   }

@@ -1,7 +1,6 @@
 // The sizes of the computing parties' messages follow from the manifests (I2).
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "tests/leakage/support/local_workload.h"
 #include "tests/leakage/support/two_sample_tests.h"
@@ -34,7 +33,7 @@ ValueSample SampleTraffic(Policy policy, const DataSet& data_set,
     sample["rounds"].push_back(cost.round_count);
     for (int sender = 0; sender < kPartyCount; ++sender) {
       for (const int receiver : {GetPreviousParty(sender), GetNextParty(sender)})
-        sample[std::format("bytes from {} to {}", sender, receiver)].push_back(
+        sample[fmt::format("bytes from {} to {}", sender, receiver)].push_back(
             cost.link_bytes[sender][receiver]);
     }
   }

@@ -5,9 +5,9 @@
 #include <random>
 
 #include "common/error.h"
-#include "mpc/kernels/bit_packing.h"
 #include "mpc/protocols/builtin_circuits.h"
 #include "mpc/protocols/sample_sorter.h"
+#include "mpc/vectors/bit_packing.h"
 #include "tests/leakage/support/party_view.h"
 
 namespace tercet {

@@ -6,7 +6,7 @@
 #include <format>
 #include <random>
 
-#include "server/compile_input.h"
+#include "server/api/compile_input.h"
 #include "tests/server/support/test_deployment.h"
 
 namespace tercet {

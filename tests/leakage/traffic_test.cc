@@ -1,8 +1,7 @@
 // On real links, sizes and control messages depend on neither the data nor a filter's selectivity (I2, I3,
 // I6).
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "runtime/protocol.h"
 #include "runtime/records.h"
@@ -27,7 +26,7 @@ struct BatchTraffic {
 
 // The filter keeps every row of kVariedData for the bound '0', and none for 'z'.
 std::vector<QueryText> MakeQueries(char bound) {
-  const std::string rows = std::format("(SELECT * FROM sales WHERE note >= '{}')", bound);
+  const std::string rows = fmt::format("(SELECT * FROM sales WHERE note >= '{}')", bound);
   return {kCastQuery,
           {"top",
            "SELECT customer_id, sum(amount) AS total FROM " + rows + " GROUP BY 1 ORDER BY 2 DESC LIMIT 3"},
@@ -53,7 +52,7 @@ class TrafficTest : public testing::TestWithParam<Policy> {
   // Covers the messages since the last batch, those of new snapshots included.
   BatchTraffic RunBatch(const DataSet& new_snapshots, const std::vector<QueryText>& queries) {
     deployment_.AddSnapshots(new_snapshots);
-    const std::string batch_id = std::format("batch-{}", ++batch_count_);
+    const std::string batch_id = fmt::format("batch-{}", ++batch_count_);
     deployment_.SubmitBatch(batch_id, queries, "auditor");
     const std::map<std::string, BatchStatus> statuses = deployment_.WaitForBatch(batch_id);
     EXPECT_THAT(statuses.at("west").queries,
@@ -92,7 +91,7 @@ using PlantedTrafficLeakTest = TrafficTest;
 TEST_P(PlantedTrafficLeakTest, DetectsRowsBeyondTheManifest) {
   const BatchTraffic small = RunBatch(kVariedData, {kSelectiveQuery});
   std::string rows;
-  for (size_t row = 0; row < 300; ++row) rows += std::format("k{},EU,1,1,1\n", row);
+  for (size_t row = 0; row < 300; ++row) rows += fmt::format("k{},EU,1,1,1\n", row);
   const BatchTraffic large = RunBatch({{"west", rows}}, {kSelectiveQuery});
   EXPECT_NE(large.sizes, small.sizes);
   EXPECT_FALSE(large.annotated_columns == small.annotated_columns);

@@ -1,7 +1,6 @@
 // Rings that are sized by the manifests' bounds on the totals of columns.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
-
-#include <format>
 
 #include "tests/local/support/example_federation.h"
 #include "tests/local/support/sql_batch.h"
@@ -16,7 +15,7 @@ TEST(ColumnTotalTest, SumsOfExtremeValuesAreExactOnBothSidesOfTheBound) {
     TestFederation federation(MakeFederation("CREATE TABLE t (id INTEGER, amount BIGINT);",
                                              "[tables.t]\nowners = [\"a\", \"b\"]\n"));
     for (const char* owner : {"a", "b"})
-      federation.AddQuery("t", owner, std::format("SELECT 1, {} FROM range({})", -INT64_MAX, row_count));
+      federation.AddQuery("t", owner, fmt::format("SELECT 1, {} FROM range({})", -INT64_MAX, row_count));
     const Catalog& catalog = federation.GetCatalog();
     EXPECT_EQ(catalog.manifests.at("t").at("a").columns[1].has_small_total, row_count < 16);
     EXPECT_EQ(RunSqlBatch(federation, catalog, {sql}, {}).front().answer.rows.rows,

@@ -1,9 +1,8 @@
 #include "local/exchange.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-
-#include <format>
 
 namespace tercet {
 namespace {
@@ -44,10 +43,10 @@ TEST(ExchangeTest, PreservesValuesOfEveryType) {
     });
     reader.WriteFiles();
     const auto read_texts = [&](const std::string& source) {
-      return connection.QueryRows(std::format("SELECT COLUMNS(*)::VARCHAR FROM {} ORDER BY 1", source)).rows;
+      return connection.QueryRows(fmt::format("SELECT COLUMNS(*)::VARCHAR FROM {} ORDER BY 1", source)).rows;
     };
     EXPECT_TRUE(read_texts(reader.GetSource("hashed")) ==
-                read_texts(std::format("sent WHERE i % 3 = {}", output)));
+                read_texts(fmt::format("sent WHERE i % 3 = {}", output)));
     EXPECT_THAT(read_texts(reader.GetSource("counted")), testing::SizeIs(20000));
   }
 }

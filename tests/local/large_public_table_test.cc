@@ -1,7 +1,6 @@
 // A public table whose rows are in segments, and not in the catalog.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "common/error.h"
 #include "tests/local/support/example_federation.h"
@@ -42,7 +41,7 @@ class LargePublicTableTest : public testing::Test {
 
   void AddRows(const std::string& table, const std::string& owner, const std::string& query) {
     federation_.AddQuery(table, owner, query);
-    connection_.Execute(std::format("INSERT INTO {} {}", table, query));
+    connection_.Execute(fmt::format("INSERT INTO {} {}", table, query));
   }
 
   TestFederation federation_{MakeFederation(kSchema, kDeclarations), 2};

@@ -1,9 +1,9 @@
 #include "local/task_database.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <format>
 #include <future>
 
 #include "common/error.h"
@@ -44,7 +44,7 @@ TEST(TaskDatabaseTest, RaisesTheMemoryLimitForOneStatement) {
   TaskDatabase database(directory.GetPath(), {}, {.memory_bytes = 16 << 20, .max_memory_bytes = 128 << 20});
   const auto collect = [&](int row_count) {
     return database.CatchQueryError([&] {
-      database.GetConnection().Execute(std::format("SELECT len(list(range)) FROM range({})", row_count));
+      database.GetConnection().Execute(fmt::format("SELECT len(list(range)) FROM range({})", row_count));
     });
   };
   EXPECT_FALSE(collect(4'000'000));

@@ -1,7 +1,7 @@
 // Whatever fails, one disk at a time: an acknowledged entry is never lost, and all logs agree.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <format>
 #include <future>
 #include <random>
 #include <thread>
@@ -63,7 +63,7 @@ TEST_P(CrashPointTest, SurvivesACrashAtEachWriteOfACommitAndOfItsRecovery) {
   for (size_t commit_writes = 1; commit_writes <= 3; ++commit_writes) {
     for (size_t recovery_writes = 1; recovery_writes <= 6; ++recovery_writes) {
       const std::string& snapshot_id =
-          acknowledged_ids.emplace_back(std::format("{}-{}", commit_writes, recovery_writes));
+          acknowledged_ids.emplace_back(fmt::format("{}-{}", commit_writes, recovery_writes));
       cluster.AddSnapshot(3, snapshot_id + "-before");
       std::future<void> commit;
       CutNetworkAfterWrites(cluster, commit_writes, [&] {
@@ -127,7 +127,7 @@ std::vector<std::string> AddSnapshotsUntilStopped(LogCluster& cluster, size_t no
                                                   const std::stop_token& stop_token) {
   std::vector<std::string> acknowledged_ids;
   for (size_t index = 0; !stop_token.stop_requested(); ++index) {
-    const std::string snapshot_id = std::format("{}-{}", node, index);
+    const std::string snapshot_id = fmt::format("{}-{}", node, index);
     try {
       cluster.AddSnapshot(node, snapshot_id, 200ms);
       acknowledged_ids.push_back(snapshot_id);
@@ -162,7 +162,7 @@ TEST_P(RandomFaultTest, KeepsEveryAcknowledgedEntry) {
       RestartNode(cluster, victim, static_cast<DiskFault>(random() % 3));
       rejected_count += network.ReplayMessages(random, 10);
       // The next disk is lost only after this one has caught up.
-      cluster.AddSnapshot(victim, acknowledged_ids.emplace_back(std::format("step-{}", step)));
+      cluster.AddSnapshot(victim, acknowledged_ids.emplace_back(fmt::format("step-{}", step)));
     }
     writers.clear();
     for (const auto& ids : ids_by_writer)

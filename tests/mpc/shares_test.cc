@@ -72,13 +72,14 @@ TEST(SharesTest, InputCostsTwoWordsOrOneFromAComputingParty) {
   }
 }
 
-TEST(SharesTest, CellsConcatenateToTheirSource) {
+TEST(SharesTest, SubpartitionsConcatenateToTheirSource) {
   for (const ShareKind kind : {kArithmetic, kBoolean}) {
     const Shares shares =
         ShareRows(MakeInput(kind, 7 * 67, 70), 0, CheckedProgram(1).DrawRows(7 * 67, 70))[0];
-    std::vector<Shares> cells;
-    while (cells.size() < 7) cells.push_back(SliceCell(shares, cells.size(), 7));
-    EXPECT_EQ(SerializeShares(ConcatenateShares(cells)), SerializeShares(shares));
+    std::vector<Shares> subpartitions;
+    while (subpartitions.size() < 7)
+      subpartitions.push_back(SliceSubpartition(shares, subpartitions.size(), 7));
+    EXPECT_EQ(SerializeShares(ConcatenateShares(subpartitions)), SerializeShares(shares));
   }
 }
 

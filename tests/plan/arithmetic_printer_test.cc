@@ -1,6 +1,5 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
-
-#include <format>
 
 #include "common/duckdb.h"
 #include "plan/sql_printer.h"
@@ -55,7 +54,7 @@ TEST_F(ArithmeticPrinterTest, AverageEqualsAvgInEveryBit) {
     const std::string average = PrintExpression(MakeFunction(
         Function::kFinishAverage,
         {MakeColumn(0, sum_type), MakeColumn(1, kBigintType), MakeConstant({}, type)}, kDoubleType));
-    const RowSet mismatches = connection_.QueryRows(std::format(
+    const RowSet mismatches = connection_.QueryRows(fmt::format(
         "WITH hashes AS (SELECT i, (hash(i) >> 1)::BIGINT - 4e18::BIGINT AS h FROM range(70000) t(i)), "
         "inputs AS (SELECT i, CAST({} AS {}) AS x FROM hashes UNION ALL VALUES (-1, NULL), (-2, 0)) "
         "FROM (SELECT sum(x) AS c0, count(x) AS c1, avg(x) AS expected FROM inputs GROUP BY i % 20000) "

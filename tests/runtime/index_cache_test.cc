@@ -1,8 +1,8 @@
 // Reuse of oblivious key indexes across batches.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
-#include <format>
 
 #include "common/duckdb.h"
 #include "tests/runtime/support/test_cluster.h"
@@ -44,10 +44,10 @@ class IndexCacheTest : public testing::Test {
     for (const char* table : {"sales", "refunds"}) {
       for (const char* owner : {"north", "south"}) {
         const std::string rows =
-            std::format("SELECT hash(i, {0}) % 900, hash({0}, i, i) % 100, '{1}' FROM range(1500) AS t(i)",
+            fmt::format("SELECT hash(i, {0}) % 900, hash({0}, i, i) % 100, '{1}' FROM range(1500) AS t(i)",
                         ++seed, owner);
         data_->AddQuery(table, owner, rows);
-        reference_.Execute(std::format("INSERT INTO {} {}", table, rows));
+        reference_.Execute(fmt::format("INSERT INTO {} {}", table, rows));
         spec_.versions[table][owner] = seed;
       }
     }

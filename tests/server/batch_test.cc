@@ -1,7 +1,6 @@
 // Approval, acceptance, release and cancellation, without faults.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "common/threads.h"
 #include "local/exchange.h"
@@ -138,7 +137,7 @@ recipients = ["office"]
 tables.sales = { owners = ["north", "south", "west"], keys = [["id"]] }
 )"});
   const RowSet rows = DuckDbConnection(DuckDbDatabase())
-                          .QueryRows(std::format("SELECT string_agg(range || ',EU,1', chr(10)) FROM (FROM "
+                          .QueryRows(fmt::format("SELECT string_agg(range || ',EU,1', chr(10)) FROM (FROM "
                                                  "range(400000) WHERE {} = 0 LIMIT 40000)",
                                                  FormatHashBucket({"range"}, 8)));
   deployment.AddSales("north", std::get<std::string>(rows.rows[0][0]) + "\n");
@@ -148,7 +147,7 @@ tables.sales = { owners = ["north", "south", "west"], keys = [["id"]] }
   Client& office = deployment.GetClient("office");
   const uint64_t log_index = office.Submit({"night", {query}}).log_index;
   EXPECT_EQ(FetchCsv(office, "night", "ids"), "n\n40001\n");
-  EXPECT_EQ(FetchCsv(office, std::format("rerun-of-entry-{}", log_index), "ids"), "n\n40001\n");
+  EXPECT_EQ(FetchCsv(office, fmt::format("rerun-of-entry-{}", log_index), "ids"), "n\n40001\n");
   deployment.WipeNode("office/coordinator");
   EXPECT_EQ(FetchCsv(office, "night", "ids"), "n\n40001\n");
 }
@@ -158,9 +157,9 @@ TEST_F(BatchTest, ACancellationThatRacesTheReleaseGivesOneOutcome) {
   Client& auditor = deployment_.GetClient("auditor");
   // The cancellation starts ever later: at once, then when one, two and three parties have stored the output.
   for (size_t stored_count = 0; stored_count <= 3; ++stored_count) {
-    const std::string batch_id = std::format("race{}", stored_count);
+    const std::string batch_id = fmt::format("race{}", stored_count);
     const std::string prefix =
-        std::format("{}-", office_.Submit({batch_id, {kTotalQuery}, "auditor"}).log_index);
+        fmt::format("{}-", office_.Submit({batch_id, {kTotalQuery}, "auditor"}).log_index);
     const auto has_output = [&](const char* node) {
       return std::ranges::any_of(deployment_.ListStateFiles(node, "outputs"),
                                  [&](const auto& name) { return name.starts_with(prefix); });

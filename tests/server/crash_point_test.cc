@@ -1,9 +1,9 @@
 // Stops a coordinator at each durable write of an operation in turn, drops what it had not synced, and
 // crashes it again while it recovers.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
-#include <format>
 #include <future>
 
 #include "log/log_store.h"
@@ -82,7 +82,7 @@ TEST_P(CrashPointTest, AcceptanceAndReleaseHappenOnce) {
   Client& west = deployment_.GetClient("west");
   size_t write_count = 0;
   for (bool has_crashed = true; has_crashed; ++write_count) {
-    const std::string batch_id = std::format("crash-{}-batch", write_count);
+    const std::string batch_id = fmt::format("crash-{}-batch", write_count);
     std::atomic<uint64_t> log_index = 0;
     const auto run_batch = [&] {
       log_index = west.Submit({batch_id, {kTotalQuery}, "auditor"}).log_index;
@@ -94,7 +94,7 @@ TEST_P(CrashPointTest, AcceptanceAndReleaseHappenOnce) {
       EXPECT_TRUE(HasLoggedText(batch_id));
       if (!west.GetStatus(batch_id).IsFinished()) return;
       EXPECT_THAT(file_system_.ListDirectory(deployment_.GetStateDirectory(node_) / "outputs"),
-                  testing::Contains(testing::MatchesRegex(std::format("{}-.*\\.value", log_index.load()))));
+                  testing::Contains(testing::MatchesRegex(fmt::format("{}-.*\\.value", log_index.load()))));
     };
     has_crashed = RunWithCrash(write_count, run_batch, inspect_disk);
     EXPECT_EQ(west.Submit({batch_id, {kTotalQuery}, "auditor"}).log_index, log_index);
@@ -130,14 +130,14 @@ TEST_P(SnapshotCrashPointTest, AConfirmedSnapshotIsCompleteAndAnAbandonedOneLeav
   for (bool has_crashed = true; has_crashed; ++write_count) {
     uint64_t version = 0;
     const auto add_snapshot = [&] {
-      version = deployment_.AddSales(GetParam(), std::format("1,EU,{}\n", write_count)).info.version;
+      version = deployment_.AddSales(GetParam(), fmt::format("1,EU,{}\n", write_count)).info.version;
     };
     has_crashed = RunWithCrash(write_count, add_snapshot, [] {});
-    const std::string batch_id = std::format("night{}", write_count);
+    const std::string batch_id = fmt::format("night{}", write_count);
     EXPECT_EQ(auditor_.Submit({batch_id, {kTotalQuery}, "auditor"}).versions.at("sales").at(GetParam()),
               version);
     EXPECT_EQ(FetchCsv(auditor_, batch_id, "total"),
-              std::format("region,total\nEU,{}.50\nUS,202.00\n", 101 + write_count));
+              fmt::format("region,total\nEU,{}.50\nUS,202.00\n", 101 + write_count));
   }
   EXPECT_GT(write_count, 5);
   for (const SnapshotInfo& snapshot : owner.ListSnapshots()) {

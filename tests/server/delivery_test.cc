@@ -1,7 +1,7 @@
 // Deliveries of several tables, appends, compaction and large public tables, on real nodes.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <format>
 #include <future>
 #include <random>
 
@@ -18,18 +18,18 @@ class DeliveryTest : public testing::Test {
   // Each sale has an amount of 1.
   std::string WriteSales(size_t first_id, size_t end_id, const std::string& region = "EU") {
     std::string text = "id,region,amount\n";
-    for (size_t id = first_id; id < end_id; ++id) text += std::format("{},{},1\n", id, region);
-    return deployment_.WriteInputFile(std::format("sales-{}-{}.csv", first_id, end_id), text);
+    for (size_t id = first_id; id < end_id; ++id) text += fmt::format("{},{},1\n", id, region);
+    return deployment_.WriteInputFile(fmt::format("sales-{}-{}.csv", first_id, end_id), text);
   }
 
   void AddManyRegions() {
     std::string text = "region\nEU\nUS\n";
-    for (size_t index = 0; index < kMaxSmallPublicRows; ++index) text += std::format("R{}\n", index);
+    for (size_t index = 0; index < kMaxSmallPublicRows; ++index) text += fmt::format("R{}\n", index);
     office_.AddSnapshot({"regions", {deployment_.WriteInputFile("regions.csv", text)}});
   }
 
   std::string SubmitQuery(const std::string& sql) {
-    std::string batch_id = std::format("batch-{}", ++batch_count_);
+    std::string batch_id = fmt::format("batch-{}", ++batch_count_);
     deployment_.ApproveAtAllOwners({{"query", sql}});
     office_.Submit({batch_id, {{"query", sql}}});
     return batch_id;
@@ -124,13 +124,13 @@ TEST_F(DeliveryTest, EachAppendCountsOnceWhileNodesFail) {
     if (id % 2 == 0) {
       deployment_.WipeNode("north/coordinator");
     } else {
-      const std::string worker = std::format("north/worker{}", 1 + generator() % 3);
+      const std::string worker = fmt::format("north/worker{}", 1 + generator() % 3);
       deployment_.StopNode(worker);
       deployment_.StartNode(worker);
     }
     north.DropSnapshot(std::exchange(version, added.get().info.version));
   }
-  EXPECT_EQ(RunQuery(kCountQuery.sql), std::format("sale_count\n{}\n", 6004 + kAppendCount));
+  EXPECT_EQ(RunQuery(kCountQuery.sql), fmt::format("sale_count\n{}\n", 6004 + kAppendCount));
 }
 
 TEST_F(DeliveryTest, OwnersCopyALargePublicTableFromItsPublisher) {

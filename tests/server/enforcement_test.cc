@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "common/crypto.h"
+#include "server/api/user_protocol.h"
+#include "server/api/worker_protocol.h"
 #include "server/coordinator/release_protocol.h"
-#include "server/user_protocol.h"
-#include "server/worker_protocol.h"
 #include "tests/server/support/test_deployment.h"
 
 namespace tercet {

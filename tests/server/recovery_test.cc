@@ -1,7 +1,7 @@
 // Batches and answers across the loss of coordinators and their disks.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <format>
 #include <random>
 
 #include "tests/server/support/test_deployment.h"
@@ -103,13 +103,13 @@ TEST_F(RecoveryTest, QueuedBatchesAllFinishDespiteRandomWipes) {
   std::vector<QueryText> queries = {kTotalQuery, kCountQuery};
   for (const char* name : {"count2", "count3", "count4"}) queries.push_back({name, kCountQuery.sql});
   for (int index = 0; index < kBatchCount; ++index)
-    auditor_.Submit({std::format("batch{}", index), queries, "auditor"});
+    auditor_.Submit({fmt::format("batch{}", index), queries, "auditor"});
   EXPECT_TRUE(
-      WaitUntil([&] { return IsWaitingFor(std::format("batch{}", kBatchCount - 1), "earlier batches"); }));
+      WaitUntil([&] { return IsWaitingFor(fmt::format("batch{}", kBatchCount - 1), "earlier batches"); }));
   deployment_.StartNode("west/worker1");
   for (int index = 0; index < kBatchCount; ++index) {
     if (index % 2 == 0) WipeCoordinator(kOrganizations[random() % kOrganizations.size()]);
-    EXPECT_EQ(FetchCsv(auditor_, std::format("batch{}", index), "total"), kTotalAnswer);
+    EXPECT_EQ(FetchCsv(auditor_, fmt::format("batch{}", index), "total"), kTotalAnswer);
   }
 }
 

@@ -7,7 +7,7 @@
 #include "log/log_state.h"
 #include "log/log_store.h"
 #include "mpc/shares.h"
-#include "server/answer_writer.h"
+#include "server/answers/answer_writer.h"
 #include "server/coordinator/answers.h"
 #include "server/coordinator/release_protocol.h"
 

@@ -1,6 +1,7 @@
 #include "cli/dev/child_process.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -9,7 +10,6 @@
 
 #include <csignal>
 #include <cstring>
-#include <format>
 #include <fstream>
 #include <system_error>
 
@@ -79,12 +79,12 @@ void ChildProcess::Reap(int options) {
 }
 
 std::string DescribeWaitStatus(int wait_status) {
-  if (WIFEXITED(wait_status)) return std::format("exited with status {}", WEXITSTATUS(wait_status));
-  return std::format("was killed by signal {} ({})", WTERMSIG(wait_status), strsignal(WTERMSIG(wait_status)));
+  if (WIFEXITED(wait_status)) return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+  return fmt::format("was killed by signal {} ({})", WTERMSIG(wait_status), strsignal(WTERMSIG(wait_status)));
 }
 
 uint64_t ReadPeakResidentBytes(pid_t process_id) {
-  std::ifstream status(std::format("/proc/{}/status", process_id));
+  std::ifstream status(fmt::format("/proc/{}/status", process_id));
   uint64_t kibibytes = 0;
   for (std::string word; status >> word;) {
     if (word == "VmHWM:" && status >> kibibytes) break;

@@ -1,8 +1,9 @@
 // The subcommands of `tercet dev` that operate on a running federation.
 #include "cli/dev/dev_commands.h"
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
-#include <format>
 #include <iostream>
 
 #include "cli/dev/dev_control.h"
@@ -32,7 +33,7 @@ void PrintStatusTable(const nlohmann::json& status) {
   std::cout << FormatTextTable(table);
   for (const auto& link : status.at("links")) {
     if (!link.at("is_blocked")) continue;
-    std::cout << std::format("blocked: {} -> {}\n", link.at("from").get<std::string>(),
+    std::cout << fmt::format("blocked: {} -> {}\n", link.at("from").get<std::string>(),
                              link.at("to").get<std::string>());
   }
 }

@@ -1,7 +1,8 @@
 #include "cli/dev/dev_control.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/files.h"
 #include "net/certificate_authority.h"
@@ -53,7 +54,7 @@ void PartitionLinks(DevFederation& federation, const std::set<std::string>& firs
   }
   for (const auto& side : {first_side, second_side}) {
     for (const std::string& name : side) {
-      if (!organizations.contains(name)) throw UserError(std::format("'{}' is not an organization", name));
+      if (!organizations.contains(name)) throw UserError(fmt::format("'{}' is not an organization", name));
       if (first_side.contains(name) && second_side.contains(name))
         throw UserError(name + " is on both sides");
     }
@@ -118,7 +119,7 @@ DevControlServer::~DevControlServer() {
 DevControlClient::DevControlClient(fs::path state_directory) : state_directory_(std::move(state_directory)) {
   if (!fs::exists(state_directory_ / kSessionFileName) || !IsLocked(state_directory_)) {
     throw UserError(
-        std::format("no federation is running in {}; start one with `tercet dev up`, or give its "
+        fmt::format("no federation is running in {}; start one with `tercet dev up`, or give its "
                     "--state-directory",
                     state_directory_.string()));
   }

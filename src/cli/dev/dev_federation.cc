@@ -1,11 +1,11 @@
 #include "cli/dev/dev_federation.h"
 
+#include <fmt/format.h>
 #include <sys/file.h>
 
 #include <algorithm>
 #include <asio/io_context.hpp>
 #include <cstdio>
-#include <format>
 
 #include "cli/organization_directory.h"
 #include "common/error.h"
@@ -54,7 +54,7 @@ class DevFederation::Reservations {
       : lock_(LockStateDirectory(state_directory, LOCK_EX | LOCK_NB)) {
     if (!lock_) {
       throw UserError(
-          std::format("a federation is already running in {0}; stop it with: tercet dev down "
+          fmt::format("a federation is already running in {0}; stop it with: tercet dev down "
                       "--state-directory {0}",
                       state_directory.string()));
     }
@@ -86,7 +86,7 @@ DevFederation::DevFederation(const DevFederationOptions& options,
   if (fs::exists(options_.state_directory / kFederationFileName) &&
       !fs::exists(options_.state_directory / "lock")) {
     throw UserError(
-        std::format("--state-directory {} holds a {} that `tercet dev` would overwrite; use a new directory",
+        fmt::format("--state-directory {} holds a {} that `tercet dev` would overwrite; use a new directory",
                     options.state_directory.string(), kFederationFileName));
   }
   GetSystemFileSystem().CreateDirectories(options_.state_directory);

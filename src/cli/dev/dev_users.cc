@@ -1,9 +1,9 @@
 #include "cli/dev/dev_users.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <format>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -13,7 +13,7 @@
 #include "common/text_table.h"
 #include "common/threads.h"
 #include "local/snapshot/source_paths.h"
-#include "server/answer_writer.h"
+#include "server/answers/answer_writer.h"
 
 namespace tercet {
 namespace {
@@ -43,7 +43,7 @@ std::function<void(const BatchStatus&)> MakeProgressPrinter() {
   return [next_time = Clock::now() + kProgressInterval](const BatchStatus& status) mutable {
     if (Clock::now() < next_time) return;
     next_time = Clock::now() + kProgressInterval;
-    std::string line = std::format("{} of {} tasks finished", status.finished_task_count, status.task_count);
+    std::string line = fmt::format("{} of {} tasks finished", status.finished_task_count, status.task_count);
     for (const std::string& cause : status.waiting_for) line += "; waiting for " + cause;
     std::cerr << EscapeControlCharacters(line) << '\n';
   };
@@ -96,7 +96,7 @@ size_t WriteAnswers(Client& client, const BatchStatus& status, const fs::path& o
       released_names.push_back(query.name);
     } else {
       std::cerr << EscapeControlCharacters(
-          std::format("{} {}: {}\n", query.name, FormatQueryState(query.state), query.error.value_or("")),
+          fmt::format("{} {}: {}\n", query.name, FormatQueryState(query.state), query.error.value_or("")),
           "\n");
     }
   }
@@ -152,7 +152,7 @@ void DevUsers::AddTableSnapshots(const fs::path& data_directory, bool is_public)
     try {
       clients_.at(owner)->AddSnapshot(request);
     } catch (const UserError& error) {
-      throw UserError(std::format("{} cannot add a snapshot of {}: {}", owner, request.table, error.what()));
+      throw UserError(fmt::format("{} cannot add a snapshot of {}: {}", owner, request.table, error.what()));
     }
   });
 }
@@ -193,7 +193,7 @@ bool DevUsers::RunBatch(const std::vector<QueryText>& queries, const std::string
                        {"processes", ReportProcesses(federation_.GetSupervisor().GetNodeStatuses())}};
   WriteFileAtomically(output_directory / "report.json",
                       report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n");
-  std::cerr << std::format("{} of {} queries released in {:.1f} s; see {}\n", released_count, queries.size(),
+  std::cerr << fmt::format("{} of {} queries released in {:.1f} s; see {}\n", released_count, queries.size(),
                            batch_seconds, (output_directory / "report.json").string());
   return released_count == queries.size();
 }

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "cli/dev/dev_federation.h"
-#include "server/client.h"
+#include "server/client/client.h"
 
 namespace tercet {
 

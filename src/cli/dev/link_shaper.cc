@@ -1,5 +1,7 @@
 #include "cli/dev/link_shaper.h"
 
+#include <fmt/format.h>
+
 #include <asio/co_spawn.hpp>
 #include <asio/detached.hpp>
 #include <asio/experimental/awaitable_operators.hpp>
@@ -7,7 +9,6 @@
 #include <asio/redirect_error.hpp>
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
-#include <format>
 #include <thread>
 
 #include "cli/dev/shaped_link.h"
@@ -50,7 +51,7 @@ class LinkShaper::Proxy {
     co_await SleepUntil(ShapedLink::Clock::now() + 2 * forward_link_.GetShape().delay);  // TCP's handshake
     tcp::socket server(io_context_);
     const std::string status = co_await ConnectToDestination(request_line, server);
-    const std::string response = std::format("HTTP/1.1 {}\r\n\r\n", status);
+    const std::string response = fmt::format("HTTP/1.1 {}\r\n\r\n", status);
     co_await asio::async_write(client, asio::buffer(response), asio::use_awaitable);
     if (!status.starts_with('2')) co_return;
     client.set_option(tcp::no_delay(true));
@@ -62,7 +63,7 @@ class LinkShaper::Proxy {
   asio::awaitable<std::string> ConnectToDestination(const std::string& request_line,
                                                     tcp::socket& server) const {
     const auto destination = std::ranges::find_if(destinations_, [&](const std::string& address) {
-      return request_line.starts_with(std::format("CONNECT {} ", address));
+      return request_line.starts_with(fmt::format("CONNECT {} ", address));
     });
     if (destination == destinations_.end()) co_return "403 Not a node of this organization";
     const Address address = ParseAddress(*destination);
@@ -105,7 +106,7 @@ std::map<std::string, std::string> LinkShaper::GetProxies(const std::string& org
 
 void LinkShaper::SetBlocked(const std::string& from, const std::string& to, bool is_blocked) {
   const auto link = links_.find({from, to});
-  if (link == links_.end()) throw UserError(std::format("there is no link from '{}' to '{}'", from, to));
+  if (link == links_.end()) throw UserError(fmt::format("there is no link from '{}' to '{}'", from, to));
   link->second->SetBlocked(is_blocked);
 }
 

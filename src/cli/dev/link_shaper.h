@@ -10,15 +10,9 @@
 #include <string>
 #include <vector>
 
+#include "cli/dev/link_shape.h"
+
 namespace tercet {
-
-// Of each direction of each pair of organizations.
-struct LinkShape {
-  std::chrono::microseconds delay{0};
-  double bytes_per_second = 0;  // 0: unlimited
-
-  bool operator==(const LinkShape&) const = default;
-};
 
 struct LinkStatus {
   std::string from;

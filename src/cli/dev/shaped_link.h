@@ -7,7 +7,7 @@
 #include <chrono>
 #include <mutex>
 
-#include "cli/dev/link_shaper.h"
+#include "cli/dev/link_shape.h"
 
 namespace tercet {
 

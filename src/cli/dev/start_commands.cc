@@ -1,8 +1,8 @@
 // `tercet dev run` and `tercet dev up`.
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <format>
 #include <iostream>
 
 #include "cli/commands.h"
@@ -37,7 +37,7 @@ std::string QuoteForShell(const std::string& text) {
 void ValidateRecipient(const Federation& federation, const std::string& recipient) {
   if (!recipient.empty() &&
       std::ranges::find(federation.recipients, recipient) == federation.recipients.end()) {
-    throw UserError(std::format("--recipient {} is not in the federation file's recipients", recipient));
+    throw UserError(fmt::format("--recipient {} is not in the federation file's recipients", recipient));
   }
 }
 
@@ -86,9 +86,9 @@ void StartInBackground(const StartOptions& options) {
   const std::string& user =
       options.recipient.empty() ? federation.GetFederation().recipients.front() : options.recipient;
   std::cerr << "The federation is running; `tercet dev down` stops it. To use it, set:\n";
-  std::cout << std::format("export TERCET_STATE_DIRECTORY={}\nexport TERCET_CONFIG={}\n",
+  std::cout << fmt::format("export TERCET_STATE_DIRECTORY={}\nexport TERCET_CONFIG={}\n",
                            QuoteForShell(state_directory), QuoteForShell(federation.GetUserConfigPath(user)));
-  std::cout << std::format(
+  std::cout << fmt::format(
       "export TERCET_POSTGRES_URL={}\n",
       QuoteForShell(FormatPostgresUrl(state_directory / user, kOwnerUserName).value_or("")));
   process.Detach(state_directory / "dev.log");

@@ -1,12 +1,12 @@
 #include "cli/dev/supervisor.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 #include <deque>
-#include <format>
 #include <fstream>
 
 #include "common/error.h"
@@ -145,7 +145,7 @@ std::vector<Supervisor::Node*> Supervisor::FindNodes(const std::vector<std::stri
       if ((node.specification.name + "/").starts_with(target + "/")) matches.push_back(&node);
     }
     if (matches.size() == earlier_match_count) {
-      throw UserError(std::format("'{}' is neither an organization nor a node such as {}", target,
+      throw UserError(fmt::format("'{}' is neither an organization nor a node such as {}", target,
                                   nodes_.front().specification.name));
     }
   }
@@ -176,13 +176,13 @@ void Supervisor::HandleExit(Node& node, int wait_status) {
   const bool is_crash = wait_status != 0 && !(WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL);
   if (Clock::now() - node.start_time > kStableUptime) node.crash_count = 0;
   if (is_crash) ++node.crash_count;
-  const std::string event = std::format("{} {}", node.specification.name, DescribeWaitStatus(wait_status));
+  const std::string event = fmt::format("{} {}", node.specification.name, DescribeWaitStatus(wait_status));
   if (node.crash_count < kMaxCrashCount) {
     spdlog::warn("event=node_restarting cause={:?}", event);
     return node.EndProcess(Node::State::kRunning);
   }
   node.EndProcess(Node::State::kFailed);
-  report_failure_(std::format("{}, {} times in a row. Its log ends with:{}", event, node.crash_count,
+  report_failure_(fmt::format("{}, {} times in a row. Its log ends with:{}", event, node.crash_count,
                               ReadLogTail(node.specification.log_file)));
 }
 

@@ -1,6 +1,7 @@
 // submit, status, cancel, fetch and run.
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <iostream>
 #include <thread>
 
@@ -10,8 +11,8 @@
 #include "common/crypto.h"
 #include "common/error.h"
 #include "common/text_table.h"
-#include "server/api_json.h"
-#include "server/request_validation.h"
+#include "server/api/api_json.h"
+#include "server/api/request_validation.h"
 
 namespace tercet {
 namespace {
@@ -57,7 +58,7 @@ void WaitForDeliveries(Client& client, const BatchRequest& request, std::chrono:
     try {
       missing_inputs = client.ListMissingInputs(request);
     } catch (const EnvironmentError& error) {
-      missing_inputs = {std::format("the coordinator ({})", error.what())};
+      missing_inputs = {fmt::format("the coordinator ({})", error.what())};
     }
     if (missing_inputs.empty()) return;
     for (const std::string& input : missing_inputs) {
@@ -121,12 +122,12 @@ void RunBatch(const BatchOptions& options) {
   const std::string recipient = client->ResolveRecipient(options.recipient);
   if (recipient != client->GetOrganization()) {
     throw UserError(
-        std::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));
+        fmt::format("only users of {} may fetch these answers; use `tercet submit` instead", recipient));
   }
   const std::string batch_id =
       options.batch_id.empty() ? "run-" + EncodeHex(GenerateRandomBytes(6)) : options.batch_id;
   if (options.approves) client->Approve({ReadQueryFiles(options.query_paths), options.recipient});
-  std::cerr << std::format("submitting batch {}\n", batch_id);
+  std::cerr << fmt::format("submitting batch {}\n", batch_id);
   const BatchStatus status = SubmitBatch(*client, options, batch_id);
   std::cerr << FormatWarnings(status);
   if (!WriteBatchAnswers(*client, WaitWithProgress(*client, status.batch_id), {}, options.answers))

@@ -1,21 +1,20 @@
 #include "cli/user/batch_output.h"
 
-#include <spdlog/fmt/chrono.h>
-#include <spdlog/fmt/ranges.h>
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
-#include <format>
 #include <iostream>
 
 #include "cli/user/client_options.h"
 #include "common/error.h"
 #include "common/files.h"
 #include "common/text_table.h"
-#include "server/answer_writer.h"
-#include "server/api_json.h"
-#include "server/request_validation.h"
+#include "server/answers/answer_writer.h"
+#include "server/api/api_json.h"
+#include "server/api/request_validation.h"
 
 namespace tercet {
 namespace {
@@ -34,7 +33,7 @@ std::string SummarizeStates(const BatchStatus& status) {
   for (const QueryState state : {QueryState::kRunning, QueryState::kReleased, QueryState::kRefused,
                                  QueryState::kFailed, QueryState::kCancelled}) {
     if (const size_t count = CountQueries(status, state))
-      counts.push_back(std::format("{} {}", count, FormatQueryState(state)));
+      counts.push_back(fmt::format("{} {}", count, FormatQueryState(state)));
   }
   return fmt::format("{}", fmt::join(counts, ", "));
 }
@@ -42,13 +41,13 @@ std::string SummarizeStates(const BatchStatus& status) {
 std::string FormatDelays(const BatchStatus& status) {
   std::string text;
   for (const std::string& reason : status.waiting_for)
-    text += std::format("waiting for {}\n", EscapeControlCharacters(reason));
+    text += fmt::format("waiting for {}\n", EscapeControlCharacters(reason));
   return text;
 }
 
 // "42%, about 95 s left (until 14:03:20)", in local time.
 std::string FormatProgress(const BatchStatus& status) {
-  std::string text = std::format("{:.0f}%", std::floor(status.finished_fraction * 100));
+  std::string text = fmt::format("{:.0f}%", std::floor(status.finished_fraction * 100));
   if (!status.remaining_seconds) return text;
   const auto seconds = static_cast<std::time_t>(std::ceil(*status.remaining_seconds));
   const std::time_t finish_time = std::time(nullptr) + seconds;
@@ -60,7 +59,7 @@ std::string FormatProgress(const BatchStatus& status) {
 // Fits in 80 columns: a wrapped line could not be erased.
 std::string FormatProgressBar(const BatchStatus& status) {
   const auto length = static_cast<size_t>(std::clamp(status.finished_fraction, 0.0, 1.0) * kBarWidth);
-  return std::format("[{:<{}}] {}, {} running", std::string(length, '#'), kBarWidth, FormatProgress(status),
+  return fmt::format("[{:<{}}] {}, {} running", std::string(length, '#'), kBarWidth, FormatProgress(status),
                      CountQueries(status, QueryState::kRunning));
 }
 
@@ -83,7 +82,7 @@ std::string FormatProvenanceLine(const BatchStatus& status) {
   std::vector<std::string> tables;
   for (const auto& [table, parts] : status.versions) {
     std::vector<std::string> owners;
-    for (const auto& [owner, version] : parts) owners.push_back(std::format("{} {}", owner, version));
+    for (const auto& [owner, version] : parts) owners.push_back(fmt::format("{} {}", owner, version));
     tables.push_back(fmt::format("{} ({})", table, fmt::join(owners, ", ")));
   }
   return EscapeControlCharacters(fmt::format("batch {}, log entry {}, snapshots: {}", status.batch_id,
@@ -156,9 +155,9 @@ void WriteOneAnswer(const PackedRows& answer, const std::string& name, const std
   if (!options.output_directory.empty()) {
     const std::filesystem::path path = GetAnswerPath(options, name, is_partial, format);
     WriteAnswer(answer, kFormats.at(format), path, provenance);
-    std::cout << std::format("{}: {} rows\n", path.string(), answer.CountRows());
+    std::cout << fmt::format("{}: {} rows\n", path.string(), answer.CountRows());
   } else if (has_heading || (is_partial && format == "table")) {
-    std::cout << std::format("== {} ==\n{}\n",
+    std::cout << fmt::format("== {} ==\n{}\n",
                              EscapeControlCharacters(name) + (is_partial ? " (partial)" : ""),
                              FormatAnswer(answer, kFormats.at(format)));
   } else {
@@ -171,22 +170,22 @@ void WriteOneAnswer(const PackedRows& answer, const std::string& name, const std
 std::string FormatWarnings(const BatchStatus& status) {
   std::string text;
   for (const std::string& warning : status.warnings)
-    text += std::format("warning: {}\n", EscapeControlCharacters(warning));
+    text += fmt::format("warning: {}\n", EscapeControlCharacters(warning));
   return text;
 }
 
 std::string FormatBatchStatus(const BatchStatus& status) {
-  std::string text = std::format("batch {} (log entry {}, recipient {}): {}\n", status.batch_id,
+  std::string text = fmt::format("batch {} (log entry {}, recipient {}): {}\n", status.batch_id,
                                  status.log_index, status.recipient, SummarizeStates(status));
   if (status.task_count > 0)
-    text += std::format("{} of {} tasks finished; {}\n", status.finished_task_count, status.task_count,
+    text += fmt::format("{} of {} tasks finished; {}\n", status.finished_task_count, status.task_count,
                         FormatProgress(status));
   TextTable table{{{"query"}, {"status"}, {"shared rows", true}, {"rounds", true}}};
   std::string errors;
   for (const QueryStatus& query : status.queries) {
     table.rows.push_back({query.name, FormatQueryState(query.state), std::to_string(query.shared_rows),
                           query.rounds == 0 ? "" : std::to_string(query.rounds)});
-    if (query.error) errors += std::format("{}: {}\n", query.name, *query.error);
+    if (query.error) errors += fmt::format("{}: {}\n", query.name, *query.error);
   }
   return EscapeControlCharacters(text + FormatInputDates(status) + FormatWarnings(status) +
                                      FormatDelays(status) + "\n" + FormatTextTable(table) +
@@ -226,7 +225,7 @@ BatchStatus WaitWithProgress(Client& client, const std::string& batch_id) {
 void ValidateAnswerOptions(const AnswerOptions& options, size_t query_count) {
   if (!options.output_directory.empty()) return;
   if (query_count > 1 && GetFormatName(options) != "table") {
-    throw UserError(std::format("{} answers do not fit in one {} stream; pass --output-directory",
+    throw UserError(fmt::format("{} answers do not fit in one {} stream; pass --output-directory",
                                 query_count, options.format));
   }
   if (options.format == "parquet" && isatty(STDOUT_FILENO) != 0) {
@@ -238,7 +237,7 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
                        const AnswerOptions& options) {
   ValidateFetchingOrganization(client.GetOrganization(), status.recipient, status.batch_id);
   // The files in the output directory may be the only copies.
-  if (status.is_purged) throw UserError(std::format("the answers of batch {} were purged", status.batch_id));
+  if (status.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", status.batch_id));
   if (query_names.empty()) {
     for (const QueryStatus& query : status.queries) query_names.push_back(query.name);
   }

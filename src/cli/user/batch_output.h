@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "server/client.h"
+#include "server/client/client.h"
 
 namespace tercet {
 

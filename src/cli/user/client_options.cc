@@ -2,8 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/ascii.h"
 #include "common/text_table.h"
-#include "server/request_validation.h"
+#include "server/api/request_validation.h"
 
 namespace tercet {
 
@@ -73,7 +74,7 @@ void AddArgumentOption(CLI::App& command, QueryArguments& arguments) {
       const size_t offset = assignment.find('=');
       if (offset == std::string::npos) throw CLI::ValidationError("--param", "expected NAME=VALUE");
       std::string name = assignment.substr(0, offset);
-      std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+      name = ConvertToLowerCase(name);
       if (!arguments.emplace(name, assignment.substr(offset + 1)).second)
         throw CLI::ValidationError("--param", name + " has two values");
     }

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "server/client.h"
+#include "server/client/client.h"
 
 namespace tercet {
 

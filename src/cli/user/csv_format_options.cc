@@ -1,5 +1,6 @@
 #include "cli/user/csv_format_options.h"
 
+#include "common/ascii.h"
 #include "local/snapshot/table_columns.h"
 
 namespace tercet {
@@ -29,7 +30,7 @@ void AddCsvFormatOptions(CLI::App& command, CsvFormat& format) {
       ->group(group);
   command.add_option("--encoding", format.encoding, "Such as utf-16 or windows-1252; default: utf-8")
       ->type_name("NAME")
-      ->transform(ToLowerCase)
+      ->transform(ConvertToLowerCase)
       ->group(group);
   command
       .add_option("--escape", format.escape, R"(Of a quote inside quotes: '"', or '\' as Spark writes it)")

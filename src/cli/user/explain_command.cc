@@ -1,4 +1,4 @@
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <iostream>
 
@@ -12,10 +12,10 @@
 #include "compiler/size_statistics.h"
 #include "plan/public_database.h"
 #include "plan/sql_printer.h"
-#include "server/explanation.h"
-#include "server/manifest_file.h"
-#include "server/request_validation.h"
-#include "server/template_parser.h"
+#include "server/api/request_validation.h"
+#include "server/plans/explanation.h"
+#include "server/plans/manifest_file.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {

@@ -1,8 +1,7 @@
 // audit and doctor.
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 #include <iostream>
 
 #include "cli/commands.h"
@@ -10,7 +9,7 @@
 #include "common/error.h"
 #include "common/text_table.h"
 #include "net/node_config.h"
-#include "server/api_json.h"
+#include "server/api/api_json.h"
 
 namespace tercet {
 namespace {
@@ -27,7 +26,7 @@ struct InspectionOptions {
 
 std::string SummarizeQueries(const std::vector<std::string>& queries) {
   if (queries.size() <= kMaxListedQueryCount) return fmt::format("{}", fmt::join(queries, ", "));
-  return std::format("{} queries", queries.size());
+  return fmt::format("{} queries", queries.size());
 }
 
 // Sums the rows of the nodes.
@@ -77,7 +76,7 @@ void FilterReport(Client& client, const InspectionOptions& options, AuditReport&
     const BatchStatus status = client.GetStatus(options.batch_id);
     if (!options.query_name.empty() &&
         std::ranges::count(status.queries, options.query_name, &QueryStatus::name) == 0)
-      throw UserError(std::format("batch {} has no query named {}", options.batch_id, options.query_name));
+      throw UserError(fmt::format("batch {} has no query named {}", options.batch_id, options.query_name));
     batch_ids.insert(status.batch_id);
     first_log_index = status.log_index;
   } else {
@@ -103,14 +102,14 @@ void RunAudit(const InspectionOptions& options) {
   if (options.format == "json") {
     std::cout << FormatJson(report);
   } else {
-    std::cout << std::format(
+    std::cout << fmt::format(
         "verified the hashes and signatures of {} log entries; the last hash is {}\n\n{}{}\n{}{}",
         report.entry_count, report.last_hash, FormatReleases(report.releases),
         FormatEgressTable(report.egress), FormatRecipientTotals(report.egress),
         report.missing_ledgers.empty() ? "" : "these counts are incomplete\n");
   }
   for (const MissingLedger& ledger : report.missing_ledgers) {
-    std::cerr << std::format("error: {}{} {}, so its ledger is missing; `--since {}` does not need it\n",
+    std::cerr << fmt::format("error: {}{} {}, so its ledger is missing; `--since {}` does not need it\n",
                              ledger.is_lost ? "" : "worker ", ledger.node,
                              ledger.is_lost ? "has lost its disk" : "is unreachable",
                              ledger.last_log_index + 1);

@@ -1,14 +1,13 @@
 // policy show, accept and withdraw.
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
-#include <format>
 #include <iostream>
 
 #include "cli/commands.h"
 #include "cli/organization_directory.h"
 #include "cli/user/client_options.h"
 #include "common/text_table.h"
-#include "server/api_json.h"
+#include "server/api/api_json.h"
 
 namespace tercet {
 namespace {
@@ -23,11 +22,11 @@ struct PolicyOptions {
 };
 
 std::string FormatChange(const PolicyChangeInfo& change) {
-  std::string text = change.missing_voters.empty() ? std::format("change {}: adopted\n", change.id)
+  std::string text = change.missing_voters.empty() ? fmt::format("change {}: adopted\n", change.id)
                                                    : fmt::format("change {}: waiting for {}\n", change.id,
                                                                  fmt::join(change.missing_voters, ", "));
   for (const std::string& line : change.differences)
-    text += std::format("  {}\n", EscapeControlCharacters(line));
+    text += fmt::format("  {}\n", EscapeControlCharacters(line));
   return text;
 }
 
@@ -40,7 +39,7 @@ void RunShow(const PolicyOptions& options) {
     std::cout << FormatJson(status);
     return;
   }
-  std::cout << std::format("policy {}\n", status.document.policy_hash);
+  std::cout << fmt::format("policy {}\n", status.document.policy_hash);
   if (status.delay) std::cout << EscapeControlCharacters(*status.delay) << '\n';
   for (const PolicyChangeInfo& change : status.proposals) std::cout << FormatChange(change);
 }

@@ -1,5 +1,7 @@
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
+#include <chrono>
 #include <iostream>
 
 #include "cli/commands.h"
@@ -8,8 +10,6 @@
 
 namespace tercet {
 namespace {
-
-constexpr int64_t kSecondsPerDay = 86'400;
 
 struct PurgeOptions {
   ClientOptions client;
@@ -33,8 +33,8 @@ std::vector<std::string> SelectOldBatches(Client& client, const PurgeOptions& op
   batches.resize(batches.size() - std::min<size_t>(batches.size(), options.kept_count.value_or(0)));
   std::vector<std::string> batch_ids;
   for (const BatchStatus& batch : batches) {
-    if (!options.min_age_days ||
-        std::time(nullptr) - batch.unix_time >= *options.min_age_days * kSecondsPerDay)
+    if (!options.min_age_days || std::chrono::seconds(std::time(nullptr) - batch.unix_time) >=
+                                     std::chrono::days(*options.min_age_days))
       batch_ids.push_back(batch.batch_id);
   }
   return batch_ids;
@@ -46,7 +46,7 @@ void RunPurge(const PurgeOptions& options) {
       options.batch_ids.empty() ? SelectOldBatches(*client, options) : options.batch_ids;
   if (!options.is_dry_run && !batch_ids.empty()) client->PurgeBatches(batch_ids);
   for (const std::string& batch_id : batch_ids)
-    std::cout << std::format("{} batch {}\n", options.is_dry_run ? "would purge" : "purged",
+    std::cout << fmt::format("{} batch {}\n", options.is_dry_run ? "would purge" : "purged",
                              EscapeControlCharacters(batch_id));
 }
 

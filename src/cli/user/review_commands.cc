@@ -1,8 +1,8 @@
 // approve, revoke and approvals.
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
+#include <chrono>
 #include <iostream>
 #include <sstream>
 
@@ -10,12 +10,10 @@
 #include "cli/user/client_options.h"
 #include "common/error.h"
 #include "common/text_table.h"
-#include "server/api_json.h"
+#include "server/api/api_json.h"
 
 namespace tercet {
 namespace {
-
-constexpr int64_t kSecondsPerDay = 86'400;
 
 struct ReviewOptions {
   ClientOptions client;
@@ -44,11 +42,11 @@ std::string QuoteLines(const std::string& text) {
 std::string FormatInputs(const SnapshotVersions& inputs) {
   std::string text;
   for (const auto& [table, parts] : inputs) {
-    text += std::format("  input {} is controlled by", table);
+    text += fmt::format("  input {} is controlled by", table);
     const char* separator = " ";
     for (const auto& [owner, version] : parts) {
-      text += std::format("{}{} ({})", std::exchange(separator, ", "), owner,
-                          version == 0 ? "no snapshot yet" : std::format("snapshot {}", version));
+      text += fmt::format("{}{} ({})", std::exchange(separator, ", "), owner,
+                          version == 0 ? "no snapshot yet" : fmt::format("snapshot {}", version));
     }
     text += '\n';
   }
@@ -63,20 +61,20 @@ std::string FormatTerms(const std::vector<std::string>& terms) {
 std::string FormatApprovalReport(const ApprovalReport& report) {
   if (report.refusal) {
     const size_t line_end = std::min(report.refusal->find('\n'), report.refusal->size());
-    return std::format("{}: refused: {}\n{}", report.name,
+    return fmt::format("{}: refused: {}\n{}", report.name,
                        EscapeControlCharacters(report.refusal->substr(0, line_end)),
                        QuoteLines(report.refusal->substr(std::min(line_end + 1, report.refusal->size()))));
   }
   std::string state = report.is_approved ? "approved" : "needs approval";
   if (!report.is_required) state = "needs no approval of this organization";
   std::string text =
-      std::format("{}: {} (recipient: {})\n{}", report.name, state, report.recipient, QuoteLines(report.sql));
+      fmt::format("{}: {} (recipient: {})\n{}", report.name, state, report.recipient, QuoteLines(report.sql));
   for (const std::string& disclosure : report.disclosures)
-    text += std::format("  - {}\n", EscapeControlCharacters(disclosure));
+    text += fmt::format("  - {}\n", EscapeControlCharacters(disclosure));
   for (const auto& [description, bound] : report.size_bounds)
-    text += std::format("  published size: at most {} {}\n", bound, EscapeControlCharacters(description));
+    text += fmt::format("  published size: at most {} {}\n", bound, EscapeControlCharacters(description));
   return text + FormatInputs(report.inputs) + FormatTerms(report.terms) +
-         std::format("  cost: {} shared rows, {} bytes, {} rounds\n  ID: {}\n", report.cost.shared_rows,
+         fmt::format("  cost: {} shared rows, {} bytes, {} rounds\n  ID: {}\n", report.cost.shared_rows,
                      report.cost.bytes, report.cost.rounds, report.id);
 }
 
@@ -88,7 +86,7 @@ std::vector<ApprovalInfo> SelectApprovals(std::vector<ApprovalInfo> infos, const
   });
   if (infos.empty())
     throw UserError(
-        std::format("no approval or request for this recipient has the ID {}; see `tercet approvals`", id));
+        fmt::format("no approval or request for this recipient has the ID {}; see `tercet approvals`", id));
   return infos;
 }
 
@@ -101,14 +99,15 @@ void RunApprove(const ReviewOptions& options) {
   for (const std::string& id : options.ids) {
     // A standing approval precedes a request, so an analyst's file cannot widen the permitted values.
     const ApprovalInfo info = SelectApprovals(client->ListApprovals(), id, request.recipient).front();
-    if (info.sql.empty()) throw UserError(std::format("the log lacks the text of {}; pass its file", id));
+    if (info.sql.empty()) throw UserError(fmt::format("the log lacks the text of {}; pass its file", id));
     const bool is_name_taken = std::ranges::count(request.queries, info.name, &QueryText::name) > 0;
     request.queries.push_back({is_name_taken ? id : info.name, info.sql});
   }
   if (options.pins_inputs) request.pinned_inputs = PinnedInputs::kOfRecipient;
   if (options.pins_all_inputs) request.pinned_inputs = PinnedInputs::kAll;
   if (!options.last_date.empty())
-    request.terms.expiry_time = (ParseIsoDate(options.last_date) + 1) * kSecondsPerDay;
+    request.terms.expiry_time =
+        std::chrono::seconds(std::chrono::days(ParseIsoDate(options.last_date) + 1)).count();
   const std::vector<ApprovalReport> reports = client->Approve(request);
   if (options.format == "json") {
     std::cout << FormatJson(reports);
@@ -128,7 +127,7 @@ void RunRevoke(const ReviewOptions& options) {
   for (const QueryText& query : queries) names.push_back(query.name);
   for (const std::string& name : names) {
     const bool was_approved = std::ranges::count(unapproved_names, name) == 0;
-    std::cout << std::format("{}: {}\n", name,
+    std::cout << fmt::format("{}: {}\n", name,
                              was_approved ? "revoked" : "this text has no approval for this recipient");
   }
   if (!unapproved_names.empty()) throw CLI::RuntimeError(kExitFailure);
@@ -146,7 +145,7 @@ void RunListApprovals(const ReviewOptions& options) {
   for (const ApprovalInfo& info : infos) {
     table.rows.push_back({info.id, info.name, info.recipient, info.state, FormatUnixTime(info.unix_time),
                           fmt::format("{}", fmt::join(info.terms, "; "))});
-    if (!options.ids.empty()) texts += std::format("\n{}:\n{}", info.state, QuoteLines(info.sql));
+    if (!options.ids.empty()) texts += fmt::format("\n{}:\n{}", info.state, QuoteLines(info.sql));
   }
   std::cout << FormatTextTable(table) << texts;
 }

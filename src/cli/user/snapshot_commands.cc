@@ -8,8 +8,8 @@
 #include "cli/user/snapshot_sources.h"
 #include "common/error.h"
 #include "common/text_table.h"
-#include "server/api_json.h"
-#include "server/request_validation.h"
+#include "server/api/api_json.h"
+#include "server/api/request_validation.h"
 
 namespace tercet {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "server/api.h"
+#include "server/api/api.h"
 
 namespace tercet {
 

@@ -1,12 +1,13 @@
 #include "cli/user/snapshot_sources.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <chrono>
-#include <format>
 #include <sstream>
 
+#include "common/ascii.h"
 #include "common/error.h"
 #include "local/snapshot/source_paths.h"
 #include "local/snapshot/table_columns.h"
@@ -48,8 +49,9 @@ std::vector<TableFiles> FindTableFiles(const Federation& federation, const std::
 int64_t ParseDate(const std::string& option, const std::string& text) {
   std::istringstream stream(text);
   std::chrono::sys_days date;
-  if (!(stream >> std::chrono::parse("%F", date)) || std::format("{:%F}", date) != text)
-    throw UserError(std::format("{}: \"{}\" is not a date of the form YYYY-MM-DD", option, text));
+  if (!(stream >> std::chrono::parse("%F", date)) ||
+      fmt::format("{:%F}", std::chrono::sys_days(date)) != text)
+    throw UserError(fmt::format("{}: \"{}\" is not a date of the form YYYY-MM-DD", option, text));
   return date.time_since_epoch().count();
 }
 
@@ -58,12 +60,12 @@ DatesByColumn ParseReplacedDates(const TableDefinition& table, const std::vector
   for (const std::string& assignment : assignments) {
     const size_t separator = assignment.find('=');
     if (separator == std::string::npos)
-      throw UserError(std::format("--replace {}: expected COLUMN=YYYY-MM-DD", assignment));
-    const std::string name = ToLowerCase(assignment.substr(0, separator));
+      throw UserError(fmt::format("--replace {}: expected COLUMN=YYYY-MM-DD", assignment));
+    const std::string name = ConvertToLowerCase(assignment.substr(0, separator));
     for (size_t index = 0; index < table.columns.size(); ++index) {
       const ColumnDefinition& column = table.columns[index];
-      if (column.type.kind == TypeKind::kDate &&
-          (name == ToLowerCase(column.name) || name == ToLowerCase(table.name + "." + column.name)))
+      if (column.type.kind == TypeKind::kDate && (name == ConvertToLowerCase(column.name) ||
+                                                  name == ConvertToLowerCase(table.name + "." + column.name)))
         dates[index].insert(ParseDate("--replace", assignment.substr(separator + 1)));
     }
   }

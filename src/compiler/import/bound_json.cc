@@ -1,7 +1,8 @@
 #include "compiler/import/bound_json.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <set>
 
 #include "common/error.h"
@@ -24,11 +25,11 @@ BigInt ImportInteger(const Json& value) {
 }  // namespace
 
 void RefuseConstruct(std::string_view construct, std::string_view remedy) {
-  throw UserError(std::format("{} is not supported; {}", construct, remedy));
+  throw UserError(fmt::format("{} is not supported; {}", construct, remedy));
 }
 
 void RefuseUnknown(std::string_view name) {
-  RefuseConstruct(std::format("the construct that DuckDB calls {}", name),
+  RefuseConstruct(fmt::format("the construct that DuckDB calls {}", name),
                   "rewrite the query with the SQL that docs/sql.md lists");
 }
 
@@ -37,7 +38,7 @@ void CheckKeys(const Json& object, std::initializer_list<std::string_view> known
       "type", "children", "table_index", "expression_class", "alias", "query_location", "return_type"};
   for (const auto& [key, value] : object.items()) {
     if (IsUnset(value) || kCommonKeys.contains(key) || std::ranges::count(known_keys, key) > 0) continue;
-    RefuseUnknown(std::format("'{}' of {}", key, object.value("type", Json("a plan node")).dump()));
+    RefuseUnknown(fmt::format("'{}' of {}", key, object.value("type", Json("a plan node")).dump()));
   }
 }
 
@@ -86,7 +87,7 @@ ExpressionPtr ImportValue(const Json& value) {
   if (type.kind == TypeKind::kDouble) return MakeConstant(content.get<double>(), type);
   if (type.kind == TypeKind::kVarchar) return MakeConstant(content.get<std::string>(), type);
   if (type.name == "INTERVAL") {
-    const std::string text = std::format("{} months {} days {} microseconds", content.value("months", 0),
+    const std::string text = fmt::format("{} months {} days {} microseconds", content.value("months", 0),
                                          content.value("days", 0), content.value("micros", int64_t{0}));
     return MakeCast(MakeConstant(text, kVarcharType), type);
   }

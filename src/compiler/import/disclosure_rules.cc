@@ -1,7 +1,8 @@
 #include "compiler/import/disclosure_rules.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <span>
 
 #include "common/error.h"
@@ -11,15 +12,6 @@
 
 namespace tercet {
 namespace {
-
-bool IsNumber(const SqlType& type) {
-  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal || type.kind == TypeKind::kDouble;
-}
-
-SqlType GetSumType(const SqlType& type) {
-  if (type.kind == TypeKind::kDecimal) return MakeDecimalType(38, type.scale);
-  return type.kind == TypeKind::kInteger ? kHugeintType : type;
-}
 
 ExpressionPtr CompareCount(Function comparison, const ExpressionPtr& count, uint64_t value) {
   return MakePredicate(comparison, {count, MakeConstant(BigInt(value), kBigintType)});
@@ -33,7 +25,7 @@ ExpressionPtr MakeContributionCondition(const AggregateCall& call) {
   const ExpressionPtr& value = call.arguments[0];
   if (call.function == Function::kCountIf) {
     conjuncts.push_back(value);
-  } else if (IsNumber(value->type) && call.function != Function::kCount) {
+  } else if (IsNumberType(value->type) && call.function != Function::kCount) {
     const SqlValue zero = value->type.kind == TypeKind::kDouble ? SqlValue(0.0) : SqlValue(BigInt(0));
     conjuncts.push_back(MakePredicate(Function::kNotEqual, {value, MakeConstant(zero, value->type)}));
   } else {
@@ -94,7 +86,7 @@ class RuleRewriter {
 
   PlanPtr RewriteNode(const PlanPtr& plan) {
     if (plan->GetIf<Scan>() != nullptr && !GetTable(plan).disclosure_rules.empty())
-      throw UserError(std::format("table {} has disclosure rules, so only its aggregates can be released",
+      throw UserError(fmt::format("table {} has disclosure rules, so only its aggregates can be released",
                                   GetTable(plan).name));
     if (plan->GetIf<Aggregate>() == nullptr)
       return MapInputs(plan, [&](const PlanPtr& input) { return RewriteNode(input); });
@@ -107,7 +99,7 @@ class RuleRewriter {
                                 plan->GetIf<Aggregate>()->groups.size());
         } catch (const UserError& error) {
           throw UserError(
-              std::format("the disclosure rule on {}.{} cannot cover {}; see docs/disclosure_rules.md",
+              fmt::format("the disclosure rule on {}.{} cannot cover {}; see docs/disclosure_rules.md",
                           table.name, table.columns[rule.column].name, error.what()));
         }
       }
@@ -162,8 +154,8 @@ class RuleRewriter {
   static ExpressionPtr TestDominance(const AggregateCall& call, uint64_t max_percent,
                                      AggregateBuilder& contributors, AggregateBuilder& totals) {
     if ((call.function != Function::kSum && call.function != Function::kAvg) || call.is_distinct ||
-        !IsNumber(call.arguments[0]->type))
-      throw UserError(std::format("the aggregate {}, of which a contributor has no share",
+        !IsNumberType(call.arguments[0]->type))
+      throw UserError(fmt::format("the aggregate {}, of which a contributor has no share",
                                   GetFunctionName(call.function)));
     const SqlType type = GetSumType(call.arguments[0]->type);
     const ExpressionPtr sum = contributors.AddCall(

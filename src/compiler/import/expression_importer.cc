@@ -11,14 +11,11 @@
 namespace tercet::importer {
 namespace {
 
-bool IsNumber(const SqlType& type) {
-  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal;
-}
-
 // The casts that the binder wraps around most literals, without a query to DuckDB. Null for the others.
 ExpressionPtr FoldLosslessCast(const ExpressionPtr& constant, const SqlType& type) {
   if (IsNull(constant->value)) return MakeConstant({}, type);
-  if (!IsNumber(constant->type) || !IsNumber(type) || type.scale < constant->type.scale) return nullptr;
+  if (!IsIntegerOrDecimal(constant->type) || !IsIntegerOrDecimal(type) || type.scale < constant->type.scale)
+    return nullptr;
   const BigInt value = std::get<BigInt>(constant->value) * GetPowerOfTen(type.scale - constant->type.scale);
   return GetTypeRange(type).Contains({value, value}) ? MakeConstant(value, type) : nullptr;
 }

@@ -1,7 +1,8 @@
 #include "compiler/import/plan_builder.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 
@@ -59,7 +60,7 @@ PlanPtr PlanBuilder::AddAggregate(PlanPtr input, std::vector<ExpressionPtr> grou
   constexpr size_t kMaxCallCount = 1'000;
   if (calls.size() > kMaxCallCount) {
     throw UserError(
-        std::format("the query has more than {} aggregate calls in one SELECT; output rows instead of "
+        fmt::format("the query has more than {} aggregate calls in one SELECT; output rows instead of "
                     "columns, or split it",
                     kMaxCallCount));
   }
@@ -132,7 +133,7 @@ PlanColumn PlanBuilder::CreateColumn(SqlType type) { return {next_column_++, std
 PlanPtr PlanBuilder::AddNode(Operator op, std::vector<PlanPtr> inputs, std::vector<PlanColumn> columns) {
   if (++operator_count_ > kMaxOperatorCount) {
     throw UserError(
-        std::format("the query has more than {} operators once its CTEs, subqueries and grouping sets are "
+        fmt::format("the query has more than {} operators once its CTEs, subqueries and grouping sets are "
                     "expanded; refer to each CTE less often, or split the query",
                     kMaxOperatorCount));
   }

@@ -1,7 +1,8 @@
 #include "compiler/import/recursive_cte.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <numeric>
 
 #include "common/error.h"
@@ -55,7 +56,7 @@ std::vector<SqlRow> EvaluatePublicRecursion(PlanAnalyzer& analyzer, const Recurs
     });
   }
   throw UserError(
-      std::format("a recursive CTE has more than {} steps or {} rows; use generate_series, or publish it as "
+      fmt::format("a recursive CTE has more than {} steps or {} rows; use generate_series, or publish it as "
                   "a public table",
                   kMaxPublicStepCount, kMaxGeneratedRowCount));
 }

@@ -1,10 +1,12 @@
 #include "compiler/import/statement_check.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <map>
 #include <regex>
 
+#include "common/ascii.h"
 #include "common/error.h"
 #include "compiler/import/table_functions.h"
 
@@ -12,13 +14,13 @@ namespace tercet::importer {
 namespace {
 
 [[noreturn]] void RefuseNesting() {
-  throw UserError(std::format("the query is nested more than {} levels deep; simplify it", kMaxNestingDepth));
+  throw UserError(fmt::format("the query is nested more than {} levels deep; simplify it", kMaxNestingDepth));
 }
 
 std::string FormatPosition(const Json& error, std::string_view sql) {
   if (!HasValue(error, "position")) return "";
   const std::string_view prefix = sql.substr(0, std::stoul(GetString(error, "position")));
-  return std::format(" at line {}, column {}", std::ranges::count(prefix, '\n') + 1,
+  return fmt::format(" at line {}, column {}", std::ranges::count(prefix, '\n') + 1,
                      prefix.size() - (prefix.rfind('\n') + 1) + 1);
 }
 
@@ -31,16 +33,11 @@ bool IsUtf8Text(const std::string& text) {
   return text.find('\0') == std::string::npos;
 }
 
-std::string ConvertToLowerCase(std::string text) {
-  std::ranges::transform(text, text.begin(), [](unsigned char letter) { return std::tolower(letter); });
-  return text;
-}
-
 void CheckConstruct(const Json& node, std::string_view type) {
   constexpr std::string_view kTableRemedy =
       "read the tables of the federation's schema, a VALUES list or generate_series";
   if (type == "TABLE_FUNCTION" && !IsRowGenerator(node.at("function").value("function_name", ""))) {
-    RefuseConstruct(std::format("table function {}", node.at("function").value("function_name", "")),
+    RefuseConstruct(fmt::format("table function {}", node.at("function").value("function_name", "")),
                     kTableRemedy);
   }
   if (type == "SHOW_REF") RefuseConstruct("SHOW, DESCRIBE or SUMMARIZE", "submit a SELECT statement");
@@ -58,7 +55,7 @@ constexpr size_t kMaxGroupingSetCount = 256;
 constexpr size_t kMaxSelectDepth = 64;
 
 void CheckCount(size_t count, size_t limit, std::string_view unit, std::string_view remedy) {
-  if (count > limit) throw UserError(std::format("the query has more than {} {}; {}", limit, unit, remedy));
+  if (count > limit) throw UserError(fmt::format("the query has more than {} {}; {}", limit, unit, remedy));
 }
 
 class SyntaxTreeChecker {
@@ -87,7 +84,7 @@ class SyntaxTreeChecker {
     if (has_type && node.contains("class")) size = ExpandExpression(node, type, size + 1);
     if (size > kMaxExpressionCount) {
       throw UserError(
-          std::format("the query expands to more than {} expression nodes; move repeated expressions "
+          fmt::format("the query expands to more than {} expression nodes; move repeated expressions "
                       "into a subquery, and long lists into a public table",
                       kMaxExpressionCount));
     }
@@ -162,20 +159,20 @@ Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
   if (GetString(document, "error_type") == "permission") {
     RefuseConstruct("file access", "read the tables of the federation's schema");
   }
-  throw UserError(std::format("{} error{}: {}", GetString(document, "error_type"),
+  throw UserError(fmt::format("{} error{}: {}", GetString(document, "error_type"),
                               FormatPosition(document, sql), message));
 }
 
 void CheckStatement(PublicDatabase& database, const std::string& sql) {
   if (sql.size() > kMaxSqlBytes) {
     throw UserError(
-        std::format("the query has {} bytes, above the limit of {}; move long lists into a public table",
+        fmt::format("the query has {} bytes, above the limit of {}; move long lists into a public table",
                     sql.size(), kMaxSqlBytes));
   }
   if (!IsUtf8Text(sql)) throw UserError("the query has a NUL byte or an invalid character; save it as UTF-8");
   const Json statements = ParseSerializerOutput(SerializeSyntaxTree(database, sql), sql).at("statements");
   if (statements.size() != 1) {
-    throw UserError(std::format("the query has {} statements; submit exactly one SELECT statement per query",
+    throw UserError(fmt::format("the query has {} statements; submit exactly one SELECT statement per query",
                                 statements.size()));
   }
   SyntaxTreeChecker().CheckNode(statements, 0);

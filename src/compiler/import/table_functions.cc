@@ -1,7 +1,8 @@
 #include "compiler/import/table_functions.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "compiler/import/function_allow_list.h"
@@ -74,7 +75,7 @@ void CheckListSize(PublicDatabase& database, const ExpressionPtr& list) {
       database.EvaluateExpression(MakeFunction(Function::kArrayLength, {list}, kBigintType), {}, {{}});
   if (!length || length->front() > SqlValue(BigInt(kMaxGeneratedRowCount))) {
     throw UserError(
-        std::format("a series or list is invalid, or has more than {} elements; check its bounds and its "
+        fmt::format("a series or list is invalid, or has more than {} elements; check its bounds and its "
                     "step, or publish it as a public table",
                     kMaxGeneratedRowCount));
   }

@@ -1,7 +1,8 @@
 #include "compiler/lowering/compaction_choice.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "plan/analysis/dependency_graph.h"
 #include "secure/operators/compaction.h"
@@ -48,7 +49,7 @@ SecretTable ApplyCompaction(SecureContext& context, const PlanPtr& plan, SecretT
     return kept_percent < 80 &&
            context.GetDecisions().Choose(
                {.id = {DecisionKind::kCompaction,
-                       std::format("{} {} {}", GetDepth(analyzer, plan), row_count, row_bound)},
+                       fmt::format("{} {} {}", GetDepth(analyzer, plan), row_count, row_bound)},
                 .operator_index = context.GetOpenOperator(),
                 .added_bytes =
                     MultiplyBounds(row_count, 100 * kCompactionBytesPerRow / (100 - kept_percent))}) == 1;

@@ -1,7 +1,8 @@
 #include "compiler/lowering/index_cache.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <ranges>
 #include <set>
 
@@ -33,13 +34,13 @@ uint64_t CountDeclaredKeys(const Catalog& catalog, const PlanPtr& key_list) {
 // Identifies the grouping by key of the concatenated rows of `layouts`, in any plan.
 CacheKey MakeIndexCacheKey(const Federation& federation, const BatchPlan& plan,
                            const std::vector<size_t>& layouts) {
-  std::string text = std::format("key index {} {} {} {}\n", TERCET_VERSION, kPartitioningVersion,
+  std::string text = fmt::format("key index {} {} {} {}\n", TERCET_VERSION, kPartitioningVersion,
                                  federation.policy_hash, plan.hash_seed);
   std::set<std::string> tables;
   for (const size_t index : layouts) {
     const RowLayout& layout = plan.layouts[index];
     const PlanPtr& key_list = plan.relations[layout.keys].plan;
-    text += std::format("{} {} {} {} {}\n", GetFingerprint(key_list), layout.owner, layout.hashed_key_count,
+    text += fmt::format("{} {} {} {} {}\n", GetFingerprint(key_list), layout.owner, layout.hashed_key_count,
                         layout.shape.partition_count, layout.shape.row_count);
     std::ranges::copy(ListInputTables(federation, key_list), std::inserter(tables, tables.end()));
   }

@@ -12,7 +12,7 @@
 namespace tercet {
 namespace {
 
-// The cells of an exchange grow with the square of this number.
+// The subpartitions of an exchange grow with the square of this number.
 constexpr uint64_t kMaxPartitionCount = 16'384;
 
 // This many tasks keep all links and workers busy. Beyond it partitions grow, which reduces their padding.

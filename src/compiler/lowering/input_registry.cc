@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 
 #include "plan/canonical_plan.h"
 
@@ -12,7 +11,7 @@ namespace tercet {
 namespace {
 
 std::string DescribeColumn(const ColumnInput& input) {
-  return std::format("column {} {} {} {} {}", input.layout, input.relation, GetFingerprint(input.selector),
+  return fmt::format("column {} {} {} {} {}", input.layout, input.relation, GetFingerprint(input.selector),
                      GetFingerprint(input.value), DescribeEncoding(input.value->type, input.bounds));
 }
 
@@ -20,7 +19,7 @@ std::string DescribeColumn(const ColumnInput& input) {
 
 std::string DescribeEncoding(const SqlType& type, const ValueBounds& bounds) {
   const Range range = GetEncodedRange(type, bounds);
-  std::string text = std::format("{} {} {}", type.name, range.minimum.get_str(16), range.maximum.get_str(16));
+  std::string text = fmt::format("{} {} {}", type.name, range.minimum.get_str(16), range.maximum.get_str(16));
   if (type.kind == TypeKind::kVarchar && bounds.domain) {
     for (const SqlValue& value : *bounds.domain) text += QuoteString(std::get<std::string>(value)) + ",";
   }
@@ -39,7 +38,7 @@ size_t InputRegistry::Intern(const std::string& description, std::vector<Entry>&
 }
 
 size_t InputRegistry::AddRelation(const PlanPtr& plan, size_t key_count) {
-  return Intern(std::format("relation {} {}", key_count, GetFingerprint(plan)), plan_.relations,
+  return Intern(fmt::format("relation {} {}", key_count, GetFingerprint(plan)), plan_.relations,
                 {plan, key_count});
 }
 
@@ -50,7 +49,7 @@ size_t InputRegistry::AddRelation(const RelationSource& source, size_t key_count
 }
 
 size_t InputRegistry::AddLayout(const RowLayout& layout) {
-  return Intern(std::format("layout {} {} {} {} {} {}", layout.keys, layout.hashed_key_count,
+  return Intern(fmt::format("layout {} {} {} {} {} {}", layout.keys, layout.hashed_key_count,
                             layout.shape.partition_count, layout.shape.row_count, layout.has_assumed_bound,
                             layout.owner),
                 plan_.layouts, layout);
@@ -67,9 +66,9 @@ size_t InputRegistry::AddHybridIndex(const HybridIndex& index) {
 std::vector<size_t> InputRegistry::AddOwnerGroupings(std::vector<OwnerGrouping> groupings,
                                                      Shape target_shape) {
   std::string description =
-      std::format("owner groupings {} {}", target_shape.partition_count, target_shape.row_count);
+      fmt::format("owner groupings {} {}", target_shape.partition_count, target_shape.row_count);
   for (const OwnerGrouping& grouping : groupings) {
-    description += std::format(" cells {}", grouping.cell_rows);
+    description += fmt::format(" subpartitions {}", grouping.subpartition_rows);
     for (const OwnerGrouping::Part& part : grouping.parts)
       description += fmt::format(" {} {}", part.keys, part.filters);
   }
@@ -81,7 +80,7 @@ std::vector<size_t> InputRegistry::AddOwnerGroupings(std::vector<OwnerGrouping> 
     source.shape.row_count = target_shape.partition_count;
     for (const OwnerGrouping::Part& part : grouping.parts)
       source.shape.row_count += plan_.layouts[part.layout].shape.row_count;
-    const std::string name = std::format("{} of {}", indexes.size(), description);
+    const std::string name = fmt::format("{} of {}", indexes.size(), description);
     grouping.source = Intern("source " + name, plan_.layouts, source);
     grouping.target = Intern("target of " + description, plan_.layouts, target);
     indexes.push_back(Intern("grouping " + name, plan_.owner_groupings, grouping));
@@ -92,26 +91,26 @@ std::vector<size_t> InputRegistry::AddOwnerGroupings(std::vector<OwnerGrouping> 
 ValueId InputRegistry::AddColumn(const ColumnInput& input, ShareKind kind) {
   const size_t bit_width =
       kind == ShareKind::kBoolean ? GetEncodedRange(input.value->type, input.bounds).GetBitWidth() : 0;
-  return AddInput(std::format("{} {}", DescribeColumn(input), bit_width), input, kind,
+  return AddInput(fmt::format("{} {}", DescribeColumn(input), bit_width), input, kind,
                   plan_.layouts[input.layout].shape, bit_width);
 }
 
 ValueId InputRegistry::AddErrorWord(const ErrorInput& input) {
-  std::string description = std::format("errors {}", input.layout);
-  for (const size_t relation : input.relations) description += std::format(" {}", relation);
+  std::string description = fmt::format("errors {}", input.layout);
+  for (const size_t relation : input.relations) description += fmt::format(" {}", relation);
   return AddInput(description, input, ShareKind::kBoolean,
                   {plan_.layouts[input.layout].shape.partition_count, 1}, kErrorClassCount);
 }
 
 ValueId InputRegistry::AddIndexValue(const IndexInput& input, Shape shape) {
   const bool is_bit = input.kind == IndexInput::Kind::kIsGroupEnd;
-  return AddInput(std::format("index value {} {}", input.index, static_cast<int>(input.kind)), input,
+  return AddInput(fmt::format("index value {} {}", input.index, static_cast<int>(input.kind)), input,
                   is_bit ? ShareKind::kBoolean : ShareKind::kPermutation, shape, is_bit ? 1 : 0);
 }
 
 ValueId InputRegistry::AddIndexKey(const IndexInput& input, ValueId original) {
   const ValueId copy =
-      AddInput(std::format("index key {} {} {}", input.index, input.part, input.column), input,
+      AddInput(fmt::format("index key {} {} {}", input.index, input.part, input.column), input,
                ShareKind::kBoolean, builder_.GetShape(original), builder_.GetBitWidth(original));
   input_ids_[copy] = input_ids_.at(original);
   return copy;
@@ -119,7 +118,7 @@ ValueId InputRegistry::AddIndexKey(const IndexInput& input, ValueId original) {
 
 ValueId InputRegistry::AddGroupingValue(const GroupingInput& input, ShareKind kind, Shape shape,
                                         size_t bit_width) {
-  return AddInput(std::format("grouping value {} {} {} {}", input.layout, static_cast<int>(input.kind),
+  return AddInput(fmt::format("grouping value {} {} {} {}", input.layout, static_cast<int>(input.kind),
                               input.key, static_cast<int>(kind)),
                   input, kind, shape, bit_width);
 }

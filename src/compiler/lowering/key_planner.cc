@@ -1,7 +1,8 @@
 #include "compiler/lowering/key_planner.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "compiler/lowering/key_list_choice.h"
 #include "compiler/lowering/prefix_indexes.h"
@@ -339,7 +340,7 @@ class KeyPlanner {
   PlannedIndex ChooseOption(std::vector<PlannedIndex> options) const {
     std::ranges::stable_sort(options, {}, [&](const PlannedIndex& option) { return EstimateCost(option); });
     Decision decision{{DecisionKind::kKey, "key"}, options.size()};
-    for (const PlannedIndex& option : options) decision.id.name += std::format(" {}", EstimateCost(option));
+    for (const PlannedIndex& option : options) decision.id.name += fmt::format(" {}", EstimateCost(option));
     return std::move(options[decisions_.Choose(std::move(decision))]);
   }
 

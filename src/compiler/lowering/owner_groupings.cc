@@ -1,7 +1,8 @@
 #include "compiler/lowering/owner_groupings.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "compiler/lowering/keyed_relation.h"
 #include "compiler/lowering/owner_blocks.h"
@@ -27,25 +28,25 @@ class GroupingInputs {
   std::vector<SharedOwnerGrouping> SharePermutations() {
     const BatchPlan& plan = registry_.GetPlan();
     std::vector<size_t> first_rows = {0};
-    size_t cell_count = 0;
+    size_t subpartition_count = 0;
     for (const size_t index : indexes_) {
       const OwnerGrouping& grouping = plan.owner_groupings[index];
       const size_t partition_count = plan.layouts[grouping.source].shape.partition_count;
-      first_rows.push_back(first_rows.back() + partition_count * grouping.cell_rows);
-      cell_count += partition_count;
+      first_rows.push_back(first_rows.back() + partition_count * grouping.subpartition_rows);
+      subpartition_count += partition_count;
     }
     const Grouping target =
         ShareStep(indexes_.front(), target_layout_, {target_.partition_count, first_rows.back()},
-                  target_.row_count, cell_count);
+                  target_.row_count, subpartition_count);
     std::vector<SharedOwnerGrouping> results;
     for (const size_t index : indexes_) {
       const OwnerGrouping& grouping = plan.owner_groupings[index];
       const Shape source = plan.layouts[grouping.source].shape;
-      const size_t sent_rows = target_.partition_count * grouping.cell_rows;
+      const size_t sent_rows = target_.partition_count * grouping.subpartition_rows;
       results.push_back(
           {.source = ShareStep(index, grouping.source, source, sent_rows, source.row_count),
            .target = target,
-           .cell_rows = grouping.cell_rows,
+           .subpartition_rows = grouping.subpartition_rows,
            .first_received_row = first_rows[results.size()],
            .groups = {.shape = target_, .is_valid = {.terms = {ShareTargetValue(Kind::kIsGroup, 0, 1)}}}});
     }
@@ -163,7 +164,7 @@ std::optional<SharedOwnerGrouping> OwnerGroupings::ShareGrouping(const std::vect
   }
   std::vector<SharedOwnerGrouping> shared = ShareSources({blocks}, columns, max_group_rows);
   if (shared.empty()) return std::nullopt;
-  context_.AddStep(std::format(
+  context_.AddStep(fmt::format(
       "secret: aggregate {} rows into {} possible groups by permutations that {} supplies", CountRows(blocks),
       shared.front().groups.shape.GetTotalRowCount(), sources->begin()->first.first));
   return std::move(shared.front());
@@ -229,14 +230,16 @@ std::vector<SharedOwnerGrouping> OwnerGroupings::ShareSources(std::vector<std::v
       bounds[position] = UniteBounds(bounds[position], source_bounds);
     }
   }
-  const auto [cell_rows, target] = ChooseExchangeShape(sizes, GetGroupBound(all_keys), partition_rows_);
+  const auto [subpartition_rows, target] =
+      ChooseExchangeShape(sizes, GetGroupBound(all_keys), partition_rows_);
   if (target.GetTotalRowCount() > max_group_rows) return {};
 
   std::vector<OwnerGrouping> groupings;
   std::vector<std::vector<SharedOwnerGrouping::Part>> parts(sources.size());
   auto key = all_keys.begin();
   for (size_t source = 0; source < sources.size(); ++source) {
-    OwnerGrouping& grouping = groupings.emplace_back(OwnerGrouping{.cell_rows = cell_rows[source]});
+    OwnerGrouping& grouping =
+        groupings.emplace_back(OwnerGrouping{.subpartition_rows = subpartition_rows[source]});
     for (const Block& block : sources[source]) {
       const Condition filter = SelectSuppliedTerms(registry_, block.is_valid, key->front()->input.layout);
       parts[source].push_back({block.shape, filter, all_runs[key - all_keys.begin()]});

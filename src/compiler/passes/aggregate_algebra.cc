@@ -61,11 +61,6 @@ ExpressionPtr ConvertUnscaled(const ExpressionPtr& value, const SqlType& type) {
   return value->type == type ? value : SimplifyOperation(MakeSum(value, MakeInteger(0), type));
 }
 
-SqlType GetSumType(const SqlType& type) {
-  if (type.kind == TypeKind::kDecimal) return MakeDecimalType(38, type.scale);
-  return IsExactType(type) ? kHugeintType : kDoubleType;
-}
-
 ExpressionPtr MakeInteger(const BigInt& value, const SqlType& type) { return MakeConstant(value, type); }
 
 ExpressionPtr MakeReal(double value) { return MakeConstant(value, kDoubleType); }

@@ -28,8 +28,6 @@ std::optional<DecomposableCall> ToMeasure(const AggregateCall& call);
 // The result of `call`, of `type`, from the result of ToMeasure(call). Over no rows a count is 0, not NULL.
 ExpressionPtr FinishCall(const AggregateCall& call, const ExpressionPtr& measure, const SqlType& type);
 
-// DuckDB's result type of SUM.
-SqlType GetSumType(const SqlType& type);
 ExpressionPtr MakeInteger(const BigInt& value, const SqlType& type = kBigintType);
 ExpressionPtr MakeReal(double value);
 // `value` where `filter`, which may be null, holds, and NULL elsewhere.

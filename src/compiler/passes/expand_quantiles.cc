@@ -11,9 +11,6 @@
 namespace tercet {
 namespace {
 
-// DuckDB stores a wider DECIMAL in 128 bits.
-constexpr int kMaxInt64Precision = 18;
-
 // Rows with weights are sorted, which costs several times as much per row as a selection by rank.
 constexpr uint64_t kMinPreaggregationFactor = 8;
 

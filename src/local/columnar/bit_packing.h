@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "local/binary_format.h"
+#include "common/encoding.h"
 
 namespace tercet {
 

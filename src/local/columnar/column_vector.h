@@ -11,8 +11,6 @@
 
 namespace tercet {
 
-inline constexpr int kMaxInt64Precision = 18;
-
 // Numbers byte strings. Its index has a fixed size, so a string that recurs rarely may get several codes.
 class StringPool {
  public:

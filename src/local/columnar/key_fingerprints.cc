@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "common/security_parameters.h"
 #include "local/columnar/bit_packing.h"
 
 namespace tercet {
@@ -139,7 +140,6 @@ Fingerprints ReceiveFingerprints(const std::string& name, std::span<const Bundle
 // The number of colliding pairs is nearly Poisson-distributed, and exceeds k with less than mean^(k+1) /
 // (k+1)!.
 uint64_t BoundHashCollisions(uint64_t hash_count) {
-  constexpr double kStatisticalSecurityBits = 40;
   const double log_mean = 2 * std::log2(static_cast<double>(hash_count + 1)) - 65;
   uint64_t collision_count = 0;
   double log_probability = log_mean;

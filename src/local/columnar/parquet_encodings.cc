@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/encoding.h"
 #include "local/columnar/bit_packing.h"
 #include "local/columnar/thrift_compact.h"
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "common/encoding.h"
 #include "local/columnar/bit_packing.h"
 #include "local/columnar/parquet_encodings.h"
 
@@ -49,11 +50,6 @@ std::string EncodeSchemaElement(const NamedColumn& column) {
   return element.GetBytes();
 }
 
-void AppendLengthPrefixed(std::string& output, std::string_view bytes) {
-  const auto length = static_cast<uint32_t>(bytes.size());
-  output.append(reinterpret_cast<const char*>(&length), sizeof(length)).append(bytes);
-}
-
 std::string CompressPage(const std::string& page) {
   std::string compressed(ZSTD_compressBound(page.size()), '\0');
   const size_t size =
@@ -80,7 +76,7 @@ class ChunkEncoder {
     std::string levels;
     AppendRunLengthHybrid(levels, slice_.validity, 1);
     page_.clear();
-    AppendLengthPrefixed(page_, levels);
+    AppendString<uint32_t>(page_, levels);
     if (type_ == kByteArray) {
       EncodeStrings(chunk);
     } else if (type_ == kBoolean || type_ == kDouble) {
@@ -111,8 +107,8 @@ class ChunkEncoder {
       maximum = std::max(maximum, value);
     }
     const size_t byte_count = type_ == kInt32 ? 4 : 8;
-    chunk.statistics.AddBinary(5, {reinterpret_cast<const char*>(&maximum), byte_count});
-    chunk.statistics.AddBinary(6, {reinterpret_cast<const char*>(&minimum), byte_count});
+    chunk.statistics.AddBinary(5, ViewBytes(maximum).substr(0, byte_count));
+    chunk.statistics.AddBinary(6, ViewBytes(minimum).substr(0, byte_count));
   }
 
   void EncodeStrings(ParquetChunk& chunk) {
@@ -122,7 +118,7 @@ class ChunkEncoder {
       if (indexes_[value] == kNoIndex) {
         indexes_[value] = static_cast<int32_t>(codes.size());
         codes.push_back(value);
-        AppendLengthPrefixed(dictionary, vector_.strings.GetString(value));
+        AppendString<uint32_t>(dictionary, vector_.strings.GetString(value));
       }
       value = indexes_[value];
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/encoding.h"
 #include "common/error.h"
 
 namespace tercet {
@@ -17,11 +18,6 @@ int64_t ReadZigzagInteger(std::istream& input) {
 }
 
 }  // namespace
-
-void AppendVarint(std::string& output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
-  output.push_back(static_cast<char>(value));
-}
 
 void AppendZigzagInteger(std::string& output, int64_t value) {
   AppendVarint(output, (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63));

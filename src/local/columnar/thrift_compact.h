@@ -23,7 +23,6 @@ enum class ThriftType : uint8_t {
   kStruct = 12
 };
 
-void AppendVarint(std::string& output, uint64_t value);
 void AppendZigzagInteger(std::string& output, int64_t value);
 
 // Encodes one struct.

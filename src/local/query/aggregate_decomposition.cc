@@ -17,8 +17,7 @@ constexpr double kMinRowsPerGroup = 64;
 bool IsDecomposableAverage(const AggregateCall& call) {
   if (call.function != Function::kAvg || call.is_distinct) return false;
   const SqlType& type = call.arguments.front()->type;
-  return type == kDoubleType || ((type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal) &&
-                                 GetTypeRange(type).GetBitWidth() <= 64);
+  return type == kDoubleType || (IsIntegerOrDecimal(type) && GetTypeRange(type).GetBitWidth() <= 64);
 }
 
 bool IsDecomposableDistinct(const AggregateCall& call) {

@@ -6,8 +6,8 @@
 //   median(x) GROUP BY g      ->  likewise, from the running sum of count(*) GROUP BY g, x
 #pragma once
 
-#include "local/query/partial_aggregation.h"
 #include "local/query/size_estimator.h"
+#include "local/query/two_phase_aggregation.h"
 
 namespace tercet {
 

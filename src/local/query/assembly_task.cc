@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "local/binary_format.h"
+#include "common/encoding.h"
 #include "local/query/layout_encoder.h"
 #include "local/query/relation_errors.h"
 #include "local/query/sparse_column.h"
@@ -17,8 +17,8 @@ struct RowPosition {
   uint32_t row = 0;
 };
 
-// The section that GetCellSection names.
-struct Cell {
+// The section that GetSubpartitionSection names.
+struct Subpartition {
   std::vector<uint32_t> keys;  // indexes in the assembler's KeyTable
   std::vector<std::string_view> columns;
 };
@@ -33,17 +33,17 @@ class LayoutAssembler {
         partition_keys_(partitions.count) {}
 
   // `content` must outlive the assembler.
-  void AddCell(std::string_view content) {
+  void AddSubpartition(std::string_view content) {
     if (errors_.HasError(layout_.keys)) return;
     BinaryReader reader(content);
-    Cell& cell = cells_.emplace_back();
-    cell.keys.resize(reader.ReadInteger());
-    for (uint32_t& key : cell.keys) {
+    Subpartition& subpartition = subpartitions_.emplace_back();
+    subpartition.keys.resize(reader.ReadInteger());
+    for (uint32_t& key : subpartition.keys) {
       key = keys_.InsertKey(reader.ReadString());
       const uint64_t partition = reader.ReadInteger();
       if (partition != kUnlistedKey) partition_keys_.at(partition - first_partition_).push_back(key);
     }
-    while (!reader.IsAtEnd()) cell.columns.push_back(reader.ReadString());
+    while (!reader.IsAtEnd()) subpartition.columns.push_back(reader.ReadString());
   }
 
   std::vector<Bundle> BuildPartitions() {
@@ -73,12 +73,13 @@ class LayoutAssembler {
     const ColumnInput& input = *columns_[column].input;
     std::vector<std::string> aligned(bundles.size());
     const size_t byte_width = ValueEncoder(input.value->type, input.bounds).GetByteWidth();
-    for (const Cell& cell : cells_) {
+    for (const Subpartition& subpartition : subpartitions_) {
       if (errors_.HasError(input.relation)) break;
-      VisitSparseValues(cell.columns.at(column), byte_width, [&](uint32_t key, std::string_view value) {
-        if (const auto& position = positions_[cell.keys.at(key)])
-          AppendSparseValue(aligned[position->partition], position->row, value);
-      });
+      VisitSparseValues(subpartition.columns.at(column), byte_width,
+                        [&](uint32_t key, std::string_view value) {
+                          if (const auto& position = positions_[subpartition.keys.at(key)])
+                            AppendSparseValue(aligned[position->partition], position->row, value);
+                        });
     }
     for (size_t i = 0; i < bundles.size(); ++i)
       bundles[i].emplace(columns_[column].section, std::move(aligned[i]));
@@ -91,7 +92,7 @@ class LayoutAssembler {
   KeyTable keys_;
   std::vector<std::optional<RowPosition>> positions_;  // parallel to keys_
   std::vector<std::vector<uint32_t>> partition_keys_;
-  std::vector<Cell> cells_;
+  std::vector<Subpartition> subpartitions_;
 };
 
 }  // namespace
@@ -110,8 +111,8 @@ void RunAssemblyTask(const StagePlan& plan, const LocalStage& stage, size_t task
     ThrowIfStopped(stop_token);
     LayoutAssembler assembler(plan, layout, GetAssembledPartitions(stage, task), errors);
     for (const Bundle& input : inputs) {
-      if (const auto cell = input.find(GetCellSection(layout)); cell != input.end())
-        assembler.AddCell(cell->second);
+      if (const auto subpartition = input.find(GetSubpartitionSection(layout)); subpartition != input.end())
+        assembler.AddSubpartition(subpartition->second);
     }
     for (const Bundle& bundle : assembler.BuildPartitions())
       WriteBundle(GetOutputPath(files.output_directory, output++), bundle);

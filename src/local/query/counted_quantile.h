@@ -2,7 +2,7 @@
 // pre-aggregated, and obey its memory limit.
 #pragma once
 
-#include "local/query/partial_aggregation.h"
+#include "local/query/two_phase_aggregation.h"
 
 namespace tercet {
 

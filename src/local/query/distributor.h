@@ -4,8 +4,8 @@
 #include <map>
 #include <vector>
 
-#include "local/query/partial_aggregation.h"
 #include "local/query/size_estimator.h"
+#include "local/query/two_phase_aggregation.h"
 
 namespace tercet {
 

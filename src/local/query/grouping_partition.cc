@@ -1,14 +1,14 @@
 #include "local/query/grouping_partition.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cstring>
-#include <format>
 
-#include "local/binary_format.h"
+#include "common/encoding.h"
 #include "local/query/relation_errors.h"
-#include "mpc/kernels/group_routing.h"
+#include "mpc/vectors/group_routing.h"
 
 namespace tercet {
 namespace {
@@ -32,7 +32,7 @@ size_t GetKeySize(const BatchPlan& plan, const OwnerGrouping& grouping) {
 }
 
 std::string GetSectionName(Kind kind, size_t key) {
-  return std::format("grouping/{}/{}", static_cast<int>(kind), key);
+  return fmt::format("grouping/{}/{}", static_cast<int>(kind), key);
 }
 
 // A section is the byte width, then the two's-complement bytes of each row.
@@ -97,7 +97,7 @@ std::vector<bool> ReadFilters(const BatchPlan& plan, const OwnerGrouping::Part& 
 
 GroupingSource BuildGroupingSource(const BatchPlan& plan, const OwnerGrouping& grouping,
                                    const std::vector<LayoutPartition>& parts) {
-  const size_t cell_count = plan.layouts[grouping.target].shape.partition_count;
+  const size_t subpartition_count = plan.layouts[grouping.target].shape.partition_count;
   const size_t key_size = GetKeySize(plan, grouping);
   std::string keys;
   std::vector<bool> has_group;
@@ -109,30 +109,31 @@ GroupingSource BuildGroupingSource(const BatchPlan& plan, const OwnerGrouping& g
   for (size_t row = 0; row < row_keys.size(); ++row) {
     if (has_group[row]) row_keys[row] = std::string_view(keys).substr(row * key_size, key_size);
   }
-  const GroupRouting routing = RouteGroups(row_keys, {plan.hash_seed, cell_count, grouping.cell_rows, true});
+  const GroupRouting routing =
+      RouteGroups(row_keys, {plan.hash_seed, subpartition_count, grouping.subpartition_rows, true});
   GroupingSource source{.bundle = WriteRouting(routing)};
-  for (const std::vector<uint32_t>& rows : routing.cells)
-    source.cells.push_back(ConcatenateKeys(row_keys, rows));
+  for (const std::vector<uint32_t>& rows : routing.subpartitions)
+    source.subpartitions.push_back(ConcatenateKeys(row_keys, rows));
   return source;
 }
 
 Bundle BuildGroupingTarget(const BatchPlan& plan, const std::vector<const OwnerGrouping*>& groupings,
-                           const std::vector<std::string_view>& cells) {
+                           const std::vector<std::string_view>& subpartitions) {
   const OwnerGrouping& grouping = *groupings.front();
   const size_t capacity = plan.layouts[grouping.target].shape.row_count;
   const size_t key_size = GetKeySize(plan, grouping);
   std::vector<std::string_view> row_keys;
-  size_t cell_index = 0;
+  size_t subpartition_index = 0;
   for (const OwnerGrouping* source : groupings) {
     for (size_t partition = 0; partition < plan.layouts[source->source].shape.partition_count; ++partition) {
-      const std::string_view cell = cells.at(cell_index++);
-      for (size_t row = 0; row < source->cell_rows; ++row)
-        row_keys.push_back(cell.substr(std::min(row * key_size, cell.size()), key_size));
+      const std::string_view subpartition = subpartitions.at(subpartition_index++);
+      for (size_t row = 0; row < source->subpartition_rows; ++row)
+        row_keys.push_back(subpartition.substr(std::min(row * key_size, subpartition.size()), key_size));
     }
   }
   const GroupRouting routing = RouteGroups(row_keys, {plan.hash_seed, 1, capacity});
   Bundle bundle = WriteRouting(routing);
-  std::string keys = ConcatenateKeys(row_keys, routing.cells.front());
+  std::string keys = ConcatenateKeys(row_keys, routing.subpartitions.front());
   std::string is_group(keys.size() / key_size, 1);
   is_group.resize(capacity);
   WriteColumn(bundle, Kind::kIsGroup, 0, 1, is_group);

@@ -12,17 +12,17 @@ namespace tercet {
 
 struct GroupingSource {
   Bundle bundle;  // the partition's file
-  // By target partition: the keys of the cell's groups in the cell's order, concatenated.
-  std::vector<std::string> cells;
+  // By target partition: the keys of the subpartition's groups in the subpartition's order, concatenated.
+  std::vector<std::string> subpartitions;
 };
 
 // `parts` has the same partition of each part's layout.
 GroupingSource BuildGroupingSource(const BatchPlan& plan, const OwnerGrouping& grouping,
                                    const std::vector<LayoutPartition>& parts);
-// The file of a target partition. `cells` has its cell of each source partition of each of `groupings`, in
-// order.
+// The file of a target partition. `subpartitions` has its subpartition of each source partition of each of
+// `groupings`, in order.
 Bundle BuildGroupingTarget(const BatchPlan& plan, const std::vector<const OwnerGrouping*>& groupings,
-                           const std::vector<std::string_view>& cells);
+                           const std::vector<std::string_view>& subpartitions);
 
 std::string GetGroupingSection(const GroupingInput& input);
 // The values of `input` modulo 2^bit_width, from the file of a partition of its layout.

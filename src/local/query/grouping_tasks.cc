@@ -1,7 +1,8 @@
 #include "local/query/grouping_tasks.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/files.h"
 #include "local/query/grouping_partition.h"
@@ -14,13 +15,13 @@ namespace {
 constexpr size_t kSourceTaskRows = size_t{512} << 10;
 // The tasks of each layout have their own LocalTask::kind, above those of the stages.
 constexpr size_t kFirstTaskKind = size_t{1} << 32;
-constexpr const char* kCellSection = "cell";
+constexpr const char* kSubpartitionSection = "subpartition";
 
-// Reads the parts of consecutive partitions. Outputs the file of each, then the cells for each target
+// Reads the parts of consecutive partitions. Outputs the file of each, then the subpartitions for each target
 // partition.
 void RunSourceTask(const BatchPlan& plan, const OwnerGrouping& grouping, const LocalTaskFiles& files,
                    const std::stop_token& stop_token) {
-  std::vector<Bundle> cells(plan.layouts[grouping.target].shape.partition_count);
+  std::vector<Bundle> subpartitions(plan.layouts[grouping.target].shape.partition_count);
   size_t output = 0;
   for (auto path = files.inputs.begin(); path != files.inputs.end();) {
     ThrowIfStopped(stop_token);
@@ -28,10 +29,11 @@ void RunSourceTask(const BatchPlan& plan, const OwnerGrouping& grouping, const L
     while (parts.size() < grouping.parts.size()) parts.emplace_back(plan, *path++);
     GroupingSource source = BuildGroupingSource(plan, grouping, parts);
     WriteBundle(GetOutputPath(files.output_directory, output++), source.bundle);
-    for (size_t target = 0; target < cells.size(); ++target)
-      cells[target].emplace(kCellSection, std::move(source.cells[target]));
+    for (size_t target = 0; target < subpartitions.size(); ++target)
+      subpartitions[target].emplace(kSubpartitionSection, std::move(source.subpartitions[target]));
   }
-  for (const Bundle& bundle : cells) WriteBundle(GetOutputPath(files.output_directory, output++), bundle);
+  for (const Bundle& bundle : subpartitions)
+    WriteBundle(GetOutputPath(files.output_directory, output++), bundle);
 }
 
 void RunTargetTask(const BatchPlan& plan, const std::vector<const OwnerGrouping*>& groupings,
@@ -41,11 +43,11 @@ void RunTargetTask(const BatchPlan& plan, const std::vector<const OwnerGrouping*
     ThrowIfStopped(stop_token);
     bundles.push_back(ReadBundle(path));
   }
-  std::vector<std::string_view> cells;
+  std::vector<std::string_view> subpartitions;
   for (const Bundle& bundle : bundles) {
-    for (const auto& [name, cell] : bundle) cells.emplace_back(cell);
+    for (const auto& [name, subpartition] : bundle) subpartitions.emplace_back(subpartition);
   }
-  WriteBundle(GetOutputPath(files.output_directory, 0), BuildGroupingTarget(plan, groupings, cells));
+  WriteBundle(GetOutputPath(files.output_directory, 0), BuildGroupingTarget(plan, groupings, subpartitions));
 }
 
 }  // namespace
@@ -76,7 +78,7 @@ GroupingTasks::GroupingTasks(const BatchPlan& plan, const std::set<size_t>& grou
                                    {.output_count = 1, .kind = kFirstTaskKind + target});
     for (const OwnerGrouping* source : sources) AddSourceTasks(*source, get_partition_output, tasks, targets);
     for (size_t partition = 0; partition < targets.size(); ++partition) {
-      targets[partition].name = std::format("group {}.{}", target, partition);
+      targets[partition].name = fmt::format("group {}.{}", target, partition);
       outputs_[target].push_back({tasks.size(), 0});
       definitions_[tasks.size()] = {sources, true};
       tasks.push_back(std::move(targets[partition]));
@@ -90,7 +92,7 @@ void GroupingTasks::AddSourceTasks(const OwnerGrouping& grouping,
   const Shape shape = plan_->layouts[grouping.source].shape;
   const size_t partitions_per_task = std::max<size_t>(kSourceTaskRows / shape.row_count, 1);
   for (size_t first = 0; first < shape.partition_count; first += partitions_per_task) {
-    LocalTask task{.name = std::format("group {}.{}", grouping.source, first / partitions_per_task),
+    LocalTask task{.name = fmt::format("group {}.{}", grouping.source, first / partitions_per_task),
                    .kind = kFirstTaskKind + grouping.source};
     const size_t end = std::min(first + partitions_per_task, shape.partition_count);
     for (size_t partition = first; partition < end; ++partition) {

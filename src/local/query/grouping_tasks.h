@@ -1,7 +1,7 @@
 // The local tasks that derive the inputs of OwnerGroupings from the partition files of their layouts.
 //
 // The owner repeats in cleartext the exchange that the computing parties make on shares: source tasks list
-// the groups of each cell, and one target task per target partition merges its cells.
+// the groups of each subpartition, and one target task per target partition merges its subpartitions.
 #pragma once
 
 #include <functional>
@@ -43,7 +43,7 @@ class GroupingTasks {
     bool is_target = false;
   };
 
-  // Adds their cells to the inputs of `targets`.
+  // Adds their subpartitions to the inputs of `targets`.
   void AddSourceTasks(const OwnerGrouping& grouping, const PartitionOutputs& get_partition_output,
                       std::vector<LocalTask>& tasks, std::vector<LocalTask>& targets);
 

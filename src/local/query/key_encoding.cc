@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "common/encoding.h"
 #include "common/error.h"
 
 namespace tercet {
@@ -11,16 +12,11 @@ namespace {
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
-void AppendBigEndian(std::string& key, uint64_t word) {
-  word = __builtin_bswap64(word);
-  key.append(reinterpret_cast<const char*>(&word), sizeof(word));
-}
-
 void AppendDouble(std::string& key, double value) {
   if (value == 0) value = 0;  // -0
   if (std::isnan(value)) value = std::numeric_limits<double>::quiet_NaN();
   const auto bits = std::bit_cast<uint64_t>(value);
-  AppendBigEndian(key, (bits & kSignBit) != 0 ? ~bits : bits | kSignBit);
+  AppendBigEndian<uint64_t>(key, (bits & kSignBit) != 0 ? ~bits : bits | kSignBit);
 }
 
 // UTF-8 has no byte 0xFF, so adding one to each byte frees 0 as the terminator.
@@ -43,8 +39,9 @@ void AppendKeyValue(std::string& key, const ResultColumn& column, size_t row) {
   } else {
     Check(type.kind != TypeKind::kOther, "a key column has a type that cannot be read");
     const __int128 value = column.GetInteger(row);
-    AppendBigEndian(key, static_cast<uint64_t>(value >> 64) ^ (type.name == "UHUGEINT" ? 0 : kSignBit));
-    AppendBigEndian(key, static_cast<uint64_t>(value));
+    AppendBigEndian<uint64_t>(key,
+                              static_cast<uint64_t>(value >> 64) ^ (type.name == "UHUGEINT" ? 0 : kSignBit));
+    AppendBigEndian<uint64_t>(key, static_cast<uint64_t>(value));
   }
 }
 

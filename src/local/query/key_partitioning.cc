@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "common/encoding.h"
 #include "common/error.h"
 #include "plan/hash_seed.h"
 
@@ -14,7 +15,7 @@ uint64_t ReverseBits(uint64_t word) {
   word = (word & 0x5555555555555555) << 1 | (word >> 1 & 0x5555555555555555);
   word = (word & 0x3333333333333333) << 2 | (word >> 2 & 0x3333333333333333);
   word = (word & 0x0F0F0F0F0F0F0F0F) << 4 | (word >> 4 & 0x0F0F0F0F0F0F0F0F);
-  return __builtin_bswap64(word);
+  return ReverseBytes<uint64_t>(word);
 }
 
 size_t ScaleHash(uint64_t hash, size_t partition_count) {

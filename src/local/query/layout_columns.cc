@@ -1,6 +1,6 @@
 #include "local/query/layout_columns.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "local/query/grouping_tasks.h"
 
@@ -47,10 +47,10 @@ std::set<size_t> GetLayoutRelations(const RowLayout& layout, const std::vector<L
   return relations;
 }
 
-std::string GetInputSection(size_t input_id) { return std::format("input/{}", input_id); }
+std::string GetInputSection(size_t input_id) { return fmt::format("input/{}", input_id); }
 
 std::string GetKeyColumnSection(size_t index, size_t part, size_t column) {
-  return std::format("key/{}/{}/{}", index, part, column);
+  return fmt::format("key/{}/{}/{}", index, part, column);
 }
 
 }  // namespace tercet

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <format>
 
-#include "local/binary_format.h"
+#include "common/encoding.h"
 #include "local/query/key_encoding.h"
 #include "local/query/key_partitioning.h"
 #include "local/query/sparse_column.h"
@@ -43,7 +43,7 @@ std::vector<uint32_t> FindSelectedRows(const ResultColumn& selector, size_t row_
 
 }  // namespace
 
-std::string GetCellSection(size_t layout) { return std::format("cell/{}", layout); }
+std::string GetSubpartitionSection(size_t layout) { return std::format("subpartition/{}", layout); }
 
 bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation,
                                    const std::string& rows_sql) {
@@ -86,22 +86,25 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
 
 LayoutEncoder::LayoutRows& LayoutEncoder::GetLayoutRows(size_t layout) {
   LayoutRows& rows = layouts_[layout];
-  if (rows.cells.empty()) {
-    const Cell empty_cell{.columns = std::vector<std::string>(plan_.layout_columns.at(layout).size())};
+  if (rows.subpartitions.empty()) {
+    const Subpartition empty_subpartition{
+        .columns = std::vector<std::string>(plan_.layout_columns.at(layout).size())};
     rows.tasks = std::ranges::find(routes_, plan_.assembly_stages.at(layout), &Route::stage)->tasks;
-    rows.cells.resize(rows.tasks.count, empty_cell);
+    rows.subpartitions.resize(rows.tasks.count, empty_subpartition);
   }
   return rows;
 }
 
-// Assigns the last of `rows.keys` to the cell of `partition`.
+// Assigns the last of `rows.keys` to the subpartition of `partition`.
 void LayoutEncoder::AddNewKey(size_t layout, LayoutRows& rows, size_t partition) const {
-  const size_t cell =
+  const size_t subpartition =
       GetAssemblyTask(plan_.stages[plan_.assembly_stages.at(layout)], partition) - rows.tasks.first;
-  Check(cell < rows.cells.size(), "a key's clustering hash does not match the bucket of its task");
-  std::vector<uint32_t>& cell_keys = rows.cells[cell].keys;
-  cell_keys.push_back(rows.positions.size());
-  rows.positions.push_back({static_cast<uint32_t>(cell), static_cast<uint32_t>(cell_keys.size() - 1),
+  Check(subpartition < rows.subpartitions.size(),
+        "a key's clustering hash does not match the bucket of its task");
+  std::vector<uint32_t>& subpartition_keys = rows.subpartitions[subpartition].keys;
+  subpartition_keys.push_back(rows.positions.size());
+  rows.positions.push_back({static_cast<uint32_t>(subpartition),
+                            static_cast<uint32_t>(subpartition_keys.size() - 1),
                             static_cast<uint32_t>(partition)});
 }
 
@@ -139,7 +142,7 @@ std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, si
 
 bool LayoutEncoder::AddValues(size_t layout, const std::vector<ColumnTarget>& targets,
                               const ResultBatch& batch, const std::vector<KeyPosition>& positions) {
-  std::vector<Cell>& cells = GetLayoutRows(layout).cells;
+  std::vector<Subpartition>& subpartitions = GetLayoutRows(layout).subpartitions;
   std::map<size_t, std::vector<uint32_t>> selected_rows;  // by selector
   for (const ColumnTarget& target : targets) {
     const auto [rows, is_new] = selected_rows.try_emplace(target.selector);
@@ -150,26 +153,27 @@ bool LayoutEncoder::AddValues(size_t layout, const std::vector<ColumnTarget>& ta
       if (values.IsNull(row)) continue;
       if (!target.encoder.EncodeRow(values, row, value.data())) return false;
       if (value.find_first_not_of('\0') == std::string::npos) continue;
-      AppendSparseValue(cells[positions[row].cell].columns[target.column], positions[row].index, value);
+      AppendSparseValue(subpartitions[positions[row].subpartition].columns[target.column],
+                        positions[row].index, value);
     }
   }
   return true;
 }
 
-void LayoutEncoder::MoveCells(size_t stage, size_t task, Bundle& bundle) {
+void LayoutEncoder::MoveSubpartitions(size_t stage, size_t task, Bundle& bundle) {
   for (const size_t layout : plan_.stages[stage].layouts) {
     if (!layouts_.contains(layout)) continue;
     LayoutRows& rows = layouts_.at(layout);
-    const Cell cell = std::move(rows.cells.at(task - rows.tasks.first));
-    if (cell.keys.empty()) continue;
+    const Subpartition subpartition = std::move(rows.subpartitions.at(task - rows.tasks.first));
+    if (subpartition.keys.empty()) continue;
     std::string content;
-    AppendInteger(content, cell.keys.size());
-    for (const uint32_t key : cell.keys) {
+    AppendInteger(content, subpartition.keys.size());
+    for (const uint32_t key : subpartition.keys) {
       AppendString(content, rows.keys.GetKey(key));
       AppendInteger(content, rows.positions[key].is_listed ? rows.positions[key].partition : kUnlistedKey);
     }
-    for (const std::string& column : cell.columns) AppendString(content, column);
-    bundle.emplace(GetCellSection(layout), std::move(content));
+    for (const std::string& column : subpartition.columns) AppendString(content, column);
+    bundle.emplace(GetSubpartitionSection(layout), std::move(content));
   }
 }
 

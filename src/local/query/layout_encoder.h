@@ -16,7 +16,7 @@ namespace tercet {
 // The section that one SQL task sends to one assembly task for `layout`. It holds the number of keys; each
 // key and its partition, or kUnlistedKey if it is no row of the layout's keys; and a sparse column for each
 // of the layout's columns, whose row indexes refer to those keys.
-std::string GetCellSection(size_t layout);
+std::string GetSubpartitionSection(size_t layout);
 
 inline constexpr uint64_t kUnlistedKey = UINT64_MAX;
 
@@ -30,16 +30,16 @@ class LayoutEncoder {
   // are incomplete.
   bool EncodeRelation(DuckDbConnection& connection, size_t relation, const std::string& rows_sql);
 
-  // Moves the cells for one task of the assembly `stage` into `bundle`.
-  void MoveCells(size_t stage, size_t task, Bundle& bundle);
+  // Moves the subpartitions for one task of the assembly `stage` into `bundle`.
+  void MoveSubpartitions(size_t stage, size_t task, Bundle& bundle);
 
  private:
-  struct Cell {
+  struct Subpartition {
     std::vector<uint32_t> keys;  // indexes in LayoutRows::keys
     std::vector<std::string> columns;
   };
   struct KeyPosition {
-    uint32_t cell = 0;
+    uint32_t subpartition = 0;
     uint32_t index = 0;
     uint32_t partition = 0;
     bool is_listed = false;
@@ -47,8 +47,8 @@ class LayoutEncoder {
   struct LayoutRows {
     IndexRange tasks;  // the assembly tasks that the route leads to
     KeyTable keys;
-    std::vector<KeyPosition> positions;  // parallel to keys
-    std::vector<Cell> cells;             // parallel to tasks
+    std::vector<KeyPosition> positions;       // parallel to keys
+    std::vector<Subpartition> subpartitions;  // parallel to tasks
   };
   // A column of a layout, and the result columns of its selector and value.
   struct ColumnTarget {

@@ -9,9 +9,6 @@
 namespace tercet {
 namespace {
 
-constexpr int kMax64BitPrecision = 18;
-constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
-
 // The argument of `expression` if that is a cast from `kind`, and otherwise null.
 ExpressionPtr FindCastArgument(const ExpressionPtr& expression, TypeKind kind) {
   const bool is_cast = expression->kind == ExpressionKind::kCast && expression->function == Function::kNone;
@@ -32,15 +29,15 @@ ExpressionPtr NarrowDateComparison(const ExpressionPtr& comparison) {
 
 ExpressionPtr NarrowDecimalComparison(const ExpressionPtr& comparison) {
   const SqlType& type = comparison->arguments[0]->type;
-  if (type.kind != TypeKind::kDecimal || type.precision <= kMax64BitPrecision ||
-      type.scale >= kMax64BitPrecision)
+  if (type.kind != TypeKind::kDecimal || type.precision <= kMaxInt64Precision ||
+      type.scale >= kMaxInt64Precision)
     return comparison;
   std::vector<ExpressionPtr> operands;
   for (const ExpressionPtr& argument : comparison->arguments) {
     const ExpressionPtr operand = FindCastArgument(argument, TypeKind::kDecimal);
-    if (!operand || operand->type.precision > kMax64BitPrecision || operand->type.scale > type.scale)
+    if (!operand || operand->type.precision > kMaxInt64Precision || operand->type.scale > type.scale)
       return comparison;
-    operands.push_back(MakeCast(operand, MakeDecimalType(kMax64BitPrecision, type.scale)));
+    operands.push_back(MakeCast(operand, MakeDecimalType(kMaxInt64Precision, type.scale)));
   }
   return ReplaceArguments(comparison, std::move(operands));
 }

@@ -1,7 +1,8 @@
 #include "local/query/query_tasks.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <tuple>
 
 #include "local/query/stage_routes.h"
@@ -101,7 +102,7 @@ class TaskLister {
 
   LocalTask DescribeTask(const TaskPosition& position) const {
     const LocalStage& stage = plan_.stages[position.stage];
-    LocalTask task{.name = std::format("{} {}.{}", stage.layouts.empty() ? "sql" : "assemble", position.stage,
+    LocalTask task{.name = fmt::format("{} {}.{}", stage.layouts.empty() ? "sql" : "assemble", position.stage,
                                        position.task)};
     for (const std::string& table : ListSegmentTables(plan_, position)) {
       for (const Segment& segment : plan_.data.snapshots.at(table).buckets[position.task])

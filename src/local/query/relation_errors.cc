@@ -1,6 +1,6 @@
 #include "local/query/relation_errors.h"
 
-#include "local/binary_format.h"
+#include "common/encoding.h"
 
 namespace tercet {
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/ascii.h"
 #include "local/snapshot/table_columns.h"
 #include "plan/plan_rewriting.h"
 
@@ -30,7 +31,7 @@ PlanPtr FindSliceableScan(const StagePlan& plan, const PlanPtr& narrow_plan) {
   while (!leaf->inputs.empty()) leaf = leaf->inputs[0];
   const std::string& table = std::get<Scan>(leaf->op).table;
   const auto hides_row_number = [](const ColumnDefinition& column) {
-    return ToLowerCase(column.name) == kRowNumberColumn;
+    return ConvertToLowerCase(column.name) == kRowNumberColumn;
   };
   const bool is_sliceable =
       plan.data.snapshots.contains(table) &&

@@ -96,7 +96,7 @@ SharedScan::MemberResult SharedScan::AddGroups(size_t member, WideAggregations& 
   ColumnSet groups;
   for (const ExpressionPtr& group : aggregate.groups) {
     const PlanColumn column =
-        AddSlot({.arguments = {group}}, group->type, member, members_[member].predicate, allocator);
+        AddSharedCall({.arguments = {group}}, group->type, member, members_[member].predicate, allocator);
     result.outputs.expressions.push_back(MakeColumn(column));
     if (!groups.insert(column.id).second) continue;
     new_wide.aggregate.groups.push_back(MakeColumn(column));
@@ -113,7 +113,8 @@ void SharedScan::AddCalls(size_t member, MemberResult& result, ColumnAllocator& 
   for (const AggregateCall& call : definition.aggregate.calls) {
     const SqlType& type = definition.columns[result.outputs.expressions.size()].type;
     const ExpressionPtr condition = GetCallCondition(definition, call);
-    const PlanColumn partial = AddSlot({call.function, call.arguments}, type, member, condition, allocator);
+    const PlanColumn partial =
+        AddSharedCall({call.function, call.arguments}, type, member, condition, allocator);
     const ExpressionPtr argument =
         MakeConditional(AddCondition(condition, member, allocator), MakeColumn(partial));
     const PlanColumn combined =
@@ -125,21 +126,22 @@ void SharedScan::AddCalls(size_t member, MemberResult& result, ColumnAllocator& 
   result.is_present = MakeColumn(result.wide->AddCall({Function::kBoolOr, {flag}}, kBooleanType, allocator));
 }
 
-PlanColumn SharedScan::AddSlot(AggregateCall call, const SqlType& type, size_t member,
-                               ExpressionPtr condition, ColumnAllocator& allocator) {
-  auto slot =
-      std::ranges::find_if(slots_, [&](const Slot& other) { return AreCallsEqual(other.call, call); });
-  if (slot == slots_.end())
-    slot = slots_.insert(slots_.end(), {std::move(call), allocator.AllocateColumn(type)});
-  slot->uses.emplace_back(member, std::move(condition));
-  return slot->column;
+PlanColumn SharedScan::AddSharedCall(AggregateCall call, const SqlType& type, size_t member,
+                                     ExpressionPtr condition, ColumnAllocator& allocator) {
+  auto shared_call = std::ranges::find_if(
+      shared_calls_, [&](const SharedCall& other) { return AreCallsEqual(other.call, call); });
+  if (shared_call == shared_calls_.end())
+    shared_call =
+        shared_calls_.insert(shared_calls_.end(), {std::move(call), allocator.AllocateColumn(type)});
+  shared_call->uses.emplace_back(member, std::move(condition));
+  return shared_call->column;
 }
 
 // Returns `condition` in terms of the narrow plan's columns.
 ExpressionPtr SharedScan::AddCondition(const ExpressionPtr& condition, size_t member,
                                        ColumnAllocator& allocator) {
   if (IsAlwaysTrue(condition)) return condition;
-  return MakeColumn(AddSlot({.arguments = {condition}}, kBooleanType, member, nullptr, allocator));
+  return MakeColumn(AddSharedCall({.arguments = {condition}}, kBooleanType, member, nullptr, allocator));
 }
 
 PlanPtr SharedScan::BuildGuardedPlan(const std::set<size_t>& members) const {
@@ -150,17 +152,17 @@ PlanPtr SharedScan::BuildNarrowPlan(const std::set<size_t>* guarded_members) con
   Aggregate aggregate;
   std::vector<PlanColumn> columns;
   std::vector<PlanColumn> call_columns;
-  for (const Slot& slot : slots_) {
-    AggregateCall call = slot.call;
+  for (const SharedCall& shared_call : shared_calls_) {
+    AggregateCall call = shared_call.call;
     for (ExpressionPtr& argument : call.arguments) {
-      if (guarded_members) argument = GuardValue(argument, slot.uses, *guarded_members);
+      if (guarded_members) argument = GuardValue(argument, shared_call.uses, *guarded_members);
     }
     if (call.function == Function::kNone) {
       aggregate.groups.push_back(call.arguments[0]);
-      columns.push_back(slot.column);
+      columns.push_back(shared_call.column);
     } else {
       aggregate.calls.push_back(std::move(call));
-      call_columns.push_back(slot.column);
+      call_columns.push_back(shared_call.column);
     }
   }
   columns.insert(columns.end(), call_columns.begin(), call_columns.end());

@@ -13,7 +13,7 @@
 #include <set>
 #include <vector>
 
-#include "local/query/partial_aggregation.h"
+#include "local/query/two_phase_aggregation.h"
 #include "plan/plan.h"
 
 namespace tercet {
@@ -39,7 +39,7 @@ class SharedScan {
 
  private:
   // A group or a call of the narrow plan.
-  struct Slot {
+  struct SharedCall {
     AggregateCall call;  // for a group, the function is empty and the one argument is its expression
     PlanColumn column;
     // The members that use it, and the condition under which each does. Null marks a use as a condition.
@@ -52,14 +52,14 @@ class SharedScan {
 
   MemberResult AddGroups(size_t member, WideAggregations& wides, ColumnAllocator& allocator);
   void AddCalls(size_t member, MemberResult& result, ColumnAllocator& allocator);
-  PlanColumn AddSlot(AggregateCall call, const SqlType& type, size_t member, ExpressionPtr condition,
-                     ColumnAllocator& allocator);
+  PlanColumn AddSharedCall(AggregateCall call, const SqlType& type, size_t member, ExpressionPtr condition,
+                           ColumnAllocator& allocator);
   ExpressionPtr AddCondition(const ExpressionPtr& condition, size_t member, ColumnAllocator& allocator);
   PlanPtr BuildNarrowPlan(const std::set<size_t>* guarded_members) const;
 
   PlanPtr source_;
   std::vector<ScanMember> members_;
-  std::vector<Slot> slots_;
+  std::vector<SharedCall> shared_calls_;
   PlanPtr narrow_;
   std::vector<PlanPtr> member_plans_;
 };

@@ -2,14 +2,15 @@
 #pragma once
 
 #include <cstdint>
-#include <cstring>
 #include <string>
 #include <string_view>
+
+#include "common/encoding.h"
 
 namespace tercet {
 
 inline void AppendSparseValue(std::string& column, uint32_t row, std::string_view value) {
-  column.append(reinterpret_cast<const char*>(&row), sizeof(row));
+  AppendInteger<uint32_t>(column, row);
   column.append(value);
 }
 
@@ -18,8 +19,7 @@ template <typename Visitor>
 void VisitSparseValues(std::string_view column, size_t byte_width, const Visitor& visit) {
   const size_t record_size = sizeof(uint32_t) + byte_width;
   for (size_t offset = 0; offset + record_size <= column.size(); offset += record_size) {
-    uint32_t row = 0;
-    std::memcpy(&row, column.data() + offset, sizeof(row));
+    const auto row = DecodeFixed<uint32_t>(&column[offset]);
     visit(row, column.substr(offset + sizeof(row), byte_width));
   }
 }

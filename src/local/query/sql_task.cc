@@ -223,20 +223,20 @@ class SqlTask {
     });
   }
 
-  void WriteOutput(size_t output, Bundle cells) {
+  void WriteOutput(size_t output, Bundle subpartitions) {
     ThrowIfStopped(database_.GetStopToken());
     BundleWriter file(GetOutputPath(files_.output_directory, output));
     writer_.WriteSections(output, file);
-    errors_.WriteSection(cells);
-    file.FinishFile(cells);
+    errors_.WriteSection(subpartitions);
+    file.FinishFile(subpartitions);
   }
 
   void WriteOutputs() {
     for (const Route& route : routes_) {
       for (size_t i = 0; i < route.tasks.count; ++i) {
-        Bundle cells;
-        encoder_.MoveCells(route.stage, route.tasks.first + i, cells);
-        WriteOutput(route.first_output + i, std::move(cells));
+        Bundle subpartitions;
+        encoder_.MoveSubpartitions(route.stage, route.tasks.first + i, subpartitions);
+        WriteOutput(route.first_output + i, std::move(subpartitions));
       }
     }
   }

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "catalog/federation.h"
-#include "local/query/partial_aggregation.h"
+#include "local/query/two_phase_aggregation.h"
 
 namespace tercet {
 

@@ -1,5 +1,6 @@
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "local/columnar/key_fingerprints.h"
@@ -15,7 +16,7 @@ constexpr size_t kMaxBatchStringBytes = 64 << 20;
 // By chance, fewer hashes collide. So if a task finds more, some of these are true duplicates.
 constexpr size_t kMaxSuspectCount = 256;
 
-std::string GetDomainSection(size_t key_check) { return std::format("domain_{}", key_check); }
+std::string GetDomainSection(size_t key_check) { return fmt::format("domain_{}", key_check); }
 
 // Calls `consume_batch` with the values of `columns` in consecutive rows of the FROM item `source`.
 void ScanColumns(TaskDatabase& database, const std::map<size_t, TaskColumn>& columns,
@@ -28,7 +29,7 @@ void ScanColumns(TaskDatabase& database, const std::map<size_t, TaskColumn>& col
     vectors.emplace(index, column.type);
   }
   ResultStream stream =
-      database.GetConnection().StreamQuery(std::format("SELECT {} FROM {}", JoinSql(items), source));
+      database.GetConnection().StreamQuery(fmt::format("SELECT {} FROM {}", JoinSql(items), source));
   while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
     size_t item = 0;
     bool is_full = false;
@@ -94,7 +95,7 @@ class SuspectSearch {
       const KeyCheck& check = specification_.key_checks.at(index);
       VisitSuspectRows(check, suspects, source, [&](uint64_t row_number, const SqlRow& values) {
         if (check.kind == KeyCheck::Kind::kDomain) {
-          throw UserError(std::format("{}, column {}: the value {} is outside the declared domain",
+          throw UserError(fmt::format("{}, column {}: the value {} is outside the declared domain",
                                       describe_row(row_number),
                                       specification_.rules.table.columns[check.table_columns[0]].name,
                                       std::get<std::string>(values[0])));
@@ -114,7 +115,7 @@ class SuspectSearch {
     for (const size_t column : check.columns) items.push_back(specification_.columns[column].sql);
     for (const size_t column : check.table_columns) items.push_back(GetPositionalName(column) + "::VARCHAR");
     ResultStream stream =
-        database_.GetConnection().StreamQuery(std::format("SELECT {} FROM {}", JoinSql(items), source));
+        database_.GetConnection().StreamQuery(fmt::format("SELECT {} FROM {}", JoinSql(items), source));
     uint64_t row_number = 0;
     while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
       Fingerprints keys;
@@ -167,7 +168,7 @@ TaskSummary RunDomainTask(TaskDatabase& database, const SnapshotTaskContext& con
   const size_t column = specification.key_checks.at(key_check).table_columns[0];
   const SqlType& type = specification.rules.table.columns[column].type;
   const NamedColumn& member = specification.rules.domains.at(column).source_column;
-  const std::string sql = std::format("TRY_CAST({} AS {})::{}", QuoteIdentifier(member.name), type.name,
+  const std::string sql = fmt::format("TRY_CAST({} AS {})::{}", QuoteIdentifier(member.name), type.name,
                                       GetStoredType(type).name);
   const auto& paths = context.files.inputs.empty() ? context.files.segments : context.files.inputs;
   std::vector<Bundle> bundles(specification.key_task_count);
@@ -206,7 +207,7 @@ TaskSummary RunSearchTask(TaskDatabase& database, const SnapshotTaskContext& con
     ReportReadErrors(file.path, [&] {
       search.SearchRows(
           FormatSourceRows(database, table, file, range.rows), file.path, [&](uint64_t row_number) {
-            return std::format("{}: {}", file.path,
+            return fmt::format("{}: {}", file.path,
                                DescribeRow(database, table, file, range.rows.first + row_number));
           });
     });

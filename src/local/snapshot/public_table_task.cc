@@ -1,4 +1,5 @@
-#include <format>
+
+#include <fmt/format.h>
 
 #include "catalog/serialization.h"
 #include "local/snapshot/snapshot_json.h"
@@ -16,12 +17,12 @@ uint64_t GetCount(const SqlValue& value) { return std::get<BigInt>(value).get_ui
 
 PublicColumnStatistics ComputeColumnStatistics(DuckDbConnection& connection, const NamedColumn& column,
                                                bool is_unique, const std::string& source) {
-  const std::string values = std::format("(SELECT {} {} AS value FROM {})", is_unique ? "" : "DISTINCT",
+  const std::string values = fmt::format("(SELECT {} {} AS value FROM {})", is_unique ? "" : "DISTINCT",
                                          QuoteIdentifier(column.name), source);
   const SqlRow row =
       connection
           .QueryRows(
-              std::format("SELECT count(*), count(value), min({0}), max({0}), coalesce(max({1}), 0) FROM {2}",
+              fmt::format("SELECT count(*), count(value), min({0}), max({0}), coalesce(max({1}), 0) FROM {2}",
                           IsExactType(column.type) ? "value" : "NULL::INTEGER",
                           column.type.kind == TypeKind::kVarchar ? "strlen(value)" : "0", values))
           .rows[0];
@@ -49,7 +50,7 @@ TaskSummary RunPublicTableTask(TaskDatabase& database, const SnapshotTaskContext
   if (row_count <= kMaxSmallPublicRows) {
     std::vector<SqlRow> rows =
         database.GetConnection().QueryRows("FROM " + source + " ORDER BY ALL NULLS FIRST").rows;
-    if (SerializeRows(rows).dump().size() <= kMaxLoggedRowBytes) return {.public_rows = std::move(rows)};
+    if (nlohmann::json(rows).dump().size() <= kMaxLoggedRowBytes) return {.public_rows = std::move(rows)};
   }
   PublicTableStatistics statistics{.row_count = row_count};
   for (size_t index = 0; index < columns.size(); ++index)

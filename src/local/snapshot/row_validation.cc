@@ -60,7 +60,7 @@ TableRules GetTableRules(const Catalog& catalog, const SnapshotRequest& request)
 }
 
 std::string HashDomain(const std::vector<SqlValue>& domain) {
-  return ComputeSha256Hex(SerializeRows({domain}).dump());
+  return ComputeSha256Hex(nlohmann::json(std::vector<SqlRow>{domain}).dump());
 }
 
 bool HasDomainHash(const Snapshot& snapshot, size_t column, const std::string& hash) {

@@ -1,8 +1,8 @@
 #include "local/snapshot/segment_store.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
-#include <format>
 #include <fstream>
 #include <functional>
 
@@ -28,7 +28,7 @@ void VisitBlocks(const std::filesystem::path& file,
     stream.read(buffer.data(), static_cast<std::streamsize>(buffer.size()));
     visit_block(std::string_view(buffer).substr(0, stream.gcount()));
   }
-  if (stream.bad() || !stream.eof()) throw EnvironmentError(std::format("cannot read {}", file.string()));
+  if (stream.bad() || !stream.eof()) throw EnvironmentError(fmt::format("cannot read {}", file.string()));
 }
 
 }  // namespace
@@ -50,7 +50,7 @@ uint64_t ComputeSegmentChecksum(const std::filesystem::path& file) {
 void CheckSegmentFile(const std::filesystem::path& file, const Segment& segment) {
   if (segment.checksum != 0 ? ComputeSegmentChecksum(file) != segment.checksum
                             : ComputeSegmentId(file) != segment.id)
-    throw EnvironmentError(std::format("{} does not match its checksum", file.string()));
+    throw EnvironmentError(fmt::format("{} does not match its checksum", file.string()));
 }
 
 SegmentStore::SegmentStore(std::filesystem::path directory, FileSystem& file_system)
@@ -61,7 +61,7 @@ SegmentStore::SegmentStore(std::filesystem::path directory, FileSystem& file_sys
 void SegmentStore::AddSegment(const std::string& id, const std::filesystem::path& file) {
   const std::filesystem::path path = GetSegmentPath(id);
   if (ComputeSegmentId(file) != id) {
-    throw EnvironmentError(std::format("{} does not match the checksum of its segment", file.string()));
+    throw EnvironmentError(fmt::format("{} does not match the checksum of its segment", file.string()));
   }
   file_system_->Sync(file);
   file_system_->Rename(file, path);

@@ -1,8 +1,9 @@
 #include "local/snapshot/snapshot.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 
 #include "catalog/policy_change.h"
 #include "common/error.h"
@@ -27,13 +28,13 @@ std::string FormatSegmentQuery(const TableDefinition& table, const Segment& segm
   std::vector<NamedColumn> columns = GetSegmentColumns(table);
   std::string query = "SELECT *";
   for (const NamedColumn& column : std::span(columns).last(segment.missing_column_count))
-    query += std::format(", NULL::{} AS {}", column.type.name, QuoteIdentifier(column.name));
+    query += fmt::format(", NULL::{} AS {}", column.type.name, QuoteIdentifier(column.name));
   columns.resize(columns.size() - segment.missing_column_count);
   query += " FROM " + FormatParquetSource(paths, columns, rows);
   std::vector<std::string> conditions;
   for (const auto& [column, dates] : segment.deleted_dates) {
     for (const int64_t date : dates) {
-      conditions.push_back(std::format("{} IS DISTINCT FROM {}",
+      conditions.push_back(fmt::format("{} IS DISTINCT FROM {}",
                                        QuoteIdentifier(table.columns.at(column).name),
                                        FormatLiteral(BigInt(date), table.columns[column].type)));
     }
@@ -114,7 +115,7 @@ Snapshot ParseSnapshot(std::string_view text) {
     const int version = json.at("version");
     if (version < 1 || version > kSnapshotVersion) {
       throw EnvironmentError(
-          std::format("the snapshot has format version {}, but this build reads up to version {}", version,
+          fmt::format("the snapshot has format version {}, but this build reads up to version {}", version,
                       kSnapshotVersion));
     }
     if (version < kSnapshotVersion) UpgradeSnapshot(json);
@@ -124,7 +125,7 @@ Snapshot ParseSnapshot(std::string_view text) {
     }
     return snapshot;
   } catch (const nlohmann::json::exception& error) {
-    throw EnvironmentError(std::format("the snapshot's segment list is malformed: {}", error.what()));
+    throw EnvironmentError(fmt::format("the snapshot's segment list is malformed: {}", error.what()));
   }
 }
 

@@ -1,8 +1,9 @@
 #include "local/snapshot/snapshot_builder.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 #include <nlohmann/json.hpp>
 
 #include "catalog/serialization.h"
@@ -28,12 +29,12 @@ void CheckOccurrences(const TableDefinition& table, const KeyCheck& check,
   std::vector<std::string> keys;
   for (const size_t column : check.table_columns) {
     names.push_back(table.columns[column].name);
-    keys.push_back(std::format("CAST({} AS {})", GetPositionalName(column), table.columns[column].type.name));
+    keys.push_back(fmt::format("CAST({} AS {})", GetPositionalName(column), table.columns[column].type.name));
   }
   DuckDbConnection connection{DuckDbDatabase()};
   connection.CreateTable("occurrences", rows);
   const RowSet duplicates =
-      connection.QueryRows(std::format("SELECT min(occurrence), max(occurrence) FROM occurrences GROUP BY {} "
+      connection.QueryRows(fmt::format("SELECT min(occurrence), max(occurrence) FROM occurrences GROUP BY {} "
                                        "HAVING count(*) > 1 ORDER BY 1 LIMIT 1",
                                        JoinSql(keys)));
   if (duplicates.rows.empty()) return;
@@ -43,7 +44,7 @@ void CheckOccurrences(const TableDefinition& table, const KeyCheck& check,
   values.reserve(last.values.size());
   for (const SqlValue& value : last.values)
     values.push_back(IsNull(value) ? "NULL" : std::get<std::string>(value));
-  throw UserError(std::format(
+  throw UserError(fmt::format(
       "{}: the unique key ({}) has the value ({}) {}", last.source, JoinSql(names), JoinSql(values),
       first.source == last.source ? "more than once" : "here and in " + first.source));
 }
@@ -104,8 +105,7 @@ uint64_t GetMaxLength(const TableRules& rules, size_t column, const ColumnSummar
 
 bool HasSmallTotal(const ColumnDefinition& column, const ColumnSummary& summary) {
   constexpr double kRoundingMargin = 1.001;
-  return (column.type.kind == TypeKind::kInteger || column.type.kind == TypeKind::kDecimal) &&
-         !ColumnVector(column.type).HasStrings() &&
+  return IsIntegerOrDecimal(column.type) && !ColumnVector(column.type).HasStrings() &&
          summary.magnitude_sum * kRoundingMargin <= GetSmallTotalBound(column).get_d();
 }
 

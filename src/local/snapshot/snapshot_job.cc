@@ -1,7 +1,8 @@
 #include "local/snapshot/snapshot_job.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <numeric>
 
 #include "common/error.h"
@@ -47,7 +48,7 @@ struct SnapshotJob::State {
 
   LocalTask& AddTask(TaskKind kind, const Bucket& segments = {}) {
     LocalTask task{
-        .name = std::format("{} {} {}", kTaskNames[kind], specification.rules.table.name, tasks.size()),
+        .name = fmt::format("{} {} {}", kTaskNames[kind], specification.rules.table.name, tasks.size()),
         .output_count = kFirstBundleOutput,
         .kind = kind,
         .weight = 1 + CountStoredRows(segments)};
@@ -210,7 +211,7 @@ void SnapshotJob::RunTask(size_t task, const LocalTaskFiles& files, std::stop_to
     CheckSegmentFile(files.segments[index], state_->sources[task].segments[index]);
   if (std::error_code error; !std::filesystem::create_directories(files.output_directory, error) && error)
     throw EnvironmentError(
-        std::format("cannot create {}: {}", files.output_directory.string(), error.message()));
+        fmt::format("cannot create {}: {}", files.output_directory.string(), error.message()));
   const SnapshotTaskContext context{state_->specification, state_->sources[task], files, stop_token};
   TaskSummary summary;
   if (description.kind == kMerge) {

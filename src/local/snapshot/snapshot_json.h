@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "catalog/json_adapters.h"
+#include "catalog/serialization.h"
 #include "local/snapshot/snapshot.h"
 
 namespace tercet {

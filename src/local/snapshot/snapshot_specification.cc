@@ -1,8 +1,9 @@
 #include "local/snapshot/snapshot_specification.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 
 #include "common/error.h"
 #include "local/columnar/column_vector.h"
@@ -21,10 +22,10 @@ constexpr uint64_t kFingerprintsPerTask = 12 << 20;
 void CheckOwnership(const Federation& federation, const SnapshotRequest& request) {
   const auto table = federation.tables.find(request.table);
   if (table == federation.tables.end()) {
-    throw UserError(std::format("the federation has no table {}", request.table));
+    throw UserError(fmt::format("the federation has no table {}", request.table));
   }
   if (!table->second.is_public && std::ranges::count(table->second.owners, request.owner) == 0) {
-    throw UserError(std::format("{} is not an owner of table {}", request.owner, request.table));
+    throw UserError(fmt::format("{} is not an owner of table {}", request.owner, request.table));
   }
 }
 
@@ -69,7 +70,7 @@ std::string FormatUniqueFilter(const SnapshotSpecification& specification, const
     if (range.first > base_range.second || range.second < base_range.first) return "";
     const SqlType& type = specification.rules.table.columns[column].type;
     filter +=
-        std::format(" AND {} BETWEEN {} AND {}", GetPositionalName(column),
+        fmt::format(" AND {} BETWEEN {} AND {}", GetPositionalName(column),
                     FormatLiteral(BigInt(range.first), type), FormatLiteral(BigInt(range.second), type));
   }
   return filter;
@@ -82,7 +83,7 @@ void AddUniqueCheck(SnapshotSpecification& specification, const std::vector<size
     // Equal values of these types can have different texts, such as '1 month' and '30 days'.
     if (specification.columns[column].type.kind != TypeKind::kOther) continue;
     specification.columns.push_back(
-        {std::format("hash({})", GetPositionalName(column)), ParseType("UBIGINT")});
+        {fmt::format("hash({})", GetPositionalName(column)), ParseType("UBIGINT")});
     column = specification.columns.size() - 1;
   }
   specification.key_checks.push_back(std::move(check));
@@ -133,7 +134,7 @@ SnapshotSpecification::SnapshotSpecification(const Catalog& catalog, SnapshotReq
   bucket_count = SharesSegments() ? request.base->buckets.size() : ChooseSnapshotBucketCount(*this);
   for (const NamedColumn& column : GetPositionalColumns(rules.table, GetAllColumnIndexes(rules.table)))
     columns.push_back(
-        {std::format("CAST({} AS {})", column.name, GetStoredType(column.type).name), column.type});
+        {fmt::format("CAST({} AS {})", column.name, GetStoredType(column.type).name), column.type});
   AddKeyChecks(*this);
   for (KeyCheck& check : key_checks) std::ranges::sort(check.columns);
   if (key_checks.empty()) return;

@@ -1,6 +1,6 @@
 #include "local/snapshot/snapshot_tasks.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "local/snapshot/table_columns.h"
 
@@ -8,7 +8,7 @@ namespace tercet {
 
 std::string SnapshotTaskContext::FormatSegmentRows() const {
   const TableDefinition& table = specification.rules.table;
-  return std::format("(FROM {} AS segments({}))", FormatBucketSource(table, sources.segments, files.segments),
+  return fmt::format("(FROM {} AS segments({}))", FormatBucketSource(table, sources.segments, files.segments),
                      JoinSql(GetPositionalNames(GetAllColumnIndexes(table))));
 }
 
@@ -17,6 +17,6 @@ void SnapshotTaskContext::WriteBundles(const std::vector<Bundle>& bundles) const
     WriteBundle(GetOutputPath(files.output_directory, kFirstBundleOutput + index), bundles[index]);
 }
 
-std::string GetKeySection(size_t key_check) { return std::format("key_{}", key_check); }
+std::string GetKeySection(size_t key_check) { return fmt::format("key_{}", key_check); }
 
 }  // namespace tercet

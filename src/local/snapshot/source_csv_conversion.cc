@@ -1,7 +1,8 @@
 #include "local/snapshot/source_csv_conversion.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "local/snapshot/source_csv_reader.h"
@@ -34,9 +35,9 @@ class CsvConverter {
         if (type.kind == TypeKind::kVarchar) RefuseText(column);
         text = ChooseSpelling(column).canonical_text;
       }
-      items.push_back(std::format("CAST({} AS {}) AS {}", text, type.name, names[column]));
+      items.push_back(fmt::format("CAST({} AS {}) AS {}", text, type.name, names[column]));
     }
-    return std::format("(SELECT {} FROM {})", JoinSql(items), source_);
+    return fmt::format("(SELECT {} FROM {})", JoinSql(items), source_);
   }
 
  private:
@@ -45,7 +46,7 @@ class CsvConverter {
   // A file with a space after each separator would store keys that match no other owner's.
   std::string FormatSpaceFlag(size_t column) const {
     if (file_.csv_format.trims_spaces) return "FALSE";
-    return std::format("{}(starts_with({}, ' '))", reader_.IsHeaderPadded() ? "bool_or" : "bool_and",
+    return fmt::format("{}(starts_with({}, ' '))", reader_.IsHeaderPadded() ? "bool_or" : "bool_and",
                        GetPositionalName(column));
   }
 
@@ -56,7 +57,7 @@ class CsvConverter {
         !format.null_text.empty()) {
       return FormatSpaceFlag(column);
     }
-    return std::format("{0} OR (bool_or({1} = '') AND count({1}) = count(*))", FormatSpaceFlag(column),
+    return fmt::format("{0} OR (bool_or({1} = '') AND count({1}) = count(*))", FormatSpaceFlag(column),
                        GetPositionalName(column));
   }
 
@@ -70,13 +71,13 @@ class CsvConverter {
       const std::string& name = names[column];
       items.push_back(type.kind == TypeKind::kVarchar
                           ? FormatTextFlag(column)
-                          : std::format("bool_or({} IS NOT NULL AND NOT ({}))", name,
+                          : fmt::format("bool_or({} IS NOT NULL AND NOT ({}))", name,
                                         FormatPlainCheck(name, type, format, reader_.GetSeparator())));
     }
     const bool is_empty_row_ambiguous = format.empty_rows.empty() && !SkipsEmptyRows(table_, format);
     items.emplace_back(is_empty_row_ambiguous ? "bool_or(is_empty)" : "FALSE");
     return database_.GetConnection()
-        .QueryRows(std::format("SELECT {} FROM {}", JoinSql(items), source_))
+        .QueryRows(fmt::format("SELECT {} FROM {}", JoinSql(items), source_))
         .rows[0];
   }
 
@@ -85,9 +86,9 @@ class CsvConverter {
     std::vector<std::string> items;
     items.reserve(conditions.size());
     for (const std::string& condition : conditions) {
-      items.push_back(std::format("coalesce(min(if({}, position, NULL)), 0)", condition));
+      items.push_back(fmt::format("coalesce(min(if({}, position, NULL)), 0)", condition));
     }
-    const RowSet result = database_.GetConnection().QueryRows(std::format(
+    const RowSet result = database_.GetConnection().QueryRows(fmt::format(
         "SELECT {} FROM (SELECT *, row_number() OVER () AS position FROM {})", JoinSql(items), source_));
     std::vector<uint64_t> row_numbers;
     for (const SqlValue& value : result.rows[0]) row_numbers.push_back(std::get<BigInt>(value).get_ui());
@@ -100,7 +101,7 @@ class CsvConverter {
     std::vector<std::string> restricted_conditions;
     restricted_conditions.reserve(conditions.size());
     for (const std::string& condition : conditions) {
-      restricted_conditions.push_back(std::format("{} IS NOT NULL AND ({})", name, condition));
+      restricted_conditions.push_back(fmt::format("{} IS NOT NULL AND ({})", name, condition));
     }
     return FindFirstRows(restricted_conditions);
   }
@@ -119,15 +120,15 @@ class CsvConverter {
     if (matches.empty()) RefuseInvalidValue(column, std::ranges::max(mismatch_rows));
 
     const std::string& text = matches[0].canonical_text;
-    conditions = {std::format("NOT ({})", FormatExactnessCheck(text, type))};
+    conditions = {fmt::format("NOT ({})", FormatExactnessCheck(text, type))};
     for (size_t index = 1; index < matches.size(); ++index) {
-      conditions.push_back(std::format("{} <> {}", text, matches[index].canonical_text));
+      conditions.push_back(fmt::format("{} <> {}", text, matches[index].canonical_text));
     }
     const std::vector<uint64_t> violation_rows = FindFirstValues(column, conditions);
     for (size_t index = 1; index < matches.size(); ++index) {
       if (violation_rows[index] == 0) continue;
       RefuseValue(column, violation_rows[index],
-                  std::format(" is ambiguous; state {} or {}", matches[0].option, matches[index].option));
+                  fmt::format(" is ambiguous; state {} or {}", matches[0].option, matches[index].option));
     }
     if (violation_rows[0] != 0) RefuseInvalidValue(column, violation_rows[0]);
     return matches[0];
@@ -135,9 +136,9 @@ class CsvConverter {
 
   [[noreturn]] void RefuseValue(size_t column, uint64_t row_number, const std::string& cause) {
     const RowSet value = database_.GetConnection().QueryRows(
-        std::format("SELECT left({}, {}) FROM {} LIMIT 1 OFFSET {}", GetPositionalName(column),
+        fmt::format("SELECT left({}, {}) FROM {} LIMIT 1 OFFSET {}", GetPositionalName(column),
                     kMaxQuotedValueLength, source_, row_number - 1));
-    throw UserError(std::format("{}: line {}, column {}: the value {}{}", file_.path,
+    throw UserError(fmt::format("{}: line {}, column {}: the value {}{}", file_.path,
                                 reader_.FindLineNumber(row_number), table_.columns[column].name,
                                 std::get<std::string>(value.rows.at(0)[0]), cause));
   }
@@ -146,15 +147,15 @@ class CsvConverter {
     const SqlType& type = table_.columns[column].type;
     RefuseValue(
         column, row_number,
-        std::format(" is not a valid {} ({})", type.name, DescribeExpectedSpelling(type, file_.csv_format)));
+        fmt::format(" is not a valid {} ({})", type.name, DescribeExpectedSpelling(type, file_.csv_format)));
   }
 
   [[noreturn]] void RefuseText(size_t column) {
     const std::string name = GetPositionalName(column);
     const std::vector<uint64_t> row_numbers =
-        FindFirstRows({std::format("starts_with({}, ' ')", name), name + " = ''"});
+        FindFirstRows({fmt::format("starts_with({}, ' ')", name), name + " = ''"});
     if (IsSet(database_.GetConnection()
-                  .QueryRows(std::format("SELECT {} FROM {}", FormatSpaceFlag(column), source_))
+                  .QueryRows(fmt::format("SELECT {} FROM {}", FormatSpaceFlag(column), source_))
                   .rows[0][0])) {
       RefuseValue(column, row_numbers[0],
                   " starts with a space, as the other fields do; state --trim-spaces, or use Parquet if the "
@@ -168,7 +169,7 @@ class CsvConverter {
   [[noreturn]] void RefuseEmptyRow() {
     const uint64_t row_number = FindFirstRows({"is_empty"})[0];
     throw UserError(
-        std::format("{}: line {}: the empty row is ambiguous, because every column of {} may be NULL; state "
+        fmt::format("{}: line {}: the empty row is ambiguous, because every column of {} may be NULL; state "
                     "--empty-rows skip "
                     "or --empty-rows keep",
                     file_.path, reader_.FindLineNumber(row_number), table_.name));

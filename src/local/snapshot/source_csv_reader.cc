@@ -1,9 +1,11 @@
 #include "local/snapshot/source_csv_reader.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <ranges>
 
+#include "common/ascii.h"
 #include "common/error.h"
 #include "local/snapshot/source_csv_spelling.h"
 #include "local/snapshot/source_csv_text.h"
@@ -20,7 +22,7 @@ const std::vector<std::string> kSeparators = {",", ";", "\t", "|"};
 std::string NormalizeName(const std::string& name) {
   const size_t first = name.find_first_not_of(' ');
   if (first == std::string::npos) return "";
-  std::string normalized = ToLowerCase(name.substr(first, name.find_last_not_of(' ') + 1 - first));
+  std::string normalized = ConvertToLowerCase(name.substr(first, name.find_last_not_of(' ') + 1 - first));
   std::ranges::replace(normalized, ' ', '_');
   std::ranges::replace(normalized, '\n', '_');
   std::erase(normalized, '\r');
@@ -48,7 +50,7 @@ std::string GetText(const SqlValue& value) {
   return std::holds_alternative<std::string>(value) ? std::get<std::string>(value) : "";
 }
 
-std::string GetFieldName(size_t field) { return std::format("field_{}", field); }
+std::string GetFieldName(size_t field) { return fmt::format("field_{}", field); }
 
 std::vector<std::string> ListSeparators(const CsvFormat& format) {
   return format.separator.empty() ? kSeparators : std::vector{format.separator};
@@ -77,7 +79,7 @@ CsvReader::CsvReader(TaskDatabase& database, const TableDefinition& table, const
   if (file.needs_normalization) WriteNormalizedCsv(file, text_path_ = database.MakeTemporaryPath());
   file.csv_format.has_no_header ? AssumeSchemaOrder() : FindHeader();
   if (field_names_.size() > kMaxFieldCount) {
-    throw UserError(std::format("{}: line {} has {} fields, but at most {} are supported", file.path,
+    throw UserError(fmt::format("{}: line {} has {} fields, but at most {} are supported", file.path,
                                 header_line_index_ + 1, field_names_.size(), kMaxFieldCount));
   }
   MatchColumns();
@@ -87,9 +89,9 @@ CsvReader::CsvReader(TaskDatabase& database, const TableDefinition& table, const
 // The parallel reader guesses where a record starts, and fails on some quoted line breaks. The other one
 // silently drops the rows after an unclosed quote, for which ScanCsvText checks.
 std::string CsvReader::FormatCommonOptions() const {
-  const std::string extension = ToLowerCase(text_path_.extension());
+  const std::string extension = ConvertToLowerCase(text_path_.extension());
   const std::map<std::string, std::string> compressions = {{".gz", "gzip"}, {".zst", "zstd"}};
-  return std::format(
+  return fmt::format(
       "{}, auto_detect = false, header = false, hive_partitioning = false, parallel = {}, compression = '{}'",
       QuoteInputPath(text_path_), !file_.has_quoted_line_break,
       compressions.contains(extension) ? compressions.at(extension) : "none");
@@ -97,7 +99,7 @@ std::string CsvReader::FormatCommonOptions() const {
 
 // A blank line is NULL.
 std::string CsvReader::FormatLines() const {
-  return std::format(
+  return fmt::format(
       "read_csv({}, delim = chr(1), quote = '', escape = '', strict_mode = false, columns = {{line: "
       "'VARCHAR'}})",
       FormatCommonOptions());
@@ -106,7 +108,7 @@ std::string CsvReader::FormatLines() const {
 std::string CsvReader::FormatRecords(size_t skipped_record_count, std::string_view extra_options) const {
   std::vector<std::string> fields(field_names_.size());
   for (size_t field = 0; field < fields.size(); ++field) fields[field] = GetFieldName(field) + ": 'VARCHAR'";
-  return std::format(
+  return fmt::format(
       R"(read_csv({}, delim = {}, quote = '"', escape = {}, allow_quoted_nulls = {}, nullstr = ['', {}], )"
       "skip = {}, columns = {{{}}}{})",
       FormatCommonOptions(), QuoteString(separator_),
@@ -118,7 +120,7 @@ std::string CsvReader::FormatRecords(size_t skipped_record_count, std::string_vi
 // Enough for a title and a header with line breaks.
 std::vector<std::string> CsvReader::ReadFirstLines() const {
   std::vector<std::string> lines;
-  const std::string sql = std::format("FROM {} LIMIT {}", FormatLines(), 4 * kMaxTitleLineCount);
+  const std::string sql = fmt::format("FROM {} LIMIT {}", FormatLines(), 4 * kMaxTitleLineCount);
   for (const SqlRow& row : database_.GetConnection().QueryRows(sql).rows) lines.push_back(GetText(row[0]));
   return lines;
 }
@@ -126,7 +128,7 @@ std::vector<std::string> CsvReader::ReadFirstLines() const {
 // Takes the first separator that gives the first record that many fields.
 void CsvReader::AssumeSchemaOrder() {
   for (const ColumnDefinition& column : table_.columns) {
-    if (!file_.partition_values.contains(ToLowerCase(column.name)))
+    if (!file_.partition_values.contains(ConvertToLowerCase(column.name)))
       field_names_.push_back(NormalizeName(column.name));
   }
   const std::vector<std::string> lines = ReadFirstLines();
@@ -161,7 +163,7 @@ void CsvReader::FindHeader() {
   }
   if (best_counts.first > 0) return;
   throw UserError(
-      std::format("{}: none of the first {} lines is a header that names a column of {}, such as {}; add a "
+      fmt::format("{}: none of the first {} lines is a header that names a column of {}, such as {}; add a "
                   "header, or state --no-header, --separator or --encoding",
                   file_.path, kMaxTitleLineCount + 1, table_.name, table_.columns.at(0).name));
 }
@@ -170,9 +172,10 @@ void CsvReader::MatchColumns() {
   for (size_t index = 0; index < table_.columns.size(); ++index) {
     const std::string& name = table_.columns[index].name;
     const auto count = std::ranges::count(field_names_, NormalizeName(name));
-    if (count == 0 && file_.partition_values.contains(ToLowerCase(name)) && !field_names_.empty()) continue;
+    if (count == 0 && file_.partition_values.contains(ConvertToLowerCase(name)) && !field_names_.empty())
+      continue;
     if (count != 1) {
-      throw UserError(std::format("{}: line {}: column {} is {}; the file has the columns {:.1000}",
+      throw UserError(fmt::format("{}: line {}: column {} is {}; the file has the columns {:.1000}",
                                   file_.path, header_line_index_ + 1, name,
                                   count == 0 ? "missing" : "repeated", JoinSql(field_names_)));
     }
@@ -185,7 +188,7 @@ void CsvReader::MatchColumns() {
 void CsvReader::CountTitleRecords() {
   for (size_t index = header_line_index_ + 1; index-- > 0;) {
     const RowSet records = database_.GetConnection().QueryRows(
-        std::format("FROM {} LIMIT 1", FormatRecords(index, ", ignore_errors = true")));
+        fmt::format("FROM {} LIMIT 1", FormatRecords(index, ", ignore_errors = true")));
     if (records.rows.empty() || !std::ranges::all_of(std::views::values(column_fields_), [&](size_t field) {
           return NormalizeName(GetText(records.rows[0][field])) == field_names_[field];
         })) {
@@ -194,7 +197,7 @@ void CsvReader::CountTitleRecords() {
     skipped_record_count_ = index + 1;
     return;
   }
-  throw UserError(std::format("{}: line {}: the header, or the title above it, has a misplaced quote",
+  throw UserError(fmt::format("{}: line {}: the header, or the title above it, has a misplaced quote",
                               file_.path, header_line_index_ + 1));
 }
 
@@ -207,9 +210,9 @@ std::string CsvReader::FormatRowFilter() const {
   std::vector<std::string> fields(field_names_.size());
   for (size_t field = 0; field < fields.size(); ++field) {
     fields[field] =
-        can_be_blank ? GetFieldName(field) : std::format("nullif(trim({}), '')", GetFieldName(field));
+        can_be_blank ? GetFieldName(field) : fmt::format("nullif(trim({}), '')", GetFieldName(field));
   }
-  return std::format("coalesce({}) IS NOT NULL", JoinSql(fields));
+  return fmt::format("coalesce({}) IS NOT NULL", JoinSql(fields));
 }
 
 std::string CsvReader::FormatRowDescription() const {
@@ -220,12 +223,12 @@ std::string CsvReader::FormatRowDescription() const {
   std::string is_header = column_fields_.size() > 1 ? "TRUE" : "FALSE";
   for (const auto& [column, field] : column_fields_) {
     if (IsNumberType(table_.columns[column].type)) std::erase(labels, fields[field]);
-    is_header += std::format(" AND replace(lower(trim({})), ' ', '_') = lower({})", fields[field],
+    is_header += fmt::format(" AND replace(lower(trim({})), ' ', '_') = lower({})", fields[field],
                              QuoteString(field_names_[field]));
   }
   const size_t first_field = column_fields_.begin()->second;
   const std::string label_list = labels.empty() ? "'-'" : JoinSql(labels);
-  return std::format(
+  return fmt::format(
       "coalesce({0}) IS NULL AS is_empty, if(strlen(trim({1})) = {2}, {3}, FALSE) AS is_header, "
       "concat_ws(chr(10), {4}) AS labels, coalesce({4}) IS NULL AS has_only_numbers",
       JoinSql(fields), fields[first_field], field_names_[first_field].size(), is_header, label_list);
@@ -234,27 +237,27 @@ std::string CsvReader::FormatRowDescription() const {
 std::string CsvReader::FormatTextRows() const {
   std::vector<std::string> items;
   for (size_t column = 0; column < table_.columns.size(); ++column) {
-    std::string value =
-        column_fields_.contains(column)
-            ? GetFieldName(column_fields_.at(column))
-            : FormatPartitionValue(file_.partition_values.at(ToLowerCase(table_.columns[column].name)));
+    std::string value = column_fields_.contains(column)
+                            ? GetFieldName(column_fields_.at(column))
+                            : FormatPartitionValue(
+                                  file_.partition_values.at(ConvertToLowerCase(table_.columns[column].name)));
     if (table_.columns[column].type.kind != TypeKind::kVarchar) {
-      value = std::format("nullif(trim({}), '')", value);
+      value = fmt::format("nullif(trim({}), '')", value);
     } else if (file_.csv_format.trims_spaces) {
-      value = std::format("if({0} = '', '', nullif(trim({0}), ''))", value);
+      value = fmt::format("if({0} = '', '', nullif(trim({0}), ''))", value);
     }
     items.push_back(value + " AS " + GetPositionalName(column));
   }
-  return std::format("(SELECT {}, {} FROM {} WHERE {}{})", JoinSql(items), FormatRowDescription(),
+  return fmt::format("(SELECT {}, {} FROM {} WHERE {}{})", JoinSql(items), FormatRowDescription(),
                      FormatRecords(skipped_record_count_), FormatRowFilter(),
-                     file_.has_total_row ? std::format(" LIMIT {}", file_.row_count) : "");
+                     file_.has_total_row ? fmt::format(" LIMIT {}", file_.row_count) : "");
 }
 
 // DuckDB's reader drops blank lines and joins the lines of a quoted value, so this counts non-blank lines.
 uint64_t CsvReader::FindLineNumber(uint64_t row_number) const {
   const std::string record_text =
       field_names_.size() == 1 ? R"('"' || field_0 || '"')" : R"('"' || concat_ws(',', *COLUMNS(*)) || '"')";
-  const RowSet result = database_.GetConnection().QueryRows(std::format(
+  const RowSet result = database_.GetConnection().QueryRows(fmt::format(
       R"(WITH records AS (SELECT *, coalesce(len(regexp_extract_all({}, '[^\r\n]+')), 0) AS line_count FROM {}),
          starts AS (SELECT *, sum(line_count) OVER (ROWS UNBOUNDED PRECEDING) - line_count AS start FROM records),
          lines AS (SELECT line, row_number() OVER () AS number FROM {}),

@@ -1,8 +1,10 @@
 #include "local/snapshot/source_csv_spelling.h"
 
-#include <array>
-#include <format>
+#include <fmt/format.h>
 
+#include <array>
+
+#include "common/ascii.h"
 #include "common/duckdb.h"
 #include "common/error.h"
 #include "local/parquet_sql.h"
@@ -21,32 +23,28 @@ constexpr std::array kDateFormats = {"%d.%m.%Y", "%d/%m/%Y",  "%m/%d/%Y", "%d-%m
                                      "%d %B %Y", "%b %d, %Y", "%B %d, %Y"};
 constexpr std::array kTimeFormats = {"", " %H:%M", " %H:%M:%S", " %H:%M:%S.%f", " %I:%M %p", " %I:%M:%S %p"};
 
-bool IsDateOrTimestamp(const SqlType& type) {
-  return type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp;
-}
-
 std::string FormatMatch(const std::string& text, std::string_view pattern) {
-  return std::format("regexp_full_match({}, {})", text, QuoteString(pattern));
+  return fmt::format("regexp_full_match({}, {})", text, QuoteString(pattern));
 }
 
 // Thousands may be separated by the other of '.' and ',', an apostrophe, or a space of any width. Accounting
 // systems write a negative number in parentheses or with a trailing minus.
 Spelling MakeNumberSpelling(const std::string& field, const SqlType& type, char decimal_separator) {
   const std::string text =
-      std::format(R"(regexp_replace({}, '^\((.+)\)$|^(.+)-$|^\x{{2212}}(.+)$', '-\1\2\3'))", field);
-  const std::string thousands = std::format(R"([{}'\x{{2019}}\pZ])", decimal_separator == '.' ? ',' : '.');
+      fmt::format(R"(regexp_replace({}, '^\((.+)\)$|^(.+)-$|^\x{{2212}}(.+)$', '-\1\2\3'))", field);
+  const std::string thousands = fmt::format(R"([{}'\x{{2019}}\pZ])", decimal_separator == '.' ? ',' : '.');
   std::string pattern =
-      std::format(R"([+-]?(\d*|[1-9]\d{{0,2}}({}\d{{3}})+)([{}]\d*)?)", thousands, decimal_separator);
+      fmt::format(R"([+-]?(\d*|[1-9]\d{{0,2}}({}\d{{3}})+)([{}]\d*)?)", thousands, decimal_separator);
   pattern += R"(([eE][+-]?\d+)?)";
   if (type.kind == TypeKind::kDouble) pattern += "|[+-]?(?i:inf|infinity|nan)";
-  return {std::format("--decimal-separator {}", decimal_separator),
-          std::format("if({}, replace(regexp_replace({}, {}, '', 'g'), ',', '.'), NULL)",
+  return {fmt::format("--decimal-separator {}", decimal_separator),
+          fmt::format("if({}, replace(regexp_replace({}, {}, '', 'g'), ',', '.'), NULL)",
                       FormatMatch(text, pattern), text, QuoteString(thousands))};
 }
 
 std::string FormatIsoDate(const std::string& text) {
-  return std::format("if({}, TRY_CAST({} AS TIMESTAMP), NULL)",
-                     FormatMatch(text, std::format("{}{}", kIsoDatePattern, kIsoTimePattern)), text);
+  return fmt::format("if({}, TRY_CAST({} AS TIMESTAMP), NULL)",
+                     FormatMatch(text, fmt::format("{}{}", kIsoDatePattern, kIsoTimePattern)), text);
 }
 
 // strptime reads words such as "infinity" as 1900, "03" as the year 3, and a compact date with a digit
@@ -64,15 +62,16 @@ std::string FormatParsedDate(const std::string& text, const std::string& date_fo
         0,
         date_format.find_last_not_of(" T:_-,", std::min(date_format.find("%H"), date_format.find("%I")) - 1) +
             1);
-    if (ToLowerCase(date_part).find("%y") != std::string::npos) formats.push_back(QuoteString(date_part));
+    if (ConvertToLowerCase(date_part).find("%y") != std::string::npos)
+      formats.push_back(QuoteString(date_part));
   }
   const std::string_view pattern = date_format == "%Y%m%d" ? R"(\d{8}( .*)?)" : R"(.*\d.*)";
-  return std::format("if({0} AND year({1}) >= 1000, {1}, NULL)", FormatMatch(text, pattern),
-                     std::format("try_strptime({}, [{}])", text, JoinSql(formats)));
+  return fmt::format("if({0} AND year({1}) >= 1000, {1}, NULL)", FormatMatch(text, pattern),
+                     fmt::format("try_strptime({}, [{}])", text, JoinSql(formats)));
 }
 
 Spelling MakeDateSpelling(const std::string& date_format, const std::string& timestamp) {
-  return {std::format("--date-format '{}'", date_format), std::format("CAST({} AS VARCHAR)", timestamp)};
+  return {fmt::format("--date-format '{}'", date_format), fmt::format("CAST({} AS VARCHAR)", timestamp)};
 }
 
 // A format that starts with the year may order the month and the day differently from ISO 8601.
@@ -83,7 +82,7 @@ std::vector<Spelling> ListDateSpellings(const std::string& text, const CsvFormat
     const std::string date = FormatParsedDate(text, format.date_format);
     return {MakeDateSpelling(
         format.date_format,
-        PermitsIsoDates(format) ? std::format("coalesce({}, {})", FormatIsoDate(text), date) : date)};
+        PermitsIsoDates(format) ? fmt::format("coalesce({}, {})", FormatIsoDate(text), date) : date)};
   }
   std::vector<Spelling> spellings = {MakeDateSpelling("%Y-%m-%d", FormatIsoDate(text))};
   for (const char* date_format : kDateFormats) {
@@ -93,22 +92,22 @@ std::vector<Spelling> ListDateSpellings(const std::string& text, const CsvFormat
 }
 
 std::string FormatCastCheck(const std::string& text, const SqlType& type) {
-  return std::format("TRY_CAST({} AS {}) IS NOT NULL", text, type.name);
+  return fmt::format("TRY_CAST({} AS {}) IS NOT NULL", text, type.name);
 }
 
 // Zeros may follow the last digit of the scale.
 std::string GetCanonicalPattern(const SqlType& type) {
   if (type.kind == TypeKind::kDate) return R"(\S*( 00:00:00)?)";
   if (type.kind == TypeKind::kDouble) return R"([+-]?(\d*(\.\d*)?([eE][+-]?\d+)?|(?i:inf|infinity|nan)))";
-  return IsNumberType(type) ? std::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale) : "(?s).*";
+  return IsNumberType(type) ? fmt::format(R"([+-]?\d*(\.\d{{0,{}}}0*)?)", type.scale) : "(?s).*";
 }
 
 // The exponent must leave no digit beyond the scale. Spreadsheets round numbers of 12 digits or more when
 // they write an exponent, so from there on the mantissa must have every digit before the decimal point.
 std::string FormatExponentCheck(const std::string& text, const SqlType& type) {
-  const std::string exponent = std::format(
+  const std::string exponent = fmt::format(
       R"(TRY_CAST(regexp_extract({}, '^[+-]?\d+\.?\d*[eE]([+-]?\d\d?\d?)$', 1) AS INTEGER))", text);
-  return std::format(
+  return fmt::format(
       R"((strlen(regexp_extract({0}, '\.(\d*?)0*[eE]', 1)) - {1} <= {2} OR {0} ILIKE '0e%') AND )"
       R"((abs(TRY_CAST({0} AS DOUBLE)) < 1e11 OR strlen(regexp_extract({0}, '\.(\d*)', 1)) >= {1}))",
       text, exponent, type.scale);
@@ -127,25 +126,21 @@ void ValidateDateFormat(std::string_view option, const std::string& date_format)
   };
   if ((!has_specifier("%Y") && !has_specifier("%y")) || has_specifier("%z") || has_specifier("%Z")) {
     throw UserError(
-        std::format("{} '{}' needs a year and no time zone; an example is '%d.%m.%Y'", option, date_format));
+        fmt::format("{} '{}' needs a year and no time zone; an example is '%d.%m.%Y'", option, date_format));
   }
   try {
     DuckDbConnection(DuckDbDatabase()).Execute("SELECT " + FormatParsedDate("'1'", date_format));
   } catch (const DuckDbError& error) {
-    throw UserError(std::format("{} '{}' is invalid: {}", option, date_format, error.what()));
+    throw UserError(fmt::format("{} '{}' is invalid: {}", option, date_format, error.what()));
   }
 }
 
 }  // namespace
 
-bool IsNumberType(const SqlType& type) {
-  return type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal || type.kind == TypeKind::kDouble;
-}
-
 void ValidateCsvFormat(const CsvFormat& format) {
   if (format.separator.size() > kMaxSeparatorBytes ||
       format.separator.find_first_of("\"\r\n") != std::string::npos) {
-    throw UserError(std::format("--separator must have at most {} bytes, and no quote or line break",
+    throw UserError(fmt::format("--separator must have at most {} bytes, and no quote or line break",
                                 kMaxSeparatorBytes));
   }
   if (!format.date_format.empty()) ValidateDateFormat("--date-format", format.date_format);
@@ -153,7 +148,7 @@ void ValidateCsvFormat(const CsvFormat& format) {
 }
 
 std::vector<Spelling> ListSpellings(const std::string& text, const SqlType& type, const CsvFormat& format) {
-  if (IsDateOrTimestamp(type)) return ListDateSpellings(text, SelectDateFormat(format, type));
+  if (IsTemporal(type)) return ListDateSpellings(text, SelectDateFormat(format, type));
   if (!IsNumberType(type)) return {{"", text}};
   if (!format.decimal_separator.empty())
     return {MakeNumberSpelling(text, type, format.decimal_separator == "," ? ',' : '.')};
@@ -162,10 +157,10 @@ std::vector<Spelling> ListSpellings(const std::string& text, const SqlType& type
 
 std::string FormatPlainCheck(const std::string& text, const SqlType& type, const CsvFormat& format,
                              const std::string& separator) {
-  if (IsDateOrTimestamp(type)) {
+  if (IsTemporal(type)) {
     if (!PermitsIsoDates(SelectDateFormat(format, type))) return "FALSE";
     const std::string_view time_pattern = type.kind == TypeKind::kDate ? "" : kIsoTimePattern;
-    return FormatMatch(text, std::format("{}{}", kIsoDatePattern, time_pattern)) + " AND " +
+    return FormatMatch(text, fmt::format("{}{}", kIsoDatePattern, time_pattern)) + " AND " +
            FormatCastCheck(text, type);
   }
   if (!IsNumberType(type)) return FormatCastCheck(text, type);
@@ -177,20 +172,20 @@ std::string FormatPlainCheck(const std::string& text, const SqlType& type, const
 
 std::string FormatExactnessCheck(const std::string& canonical_text, const SqlType& type) {
   std::string has_exact_digits = FormatMatch(canonical_text, GetCanonicalPattern(type));
-  if (type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal)
-    has_exact_digits = std::format("if({}, TRUE, coalesce({}, FALSE))", has_exact_digits,
+  if (IsIntegerOrDecimal(type))
+    has_exact_digits = fmt::format("if({}, TRUE, coalesce({}, FALSE))", has_exact_digits,
                                    FormatExponentCheck(canonical_text, type));
   return has_exact_digits + " AND " + FormatCastCheck(canonical_text, type);
 }
 
 std::string DescribeExpectedSpelling(const SqlType& type, const CsvFormat& format) {
-  if (IsDateOrTimestamp(type)) {
+  if (IsTemporal(type)) {
     const std::string_view time =
         type.kind == TypeKind::kDate ? "a time of day" : "a time zone other than UTC";
     if (const std::string date_format = SelectDateFormat(format, type).date_format; !date_format.empty())
-      return std::format("expected '{}', without {}; see --date-format and --timestamp-format", date_format,
+      return fmt::format("expected '{}', without {}; see --date-format and --timestamp-format", date_format,
                          time);
-    return std::format(
+    return fmt::format(
         "expected one spelling in the whole column, with a four-digit year and without {}; see --date-format "
         "and "
         "--null-text",
@@ -200,9 +195,9 @@ std::string DescribeExpectedSpelling(const SqlType& type, const CsvFormat& forma
   const std::string digits =
       type.kind == TypeKind::kDouble
           ? ""
-          : std::format(", with at most {} decimal digits and no exponent that may hide rounding",
+          : fmt::format(", with at most {} decimal digits and no exponent that may hide rounding",
                         type.scale);
-  return std::format("expected one spelling in the whole column{}; see --decimal-separator and --null-text",
+  return fmt::format("expected one spelling in the whole column{}; see --decimal-separator and --null-text",
                      digits);
 }
 

@@ -15,9 +15,6 @@ struct Spelling {
   std::string canonical_text;  // SQL: the value in DuckDB's spelling, or NULL if it has another spelling
 };
 
-// An integer type, DECIMAL or DOUBLE.
-bool IsNumberType(const SqlType& type);
-
 // Throws UserError naming the option whose value is invalid.
 void ValidateCsvFormat(const CsvFormat& format);
 

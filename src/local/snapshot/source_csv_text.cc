@@ -1,11 +1,11 @@
 #include "local/snapshot/source_csv_text.h"
 
+#include <fmt/format.h>
 #include <iconv.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <format>
 #include <memory>
 
 #include "common/error.h"
@@ -31,11 +31,11 @@ void ReadTranscodedText(const SourceFile& file, const ByteConsumer& consume_text
   const std::string& encoding = file.csv_format.encoding;
   iconv_t converter = iconv_open("utf-8", GetIconvName(encoding).c_str());
   if (reinterpret_cast<intptr_t>(converter) == -1)
-    throw UserError(std::format("--encoding {} is unknown; examples are utf-16 and windows-1252", encoding));
+    throw UserError(fmt::format("--encoding {} is unknown; examples are utf-16 and windows-1252", encoding));
   const std::unique_ptr<void, decltype(&iconv_close)> converter_owner(converter, iconv_close);
   uint64_t line_number = 1;
   const auto fail_conversion = [&] {
-    throw UserError(std::format("{}: line {} is not valid {}; state another --encoding", file.path,
+    throw UserError(fmt::format("{}: line {} is not valid {}; state another --encoding", file.path,
                                 line_number, encoding));
   };
   std::string input;
@@ -119,7 +119,7 @@ CsvTextProperties ScanCsvText(const SourceFile& file) {
   const bool has_mark = ReadText(file, [&](std::string_view text) {
     for (const char character : text) {
       if (character == '\0') {
-        throw UserError(std::format(
+        throw UserError(fmt::format(
             "{}: line {} has a NUL byte; the file is incomplete or not text, or needs --encoding utf-16",
             file.path, line_number));
       }

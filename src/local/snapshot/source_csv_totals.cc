@@ -1,6 +1,6 @@
 #include "local/snapshot/source_csv_totals.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/error.h"
 #include "local/snapshot/source_csv_spelling.h"
@@ -18,7 +18,7 @@ constexpr std::string_view kPossibleLabel =
 constexpr uint64_t kMinRowsOfUnlabeledTotal = 4;
 
 std::string FormatMatch(std::string_view pattern) {
-  return std::format("regexp_matches(labels, {})", QuoteString(pattern));
+  return fmt::format("regexp_matches(labels, {})", QuoteString(pattern));
 }
 
 // Returns the number of the last total among the first `row_count` rows, or zero.
@@ -29,21 +29,21 @@ uint64_t FindTotalRow(TaskDatabase& database, const TableDefinition& table, cons
   for (size_t column = 0; column < table.columns.size(); ++column) {
     if (!IsNumberType(table.columns[column].type)) continue;
     for (const Spelling& spelling : ListSpellings(GetPositionalName(column), kDoubleType, format)) {
-      const std::string name = std::format("number_{}", numbers.size());
-      numbers.push_back(std::format(", TRY_CAST({} AS DOUBLE) AS {}", spelling.canonical_text, name));
-      const std::string data_sum = std::format("sum({}) FILTER (NOT is_candidate)", name);
-      const std::string last_value = std::format("arg_max_null({}, position) FILTER (is_candidate)", name);
+      const std::string name = fmt::format("number_{}", numbers.size());
+      numbers.push_back(fmt::format(", TRY_CAST({} AS DOUBLE) AS {}", spelling.canonical_text, name));
+      const std::string data_sum = fmt::format("sum({}) FILTER (NOT is_candidate)", name);
+      const std::string last_value = fmt::format("arg_max_null({}, position) FILTER (is_candidate)", name);
       // One total, subtotals, or both.
       for (const auto& [total, sum] :
-           {std::pair("2 * " + last_value, std::format("sum({})", name)),
-            std::pair(std::format("sum({}) FILTER (is_candidate)", name), data_sum),
+           {std::pair("2 * " + last_value, fmt::format("sum({})", name)),
+            std::pair(fmt::format("sum({}) FILTER (is_candidate)", name), data_sum),
             std::pair(last_value, data_sum)}) {
-        has_sum += std::format(" OR abs({0} - {1}) < 1e-9 * abs({1})", total, sum);
+        has_sum += fmt::format(" OR abs({0} - {1}) < 1e-9 * abs({1})", total, sum);
       }
     }
   }
   const RowSet result = database.GetConnection().QueryRows(
-      std::format("SELECT coalesce(if({0}, max(position) FILTER (is_candidate), max(position) FILTER ({1})), "
+      fmt::format("SELECT coalesce(if({0}, max(position) FILTER (is_candidate), max(position) FILTER ({1})), "
                   "0) FROM (SELECT *, "
                   "{2} OR (has_only_numbers AND position = {3} AND position >= {4}) AS is_candidate{5} FROM "
                   "{6} WHERE position <= {3})",
@@ -57,16 +57,16 @@ uint64_t FindTotalRow(TaskDatabase& database, const TableDefinition& table, cons
 void CountCsvRows(TaskDatabase& database, const TableDefinition& table, const CsvReader& reader,
                   SourceFile& file) {
   const std::string rows =
-      std::format("(SELECT *, row_number() OVER () AS position FROM {})", reader.FormatTextRows());
+      fmt::format("(SELECT *, row_number() OVER () AS position FROM {})", reader.FormatTextRows());
   const SqlRow counts =
       database.GetConnection()
-          .QueryRows(std::format("SELECT count(*), min(position) FILTER (is_header), bool_or({}) OR "
+          .QueryRows(fmt::format("SELECT count(*), min(position) FILTER (is_header), bool_or({}) OR "
                                  "max(position) FILTER (has_only_numbers) = count(*) FROM {}",
                                  FormatMatch(kPossibleLabel), rows))
           .rows[0];
   file.row_count = std::get<BigInt>(counts[0]).get_ui();
   if (!IsNull(counts[1])) {
-    throw UserError(std::format("{}: line {} repeats the column names; remove it{}", file.path,
+    throw UserError(fmt::format("{}: line {} repeats the column names; remove it{}", file.path,
                                 reader.FindLineNumber(std::get<BigInt>(counts[1]).get_ui()),
                                 file.csv_format.has_no_header ? ", or omit --no-header" : ""));
   }
@@ -77,7 +77,7 @@ void CountCsvRows(TaskDatabase& database, const TableDefinition& table, const Cs
     total_row = FindTotalRow(database, table, file.csv_format, rows, --file.row_count);
   }
   if (total_row == 0) return;
-  throw UserError(std::format(
+  throw UserError(fmt::format(
       "{}: line {} looks like a total of other rows; {}, or state --total-row keep if it is data", file.path,
       reader.FindLineNumber(total_row),
       total_row == file.row_count && !file.has_total_row ? "state --total-row skip" : "remove it"));

@@ -1,7 +1,8 @@
 #include "local/snapshot/source_file.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "local/exchange.h"
@@ -26,7 +27,7 @@ constexpr size_t kHotKeyCount = 16;
 void SampleKeys(TaskDatabase& database, const std::vector<size_t>& key, const std::string& source,
                 SourceFile& file) {
   const uint64_t sample_row_count = std::min<uint64_t>(file.row_count, kSampleRows);
-  const RowSet hot_keys = database.GetConnection().QueryRows(std::format(
+  const RowSet hot_keys = database.GetConnection().QueryRows(fmt::format(
       "SELECT {}, count(*), count(*) OVER () FROM (FROM {} LIMIT {}) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT {}",
       FormatClusteringHash(GetPositionalNames(key)), source, kSampleRows, kHotKeyCount));
   file.is_clusterable = !hot_keys.rows.empty() &&
@@ -49,12 +50,12 @@ void ReadUniqueRanges(TaskDatabase& database, const TableDefinition& table, Sour
           !GetTypeRange(kBigintType).Contains(GetTypeRange(column.type)))
         continue;
       columns.push_back(index);
-      items.push_back(std::format("min({0}), max({0})", GetPositionalName(index)));
+      items.push_back(fmt::format("min({0}), max({0})", GetPositionalName(index)));
     }
   }
   if (columns.empty()) return;
   const SqlRow row = database.GetConnection()
-                         .QueryRows(std::format("SELECT {} FROM {}", JoinSql(items),
+                         .QueryRows(fmt::format("SELECT {} FROM {}", JoinSql(items),
                                                 FormatSourceRows(database, table, file)))
                          .rows[0];
   for (size_t index = 0; index < columns.size(); ++index) {
@@ -92,7 +93,7 @@ std::string InspectCsvFile(TaskDatabase& database, const TableDefinition& table,
       if (error.GetKind() != DuckDbErrorKind::kData || !may_have_escapes) throw;
     }
   } else if (!may_have_escapes) {
-    throw UserError(std::format("{}: line {} has a quote that is not closed, or is longer than 2 MB",
+    throw UserError(fmt::format("{}: line {} has a quote that is not closed, or is longer than 2 MB",
                                 file.path, *properties.unterminated_line));
   }
   file.csv_format.escape = "\\";  // the file is not valid with doubled quotes, so this is its only reading
@@ -105,7 +106,7 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
                              const CsvFormat& csv_format, const InspectionOptions& options) {
   ValidateCsvFormat(csv_format);
   if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
-    throw UserError(std::format("{}: {}", path.string(), error ? error.message() : "not a regular file"));
+    throw UserError(fmt::format("{}: {}", path.string(), error ? error.message() : "not a regular file"));
   }
   SourceFile file{.path = std::filesystem::absolute(path),
                   .csv_format = csv_format,
@@ -113,7 +114,7 @@ SourceFile InspectSourceFile(const TableDefinition& table, const std::filesystem
                   .partition_values = ParsePartitionValues(
                       table, options.original_path.empty() ? path.string() : options.original_path)};
   std::string partition;
-  for (const auto& [name, value] : file.partition_values) partition += std::format("{}={}/", name, value);
+  for (const auto& [name, value] : file.partition_values) partition += fmt::format("{}={}/", name, value);
   file.content_hash = HashFileContent(path, partition);
   const std::filesystem::path scratch_directory = options.scratch_directory;
   RunWithDatabase(scratch_directory.empty() ? std::filesystem::temp_directory_path() : scratch_directory, {},

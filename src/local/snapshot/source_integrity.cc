@@ -3,14 +3,15 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 #define ZLIB_CONST
+#include <fmt/format.h>
 #include <zlib.h>
 #include <zstd.h>
 
-#include <format>
 #include <fstream>
 #include <memory>
 #include <vector>
 
+#include "common/ascii.h"
 #include "common/error.h"
 #include "local/snapshot/table_columns.h"
 
@@ -20,7 +21,7 @@ namespace {
 constexpr size_t kBufferBytes = size_t{256} << 10;
 
 [[noreturn]] void FailVerification(const std::filesystem::path& path, std::string_view cause) {
-  throw UserError(std::format("{}: the compressed file is truncated or corrupt ({}); export or copy it again",
+  throw UserError(fmt::format("{}: the compressed file is truncated or corrupt ({}); export or copy it again",
                               path.string(), cause));
 }
 
@@ -84,7 +85,7 @@ void ReadZstdFile(const std::filesystem::path& path, const ByteConsumer& consume
 }  // namespace
 
 void ReadDecompressedFile(const std::filesystem::path& path, const ByteConsumer& consume_bytes) {
-  const std::string extension = ToLowerCase(path.extension());
+  const std::string extension = ConvertToLowerCase(path.extension());
   if (extension == ".gz") return ReadGzipFile(path, consume_bytes);
   if (extension == ".zst") return ReadZstdFile(path, consume_bytes);
   ReadChunks(path, consume_bytes);
@@ -100,7 +101,7 @@ uint64_t HashFileContent(const std::filesystem::path& path, std::string_view pre
 std::string GetFileVersion(const std::filesystem::path& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return "";
-  return std::format("{} {} {}.{}", status.st_ino, status.st_size, status.st_mtim.tv_sec,
+  return fmt::format("{} {} {}.{}", status.st_ino, status.st_size, status.st_mtim.tv_sec,
                      status.st_mtim.tv_nsec);
 }
 
@@ -114,7 +115,7 @@ bool HaveEqualModificationTimes(const std::string& left_version, const std::stri
 void CheckFileUnchanged(const std::filesystem::path& path, const std::string& expected_version) {
   if (GetFileVersion(path) == expected_version) return;
   throw UserError(
-      std::format("{}: the file changed while it was read; add it once it is complete", path.string()));
+      fmt::format("{}: the file changed while it was read; add it once it is complete", path.string()));
 }
 
 }  // namespace tercet

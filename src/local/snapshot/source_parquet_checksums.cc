@@ -1,8 +1,8 @@
 #include "local/snapshot/source_parquet_checksums.h"
 
+#include <fmt/format.h>
 #include <zlib.h>
 
-#include <format>
 #include <fstream>
 #include <map>
 
@@ -45,7 +45,7 @@ bool IsChunkIntact(std::istream& file, int64_t offset, int64_t byte_count) {
 
 void VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path& path) {
   // Some writers store 0 for an absent dictionary page.
-  const RowSet chunks = database.GetConnection().QueryRows(std::format(
+  const RowSet chunks = database.GetConnection().QueryRows(fmt::format(
       "SELECT path_in_schema, if(dictionary_page_offset > 0, dictionary_page_offset, data_page_offset), "
       "total_compressed_size FROM parquet_metadata({}) WHERE num_values > 0",
       QuoteInputPath(path)));
@@ -53,7 +53,7 @@ void VerifyPageChecksums(TaskDatabase& database, const std::filesystem::path& pa
   for (const SqlRow& chunk : chunks.rows) {
     if (IsChunkIntact(file, std::get<BigInt>(chunk[1]).get_si(), std::get<BigInt>(chunk[2]).get_si()))
       continue;
-    throw UserError(std::format("{}: a page of column {} is corrupt; export or copy the file again",
+    throw UserError(fmt::format("{}: a page of column {} is corrupt; export or copy the file again",
                                 path.string(), std::get<std::string>(chunk[0])));
   }
 }

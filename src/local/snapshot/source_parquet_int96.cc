@@ -3,6 +3,7 @@
 #include <charconv>
 #include <sstream>
 
+#include "common/encoding.h"
 #include "common/files.h"
 #include "local/columnar/bit_packing.h"
 #include "local/columnar/thrift_compact.h"
@@ -67,7 +68,7 @@ bool IsWholeMicrosecond(std::string_view hex_digits) {
   const std::string_view time_digits = hex_digits.substr(0, 2 * sizeof(uint64_t));
   uint64_t swapped = 0;
   std::from_chars(time_digits.begin(), time_digits.end(), swapped, 16);
-  return static_cast<int64_t>(__builtin_bswap64(swapped)) % 1000 == 0;
+  return static_cast<int64_t>(ReverseBytes<uint64_t>(swapped)) % 1000 == 0;
 }
 
 }  // namespace tercet

@@ -1,11 +1,12 @@
 #include "local/snapshot/source_paths.h"
 
+#include <fmt/format.h>
 #include <fnmatch.h>
 
 #include <algorithm>
 #include <array>
-#include <format>
 
+#include "common/ascii.h"
 #include "common/error.h"
 #include "local/snapshot/table_columns.h"
 
@@ -24,7 +25,7 @@ bool IsMarker(const std::string& name) {
 }
 
 [[noreturn]] void FailRead(const fs::path& path, const std::error_code& error) {
-  throw UserError(std::format("cannot read {}: {}", path.string(), error.message()));
+  throw UserError(fmt::format("cannot read {}: {}", path.string(), error.message()));
 }
 
 // Follows symbolic links. One without a target is an error, because that may be a missing mount.
@@ -44,10 +45,10 @@ std::vector<std::string> ListNames(const fs::path& directory) {
        entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (name == "_temporary")
-      throw UserError(std::format("{} has the subdirectory _temporary, so its export has not finished",
+      throw UserError(fmt::format("{} has the subdirectory _temporary, so its export has not finished",
                                   directory.string()));
     if (std::ranges::count(kTableLogNames, name) > 0) {
-      throw UserError(std::format(
+      throw UserError(fmt::format(
           "{} has the table log {}, so some of its files may be obsolete; export the table as plain Parquet",
           directory.string(), name));
     }
@@ -66,7 +67,7 @@ void AppendFiles(const fs::path& path, std::vector<std::string>& files) {
   for (const std::string& name : ListNames(path)) {
     if (name.starts_with('.')) continue;
     if (name.find('=') == std::string::npos && GetFileType(path / name) == fs::file_type::directory) {
-      throw UserError(std::format(
+      throw UserError(fmt::format(
           "{} is not a file, nor a partition named COLUMN=VALUE; list the directories or files to read",
           (path / name).string()));
     }
@@ -81,7 +82,7 @@ std::vector<std::string> ListSourceFiles(const fs::path& path) {
   // A shell's `export/*` includes the markers.
   if (IsMarker(path.filename())) return files;
   AppendFiles(path, files);
-  if (files.empty()) throw UserError(std::format("the directory {} has no files", path.string()));
+  if (files.empty()) throw UserError(fmt::format("the directory {} has no files", path.string()));
   return files;
 }
 
@@ -111,8 +112,8 @@ std::map<std::string, std::string> ParsePartitionValues(const TableDefinition& t
   std::map<std::string, std::string> values;
   for (const fs::path& component : path.parent_path()) {
     for (const ColumnDefinition& column : table.columns) {
-      const std::string name = ToLowerCase(column.name);
-      if (ToLowerCase(component).starts_with(name + "="))
+      const std::string name = ConvertToLowerCase(column.name);
+      if (ConvertToLowerCase(component).starts_with(name + "="))
         values[name] = component.native().substr(name.size() + 1);
     }
   }
@@ -121,7 +122,7 @@ std::map<std::string, std::string> ParsePartitionValues(const TableDefinition& t
 
 std::string FormatPartitionValue(const std::string& value) {
   if (value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL") return "NULL::VARCHAR";
-  return std::format("url_decode({})", QuoteString(value));
+  return fmt::format("url_decode({})", QuoteString(value));
 }
 
 }  // namespace tercet

@@ -1,4 +1,5 @@
-#include <format>
+
+#include <fmt/format.h>
 
 #include "common/error.h"
 #include "local/columnar/row_stream.h"
@@ -39,14 +40,14 @@ class SplitTask {
       const RowValidator validator(database_, rules,
                                    FormatSourceRows(database_, rules.table, file, range.rows));
       row_count = SplitRows(validator, [&](uint64_t row_number) {
-        return std::format("{}: {}", file.path,
+        return fmt::format("{}: {}", file.path,
                            DescribeRow(database_, rules.table, file, range.rows.first + row_number));
       });
     });
     CheckFileUnchanged(file.path, file.version);
     if (row_count == range.rows.count) return;
     throw UserError(
-        std::format("{}: the file is corrupt, or changed while it was read: expected {} rows, but read {}",
+        fmt::format("{}: the file is corrupt, or changed while it was read: expected {} rows, but read {}",
                     file.path, range.rows.count, row_count));
   }
 
@@ -75,7 +76,7 @@ class SplitTask {
     std::vector<std::string> items;
     items.reserve(specification_.columns.size());
     for (const TaskColumn& column : specification_.columns) items.push_back(column.sql);
-    ResultStream stream = database_.GetConnection().StreamQuery(std::format(
+    ResultStream stream = database_.GetConnection().StreamQuery(fmt::format(
         "SELECT {}, {}, {} FROM {}", JoinSql(items), validator.FormatViolation(),
         is_clustered ? FormatClusteringHash(GetPositionalNames(specification_.cluster_columns)) : "0",
         validator.GetSource()));

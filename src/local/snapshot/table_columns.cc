@@ -6,11 +6,6 @@
 
 namespace tercet {
 
-std::string ToLowerCase(std::string text) {
-  std::ranges::transform(text, text.begin(), [](unsigned char character) { return std::tolower(character); });
-  return text;
-}
-
 std::vector<NamedColumn> GetSegmentColumns(const TableDefinition& table) {
   std::vector<NamedColumn> columns;
   columns.reserve(table.columns.size());

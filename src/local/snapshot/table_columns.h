@@ -9,9 +9,6 @@
 
 namespace tercet {
 
-// Of ASCII letters. A file's column names match in any letter case.
-std::string ToLowerCase(std::string text);
-
 // The schema's names.
 std::vector<NamedColumn> GetSegmentColumns(const TableDefinition& table);
 

@@ -6,7 +6,7 @@
 
 #include "common/big_int.h"
 #include "mpc/circuit.h"
-#include "mpc/kernels/bit_planes.h"
+#include "mpc/vectors/bit_planes.h"
 
 namespace tercet {
 

@@ -1,7 +1,8 @@
 #include "mpc/planning/quotient.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "mpc/circuits/integer_circuits.h"
 
@@ -77,10 +78,10 @@ ValueId AddQuotient(ProgramBuilder& builder, ValueId value, const Range& range, 
   const CircuitForm form =
       std::max(ChooseCircuitForm(builder.GetShape(value).GetTotalRowCount()), CircuitForm::kBlocked);
   const ValueId corrections = builder.AddCircuit(
-      std::format("quotient corrections {} {} {}", divisor, wrap_remainder.get_str(), GetFormName(form)),
+      fmt::format("quotient corrections {} {} {}", divisor, wrap_remainder.get_str(), GetFormName(form)),
       {division.remainders}, [&] { return BuildCorrectionCircuit(divisor, wrap_remainder, form); });
   const auto convert_plane = [&](size_t plane) {
-    const ValueId bit = builder.AddCircuit(std::format("quotient correction {}", plane), {corrections}, [&] {
+    const ValueId bit = builder.AddCircuit(fmt::format("quotient correction {}", plane), {corrections}, [&] {
       CircuitBuilder circuit;
       return circuit.Finish({circuit.AddInput(builder.GetBitWidth(corrections))[plane]});
     });

@@ -1,6 +1,7 @@
 #include "mpc/protocols/builtin_circuits.h"
 
-#include <format>
+#include <fmt/format.h>
+
 #include <functional>
 #include <map>
 #include <mutex>
@@ -29,7 +30,7 @@ std::shared_ptr<const CircuitSchedule> GetCachedCircuit(const std::string& name,
 }  // namespace
 
 std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, size_t block_width) {
-  return GetCachedCircuit(std::format("less {} {}", bit_width, block_width), CircuitForm::kBlocked,
+  return GetCachedCircuit(fmt::format("less {} {}", bit_width, block_width), CircuitForm::kBlocked,
                           [&](CircuitBuilder& builder) {
                             const Word left = builder.AddInput(bit_width);
                             const Word right = builder.AddInput(bit_width);
@@ -39,12 +40,12 @@ std::shared_ptr<const CircuitSchedule> GetComparator(size_t bit_width, size_t bl
 
 std::shared_ptr<const CircuitSchedule> GetDigitEncoder(size_t bit_width) {
   return GetCachedCircuit(
-      std::format("digits {}", bit_width), CircuitForm::kRipple,
+      fmt::format("digits {}", bit_width), CircuitForm::kRipple,
       [&](CircuitBuilder& builder) { return EncodeDigits(builder, builder.AddInput(bit_width)); });
 }
 
 std::shared_ptr<const CircuitSchedule> GetDigitComparator(size_t bit_width, size_t block_digit_count) {
-  const std::string name = std::format("less digits {} {}", bit_width, block_digit_count);
+  const std::string name = fmt::format("less digits {} {}", bit_width, block_digit_count);
   return GetCachedCircuit(name, CircuitForm::kRipple, [&](CircuitBuilder& builder) {
     const Word left = builder.AddInput(GetEncodedDigitsWidth(bit_width));
     const Word right = builder.AddInput(GetEncodedDigitsWidth(bit_width));
@@ -54,7 +55,7 @@ std::shared_ptr<const CircuitSchedule> GetDigitComparator(size_t bit_width, size
 
 std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_signed, size_t ring_width,
                                                     CircuitForm form) {
-  const std::string name = std::format("add {} {} {}", value_width, is_signed, ring_width);
+  const std::string name = fmt::format("add {} {} {}", value_width, is_signed, ring_width);
   return GetCachedCircuit(name, form, [&](CircuitBuilder& builder) {
     const Word value = builder.AddInput(value_width);
     const Word mask = builder.AddInput(ring_width);
@@ -63,7 +64,7 @@ std::shared_ptr<const CircuitSchedule> GetMaskAdder(size_t value_width, bool is_
 }
 
 std::shared_ptr<const CircuitSchedule> GetMultipleAdder(size_t word_count, size_t bit_width) {
-  const std::string name = std::format("sum {} {}", word_count, bit_width);
+  const std::string name = fmt::format("sum {} {}", word_count, bit_width);
   return GetCachedCircuit(name, CircuitForm::kRipple, [&](CircuitBuilder& builder) {
     const Word inputs = builder.AddInput(word_count * bit_width);
     BitHeap heap(builder, GetBitLength((GetPowerOfTwo(bit_width) - 1) * word_count));

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "mpc/circuits/clear_evaluator.h"
-#include "mpc/kernels/multiversion.h"
+#include "mpc/vectors/multiversion.h"
 
 namespace tercet {
 namespace {

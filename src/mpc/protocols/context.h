@@ -7,10 +7,10 @@
 #include <span>
 #include <vector>
 
-#include "mpc/kernels/bit_packing.h"
 #include "mpc/protocols/protocol.h"
 #include "mpc/protocols/roles.h"
 #include "mpc/task_evaluator.h"
+#include "mpc/vectors/bit_packing.h"
 
 namespace tercet {
 

@@ -1,7 +1,8 @@
 #include "mpc/protocols/known_routing.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -20,18 +21,18 @@ BitPlanes ListDestinations(const Permutation& permutation, size_t row_count) {
 
 }  // namespace
 
-size_t CountRoutingRows(size_t key_rows, const RoutingCells& cells) {
-  return std::max(key_rows + cells.CountSeparators(), cells.CountOutputRows());
+size_t CountRoutingRows(size_t key_rows, const RoutingSubpartitions& subpartitions) {
+  return std::max(key_rows + subpartitions.CountSeparators(), subpartitions.CountOutputRows());
 }
 
-BitPlanes ComputeKnownRouting(const BitPlanes& key, const RoutingCells& cells) {
+BitPlanes ComputeKnownRouting(const BitPlanes& key, const RoutingSubpartitions& subpartitions) {
   const RingVector rows = TransposeToRows(key);
   std::vector<std::string_view> keys(rows.row_count);
   for (size_t row = 0; row < keys.size(); ++row) {
     if (GetBit(key.GetPlane(0), row) != 0)
       keys[row] = {reinterpret_cast<const char*>(rows.GetRow(row)), rows.GetLimbCount() * sizeof(uint64_t)};
   }
-  const GroupRouting routing = RouteGroups(keys, cells);
+  const GroupRouting routing = RouteGroups(keys, subpartitions);
   const size_t row_count = routing.compaction.size();
 
   BitPlanes flags = BitPlanes::MakeZeros(row_count, kRoutingFlagCount);
@@ -40,9 +41,9 @@ BitPlanes ComputeKnownRouting(const BitPlanes& key, const RoutingCells& cells) {
   };
   for (size_t row = 0; row < routing.sort.size(); ++row)
     set_flag(RoutingFlag::kIsGroupEnd, row, routing.is_group_end[row] != 0);
-  for (size_t cell = 0; cell < cells.cell_count; ++cell) {
-    for (size_t row = 0; row < routing.cells[cell].size(); ++row)
-      set_flag(RoutingFlag::kIsGroup, cell * cells.cell_rows + row, true);
+  for (size_t subpartition = 0; subpartition < subpartitions.subpartition_count; ++subpartition) {
+    for (size_t row = 0; row < routing.subpartitions[subpartition].size(); ++row)
+      set_flag(RoutingFlag::kIsGroup, subpartition * subpartitions.subpartition_rows + row, true);
   }
   set_flag(RoutingFlag::kOverflow, 0, routing.has_overflow);
 
@@ -53,12 +54,12 @@ BitPlanes ComputeKnownRouting(const BitPlanes& key, const RoutingCells& cells) {
 }
 
 KnownRouting UnpackKnownRouting(ProgramBuilder& builder, ValueId planes, size_t key_rows,
-                                const RoutingCells& cells) {
+                                const RoutingSubpartitions& subpartitions) {
   const size_t row_count = builder.GetShape(planes).row_count;
   const size_t index_width = GetIndexBitWidth(row_count);
   const auto slice = [&](size_t first_plane, size_t plane_count, size_t slice_rows) {
     const ValueId value =
-        builder.AddCircuit(std::format("routing planes {} {}", first_plane, plane_count), {planes}, [&] {
+        builder.AddCircuit(fmt::format("routing planes {} {}", first_plane, plane_count), {planes}, [&] {
           CircuitBuilder circuit;
           return circuit.Finish(
               SliceWord(circuit.AddInput(builder.GetBitWidth(planes)), first_plane, plane_count));
@@ -71,11 +72,11 @@ KnownRouting UnpackKnownRouting(ProgramBuilder& builder, ValueId planes, size_t 
   const auto get_flag = [&](RoutingFlag flag, size_t slice_rows) {
     return slice(2 * index_width + static_cast<size_t>(flag), 1, slice_rows);
   };
-  const size_t sorted_rows = key_rows + cells.CountSeparators();
+  const size_t sorted_rows = key_rows + subpartitions.CountSeparators();
   return {.sort = get_permutation(0, sorted_rows),
           .is_group_end = get_flag(RoutingFlag::kIsGroupEnd, sorted_rows),
           .compaction = get_permutation(index_width, row_count),
-          .is_group = get_flag(RoutingFlag::kIsGroup, cells.CountOutputRows()),
+          .is_group = get_flag(RoutingFlag::kIsGroup, subpartitions.CountOutputRows()),
           .has_overflow = get_flag(RoutingFlag::kOverflow, 1)};
 }
 
@@ -86,8 +87,8 @@ Shares RouteKnownGroupsKernel::Compute(ProtocolContext& /*context*/, const Opera
 
 Shares RouteKnownGroupsKernel::ComputeCleartext(ProtocolContext& /*context*/, const Operation& operation,
                                                 Operands operands) const {
-  const RoutingCells& cells = std::get<Parameters>(operation.parameters).cells;
-  return BooleanShares{ComputeKnownRouting(operands[0].GetShares<BitPlanes>().first, cells), {}};
+  const RoutingSubpartitions& subpartitions = std::get<Parameters>(operation.parameters).subpartitions;
+  return BooleanShares{ComputeKnownRouting(operands[0].GetShares<BitPlanes>().first, subpartitions), {}};
 }
 
 }  // namespace tercet

@@ -1,10 +1,10 @@
 // The cleartext evaluation of operation::RouteKnownGroups, by the party that knows the key.
 #pragma once
 
-#include "mpc/kernels/bit_planes.h"
-#include "mpc/kernels/group_routing.h"
 #include "mpc/program_builder.h"
 #include "mpc/protocols/kernel.h"
+#include "mpc/vectors/bit_planes.h"
+#include "mpc/vectors/group_routing.h"
 
 namespace tercet {
 
@@ -12,14 +12,14 @@ namespace tercet {
 inline constexpr size_t kRoutingFlagCount = 3;
 
 // The rows of the result for a key of `key_rows` rows: those of GroupRouting::compaction.
-size_t CountRoutingRows(size_t key_rows, const RoutingCells& cells);
+size_t CountRoutingRows(size_t key_rows, const RoutingSubpartitions& subpartitions);
 
 // See ProgramBuilder::AddKnownRouting.
-BitPlanes ComputeKnownRouting(const BitPlanes& key, const RoutingCells& cells);
+BitPlanes ComputeKnownRouting(const BitPlanes& key, const RoutingSubpartitions& subpartitions);
 
 // Splits `planes`, the result for a key of `key_rows` rows, and turns the destinations into permutations.
 KnownRouting UnpackKnownRouting(ProgramBuilder& builder, ValueId planes, size_t key_rows,
-                                const RoutingCells& cells);
+                                const RoutingSubpartitions& subpartitions);
 
 // Has no form on shares.
 class RouteKnownGroupsKernel final : public LocalKernel, public CleartextForm {

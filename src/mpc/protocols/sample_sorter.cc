@@ -4,7 +4,7 @@
 #include <numeric>
 #include <utility>
 
-#include "mpc/kernels/bit_planes.h"
+#include "mpc/vectors/bit_planes.h"
 
 namespace tercet {
 namespace {

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "mpc/kernels/permutation.h"
+#include "mpc/vectors/permutation.h"
 
 namespace tercet {
 

@@ -1,7 +1,7 @@
 #include "mpc/protocols/tile_selection.h"
 
-#include "mpc/kernels/multiversion.h"
 #include "mpc/program_builder.h"
+#include "mpc/vectors/multiversion.h"
 
 namespace tercet {
 namespace {

@@ -12,18 +12,11 @@ namespace {
 
 namespace chrono = std::chrono;
 
-constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
 // Both lie within the years of std::chrono, and exclude the infinite dates.
 constexpr int64_t kMaxDayNumber = 3'000'000;
 constexpr int kMaxYear = 9'999;
 
 enum class Period { kDay, kWeek, kMonth };
-
-bool IsCalendarType(const SqlType& type) {
-  return type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp;
-}
-
-int64_t GetUnitsPerDay(const SqlType& type) { return type.kind == TypeKind::kDate ? 1 : kMicrosecondsPerDay; }
 
 BigInt GetDayNumber(const BigInt& value, const SqlType& type) {
   BigInt day_number;
@@ -74,7 +67,7 @@ chrono::sys_days GetNextPeriodStart(chrono::sys_days day, Period period) {
 std::optional<std::vector<ValueBounds>> SamplePeriods(const ExpressionPtr& call,
                                                       std::vector<ValueBounds> arguments,
                                                       size_t max_period_count) {
-  const auto operand = std::ranges::find_if(call->arguments, IsCalendarType, &Expression::type);
+  const auto operand = std::ranges::find_if(call->arguments, IsTemporal, &Expression::type);
   const std::optional<Period> period = operand == call->arguments.end() ? std::nullopt : FindPeriod(call);
   if (!period) return std::nullopt;
   const SqlType& type = (*operand)->type;
@@ -94,9 +87,9 @@ std::optional<std::vector<ValueBounds>> SamplePeriods(const ExpressionPtr& call,
 }
 
 std::optional<Range> ComputeCalendarPreimage(const ExpressionPtr& call, const Range& result) {
-  if (call->arguments.empty() || !IsCalendarType(call->arguments.back()->type)) return std::nullopt;
+  if (call->arguments.empty() || !IsTemporal(call->arguments.back()->type)) return std::nullopt;
   const bool is_year = GetFieldName(call) == "year";
-  if (!is_year && (call->kind != ExpressionKind::kCast || !IsCalendarType(call->type))) return std::nullopt;
+  if (!is_year && (call->kind != ExpressionKind::kCast || !IsTemporal(call->type))) return std::nullopt;
   const SqlType& type = call->arguments.back()->type;
   // The start of the year or the day that is `offset` after that of `value`.
   const auto get_start = [&](const BigInt& value, int offset) -> std::optional<BigInt> {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/ascii.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -11,8 +12,6 @@ namespace {
 constexpr size_t kMaxBytesPerCharacter = 4;
 // The text of a DOUBLE, a TIMESTAMP or a 128-bit number with its sign and point.
 constexpr size_t kMaxFormattedLength = 42;
-
-bool IsNumeric(const ExpressionPtr& expression) { return expression->type.kind <= TypeKind::kDecimal; }
 
 // Admits every way of rounding.
 Range Rescale(const Range& range, int source_scale, int target_scale) {
@@ -93,7 +92,7 @@ size_t ComputeFormattedDateLength(std::string_view format) {
 std::string GetUnitName(const ExpressionPtr& call) {
   const auto* constant = std::get_if<std::string>(&call->arguments.front()->value);
   std::string name = constant != nullptr ? *constant : "";
-  std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  name = ConvertToLowerCase(name);
   return name;
 }
 
@@ -110,7 +109,8 @@ std::optional<Range> ComputeResultRange(const ExpressionPtr& call,
   if (IsCallOf(call, {Function::kSign})) return Range{-1, 1};
   if (!std::ranges::all_of(call->arguments, IsExactType, &Expression::type)) return std::nullopt;
   if (IsCallOf(call, {Function::kAdd, Function::kSubtract})) return ComputeSumRange(call, arguments);
-  if (!std::ranges::all_of(call->arguments, IsNumeric) || !IsNumeric(call)) return std::nullopt;
+  if (!std::ranges::all_of(call->arguments, IsExactNumber, &Expression::type) || !IsExactNumber(call->type))
+    return std::nullopt;
   const Range& first = arguments.front().range;
   const Range& last = arguments.back().range;
   if (call->kind == ExpressionKind::kCast)

@@ -8,8 +8,6 @@
 namespace tercet {
 namespace {
 
-bool IsNumeric(const ExpressionPtr& expression) { return expression->type.kind <= TypeKind::kDecimal; }
-
 class MagnitudeSummer {
  public:
   explicit MagnitudeSummer(PlanAnalyzer& analyzer) : analyzer_(analyzer) {}
@@ -17,8 +15,8 @@ class MagnitudeSummer {
   BigInt SumExpression(const PlanPtr& plan, const ExpressionPtr& expression, bool is_cleartext) {
     if (IsColumn(expression)) return SumColumn(plan, expression->column);
     const BigInt by_rows = GetMagnitude(plan, expression, is_cleartext) * analyzer_.GetRowBound(plan);
-    const bool has_rule = IsNumeric(expression) && !expression->arguments.empty() &&
-                          std::ranges::all_of(expression->arguments, IsNumeric);
+    const bool has_rule = IsExactNumber(expression->type) && !expression->arguments.empty() &&
+                          std::ranges::all_of(expression->arguments, IsExactNumber, &Expression::type);
     return has_rule ? std::min(by_rows, SumOperation(plan, expression, is_cleartext).value_or(by_rows))
                     : by_rows;
   }

@@ -13,7 +13,6 @@ namespace {
 
 // About 100,000 years. A TIMESTAMP holds almost three times as many.
 constexpr int64_t kMaxSafeDays = 36'500'000;
-constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
 
 // True if `argument` is a point in time or an offset of at most kMaxSafeDays.
 bool IsSafeTimeArgument(const ExpressionPtr& argument, const ValueBounds& bounds) {
@@ -58,7 +57,7 @@ bool IsTimeArithmetic(const ExpressionPtr& call) {
 }
 
 bool IsCheckedOperation(const ExpressionPtr& call) {
-  return (call->type.kind == TypeKind::kInteger || call->type.kind == TypeKind::kDecimal) &&
+  return IsIntegerOrDecimal(call->type) &&
          (IsLosslessCast(call) ||
           IsCallOf(call, {Function::kAdd, Function::kSubtract, Function::kMultiply, Function::kIntegerDivide,
                           Function::kAbs, Function::kRound, Function::kExactAdd, Function::kExactMultiply}));

@@ -46,8 +46,7 @@ DoubleBounds ComputeRealBounds(const Expression& call, const std::vector<ValueBo
   std::vector<DoubleBounds> reals;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const SqlType& type = call.arguments[index]->type;
-    if (type.kind == TypeKind::kInteger || type.kind == TypeKind::kDecimal ||
-        type.kind == TypeKind::kBoolean) {
+    if (IsIntegerOrDecimal(type) || type.kind == TypeKind::kBoolean) {
       reals.push_back(GetCastBounds(arguments[index].range, type.scale));
     } else if (type == kDoubleType) {
       reals.push_back(arguments[index].real);

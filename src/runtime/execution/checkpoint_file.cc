@@ -1,11 +1,12 @@
 #include "runtime/execution/checkpoint_file.h"
 
+#include <fmt/format.h>
+
 #include <array>
 #include <cstddef>
-#include <cstring>
-#include <format>
 
 #include "common/crypto.h"
+#include "common/encoding.h"
 #include "common/error.h"
 
 namespace tercet {
@@ -36,21 +37,8 @@ struct Footer {
   std::array<char, 8> magic = kMagic;
 };
 
-template <typename T>
-  requires std::has_unique_object_representations_v<T>
-std::string_view ViewBytes(const T& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof(T)};
-}
-
-template <typename T>
-T CopyFromBytes(const std::string& bytes) {
-  T value;
-  std::memcpy(&value, bytes.data(), sizeof(T));
-  return value;
-}
-
 Digest ComputeFooterChecksum(const Footer& footer) {
-  return CopyFromBytes<Digest>(ComputeSha256(ViewBytes(footer).substr(0, offsetof(Footer, checksum))));
+  return DecodeFixed<Digest>(ComputeSha256(ViewBytes(footer).substr(0, offsetof(Footer, checksum))).data());
 }
 
 // Covers the section's identity too, so that no other attempt's or section's bytes pass for it.
@@ -59,7 +47,7 @@ Digest ComputeSectionChecksum(AttemptId attempt, uint64_t section, std::string_v
   hash.Update(ViewBytes(attempt));
   hash.Update(ViewBytes(section));
   hash.Update(bytes);
-  return CopyFromBytes<Digest>(hash.Finish());
+  return DecodeFixed<Digest>(hash.Finish().data());
 }
 
 }  // namespace
@@ -78,7 +66,7 @@ void CheckpointWriter::AppendSection(std::string_view section) {
 }
 
 void CheckpointWriter::FinishFile(bool needs_sync) {
-  Footer footer{.plan_digest = CopyFromBytes<Digest>(ComputeSha256(label_.plan_hash)),
+  Footer footer{.plan_digest = DecodeFixed<Digest>(ComputeSha256(label_.plan_hash).data()),
                 .task = label_.task,
                 .attempt = label_.record.attempt,
                 .lineage = label_.record.lineage,
@@ -95,10 +83,10 @@ CheckpointFile::CheckpointFile(const std::filesystem::path& path, FileSystem& fi
     : path_(path), file_(file_system.OpenForReading(path)) {
   if (file_->GetSize() < sizeof(Footer)) ThrowCorruption("is truncated");
   const auto footer =
-      CopyFromBytes<Footer>(file_->ReadRange(file_->GetSize() - sizeof(Footer), sizeof(Footer)));
+      DecodeFixed<Footer>(file_->ReadRange(file_->GetSize() - sizeof(Footer), sizeof(Footer)).data());
   if (footer.magic != kMagic) ThrowCorruption("has no footer");
   if (footer.version != kVersion)
-    ThrowCorruption(std::format("has version {}, not {}", footer.version, kVersion));
+    ThrowCorruption(fmt::format("has version {}, not {}", footer.version, kVersion));
   if (footer.checksum != ComputeFooterChecksum(footer)) ThrowCorruption("has a corrupt footer");
   plan_digest_ = ViewBytes(footer.plan_digest);
   task_ = footer.task;
@@ -112,18 +100,18 @@ bool CheckpointFile::HasPlanHash(const std::string& plan_hash) const {
 }
 
 std::string CheckpointFile::ReadSection(size_t section) const {
-  if (section >= section_count_) ThrowCorruption(std::format("has no section {}", section));
-  const auto entry = CopyFromBytes<SectionEntry>(
-      file_->ReadRange(table_offset_ + section * sizeof(SectionEntry), sizeof(SectionEntry)));
+  if (section >= section_count_) ThrowCorruption(fmt::format("has no section {}", section));
+  const auto entry = DecodeFixed<SectionEntry>(
+      file_->ReadRange(table_offset_ + section * sizeof(SectionEntry), sizeof(SectionEntry)).data());
   std::string bytes = file_->ReadRange(entry.offset, entry.byte_count);
   if (entry.checksum != ComputeSectionChecksum(record_.attempt, section, bytes)) {
-    ThrowCorruption(std::format("has a corrupt section {}", section));
+    ThrowCorruption(fmt::format("has a corrupt section {}", section));
   }
   return bytes;
 }
 
 void CheckpointFile::ThrowCorruption(const std::string& cause) const {
-  throw EnvironmentError(std::format("checkpoint {} {}", path_.string(), cause));
+  throw EnvironmentError(fmt::format("checkpoint {} {}", path_.string(), cause));
 }
 
 }  // namespace tercet

@@ -8,7 +8,7 @@ namespace {
 
 std::string GetSectionSlot(size_t section) { return "section " + std::to_string(section); }
 
-Routine SendComponents(std::shared_ptr<SecretRun> context) {
+DetachedCoroutine SendComponents(std::shared_ptr<SecretRun> context) {
   const TaskIndex task = context->assignment.task;
   const int repaired_party = context->assignment.run.repaired_party;
   const CheckpointRecord& record = context->assignment.checkpoints.at(task).record;
@@ -40,7 +40,7 @@ std::string CombineComponents(const RunMessage& from_previous, const RunMessage&
   return section;
 }
 
-Routine ReceiveComponents(std::shared_ptr<SecretRun> context) {
+DetachedCoroutine ReceiveComponents(std::shared_ptr<SecretRun> context) {
   const int previous_party = GetPreviousParty(context->party);
   const int next_party = GetNextParty(context->party);
   co_await context->services.compute_pool.SwitchThread();
@@ -66,7 +66,7 @@ Routine ReceiveComponents(std::shared_ptr<SecretRun> context) {
 
 }  // namespace
 
-Routine RepairCheckpoint(std::shared_ptr<SecretRun> context) {
+DetachedCoroutine RepairCheckpoint(std::shared_ptr<SecretRun> context) {
   const bool is_repaired = context->party == context->assignment.run.repaired_party;
   return is_repaired ? ReceiveComponents(std::move(context)) : SendComponents(std::move(context));
 }

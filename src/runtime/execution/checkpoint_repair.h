@@ -11,6 +11,6 @@
 namespace tercet {
 
 // This party's side, as a holder or as the repaired party.
-Routine RepairCheckpoint(std::shared_ptr<SecretRun> context);
+DetachedCoroutine RepairCheckpoint(std::shared_ptr<SecretRun> context);
 
 }  // namespace tercet

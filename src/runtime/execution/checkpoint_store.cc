@@ -1,8 +1,8 @@
 #include "runtime/execution/checkpoint_store.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <optional>
 
 #include "common/error.h"
@@ -54,7 +54,7 @@ std::filesystem::path CheckpointStore::WriteTemporaryFile(
     const CheckpointLabel& label, bool needs_sync,
     const std::function<void(CheckpointWriter&)>& write_sections) {
   file_system_.CreateDirectories(directory_);  // it may have been removed since the start
-  std::filesystem::path path = directory_ / std::format("{:x}.tmp", GenerateRandomId());
+  std::filesystem::path path = directory_ / fmt::format("{:x}.tmp", GenerateRandomId());
   try {
     CheckpointWriter writer(path, label, file_system_);
     write_sections(writer);
@@ -86,7 +86,7 @@ std::vector<Payload> CheckpointStore::ReadSections(std::span<const SectionAddres
   if (contents.size() < sections.size()) {
     const SectionAddress& missing = sections[contents.size()];
     throw EnvironmentError(
-        std::format("this worker has no shares of attempt {:x} of task {}", missing.attempt, missing.task));
+        fmt::format("this worker has no shares of attempt {:x} of task {}", missing.attempt, missing.task));
   }
   return contents;
 }

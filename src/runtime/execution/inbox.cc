@@ -62,7 +62,7 @@ std::optional<Payload> Inbox::AssemblePayload(const Address& address, const Payl
 bool Inbox::AddWaiter(const Address& address, std::coroutine_handle<> coroutine) {
   const std::lock_guard lock(mutex_);
   if (is_closed_ || messages_.contains(address)) return false;
-  Check(waiters_.emplace(address, coroutine).second, "two routines receive the same slot");
+  Check(waiters_.emplace(address, coroutine).second, "two coroutines receive the same slot");
   return true;
 }
 

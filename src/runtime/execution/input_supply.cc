@@ -1,6 +1,7 @@
 #include "runtime/execution/input_supply.h"
 
-#include <format>
+#include <fmt/format.h>
+
 #include <ranges>
 
 #include "local/query/layout_columns.h"
@@ -18,7 +19,8 @@ namespace {
 using ColumnSource = std::function<ClearColumn(size_t input_id, const Operation& input)>;
 using LayoutPartitions = std::map<size_t, LayoutPartition>;
 
-Routine ShareChunk(std::shared_ptr<SecretRun> context, const InputChunk& chunk, ColumnSource get_column) {
+DetachedCoroutine ShareChunk(std::shared_ptr<SecretRun> context, const InputChunk& chunk,
+                             ColumnSource get_column) {
   const SendWindow::Permit permit =
       co_await context->services.send_window.AcquirePermit(context->assignment.run.ticket, chunk.byte_count);
   context->run->CheckNotStopped();
@@ -37,7 +39,7 @@ Routine ShareChunk(std::shared_ptr<SecretRun> context, const InputChunk& chunk, 
   }
 }
 
-std::string GetKeySlot(const IndexPart& part) { return std::format("keys {}.{}", part.index, part.part); }
+std::string GetKeySlot(const IndexPart& part) { return fmt::format("keys {}.{}", part.index, part.part); }
 
 Payload EncodeKeyColumns(const std::vector<ClearColumn>& columns) {
   std::vector<uint64_t> limbs;
@@ -96,7 +98,7 @@ LayoutPartitions LoadPartitions(const SecretRun& context, const StageSupply& sup
   return partitions;
 }
 
-Routine SupplyOwnedInputs(std::shared_ptr<SecretRun> context, const StageSupply& supply) {
+DetachedCoroutine SupplyOwnedInputs(std::shared_ptr<SecretRun> context, const StageSupply& supply) {
   co_await context->services.blocking_pool.SwitchThread(context->assignment.run.ticket);
   const auto partitions = std::make_shared<const LayoutPartitions>(LoadPartitions(*context, supply));
   const BatchPlan& plan = context->graph.GetPlan();
@@ -110,7 +112,7 @@ Routine SupplyOwnedInputs(std::shared_ptr<SecretRun> context, const StageSupply&
     return partitions->at(GetInputLayout(plan.inputs[input_id])).GetInput(input_id, input.bit_width);
   };
   for (const InputChunk& chunk : supply.owned_chunks)
-    context->run->StartRoutine(ShareChunk(context, chunk, get_column));
+    context->run->StartCoroutine(ShareChunk(context, chunk, get_column));
 }
 
 // The column of `index` that `input` supplies, at least `bit_width` wide.
@@ -125,8 +127,8 @@ ClearColumn SelectIndexColumn(const ClearIndex& index, const IndexInput& input, 
   return column;
 }
 
-Routine SupplyIndexInputs(std::shared_ptr<SecretRun> context, size_t hybrid_index,
-                          const std::vector<InputChunk>& chunks) {
+DetachedCoroutine SupplyIndexInputs(std::shared_ptr<SecretRun> context, size_t hybrid_index,
+                                    const std::vector<InputChunk>& chunks) {
   co_await context->services.compute_pool.SwitchThread(context->assignment.run.ticket);
   const BatchPlan& plan = context->graph.GetPlan();
   std::vector<std::vector<ClearColumn>> keys;
@@ -139,7 +141,7 @@ Routine SupplyIndexInputs(std::shared_ptr<SecretRun> context, size_t hybrid_inde
   const ColumnSource get_column = [index, &plan](size_t input_id, const Operation& input) {
     return SelectIndexColumn(*index, std::get<IndexInput>(plan.inputs[input_id]), input.bit_width);
   };
-  for (const InputChunk& chunk : chunks) context->run->StartRoutine(ShareChunk(context, chunk, get_column));
+  for (const InputChunk& chunk : chunks) context->run->StartCoroutine(ShareChunk(context, chunk, get_column));
 }
 
 }  // namespace
@@ -158,9 +160,9 @@ std::vector<const InputChunk*> ListChunks(const StageSupply& supply) {
 void StartInputSupply(const std::shared_ptr<SecretRun>& context) {
   const StageSupply* supply = FindValue(context->node.supplies, context->services.organization);
   if (supply == nullptr) return;
-  if (!supply->layouts.empty()) context->run->StartRoutine(SupplyOwnedInputs(context, *supply));
+  if (!supply->layouts.empty()) context->run->StartCoroutine(SupplyOwnedInputs(context, *supply));
   for (const auto& [hybrid_index, chunks] : supply->index_chunks) {
-    context->run->StartRoutine(SupplyIndexInputs(context, hybrid_index, chunks));
+    context->run->StartCoroutine(SupplyIndexInputs(context, hybrid_index, chunks));
   }
 }
 

@@ -19,7 +19,7 @@ std::string GetChunkSlot(const InputChunk& chunk);
 // All chunks that one organization sends.
 std::vector<const InputChunk*> ListChunks(const StageSupply& supply);
 
-// Starts the routines that supply whatever the plan assigns to this organization, if anything.
+// Starts the coroutines that supply whatever the plan assigns to this organization, if anything.
 void StartInputSupply(const std::shared_ptr<SecretRun>& context);
 
 }  // namespace tercet

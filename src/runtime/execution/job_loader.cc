@@ -5,8 +5,8 @@
 
 namespace tercet {
 
-Routine LoadJob(WorkerServices& services, const JobEnvironment& environment,
-                std::shared_ptr<JobContent> content, std::shared_ptr<Run> run) {
+DetachedCoroutine LoadJob(WorkerServices& services, const JobEnvironment& environment,
+                          std::shared_ptr<JobContent> content, std::shared_ptr<Run> run) {
   co_await services.blocking_pool.SwitchThread();
   Message request;
   request.header = content->id;

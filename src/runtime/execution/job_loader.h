@@ -31,7 +31,7 @@ struct JobContent {
 
 // For a batch, compiles the plan and registers its allow-list with the egress gate. Nothing else may access
 // `content` until `run` is done.
-Routine LoadJob(WorkerServices& services, const JobEnvironment& environment,
-                std::shared_ptr<JobContent> content, std::shared_ptr<Run> run);
+DetachedCoroutine LoadJob(WorkerServices& services, const JobEnvironment& environment,
+                          std::shared_ptr<JobContent> content, std::shared_ptr<Run> run);
 
 }  // namespace tercet

@@ -23,8 +23,8 @@ void RemoveCorruptSegments(SegmentStore& store, const std::vector<std::string>& 
 
 }  // namespace
 
-Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const JobContent> job, RunId id,
-                     LocalAssignment assignment, std::shared_ptr<Run> run) {
+DetachedCoroutine RunLocalTask(WorkerServices& services, std::shared_ptr<const JobContent> job, RunId id,
+                               LocalAssignment assignment, std::shared_ptr<Run> run) {
   co_await services.local_pool.SwitchThread();
   run->CheckNotStopped();
   const LocalTask& task = job->local_job->GetTasks().at(assignment.task);

@@ -8,7 +8,7 @@
 namespace tercet {
 
 // Copies the inputs that other workers hold, and leaves the outputs in the run's directory.
-Routine RunLocalTask(WorkerServices& services, std::shared_ptr<const JobContent> job, RunId id,
-                     LocalAssignment assignment, std::shared_ptr<Run> run);
+DetachedCoroutine RunLocalTask(WorkerServices& services, std::shared_ptr<const JobContent> job, RunId id,
+                               LocalAssignment assignment, std::shared_ptr<Run> run);
 
 }  // namespace tercet

@@ -12,7 +12,7 @@
 
 #include "common/error.h"
 #include "runtime/records.h"
-#include "runtime/support/routine.h"
+#include "runtime/support/detached_coroutine.h"
 #include "runtime/timeouts.h"
 
 namespace tercet {
@@ -56,7 +56,7 @@ class Run : public std::enable_shared_from_this<Run> {
 
   // Begin an operation before the one that causes it completes.
   Completion BeginOperation();
-  void StartRoutine(Routine routine) { std::move(routine).Start(BeginOperation()); }
+  void StartCoroutine(DetachedCoroutine coroutine) { std::move(coroutine).Start(BeginOperation()); }
   void MarkEvaluating();
   // Does not call `on_change`: the next report includes it.
   void SetRound(uint64_t round);

@@ -1,4 +1,4 @@
-// One organization's part in one run of a secret task: the context of its routines.
+// One organization's part in one run of a secret task: the context of its coroutines.
 #pragma once
 
 #include <memory>
@@ -10,7 +10,7 @@
 
 namespace tercet {
 
-// Thread-safe. Its routines share it; the inbox closes when the last one ends.
+// Thread-safe. Its coroutines share it; the inbox closes when the last one ends.
 class SecretRun {
  public:
   SecretRun(WorkerServices& services, std::shared_ptr<LoadedBatch> batch, SecretAssignment assignment,

@@ -1,8 +1,8 @@
 #include "runtime/execution/stage_cache.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <ranges>
 #include <set>
 
@@ -28,7 +28,7 @@ std::optional<std::string> ComputeEntryName(const CacheKey& key, const BatchSpec
   for (const std::string& table : key.sources) {
     const auto* versions = FindValue(spec.versions, table);
     if (versions == nullptr) return std::nullopt;
-    for (const auto& [owner, version] : *versions) text += std::format(" {} {}", owner, version);
+    for (const auto& [owner, version] : *versions) text += fmt::format(" {} {}", owner, version);
   }
   return ComputeSha256Hex(text);
 }

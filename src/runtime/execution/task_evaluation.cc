@@ -54,15 +54,17 @@ class TaskInputs {
       return ReceiveInput(context_.program.operations[input.value], context_.partition, context_.party,
                           CopyToShareMessage(pieces[0]));
     }
-    std::vector<Shares> cells;
-    cells.reserve(pieces.size());
-    for (const Payload& piece : pieces) cells.push_back(DeserializeShares(piece.GetValues<uint8_t>()));
-    return cells.size() == 1 ? std::move(cells[0]) : ConcatenateShares(cells);
+    std::vector<Shares> subpartitions;
+    subpartitions.reserve(pieces.size());
+    for (const Payload& piece : pieces)
+      subpartitions.push_back(DeserializeShares(piece.GetValues<uint8_t>()));
+    return subpartitions.size() == 1 ? std::move(subpartitions[0]) : ConcatenateShares(subpartitions);
   }
 
  private:
   const SecretRun& context_;
-  std::vector<std::vector<Payload>> pieces_;  // by input: its message, or one cell per upstream partition
+  std::vector<std::vector<Payload>>
+      pieces_;  // by input: its message, or one subpartition per upstream partition
 };
 
 // The record of this attempt before its own rounds.
@@ -82,13 +84,14 @@ CheckpointRecord SummarizeUpstream(const SecretRun& context) {
 
 void WriteSections(const StageNode& node, const std::vector<Shares>& exports, CheckpointWriter& writer) {
   for (const SectionGroup& group : node.section_groups) {
-    for (size_t cell = 0; cell < group.cell_count; ++cell) {
+    for (size_t subpartition = 0; subpartition < group.subpartition_count; ++subpartition) {
       std::string section;
       for (const size_t export_index : group.exports) {
         const Shares& shares = exports.at(export_index);
-        const ShareMessage message = group.cell_count == 1
-                                         ? SerializeShares(shares)
-                                         : SerializeShares(SliceCell(shares, cell, group.cell_count));
+        const ShareMessage message =
+            group.subpartition_count == 1
+                ? SerializeShares(shares)
+                : SerializeShares(SliceSubpartition(shares, subpartition, group.subpartition_count));
         AppendToByteList(GetBytes(message), section);
       }
       writer.AppendSection(section);
@@ -112,7 +115,7 @@ ShareMessage ParseRoundMessage(RunMessage message, uint64_t input_digest) {
 
 }  // namespace
 
-Routine EvaluateTask(std::shared_ptr<SecretRun> context) {
+DetachedCoroutine EvaluateTask(std::shared_ptr<SecretRun> context) {
   const int previous_party = GetPreviousParty(context->party);
   const int next_party = GetNextParty(context->party);
   const uint64_t ticket = context->assignment.run.ticket;

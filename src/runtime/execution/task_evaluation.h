@@ -12,6 +12,6 @@
 namespace tercet {
 
 // Ends with the task's checkpoint.
-Routine EvaluateTask(std::shared_ptr<SecretRun> context);
+DetachedCoroutine EvaluateTask(std::shared_ptr<SecretRun> context);
 
 }  // namespace tercet

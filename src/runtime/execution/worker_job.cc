@@ -1,8 +1,8 @@
 #include "runtime/execution/worker_job.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <ranges>
 
 #include "runtime/execution/checkpoint_repair.h"
@@ -14,22 +14,22 @@ namespace tercet {
 namespace {
 
 std::string DescribeRun(const std::string& job_id, std::string_view kind, RunId id, const std::string& task) {
-  return std::format(R"(job="{}" kind={} run={:x} task="{}")", job_id, kind, id, task);
+  return fmt::format(R"(job="{}" kind={} run={:x} task="{}")", job_id, kind, id, task);
 }
 
-// A routine, so that an error in the assignment fails the run instead of the worker's pass.
-Routine StartSecretRoutines(WorkerServices& services, std::shared_ptr<LoadedBatch> batch,
-                            SecretAssignment assignment, std::shared_ptr<Run> run) {
+// A coroutine, so that an error in the assignment fails the run instead of the worker's pass.
+DetachedCoroutine StartSecretCoroutines(WorkerServices& services, std::shared_ptr<LoadedBatch> batch,
+                                        SecretAssignment assignment, std::shared_ptr<Run> run) {
   const auto context = std::make_shared<SecretRun>(services, std::move(batch), std::move(assignment), run);
   if (!services.router.AddInbox(context->assignment.run.id, context->inbox)) {
     throw EnvironmentError("this worker has already executed the run");
   }
   if (context->assignment.run.IsRepair()) {
-    run->StartRoutine(RepairCheckpoint(context));
+    run->StartCoroutine(RepairCheckpoint(context));
     co_return;
   }
   StartInputSupply(context);
-  if (context->party != kNoParty) run->StartRoutine(EvaluateTask(context));
+  if (context->party != kNoParty) run->StartCoroutine(EvaluateTask(context));
 }
 
 }  // namespace
@@ -82,8 +82,8 @@ RunStatus WorkerJob::UpdateLoading() {
   }
   if (loading_ == nullptr && !is_loaded_ && !IsFatal(loading_status_.state) &&
       loading_delay_.IsElapsed(now)) {
-    loading_ = std::make_shared<Run>(services_.runs, 0, std::format("job=\"{}\" kind=load", content_->id));
-    loading_->StartRoutine(LoadJob(services_, environment_, content_, loading_));
+    loading_ = std::make_shared<Run>(services_.runs, 0, fmt::format("job=\"{}\" kind=load", content_->id));
+    loading_->StartCoroutine(LoadJob(services_, environment_, content_, loading_));
   }
   return loading_status_;
 }
@@ -111,7 +111,7 @@ std::shared_ptr<Run> WorkerJob::StartRun(RunId id, const LocalAssignment& assign
   if (unadopted_runs_.erase(id) > 0) {
     run->BeginOperation()(nullptr);  // its outputs exist, so it is done
   } else {
-    run->StartRoutine(RunLocalTask(services_, content_, id, assignment, run));
+    run->StartCoroutine(RunLocalTask(services_, content_, id, assignment, run));
   }
   return run;
 }
@@ -120,7 +120,7 @@ std::shared_ptr<Run> WorkerJob::StartRun(RunId id, const SecretAssignment& assig
   auto run = std::make_shared<Run>(services_.runs, assignment.task,
                                    DescribeRun(content_->id, assignment.run.IsRepair() ? "repair" : "secret",
                                                id, content_->batch->graph.DescribeTask(assignment.task)));
-  run->StartRoutine(StartSecretRoutines(services_, content_->batch, assignment, run));
+  run->StartCoroutine(StartSecretCoroutines(services_, content_->batch, assignment, run));
   return run;
 }
 

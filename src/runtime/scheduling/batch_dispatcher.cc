@@ -1,7 +1,8 @@
 #include "runtime/scheduling/batch_dispatcher.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <ranges>
 
 #include "net/identity.h"
@@ -84,7 +85,7 @@ void BatchDispatcher::ReportFailures(LiveWorkers& workers) {
     const std::string failures = history.DescribeFailures();
     if (failures.empty() || std::exchange(is_reported, true)) continue;
     report_.waiting_for.insert(
-        std::format("a task of stage {} (estimated at {} MiB) at {}, {}", graph_->GetStageIndex(task),
+        fmt::format("a task of stage {} (estimated at {} MiB) at {}, {}", graph_->GetStageIndex(task),
                     graph_->GetStage(task).memory_bytes >> 20, organization_, failures));
   }
 }
@@ -252,7 +253,7 @@ std::vector<LiveWorker*> BatchDispatcher::ListCandidates(const SecretLoad& load,
   });
   if (candidates.empty() && report_.is_ready) {
     report_.waiting_for.insert(
-        std::format("a worker of {} whose memory_budget_mib suffices for a task of {} MiB", organization_,
+        fmt::format("a worker of {} whose memory_budget_mib suffices for a task of {} MiB", organization_,
                     memory_bytes >> 20));
   }
   PreferWorkersWithDiskSpace(candidates);

@@ -1,9 +1,9 @@
 #include "runtime/scheduling/batch_leader.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <format>
 #include <ranges>
 
 #include "common/crypto.h"
@@ -18,7 +18,7 @@ constexpr int kRepairHolderCount = 2;
 
 uint64_t ComputeSettingsDigest(const std::string& owner, const LocalSettings& settings) {
   const std::string text =
-      std::format("{} {} {}", settings.worker_count, settings.memory_budget_bytes, owner);
+      fmt::format("{} {} {}", settings.worker_count, settings.memory_budget_bytes, owner);
   return std::stoull(ComputeSha256Hex(text).substr(0, 16), nullptr, 16);
 }
 

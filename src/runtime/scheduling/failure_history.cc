@@ -1,6 +1,6 @@
 #include "runtime/scheduling/failure_history.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "runtime/support/resource_errors.h"
 
@@ -13,7 +13,7 @@ void FailureHistory::AddWorker(const WorkerId& worker) {
 void FailureHistory::RecordLostWorkers(LiveWorkers& workers) {
   failure_count_ += std::erase_if(workers_, [&](const WorkerId& worker) {
     if (FindLiveWorker(workers, worker) != nullptr) return false;
-    cause_ = std::format("worker {} stopped while running it; check whether it was killed for lack of memory",
+    cause_ = fmt::format("worker {} stopped while running it; check whether it was killed for lack of memory",
                          worker.name);
     return true;
   });
@@ -22,16 +22,16 @@ void FailureHistory::RecordLostWorkers(LiveWorkers& workers) {
 void FailureHistory::RecordError(const WorkerId& worker, const std::string& error) {
   ++failure_count_;
   if (IsOutOfMemoryError(error)) {
-    cause_ = std::format("worker {} ran out of memory", worker.name);
+    cause_ = fmt::format("worker {} ran out of memory", worker.name);
   } else if (IsDiskFullError(error)) {
-    cause_ = std::format("the disk of worker {} is full", worker.name);
+    cause_ = fmt::format("the disk of worker {} is full", worker.name);
   } else if (cause_.empty()) {
-    cause_ = std::format("worker {} lost a connection or a file; its log has the details", worker.name);
+    cause_ = fmt::format("worker {} lost a connection or a file; its log has the details", worker.name);
   }
 }
 
 std::string FailureHistory::DescribeFailures() const {
-  return failure_count_ < 2 ? "" : std::format("which has failed {} times: {}", failure_count_, cause_);
+  return failure_count_ < 2 ? "" : fmt::format("which has failed {} times: {}", failure_count_, cause_);
 }
 
 }  // namespace tercet

@@ -1,8 +1,8 @@
 #include "runtime/scheduling/result_delivery.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <ranges>
 
 #include "runtime/checkpoint_reader.h"
@@ -55,7 +55,7 @@ void ResultDelivery::DeliverOutput(size_t query, const CheckpointSource& source)
                          {{location.task, source.record.attempt, location.section}}};
   QueryOutput output{.batch_id = batch_id_,
                      .query = query,
-                     .attempt_id = std::format("{:016x}", source.record.attempt),
+                     .attempt_id = fmt::format("{:016x}", source.record.attempt),
                      .round_count = source.record.round_count};
   StartDelivery(
       query, source.record.attempt,

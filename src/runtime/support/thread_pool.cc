@@ -3,46 +3,12 @@
 #include <algorithm>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
-#include <atomic>
-#include <latch>
 #include <map>
 #include <mutex>
 
+#include "common/parallel_loop.h"
+
 namespace tercet {
-namespace {
-
-// Outlives RunInParallel, because a helper may start after the last iteration has ended.
-class ParallelLoop {
- public:
-  ParallelLoop(size_t count, const std::function<void(size_t)>& body)
-      : count_(count), body_(body), remaining_(static_cast<ptrdiff_t>(count)) {}
-
-  void RunIterations() {
-    for (size_t index = next_index_++; index < count_; index = next_index_++) {
-      try {
-        body_(index);
-      } catch (...) {
-        std::call_once(error_flag_, [this] { error_ = std::current_exception(); });
-      }
-      remaining_.count_down();
-    }
-  }
-
-  void WaitForIterations() const {
-    remaining_.wait();
-    if (error_) std::rethrow_exception(error_);
-  }
-
- private:
-  const size_t count_;
-  const std::function<void(size_t)>& body_;
-  std::atomic<size_t> next_index_ = 0;
-  std::latch remaining_;
-  std::once_flag error_flag_;
-  std::exception_ptr error_;
-};
-
-}  // namespace
 
 struct ThreadPool::State : asio::thread_pool {
   using asio::thread_pool::thread_pool;
@@ -71,6 +37,7 @@ void ThreadPool::PostFunction(std::function<void()> function, uint64_t ticket) {
 }
 
 void ThreadPool::RunInParallel(size_t count, const std::function<void(size_t)>& body) {
+  // A thread of the pool may join after the last iteration has ended.
   const auto loop = std::make_shared<ParallelLoop>(count, body);
   for (size_t helper = 1; helper < std::min(count, thread_count_); ++helper) {
     PostFunction([loop] { loop->RunIterations(); });

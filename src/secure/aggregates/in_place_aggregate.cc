@@ -1,7 +1,7 @@
 // Aggregates a table by the key of its index and by further columns, with a sort of each partition. The
 // result keeps the table's blocks, and so its index. Each block has at most one valid row of a group.
 
-#include <format>
+#include <fmt/format.h>
 
 #include "secure/aggregates/aggregate_method.h"
 #include "secure/aggregates/in_place_reducer.h"
@@ -26,7 +26,7 @@ std::optional<AggregateMethod> PlanInPlaceAggregate(const AggregateRequest& requ
       .keeps_index = true,
       .emit = [&request, row_count] {
         request.context.AddStep(
-            std::format("secret: aggregate {} rows by an oblivious sort of each partition", row_count));
+            fmt::format("secret: aggregate {} rows by an oblivious sort of each partition", row_count));
         return request.ReduceInPlace(MakeInPlaceReducer);
       }};
 }

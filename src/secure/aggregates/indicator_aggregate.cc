@@ -1,8 +1,9 @@
 // Aggregates into few possible groups with one indicator per row and group. Each sum is then a dot product,
 // whose cost does not depend on the number of rows.
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "secure/aggregates/aggregate_method.h"
 
@@ -22,7 +23,7 @@ SecretTable AggregateByIndicators(const AggregateRequest& request) {
     return request.Reduce(blocks, *MakeDenseReducer(request.context, blocks, request.secret_columns),
                           !request.group_columns.empty());
   });
-  request.context.AddStep(std::format("secret: aggregate {} rows into {} possible groups by dot products",
+  request.context.AddStep(fmt::format("secret: aggregate {} rows into {} possible groups by dot products",
                                       CountRows(input), CountRows(results)));
   // One block lets later circuits run on all groups at once.
   return {.blocks = {ConcatenateBlocks(request.context.GetBuilder(), results)}};

@@ -2,7 +2,7 @@
 // block has the same key, so testing each pair of blocks for equality finds the groups. No row moves, and
 // nothing is opened. Each group's result is in its first row.
 
-#include <format>
+#include <fmt/format.h>
 
 #include "secure/aggregates/aggregate_method.h"
 #include "secure/vectors.h"
@@ -88,7 +88,7 @@ std::unique_ptr<Reducer> MakePairwiseReducer(const SecureContext& context, const
 
 SecretTable AggregatePairwise(AggregateRequest request) {
   request.context.AddStep(
-      std::format("secret: aggregate {} aligned blocks by pairwise tests", request.table.blocks.size()));
+      fmt::format("secret: aggregate {} aligned blocks by pairwise tests", request.table.blocks.size()));
   request.secret_columns = request.ListNonKeyColumns();
   return request.ReduceInPlace(MakePairwiseReducer);
 }

@@ -1,8 +1,9 @@
 // Sums each owner's rows into its key list by permutations that it supplies, and then aggregates the lists on
 // their index (secure/operators/secondary_key.h).
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "plan/expression_traits.h"
 #include "secure/aggregates/aggregate_method.h"
@@ -16,7 +17,7 @@ constexpr uint64_t kRouteWords = 16;
 SecretTable AggregateBySecondaryKey(AggregateRequest request, const std::vector<ColumnId>& columns) {
   request.SplitNonKeyColumns();
   SecretTable& table = request.table;
-  request.context.AddStep(std::format(
+  request.context.AddStep(fmt::format(
       "secret: aggregate on the {}, through permutations that the owners supply", table.index->GetName()));
   table.blocks = request.ReduceEachClass(table.blocks, [&](const std::vector<Block>& blocks) {
     const std::vector<Block> merged = request.MergeAlignedBlocks(blocks);

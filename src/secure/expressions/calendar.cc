@@ -1,8 +1,9 @@
 #include "secure/expressions/calendar.h"
 
+#include <fmt/format.h>
+
 #include <array>
 #include <chrono>
-#include <format>
 
 #include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -122,7 +123,7 @@ SecretValue GetFirstDayOfMonth(const RowOperations& rows, const SecretValue& mon
 CalendarDate SplitDate(const RowOperations& rows, const SecretValue& days) {
   const Range& range = days.bounds.range;
   const ValueId planes = ApplyCircuit(
-      rows, std::format("split date {} {}", range.minimum.get_str(), range.maximum.get_str()),
+      rows, fmt::format("split date {} {}", range.minimum.get_str(), range.maximum.get_str()),
       {GetOperand(rows, days)},
       [&](CircuitBuilder& builder, auto words) { return BuildDateFields(builder, words[0], range); });
   size_t first_plane = 0;

@@ -1,6 +1,6 @@
 #include "secure/expressions/cast_circuit.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/circuits/shift_circuits.h"
@@ -144,7 +144,7 @@ size_t CastFormat::GetFractionWidth() const {
 }
 
 std::string CastFormat::GetName() const {
-  return std::format("cast to float {} {} {} {} {}", is_signed, scale, precision, is_hugeint, may_be_split);
+  return fmt::format("cast to float {} {} {} {} {}", is_signed, scale, precision, is_hugeint, may_be_split);
 }
 
 TruncatedFloat BuildCastCircuit(CircuitBuilder& builder, const Word& input, const CastFormat& format) {

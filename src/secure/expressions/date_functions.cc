@@ -11,8 +11,6 @@
 namespace tercet {
 namespace {
 
-int64_t GetUnitsPerDay(const SqlType& type) { return type.kind == TypeKind::kDate ? 1 : kMicrosecondsPerDay; }
-
 // The extremes of a temporal type are its infinities.
 Range GetFiniteRange(const SqlType& type) {
   const Range range = GetTypeRange(type);

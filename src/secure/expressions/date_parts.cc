@@ -4,11 +4,9 @@
 #include <map>
 #include <sstream>
 
-namespace tercet {
+#include "common/ascii.h"
 
-bool IsTemporal(const SqlType& type) {
-  return type.kind == TypeKind::kDate || type.kind == TypeKind::kTimestamp;
-}
+namespace tercet {
 
 Interval ParseInterval(const std::string& text) {
   Interval interval;
@@ -38,7 +36,7 @@ Interval ParseInterval(const std::string& text) {
 }
 
 std::string NormalizePart(std::string part) {
-  std::ranges::transform(part, part.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  part = ConvertToLowerCase(part);
   if (part.size() > 3 && part.ends_with('s')) {
     part.pop_back();
   }

@@ -8,13 +8,6 @@
 
 namespace tercet {
 
-inline constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
-inline constexpr int64_t kMicrosecondsPerMinute = 60 * kMicrosecondsPerSecond;
-inline constexpr int64_t kMicrosecondsPerHour = 60 * kMicrosecondsPerMinute;
-inline constexpr int64_t kMicrosecondsPerDay = 24 * kMicrosecondsPerHour;
-
-bool IsTemporal(const SqlType& type);
-
 struct Interval {
   BigInt months;
   BigInt microseconds;

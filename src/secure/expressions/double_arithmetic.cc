@@ -1,8 +1,9 @@
 #include "secure/expressions/double_arithmetic.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
-#include <format>
 
 #include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/float_arithmetic.h"
@@ -56,7 +57,7 @@ SplitFloat ConvertToSplitFloat(const RowOperations& rows, const SecretValue& val
   format.is_signed = value.bounds.range.IsSigned();
   const size_t stored_width = format.precision - 1;
   const ValueId planes = ApplyCircuit(
-      rows, std::format("{} {}", format.GetName(), fraction_width), {ScaleToFixedPoint(rows, value, format)},
+      rows, fmt::format("{} {}", format.GetName(), fraction_width), {ScaleToFixedPoint(rows, value, format)},
       [&](CircuitBuilder& builder, auto words) {
         auto [truncated, rounds_up] = BuildCastCircuit(builder, words[0], format);
         truncated.exponent = AddWords(builder, truncated.exponent, MakeExponent(-fraction_width));
@@ -155,7 +156,7 @@ DoubleTerm ConvertFixedPoint(const RowOperations& rows, const SecretValue& value
   if (!bounds.MayBeSubnormal() && !bounds.may_be_nonfinite && !value.constant)
     return MakeSplitTerm(rows, ConvertToSplitFloat(rows, value, {}, fraction_width), bounds, value.not_null);
   return ApplyFloatCircuit(
-      rows, std::format("from fixed point {}", fraction_width), {GetOperand(rows, value)},
+      rows, fmt::format("from fixed point {}", fraction_width), {GetOperand(rows, value)},
       [&](CircuitBuilder& builder, auto words) {
         return ConvertToFloat(builder, words[0], range.IsSigned(), kDoublePrecision, fraction_width);
       },
@@ -169,7 +170,7 @@ DoubleTerm RoundToDouble(const RowOperations& rows, const UnroundedFloat& number
   const int top_exponent = static_cast<int>(range.GetBitWidth()) - 1 - number.fraction_width;
   const DoubleBounds top_bounds{number.min_exponent + top_exponent, number.max_exponent + top_exponent};
   return ApplyFloatCircuit(
-      rows, std::format("round to double {} {}{}", max_shift, top_exponent, FormatDoubleBounds(top_bounds)),
+      rows, fmt::format("round to double {} {}{}", max_shift, top_exponent, FormatDoubleBounds(top_bounds)),
       {number.header, GetOperand(rows, number.significand)},
       [&](CircuitBuilder& builder, auto words) {
         Float value = ReadFloatHeader(words[0], top_bounds);
@@ -269,7 +270,7 @@ SecretValue TestQuotientAtLeast(const RowOperations& rows, const DoubleTerm& div
   const CircuitOperand header = DivideHeaders(rows, dividend.split, divisor.split, kFalseCondition);
   const int exponent = std::ilogb(inner);
   const ValueId is_doubled =
-      ApplyCircuit(rows, std::format("exponent parity {}", exponent & 1), {header},
+      ApplyCircuit(rows, fmt::format("exponent parity {}", exponent & 1), {header},
                    [&](CircuitBuilder& builder, auto words) {
                      return Word{builder.Xor(ReadFloatHeader(words[0], {}).exponent.front(),
                                              MakeExponent(exponent).front())};
@@ -280,7 +281,7 @@ SecretValue TestQuotientAtLeast(const RowOperations& rows, const DoubleTerm& div
       {{unit, left}, {unit, rows.Select({.terms = {is_doubled}}, left, MakeInteger(0))}, {-midpoint, right}},
       kHugeintType);
   const ValueId result = ApplyCircuit(
-      rows, std::format("quotient at least {} {}", exponent, threshold > 0),
+      rows, fmt::format("quotient at least {} {}", exponent, threshold > 0),
       {header, GetOperand(rows, rows.TestLessValues(excess, MakeInteger(0)))},
       [&](CircuitBuilder& builder, auto words) {
         const Float quotient = ReadFloatHeader(words[0], {});
@@ -316,7 +317,7 @@ DoubleTerm RoundToDigits(const RowOperations& rows, const DoubleTerm& term, int 
   const DoubleTerm factor = MakeConstantTerm(std::pow(10.0, std::abs(static_cast<double>(digit_count))));
   const DoubleTerm scaled = (digit_count < 0 ? DivideDoubleTerms : MultiplyDoubleTerms)(rows, term, factor);
   const DoubleTerm rounded = CombineDoubleTerms(
-      rows, std::format("integral {}", static_cast<int>(rounding)), {scaled},
+      rows, fmt::format("integral {}", static_cast<int>(rounding)), {scaled},
       [&](CircuitBuilder& builder, const auto& values) {
         return RoundFloatToIntegral(builder, values[0], rounding);
       },

@@ -11,9 +11,6 @@ namespace tercet {
 namespace {
 
 constexpr size_t kLimbWidth = 64;
-// The widest DECIMALs that DuckDB stores in 16 and in 64 bits.
-constexpr int kMaxInt16Precision = 4;
-constexpr int kMaxInt64Precision = 18;
 
 // DuckDB converts the two 64-bit halves of a HUGEINT separately and adds them, which rounds twice. If the
 // upper half is -1, it computes -(double(~lower) + 1) instead.

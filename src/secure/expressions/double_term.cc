@@ -1,7 +1,8 @@
 #include "secure/expressions/double_term.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "mpc/circuits/integer_circuits.h"
 #include "secure/expressions/exact_arithmetic.h"
@@ -50,7 +51,7 @@ Float ReadFloatHeader(const Word& planes, const DoubleBounds& bounds) {
 }
 
 std::string FormatDoubleBounds(const DoubleBounds& bounds) {
-  return std::format(" [{} {} {:d}{:d}{:d}]", bounds.min_exponent, bounds.max_exponent,
+  return fmt::format(" [{} {} {:d}{:d}{:d}]", bounds.min_exponent, bounds.max_exponent,
                      bounds.may_be_negative, bounds.may_be_zero, bounds.may_be_nonfinite);
 }
 
@@ -71,7 +72,7 @@ DoubleTerm UnpackDoubleTerm(const RowOperations& rows, const SecretValue& value)
   }
   const DoubleBounds& bounds = value.bounds.real;
   DoubleTerm term = ApplyFloatCircuit(
-      rows, std::format("unpack double {}", bounds.MayBeSubnormal()), {GetOperand(rows, value)},
+      rows, fmt::format("unpack double {}", bounds.MayBeSubnormal()), {GetOperand(rows, value)},
       [&](CircuitBuilder& builder, auto words) {
         return UnpackDouble(builder, words[0], bounds.MayBeSubnormal());
       },

@@ -1,6 +1,6 @@
 #include "secure/expressions/elementary_functions.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "mpc/circuits/float_arithmetic.h"
 #include "mpc/circuits/float_conversion.h"
@@ -86,7 +86,7 @@ FixedValue ComputeFixedLogarithm(const RowOperations& rows, const DoubleTerm& va
   const FixedValue fine =
       fixed.Multiply(reduced, fixed.EvaluatePolynomial(coefficients, reduced, -kIndexWidth));
   const FixedValue coarse = fixed.ConvertPlanes(
-      LookUpEntry(rows, std::format("logarithms {}", base.value_or(0)), index, kTableWidth + 1,
+      LookUpEntry(rows, fmt::format("logarithms {}", base.value_or(0)), index, kTableWidth + 1,
                   [&](int key) { return get_logarithm(GetReduction(key)); }),
       kTableWidth);
   const FixedValue exponent = fixed.ConvertPlanes(
@@ -139,7 +139,7 @@ ValueId SplitExponent(const RowOperations& rows, const SplitFloat& left, const S
   const SecretValue product = MultiplyValues(rows, left.significand, right.significand, kHugeintType);
   const size_t integer_width = product.bounds.range.GetBitWidth() - (left.precision + right.precision - 2);
   return ApplyCircuit(
-      rows, std::format("split exponent {}", integer_width),
+      rows, fmt::format("split exponent {}", integer_width),
       {left.header, right.header, GetOperand(rows, product)},
       [&](CircuitBuilder& builder, auto words) {
         const Float first = ReadFloatHeader(words[0], {});

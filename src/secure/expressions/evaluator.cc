@@ -1,7 +1,8 @@
 // Walks an expression, and chooses for each node between a lookup table and a dedicated circuit.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
-#include <format>
 
 #include "common/error.h"
 #include "plan/expression_traits.h"
@@ -76,8 +77,8 @@ std::string GetRemedy(const Expression& call) {
   }
   const std::string description =
       call.kind == ExpressionKind::kCast
-          ? std::format("the cast from {} to {}", types, call.type.name)
-          : std::format("the function {}({})", GetFunctionName(call.function), types);
+          ? fmt::format("the cast from {} to {}", types, call.type.name)
+          : fmt::format("the function {}({})", GetFunctionName(call.function), types);
   throw UserError(description + " cannot be computed on secret shares; " + GetRemedy(call));
 }
 
@@ -156,7 +157,7 @@ class Evaluator {
   const SecretValue& GetColumn(ColumnId column) const {
     const auto found = columns_.find(column);
     if (found == columns_.end()) {
-      FailCheck(std::format("an expression reads column {}, which its input lacks", column));
+      FailCheck(fmt::format("an expression reads column {}, which its input lacks", column));
     }
     return found->second;
   }

@@ -1,7 +1,8 @@
 #include "secure/expressions/exact_arithmetic.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <functional>
 
 #include "common/error.h"
@@ -103,7 +104,7 @@ DivisionResult DivideByConstantValue(const RowOperations& rows, const SecretValu
   const Range range = GetRemainderRange(dividend.bounds.range, abs(divisor));
   const std::vector<CircuitOperand> operands = {GetOperand(rows, dividend), GetOperand(rows, quotient)};
   const ValueId bits =
-      ApplyCircuit(rows, std::format("remainder {} {}", divisor.get_str(), range.GetBitWidth()), operands,
+      ApplyCircuit(rows, fmt::format("remainder {} {}", divisor.get_str(), range.GetBitWidth()), operands,
                    [&](CircuitBuilder& builder, auto words) {
                      const size_t bit_width = range.GetBitWidth();
                      return ComputeRemainder(builder, ResizeWord(words[0], bit_width, operands[0].is_signed),
@@ -124,7 +125,7 @@ DivisionResult DivideBySecretValue(const RowOperations& rows, const SecretValue&
       GetRemainderRange(dividend.bounds.range, std::max<BigInt>(divisor.bounds.range.GetMagnitude(), 1));
   std::vector<CircuitOperand> operands = {GetOperand(rows, dividend), GetOperand(rows, divisor)};
   const ValueId quotient = ApplyCircuit(
-      rows, std::format("quotient {}", quotient_range.GetBitWidth()), operands,
+      rows, fmt::format("quotient {}", quotient_range.GetBitWidth()), operands,
       [&](CircuitBuilder& builder, auto words) {
         const Wire dividend_sign = operands[0].is_signed ? words[0].back() : kFalseWire;
         const Wire divisor_sign = operands[1].is_signed ? words[1].back() : kFalseWire;
@@ -138,7 +139,7 @@ DivisionResult DivideBySecretValue(const RowOperations& rows, const SecretValue&
   operands.push_back({.planes = quotient, .is_signed = quotient_range.IsSigned()});
   const size_t bit_width = remainder_range.GetBitWidth();
   const ValueId remainder = ApplyCircuit(
-      rows, std::format("remainder {}", bit_width), operands, [&](CircuitBuilder& builder, auto words) {
+      rows, fmt::format("remainder {}", bit_width), operands, [&](CircuitBuilder& builder, auto words) {
         const auto extend = [&](size_t index) {
           return ResizeWord(words[index], bit_width, operands[index].is_signed);
         };
@@ -253,7 +254,7 @@ SecretValue DivideValue(const RowOperations& rows, const SecretValue& value, con
   } else {
     const CircuitOperand operand = GetOperand(rows, value);
     const std::string name =
-        std::format("divide {} {} {}", divisor.get_str(), static_cast<int>(rounding), range.GetBitWidth());
+        fmt::format("divide {} {} {}", divisor.get_str(), static_cast<int>(rounding), range.GetBitWidth());
     result.bits = ApplyCircuit(rows, name, {operand}, [&](CircuitBuilder& builder, auto words) {
       return ResizeWord(DivideByConstant(builder, words[0], operand.is_signed, divisor, rounding),
                         range.GetBitWidth(), operand.is_signed);

@@ -110,11 +110,6 @@ std::optional<SecretValue> ApplyBinary(const RowOperations& rows, const Expressi
 
 }  // namespace
 
-bool IsExactNumber(const SqlType& type) {
-  return type.kind == TypeKind::kBoolean || type.kind == TypeKind::kInteger ||
-         type.kind == TypeKind::kDecimal;
-}
-
 std::optional<Rounding> FindRounding(Function function) {
   static const std::map<Function, Rounding> kRoundings = {{Function::kRound, Rounding::kHalfAwayFromZero},
                                                           {Function::kTrunc, Rounding::kTowardZero},

@@ -10,9 +10,6 @@
 
 namespace tercet {
 
-// BOOLEAN, an integer or DECIMAL.
-bool IsExactNumber(const SqlType& type);
-
 // The rounding of round, trunc, floor or ceil; std::nullopt for any other `function`.
 std::optional<Rounding> FindRounding(Function function);
 

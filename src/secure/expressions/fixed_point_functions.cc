@@ -1,6 +1,6 @@
 #include "secure/expressions/fixed_point_functions.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/circuits/shift_circuits.h"
@@ -41,7 +41,7 @@ SecretValue ConvertToFixedPointValue(const RowOperations& rows, const SecretValu
   const Range range{bounds.may_be_negative ? BigInt(-limit) : BigInt(0), limit - 1};
   const Condition is_kept = Conjoin(guard, value.not_null);
   const ValueId bits = ApplyCircuit(
-      rows, std::format("to fixed point {} {}{}", fraction_width, bit_width, FormatDoubleBounds(bounds)),
+      rows, fmt::format("to fixed point {} {}{}", fraction_width, bit_width, FormatDoubleBounds(bounds)),
       {GetOperand(rows, value), GetOperand(rows, GetMissingTerms(is_kept, value.zero_unless))},
       [&](CircuitBuilder& builder, auto words) {
         return ShiftSignificand(builder, words[0], words[1][0], bounds, fraction_width, range.GetBitWidth());

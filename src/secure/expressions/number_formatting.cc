@@ -1,8 +1,9 @@
 #include "secure/expressions/number_formatting.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 
 #include "mpc/circuits/division_circuits.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -50,7 +51,7 @@ SecretValue FormatMagnitude(const RowOperations& rows, const SecretValue& value)
   const size_t point_count = scale > 0 ? 1 : 0;
   const CircuitOperand operand = GetOperand(rows, value);
   const ValueId bits = ApplyCircuit(
-      rows, std::format("format {} {} {}", scale, min_digit_count, digit_count), {operand},
+      rows, fmt::format("format {} {} {}", scale, min_digit_count, digit_count), {operand},
       [&](CircuitBuilder& builder, auto words) {
         std::vector<Word> characters;
         AppendDigits(builder,

@@ -1,6 +1,7 @@
 // Changes of encoding: other bounds, and sort keys.
+#include <fmt/format.h>
+
 #include <bit>
-#include <format>
 
 #include "mpc/circuits/integer_circuits.h"
 #include "secure/expressions/double_term.h"
@@ -19,7 +20,7 @@ ValueId ResizeString(const RowOperations& rows, const SecretValue& value, size_t
   if (max_length == value.bounds.max_length) {
     return rows.GetBits(value);
   }
-  return ApplyCircuit(rows, std::format("resize string {} {}", value.bounds.max_length, max_length),
+  return ApplyCircuit(rows, fmt::format("resize string {} {}", value.bounds.max_length, max_length),
                       {GetOperand(rows, value)}, [&](CircuitBuilder&, auto words) {
                         const size_t length_width = std::bit_width(value.bounds.max_length);
                         const Word bytes = SliceWord(words[0], length_width, 8 * value.bounds.max_length);
@@ -92,7 +93,7 @@ ValueId RowOperations::GetSortKey(const SecretValue& value, bool is_descending, 
   const std::vector<CircuitOperand> operands = {
       encoding, GetOperand(*this, is_double ? not_null : GetMissingTerms(not_null, value.zero_unless)),
       GetOperand(*this, not_null)};
-  const std::string name = std::format("sort key {} {} {}", is_nullable, is_descending, are_nulls_first);
+  const std::string name = fmt::format("sort key {} {} {}", is_nullable, is_descending, are_nulls_first);
   return ApplyCircuit(*this, name, operands, [&](CircuitBuilder& builder, auto words) {
     Word key = MaskWord(builder, words[1][0], words[0]);
     if (encoding.is_signed) {

@@ -1,7 +1,8 @@
 #include "secure/expressions/row_circuit.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "mpc/circuits/clear_evaluator.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -44,7 +45,7 @@ ValueId ApplyCircuit(const RowOperations& rows, const std::string& name,
     if (operand.planes) {
       inputs.push_back(*operand.planes);
     } else {
-      full_name += std::format("{}={}", operand.constant_width, operand.constant.get_str());
+      full_name += fmt::format("{}={}", operand.constant_width, operand.constant.get_str());
     }
   }
 
@@ -68,7 +69,7 @@ ValueId ApplyCircuit(const RowOperations& rows, const std::string& name,
 
 ValueId ApplyLookup(const RowOperations& rows, ValueId key, const std::vector<LookupEntry>& entries,
                     size_t value_width) {
-  std::string name = std::format("lookup {}", value_width);
+  std::string name = fmt::format("lookup {}", value_width);
   for (const LookupEntry& entry : entries) {
     name += " " + entry.key.get_str(16) + ":" + entry.value.get_str(16);
   }
@@ -84,7 +85,7 @@ ValueId ResizeOperand(const RowOperations& rows, const CircuitOperand& operand, 
   if (rows.GetBuilder().GetBitWidth(*operand.planes) == bit_width) {
     return *operand.planes;
   }
-  return ApplyCircuit(rows, std::format("resize {}", bit_width), {operand}, [&](CircuitBuilder&, auto words) {
+  return ApplyCircuit(rows, fmt::format("resize {}", bit_width), {operand}, [&](CircuitBuilder&, auto words) {
     return ResizeWord(words[0], bit_width, operand.is_signed);
   });
 }

@@ -1,8 +1,9 @@
 #include "secure/expressions/string_functions.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 
 #include "mpc/circuits/bit_heap.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -139,7 +140,7 @@ SecretValue ApplyStringCircuit(
     const std::function<Word(CircuitBuilder&, const std::vector<StringWord>&)>& body) {
   std::vector<CircuitOperand> operands;
   for (const SecretValue& text : strings) {
-    name += std::format(" {}", text.bounds.max_length);
+    name += fmt::format(" {}", text.bounds.max_length);
     operands.push_back(GetOperand(rows, text, {.max_length = text.bounds.max_length}));
     result.not_null = Conjoin(result.not_null, text.not_null);
   }
@@ -200,7 +201,7 @@ std::optional<SecretValue> ApplySubstring(const RowOperations& rows, Function fu
   const size_t first = std::min<BigInt>(start - 1, source_length).get_ui();
   const size_t end = std::min<BigInt>(first + count, source_length).get_ui();
   const size_t max_length = std::min(source_length - first, kMaxCharacterSize * (end - first));
-  return ApplyStringCircuit(rows, std::format("substring {} {}", first, end), {arguments[0]},
+  return ApplyStringCircuit(rows, fmt::format("substring {} {}", first, end), {arguments[0]},
                             {.type = kVarcharType, .bounds = {.max_length = max_length}},
                             [&](CircuitBuilder& builder, const auto& texts) {
                               return ExtractCharacters(builder, texts[0], first, end, max_length);

@@ -1,5 +1,6 @@
 // The forms of a secret value: constant, arithmetic and Boolean.
-#include <format>
+
+#include <fmt/format.h>
 
 #include "common/error.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -82,7 +83,7 @@ ValueId RowOperations::SliceBits(ValueId value, size_t first_plane, size_t plane
     return value;
   }
   return ApplyCircuit(
-      *this, std::format("slice {} {}", first_plane, plane_count), {{value}},
+      *this, fmt::format("slice {} {}", first_plane, plane_count), {{value}},
       [&](CircuitBuilder&, auto words) { return SliceWord(words[0], first_plane, plane_count); });
 }
 

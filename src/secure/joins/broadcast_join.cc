@@ -1,6 +1,6 @@
 // Makes each of a few build rows a candidate of every probe row. The probe rows stay where they are.
 
-#include <format>
+#include <fmt/format.h>
 
 #include "secure/joins/join_method.h"
 #include "secure/vectors.h"
@@ -36,7 +36,7 @@ class BroadcastJoin final : public JoinMethod {
         build_rows.push_back(SelectRows(builder, collected, {.count = 1, .start = row}));
     }
     JoinCandidates result =
-        request_.MakeCandidates({}, std::format("by a broadcast of {} rows", build_row_count_));
+        request_.MakeCandidates({}, fmt::format("by a broadcast of {} rows", build_row_count_));
     result.keeps_probe_index = true;
     for (const Block& probe : request_.probe.blocks) {
       const RowMap repeat = [&](const std::vector<ValueId>& values) {

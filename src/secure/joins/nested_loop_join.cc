@@ -1,5 +1,6 @@
 // Tests the whole condition on every pair of a probe row and a build row. It applies to every join (I8).
-#include <format>
+
+#include <fmt/format.h>
 
 #include "common/error.h"
 #include "plan/analysis/dependency_graph.h"
@@ -31,7 +32,7 @@ class NestedLoopJoin final : public JoinMethod {
     Block probe = ConcatenateBlocks(builder, request_.probe.blocks);
     if (probe.shape.row_count > kMaxPairsPerPartition / build_count_) {
       const size_t row_count = std::max<uint64_t>(kMaxPairsPerPartition / 2 / build_count_, 1);
-      // Cells of a few rows would consist mostly of padding.
+      // Subpartitions of a few rows would consist mostly of padding.
       const size_t partition_count = (probe_count_ - 1) / row_count + 1;
       if (probe_count_ <= request_.context.GetMaxTaskRows()) probe = CollectRows(builder, probe);
       probe = RepartitionRows(builder, probe, partition_count);
@@ -42,7 +43,7 @@ class NestedLoopJoin final : public JoinMethod {
     const size_t pair_count = row_count * build.shape.row_count;
     const Block repeated_probe = SelectRows(builder, probe, {.count = pair_count, .period = row_count});
     JoinCandidates result = request_.MakeCandidates(
-        {}, std::format("by a nested loop over {} and {} rows", probe_count_, build_count_));
+        {}, fmt::format("by a nested loop over {} and {} rows", probe_count_, build_count_));
     result.blocks = {{.probe = probe}};
     result.pairs = {
         PairBlocks(repeated_probe, SelectRows(builder, build, {.count = pair_count, .repeat = row_count})),
@@ -57,7 +58,7 @@ class NestedLoopJoin final : public JoinMethod {
 
   [[noreturn]] void RefuseJoin() const {
     const bool has_equality = !request_.equalities.empty();
-    throw UserError(std::format(
+    throw UserError(fmt::format(
         "the join on {} {} and would pair {} shared rows with {}, above the limit of {} pairs; {}, or "
         "aggregate one side to fewer rows first",
         FormatJoinCondition(request_.node, request_.context.GetAnalyzer().GetCatalog().federation),

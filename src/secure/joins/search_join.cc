@@ -3,8 +3,9 @@
 // Each partition compares every probe key with the first key of each tile of a key list, selects the one tile
 // that can hold it, and tests the rows of that tile. That sends about 2 bits per pair of a probe row and a
 // listed key, whatever the width of the build rows, and opens nothing.
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "mpc/circuits/integer_circuits.h"
 #include "plan/analysis/dependency_graph.h"
@@ -77,7 +78,7 @@ class SearchJoin final : public JoinMethod {
 
   JoinCandidates FindCandidates() const override {
     JoinCandidates result = request_.MakeCandidates(
-        key_, std::format("by a search for {} keys in {} sorted rows", CountSearchedKeys(request_),
+        key_, fmt::format("by a search for {} keys in {} sorted rows", CountSearchedKeys(request_),
                           CountRows(request_.build.blocks)));
     auto& [probe, candidates] = result.blocks.emplace_back();
     probe = CompactRows(context_, request_.probe, CountSearchedKeys(request_));

@@ -1,6 +1,6 @@
 // Joins by an oblivious sort of both inputs, if few slots hold the build rows of each key.
 
-#include <format>
+#include <fmt/format.h>
 
 #include "secure/joins/slot_lookup.h"
 
@@ -22,7 +22,7 @@ class SortJoin final : public JoinMethod {
 
   JoinCandidates FindCandidates() const override {
     JoinCandidates result = request_.MakeCandidates(
-        request_.equalities, std::format("by an oblivious sort of {} and {} rows",
+        request_.equalities, fmt::format("by an oblivious sort of {} and {} rows",
                                          CountRows(request_.probe.blocks), CountRows(request_.build.blocks)));
     result.blocks = LookUpBySort(request_, request_.build.blocks, [&](const std::vector<Block>& blocks) {
       return slots_.FormSlots(request_.context, blocks);

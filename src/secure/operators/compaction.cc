@@ -1,7 +1,8 @@
 #include "secure/operators/compaction.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "secure/partition_capacity.h"
 #include "secure/row_compaction.h"
@@ -35,7 +36,7 @@ Block CompactTable(SecureContext& context, const SecretTable& table, uint64_t ro
             .Compact(block);
   }
   context.AddStep(
-      std::format("secret: compact {} rows to {}", CountRows(table.blocks), block.shape.GetTotalRowCount()));
+      fmt::format("secret: compact {} rows to {}", CountRows(table.blocks), block.shape.GetTotalRowCount()));
   return block;
 }
 

@@ -6,7 +6,7 @@ namespace tercet {
 namespace {
 
 // A target partition receives about this many times the rows of a key index's partition, before padding.
-// Fewer target partitions have larger cells, which need less padding.
+// Fewer target partitions have larger subpartitions, which need less padding.
 constexpr uint64_t kTargetPartitionRatio = 8;
 
 }  // namespace
@@ -15,20 +15,22 @@ ExchangeShape ChooseExchangeShape(const std::vector<SourceSize>& sources, uint64
                                   uint64_t partition_rows) {
   uint64_t partial_count = 0;
   for (const SourceSize& source : sources) partial_count += source.GetPartialCount();
-  const size_t cell_count = std::min((partial_count - 1) / (kTargetPartitionRatio * partition_rows) + 1,
-                                     sources.front().GetPartitionGroups());
-  ExchangeShape result{.target = {cell_count, 0}};
+  const size_t subpartition_count =
+      std::min((partial_count - 1) / (kTargetPartitionRatio * partition_rows) + 1,
+               sources.front().GetPartitionGroups());
+  ExchangeShape result{.target = {subpartition_count, 0}};
   for (const SourceSize& source : sources) {
-    // Counting the cells of all source partitions keeps their mean, and bounds the probability that any
-    // overflows.
-    const size_t cell_capacity = std::min<uint64_t>(
-        GetPartitionCapacity(source.GetPartialCount(), cell_count * source.shape.partition_count),
+    // Counting the subpartitions of all source partitions keeps their mean, and bounds the probability that
+    // any overflows.
+    const size_t subpartition_capacity = std::min<uint64_t>(
+        GetPartitionCapacity(source.GetPartialCount(), subpartition_count * source.shape.partition_count),
         source.GetPartitionGroups());
-    result.cell_rows.push_back(cell_capacity + 1);
-    result.target.row_count += cell_capacity * source.shape.partition_count;
+    result.subpartition_rows.push_back(subpartition_capacity + 1);
+    result.target.row_count += subpartition_capacity * source.shape.partition_count;
   }
-  result.target.row_count = std::min(result.target.row_count,
-                                     GetPartitionCapacity(std::min(group_bound, partial_count), cell_count));
+  result.target.row_count =
+      std::min(result.target.row_count,
+               GetPartitionCapacity(std::min(group_bound, partial_count), subpartition_count));
   return result;
 }
 

@@ -19,7 +19,7 @@ struct SourceSize {
 };
 
 struct ExchangeShape {
-  std::vector<size_t> cell_rows;  // by source; includes the separator
+  std::vector<size_t> subpartition_rows;  // by source; includes the separator
   Shape target;
 };
 

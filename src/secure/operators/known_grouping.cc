@@ -1,9 +1,10 @@
 #include "secure/operators/known_grouping.h"
 
-#include <algorithm>
-#include <format>
+#include <fmt/format.h>
 
-#include "mpc/kernels/group_routing.h"
+#include <algorithm>
+
+#include "mpc/vectors/group_routing.h"
 #include "secure/operators/exchange_shape.h"
 #include "secure/vectors.h"
 
@@ -33,11 +34,12 @@ std::vector<Block> SelectKnownTerms(const ProgramBuilder& builder, const std::ve
 }
 
 // Routes the rows in which `has_group` is 1 by `key`.
-KnownRouting RouteRows(SecureContext& context, ValueId has_group, ValueId key, const RoutingCells& cells) {
+KnownRouting RouteRows(SecureContext& context, ValueId has_group, ValueId key,
+                       const RoutingSubpartitions& subpartitions) {
   ProgramBuilder& builder = context.GetBuilder();
   const Shape shape = builder.GetShape(key);
   const KnownRouting routing =
-      builder.AddKnownRouting(context.GetRows(shape).ConcatenateBits({has_group, key}), cells);
+      builder.AddKnownRouting(context.GetRows(shape).ConcatenateBits({has_group, key}), subpartitions);
   context.AddError(
       {ErrorClass::kPartitionOverflow, {shape.partition_count, 1}, {.terms = {routing.has_overflow}}});
   return routing;
@@ -62,44 +64,45 @@ std::optional<SharedOwnerGrouping> ShareKnownGrouping(SecureContext& context,
   const ValueId key = BuildEqualityKey(context, keys, columns, RowScope::kTable);
   const std::optional<int> party = builder.FindKnowingParty(key);
   if (!party) return std::nullopt;
-  context.AddStep(std::format(
+  context.AddStep(fmt::format(
       "secret: aggregate {} rows by permutations that {} computes from the keys that it knows",
       CountRows(blocks), context.GetAnalyzer().GetCatalog().federation.computing_parties.at(*party)));
 
   const uint64_t row_count = keys.shape.GetTotalRowCount();
   const ExchangeShape exchange = ChooseExchangeShape({{keys.shape, row_count}}, row_count, partition_rows);
-  const size_t cell_rows = exchange.cell_rows.front();
-  const size_t cell_count = exchange.target.partition_count;
+  const size_t subpartition_rows = exchange.subpartition_rows.front();
+  const size_t subpartition_count = exchange.target.partition_count;
   const std::vector<Block> parts = SelectKnownTerms(builder, blocks, *party);
   std::vector<SharedOwnerGrouping::Part> grouped_parts;
   grouped_parts.reserve(parts.size());
   for (const Block& part : parts) grouped_parts.push_back({part.shape, part.is_valid});
   const ValueId has_group = context.GetRows(keys.shape).GetBit(ConcatenateBlocks(builder, parts).is_valid);
-  const KnownRouting source_routing =
-      RouteRows(context, has_group, key, {context.GetHashSeed(), cell_count, cell_rows, true});
+  const KnownRouting source_routing = RouteRows(
+      context, has_group, key, {context.GetHashSeed(), subpartition_count, subpartition_rows, true});
   const Grouping source = MakeGrouping(builder, source_routing, keys.shape.row_count);
 
-  const auto take_cells = [&](ValueId value) {
+  const auto take_subpartitions = [&](ValueId value) {
     const ValueId sorted = source.Sort(PadRows(builder, value, source.GetShape().row_count));
-    return SliceRows(builder, source.TakeLast(PadRows(builder, sorted, cell_count * cell_rows)), 0,
-                     cell_count * cell_rows);
+    return SliceRows(builder,
+                     source.TakeLast(PadRows(builder, sorted, subpartition_count * subpartition_rows)), 0,
+                     subpartition_count * subpartition_rows);
   };
   const KnownRouting target_routing =
-      RouteRows(context, builder.AddExchange(source_routing.is_group, cell_count, true),
-                builder.AddExchange(take_cells(key), cell_count, true),
+      RouteRows(context, builder.AddExchange(source_routing.is_group, subpartition_count, true),
+                builder.AddExchange(take_subpartitions(key), subpartition_count, true),
                 {context.GetHashSeed(), 1, exchange.target.row_count});
   const Grouping target = MakeGrouping(builder, target_routing, partition_count);
 
   Block groups = MapRows(builder, {keys}, exchange.target, [&](const std::vector<ValueId>& values) {
-    const ValueId cells = take_cells(values.front());
-    const ValueId received =
-        builder.AddExchange(cells, cell_count, builder.FindKnowingParty(cells).has_value());
+    const ValueId subpartitions = take_subpartitions(values.front());
+    const ValueId received = builder.AddExchange(subpartitions, subpartition_count,
+                                                 builder.FindKnowingParty(subpartitions).has_value());
     return SliceRows(builder, target.TakeLast(target.Sort(received)), 0, exchange.target.row_count);
   });
   groups.is_valid.terms = {target_routing.is_group};
   return SharedOwnerGrouping{.source = source,
                              .target = target,
-                             .cell_rows = cell_rows,
+                             .subpartition_rows = subpartition_rows,
                              .groups = std::move(groups),
                              .parts = std::move(grouped_parts)};
 }

@@ -2,7 +2,7 @@
 // example, a column of that party's table that a hybrid index has copied to other owners' rows.
 //
 // The party computes the permutations of an OwnerGrouping in cleartext and shares them. The key crosses the
-// exchange as that party's shares, for one word per row of a cell. Nothing is opened.
+// exchange as that party's shares, for one word per row of a subpartition. Nothing is opened.
 #pragma once
 
 #include <optional>

@@ -1,7 +1,8 @@
 #include "secure/operators/measure.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 
@@ -25,7 +26,7 @@ MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
     if (function == Function::kBoolAnd || function == Function::kMin)
       return is_boolean ? MeasureKind::kAll : MeasureKind::kCombining;
   }
-  throw UserError(std::format(
+  throw UserError(fmt::format(
       "the aggregate {}{} is not supported on the rows of several owners, or not over this window frame; "
       "compute it per owner "
       "(group by the owner column), or use an aggregate that docs/sql.md lists for shares, over the whole "

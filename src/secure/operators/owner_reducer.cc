@@ -17,7 +17,7 @@ class OwnerReducer final : public Reducer {
   OwnerReducer(const SecureContext& context, SharedOwnerGrouping grouping)
       : builder_(context.GetBuilder()),
         grouping_(std::move(grouping)),
-        cell_count_(grouping_.groups.shape.partition_count) {}
+        subpartition_count_(grouping_.groups.shape.partition_count) {}
 
   Block GetGroups() const override { return grouping_.groups; }
   size_t GetMaxGroupSize() const override {
@@ -31,15 +31,17 @@ class OwnerReducer final : public Reducer {
   }
 
   // A separator has the prefix sum of the last group before it, so the difference in the first row of the
-  // next cell is that row's sum. The other rows without a group are arbitrary, and sort last at the target.
+  // next subpartition is that row's sum. The other rows without a group are arbitrary, and sort last at the
+  // target.
   ValueId Sum(const std::vector<ValueId>& values) const override {
     std::vector<ValueId> parts = values;
     for (size_t part = 0; part < parts.size(); ++part) {
       const auto& [shape, is_valid, runs] = grouping_.parts[part];
       if (runs) parts[part] = SliceRows(builder_, runs->SumGroups(parts[part]), 0, shape.row_count);
     }
-    const ValueId sums = grouping_.source.SumGroups(PadToCells(SortSource(ConcatenateRows(builder_, parts))));
-    return Truncate(grouping_.target.SumGroups(SendCells(sums)));
+    const ValueId sums =
+        grouping_.source.SumGroups(PadToSubpartitions(SortSource(ConcatenateRows(builder_, parts))));
+    return Truncate(grouping_.target.SumGroups(SendSubpartitions(sums)));
   }
 
   SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
@@ -55,9 +57,9 @@ class OwnerReducer final : public Reducer {
     const Block rows = ConcatenateBlocks(builder_, parts);
     const SecretValue sorted =
         MapValue(builder_, rows.shape, rows.columns.at(0), [&](ValueId value) { return SortSource(value); });
-    const SecretValue received =
-        MapValue(builder_, source_shape, source.ScanGroups(sorted, combine),
-                 [&](ValueId value) { return SendCells(source.TakeLast(PadToCells(value))); });
+    const SecretValue received = MapValue(
+        builder_, source_shape, source.ScanGroups(sorted, combine),
+        [&](ValueId value) { return SendSubpartitions(source.TakeLast(PadToSubpartitions(value))); });
     return MapValue(builder_, target.GetShape(), target.ScanGroups(received, combine),
                     [&](ValueId value) { return Truncate(target.TakeLast(value)); });
   }
@@ -74,14 +76,15 @@ class OwnerReducer final : public Reducer {
   ValueId SortSource(ValueId value) const {
     return grouping_.source.Sort(PadRows(builder_, value, grouping_.source.GetShape().row_count));
   }
-  ValueId PadToCells(ValueId sorted) const {
-    return PadRows(builder_, sorted, cell_count_ * grouping_.cell_rows);
+  ValueId PadToSubpartitions(ValueId sorted) const {
+    return PadRows(builder_, sorted, subpartition_count_ * grouping_.subpartition_rows);
   }
 
-  // From the source's cells to the target's sorted order.
-  ValueId SendCells(ValueId value) const {
-    const ValueId cells = SliceRows(builder_, value, 0, cell_count_ * grouping_.cell_rows);
-    const ValueId received = builder_.AddExchange(cells, cell_count_);
+  // From the source's subpartitions to the target's sorted order.
+  ValueId SendSubpartitions(ValueId value) const {
+    const ValueId subpartitions =
+        SliceRows(builder_, value, 0, subpartition_count_ * grouping_.subpartition_rows);
+    const ValueId received = builder_.AddExchange(subpartitions, subpartition_count_);
     const ValueId placed = builder_.AddRows(
         {{.count = grouping_.first_received_row}, {received, builder_.GetShape(received).row_count}});
     return grouping_.target.Sort(PadRows(builder_, placed, grouping_.target.GetShape().row_count));
@@ -93,7 +96,7 @@ class OwnerReducer final : public Reducer {
 
   ProgramBuilder& builder_;
   SharedOwnerGrouping grouping_;
-  size_t cell_count_;
+  size_t subpartition_count_;
 };
 
 }  // namespace
@@ -105,9 +108,11 @@ std::unique_ptr<Reducer> MakeOwnerReducer(const SecureContext& context, SharedOw
 ValueId SpreadOwnerGroups(ProgramBuilder& builder, const SharedOwnerGrouping& grouping, ValueId group_value,
                           size_t part) {
   const size_t partition_count = grouping.source.GetShape().partition_count;
-  const ValueId cells = SliceRows(builder, SpreadStep(builder, grouping.target, group_value),
-                                  grouping.first_received_row, partition_count * grouping.cell_rows);
-  const ValueId rows = SpreadStep(builder, grouping.source, builder.AddExchange(cells, partition_count));
+  const ValueId subpartitions =
+      SliceRows(builder, SpreadStep(builder, grouping.target, group_value), grouping.first_received_row,
+                partition_count * grouping.subpartition_rows);
+  const ValueId rows =
+      SpreadStep(builder, grouping.source, builder.AddExchange(subpartitions, partition_count));
   size_t start = 0;
   for (size_t index = 0; index < part; ++index) start += grouping.parts[index].shape.row_count;
   const auto& [shape, is_valid, runs] = grouping.parts[part];

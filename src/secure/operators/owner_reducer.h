@@ -1,9 +1,9 @@
 // Reduces rows by a grouping that one owner knows, with permutations that it supplies instead of a sort.
 //
-// Each partition sums its rows per group and moves the sums into one padded cell per target partition. After
-// an exchange, each target partition sums what it received. A sum costs one use of a permutation per input
-// row, and three uses and one replication per row of a cell, in 6 rounds. Nothing is opened, and all shapes
-// follow from public bounds (I2).
+// Each partition sums its rows per group and moves the sums into one padded subpartition per target
+// partition. After an exchange, each target partition sums what it received. A sum costs one use of a
+// permutation per input row, and three uses and one replication per row of a subpartition, in 6 rounds.
+// Nothing is opened, and all shapes follow from public bounds (I2).
 #pragma once
 
 #include <functional>
@@ -30,9 +30,10 @@ struct SharedOwnerGrouping {
 
   Grouping source;
   Grouping target;
-  size_t cell_rows = 0;
-  size_t first_received_row = 0;  // of this source's cells, among the input rows of a target partition
-  Block groups;                   // the target's rows, with the grouping columns
+  size_t subpartition_rows = 0;
+  size_t first_received_row =
+      0;         // of this source's subpartitions, among the input rows of a target partition
+  Block groups;  // the target's rows, with the grouping columns
   std::vector<Part> parts;
 };
 

@@ -1,7 +1,8 @@
 #include "secure/operators/sort.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <ranges>
 
 #include "secure/partition_capacity.h"
@@ -71,8 +72,8 @@ Block SortRows(SecureContext& context, const std::vector<Block>& blocks, const s
   Block block = ConcatenateBlocks(builder, blocks);
   const size_t row_count = block.shape.GetTotalRowCount();
   context.AddStep(row_limit < row_count
-                      ? std::format("secret: select the first {} of {} rows", row_limit, row_count)
-                      : std::format("secret: sort {} rows", row_count));
+                      ? fmt::format("secret: select the first {} of {} rows", row_limit, row_count)
+                      : fmt::format("secret: sort {} rows", row_count));
   const auto select = [&](const Block& rows) { return SortPartitions(context, rows, keys, row_limit); };
   if (block.shape.partition_count > 1 && row_limit < block.shape.row_count) block = select(block);
   return CollectInSteps(context, block, row_limit, select);
@@ -106,7 +107,7 @@ Block CompactRows(SecureContext& context, const SecretTable& table, uint64_t row
   ProgramBuilder& builder = context.GetBuilder();
   const size_t capacity = std::max<uint64_t>(row_bound, 1);
   if (CountRows(table.blocks) > capacity) {
-    context.AddStep(std::format("secret: compact {} rows to {}", CountRows(table.blocks), capacity));
+    context.AddStep(fmt::format("secret: compact {} rows to {}", CountRows(table.blocks), capacity));
   }
   const std::vector<Block> blocks = CompactBlocks(context, table, capacity, ErrorClass::kTooManyRows);
   return CollectInSteps(context, ConcatenateBlocks(builder, blocks), capacity,

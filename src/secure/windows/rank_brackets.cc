@@ -7,12 +7,12 @@
 #include <functional>
 #include <numbers>
 
+#include "common/security_parameters.h"
 #include "secure/partition_capacity.h"
 
 namespace tercet {
 namespace {
 
-constexpr int kSecurityBits = 50;
 constexpr size_t kMinSamplingInterval = 4;
 // The sampling circuit has one operand per row of an interval.
 constexpr size_t kMaxSamplingInterval = 256;
@@ -24,7 +24,7 @@ constexpr int64_t kMaxTiedSampleRows = 24;
 
 // The natural logarithm of the inverse failure probability of each of `event_count` events.
 double GetTailExponent(size_t event_count) {
-  return std::numbers::ln2 * (kSecurityBits + static_cast<int>(std::bit_width(event_count)));
+  return std::numbers::ln2 * (kTableSecurityBits + static_cast<int>(std::bit_width(event_count)));
 }
 
 size_t CountSampledRows(const SelectionInput& input, size_t sampling_interval) {

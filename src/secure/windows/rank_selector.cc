@@ -1,7 +1,8 @@
 #include "secure/windows/rank_selector.h"
 
+#include <fmt/format.h>
+
 #include <bit>
-#include <format>
 
 #include "secure/operators/reducers.h"
 #include "secure/operators/row_operators.h"
@@ -84,7 +85,7 @@ RankSelector::RankSelector(const WindowRequest& request, Block block, const Rank
           brackets)),
       compaction_(request.context, block_.shape, Conjoin(block_.is_valid, TestSelected()),
                   {.capacity = brackets.capacity, .deals_rows = brackets.deals_rows}) {
-  request.context.AddStep(std::format(
+  request.context.AddStep(fmt::format(
       "secret: keep at most {} of {} rows in each partition, by thresholds from a sample of 1 row in {}",
       brackets.capacity, block_.shape.row_count, brackets.sampling_interval));
 }

@@ -1,8 +1,9 @@
 #include "secure/windows/sample_thresholds.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 #include <numeric>
 
 #include "mpc/circuits/integer_circuits.h"
@@ -218,7 +219,7 @@ ValueId RefineZone(const SecureContext& context, const GroupedKeys& input, Value
     return ConcatenateWords(
         {{circuit.And(exists, CircuitBuilder::Not(TestLess(circuit, words[0], threshold)))}, words[2]});
   };
-  return ApplyCircuit(context.GetRows(shape), std::format("refine zone {}", has_first_start), operands,
+  return ApplyCircuit(context.GetRows(shape), fmt::format("refine zone {}", has_first_start), operands,
                       build_step, CircuitForm::kBlocked);
 }
 

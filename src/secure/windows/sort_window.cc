@@ -1,5 +1,6 @@
 // Evaluates any window by an oblivious sort of its rows.
-#include <format>
+
+#include <fmt/format.h>
 
 #include "plan/expression_traits.h"
 #include "secure/windows/window_calls.h"
@@ -17,7 +18,7 @@ SecretTable EvaluateBySort(const WindowRequest& request) {
   // Returning the results to the input's rows moves no other column, and keeps the index.
   const bool is_keyed = request.input.IsKeyedWithin(GetPlainColumns(request.window.partitions));
   context.AddStep(
-      std::format("secret: window over {} rows by an oblivious sort", block.shape.GetTotalRowCount()));
+      fmt::format("secret: window over {} rows by an oblivious sort", block.shape.GetTotalRowCount()));
   const SortedWindow sorted = is_keyed ? SortWindow(context, block, request.window)
                                        : SortWindow(context, DistributeForSort(context, {block}).front(),
                                                     request.window, RowScope::kTable);

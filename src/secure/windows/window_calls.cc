@@ -1,7 +1,8 @@
 #include "secure/windows/window_calls.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "secure/operators/measure.h"
@@ -26,7 +27,7 @@ int64_t GetConstantArgument(const AggregateCall& call, size_t index, int64_t def
   const auto* value = std::get_if<BigInt>(&argument.value);
   if (argument.kind != ExpressionKind::kConstant || value == nullptr) {
     throw UserError(
-        std::format("argument {} of the window function {} must be a constant integer when the "
+        fmt::format("argument {} of the window function {} must be a constant integer when the "
                     "window spans several owners' rows",
                     index + 1, GetFunctionName(call.function)));
   }
@@ -133,7 +134,7 @@ Block SortAndEvaluateCalls(const WindowRequest& request, const Block& block) {
                                          request.window, RowScope::kTable);
   Block result = sorted.rows;
   request.context.AddStep(
-      std::format("secret: window over {} rows by an oblivious sort", result.shape.GetTotalRowCount()));
+      fmt::format("secret: window over {} rows by an oblivious sort", result.shape.GetTotalRowCount()));
   result.columns.merge(EvaluateWindowCalls(request, sorted.rows, sorted.frames).columns);
   return result;
 }

@@ -1,7 +1,8 @@
 #include "secure/windows/window_sort.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "plan/analysis/dependency_graph.h"
 #include "plan/expression_traits.h"
@@ -35,8 +36,8 @@ SortedWindow SortWindow(SecureContext& context, const Block& block, const Window
 ValueId UndoDistribution(ProgramBuilder& builder, ValueId value, Shape shape) {
   const size_t partition_count = builder.GetShape(value).partition_count;
   if (partition_count != shape.partition_count) {
-    const size_t cell_size = RoundUpToMultiple(shape.row_count, partition_count) / partition_count;
-    value = builder.AddExchange(SliceRows(builder, value, 0, cell_size * shape.partition_count),
+    const size_t subpartition_size = RoundUpToMultiple(shape.row_count, partition_count) / partition_count;
+    value = builder.AddExchange(SliceRows(builder, value, 0, subpartition_size * shape.partition_count),
                                 shape.partition_count);
   }
   return SliceRows(builder, value, 0, shape.row_count);
@@ -54,7 +55,7 @@ Block KeepFirstRows(const WindowRequest& request, const Block& block) {
       context.GetAnalyzer().GetDistinctBound(request.node, GetPlainColumns(window.partitions)));
   if (capacity == 0 || capacity > block.shape.row_count / 2) return block;
   context.AddStep(
-      std::format("secret: keep at most {} of {} rows in each partition", capacity, block.shape.row_count));
+      fmt::format("secret: keep at most {} of {} rows in each partition", capacity, block.shape.row_count));
   auto [sorted, frames, unsort] = SortWindow(context, block, request.window);
   const RowOperations rows = context.GetRows(block.shape);
   const SecretValue row_number =

@@ -1,22 +1,20 @@
 #include "server/coordinator/admission.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
-
-#include <format>
 
 #include "common/crypto.h"
 #include "log/approval_rules.h"
 #include "plan/hash_seed.h"
+#include "server/api/request_validation.h"
+#include "server/api/worker_protocol.h"
 #include "server/coordinator/business_dates.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/party_capacity.h"
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/release_history.h"
 #include "server/coordinator/size_publisher.h"
-#include "server/request_validation.h"
-#include "server/template_parser.h"
-#include "server/worker_protocol.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -212,14 +210,14 @@ std::optional<Admission> RepeatBatch(const CoordinatorContext& context, const Lo
   if (batch.record->request_hash != request_hash) {
     if (!is_own) return std::nullopt;
     throw UserError(
-        std::format("batch {} exists with other queries, recipient or versions; choose another batch ID",
+        fmt::format("batch {} exists with other queries, recipient or versions; choose another batch ID",
                     request.batch_id));
   }
   const std::vector<std::string> replaced = ListReplacedInputs(context, *batch.record, request);
   const auto is_unanswered = [](const QueryOutcome& outcome) { return !outcome.message.empty(); };
   if (!is_own && (!replaced.empty() || std::ranges::any_of(batch.outcomes, is_unanswered)))
     return std::nullopt;
-  std::string warning = std::format("batch {} was already accepted at {}, and does not run again",
+  std::string warning = fmt::format("batch {} was already accepted at {}, and does not run again",
                                     request.batch_id, FormatUnixTime(batch.unix_time));
   if (!replaced.empty())
     warning +=

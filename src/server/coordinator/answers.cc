@@ -1,16 +1,16 @@
 #include "server/coordinator/answers.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
-#include <format>
 
 #include "common/threads.h"
 #include "mpc/shares.h"
+#include "server/api/request_validation.h"
 #include "server/coordinator/admission.h"
 #include "server/coordinator/release_protocol.h"
-#include "server/request_validation.h"
 
 namespace tercet {
 
@@ -59,7 +59,7 @@ void Answers::OpenCommittedOutputs() {
     } catch (const std::exception& failure) {
       const std::scoped_lock lock(mutex_);
       stall_reason_ =
-          std::format("the release of {} ({})", batch->record->queries[query].name, failure.what());
+          fmt::format("the release of {} ({})", batch->record->queries[query].name, failure.what());
       throw;
     }
     const std::scoped_lock lock(mutex_);
@@ -78,7 +78,7 @@ void Answers::OpenCommittedOutputs() {
 }
 
 std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query) {
-  const std::string key = std::format("{}-{}", batch.log_index, query);
+  const std::string key = fmt::format("{}-{}", batch.log_index, query);
   if (auto bytes = store_.ReadValue(key))
     return ConvertBody<PackedAnswer>(DecodeBody(Payload(std::move(*bytes))));
   std::optional<PackedAnswer> answer = OpenOutput(batch, query);
@@ -100,7 +100,7 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
       shares[party] = DeserializeShares(output.shares.bytes);
       if (party == 0) columns = std::move(output.columns);
     } catch (const EnvironmentError& error) {
-      throw EnvironmentError(std::format("the coordinator of {}: {}", name, error.what()));
+      throw EnvironmentError(fmt::format("the coordinator of {}: {}", name, error.what()));
     }
   });
   const ClearColumn output = OpenShares(shares);
@@ -145,18 +145,18 @@ PackedRows Answers::FetchAnswer(const FetchRequest& request) {
   const LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
   ValidateFetchingOrganization(context_.organization, batch.record->recipient, request.batch_id);
   const size_t query = GetQueryIndex(*batch.record, request.query_name);
-  if (batch.is_purged) throw UserError(std::format("the answers of batch {} were purged", request.batch_id));
+  if (batch.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", request.batch_id));
   const QueryOutcome& outcome = batch.outcomes[query];
   const bool is_committed = outcome.kind == QueryOutcome::Kind::kCommitted;
   if (!is_committed && outcome.kind != QueryOutcome::Kind::kPending) {
-    throw UserError(std::format("{} has no answer: {}", request.query_name, outcome.message));
+    throw UserError(fmt::format("{} has no answer: {}", request.query_name, outcome.message));
   }
   std::optional<PackedAnswer> answer = is_committed ? LoadAnswer(batch, query) : std::nullopt;
   if (!answer) {
     throw UserError(
-        std::format("{} is still running; see `tercet status {}`", request.query_name, request.batch_id));
+        fmt::format("{} is still running; see `tercet status {}`", request.query_name, request.batch_id));
   }
-  if (answer->error) throw UserError(std::format("{} has no answer: {}", request.query_name, *answer->error));
+  if (answer->error) throw UserError(fmt::format("{} has no answer: {}", request.query_name, *answer->error));
   return std::move(answer->rows);
 }
 

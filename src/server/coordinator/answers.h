@@ -9,9 +9,9 @@
 #include <string>
 
 #include "plan/answer.h"
-#include "server/checksummed_store.h"
 #include "server/coordinator/batch_worklist.h"
 #include "server/coordinator/context.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 

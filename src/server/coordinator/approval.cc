@@ -8,12 +8,12 @@
 #include "common/crypto.h"
 #include "log/approval_rules.h"
 #include "plan/public_database.h"
+#include "server/api/request_validation.h"
 #include "server/coordinator/approval_list.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/release_history.h"
-#include "server/request_validation.h"
-#include "server/sql_tokens.h"
-#include "server/template_parser.h"
+#include "server/sql/sql_tokens.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {

@@ -1,13 +1,12 @@
 #include "server/coordinator/approval_list.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/crypto.h"
-#include "server/sql_tokens.h"
-#include "server/template_parser.h"
+#include "server/sql/sql_tokens.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -89,7 +88,7 @@ std::map<InfoKey, ApprovalInfo> ListRequests(const CoordinatorContext& context, 
           recipient,
           "requested",
           batch.unix_time,
-          {std::format("{} submitted batch {}: {}", batch.submitter, batch_id, query.refusal.value_or(""))},
+          {fmt::format("{} submitted batch {}: {}", batch.submitter, batch_id, query.refusal.value_or(""))},
           query.template_id.empty() ? query.sql : query.template_sql};
     }
   }
@@ -125,11 +124,11 @@ std::vector<std::string> DescribeTerms(const ApprovedQuery& query, const Approva
   std::vector<std::string> phrases;
   if (query.query_template) {
     for (const auto& [name, parameter] : query.query_template->parameters)
-      phrases.push_back(std::format("${} is {}", name, DescribeParameter(parameter)));
+      phrases.push_back(fmt::format("${} is {}", name, DescribeParameter(parameter)));
   }
   for (const auto& [table, parts] : query.required_versions) {
     for (const auto& [owner, version] : parts)
-      phrases.push_back(std::format("only snapshot {} of {} at {}", version, table, owner));
+      phrases.push_back(fmt::format("only snapshot {} of {} at {}", version, table, owner));
   }
   if (terms.expiry_time != 0) phrases.push_back("until " + FormatUnixTime(terms.expiry_time));
   if (terms.allows_changed_inputs) phrases.emplace_back("any number of answers on the same snapshots");

@@ -1,9 +1,9 @@
 #include "server/coordinator/batch_executor.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/threads.h"
 #include "server/coordinator/admission.h"
@@ -26,7 +26,7 @@ void VerifyPlan(const BatchRecord& batch, const BatchPlan& plan) {
     const BatchQuery& query = batch.queries[planned_queries[index]];
     const QueryPlan& query_plan = plan.queries.at(index);
     if (query_plan.refusal)
-      throw UserError(std::format("{} is refused here: {}", query.name, *query_plan.refusal));
+      throw UserError(fmt::format("{} is refused here: {}", query.name, *query_plan.refusal));
     if (query_plan.tables != query.tables)
       throw UserError(query.name + " reads other tables than the log lists");
   }
@@ -127,12 +127,12 @@ void BatchExecutor::ReconcileBatches() {
     try {
       FailQueriesOfLostSnapshots(batches[rank]);
       if (queue_positions[rank] > 0 && !FindRunningBatch(batch_id)) {
-        wait_reasons[batch_id] = std::format("{} earlier batches", queue_positions[rank]);
+        wait_reasons[batch_id] = fmt::format("{} earlier batches", queue_positions[rank]);
         continue;
       }
       UpdateBatch(batches[rank]);
     } catch (const std::exception& error) {
-      wait_reasons[batch_id] = std::format("{} to start the batch ({})", context_.organization, error.what());
+      wait_reasons[batch_id] = fmt::format("{} to start the batch ({})", context_.organization, error.what());
     }
   }
   context_.runtime.BeginScheduling();
@@ -186,7 +186,7 @@ void BatchExecutor::FailQueriesOfLostSnapshots(const LoggedBatch& batch) {
   for (const auto& [table, queries] : queries_by_table) {
     const std::map<std::string, uint64_t>& parts = batch.record->versions.at(table);
     const uint64_t version = parts.size() == 1 ? parts.begin()->second : parts.at(context_.organization);
-    const std::string failure = std::format(
+    const std::string failure = fmt::format(
         "snapshot {} of table {} has lost all replicas of a segment; add it again", version, table);
     context_.log.CommitRecord(TerminationRecord{batch.record->batch_id, queries, failure}, kLogTimeout);
   }
@@ -205,13 +205,13 @@ void BatchExecutor::StartBatch(const LoggedBatch& logged_batch) {
       spec.snapshots[table] = replicas_.LoadSnapshot(snapshot_id);
     } catch (const EnvironmentError&) {
       if (!replicas_.GetHealth().lost_snapshot_ids.contains(snapshot_id)) throw;
-      throw UserError(std::format("the batch cannot start, because a snapshot of table {} is lost", table));
+      throw UserError(fmt::format("the batch cannot start, because a snapshot of table {} is lost", table));
     }
     if (spec.snapshots[table].table == table && input.catalog.public_statistics.contains(table)) continue;
     if (nlohmann::json(spec.snapshots[table].manifest) !=
         nlohmann::json(input.catalog.manifests.at(table).at(context_.organization))) {
       throw UserError(
-          std::format("the logged manifest of table {} differs from the stored snapshot's", table));
+          fmt::format("the logged manifest of table {} differs from the stored snapshot's", table));
     }
   }
   egress_attribution_.RecordPlan(logged_batch, *plan);
@@ -238,7 +238,7 @@ BatchProgress BatchExecutor::GetProgress(const std::string& batch_id) const {
   const auto batch = running_batches_.find(batch_id);
   if (batch != running_batches_.end() && !batch->second.storage_error.empty()) {
     progress.waiting_for.push_back(
-        std::format("the disk of this coordinator ({})", batch->second.storage_error));
+        fmt::format("the disk of this coordinator ({})", batch->second.storage_error));
   }
   return progress;
 }

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "runtime/scheduling/leader.h"
-#include "server/plan_cache.h"
+#include "server/plans/plan_cache.h"
 
 namespace tercet {
 namespace {

@@ -1,14 +1,12 @@
 #include "server/coordinator/business_dates.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
-
-#include <format>
 
 #include "compiler/disclosures.h"
 #include "compiler/import/importer.h"
 #include "server/coordinator/logged_catalog.h"
-#include "server/template_parser.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {
@@ -59,7 +57,7 @@ std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, co
                               std::cmp_less_equal(business_day - ParseIsoDate(date), table.max_age_days);
       if (is_current || (!table.is_public && request.absent_owners.contains(owner))) continue;
       missing_by_table[name].push_back(
-          std::format("{} of {} ({})", name, owner,
+          fmt::format("{} of {} ({})", name, owner,
                       date.empty() ? "no earlier delivery with --as-of" : "delivered for " + date));
     }
   }

@@ -7,8 +7,8 @@
 #include "plan/canonical_plan.h"
 #include "plan/plan_rewriting.h"
 #include "server/coordinator/approval_list.h"
-#include "server/policy_store.h"
-#include "server/template_parser.h"
+#include "server/sql/template_parser.h"
+#include "server/storage/policy_store.h"
 
 namespace tercet {
 namespace {

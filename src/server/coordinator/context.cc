@@ -1,7 +1,8 @@
 #include "server/coordinator/context.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 namespace tercet {
 
@@ -40,7 +41,7 @@ LoggedBatch CoordinatorContext::GetBatch(const std::string& batch_id) const {
   if (auto batch = FindBatch(batch_id)) return std::move(*batch);
   log.CatchUp(kLogTimeout);
   if (auto batch = FindBatch(batch_id)) return std::move(*batch);
-  throw UserError(std::format("there is no batch {}; `tercet status` lists the batches", batch_id));
+  throw UserError(fmt::format("there is no batch {}; `tercet status` lists the batches", batch_id));
 }
 
 std::vector<LoggedBatch> CoordinatorContext::ListBatches(
@@ -78,7 +79,7 @@ std::vector<CommittedOutput> ListCommittedOutputs(const std::vector<LoggedBatch>
 size_t GetQueryIndex(const BatchRecord& batch, const std::string& query_name) {
   const auto query = std::ranges::find(batch.queries, query_name, &BatchQuery::name);
   if (query == batch.queries.end()) {
-    throw UserError(std::format("batch {} has no query named {}", batch.batch_id, query_name));
+    throw UserError(fmt::format("batch {} has no query named {}", batch.batch_id, query_name));
   }
   return query - batch.queries.begin();
 }

@@ -12,8 +12,8 @@
 #include "common/files.h"
 #include "log/query_log.h"
 #include "runtime/runtime_coordinator.h"
-#include "server/plan_cache.h"
-#include "server/user_protocol.h"
+#include "server/api/user_protocol.h"
+#include "server/plans/plan_cache.h"
 
 namespace tercet {
 

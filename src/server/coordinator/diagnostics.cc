@@ -1,14 +1,13 @@
 #include "server/coordinator/diagnostics.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/threads.h"
+#include "server/api/node_report.h"
 #include "server/coordinator/release_history.h"
-#include "server/node_report.h"
 
 namespace tercet {
 namespace {
@@ -31,12 +30,12 @@ std::string DescribeLink(const CoordinatorContext& context, const Endpoint& endp
   // The first large call may open a connection, so the faster of two counts.
   const double transfer_seconds =
       std::min(MeasureCall(context, endpoint, kProbeBytes), MeasureCall(context, endpoint, kProbeBytes));
-  return std::format("round trip {:.1f} ms, {} MiB in {:.0f} ms", round_trip_seconds * 1e3, kProbeBytes >> 20,
+  return fmt::format("round trip {:.1f} ms, {} MiB in {:.0f} ms", round_trip_seconds * 1e3, kProbeBytes >> 20,
                      transfer_seconds * 1e3);
 }
 
 std::string DescribeFullDisk() {
-  return std::format("its state_directory has less than {} MiB free", kMinFreeDiskBytes >> 20);
+  return fmt::format("its state_directory has less than {} MiB free", kMinFreeDiskBytes >> 20);
 }
 
 Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& subject,
@@ -57,7 +56,7 @@ Diagnosis DiagnoseNode(const CoordinatorContext& context, const std::string& sub
 Diagnosis DiagnoseLog(const CoordinatorContext& context) {
   const std::string stall_reason = context.log.GetStallReason();
   if (!stall_reason.empty()) return {"log", false, "waiting for " + stall_reason};
-  return {"log", true, std::format("{} committed entries", context.log.GetIndex())};
+  return {"log", true, fmt::format("{} committed entries", context.log.GetIndex())};
 }
 
 // `check` returns the detail, or throws.
@@ -72,12 +71,12 @@ Diagnosis RunCheck(const std::string& subject, const std::function<std::string()
 std::string DescribeMissingReplicas(const LoggedSnapshot& snapshot, uint64_t version,
                                     const ReplicaHealth& health, size_t expected_count) {
   const std::string& snapshot_id = snapshot.record->snapshot_id;
-  const std::string name = std::format("snapshot {} of {}", version, snapshot.record->table);
+  const std::string name = fmt::format("snapshot {} of {}", version, snapshot.record->table);
   if (health.lost_snapshot_ids.contains(snapshot_id)) {
-    return std::format("{} has lost a segment: add its files again, then run `tercet snapshot drop {}`", name,
+    return fmt::format("{} has lost a segment: add its files again, then run `tercet snapshot drop {}`", name,
                        version);
   }
-  return std::format(
+  return fmt::format(
       "{} has a segment with {} of {} replicas: start the missing workers, or their replacements", name,
       health.replica_counts.at(snapshot_id), expected_count);
 }
@@ -88,7 +87,7 @@ std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas&
   if (!health.min_replica_count) return "none stored";
   const size_t expected_count = std::min(std::max(worker_count, health.max_worker_count), kReplicaCount);
   if (*health.min_replica_count >= expected_count) {
-    return std::format("every segment has at least {} of {} verified replicas", *health.min_replica_count,
+    return fmt::format("every segment has at least {} of {} verified replicas", *health.min_replica_count,
                        expected_count);
   }
   throw EnvironmentError(context.log.ReadState([&](const LogState& state) {
@@ -107,11 +106,11 @@ std::string VerifySnapshots(const CoordinatorContext& context, SnapshotReplicas&
 std::optional<std::string> FindNodeProblem(const NodeDescription& node, const std::string& policy_hash,
                                            int64_t unix_time) {
   if (node.program_version != TERCET_VERSION)
-    return std::format("runs version {}, not {}", node.program_version, TERCET_VERSION);
+    return fmt::format("runs version {}, not {}", node.program_version, TERCET_VERSION);
   if (node.policy_hash != policy_hash)
-    return std::format("has another federation file or schema (policy hash {})", node.policy_hash);
+    return fmt::format("has another federation file or schema (policy hash {})", node.policy_hash);
   if (const int64_t skew = node.unix_time - unix_time; std::abs(skew) > kMaxClockSkewSeconds)
-    return std::format("its clock differs by {} s from this coordinator's", skew);
+    return fmt::format("its clock differs by {} s from this coordinator's", skew);
   if (node.is_disk_almost_full) return DescribeFullDisk();
   if (node.imminent_expiry != 0) return DescribeExpiry(node.imminent_expiry);
   return std::nullopt;
@@ -148,7 +147,7 @@ AuditReport AuditOrganization(const CoordinatorContext& context, EgressAttributi
   try {
     position = context.log.AuditLog();
   } catch (const std::runtime_error& error) {
-    throw UserError(std::format("the stored log fails verification: {}", error.what()));
+    throw UserError(fmt::format("the stored log fails verification: {}", error.what()));
   }
   AuditReport report = CollectEgress(context, attribution, std::nullopt, kCallTimeout);
   ledgers.UpdateLedgers(/*asks_all=*/true);
@@ -181,7 +180,7 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
   for (const auto& [name, organization] : context.federation.organizations) {
     if (!IsRenewalDue(organization.ca_certificate)) continue;
     diagnoses.push_back({"CA of " + name, false,
-                         std::format("it expires at {}; see \"Key rotation\" in docs/log.md",
+                         fmt::format("it expires at {}; see \"Key rotation\" in docs/log.md",
                                      FormatUnixTime(GetCertificateExpiry(organization.ca_certificate)))});
   }
 
@@ -203,12 +202,12 @@ std::vector<Diagnosis> DiagnoseOrganization(const CoordinatorContext& context, S
 
   if (!context.log.IsReady()) return diagnoses;
   diagnoses.push_back(RunCheck(
-      "stored log", [&] { return std::format("verified {} entries", context.log.AuditLog().index); }));
+      "stored log", [&] { return fmt::format("verified {} entries", context.log.AuditLog().index); }));
   diagnoses.push_back(
       RunCheck("snapshots", [&] { return VerifySnapshots(context, replicas, workers.size()); }));
   if (context.FindParty(context.organization)) {
     diagnoses.push_back(RunCheck(
-        "output shares", [&] { return std::format("verified {} outputs", output_shares.VerifyOutputs()); }));
+        "output shares", [&] { return fmt::format("verified {} outputs", output_shares.VerifyOutputs()); }));
   }
   return diagnoses;
 }

@@ -1,7 +1,8 @@
 #include "server/coordinator/domain_tables.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "server/coordinator/logged_catalog.h"
 
@@ -30,7 +31,7 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
       add_table(*snapshot->record);
       if (snapshot->record->public_segments) replicas.RequireSegments(*snapshot);
     } else if (pending_publishers.contains(publisher)) {
-      throw EnvironmentError(std::format(
+      throw EnvironmentError(fmt::format(
           "table {} is waiting for the coordinator of {} to adopt the new policy", table, publisher));
     }
   }

@@ -1,6 +1,6 @@
 #include "server/coordinator/egress_attribution.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <set>

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "server/checksummed_store.h"
 #include "server/coordinator/context.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 

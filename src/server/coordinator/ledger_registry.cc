@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/threads.h"
-#include "server/worker_protocol.h"
+#include "server/api/worker_protocol.h"
 
 namespace tercet {
 namespace {

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "server/checksummed_store.h"
 #include "server/coordinator/context.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 

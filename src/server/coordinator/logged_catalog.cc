@@ -3,7 +3,7 @@
 #include <format>
 
 #include "catalog/policy_change.h"
-#include "server/request_validation.h"
+#include "server/api/request_validation.h"
 
 namespace tercet {
 

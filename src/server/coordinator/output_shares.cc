@@ -1,8 +1,7 @@
 #include "server/coordinator/output_shares.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
-
-#include <format>
 
 #include "common/crypto.h"
 #include "common/threads.h"
@@ -16,7 +15,7 @@ constexpr std::chrono::milliseconds kConfirmationInterval{500};
 constexpr std::string_view kLostAttemptPrefix = "lost at ";
 
 std::string MakeKey(const LoggedBatch& batch, size_t query, const std::string& attempt_id) {
-  return std::format("{}-{}-{}", batch.log_index, query, ComputeSha256Hex(attempt_id));
+  return fmt::format("{}-{}-{}", batch.log_index, query, ComputeSha256Hex(attempt_id));
 }
 
 std::string MakeCommittedKey(const LoggedBatch& batch, size_t query) {
@@ -178,7 +177,7 @@ std::optional<SharedOutput> OutputShares::ReadOutput(const std::string& key) con
 }
 
 std::vector<std::string> OutputShares::TakeUncheckedKeys(const LoggedBatch& batch) {
-  const std::string prefix = std::format("{}-", batch.log_index);
+  const std::string prefix = fmt::format("{}-", batch.log_index);
   std::vector<std::string> keys;
   const std::scoped_lock lock(mutex_);
   for (auto key = unchecked_keys_.lower_bound(prefix);
@@ -223,7 +222,7 @@ Message OutputShares::ExtractRepairComponent(const std::string& requester,
   std::optional<SharedOutput> output = ReadOutput(MakeCommittedKey(batch, request.query));
   if (!output)
     throw UserError(
-        std::format("both {} and {} have lost their shares of the output", requester, context_.organization));
+        fmt::format("both {} and {} have lost their shares of the output", requester, context_.organization));
   output->shares = ExtractRepairMessage(DeserializeShares(output->shares.bytes), *party_, *lost_party);
   return MakeSharesMessage(context_, batch, request.query, EgressClass::kShares, *output);
 }

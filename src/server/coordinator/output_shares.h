@@ -11,10 +11,10 @@
 #include <set>
 #include <string>
 
-#include "server/checksummed_store.h"
 #include "server/coordinator/batch_worklist.h"
 #include "server/coordinator/context.h"
 #include "server/coordinator/release_protocol.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 

@@ -1,8 +1,9 @@
 #include "server/coordinator/party_capacity.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 
 #include "common/threads.h"
 #include "runtime/memory_limits.h"
@@ -81,7 +82,7 @@ bool FitBatchToCapacities(const TaskGraph& graph, const std::vector<PartyCapacit
     if (RaiseDivisors(largest_stage, memory_limit_bytes, batch)) return false;
     RefuseLargestQuery(
         graph, MarkDownstreamStages(graph, largest_stage),
-        std::format(
+        fmt::format(
             "a task that cannot be divided needs {} MiB of memory, but the workers of {} allow {} MiB; "
             "raise their memory_budget_mib, or lower the query's rows or groups",
             largest_stage.memory_bytes >> 20, memory.party, memory_limit_bytes >> 20),
@@ -97,7 +98,7 @@ bool FitBatchToCapacities(const TaskGraph& graph, const std::vector<PartyCapacit
   }
   RefuseLargestQuery(
       graph, std::vector<bool>(graph.GetStages().size(), true),
-      std::format("the batch needs {} MiB of checkpoints, but the workers of {} have room for {} MiB; free "
+      fmt::format("the batch needs {} MiB of checkpoints, but the workers of {} have room for {} MiB; free "
                   "their disks, add workers, or submit this query in a batch of its own",
                   checkpoint_bytes >> 20, disk.party, disk.checkpoint_bytes >> 20),
       batch);

@@ -1,18 +1,17 @@
 #include "server/coordinator/policy_service.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <format>
 
 #include "catalog/policy_change.h"
 #include "common/crypto.h"
 #include "common/threads.h"
+#include "server/api/request_validation.h"
+#include "server/api/worker_protocol.h"
 #include "server/coordinator/carry_over.h"
-#include "server/request_validation.h"
-#include "server/sql_tokens.h"
-#include "server/worker_protocol.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet {
 namespace {
@@ -104,7 +103,7 @@ PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
     throw UserError(
         "computing_parties cannot change: those organizations hold the log and the output shares");
   PolicyRecord record{.previous_hash = current.policy_hash, .document = MakePolicyDocument(next)};
-  std::string text = std::format("tercet policy change 1\n{}\n{}\n", current.policy_hash, next.policy_hash);
+  std::string text = fmt::format("tercet policy change 1\n{}\n{}\n", current.policy_hash, next.policy_hash);
   for (auto& [name, organization] : record.document.organizations) {
     if (current.organizations.contains(name)) {
       record.voters.insert(name);
@@ -113,7 +112,7 @@ PolicyRecord PolicyService::MakeRecord(const PolicyDocument& document) const {
     }
     std::ignore = TrustStore(std::map<std::string, std::string>{{name, organization.ca_certificate}});
     if (organization.coordinator_address.empty())
-      throw UserError(std::format("organizations.{}.address is missing", name));
+      throw UserError(fmt::format("organizations.{}.address is missing", name));
     text += nlohmann::json(organization).dump();
   }
   record.change_id = ComputeSha256Hex(text);
@@ -170,11 +169,11 @@ PolicyChangeInfo PolicyService::VoteForChange(const PolicyVote& vote) const {
   CheckPolicyIsCurrent(context_);
   std::map<std::string, PolicyRecord> proposals = ListProposals();
   if (!vote.id.empty() && !proposals.contains(vote.id))
-    throw UserError(std::format("no proposal has the ID {}; see `tercet policy show`", vote.id));
+    throw UserError(fmt::format("no proposal has the ID {}; see `tercet policy show`", vote.id));
   PolicyRecord record = vote.id.empty() ? MakeRecord(vote.document) : proposals.at(vote.id);
   if (!record.voters.contains(context_.organization))
     throw UserError(
-        std::format("{} leaves with this change, which does not need its vote", context_.organization));
+        fmt::format("{} leaves with this change, which does not need its vote", context_.organization));
   record.base_index = base_index;
   PolicyChangeInfo info = DescribeChange(record);
   if (!vote.is_dry_run) {
@@ -225,7 +224,7 @@ void CheckWorkerPolicies(const CoordinatorContext& context) {
   RunInParallel(workers.size(), [&](size_t index) {
     if (context.CallWorker(workers[index], kDescribeNode, "").policy_hash != context.federation.policy_hash)
       throw EnvironmentError(
-          std::format("waiting for worker {} to restart with the new policy", workers[index].name));
+          fmt::format("waiting for worker {} to restart with the new policy", workers[index].name));
   });
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "server/coordinator/context.h"
-#include "server/policy_store.h"
+#include "server/storage/policy_store.h"
 
 namespace tercet {
 

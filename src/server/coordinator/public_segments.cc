@@ -1,6 +1,6 @@
 #include "server/coordinator/public_segments.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/threads.h"
 #include "local/exchange.h"
@@ -72,7 +72,7 @@ bool FetchPublicSegments(const CoordinatorContext& context, const LoggedSnapshot
     if (locations.addresses.contains(segment_id)) continue;
     if (locations.is_lost) return false;
     throw EnvironmentError(
-        std::format("waiting for a worker of {} that has table {}", snapshot.owner, snapshot.record->table));
+        fmt::format("waiting for a worker of {} that has table {}", snapshot.owner, snapshot.record->table));
   }
   const std::vector<WorkerAddress> workers = context.ListLiveWorkers();
   if (workers.empty()) throw EnvironmentError("waiting for a worker of " + context.organization);

@@ -1,6 +1,6 @@
 #include "server/coordinator/purged_outputs.h"
 
-#include "server/checksummed_store.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 

@@ -1,9 +1,9 @@
 #include "server/coordinator/release_history.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "log/approval_rules.h"
-#include "server/sql_tokens.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet {
 namespace {
@@ -15,7 +15,7 @@ std::vector<std::string> DescribeChanges(const QueryRun& earlier, const QueryRun
   QueryArguments earlier_arguments = earlier.GetQuery().arguments;
   for (const auto& [name, value] : later.GetQuery().arguments) {
     if (earlier_arguments[name] != value)
-      changes.push_back(std::format("${} ({} to {})", name, earlier_arguments[name], value));
+      changes.push_back(fmt::format("${} ({} to {})", name, earlier_arguments[name], value));
   }
   return changes;
 }
@@ -35,7 +35,7 @@ std::vector<std::string> DescribeVersionChanges(const SnapshotVersions& earlier,
       const std::string before = format_version(FindVersion(earlier, table, owner));
       const std::string after = format_version(FindVersion(later, table, owner));
       if (before != after)
-        changes.push_back(std::format("{} of {} (snapshot {} to {})", table, owner, before, after));
+        changes.push_back(fmt::format("{} of {} (snapshot {} to {})", table, owner, before, after));
     }
   }
   return changes;

@@ -7,8 +7,8 @@
 
 #include "mpc/share_message.h"
 #include "plan/batch_plan.h"
-#include "server/api_json.h"
-#include "server/method.h"
+#include "server/api/api_json.h"
+#include "server/api/method.h"
 
 namespace tercet {
 

@@ -11,9 +11,9 @@
 #include "compiler/size_statistics.h"
 #include "plan/plan_rewriting.h"
 #include "plan/public_database.h"
+#include "server/api/size_measurement.h"
 #include "server/coordinator/logged_catalog.h"
-#include "server/size_measurement.h"
-#include "server/template_parser.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet {
 namespace {

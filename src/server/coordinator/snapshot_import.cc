@@ -9,11 +9,11 @@
 
 #include "common/crypto.h"
 #include "common/threads.h"
+#include "server/api/request_validation.h"
 #include "server/coordinator/domain_tables.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/snapshot_job_runner.h"
 #include "server/coordinator/source_discovery.h"
-#include "server/request_validation.h"
 
 namespace tercet {
 namespace {

@@ -1,9 +1,9 @@
 #include "server/coordinator/snapshot_replicas.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/threads.h"
 #include "server/coordinator/logged_catalog.h"
@@ -29,7 +29,7 @@ std::string FetchList(const CoordinatorContext& context, const std::string& snap
       spdlog::debug("event=segment_list_unavailable snapshot={} cause={:?}", snapshot_id, error.what());
     }
   }
-  throw EnvironmentError(std::format("no running worker of {} has the segment list of snapshot {}",
+  throw EnvironmentError(fmt::format("no running worker of {} has the segment list of snapshot {}",
                                      context.organization, snapshot_id));
 }
 
@@ -47,7 +47,7 @@ std::vector<WorkerAddress> ListStorageWorkers(const CoordinatorContext& context)
   const size_t required_count = std::clamp<size_t>(context.runtime.ListWorkers().size(), 1, kReplicaCount);
   if (workers.size() < required_count) {
     throw EnvironmentError(
-        std::format("waiting for {} running workers to store the replicas", required_count));
+        fmt::format("waiting for {} running workers to store the replicas", required_count));
   }
   return workers;
 }
@@ -87,7 +87,7 @@ void SnapshotReplicas::RequireSegments(const LoggedSnapshot& snapshot) const {
                            ? GetHealth().lost_snapshot_ids.contains(snapshot.record->snapshot_id)
                            : !FetchSegments(snapshot, CollectInventories());
   if (!is_lost) return;
-  throw UserError(std::format(
+  throw UserError(fmt::format(
       "the latest snapshot of table {} has lost all replicas of a segment; {} must add all of its rows again",
       snapshot.record->table, snapshot.owner));
 }

@@ -12,9 +12,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "server/checksummed_store.h"
+#include "server/api/worker_protocol.h"
 #include "server/coordinator/context.h"
-#include "server/worker_protocol.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 

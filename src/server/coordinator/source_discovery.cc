@@ -7,7 +7,7 @@
 
 #include "common/threads.h"
 #include "local/snapshot/source_integrity.h"
-#include "server/worker_protocol.h"
+#include "server/api/worker_protocol.h"
 
 namespace tercet {
 namespace {

@@ -7,9 +7,9 @@
 #include <string>
 #include <thread>
 
-#include "server/checksummed_store.h"
 #include "server/coordinator/batch_status.h"
 #include "server/monitoring/batch_timeline.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 

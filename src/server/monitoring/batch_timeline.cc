@@ -1,7 +1,8 @@
 #include "server/monitoring/batch_timeline.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <nlohmann/json.hpp>
 
 namespace tercet {
@@ -49,7 +50,7 @@ nlohmann::json BatchTimeline::ConvertToJson() const {
   }
   for (size_t index = 0; index < stages_.size(); ++index) {
     lanes.push_back({{"kind", "secret"},
-                     {"name", std::format("Stage {}", index)},
+                     {"name", fmt::format("Stage {}", index)},
                      {"intervals", stages_[index].intervals},
                      {"task_count", stages_[index].progress.task_count},
                      {"finished_task_count", stages_[index].progress.finished_task_count}});

@@ -1,6 +1,6 @@
 #include "server/monitoring/coordinator_monitor.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "server/monitoring/coordinator_metrics.h"
 
@@ -20,8 +20,8 @@ CoordinatorMonitor::CoordinatorMonitor(const NodeConfig& config, const WebSource
                           }});
   diagnoses_.push_back({"metrics", metrics_server_ != nullptr,
                         metrics_server_
-                            ? std::format("http://{}/metrics", address)
-                            : std::format("metrics_listen_address: cannot listen on {}", address)});
+                            ? fmt::format("http://{}/metrics", address)
+                            : fmt::format("metrics_listen_address: cannot listen on {}", address)});
 }
 
 }  // namespace tercet

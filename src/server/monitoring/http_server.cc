@@ -2,10 +2,10 @@
 
 #define CPPHTTPLIB_OPENSSL_SUPPORT
 #define CPPHTTPLIB_LISTEN_BACKLOG 128
+#include <fmt/format.h>
 #include <httplib.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <thread>
 
 #include "common/error.h"
@@ -113,7 +113,7 @@ HttpServer::HttpServer(const std::string& address, const std::optional<Credentia
   const auto [host, port] = ParseAddress(address);
   if (!server.bind_to_port(host, port)) {
     throw EnvironmentError(
-        std::format("cannot listen on {}: the port is in use, or the host is not this machine", address));
+        fmt::format("cannot listen on {}: the port is in use, or the host is not this machine", address));
   }
   state_->thread = std::jthread([&server] { server.listen_after_bind(); });
   server.wait_until_ready();

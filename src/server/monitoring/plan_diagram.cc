@@ -1,6 +1,6 @@
 #include "server/monitoring/plan_diagram.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <map>
 #include <set>

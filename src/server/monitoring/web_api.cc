@@ -1,7 +1,8 @@
 #include "server/monitoring/web_api.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
-#include <format>
 #include <ranges>
 
 #include "net/access_token.h"
@@ -31,7 +32,7 @@ Peer AuthenticateUser(const CoordinatorContext& context, std::string_view author
 std::string GetParameter(const HttpRequest& request, const std::string& name) {
   const auto parameter = request.parameters.find(name);
   if (parameter == request.parameters.end())
-    throw UserError(std::format("the parameter {} is missing", name));
+    throw UserError(fmt::format("the parameter {} is missing", name));
   return parameter->second;
 }
 

@@ -1,8 +1,7 @@
 #include "server/monitoring/web_server.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
-
-#include <format>
 
 #include "net/address.h"
 #include "net/certificate_authority.h"
@@ -52,12 +51,12 @@ WebServer::WebServer(const NodeConfig& config, WebSources sources) : api_(std::m
           return request.path.starts_with("/api/") ? api_.HandleRequest(request) : ServeAsset(request.path);
         });
     diagnosis_.is_healthy = true;
-    diagnosis_.detail = std::format("https://{}/ with certificate SHA-256 {}", FormatAddress(address),
+    diagnosis_.detail = fmt::format("https://{}/ with certificate SHA-256 {}", FormatAddress(address),
                                     ComputeCertificateFingerprint(credentials.certificate));
   } catch (const UserError& error) {
-    throw UserError(std::format("web_certificate_file and web_private_key_file: {}", error.what()));
+    throw UserError(fmt::format("web_certificate_file and web_private_key_file: {}", error.what()));
   } catch (const EnvironmentError& error) {
-    diagnosis_.detail = std::format("web_listen_address: {}", error.what());
+    diagnosis_.detail = fmt::format("web_listen_address: {}", error.what());
     spdlog::error("event=web_page_not_served cause={:?}", error.what());
   }
 }

@@ -1,15 +1,16 @@
 #include "server/postgres/batch_runner.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <thread>
 
 #include "common/crypto.h"
-#include "server/api_json.h"
-#include "server/explanation.h"
+#include "server/api/api_json.h"
+#include "server/api/request_validation.h"
+#include "server/plans/explanation.h"
 #include "server/postgres/error.h"
-#include "server/request_validation.h"
-#include "server/sql_tokens.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
 namespace {
@@ -27,7 +28,7 @@ size_t FindQuery(const BatchStatus& status, const std::string& query_name) {
   if (query != status.queries.end()) return query - status.queries.begin();
   throw PostgresError(
       sqlstate::kUndefinedObject,
-      std::format("name one of the {1} queries of batch {0}; see SELECT * FROM tercet.status('{0}')",
+      fmt::format("name one of the {1} queries of batch {0}; see SELECT * FROM tercet.status('{0}')",
                   status.batch_id, status.queries.size()));
 }
 
@@ -46,7 +47,7 @@ auto BatchRunner::RetryCall(const Function& function) {
       return function();
     } catch (const EnvironmentError& error) {
       if (Clock::now() >= deadline || client_.TakeCancelRequest()) {
-        throw EnvironmentError(std::format(
+        throw EnvironmentError(fmt::format(
             "{}; the request may still take effect, so repeat it with the same batch ID", error.what()));
       }
       if (std::exchange(reported_cause, error.what()) != error.what()) client_.SendNotice(reported_cause);
@@ -58,7 +59,7 @@ PackedRows BatchRunner::RunQuery(const std::string& sql) {
   if (!IsRecipient()) {
     throw PostgresError(
         sqlstate::kInsufficientPrivilege,
-        std::format("{} may not receive answers; use `tercet submit`", services_.organization));
+        fmt::format("{} may not receive answers; use `tercet submit`", services_.organization));
   }
   BatchRequest request{.batch_id = settings_.GetValue(kBatchIdSetting),
                        .queries = {{kQueryName, sql}},
@@ -123,7 +124,7 @@ BatchStatus BatchRunner::WaitForOutcome(BatchStatus status, size_t query_index, 
       status = RetryCall([&] { return services_.cancel_batch(batch_id); });
     } else {
       throw PostgresError(sqlstate::kQueryCanceled,
-                          std::format("stopped waiting; batch {} is still running", batch_id));
+                          fmt::format("stopped waiting; batch {} is still running", batch_id));
     }
   }
   return status;
@@ -134,7 +135,7 @@ PackedRows BatchRunner::FetchOutcome(const BatchStatus& status, size_t query_ind
   if (query.state != QueryState::kReleased) {
     throw PostgresError(
         GetErrorCode(query.state),
-        std::format("{} {}: {}", query.name, FormatQueryState(query.state), query.error.value_or("")));
+        fmt::format("{} {}: {}", query.name, FormatQueryState(query.state), query.error.value_or("")));
   }
   return RetryCall([&] { return services_.fetch_answer(status.batch_id, query.name); });
 }

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
+#include "server/api/user_services.h"
 #include "server/postgres/client_channel.h"
 #include "server/postgres/settings.h"
-#include "server/user_services.h"
 
 namespace tercet::postgres {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "common/sql_type.h"
-#include "server/packed_rows.h"
+#include "server/answers/packed_rows.h"
 
 namespace tercet::postgres {
 

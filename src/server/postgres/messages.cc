@@ -1,14 +1,14 @@
 #include "server/postgres/messages.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <format>
 #include <utility>
 
 #include "common/text_table.h"
+#include "server/api/request_validation.h"
 #include "server/postgres/error.h"
-#include "server/request_validation.h"
 
 namespace tercet::postgres {
 namespace {
@@ -26,16 +26,16 @@ std::string_view ClassifyError(const std::exception& error) {
 
 std::string EncodeReport(std::string_view severity, std::string_view code, std::string_view message) {
   std::string body;
-  for (const char field : {'S', 'V'}) AppendString(body += field, severity);
-  AppendString(body += 'C', code);
+  for (const char field : {'S', 'V'}) AppendTerminatedString(body += field, severity);
+  AppendTerminatedString(body += 'C', code);
   // Another organization may have written the text, and psql prints it unchanged.
-  AppendString(body += 'M', EscapeControlCharacters(std::string(message), "\n"));
+  AppendTerminatedString(body += 'M', EscapeControlCharacters(std::string(message), "\n"));
   return body + '\0';
 }
 
 }  // namespace
 
-void AppendString(std::string& bytes, std::string_view text) {
+void AppendTerminatedString(std::string& bytes, std::string_view text) {
   bytes.append(text.substr(0, text.find('\0'))).push_back('\0');
 }
 
@@ -43,7 +43,7 @@ std::string_view FieldReader::ReadBytes(size_t byte_count) {
   if (byte_count > rest_.size()) {
     throw PostgresError(
         sqlstate::kProtocolViolation,
-        std::format("a field of {} bytes exceeds the remaining {}", byte_count, rest_.size()));
+        fmt::format("a field of {} bytes exceeds the remaining {}", byte_count, rest_.size()));
   }
   return std::exchange(rest_, rest_.substr(byte_count)).substr(0, byte_count);
 }
@@ -61,7 +61,7 @@ std::string FieldReader::ReadString() {
 void FieldReader::CheckEnd() const {
   if (rest_.empty()) return;
   throw PostgresError(sqlstate::kProtocolViolation,
-                      std::format("{} bytes follow the last field", rest_.size()));
+                      fmt::format("{} bytes follow the last field", rest_.size()));
 }
 
 ClientMessage MessageStream::ReadMessage(size_t max_bytes) {
@@ -77,7 +77,7 @@ std::string MessageStream::ReadBody(size_t max_bytes) {
   if (length < kLengthBytes || length > max_bytes) {
     throw PostgresError(
         sqlstate::kProtocolViolation,
-        std::format("the message has {} bytes; expected {} to {}", length, kLengthBytes, max_bytes));
+        fmt::format("the message has {} bytes; expected {} to {}", length, kLengthBytes, max_bytes));
   }
   std::string body(length - kLengthBytes, '\0');
   stream_.ReadExactly(body);
@@ -85,7 +85,7 @@ std::string MessageStream::ReadBody(size_t max_bytes) {
 }
 
 void MessageStream::SendMessage(char type, std::string_view body) {
-  AppendInteger(output_ += type, static_cast<uint32_t>(kLengthBytes + body.size()));
+  AppendBigEndian(output_ += type, static_cast<uint32_t>(kLengthBytes + body.size()));
   output_ += body;
   if (output_.size() >= kOutputBufferBytes) Flush();
 }

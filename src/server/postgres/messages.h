@@ -6,19 +6,16 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <type_traits>
+
+#include "common/encoding.h"
 
 namespace tercet::postgres {
 
 inline constexpr size_t kMaxMessageBytes = size_t{1} << 20;
 inline constexpr size_t kMaxStartupMessageBytes = 10'000;  // until the client is authenticated
 
-template <std::integral Integer>
-void AppendInteger(std::string& bytes, Integer value) {
-  for (size_t index = sizeof(Integer); index-- > 0;) bytes += static_cast<char>(value >> (8 * index));
-}
 // Appends `text` up to its first NUL byte, and a terminator.
-void AppendString(std::string& bytes, std::string_view text);
+void AppendTerminatedString(std::string& bytes, std::string_view text);
 
 // Reads the fields of a body, which must outlive it. Throws PostgresError if one is truncated.
 class FieldReader {
@@ -27,9 +24,7 @@ class FieldReader {
 
   template <std::integral Integer>
   Integer ReadInteger() {
-    std::make_unsigned_t<Integer> value = 0;
-    for (const char byte : ReadBytes(sizeof(Integer))) value = value << 8 | static_cast<unsigned char>(byte);
-    return static_cast<Integer>(value);
+    return ReverseBytes(DecodeFixed<Integer>(ReadBytes(sizeof(Integer)).data()));
   }
   std::string_view ReadBytes(size_t byte_count);
   // NUL-terminated UTF-8.

@@ -1,17 +1,18 @@
 #include "server/postgres/parameters.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 #include <charconv>
-#include <format>
 #include <limits>
 #include <regex>
 
+#include "server/answers/value_text.h"
+#include "server/api/request_validation.h"
 #include "server/postgres/error.h"
 #include "server/postgres/messages.h"
-#include "server/request_validation.h"
-#include "server/sql_tokens.h"
-#include "server/value_text.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
 namespace {
@@ -22,12 +23,12 @@ using enum TypeOid;
 constexpr int kMaxDecimalDigits = 38;
 
 [[noreturn]] void FailValue(std::string_view expectation) {
-  throw PostgresError(sqlstate::kInvalidParameterValue, std::format("a parameter is not {}", expectation));
+  throw PostgresError(sqlstate::kInvalidParameterValue, fmt::format("a parameter is not {}", expectation));
 }
 
 [[noreturn]] void FailType(TypeOid type) {
   throw PostgresError(sqlstate::kFeatureNotSupported,
-                      std::format("a parameter has the unsupported type OID {}; pass a string and cast it",
+                      fmt::format("a parameter has the unsupported type OID {}; pass a string and cast it",
                                   static_cast<uint32_t>(type)));
 }
 
@@ -56,7 +57,7 @@ std::string FormatDecimal(BigInt value, int exponent) {
   return value < 0 ? "(" + text + ")" : text;
 }
 
-std::string FormatDouble(double value) { return std::format("DOUBLE '{}'", value); }
+std::string FormatDouble(double value) { return fmt::format("DOUBLE '{}'", value); }
 
 std::string ConvertTextNumeric(std::string_view text) {
   const size_t exponent_offset = text.find_first_of("eE");
@@ -172,7 +173,7 @@ std::string ReadBinaryValue(TypeOid type, FieldReader& reader) {
 size_t GetParameterNumber(const SqlToken& token) {
   uint16_t number = 0;
   std::from_chars(token.text.data() + 1, token.text.data() + token.text.size(), number);
-  if (number == 0) throw UserError(std::format("the parameter {:.20} is outside $1 to $65535", token.text));
+  if (number == 0) throw UserError(fmt::format("the parameter {:.20} is outside $1 to $65535", token.text));
   return number;
 }
 
@@ -222,7 +223,7 @@ std::string BindParameters(std::string_view sql, const std::vector<std::string>&
     bound_sql += token.kind == kParameter ? literals.at(GetParameterNumber(token) - 1) : token.text;
     if (bound_sql.size() > kMaxMessageBytes) {
       throw PostgresError(sqlstate::kLimitExceeded,
-                          std::format("the statement and its parameters exceed {} bytes", kMaxMessageBytes));
+                          fmt::format("the statement and its parameters exceed {} bytes", kMaxMessageBytes));
     }
     previous = token;
   }

@@ -6,9 +6,9 @@
 #include <cmath>
 #include <limits>
 
+#include "server/answers/value_text.h"
 #include "server/postgres/error.h"
 #include "server/postgres/messages.h"
-#include "server/value_text.h"
 
 namespace tercet::postgres {
 namespace {
@@ -33,10 +33,10 @@ template <typename Integer>
 void AppendTemporalValue(std::string& bytes, int64_t value, int64_t epoch_offset) {
   using Limits = std::numeric_limits<Integer>;
   if (std::abs(value) == Limits::max())
-    return AppendInteger(bytes, value < 0 ? Limits::min() : Limits::max());
+    return AppendBigEndian(bytes, value < 0 ? Limits::min() : Limits::max());
   if (value <= Limits::min() + epoch_offset)
     throw PostgresError(sqlstate::kDataException, "a date is too early for the binary format; request text");
-  AppendInteger(bytes, static_cast<Integer>(value - epoch_offset));
+  AppendBigEndian(bytes, static_cast<Integer>(value - epoch_offset));
 }
 
 void AppendNumeric(std::string& bytes, const BigInt& value, int scale) {
@@ -46,24 +46,24 @@ void AppendNumeric(std::string& bytes, const BigInt& value, int scale) {
   for (size_t width = scale; width < fraction_digit_count * kNumericDigitWidth; ++width) rest *= 10;
   std::vector<uint16_t> digits;  // least significant first
   while (rest != 0) digits.push_back(mpz_tdiv_q_ui(rest.get_mpz_t(), rest.get_mpz_t(), kBase));
-  AppendInteger(bytes, static_cast<uint16_t>(digits.size()));
-  AppendInteger(bytes, static_cast<int16_t>(digits.empty() ? 0 : digits.size() - fraction_digit_count - 1));
-  AppendInteger(bytes, value < 0 ? kNumericNegative : kNumericPositive);
-  AppendInteger(bytes, static_cast<uint16_t>(scale));
-  for (size_t index = digits.size(); index-- > 0;) AppendInteger(bytes, digits[index]);
+  AppendBigEndian(bytes, static_cast<uint16_t>(digits.size()));
+  AppendBigEndian(bytes, static_cast<int16_t>(digits.empty() ? 0 : digits.size() - fraction_digit_count - 1));
+  AppendBigEndian(bytes, value < 0 ? kNumericNegative : kNumericPositive);
+  AppendBigEndian(bytes, static_cast<uint16_t>(scale));
+  for (size_t index = digits.size(); index-- > 0;) AppendBigEndian(bytes, digits[index]);
 }
 
 void AppendBinaryExactValue(std::string& bytes, const BigInt& value, const ResultColumn& column) {
   const int64_t integer = value.get_si();
   switch (column.postgres_type.oid) {
     case TypeOid::kBool:
-      return AppendInteger(bytes, static_cast<int8_t>(integer));
+      return AppendBigEndian(bytes, static_cast<int8_t>(integer));
     case TypeOid::kInt2:
-      return AppendInteger(bytes, static_cast<int16_t>(integer));
+      return AppendBigEndian(bytes, static_cast<int16_t>(integer));
     case TypeOid::kInt4:
-      return AppendInteger(bytes, static_cast<int32_t>(integer));
+      return AppendBigEndian(bytes, static_cast<int32_t>(integer));
     case TypeOid::kInt8:
-      return AppendInteger(bytes, integer);
+      return AppendBigEndian(bytes, integer);
     case TypeOid::kDate:
       return AppendTemporalValue<int32_t>(bytes, integer, kEpochOffsetDays);
     case TypeOid::kTimestamp:
@@ -79,7 +79,7 @@ void AppendValue(std::string& bytes, const SqlValue& value, const ResultColumn& 
   } else if (!column.is_binary) {
     bytes += FormatText(value, column.type);
   } else if (const auto* real = std::get_if<double>(&value)) {
-    AppendInteger(bytes, std::bit_cast<uint64_t>(*real));
+    AppendBigEndian(bytes, std::bit_cast<uint64_t>(*real));
   } else {
     AppendBinaryExactValue(bytes, std::get<BigInt>(value), column);
   }
@@ -89,15 +89,15 @@ void AppendValue(std::string& bytes, const SqlValue& value, const ResultColumn& 
 
 std::string EncodeRowDescription(const std::vector<ResultColumn>& columns) {
   std::string body;
-  AppendInteger(body, static_cast<uint16_t>(columns.size()));
+  AppendBigEndian(body, static_cast<uint16_t>(columns.size()));
   for (const ResultColumn& column : columns) {
-    AppendString(body, column.name);
-    AppendInteger<uint32_t>(body, 0);  // no source table
-    AppendInteger<uint16_t>(body, 0);  // no source column
-    AppendInteger(body, static_cast<uint32_t>(column.postgres_type.oid));
-    AppendInteger(body, column.postgres_type.byte_count);
-    AppendInteger(body, GetTypeModifier(column.type));
-    AppendInteger<uint16_t>(body, column.is_binary ? 1 : 0);
+    AppendTerminatedString(body, column.name);
+    AppendBigEndian<uint32_t>(body, 0);  // no source table
+    AppendBigEndian<uint16_t>(body, 0);  // no source column
+    AppendBigEndian(body, static_cast<uint32_t>(column.postgres_type.oid));
+    AppendBigEndian(body, column.postgres_type.byte_count);
+    AppendBigEndian(body, GetTypeModifier(column.type));
+    AppendBigEndian<uint16_t>(body, column.is_binary ? 1 : 0);
   }
   return body;
 }
@@ -106,11 +106,11 @@ std::string EncodeDataRow(const std::vector<ResultColumn>& columns, const SqlRow
   constexpr int32_t kNullLength = -1;
   std::string body;
   std::string field;
-  AppendInteger(body, static_cast<uint16_t>(columns.size()));
+  AppendBigEndian(body, static_cast<uint16_t>(columns.size()));
   for (size_t index = 0; index < columns.size(); ++index) {
     field.clear();
     if (!IsNull(row[index])) AppendValue(field, row[index], columns[index]);
-    AppendInteger(body, IsNull(row[index]) ? kNullLength : static_cast<int32_t>(field.size()));
+    AppendBigEndian(body, IsNull(row[index]) ? kNullLength : static_cast<int32_t>(field.size()));
     body += field;
   }
   return body;

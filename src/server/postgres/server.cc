@@ -1,12 +1,12 @@
 #include "server/postgres/server.h"
 
+#include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/co_spawn.hpp>
 #include <asio/detached.hpp>
 #include <atomic>
-#include <format>
 #include <list>
 #include <thread>
 
@@ -163,7 +163,7 @@ class Server::Listener {
     const std::scoped_lock lock(mutex_);
     if (CountConnections(kSession) >= kMaxSessionCount) {
       throw PostgresError(sqlstate::kTooManyConnections,
-                          std::format("the coordinator serves at most {} sessions", kMaxSessionCount));
+                          fmt::format("the coordinator serves at most {} sessions", kMaxSessionCount));
     }
     connection.phase = kSession;
   }

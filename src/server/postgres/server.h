@@ -7,7 +7,7 @@
 #include <string>
 
 #include "net/identity.h"
-#include "server/user_services.h"
+#include "server/api/user_services.h"
 
 namespace tercet::postgres {
 

@@ -225,9 +225,10 @@ void Session::HandleDescribe(FieldReader reader) {
   InferParameterTypes(executor_, statement.sql, statement.parameter_types);
   std::string description;
   std::vector<std::string> placeholders;
-  AppendInteger(description, static_cast<uint16_t>(statement.parameter_types.size()));
+  AppendBigEndian(description, static_cast<uint16_t>(statement.parameter_types.size()));
   for (const TypeOid type : statement.parameter_types) {
-    AppendInteger(description, static_cast<uint32_t>(type == TypeOid::kUnspecified ? TypeOid::kText : type));
+    AppendBigEndian(description,
+                    static_cast<uint32_t>(type == TypeOid::kUnspecified ? TypeOid::kText : type));
     placeholders.push_back(FormatPlaceholder(type));
   }
   stream_.SendMessage('t', description);
@@ -283,8 +284,8 @@ void Session::SendResult(Portal& portal, size_t max_row_count) {
     }
   }
   std::string body;
-  AppendString(body,
-               result.command_tag == "SELECT" ? std::format("SELECT {}", row_count) : result.command_tag);
+  AppendTerminatedString(
+      body, result.command_tag == "SELECT" ? std::format("SELECT {}", row_count) : result.command_tag);
   stream_.SendMessage('C', body);
 }
 

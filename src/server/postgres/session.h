@@ -10,7 +10,7 @@
 #include "server/postgres/executor.h"
 #include "server/postgres/messages.h"
 #include "server/postgres/result_encoding.h"
-#include "server/sql_tokens.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
 

@@ -1,14 +1,15 @@
 #include "server/postgres/settings.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
-#include <format>
 #include <sstream>
 
+#include "server/api/request_validation.h"
 #include "server/postgres/error.h"
-#include "server/request_validation.h"
-#include "server/sql_tokens.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
 namespace {
@@ -55,7 +56,7 @@ const Setting& GetSetting(std::string_view name) {
       kSettings, [&](const Setting& candidate) { return SqlToken{.text = name}.Matches(candidate.name); });
   if (setting != kSettings.end()) return *setting;
   throw PostgresError(sqlstate::kUndefinedObject,
-                      std::format("unrecognized configuration parameter \"{}\"", name));
+                      fmt::format("unrecognized configuration parameter \"{}\"", name));
 }
 
 std::vector<uint64_t> ParseSnapshotVersions(const std::string& text) {
@@ -66,7 +67,7 @@ std::vector<uint64_t> ParseSnapshotVersions(const std::string& text) {
     if (error != std::errc() || end != token.text.end()) {
       throw PostgresError(
           sqlstate::kInvalidParameterValue,
-          std::format("{} is a list of snapshot versions, such as '4, 17'", kSnapshotsSetting));
+          fmt::format("{} is a list of snapshot versions, such as '4, 17'", kSnapshotsSetting));
     }
   }
   return versions;
@@ -98,7 +99,7 @@ const std::string& Settings::GetValue(std::string_view name) const {
 void Settings::SetValue(std::string_view name, const std::string& value) {
   const Setting& setting = GetSetting(name);
   if (setting.access == kReadOnly && value != setting.default_value)
-    throw PostgresError(sqlstate::kFeatureNotSupported, std::format("{} cannot be changed", setting.name));
+    throw PostgresError(sqlstate::kFeatureNotSupported, fmt::format("{} cannot be changed", setting.name));
   if (setting.name == kBatchIdSetting && !value.empty()) ValidateBatchId(value);
   if (setting.name == kBusinessDateSetting && !value.empty()) ParseIsoDate(value);
   if (setting.name == kSnapshotsSetting) ParseSnapshotVersions(value);

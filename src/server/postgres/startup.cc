@@ -1,6 +1,6 @@
 #include "server/postgres/startup.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "net/access_token.h"
 #include "server/postgres/error.h"
@@ -27,7 +27,7 @@ StartupMessage ReadStartupFields(FieldReader& reader) {
   }
   if (major_version != kMajorVersion) {
     throw PostgresError(sqlstate::kFeatureNotSupported,
-                        std::format("unsupported protocol {}.{}; use 3.0", major_version, minor_version));
+                        fmt::format("unsupported protocol {}.{}; use 3.0", major_version, minor_version));
   }
   SessionRequest request{minor_version};
   for (std::string name = reader.ReadString(); !name.empty(); name = reader.ReadString()) {
@@ -44,15 +44,15 @@ StartupMessage ReadStartupFields(FieldReader& reader) {
 void NegotiateVersion(MessageStream& stream, const SessionRequest& request) {
   if (request.minor_version == 0 && request.protocol_options.empty()) return;
   std::string body;
-  AppendInteger<uint32_t>(body, kMajorVersion << 16);
-  AppendInteger(body, static_cast<uint32_t>(request.protocol_options.size()));
-  for (const std::string& option : request.protocol_options) AppendString(body, option);
+  AppendBigEndian<uint32_t>(body, kMajorVersion << 16);
+  AppendBigEndian(body, static_cast<uint32_t>(request.protocol_options.size()));
+  for (const std::string& option : request.protocol_options) AppendTerminatedString(body, option);
   stream.SendMessage('v', body);
 }
 
 void SendAuthenticationCode(MessageStream& stream, AuthenticationCode code) {
   std::string body;
-  AppendInteger(body, static_cast<uint32_t>(code));
+  AppendBigEndian(body, static_cast<uint32_t>(code));
   stream.SendMessage('R', body);
 }
 
@@ -83,11 +83,11 @@ Peer AuthenticateClient(MessageStream& stream, const SessionRequest& request,
                     : trust_store.VerifyCertificate(der_certificate);
     CheckOrganizationUser(user, organization);
     if (!request.parameters.contains("user") || request.parameters.at("user") != user.name)
-      throw UserError(std::format("the credentials require the user name \"{}\"", user.name));
+      throw UserError(fmt::format("the credentials require the user name \"{}\"", user.name));
     return user;
   } catch (const UserError& error) {
     throw PostgresError(sqlstate::kInvalidAuthorization,
-                        std::format("authentication failed: {}", error.what()));
+                        fmt::format("authentication failed: {}", error.what()));
   }
 }
 
@@ -96,8 +96,8 @@ void SendSessionStart(MessageStream& stream, const std::map<std::string, std::st
   SendAuthenticationCode(stream, AuthenticationCode::kOk);
   for (const auto& [name, value] : reported_settings) {
     std::string body;
-    AppendString(body, name);
-    AppendString(body, value);
+    AppendTerminatedString(body, name);
+    AppendTerminatedString(body, value);
     stream.SendMessage('S', body);
   }
   stream.SendMessage('K', cancel_key);

@@ -1,12 +1,13 @@
 #include "server/postgres/statement.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <initializer_list>
 #include <utility>
 
 #include "common/error.h"
-#include "server/sql_tokens.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
 namespace {
@@ -31,7 +32,7 @@ class StatementParser {
 
  private:
   [[noreturn]] static void FailSyntax(std::string_view expected_form) {
-    throw UserError(std::format("syntax error: expected {}", expected_form));
+    throw UserError(fmt::format("syntax error: expected {}", expected_form));
   }
 
   // Skips all of `texts`, or nothing.

@@ -11,7 +11,7 @@
 #include "server/postgres/catalog_tables.h"
 #include "server/postgres/error.h"
 #include "server/postgres/settings.h"
-#include "server/sql_tokens.h"
+#include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
 namespace {

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "local/snapshot/segment_store.h"
-#include "server/checksummed_store.h"
-#include "server/worker_protocol.h"
+#include "server/api/worker_protocol.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 

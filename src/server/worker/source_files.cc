@@ -1,12 +1,13 @@
 #include "server/worker/source_files.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/crypto.h"
 #include "local/snapshot/source_integrity.h"
 #include "local/snapshot/source_paths.h"
-#include "server/checksummed_store.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 namespace {
@@ -61,7 +62,7 @@ SourceFileService::SourceFileService(Transport& transport, const NodeConfig& con
 }
 
 fs::path SourceFileService::GetUploadDirectory(const std::string& upload_id) const {
-  if (!IsIdentifier(upload_id)) throw UserError(std::format("\"{}\" is not a valid upload ID", upload_id));
+  if (!IsIdentifier(upload_id)) throw UserError(fmt::format("\"{}\" is not a valid upload ID", upload_id));
   return upload_directory_ / upload_id;
 }
 
@@ -70,12 +71,12 @@ fs::path SourceFileService::WriteChunk(const UploadChunk& chunk, std::string_vie
   if (chunk.file_name.find('/') != std::string::npos)
     throw UserError("an uploaded file's name contains a slash");
   const fs::path path =
-      GetUploadDirectory(chunk.upload_id) / std::format("{}-{}", chunk.file_index, chunk.file_name);
+      GetUploadDirectory(chunk.upload_id) / fmt::format("{}-{}", chunk.file_index, chunk.file_name);
   fs::create_directories(path.parent_path());
   // A restart removes a partial upload. Continuing it would leave a gap.
   const uint64_t stored_bytes = fs::exists(path) ? fs::file_size(path) : 0;
   if (stored_bytes != chunk.offset) {
-    throw EnvironmentError(std::format("the upload of {} has {} bytes, but the chunk starts at {}",
+    throw EnvironmentError(fmt::format("the upload of {} has {} bytes, but the chunk starts at {}",
                                        chunk.file_name, stored_bytes, chunk.offset));
   }
   GetSystemFileSystem().OpenForWriting(path, WriteMode::kAppend)->Append(bytes);
@@ -87,7 +88,7 @@ std::optional<std::vector<MatchedFile>> SourceFileService::MatchFiles(const std:
   if (import_directory_.empty()) return std::nullopt;
   const fs::path absolute_pattern = import_directory_ / pattern;
   if (!IsBelow(absolute_pattern, import_directory_)) {
-    throw UserError(std::format("the pattern {} is outside the import_directory {}", pattern,
+    throw UserError(fmt::format("the pattern {} is outside the import_directory {}", pattern,
                                 import_directory_.string()));
   }
   for (const std::string& path : ExpandSourcePattern(absolute_pattern.lexically_normal())) {
@@ -101,9 +102,9 @@ std::optional<std::vector<MatchedFile>> SourceFileService::MatchFiles(const std:
 void SourceFileService::CheckSourcePath(const fs::path& path) const {
   if (IsBelow(path, upload_directory_)) {
     if (!fs::exists(path))
-      throw EnvironmentError(std::format("the worker lost the upload {}", path.string()));
+      throw EnvironmentError(fmt::format("the worker lost the upload {}", path.string()));
   } else if (!IsBelow(path, import_directory_)) {
-    throw UserError(std::format("{} is outside the worker's import_directory", path.string()));
+    throw UserError(fmt::format("{} is outside the worker's import_directory", path.string()));
   }
 }
 

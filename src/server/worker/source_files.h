@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
-#include "server/user_protocol.h"
-#include "server/worker_protocol.h"
+#include "server/api/user_protocol.h"
+#include "server/api/worker_protocol.h"
 
 namespace tercet {
 

@@ -1,9 +1,9 @@
 #include "compiler/import/importer.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "plan/plan_formatter.h"
@@ -149,7 +149,7 @@ TEST_F(ImporterTest, RefusesOversizedQueries) {
   ExpectRefusal("SELECT 1 FROM visits GROUP BY CUBE (days" + RepeatText(", days", 8) + ")",
                 "more than 256 grouping sets");
   std::string sums = "SELECT greatest(0";
-  for (int index = 0; index <= 1000; ++index) sums += std::format(", sum(days + {})", index);
+  for (int index = 0; index <= 1000; ++index) sums += fmt::format(", sum(days + {})", index);
   ExpectRefusal(sums + ") FROM visits", "more than 1000 aggregate calls");
   ExpectRefusal("SELECT 1" + RepeatText(", (SELECT 1)", 301),
                 "more than 300 table references and subqueries");
@@ -158,8 +158,8 @@ TEST_F(ImporterTest, RefusesOversizedQueries) {
   std::string aliases = "SELECT days AS a0";
   std::string ctes = "WITH t0 AS (FROM recalls)";
   for (int level = 1; level < 40; ++level) {
-    aliases += std::format(", a{0} + a{0} AS a{1}", level - 1, level);
-    ctes += std::format(", t{1} AS (FROM t{0} UNION ALL FROM t{0})", level - 1, level);
+    aliases += fmt::format(", a{0} + a{0} AS a{1}", level - 1, level);
+    ctes += fmt::format(", t{1} AS (FROM t{0} UNION ALL FROM t{0})", level - 1, level);
   }
   ExpectRefusal(aliases + " FROM visits", "expression nodes");
   ExpectRefusal(ctes + " FROM t39", "more than 4000 operators");

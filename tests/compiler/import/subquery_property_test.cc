@@ -1,7 +1,7 @@
 // Seeded random nestings of subqueries keep DuckDB's answer when they are decorrelated.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <format>
 #include <random>
 
 #include "compiler/import/importer.h"
@@ -20,7 +20,7 @@ class SubqueryGenerator {
   std::string GenerateQuery() {
     const std::string output = DrawBelow(2) == 0 ? GenerateScalar(0) : GeneratePredicate(0);
     const std::string table = GenerateTable(0);
-    return std::format("SELECT k, v, {} FROM {} WHERE {}", output, table,
+    return fmt::format("SELECT k, v, {} FROM {} WHERE {}", output, table,
                        DrawBelow(2) == 0 ? "true" : GeneratePredicate(0));
   }
 
@@ -35,11 +35,11 @@ class SubqueryGenerator {
   // A column of the relation at `depth` or, less often, of one that encloses it.
   std::string GenerateColumn(size_t depth) {
     const size_t source = DrawBelow(4) == 0 ? DrawBelow(depth + 1) : depth;
-    return std::format("t{}.{}", source, DrawOption({"k", "k", "v"}));
+    return fmt::format("t{}.{}", source, DrawOption({"k", "k", "v"}));
   }
 
   std::string GenerateTable(size_t depth) {
-    return std::format(
+    return fmt::format(
         "(SELECT {}) t{}(k, v)",
         DrawOption({"patient_id, days FROM visits", "patient_id, dose // 10 FROM prescriptions",
                     "patient_id, parent_id FROM patients", "patient_id, parent_id FROM patients",
@@ -62,45 +62,45 @@ class SubqueryGenerator {
     const std::string source = GenerateSource(depth);
     switch (DrawBelow(8)) {
       case 0:
-        return std::format("SELECT DISTINCT v {}", source);
+        return fmt::format("SELECT DISTINCT v {}", source);
       case 1:
-        return std::format("SELECT max(v) {} GROUP BY k HAVING count(*) < 3", source);
+        return fmt::format("SELECT max(v) {} GROUP BY k HAVING count(*) < 3", source);
       case 2:
-        return std::format("SELECT v {} ORDER BY v LIMIT 2 OFFSET {}", source, DrawBelow(2));
+        return fmt::format("SELECT v {} ORDER BY v LIMIT 2 OFFSET {}", source, DrawBelow(2));
       case 3:
-        return std::format("SELECT rank() OVER (ORDER BY v) {}", source);
+        return fmt::format("SELECT rank() OVER (ORDER BY v) {}", source);
       case 4:
-        return std::format("SELECT k {} {} SELECT 2", source, DrawOption({"UNION", "EXCEPT", "INTERSECT"}));
+        return fmt::format("SELECT k {} {} SELECT 2", source, DrawOption({"UNION", "EXCEPT", "INTERSECT"}));
       case 5:
-        return std::format("SELECT count(*) {}", source);
+        return fmt::format("SELECT count(*) {}", source);
       default:
-        return std::format("SELECT {} {}", GenerateColumn(depth), source);
+        return fmt::format("SELECT {} {}", GenerateColumn(depth), source);
     }
   }
 
   std::string GenerateScalar(size_t depth) {
     const std::string source = GenerateSource(depth + 1);
-    if (DrawBelow(5) == 0) return std::format("(SELECT v {} ORDER BY v DESC LIMIT 1)", source);
+    if (DrawBelow(5) == 0) return fmt::format("(SELECT v {} ORDER BY v DESC LIMIT 1)", source);
     const std::string value = DrawOption({"count(*)", "count(v)", "sum(v)", "min(k)", "coalesce(max(v), 3)",
                                           "count(*) + t0.v", "sum(v * t0.k)"});
-    return std::format("(SELECT {} {}{})", value, source, DrawOption({"", "", " HAVING count(*) <> 1"}));
+    return fmt::format("(SELECT {} {}{})", value, source, DrawOption({"", "", " HAVING count(*) <> 1"}));
   }
 
   std::string GeneratePredicate(size_t depth) {
     const std::string column = GenerateColumn(depth);
     switch (DrawBelow(6)) {
       case 0:
-        return std::format("{} < {}", column, GenerateScalar(depth));
+        return fmt::format("{} < {}", column, GenerateScalar(depth));
       case 1:
-        return std::format("({} > 4 OR {})", column, GeneratePredicate(depth));
+        return fmt::format("({} > 4 OR {})", column, GeneratePredicate(depth));
       case 2:
       case 3: {
         const std::string keyword = DrawOption({"EXISTS", "NOT EXISTS"});
-        return std::format("{} ({})", keyword, GenerateRows(depth + 1));
+        return fmt::format("{} ({})", keyword, GenerateRows(depth + 1));
       }
       default: {
         const std::string keyword = DrawOption({"IN", "NOT IN", "< ANY", ">= ALL"});
-        return std::format("{} {} ({})", column, keyword, GenerateRows(depth + 1));
+        return fmt::format("{} {} ({})", column, keyword, GenerateRows(depth + 1));
       }
     }
   }
@@ -112,7 +112,7 @@ TEST(SubqueryPropertyTest, DecorrelationKeepsTheAnswer) {
   const SqlDataSet& data_set = GetSqlDataSet("clinics");
   PublicDatabase database(data_set.catalog);
   for (unsigned seed = 0; seed < 150; ++seed) {
-    const SqlTestCase test{"clinics", std::format("seed {}", seed),
+    const SqlTestCase test{"clinics", fmt::format("seed {}", seed),
                            SubqueryGenerator(seed).GenerateQuery() + "\n"};
     SCOPED_TRACE(test.sql);
     const PlanPtr plan = ImportQuery(database, data_set.catalog, test.sql).root;

@@ -1,7 +1,7 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <format>
 
 #include "compiler/import/importer.h"
 #include "compiler/passes/optimizer.h"
@@ -26,7 +26,7 @@ bool CheckRewrite(const std::string& select, const std::string& call) {
   PublicDatabase database(catalog);
   PlanAnalyzer analyzer(catalog, database);
   const std::string sql =
-      std::format("SELECT site, visit_id, {} FROM (SELECT *, {} AS p FROM visits)", select, call);
+      fmt::format("SELECT site, visit_id, {} FROM (SELECT *, {} AS p FROM visits)", select, call);
   const PlanPtr plan = OptimizeQuery(ImportQuery(database, catalog, sql), analyzer).root;
   EXPECT_TRUE(CompareRows(EvaluateOnReference(kDataSet, plan).value(),
                           DuckDbConnection(kDataSet.reference).QueryRows(sql), false))

@@ -1,6 +1,5 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
-
-#include <format>
 
 #include "tests/compiler/support/plan_outline.h"
 
@@ -9,7 +8,7 @@ namespace {
 
 std::string MakeRollup(std::string_view outer_call, std::string_view inner_call,
                        std::string_view dropped_group = "patient_id") {
-  return std::format(
+  return fmt::format(
       "SELECT diagnosis, {} FROM (SELECT diagnosis, {} AS part FROM visits GROUP BY diagnosis, {}) GROUP BY "
       "ALL",
       outer_call, inner_call, dropped_group);

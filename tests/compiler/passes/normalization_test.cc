@@ -1,7 +1,6 @@
 // The passes that give equivalent phrasings one plan.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "plan/plan_formatter.h"
 #include "tests/compiler/support/plan_checker.h"
@@ -34,7 +33,7 @@ TEST(AggregateDistinctPartitionsTest, OutputsNoRowForAnEmptyInput) {
 TEST(AggregateDistinctPartitionsTest, SkipsValuesThatVaryWithinAPartition) {
   for (const char* outputs :
        {"days, sum(cost) OVER (PARTITION BY site)", "sum(cost) OVER (PARTITION BY site ORDER BY days)"})
-    EXPECT_EQ(OptimizeToOutline(std::format("SELECT DISTINCT site, {} FROM visits", outputs)),
+    EXPECT_EQ(OptimizeToOutline(fmt::format("SELECT DISTINCT site, {} FROM visits", outputs)),
               "[Aggregate(Window(visits))]");
 }
 
@@ -130,7 +129,7 @@ TEST(GroupBeforeLookupsTest, LeavesAMedianAndItsHavingClauseToTheOwners) {
 
 TEST(GroupBeforeLookupsTest, MovesAWindowOnlyIfItsPartitionsDetermineTheKey) {
   const auto optimize = [](std::string_view window) {
-    return OptimizeToOutline(std::format(
+    return OptimizeToOutline(fmt::format(
         "SELECT region, lag(cost) OVER ({}, visit_id) FROM visits JOIN patients USING (patient_id)", window));
   };
   EXPECT_EQ(optimize("PARTITION BY site, patient_id, region ORDER BY days"),

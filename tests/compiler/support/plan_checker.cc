@@ -1,9 +1,9 @@
 #include "tests/compiler/support/plan_checker.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <format>
 
 #include "catalog/schema.h"
 #include "compiler/import/importer.h"
@@ -58,7 +58,7 @@ PlanChecker::PlanChecker(const std::string& data_set)
     parts_.CreateTable(name, rows);
     for (const auto& [owner, organization] : federation.organizations) {
       const bool is_owner = std::ranges::count(table.owners, owner) > 0;
-      parts_.CreateTable(std::format("{}/{}", name, owner),
+      parts_.CreateTable(fmt::format("{}/{}", name, owner),
                          is_owner ? data_set_.parts.at(name).at(owner) : rows);
     }
   }

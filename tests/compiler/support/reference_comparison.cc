@@ -1,8 +1,9 @@
 #include "tests/compiler/support/reference_comparison.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
-#include <format>
 
 #include "plan/plan_formatter.h"
 #include "plan/sql_printer.h"
@@ -34,7 +35,7 @@ bool AreRowsClose(const SqlRow& left, const SqlRow& right) {
 // The first rows of `rows`, from `begin` on.
 std::string FormatRows(const RowSet& rows, size_t begin) {
   constexpr size_t kMaxFormattedRows = 8;
-  std::string text = std::format("{} rows; from index {}:\n", rows.rows.size(), begin);
+  std::string text = fmt::format("{} rows; from index {}:\n", rows.rows.size(), begin);
   for (size_t index = begin; index < std::min(rows.rows.size(), begin + kMaxFormattedRows); ++index) {
     for (size_t column = 0; column < rows.column_types.size(); ++column) {
       text += "  " + FormatExpression(MakeConstant(rows.rows[index].at(column), rows.column_types[column]));
@@ -65,7 +66,7 @@ std::optional<RowSet> EvaluateOnReference(const SqlDataSet& data_set, const Plan
 bool HasOrderBy(const SqlDataSet& data_set, const std::string& sql) {
   const RowSet result =
       DuckDbConnection(data_set.reference)
-          .QueryRows(std::format(
+          .QueryRows(fmt::format(
               "SELECT list_contains(json_serialize_sql({})->>'$.statements[0].node.modifiers[*].type', "
               "'ORDER_MODIFIER')",
               QuoteString(sql)));

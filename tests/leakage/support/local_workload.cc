@@ -1,6 +1,7 @@
 #include "tests/leakage/support/local_workload.h"
 
-#include <format>
+#include <fmt/format.h>
+
 #include <ranges>
 
 #include "common/error.h"
@@ -12,7 +13,7 @@ namespace {
 Federation LoadLeakageFederation(Policy policy) {
   std::string text = FormatPolicy(policy);
   for (const char* organization : {"office", "north", "south", "west", "auditor"})
-    text += std::format("[organizations.{}]\n", organization);
+    text += fmt::format("[organizations.{}]\n", organization);
   const TemporaryDirectory directory;
   WriteFileAtomically(directory.GetPath() / "schema.sql", kLeakageSchema);
   WriteFileAtomically(directory.GetPath() / "federation.toml", text);
@@ -47,7 +48,7 @@ BatchPlan CompileQueries(Policy policy, const std::vector<QueryText>& queries,
   }
   BatchPlan plan = CompileBatch(catalog, queries, options);
   for (const QueryPlan& query : plan.queries) {
-    if (query.refusal) throw UserError(std::format("{} is refused: {}", query.name, *query.refusal));
+    if (query.refusal) throw UserError(fmt::format("{} is refused: {}", query.name, *query.refusal));
   }
   return plan;
 }

@@ -1,8 +1,9 @@
 #include "tests/leakage/support/marker.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstring>
-#include <format>
 
 #include "common/error.h"
 
@@ -41,8 +42,8 @@ bool ContainsWord(std::string_view bytes, uint64_t word, size_t stride) {
 
 Marker::Marker(std::vector<std::string> byte_patterns, uint64_t word)
     : byte_patterns_(std::move(byte_patterns)), word_(word) {
-  byte_patterns_.push_back(std::format("{:x}", word));
-  byte_patterns_.push_back(std::format("{:X}", word));
+  byte_patterns_.push_back(fmt::format("{:x}", word));
+  byte_patterns_.push_back(fmt::format("{:X}", word));
 }
 
 Marker Marker::MakeFromText(const std::string& text) {

@@ -1,6 +1,7 @@
 #include "tests/leakage/support/traffic_summary.h"
 
-#include <format>
+#include <fmt/format.h>
+
 #include <ranges>
 #include <regex>
 
@@ -15,7 +16,7 @@ namespace tercet {
 namespace {
 
 std::string DescribeLink(const LinkMessage& tapped) {
-  return std::format("{} to {}, {} of {}", tapped.sender, tapped.key.recipient,
+  return fmt::format("{} to {}, {} of {}", tapped.sender, tapped.key.recipient,
                      GetEgressClassName(tapped.key.egress_class), tapped.key.label);
 }
 
@@ -40,7 +41,7 @@ void AddRecordLines(const Statement& statement, std::set<std::string>& lines) {
     for (const char* field : {"snapshot_id", "batch_id", "request_hash", "versions", "base_index",
                               "attempt_id", "rounds", "fingerprint_seed"})
       part.erase(field);
-    lines.insert(std::format("{} {} {}", statement.author, record.at("type").dump(), part.dump()));
+    lines.insert(fmt::format("{} {} {}", statement.author, record.at("type").dump(), part.dump()));
   }
 }
 
@@ -55,7 +56,7 @@ class SchedulingChecker {
     if (report.is_broken) problems_.insert("a broken batch");
     for (const auto& [task, participation] : std::array{report.supplies, report.runs} | std::views::join) {
       CheckTask(task);
-      if (IsFatal(participation.state)) problems_.insert(std::format("a fatal error in task {}", task));
+      if (IsFatal(participation.state)) problems_.insert(fmt::format("a fatal error in task {}", task));
     }
     for (const TaskIndex task : std::views::keys(report.checkpoints)) CheckTask(task);
     CheckPhrases(report.waiting_for);
@@ -65,14 +66,14 @@ class SchedulingChecker {
     if (!schedule.failure.empty()) problems_.insert(schedule.failure);
     for (const auto& [task, directive] : schedule.tasks) {
       CheckTask(task);
-      if (directive.is_broken) problems_.insert(std::format("a fatal error in task {}", task));
+      if (directive.is_broken) problems_.insert(fmt::format("a fatal error in task {}", task));
     }
     CheckPhrases(schedule.waiting_for);
   }
 
  private:
   void CheckTask(TaskIndex task) {
-    if (task >= task_count_) problems_.insert(std::format("the unplanned task {}", task));
+    if (task >= task_count_) problems_.insert(fmt::format("the unplanned task {}", task));
   }
 
   // A phrase may number a stage or a worker, and holds no count.
@@ -103,7 +104,7 @@ std::set<std::string> ListDataMessageSizes(const std::vector<LinkMessage>& messa
     if (tapped.key.egress_class == EgressClass::kControl) continue;
     const std::string slot = tapped.message.header.is_array() ? tapped.GetSlot() : tapped.type_name;
     if (slot.starts_with("round") && randomized_stages.contains(tapped.key.label)) continue;
-    lines.insert(std::format("{}, {}: {} bytes", DescribeLink(tapped), slot, tapped.message.payload.size()));
+    lines.insert(fmt::format("{}, {}: {} bytes", DescribeLink(tapped), slot, tapped.message.payload.size()));
   }
   return lines;
 }

@@ -1,10 +1,11 @@
 #include "tests/leakage/support/two_sample_tests.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cmath>
-#include <format>
 #include <ranges>
 #include <unordered_map>
 
@@ -22,7 +23,7 @@ struct ComparedBit {
   RunBits first;
   RunBits second;
 
-  std::string FormatName() const { return std::format("bit {} of {}", index, *field); }
+  std::string FormatName() const { return fmt::format("bit {} of {}", index, *field); }
 };
 
 std::vector<ComparedBit> PairBits(const BitSample& first, const BitSample& second) {
@@ -59,7 +60,7 @@ std::optional<std::string> FindFrequencyDifference(const std::vector<ComparedBit
     const size_t second_count = bit.second.count();
     if (one_sample[first_count] + one_sample[second_count] - both_samples[first_count + second_count] <
         threshold) {
-      return std::format("{} is set in {} and in {} of {} runs", bit.FormatName(), first_count, second_count,
+      return fmt::format("{} is set in {} and in {} of {} runs", bit.FormatName(), first_count, second_count,
                          kRunCount);
     }
   }
@@ -73,7 +74,7 @@ std::optional<std::string> FindCorrelationDifference(const std::vector<ComparedB
   for (const ComparedBit& bit : bits) {
     const ComparedBit& other = *representatives.try_emplace(normalize(bit.first), &bit).first->second;
     if ((bit.first ^ other.first) == ~(bit.second ^ other.second)) {
-      return std::format("the XOR of {} and {} is constant in each sample, and differs between them",
+      return fmt::format("the XOR of {} and {} is constant in each sample, and differs between them",
                          other.FormatName(), bit.FormatName());
     }
   }
@@ -120,7 +121,7 @@ std::optional<std::string> FindDistributionDifference(const ValueSample& first, 
     Check(threshold < run_count, "the samples have too few runs");
     const size_t distance = ComputeCumulativeDistance(values, second.at(name));
     if (static_cast<double>(distance) > threshold)
-      return std::format("the distributions of {} differ by {} of {} runs", name, distance, values.size());
+      return fmt::format("the distributions of {} differ by {} of {} runs", name, distance, values.size());
   }
   return std::nullopt;
 }

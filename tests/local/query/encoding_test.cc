@@ -1,7 +1,7 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/duckdb.h"
 #include "local/query/key_encoding.h"
@@ -30,7 +30,7 @@ void ExpectReferenceEncoding(const std::string& list_sql, const ValueBounds& bou
   const ResultColumn& column = batch.GetColumn(0);
   const ValueEncoder encoder(column.GetType(), bounds);
   for (size_t row = 0; row < batch.GetRowCount(); ++row) {
-    SCOPED_TRACE(std::format("row {} of {}", row, list_sql));
+    SCOPED_TRACE(fmt::format("row {} of {}", row, list_sql));
     const std::optional<BigInt> expected = EncodeValue(column.GetValue(row), column.GetType(), bounds);
     std::string bytes(encoder.GetByteWidth(), 'x');
     ASSERT_EQ(encoder.EncodeRow(column, row, bytes.data()), expected.has_value());
@@ -51,7 +51,7 @@ TEST(KeyEncodingTest, OrdersDistinctKeysAsSqlDoes) {
       "[NULL, '-inf'::DOUBLE, -1.5, 0, 1e-300, 'inf'::DOUBLE, 'nan'::DOUBLE]"};
   for (const std::string& list : lists) {
     const auto keys = EncodeKeys(
-        std::format("FROM unnest({0}) AS l(x), unnest({0}) AS r(y) ORDER BY ALL NULLS FIRST", list), 2);
+        fmt::format("FROM unnest({0}) AS l(x), unnest({0}) AS r(y) ORDER BY ALL NULLS FIRST", list), 2);
     EXPECT_EQ(std::ranges::adjacent_find(keys, std::greater_equal()), keys.end()) << list;
   }
 }
@@ -80,7 +80,7 @@ TEST(KeyEncodingTest, SpreadsClusteredKeysEvenlyWithinThePartitionsOfTheirBucket
   for (const std::string key : {"i", "i << 32", "printf('%020d', i)"}) {
     std::vector<size_t> counts(kPartitionCount);
     ResultStream stream = connection.StreamQuery(
-        std::format("SELECT {} FROM range({}) AS t(i)", FormatClusteringHash({key}), kKeyCount));
+        fmt::format("SELECT {} FROM range({}) AS t(i)", FormatClusteringHash({key}), kKeyCount));
     while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
       for (size_t row = 0; row < batch->GetRowCount(); ++row) {
         const auto hash = static_cast<uint64_t>(batch->GetColumn(0).GetInteger(row));
@@ -101,7 +101,7 @@ TEST(KeyEncodingTest, SpreadsClusteredKeysEvenlyWithinThePartitionsOfTheirBucket
 TEST(KeyEncodingTest, SeparatesStringsThatDifferAtTheEndsOfTheirWords) {
   DuckDbConnection connection{DuckDbDatabase()};
   const RowSet counts = connection.QueryRows(
-      std::format("SELECT count(DISTINCT {}) FROM range(64000) AS t(i)",
+      fmt::format("SELECT count(DISTINCT {}) FROM range(64000) AS t(i)",
                   FormatClusteringHash({"printf('%08d%08d%08d', i % 40, i // 40 % 40, i // 1600)"})));
   EXPECT_EQ(std::get<BigInt>(counts.rows[0][0]), 64'000);
 }

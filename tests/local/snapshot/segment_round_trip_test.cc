@@ -1,7 +1,6 @@
 // Values pass through row streams and the Parquet writer, and DuckDB reads them back.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "common/error.h"
 #include "local/columnar/key_fingerprints.h"
@@ -17,14 +16,14 @@ using testing::ThrowsMessage;
 const std::string kOneOwner = "[tables.t]\nowners = [\"a\"]\n";
 
 void ExpectRoundTrip(const std::string& columns, const std::string& declarations, const std::string& query) {
-  const std::string schema = std::format("CREATE TABLE t ({});", columns);
+  const std::string schema = fmt::format("CREATE TABLE t ({});", columns);
   TestFederation federation(MakeFederation(schema, kOneOwner + declarations), 2);
   federation.AddQuery("t", "a", query);
   DuckDbConnection connection(DuckDbDatabase({.enable_external_access = true}));
   connection.Execute(schema + "INSERT INTO t " + query);
   const auto subtract_rows = [&](const std::string& left, const std::string& right) {
     return connection
-        .QueryRows(std::format(
+        .QueryRows(fmt::format(
             "SELECT r::VARCHAR FROM {} AS r EXCEPT ALL SELECT r::VARCHAR FROM {} AS r ORDER BY 1 LIMIT 1",
             left, right))
         .rows;
@@ -59,11 +58,11 @@ TEST(SegmentRoundTripTest, KeepsTheExtremeValuesOfEachType) {
   std::vector<std::string> columns;
   std::vector<std::string> items;
   for (const auto& [type, list] : values) {
-    columns.push_back(std::format("c{} {}", items.size(), type));
-    items.push_back(std::format("[{}][1 + (hash(range, {}) % 9)::INTEGER]", list, items.size()));
+    columns.push_back(fmt::format("c{} {}", items.size(), type));
+    items.push_back(fmt::format("[{}][1 + (hash(range, {}) % 9)::INTEGER]", list, items.size()));
   }
   for (const size_t row_count : {1, 2, 130, 5000})
-    ExpectRoundTrip(JoinSql(columns), "", std::format("SELECT {} FROM range({})", JoinSql(items), row_count));
+    ExpectRoundTrip(JoinSql(columns), "", fmt::format("SELECT {} FROM range({})", JoinSql(items), row_count));
 }
 
 TEST(SegmentRoundTripTest, KeepsEveryBitWidthAndRunLengthAcrossRowGroups) {
@@ -78,12 +77,12 @@ TEST(SegmentRoundTripTest, KeepsEveryBitWidthAndRunLengthAcrossRowGroups) {
 
 void AddUniqueRows(const std::string& columns, const std::string& query) {
   TestFederation(
-      MakeFederation(std::format("CREATE TABLE t ({})", columns), kOneOwner + "unique = [[\"k\"]]"))
+      MakeFederation(fmt::format("CREATE TABLE t ({})", columns), kOneOwner + "unique = [[\"k\"]]"))
       .AddQuery("t", "a", query);
 }
 
 TEST(UniqueKeyTest, AcceptsDistinctValuesWithEqualFingerprints) {
-  EXPECT_NO_THROW(AddUniqueRows("k BIGINT", std::format("VALUES (NULL), ({})", kNullFingerprint)));
+  EXPECT_NO_THROW(AddUniqueRows("k BIGINT", fmt::format("VALUES (NULL), ({})", kNullFingerprint)));
 }
 
 TEST(UniqueKeyTest, RefusesEqualValuesWithDifferentRepresentations) {

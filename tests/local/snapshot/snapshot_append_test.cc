@@ -1,6 +1,5 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "common/error.h"
 #include "local/snapshot/snapshot_json.h"
@@ -18,7 +17,7 @@ constexpr size_t kDayColumn = 3;
 
 // The day is in days since 1970-01-01.
 std::string SelectSales(size_t first_id, size_t end_id, const std::string& day = "nullif(range % 10, 0)") {
-  return std::format(
+  return fmt::format(
       "SELECT range AS id, 'c' || range // 3 AS customer, ['EU', 'US'][1 + range % 2] AS region, "
       "DATE '1970-01-01' + ({})::INTEGER AS day FROM range({}, {})",
       day, first_id, end_id);
@@ -37,7 +36,7 @@ class SnapshotAppendTest : public testing::Test {
   Snapshot AppendRows(const std::string& query, const DatesByColumn& replaced_dates = {},
                       const std::optional<Snapshot>& base = {}) {
     const std::filesystem::path path = directory_.GetPath() / "day.parquet";
-    connection_.Execute(std::format("COPY ({}) TO {}", query, QuoteString(path.string())));
+    connection_.Execute(fmt::format("COPY ({}) TO {}", query, QuoteString(path.string())));
     federation_.AddSnapshot(
         {.table = "sales",
          .owner = "a",
@@ -46,7 +45,7 @@ class SnapshotAppendTest : public testing::Test {
          .replaced_dates = replaced_dates});
     for (const auto& [column, days] : replaced_dates) {
       for (const int64_t day : days)
-        connection_.Execute(std::format("DELETE FROM sales WHERE day = DATE '1970-01-01' + {}", day));
+        connection_.Execute(fmt::format("DELETE FROM sales WHERE day = DATE '1970-01-01' + {}", day));
     }
     connection_.Execute("INSERT INTO sales " + query);
     ExpectRows();

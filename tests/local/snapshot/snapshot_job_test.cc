@@ -1,9 +1,8 @@
 #include "local/snapshot/snapshot_job.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-
-#include <format>
 
 #include "common/duckdb.h"
 #include "common/error.h"
@@ -49,7 +48,7 @@ Federation MakeLoanFederation() {
 
 // 1,000 customers, 2,000 (customer, currency) pairs and 300 dates. `modifier` follows "SELECT *".
 std::string SelectLoans(size_t first_id, size_t end_id, const std::string& modifier = "") {
-  return std::format(
+  return fmt::format(
       "SELECT * {} FROM (SELECT 1::SMALLINT AS bank, i AS id, 'customer' || i % 1000 AS customer, "
       "if(i // 1000 % 2 = 0, 'EUR', 'USD') AS currency, (i / 4)::DECIMAL(12,2) AS amount, "
       "DATE '2026-01-01' + (i % 300)::INTEGER AS opened FROM range({}, {}) AS t(i))",
@@ -63,7 +62,7 @@ class SnapshotJobTest : public ::testing::Test {
   std::filesystem::path WriteParquet(const std::string& name, const std::string& query) {
     std::filesystem::path path = directory_.GetPath() / name;
     std::filesystem::create_directories(path.parent_path());
-    connection_.Execute(std::format("COPY ({}) TO {} (FORMAT parquet)", query, QuoteString(path.string())));
+    connection_.Execute(fmt::format("COPY ({}) TO {} (FORMAT parquet)", query, QuoteString(path.string())));
     return path;
   }
 
@@ -110,7 +109,7 @@ TEST_F(SnapshotJobTest, StoresAllRowsClusteredByTheFirstKey) {
   EXPECT_THAT(snapshot.cluster_columns, ElementsAre(2));
   for (size_t i = 0; i < kWorkerCount; ++i) {
     const std::string sql =
-        std::format("SELECT DISTINCT {} FROM {}", FormatHashBucket({"customer"}, kWorkerCount),
+        fmt::format("SELECT DISTINCT {} FROM {}", FormatHashBucket({"customer"}, kWorkerCount),
                     FormatSegments({ListSegments(snapshot)[i]}));
     EXPECT_THAT(connection_.QueryRows(sql).rows, ElementsAre(SqlRow{BigInt(i)}));
   }
@@ -254,7 +253,7 @@ TEST_F(SnapshotJobTest, ReadsCsvAsExported) {
 }
 
 TEST_F(SnapshotJobTest, NamesTheLineOfACsvRowThatViolatesADeclaration) {
-  ExpectRefusal({WriteText("0.csv", std::format("Title\n{}\n1,1,x,EUR,1,\n1,2,x,XXX,1,\n", kCsvHeader))},
+  ExpectRefusal({WriteText("0.csv", fmt::format("Title\n{}\n1,1,x,EUR,1,\n1,2,x,XXX,1,\n", kCsvHeader))},
                 "line 5, column currency: the value XXX");
 }
 

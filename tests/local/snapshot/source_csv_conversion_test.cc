@@ -1,7 +1,6 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-
-#include <format>
 
 #include "catalog/schema.h"
 #include "common/error.h"
@@ -17,7 +16,7 @@ std::string ReadCsv(const std::string& columns, const std::string& content, cons
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.GetPath() / "t.csv";
   WriteFileAtomically(path, content);
-  const TableDefinition table = ParseSchema(std::format("CREATE TABLE t ({})", columns)).at("t");
+  const TableDefinition table = ParseSchema(fmt::format("CREATE TABLE t ({})", columns)).at("t");
   TaskDatabase database(directory.GetPath(), {});
   std::string text;
   try {
@@ -156,7 +155,7 @@ TEST(CsvConversionTest, RefusesAmbiguousNumbersUntilTheSeparatorIsStated) {
 
 TEST(CsvConversionTest, NeverDropsDigits) {
   for (const char* value : {"0.005", "0,005", "1.23E-2", "12345678", "1,23,4", "(-5)", ".", "1_0"}) {
-    EXPECT_THAT(ReadColumn("DECIMAL(9,2)", std::format("1\n{}", value)), HasSubstr("line 3, column v"))
+    EXPECT_THAT(ReadColumn("DECIMAL(9,2)", fmt::format("1\n{}", value)), HasSubstr("line 3, column v"))
         << value;
   }
   EXPECT_THAT(ReadColumn("DECIMAL(9,2)", "1.005", {.decimal_separator = "."}),

@@ -1,11 +1,10 @@
 #include "local/snapshot/source_integrity.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <zlib.h>
 #include <zstd.h>
-
-#include <format>
 
 #include "catalog/schema.h"
 #include "common/error.h"
@@ -20,7 +19,7 @@ using ::testing::ThrowsMessage;
 
 std::string FormatRows(size_t row_count) {
   std::string rows;
-  for (size_t row = 0; row < row_count; ++row) rows += std::format("{}\n", row * row);
+  for (size_t row = 0; row < row_count; ++row) rows += fmt::format("{}\n", row * row);
   return rows;
 }
 

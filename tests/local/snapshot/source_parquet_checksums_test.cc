@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "catalog/schema.h"
+#include "common/encoding.h"
 #include "common/error.h"
-#include "local/binary_format.h"
 #include "local/snapshot/source_file.h"
 
 namespace tercet {

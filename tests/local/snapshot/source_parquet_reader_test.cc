@@ -1,8 +1,7 @@
 #include "local/snapshot/source_parquet_reader.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "catalog/schema.h"
 #include "local/columnar/bit_packing.h"
@@ -17,7 +16,7 @@ class ParquetSourceReaderTest : public testing::Test {
  protected:
   // The first value of column v as text, or the message of the UserError.
   std::string ReadValue(const std::string& type, const std::string& original_path = "") {
-    const TableDefinition table = ParseSchema(std::format("CREATE TABLE t (v {})", type)).at("t");
+    const TableDefinition table = ParseSchema(fmt::format("CREATE TABLE t (v {})", type)).at("t");
     try {
       const SourceFile file = InspectSourceFile(table, path_, {}, {original_path});
       const std::string sql =
@@ -30,7 +29,7 @@ class ParquetSourceReaderTest : public testing::Test {
 
   void WriteRow(const std::string& select_list) {
     database_.GetConnection().Execute(
-        std::format("COPY (SELECT {}) TO {}", select_list, QuoteString(path_.string())));
+        fmt::format("COPY (SELECT {}) TO {}", select_list, QuoteString(path_.string())));
   }
 
   // A file with one required INT96 on 1970-01-01, which DuckDB cannot write.

@@ -1,6 +1,7 @@
 #include "tests/local/support/test_federation.h"
 
-#include <format>
+#include <fmt/format.h>
+
 #include <functional>
 
 #include "common/duckdb.h"
@@ -20,7 +21,7 @@ std::filesystem::path WriteSourceFile(const TableDefinition& table, const std::f
     empty_table.column_types.push_back(column.type);
     const std::string name = QuoteIdentifier(column.name);
     // DuckDB would write a HUGEINT as DOUBLE.
-    items.push_back(column.type == kHugeintType ? std::format("CAST({0} AS DECIMAL(38,0)) AS {0}", name)
+    items.push_back(column.type == kHugeintType ? fmt::format("CAST({0} AS DECIMAL(38,0)) AS {0}", name)
                                                 : name);
   }
   DuckDbConnection connection(DuckDbDatabase({.enable_external_access = true}));
@@ -28,7 +29,7 @@ std::filesystem::path WriteSourceFile(const TableDefinition& table, const std::f
   insert_rows(connection);
   std::filesystem::path path = directory / (table.name + ".parquet");
   connection.Execute(
-      std::format("COPY (SELECT {} FROM staged) TO {}", JoinSql(items), QuoteString(path.string())));
+      fmt::format("COPY (SELECT {} FROM staged) TO {}", JoinSql(items), QuoteString(path.string())));
   return path;
 }
 

@@ -198,9 +198,10 @@ ValueId CheckedProgram::AddPermute(ValueId permutation, ValueId value, bool is_i
 }
 
 ValueId CheckedProgram::AddExchange(ValueId value, size_t partition_count, bool stays_known) {
-  const size_t cell_size = builder_.GetShape(value).row_count / partition_count;
-  return RecordRows(builder_.AddExchange(value, partition_count, stays_known), [&](size_t cell, size_t row) {
-    return GetRow(value, row / cell_size, cell * cell_size + row % cell_size);
+  const size_t subpartition_size = builder_.GetShape(value).row_count / partition_count;
+  return RecordRows(builder_.AddExchange(value, partition_count, stays_known), [&](size_t subpartition,
+                                                                                   size_t row) {
+    return GetRow(value, row / subpartition_size, subpartition * subpartition_size + row % subpartition_size);
   });
 }
 

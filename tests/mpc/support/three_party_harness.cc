@@ -133,13 +133,14 @@ class ProgramRunner {
       const size_t source_partition = input.source == StageInput::Source::kBroadcast ? 0 : partition;
       return LoadExport(input.source_stage, source_partition, party, input.export_index);
     }
-    std::vector<Shares> cells;
-    cells.reserve(program_.stages[input.source_stage].partition_count);
+    std::vector<Shares> subpartitions;
+    subpartitions.reserve(program_.stages[input.source_stage].partition_count);
     for (size_t source = 0; source < program_.stages[input.source_stage].partition_count; ++source) {
-      cells.push_back(SliceCell(LoadExport(input.source_stage, source, party, input.export_index), partition,
-                                definition.shape.partition_count));
+      subpartitions.push_back(
+          SliceSubpartition(LoadExport(input.source_stage, source, party, input.export_index), partition,
+                            definition.shape.partition_count));
     }
-    return ConcatenateShares(cells);
+    return ConcatenateShares(subpartitions);
   }
 
   const Program& program_;

@@ -1,7 +1,6 @@
 // Stops at every write of a checkpoint's life in turn, drops unsynced data, and crashes again in recovery.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "common/error.h"
 #include "runtime/execution/checkpoint_store.h"
@@ -14,7 +13,7 @@ const std::filesystem::path kDirectory = "/state/checkpoints";
 constexpr TaskIndex kOutputTask = 0;
 constexpr TaskIndex kIntermediateTask = 1;
 
-std::string GetSection(AttemptId attempt, size_t section) { return std::format("{}.{}", attempt, section); }
+std::string GetSection(AttemptId attempt, size_t section) { return fmt::format("{}.{}", attempt, section); }
 
 void WriteAttempt(CheckpointStore& store, TaskIndex task, AttemptId attempt) {
   store.WriteCheckpoint(task, {.attempt = attempt, .lineage = attempt * 10, .has_shares = true},
@@ -72,7 +71,7 @@ TEST(CheckpointCrashTest, EveryCrashPointLeavesWholeAttemptsAndConfirmedOutputs)
   for (size_t write_count = 0; !is_workload_complete; ++write_count) {
     bool is_recovery_complete = false;
     for (size_t recovery_write_count = 0; !is_recovery_complete; ++recovery_write_count) {
-      SCOPED_TRACE(std::format("crashes after {} and {} writes", write_count, recovery_write_count));
+      SCOPED_TRACE(fmt::format("crashes after {} and {} writes", write_count, recovery_write_count));
       CrashingFileSystem file_system;
       AttemptId confirmed_output = 0;
       file_system.FailAfterWrites(write_count);

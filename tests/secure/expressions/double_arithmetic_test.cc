@@ -1,12 +1,12 @@
 // Compares DOUBLE arithmetic on shares with DuckDB and with the processor, bit for bit.
 #include "secure/expressions/double_arithmetic.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <bit>
 #include <cfloat>
 #include <cmath>
-#include <format>
 #include <random>
 
 #include "common/duckdb.h"
@@ -114,7 +114,7 @@ TEST(DoubleArithmeticTest, BucketsExactPowersAsDuckDbDoes) {
       const SecretValue column = table.AddColumn(type, {.range = GetTypeRange(type)}, values);
       EXPECT_EQ(table.OpenColumn(EvaluateSteps(table.GetOperations(), bucket, column).value().value).values,
                 QueryDuckDb(type, values,
-                            std::format("SELECT {}({}(x)) FROM samples ORDER BY row_index",
+                            fmt::format("SELECT {}({}(x)) FROM samples ORDER BY row_index",
                                         GetFunctionName(rounding), GetFunctionName(logarithm))));
     }
   }

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include <bit>
-#include <format>
 
 #include "common/duckdb.h"
 #include "mpc/circuits/clear_evaluator.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "server/node_report.h"
+#include "server/api/node_report.h"
 
 namespace tercet {
 namespace {

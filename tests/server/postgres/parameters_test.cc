@@ -6,7 +6,7 @@
 
 #include "common/crypto.h"
 #include "server/postgres/error.h"
-#include "server/sql_tokens.h"
+#include "server/sql/sql_tokens.h"
 #include "tests/common/support/mutation.h"
 
 namespace tercet::postgres {

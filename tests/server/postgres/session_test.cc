@@ -42,7 +42,7 @@ struct CountingExecutor : Executor {
 
 std::string EncodeMessage(char type, const std::string& body = "") {
   std::string bytes(1, type);
-  AppendInteger(bytes, static_cast<uint32_t>(body.size() + 4));
+  AppendBigEndian(bytes, static_cast<uint32_t>(body.size() + 4));
   return bytes + body;
 }
 

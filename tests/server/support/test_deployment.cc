@@ -1,11 +1,11 @@
 #include "tests/server/support/test_deployment.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/threads.h"
 #include "net/certificate_authority.h"
 #include "net/sockets.h"
-#include "server/answer_writer.h"
+#include "server/answers/answer_writer.h"
 
 namespace tercet {
 namespace {
@@ -72,7 +72,7 @@ std::string TestDeployment::CreateOrganization(const std::string& organization, 
   const std::string coordinator_address = ReserveAddress();
   for (size_t index = 0; index <= worker_count; ++index) {
     const Role role = index == 0 ? Role::kCoordinator : Role::kWorker;
-    const std::string name = index == 0 ? "coordinator" : std::format("worker{}", index);
+    const std::string name = index == 0 ? "coordinator" : fmt::format("worker{}", index);
     const std::string address = index == 0 ? coordinator_address : ReserveAddress();
     NodeConfig config{organization,
                       role,
@@ -86,14 +86,14 @@ std::string TestDeployment::CreateOrganization(const std::string& organization, 
     config.import_directory = directory_.GetPath() / "import";
     config.thread_count = 2;
     config.memory_budget_bytes = uint64_t{2} << 30;
-    node_configs_[std::format("{}/{}", organization, name)] = config;
+    node_configs_[fmt::format("{}/{}", organization, name)] = config;
   }
   for (const Role role : {Role::kOwner, Role::kAnalyst}) {
     SaveClientConfig({organization, coordinator_address, federation_file,
                       issue_credentials(role, std::string(GetRoleName(role)))},
                      GetUserConfigPath(organization, role));
   }
-  return std::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = '''\n{}'''\n", organization,
+  return fmt::format("[organizations.{}]\naddress = \"{}\"\nca_certificate = '''\n{}'''\n", organization,
                      coordinator_address, authority.certificate);
 }
 
@@ -144,7 +144,7 @@ std::vector<std::string> TestDeployment::ListStateFiles(const std::string& node,
 }
 
 fs::path TestDeployment::GetUserConfigPath(const std::string& organization, Role role) const {
-  return directory_.GetPath() / organization / std::format("{}.toml", GetRoleName(role));
+  return directory_.GetPath() / organization / fmt::format("{}.toml", GetRoleName(role));
 }
 
 std::string TestDeployment::WriteInputFile(const std::string& name, const std::string& content) const {

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "common/files.h"
-#include "server/client.h"
-#include "server/node.h"
+#include "server/client/client.h"
+#include "server/node/node.h"
 #include "tests/common/support/wait_until.h"
 #include "tests/server/support/crashing_disk.h"
 

@@ -1,0 +1,216 @@
+#include "mpc/vectors/ring_vector.h"
+
+#include <algorithm>
+#include <cstring>
+#include <type_traits>
+
+#include "common/error.h"
+#include "mpc/clear_column.h"
+#include "mpc/vectors/bit_planes.h"
+
+namespace tercet {
+namespace {
+
+using DoubleLimb = unsigned __int128;
+
+template <size_t kCount>
+using FixedCount = std::integral_constant<size_t, kCount>;
+
+// Calls `kernel` with the limb count, as a compile-time constant for the common ring sizes.
+template <typename Kernel>
+void DispatchLimbCount(const RingVector& vector, Kernel kernel) {
+  switch (vector.GetLimbCount()) {
+    case 1:
+      return kernel(FixedCount<1>{});
+    case 2:
+      return kernel(FixedCount<2>{});
+    case 3:
+      return kernel(FixedCount<3>{});
+    default:
+      return kernel(vector.GetLimbCount());
+  }
+}
+
+// target += (source ^ complement) + (complement & 1): adds if `complement` is 0, subtracts if it is all ones.
+template <typename Count>
+inline void AddLimbs(uint64_t* target, const uint64_t* source, Count count, uint64_t complement = 0) {
+  DoubleLimb carry = complement & 1;
+  for (size_t i = 0; i < count; ++i) {
+    carry += DoubleLimb{target[i]} + (source[i] ^ complement);
+    target[i] = static_cast<uint64_t>(carry);
+    carry >>= 64;
+  }
+}
+
+template <typename Count>
+inline void MultiplyAddLimbs(uint64_t* __restrict target, const uint64_t* left, const uint64_t* right,
+                             Count count) {
+  for (size_t i = 0; i < count; ++i) {
+    DoubleLimb carry = 0;
+    for (size_t j = 0; i + j + 1 < count; ++j) {
+      carry += DoubleLimb{left[i]} * right[j] + target[i + j];
+      target[i + j] = static_cast<uint64_t>(carry);
+      carry >>= 64;
+    }
+    target[count - 1] += static_cast<uint64_t>(carry) + left[i] * right[count - 1 - i];
+  }
+}
+
+// Holds an operand's address and row stride in registers: stores to the result could alias a RingVector.
+class RowReader {
+ public:
+  RowReader(const RingVector& source, const RingVector& target)
+      : words_(source.words.data()), stride_(source.GetLimbCount()) {
+    Check(source.bit_width >= target.bit_width, "an operand's ring is narrower than the result's ring");
+  }
+  const uint64_t* operator[](size_t row) const { return words_ + row * stride_; }
+
+ private:
+  const uint64_t* words_;
+  size_t stride_;
+};
+
+// Calls update(limbs of row `row % target.row_count`, row, limb count) for each row below `row_count`.
+template <typename Update>
+void UpdateRows(RingVector& target, size_t row_count, Update update) {
+  DispatchLimbCount(target, [&target, row_count, update](auto count) {
+    uint64_t* const words = target.words.data();
+    const size_t period = target.row_count;
+    if (period == 1) {
+      for (size_t row = 0; row < row_count; ++row) update(words, row, count);
+      return;
+    }
+    for (size_t first_row = 0; first_row < row_count; first_row += period) {
+      const size_t length = std::min(period, row_count - first_row);
+      for (size_t i = 0; i < length; ++i) update(words + i * count, first_row + i, count);
+    }
+  });
+}
+
+}  // namespace
+
+RingVector RingVector::MakeZeros(size_t row_count, size_t bit_width) {
+  RingVector vector{row_count, bit_width, {}};
+  vector.words.resize(row_count * vector.GetLimbCount());
+  return vector;
+}
+
+RingVector RingVector::MakeFromValues(size_t row_count, size_t bit_width, std::span<const BigInt> values) {
+  ClearColumn column = ClearColumn::MakeZeros(values.size(), bit_width);
+  for (size_t row = 0; row < values.size(); ++row) column.SetValue(row, values[row]);
+  if (values.size() == row_count) return {row_count, bit_width, std::move(column.limbs)};
+  RingVector vector = MakeZeros(row_count, bit_width);
+  UpdateRows(vector, row_count, [value = column.limbs.data()](uint64_t* limbs, size_t, auto count) {
+    for (size_t i = 0; i < count; ++i) limbs[i] = value[i];
+  });
+  return vector;
+}
+
+RingVector TruncateVector(const RingVector& source, size_t bit_width) {
+  RingVector result = RingVector::MakeZeros(source.row_count, bit_width);
+  CopyRows(result, 0, source, 0, source.row_count);
+  return result;
+}
+
+void AddVector(RingVector& target, const RingVector& source) {
+  UpdateRows(target, source.row_count,
+             [rows = RowReader(source, target)](uint64_t* sum, size_t row, auto count) {
+               AddLimbs(sum, rows[row], count);
+             });
+}
+
+void SubtractVector(RingVector& target, const RingVector& source) {
+  UpdateRows(target, source.row_count,
+             [rows = RowReader(source, target)](uint64_t* sum, size_t row, auto count) {
+               AddLimbs(sum, rows[row], count, UINT64_MAX);
+             });
+}
+
+void AddMultiple(RingVector& target, const BigInt& coefficient, const RingVector& source) {
+  if (source.bit_width < target.bit_width) {
+    Check(mpz_divisible_2exp_p(coefficient.get_mpz_t(), target.bit_width - source.bit_width) != 0,
+          "an operand's ring is too narrow for its coefficient");
+    RingVector extended = RingVector::MakeZeros(source.row_count, target.bit_width);
+    for (size_t row = 0; row < source.row_count; ++row)
+      std::copy_n(source.GetRow(row), source.GetLimbCount(), extended.GetRow(row));
+    return AddMultiple(target, coefficient, extended);
+  }
+  if (coefficient == 1) return AddVector(target, source);
+  if (coefficient == -1) return SubtractVector(target, source);
+  const RingVector factor = RingVector::MakeFromValues(1, target.bit_width, {&coefficient, 1});
+  UpdateRows(target, source.row_count,
+             [limbs = factor.words.data(), rows = RowReader(source, target)](
+                 uint64_t* sum, size_t row, auto count) { MultiplyAddLimbs(sum, limbs, rows[row], count); });
+}
+
+void AddRowProducts(RingVector& target, const RingVector& left, const RingVector& right) {
+  UpdateRows(target, left.row_count,
+             [x = RowReader(left, target), y = RowReader(right, target)](
+                 uint64_t* sum, size_t row, auto count) { MultiplyAddLimbs(sum, x[row], y[row], count); });
+}
+
+void AddCrossProducts(RingVector& target, const RingVector& a0, const RingVector& a1, const RingVector& b0,
+                      const RingVector& b1) {
+  UpdateRows(target, a0.row_count,
+             [x0 = RowReader(a0, target), x1 = RowReader(a1, target), y0 = RowReader(b0, target),
+              y1 = RowReader(b1, target)](uint64_t* sum, size_t row, auto count) {
+               MultiplyAddLimbs(sum, x0[row], y0[row], count);
+               MultiplyAddLimbs(sum, x0[row], y1[row], count);
+               MultiplyAddLimbs(sum, x1[row], y0[row], count);
+             });
+}
+
+void AccumulateRows(RingVector& vector) {
+  UpdateRows(vector, vector.row_count, [](uint64_t* sum, size_t row, auto count) {
+    if (row > 0) AddLimbs(sum, sum - size_t{count}, count);
+  });
+}
+
+void NegateRows(RingVector& vector, const uint64_t* plane) {
+  UpdateRows(vector, vector.row_count, [plane](uint64_t* limbs, size_t row, auto count) {
+    const uint64_t bit = GetBit(plane, row);
+    DoubleLimb carry = bit;
+    for (size_t i = 0; i < count; ++i) {
+      carry += limbs[i] ^ (0 - bit);
+      limbs[i] = static_cast<uint64_t>(carry);
+      carry >>= 64;
+    }
+  });
+}
+
+void AddPlaneBits(RingVector& target, const uint64_t* plane) {
+  UpdateRows(target, target.row_count, [plane](uint64_t* limbs, size_t row, auto count) {
+    DoubleLimb carry = GetBit(plane, row);
+    for (size_t i = 0; i < count; ++i) {
+      carry += limbs[i];
+      limbs[i] = static_cast<uint64_t>(carry);
+      carry >>= 64;
+    }
+  });
+}
+
+RingVector GatherRows(const RingVector& source, std::span<const uint32_t> indexes) {
+  RingVector result = RingVector::MakeZeros(indexes.size(), source.bit_width);
+  UpdateRows(result, indexes.size(),
+             [indexes, words = source.words.data()](uint64_t* limbs, size_t row, auto count) {
+               std::memcpy(limbs, words + indexes[row] * size_t{count}, count * sizeof(uint64_t));
+             });
+  return result;
+}
+
+void CopyRows(RingVector& target, size_t target_row, const RingVector& source, size_t source_row,
+              size_t count) {
+  const RowReader rows(source, target);
+  uint64_t* const words = target.GetRow(target_row);
+  if (source.GetLimbCount() == target.GetLimbCount()) {
+    std::copy_n(rows[source_row], count * target.GetLimbCount(), words);
+    return;
+  }
+  DispatchLimbCount(target, [=](auto limb_count) {
+    for (size_t i = 0; i < count; ++i) {
+      std::memcpy(words + i * limb_count, rows[source_row + i], limb_count * sizeof(uint64_t));
+    }
+  });
+}
+
+}  // namespace tercet

@@ -1,0 +1,34 @@
+#include "server/api/node_report.h"
+
+#include "server/api/worker_protocol.h"
+
+namespace tercet {
+
+bool IsDiskAlmostFull(const std::filesystem::path& directory) {
+  return std::filesystem::space(directory).available < kMinFreeDiskBytes;
+}
+
+void ServeNodeDescription(Transport& transport, const Federation& federation,
+                          const std::filesystem::path& state_directory) {
+  ServeMethod(
+      transport, kDescribeNode,
+      [policy_hash = federation.policy_hash, state_directory,
+       certificate = transport.GetIdentity().GetCredentials().certificate](const std::string& /*filler*/) {
+        return NodeDescription{TERCET_VERSION, policy_hash, std::time(nullptr),
+                               IsDiskAlmostFull(state_directory),
+                               IsRenewalDue(certificate) ? GetCertificateExpiry(certificate) : 0};
+      });
+}
+
+std::vector<EgressRow> ReadEgressRows(Transport& transport, const std::optional<std::string>& batch_id) {
+  std::vector<EgressRow> rows;
+  for (const auto& [key, counts] : transport.GetEgressLedger().GetTotals()) {
+    if (batch_id && key.batch_id != *batch_id) continue;
+    rows.push_back({transport.GetIdentity().GetPeer().name, key.batch_id,
+                    std::string(GetEgressClassName(key.egress_class)), key.label, key.recipient,
+                    counts.message_count, counts.byte_count});
+  }
+  return rows;
+}
+
+}  // namespace tercet

@@ -1,0 +1,21 @@
+// What coordinators and workers alike report about themselves.
+#pragma once
+
+#include <vector>
+
+#include "catalog/federation.h"
+#include "net/transport.h"
+#include "server/api/api.h"
+
+namespace tercet {
+
+inline constexpr uint64_t kMinFreeDiskBytes = uint64_t{256} << 20;
+bool IsDiskAlmostFull(const std::filesystem::path& directory);
+
+// Registers the handler of kDescribeNode.
+void ServeNodeDescription(Transport& transport, const Federation& federation,
+                          const std::filesystem::path& state_directory);
+// The rows of the node's ledger: all, or those of one batch.
+std::vector<EgressRow> ReadEgressRows(Transport& transport, const std::optional<std::string>& batch_id);
+
+}  // namespace tercet

@@ -1,0 +1,145 @@
+// The requests of users to the nodes of their own organization. The sender roles are the authorization.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/api/api_json.h"
+#include "server/api/compile_input.h"
+#include "server/api/method.h"
+
+namespace tercet {
+
+constexpr MessageType MakeOwnerMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kOwner}};
+}
+constexpr MessageType MakeUserMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kOwner, Role::kAnalyst}};
+}
+constexpr MessageType MakeLoaderMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kOwner, Role::kLoader}};
+}
+constexpr MessageType MakeMetadataMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kOwner, Role::kAnalyst, Role::kLoader}};
+}
+
+struct WorkerAddress {
+  std::string name;
+  std::string address;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerAddress, name, address)
+
+// The header of kUploadChunk, whose payload is the bytes. Its response header is the file's path.
+struct UploadChunk {
+  std::string upload_id;
+  size_t file_index = 0;
+  std::string file_name;
+  uint64_t offset = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadChunk, upload_id, file_index, file_name, offset)
+
+struct SourceLocation {
+  WorkerAddress worker;
+  std::string path;           // on that worker
+  std::string display_name;   // for error messages
+  std::string relative_path;  // below the import directory; empty for an upload
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLocation, worker, path, display_name)
+
+// `uploads` and `pinned_manifest` replace the request's files and minimum bounds.
+struct SnapshotImport : AddSnapshotRequest {
+  std::string request_id;  // random; equal for retries
+  std::vector<SourceLocation> uploads;
+  Manifest pinned_manifest;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotImport, request_id, table, uploads, worker_patterns, worker_count,
+                                   pinned_manifest, is_dry_run, csv_format, is_append, replaced_dates,
+                                   allows_shrinking, allows_duplicate_files, business_date)
+
+struct CatalogRequest {
+  std::string policy_hash;  // of the client's federation file
+  SnapshotVersions versions;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogRequest, policy_hash, versions)
+
+struct RevocationRequest {
+  std::vector<QueryText> queries;
+  std::string recipient;
+  std::vector<std::string> ids;  // of further approvals
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRequest, queries, recipient, ids)
+
+struct StatusRequest {
+  std::string batch_id;
+  bool is_long_poll = false;  // wait a fraction of a second for the batch to finish
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatusRequest, batch_id, is_long_poll)
+
+struct CancelRequest {
+  std::string batch_id;
+  std::vector<std::string> query_names;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CancelRequest, batch_id, query_names)
+
+struct FetchRequest {
+  std::string batch_id;
+  std::string query_name;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FetchRequest, batch_id, query_name)
+
+// Starts the EnvironmentError of kSubmit while owners measure their snapshots.
+inline constexpr std::string_view kSizeBoundWaitMessage = "waiting for the size bounds of ";
+
+// To a worker.
+inline constexpr MessageType kUploadChunk = MakeLoaderMessageType("user.upload_chunk");
+inline constexpr Method<std::string, NoBody> kRemoveUpload{MakeLoaderMessageType("user.remove_upload")};
+
+// To the coordinator. All but kDiagnose throw EnvironmentError until it has caught up.
+inline constexpr Method<NoBody, std::vector<WorkerAddress>> kListLiveWorkers{
+    MakeMetadataMessageType("user.list_workers")};
+inline constexpr Method<std::vector<SnapshotImport>, std::vector<AddedSnapshot>> kAddSnapshots{
+    MakeLoaderMessageType("user.add_snapshots")};
+inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{
+    MakeMetadataMessageType("user.list_snapshots")};
+inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeLoaderMessageType("user.drop_snapshot")};
+inline constexpr Method<CatalogRequest, CatalogContent> kGetCatalog{MakeUserMessageType("user.get_catalog")};
+inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
+    MakeOwnerMessageType("user.approve")};
+// Both take as long as their measurement does.
+inline constexpr Method<std::vector<QueryText>, std::vector<std::vector<SizeBoundInfo>>> kDescribeSizeBounds{
+    MakeOwnerMessageType("user.describe_size_bounds")};
+inline constexpr Method<NoBody, NoBody> kPublishSizeBounds{MakeOwnerMessageType("user.publish_size_bounds")};
+inline constexpr Method<RevocationRequest, std::vector<std::string>> kRevoke{
+    MakeOwnerMessageType("user.revoke")};
+inline constexpr Method<NoBody, std::vector<ApprovalInfo>> kListApprovals{
+    MakeUserMessageType("user.list_approvals")};
+inline constexpr Method<BatchRequest, std::vector<std::string>> kListMissingInputs{
+    MakeUserMessageType("user.list_missing_inputs")};
+inline constexpr Method<BatchRequest, BatchStatus> kSubmit{MakeUserMessageType("user.submit")};
+inline constexpr Method<StatusRequest, BatchStatus> kGetStatus{MakeUserMessageType("user.get_status")};
+inline constexpr Method<NoBody, std::vector<BatchStatus>> kListBatches{
+    MakeUserMessageType("user.list_batches")};
+inline constexpr Method<std::string, std::vector<QueryText>> kListQueryTexts{
+    MakeUserMessageType("user.list_query_texts")};
+inline constexpr Method<CancelRequest, BatchStatus> kCancel{MakeUserMessageType("user.cancel")};
+inline constexpr Method<FetchRequest, PackedRows> kFetch{MakeUserMessageType("user.fetch")};
+inline constexpr Method<NoBody, AuditReport> kAudit{MakeOwnerMessageType("user.audit")};
+inline constexpr Method<std::vector<std::string>, NoBody> kPurge{MakeOwnerMessageType("user.purge")};
+inline constexpr Method<NoBody, PolicyStatus> kGetPolicyStatus{
+    MakeMetadataMessageType("user.get_policy_status")};
+inline constexpr Method<PolicyVote, PolicyChangeInfo> kVoteForPolicy{
+    MakeOwnerMessageType("user.vote_for_policy")};
+inline constexpr Method<NoBody, NoBody> kWithdrawPolicyVote{
+    MakeOwnerMessageType("user.withdraw_policy_vote")};
+// The request is the client's policy hash. The response is the policy that has replaced it through the log,
+// if any.
+inline constexpr Method<std::string, std::optional<PolicyDocument>> kFindPolicySuccessor{
+    MakeMetadataMessageType("user.find_policy_successor")};
+// The request is a recipient, or empty for the default.
+inline constexpr Method<std::string, std::string> kResolveRecipient{
+    MakeUserMessageType("user.resolve_recipient")};
+// The request is the client's policy hash.
+inline constexpr Method<std::string, std::vector<Diagnosis>> kDiagnose{
+    MakeMetadataMessageType("user.diagnose")};
+
+}  // namespace tercet

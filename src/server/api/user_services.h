@@ -1,0 +1,32 @@
+// A coordinator's handlers of users' requests, for its listeners other than the node port. They are the
+// functions that serve the command line (user_protocol.h).
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "server/answers/packed_rows.h"
+#include "server/api/api.h"
+
+namespace tercet {
+
+// Thread-safe. Each function throws UserError, or EnvironmentError if a retry may succeed.
+struct UserServices {
+  std::string organization;
+  const Federation& federation;
+
+  std::function<BatchStatus(const BatchRequest&)> submit_batch;
+  // Waits a fraction of a second for the batch to finish if `is_long_poll`.
+  std::function<BatchStatus(const std::string& batch_id, bool is_long_poll)> get_status;
+  std::function<std::vector<BatchStatus>()> list_batches;
+  std::function<BatchStatus(const std::string& batch_id)> cancel_batch;
+  std::function<PackedRows(const std::string& batch_id, const std::string& query_name)> fetch_answer;
+  std::function<std::vector<SnapshotInfo>()> list_snapshots;
+  std::function<Catalog(const SnapshotVersions&)> load_catalog;
+  // See MatchApprovedQuery.
+  std::function<BatchRequest(const BatchRequest&)> match_approved_query;
+};
+
+}  // namespace tercet

@@ -1,0 +1,133 @@
+// The requests of a coordinator to its own workers, apart from those of the runtime.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "local/snapshot/snapshot_json.h"
+#include "local/snapshot/snapshot_request.h"
+#include "runtime/worker_file.h"
+#include "server/api/api_json.h"
+#include "server/api/compile_input.h"
+#include "server/api/method.h"
+
+namespace tercet {
+
+constexpr MessageType MakeWorkerMessageType(std::string_view name) {
+  return {.name = name, .sender_roles = {Role::kCoordinator}};
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, path, row_count, is_clusterable, csv_format,
+                                   hot_key_row_counts, version, content_hash, partition_values,
+                                   needs_normalization, has_quoted_line_break, skips_lines_of_spaces,
+                                   has_total_row, unique_ranges, worker)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectionOptions, original_path, reads_unique_ranges)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotRequest, table, owner, files, worker_count, base, replaced_dates,
+                                   rewrites_base, domain_tables, suspects)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerFile, address, name)
+
+// LocalJobRequest::kind and, as MessagePack, its parameters.
+inline constexpr std::string_view kSnapshotJobKind = "snapshot";
+struct SnapshotJobParameters {
+  CatalogContent catalog;
+  SnapshotRequest request;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotJobParameters, catalog, request)
+
+struct MatchedFile {
+  std::string path;
+  std::string relative_path;  // below the import directory
+  std::string version;        // GetFileVersion, and a hash of the first and last bytes
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MatchedFile, path, relative_path, version)
+
+struct InspectRequest {
+  std::string table;
+  std::string path;
+  CsvFormat csv_format;
+  InspectionOptions options;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InspectRequest, table, path, csv_format, options)
+
+struct SegmentCopy {
+  std::string segment_id;
+  WorkerFile source;
+  std::string publisher;  // the organization of `source`, if it is another one
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentCopy, segment_id, source, publisher)
+
+struct SegmentList {
+  std::string snapshot_id;
+  std::string text;  // opaque to the worker
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentList, snapshot_id, text)
+
+struct StorageInventory {
+  std::set<std::string> snapshot_ids;  // of intact segment lists
+  std::set<std::string> segment_ids;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageInventory, snapshot_ids, segment_ids)
+
+// The request is a glob pattern. The response is std::nullopt if the worker has no import directory.
+inline constexpr Method<std::string, std::optional<std::vector<MatchedFile>>> kMatchFiles{
+    MakeWorkerMessageType("worker.match_files")};
+inline constexpr Method<InspectRequest, SourceFile> kInspectFile{
+    MakeWorkerMessageType("worker.inspect_file")};
+// Whether all of these source files still exist.
+inline constexpr Method<std::vector<std::string>, bool> kCheckFiles{
+    MakeWorkerMessageType("worker.check_files")};
+
+// Both return once the worker has synced its copy.
+inline constexpr Method<SegmentCopy, NoBody> kStoreSegment{MakeWorkerMessageType("worker.store_segment")};
+inline constexpr Method<SegmentList, NoBody> kStoreSegmentList{
+    MakeWorkerMessageType("worker.store_segment_list")};
+// From a snapshot ID to SegmentList::text.
+inline constexpr Method<std::string, std::string> kReadSegmentList{
+    MakeWorkerMessageType("worker.read_segment_list")};
+inline constexpr Method<NoBody, StorageInventory> kGetInventory{
+    MakeWorkerMessageType("worker.get_inventory")};
+inline constexpr Method<StorageInventory, NoBody> kRemoveStoredItems{
+    MakeWorkerMessageType("worker.remove_items")};
+// Lets other organizations read these segments, until the worker restarts.
+inline constexpr Method<std::set<std::string>, NoBody> kPublishSegments{
+    MakeWorkerMessageType("worker.publish_segments")};
+// Verifies every segment, and removes the corrupt ones.
+inline constexpr Method<NoBody, NoBody> kScrubSegments{MakeWorkerMessageType("worker.scrub_segments")};
+
+// Fills the worker's PlanCache.
+inline constexpr Method<CompileInput, NoBody> kPrecompilePlan{MakeWorkerMessageType("worker.precompile")};
+
+struct LedgerRequest {
+  std::optional<std::string> batch_id;  // std::nullopt: all rows
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerRequest, batch_id)
+
+inline constexpr Method<LedgerRequest, std::vector<EgressRow>> kReadLedger{
+    MakeWorkerMessageType("worker.read_ledger")};
+
+inline constexpr Method<NoBody, std::string> kGetLedgerId{MakeWorkerMessageType("worker.get_ledger_id")};
+
+// From a worker to its coordinator. The response is the coordinator's policy, unless the request is its hash.
+inline constexpr Method<std::string, std::optional<PolicyDocument>> kFindOtherPolicy{
+    {.name = "coordinator.find_other_policy", .sender_roles = {Role::kWorker}}};
+
+struct NodeDescription {
+  std::string program_version;
+  std::string policy_hash;
+  int64_t unix_time = 0;
+  bool is_disk_almost_full = false;
+  int64_t imminent_expiry = 0;  // the Unix time at which its certificate expires, if IsRenewalDue
+};
+// With defaults, so that a node of another version can still report that version.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeDescription, program_version, policy_hash, unix_time,
+                                                is_disk_almost_full, imminent_expiry)
+
+// Also between coordinators. The request is filler that measures the link's bandwidth.
+inline constexpr Method<std::string, NodeDescription> kDescribeNode{
+    {.name = "node.describe",
+     .sender_roles = {Role::kCoordinator},
+     .request_class = EgressClass::kControl,
+     .response_class = EgressClass::kControl}};
+
+}  // namespace tercet

@@ -1,0 +1,273 @@
+#include "server/client/client.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+#include <thread>
+
+#include "common/crypto.h"
+#include "common/files.h"
+#include "server/api/request_validation.h"
+#include "server/api/user_protocol.h"
+#include "server/client/file_upload.h"
+
+namespace tercet {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+constexpr std::chrono::milliseconds kRetryInterval{50};
+constexpr std::chrono::milliseconds kStatusTimeout{2000};
+// Long enough for the coordinator to give up first, and to name what it was waiting for.
+constexpr std::chrono::milliseconds kMinCallTimeout{8000};
+
+Manifest MakePinnedManifest(const TableDefinition& table, const AddSnapshotRequest& request) {
+  Manifest manifest{request.min_row_bound, std::vector(table.keys.size(), request.min_key_bound)};
+  for (const ColumnDefinition& column : table.columns) {
+    manifest.columns.push_back({column.type.kind == TypeKind::kVarchar ? request.min_string_length : 0,
+                                !request.hides_few_values, !request.hides_small_totals});
+  }
+  return manifest;
+}
+
+}  // namespace
+
+struct Client::State {
+  State(const ClientConfig& config, std::chrono::milliseconds timeout)
+      : federation_file(config.federation_file),
+        organizations(LoadOrganizations(federation_file)),
+        coordinator{config.organization, config.coordinator_address},
+        timeout(timeout),
+        transport(MakeTransportOptions(config, organizations)) {}
+
+  const Federation& GetFederation() {
+    std::call_once(federation_flag, [this] {
+      federation = LoadFederation(federation_file);
+      if (const auto successor = CallCoordinator(kFindPolicySuccessor, federation.policy_hash))
+        federation = ParsePolicyDocument(*successor);
+    });
+    return federation;
+  }
+
+  // Repeats `function` while it throws EnvironmentError, until `deadline`; by default, until `timeout` after
+  // the first failure.
+  template <typename Function>
+  auto RetryCall(const Function& function, std::optional<Clock::time_point> deadline = std::nullopt) const {
+    while (true) {
+      try {
+        return function();
+      } catch (const EnvironmentError&) {
+        if (!deadline) deadline = Clock::now() + timeout;
+        if (Clock::now() >= *deadline) throw;
+      }
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+
+  template <typename RequestBody, typename ResponseBody>
+  ResponseBody CallCoordinator(const Method<RequestBody, ResponseBody>& method,
+                               const std::type_identity_t<RequestBody>& request) {
+    return RetryCall(
+        [&] {
+          return CallMethod(transport, coordinator, method, request,
+                            {.timeout = std::max(timeout, kMinCallTimeout)});
+        },
+        Clock::now() + timeout);
+  }
+
+  bool PublishesSizeBounds() const {
+    return organizations.size_disclosure == SizeDisclosure::kApprovedQueries;
+  }
+
+  // The coordinator also publishes them unasked, so a failure here only delays them.
+  void WaitForSizeBounds() {
+    try {
+      if (PublishesSizeBounds()) CallMethod(transport, coordinator, kPublishSizeBounds, nullptr, {});
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("the coordinator will publish the size bounds later: {}", error.what());
+    }
+  }
+
+  const std::filesystem::path federation_file;
+  const Federation organizations;  // without tables
+  std::once_flag federation_flag;
+  Federation federation;
+  const Endpoint coordinator;
+  const std::chrono::milliseconds timeout;
+  Transport transport;
+};
+
+Client::Client(const std::filesystem::path& config_path, std::chrono::milliseconds timeout)
+    : state_(std::make_unique<State>(LoadClientConfig(config_path), timeout)) {}
+
+Client::~Client() = default;
+
+const Federation& Client::GetFederation() const { return state_->GetFederation(); }
+
+const std::string& Client::GetOrganization() const { return state_->coordinator.organization; }
+
+std::string Client::ResolveRecipient(const std::string& recipient) const {
+  return state_->CallCoordinator(kResolveRecipient, recipient);
+}
+
+void Client::WaitUntilReady(size_t worker_count) {
+  state_->RetryCall([&] {
+    const size_t live_count = state_->CallCoordinator(kListLiveWorkers, nullptr).size();
+    if (live_count < worker_count) {
+      throw EnvironmentError(fmt::format("{} of {} workers of {} are running", live_count, worker_count,
+                                         state_->coordinator.organization));
+    }
+  });
+}
+
+AddedSnapshot Client::AddSnapshot(const AddSnapshotRequest& request) { return AddSnapshots({request}).at(0); }
+
+std::vector<AddedSnapshot> Client::AddSnapshots(const std::vector<AddSnapshotRequest>& requests) {
+  std::vector<SnapshotImport> imports;
+  for (const AddSnapshotRequest& request : requests) {
+    const TableDefinition& table =
+        GetTableToPublish(state_->GetFederation(), request.table, state_->coordinator.organization);
+    imports.push_back({request, EncodeHex(GenerateRandomBytes(16)), {}, MakePinnedManifest(table, request)});
+    imports.back().table = table.name;
+  }
+  std::vector<AddedSnapshot> snapshots = state_->RetryCall([&] {
+    std::vector<WorkerAddress> workers = state_->CallCoordinator(kListLiveWorkers, nullptr);
+    if (workers.empty())
+      throw EnvironmentError("waiting for a worker of " + state_->coordinator.organization);
+    FileUpload upload(state_->transport, std::move(workers), state_->timeout);
+    for (SnapshotImport& entry : imports) entry.uploads = upload.UploadFiles(entry.files);
+    // Validation takes as long as the data needs.
+    return CallMethod(state_->transport, state_->coordinator, kAddSnapshots, imports, {});
+  });
+  state_->WaitForSizeBounds();
+  return snapshots;
+}
+
+std::vector<SnapshotInfo> Client::ListSnapshots(bool includes_dropped) {
+  std::vector<SnapshotInfo> snapshots = state_->CallCoordinator(kListSnapshots, nullptr);
+  std::erase_if(snapshots,
+                [&](const SnapshotInfo& snapshot) { return snapshot.is_dropped && !includes_dropped; });
+  return snapshots;
+}
+
+void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnapshot, version); }
+
+CatalogContent Client::GetCatalogContent(const SnapshotVersions& versions) {
+  return state_->CallCoordinator(kGetCatalog, {state_->GetFederation().policy_hash, versions});
+}
+
+Catalog Client::GetCatalog(const SnapshotVersions& versions) {
+  return MakeCatalog(state_->GetFederation(), GetCatalogContent(versions));
+}
+
+std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
+  std::vector<ApprovalReport> reports = state_->CallCoordinator(kApprove, request);
+  if (!state_->PublishesSizeBounds()) return reports;
+  std::vector<QueryText> queries = request.queries;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (reports[index].refusal || !reports[index].is_required) queries.at(index).sql.clear();
+  }
+  std::vector<std::vector<SizeBoundInfo>> bounds = DescribeSizeBounds(queries);
+  for (size_t index = 0; index < reports.size(); ++index)
+    reports[index].size_bounds = std::move(bounds.at(index));
+  if (!request.is_dry_run) state_->WaitForSizeBounds();
+  return reports;
+}
+
+std::vector<std::vector<SizeBoundInfo>> Client::DescribeSizeBounds(const std::vector<QueryText>& queries) {
+  return state_->RetryCall(
+      [&] { return CallMethod(state_->transport, state_->coordinator, kDescribeSizeBounds, queries, {}); });
+}
+
+std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
+                                        const std::vector<std::string>& ids) {
+  return state_->CallCoordinator(kRevoke, {queries, recipient, ids});
+}
+
+std::vector<ApprovalInfo> Client::ListApprovals() { return state_->CallCoordinator(kListApprovals, nullptr); }
+
+std::vector<std::string> Client::ListMissingInputs(const BatchRequest& request) {
+  return state_->CallCoordinator(kListMissingInputs, request);
+}
+
+BatchStatus Client::Submit(const BatchRequest& request) {
+  while (true) {
+    try {
+      return state_->CallCoordinator(kSubmit, request);
+    } catch (const EnvironmentError& error) {
+      // The coordinator limits this wait.
+      if (std::string_view(error.what()).find(kSizeBoundWaitMessage) != std::string_view::npos) {
+        spdlog::warn("{}", error.what());
+        continue;
+      }
+      throw EnvironmentError(
+          fmt::format("{}; batch {} may still be accepted, so submit it again with the same ID", error.what(),
+                      request.batch_id));
+    }
+  }
+}
+
+BatchStatus Client::GetStatus(const std::string& batch_id) {
+  return state_->CallCoordinator(kGetStatus, {batch_id});
+}
+
+std::vector<BatchStatus> Client::ListBatches() { return state_->CallCoordinator(kListBatches, nullptr); }
+
+std::vector<QueryText> Client::ListQueryTexts(const std::string& batch_id) {
+  return state_->CallCoordinator(kListQueryTexts, batch_id);
+}
+
+BatchStatus Client::WaitForBatch(const std::string& batch_id,
+                                 const std::function<void(const BatchStatus&)>& report_progress) {
+  BatchStatus status{.batch_id = batch_id};
+  while (true) {
+    try {
+      status = CallMethod(state_->transport, state_->coordinator, kGetStatus,
+                          {batch_id, /*is_long_poll=*/true}, {.timeout = kStatusTimeout});
+      if (status.IsFinished()) return status;
+    } catch (const EnvironmentError& error) {
+      status.waiting_for = {
+          fmt::format("the coordinator of {} ({})", state_->coordinator.organization, error.what())};
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+    if (report_progress) report_progress(status);
+  }
+}
+
+BatchStatus Client::Cancel(const std::string& batch_id, const std::vector<std::string>& query_names) {
+  return state_->CallCoordinator(kCancel, {batch_id, query_names});
+}
+
+PackedRows Client::Fetch(const std::string& batch_id, const std::string& query_name) {
+  return state_->CallCoordinator(kFetch, {batch_id, query_name});
+}
+
+void Client::PurgeBatches(const std::vector<std::string>& batch_ids) {
+  state_->CallCoordinator(kPurge, batch_ids);
+}
+
+PolicyStatus Client::GetPolicyStatus() { return state_->CallCoordinator(kGetPolicyStatus, nullptr); }
+
+PolicyChangeInfo Client::VoteForPolicy(const PolicyVote& vote) {
+  return state_->CallCoordinator(kVoteForPolicy, vote);
+}
+
+void Client::WithdrawPolicyVote() { state_->CallCoordinator(kWithdrawPolicyVote, nullptr); }
+
+AuditReport Client::Audit() { return state_->CallCoordinator(kAudit, nullptr); }
+
+std::vector<Diagnosis> Client::Diagnose() {
+  return CallMethod(state_->transport, state_->coordinator, kDiagnose,
+                    LoadFederation(state_->federation_file).policy_hash, {.timeout = state_->timeout});
+}
+
+std::vector<QueryText> ReadQueryFiles(const std::vector<std::filesystem::path>& paths) {
+  std::vector<QueryText> queries;
+  for (const std::filesystem::path& path : paths) {
+    if (!std::filesystem::is_regular_file(path)) throw UserError(path.string() + " is not a file");
+    queries.push_back({path.stem().string(), ReadFile(path)});
+  }
+  return queries;
+}
+
+}  // namespace tercet

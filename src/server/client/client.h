@@ -1,0 +1,98 @@
+// A user's connection to the coordinator of its own organization.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/answers/packed_rows.h"
+#include "server/api/api.h"
+
+namespace tercet {
+
+struct CatalogContent;
+
+// Thread-safe. Methods throw UserError if the coordinator refuses the request, and EnvironmentError if it
+// stays unreachable or the log cannot commit within the timeout. Until then they retry: every request is
+// idempotent.
+class Client {
+ public:
+  // `config_path` is the configuration of a user identity.
+  explicit Client(const std::filesystem::path& config_path,
+                  std::chrono::milliseconds timeout = std::chrono::seconds(60));
+  ~Client();
+
+  // Returns once the coordinator has caught up with the log and `worker_count` workers have joined it.
+  void WaitUntilReady(size_t worker_count);
+
+  // Returns once the snapshot is stored on its replicas and its manifest is committed. A failure stores
+  // nothing.
+  AddedSnapshot AddSnapshot(const AddSnapshotRequest& request);
+  // Adds the snapshots of all `requests`, whose tables must be distinct, or none of them.
+  std::vector<AddedSnapshot> AddSnapshots(const std::vector<AddSnapshotRequest>& requests);
+  std::vector<SnapshotInfo> ListSnapshots(bool includes_dropped = false);
+  void DropSnapshot(uint64_t version);
+
+  // The public metadata that a batch with these version overrides would be compiled against.
+  Catalog GetCatalog(const SnapshotVersions& versions = {});
+  CatalogContent GetCatalogContent(const SnapshotVersions& versions = {});
+
+  // Logs this organization's approval of each query that needs it and can run. A refused query is
+  // reported, and does not affect the others.
+  std::vector<ApprovalReport> Approve(const ApprovalRequest& request);
+  // By query: the bounds that this organization would publish for it. Measures them, and logs nothing.
+  std::vector<std::vector<SizeBoundInfo>> DescribeSizeBounds(const std::vector<QueryText>& queries);
+  // Withdraws the approvals for batches that are accepted later.
+  // Returns the names and IDs of the queries that had none.
+  std::vector<std::string> Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
+                                  const std::vector<std::string>& ids = {});
+  std::vector<ApprovalInfo> ListApprovals();
+  // The deliveries that `request` lacks for its business date, one phrase each.
+  std::vector<std::string> ListMissingInputs(const BatchRequest& request);
+
+  // Returns once the batch is durably accepted (I10). Refused queries have QueryState::kRefused, for good:
+  // to run them, submit another batch.
+  BatchStatus Submit(const BatchRequest& request);
+  BatchStatus GetStatus(const std::string& batch_id);
+  std::vector<BatchStatus> ListBatches();
+  // Parallel to BatchStatus::queries.
+  std::vector<QueryText> ListQueryTexts(const std::string& batch_id);
+  // Returns once every query has an outcome. Has no timeout, and outlasts restarts of the coordinator. Calls
+  // `report_progress` at least every two seconds; an exception from it ends the wait.
+  BatchStatus WaitForBatch(const std::string& batch_id,
+                           const std::function<void(const BatchStatus&)>& report_progress = {});
+  // Cancels the named queries, or all if `query_names` is empty. A query that has an outcome keeps it.
+  BatchStatus Cancel(const std::string& batch_id, const std::vector<std::string>& query_names);
+  // The answer of a released query. Only users of the recipient may fetch it.
+  PackedRows Fetch(const std::string& batch_id, const std::string& query_name);
+
+  // Verifies the coordinator's copy of the log, and collects the egress ledgers of the organization's nodes.
+  AuditReport Audit();
+  // Checks the organization's nodes, and its links to the other coordinators.
+  std::vector<Diagnosis> Diagnose();
+
+  // Deletes the answers and the output shares of finished batches, for good.
+  void PurgeBatches(const std::vector<std::string>& batch_ids);
+
+  PolicyStatus GetPolicyStatus();
+  PolicyChangeInfo VoteForPolicy(const PolicyVote& vote);
+  void WithdrawPolicyVote();
+
+  // That of the user's federation file, with the changes that were adopted before the first call.
+  const Federation& GetFederation() const;
+  const std::string& GetOrganization() const;
+  // As the function of request_validation.h, under the coordinator's policy.
+  std::string ResolveRecipient(const std::string& recipient) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Reads one query per file, named after the file's stem.
+std::vector<QueryText> ReadQueryFiles(const std::vector<std::filesystem::path>& paths);
+
+}  // namespace tercet

@@ -1,0 +1,35 @@
+// Copies a client's files to its organization's workers, for one attempt of `snapshot add`.
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "server/api/user_protocol.h"
+
+namespace tercet {
+
+class FileUpload {
+ public:
+  // `timeout` applies to each chunk.
+  FileUpload(Transport& transport, std::vector<WorkerAddress> workers, std::chrono::milliseconds timeout);
+  // Removes the copies. A worker that is unreachable removes them when it starts again.
+  ~FileUpload();
+  FileUpload(const FileUpload&) = delete;
+  FileUpload& operator=(const FileUpload&) = delete;
+
+  // Distributes the files round-robin. Throws UserError if one is unreadable or listed twice.
+  std::vector<SourceLocation> UploadFiles(const std::vector<std::string>& paths);
+
+ private:
+  SourceLocation UploadFile(const std::string& path, size_t file_index);
+  Endpoint GetEndpoint(const WorkerAddress& worker) const;
+
+  Transport& transport_;
+  const std::vector<WorkerAddress> workers_;
+  const std::chrono::milliseconds timeout_;
+  const std::string upload_id_;
+  size_t file_count_ = 0;
+};
+
+}  // namespace tercet

@@ -1,0 +1,369 @@
+#include "server/node/coordinator.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <list>
+#include <thread>
+
+#include "common/threads.h"
+#include "server/api/node_report.h"
+#include "server/api/request_validation.h"
+#include "server/coordinator/admission.h"
+#include "server/coordinator/approval.h"
+#include "server/coordinator/approval_list.h"
+#include "server/coordinator/batch_status.h"
+#include "server/coordinator/business_dates.h"
+#include "server/coordinator/diagnostics.h"
+#include "server/coordinator/ledger_registry.h"
+#include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/party_capacity.h"
+#include "server/coordinator/policy_service.h"
+#include "server/coordinator/public_segments.h"
+#include "server/coordinator/purged_outputs.h"
+#include "server/coordinator/size_publisher.h"
+#include "server/coordinator/snapshot_compaction.h"
+#include "server/coordinator/snapshot_import.h"
+#include "server/monitoring/coordinator_monitor.h"
+#include "server/postgres/server.h"
+
+namespace tercet {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kLoopInterval{500};
+constexpr milliseconds kLoopRetryInterval{100};
+// A coordinator knows its workers only from their heartbeats. It waits for this many after its start, so that
+// it neither stores a snapshot on too few workers nor overlooks one's files.
+constexpr int kStartupHeartbeatCount = 4;
+
+LogContext MakeLogContext(Transport& transport, const Federation& federation, const LogTimeouts& timeouts) {
+  LogCall call = [&](const std::string& organization, const MessageType& type, const nlohmann::json& request,
+                     milliseconds timeout, const std::stop_token& stop_token) {
+    const Endpoint endpoint{organization, federation.organizations.at(organization).coordinator_address};
+    return DecodeBody(transport.Call(endpoint, type, EncodeBody(request), {timeout, stop_token}).payload);
+  };
+  // Without the revocations, since signatures outlive certificates.
+  std::vector<TrustStore> trust_stores = {TrustStore(transport.GetTrustStore().GetCaCertificates())};
+  for (const auto& [name, organization] : federation.organizations) {
+    for (const std::string& certificate : organization.retired_ca_certificates) {
+      trust_stores.emplace_back(std::map<std::string, std::string>{{name, certificate}});
+    }
+  }
+  return {transport.GetIdentity(), std::move(trust_stores), federation.computing_parties, std::move(call),
+          timeouts};
+}
+
+// Each service is level-triggered: a loop compares the log with the disk or the runtime, and closes the gap.
+// Recovery is therefore the first iteration of the ordinary code.
+class Coordinator : public Node {
+ public:
+  Coordinator(const NodeConfig& config, Federation federation, TransportOptions transport_options,
+              const NodeOptions& options, const PolicySource& policy_source)
+      : federation_(std::move(federation)),
+        worker_discovery_end_(std::chrono::steady_clock::now() +
+                              kStartupHeartbeatCount * options.runtime_timeouts.heartbeat_interval),
+        transport_(std::move(transport_options)),
+        log_(MakeLogContext(transport_, federation_, options.log_timeouts), config.state_directory / "log"),
+        runtime_(std::make_unique<RuntimeCoordinator>(
+            transport_, federation_,
+            RuntimeCoordinatorOptions{
+                [this](const QueryOutput& output) { executor_.HandleOutput(output); },
+                [this](const QueryFailure& failure) { executor_.HandleFailure(failure); },
+                options.runtime_timeouts})),
+        plan_cache_(federation_),
+        context_{config.organization,
+                 config.state_directory,
+                 *options.file_system,
+                 federation_,
+                 transport_,
+                 log_,
+                 *runtime_,
+                 plan_cache_,
+                 stop_source_.get_token()},
+        replicas_(context_, options.list_loss_timeout),
+        size_publisher_(context_, replicas_),
+        compactor_(context_, replicas_, options.compaction_delay),
+        output_shares_(context_, options.scrub_interval),
+        answers_(context_),
+        egress_attribution_(context_),
+        ledger_registry_(context_),
+        policy_service_(context_, policy_source),
+        executor_(context_, replicas_, output_shares_, egress_attribution_),
+        status_service_(context_, executor_, answers_) {
+    ServeCoordinators();
+    ServeUsers();
+    ServePolicy();
+    // Before the loops start, since it may throw.
+    monitor_.emplace(config,
+                     WebSources{context_, executor_, status_service_, egress_attribution_, ledger_registry_,
+                                [this] { CheckReadiness(); }},
+                     replicas_);
+    StartLoops(options);
+    transport_.StartServing();
+    log_.Start();
+    StartPostgresServer(config.postgres_listen_address);
+  }
+
+  ~Coordinator() override {
+    stop_source_.request_stop();
+    log_.Stop();
+    transport_.Stop();
+    postgres_server_.reset();
+    monitor_.reset();
+    loops_.clear();
+    runtime_.reset();  // its callbacks use the services
+  }
+
+ private:
+  struct Loop {
+    std::string name;
+    bool is_recovery = false;  // users wait for its first complete iteration
+    std::atomic<bool> has_completed = false;
+    std::jthread thread;
+  };
+
+  void ServeCoordinators() {
+    for (const MessageType& type : kLogMessageTypes) {
+      transport_.RegisterHandler(type, [this, &type](const Request& request) {
+        return EncodeBody(log_.HandleRequest(request.peer.organization, type, DecodeBody(request.payload)));
+      });
+    }
+    ServeBatchAnnouncements(context_);
+    ServeMethod(transport_, kGetPartyCapacity, [this](NoBody) {
+      std::this_thread::sleep_until(worker_discovery_end_);
+      return ComputePartyCapacity(context_.organization, runtime_->ListWorkers());
+    });
+    ServePublicSegments(context_, replicas_);
+    ServeNodeDescription(transport_, federation_, context_.state_directory);
+  }
+
+  void ServeUsers() {
+    ServeWhenReady(kListLiveWorkers, [this](NoBody) { return context_.ListLiveWorkers(); });
+    ServeWhenReady(kAddSnapshots, [this](const std::vector<SnapshotImport>& requests) {
+      std::this_thread::sleep_until(worker_discovery_end_);
+      CheckWorkerPolicies(context_);
+      return AddSnapshots(context_, replicas_, requests);
+    });
+    ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
+    ServeWhenReady(kDropSnapshot, [this](uint64_t version) { DropSnapshot(context_, version); });
+    ServeWhenReady(kGetCatalog,
+                   [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
+    ServeWhenReady(kApprove,
+                   [this](const ApprovalRequest& request) { return ApproveQueries(context_, request); });
+    ServeWhenReady(kDescribeSizeBounds, [this](const std::vector<QueryText>& queries) {
+      return size_publisher_.DescribeBounds(queries);
+    });
+    ServeWhenReady(kPublishSizeBounds, [this](NoBody) { size_publisher_.PublishBounds(); });
+    ServeWhenReady(kRevoke,
+                   [this](const RevocationRequest& request) { return RevokeQueries(context_, request); });
+    ServeWhenReady(kListApprovals, [this](NoBody) { return ListApprovals(context_); });
+    ServeWhenReady(kListMissingInputs, [this](const BatchRequest& request) {
+      log_.CatchUp(kLogTimeout);
+      const std::optional<LoggedBatch> batch = context_.FindBatch(context_.ResolveBatchId(request.batch_id));
+      if (batch && batch->submitter == context_.organization) return std::vector<std::string>();
+      return ListMissingInputs(context_, request,
+                               SelectVersions(context_, request.versions, request.business_date));
+    });
+    ServeWhenReady(kSubmit, [this](const BatchRequest& request) { return SubmitBatch(request); });
+    ServeWhenReady(kGetStatus,
+                   [this](const StatusRequest& request) { return status_service_.GetStatus(request); });
+    ServeWhenReady(kListBatches, [this](NoBody) { return status_service_.ListStatuses(); });
+    ServeWhenReady(kListQueryTexts,
+                   [this](const std::string& batch_id) { return status_service_.ListQueryTexts(batch_id); });
+    ServeWhenReady(kCancel,
+                   [this](const CancelRequest& request) { return status_service_.CancelQueries(request); });
+    ServeWhenReady(kPurge, [this](std::vector<std::string> batch_ids) {
+      for (std::string& batch_id : batch_ids) batch_id = context_.ResolveBatchId(batch_id);
+      log_.CommitRecord(PurgeRecord{std::move(batch_ids)}, kLogTimeout);
+    });
+    ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
+    ServeWhenReady(kAudit, [this](NoBody) {
+      return AuditOrganization(context_, egress_attribution_, ledger_registry_);
+    });
+    ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
+      std::vector<Diagnosis> diagnoses = DiagnoseOrganization(
+          context_, replicas_, output_shares_,
+          policy_service_.FindSuccessor(policy_hash) ? federation_.policy_hash : policy_hash);
+      std::ranges::copy(monitor_->GetDiagnoses(), std::back_inserter(diagnoses));
+      return diagnoses;
+    });
+  }
+
+  void ServePolicy() {
+    ServeWhenReady(kResolveRecipient,
+                   [this](const std::string& name) { return ResolveRecipient(federation_, name); });
+    ServeWhenReady(kGetPolicyStatus, [this](NoBody) { return policy_service_.GetStatus(); });
+    ServeWhenReady(kVoteForPolicy,
+                   [this](const PolicyVote& vote) { return policy_service_.VoteForChange(vote); });
+    ServeWhenReady(kWithdrawPolicyVote, [this](NoBody) { policy_service_.WithdrawVote(); });
+    ServeWhenReady(kFindPolicySuccessor,
+                   [this](const std::string& hash) { return policy_service_.FindSuccessor(hash); });
+    ServeWhenReady(kFindOtherPolicy, [this](const std::string& hash) {
+      return hash == federation_.policy_hash ? std::nullopt : std::optional(MakePolicyDocument(federation_));
+    });
+  }
+
+  UserServices MakeUserServices() {
+    const auto require_readiness = [this](auto handler) {
+      return [this, handler](const auto&... arguments) {
+        CheckReadiness();
+        return handler(arguments...);
+      };
+    };
+    return {
+        .organization = context_.organization,
+        .federation = federation_,
+        .submit_batch =
+            require_readiness([this](const BatchRequest& request) { return SubmitBatch(request); }),
+        .get_status = require_readiness([this](const std::string& batch_id, bool is_long_poll) {
+          return status_service_.GetStatus({batch_id, is_long_poll});
+        }),
+        .list_batches = require_readiness([this] { return status_service_.ListStatuses(); }),
+        .cancel_batch = require_readiness(
+            [this](const std::string& batch_id) { return status_service_.CancelQueries({batch_id}); }),
+        .fetch_answer = require_readiness([this](const std::string& batch_id, const std::string& query_name) {
+          return answers_.FetchAnswer({batch_id, query_name});
+        }),
+        .list_snapshots = require_readiness([this] { return ListSnapshots(context_); }),
+        .load_catalog = require_readiness([this](const SnapshotVersions& versions) {
+          return MakeCatalog(federation_, LoadUserCatalog(context_, {federation_.policy_hash, versions}));
+        }),
+        .match_approved_query = require_readiness(
+            [this](const BatchRequest& request) { return MatchApprovedQuery(context_, request); })};
+  }
+
+  BatchStatus SubmitBatch(const BatchRequest& request) {
+    const Admission admission = AdmitBatch(context_, request);
+    BatchStatus status = status_service_.DescribeBatch(admission.batch);
+    if (admission.warning) status.warnings.push_back(*admission.warning);
+    return status;
+  }
+
+  // The other organizations depend on this coordinator, so it runs on without the listener.
+  void StartPostgresServer(const std::string& address) {
+    if (address.empty()) return;
+    try {
+      postgres_server_.emplace(address, transport_.GetIdentity(), transport_.GetTrustStore(),
+                               MakeUserServices());
+    } catch (const EnvironmentError& error) {
+      spdlog::error("event=postgres_listener_failed cause={:?}", error.what());
+    }
+  }
+
+  template <typename RequestBody, typename ResponseBody, typename Function>
+  void ServeWhenReady(const Method<RequestBody, ResponseBody>& method, Function handler) {
+    ServeMethod(transport_, method, [this, handler = std::move(handler)](const RequestBody& request) {
+      CheckReadiness();
+      return handler(request);
+    });
+  }
+
+  void CheckReadiness() const {
+    const auto fail = [&](const std::string& reason) {
+      throw EnvironmentError(fmt::format("the coordinator of {} is catching up, and waiting for {}",
+                                         context_.organization, reason));
+    };
+    if (!log_.IsReady()) fail(log_.GetStallReason());
+    if (policy_service_.IsRestartDue()) fail("its restart with the new policy");
+    for (const Loop& loop : loops_) {
+      if (loop.is_recovery && !loop.has_completed) fail(loop.name);
+    }
+  }
+
+  void StartLoops(const NodeOptions& options) {
+    StartLoop("the update of batches", false, kLoopInterval, [this] {
+      // Workers that are known by then compile a resumed batch together with this coordinator.
+      if (!std::exchange(has_updated_batches_, true) &&
+          log_.ReadState([](const LogState& state) { return !state.GetUnfinishedBatchIds().empty(); }))
+        std::this_thread::sleep_until(worker_discovery_end_);
+      executor_.UpdateBatches();
+    });
+    StartLoop("the release of committed outputs", true, kLoopInterval,
+              [this] { answers_.OpenCommittedOutputs(); });
+    StartLoop("the registration of egress ledgers", false, kLoopInterval,
+              [this] { ledger_registry_.UpdateLedgers(/*asks_all=*/false); });
+    StartLoop("the update of the policy", true, kLoopInterval, [this] { policy_service_.FollowAdoptions(); });
+    StartLoop("the removal of purged outputs", false, kLoopInterval,
+              [this, removed_count = size_t{0}]() mutable {
+                removed_count = RemovePurgedOutputs(context_, removed_count);
+              });
+    if (federation_.size_disclosure == SizeDisclosure::kApprovedQueries)
+      StartLoop("the publication of size bounds", false, kLoopInterval,
+                [this] { size_publisher_.PublishBounds(); });
+    StartLoop("the repair of snapshots", false, milliseconds(0), [this, interval = options.repair_interval] {
+      if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
+    });
+    StartLoop("the copy of public tables", false, options.repair_interval, [this] {
+      replicas_.FetchPublicTables();
+      SleepFor(kLoopInterval, context_.stop_token);
+    });
+    StartLoop("the compaction of snapshots", false, milliseconds(0),
+              [this, interval = options.repair_interval] {
+                if (SleepFor(interval, context_.stop_token)) compactor_.CompactSnapshots();
+              });
+    if (!context_.FindParty(context_.organization)) return;
+    StartLoop("the confirmation of outputs", true, milliseconds(0),
+              [this] { output_shares_.ConfirmOutputs(); });
+    StartLoop("the repair of output shares", true, kLoopInterval, [this] { output_shares_.RepairOutputs(); });
+  }
+
+  // Runs `iteration` while the log is ready: after each change of the log, and at the latest after
+  // `interval`.
+  void StartLoop(std::string name, bool is_recovery, milliseconds interval, std::function<void()> iteration) {
+    Loop& loop = loops_.emplace_back(std::move(name), is_recovery);
+    loop.thread = std::jthread([this, &loop, interval, iteration = std::move(iteration)] {
+      std::string last_error;
+      while (!stop_source_.stop_requested()) {
+        if (!log_.WaitForState([](const LogState&) { return true; }, kLoopInterval)) continue;
+        const uint64_t index = log_.GetIndex();
+        try {
+          iteration();
+          loop.has_completed = true;
+          last_error.clear();
+          log_.WaitForState([&](const LogState& state) { return state.GetIndex() != index; }, interval);
+        } catch (const std::exception& error) {
+          if (!SleepFor(kLoopRetryInterval, context_.stop_token) || last_error == error.what()) continue;
+          last_error = error.what();
+          spdlog::warn("event=retrying activity=\"{}\" cause={:?}", loop.name, last_error);
+        }
+      }
+    });
+  }
+
+  const Federation federation_;
+  const std::chrono::steady_clock::time_point worker_discovery_end_;
+  std::stop_source stop_source_;
+  Transport transport_;
+  QueryLog log_;
+  std::unique_ptr<RuntimeCoordinator> runtime_;
+  PlanCache plan_cache_;
+  const CoordinatorContext context_;
+  SnapshotReplicas replicas_;
+  SizePublisher size_publisher_;
+  SnapshotCompactor compactor_;
+  OutputShares output_shares_;
+  Answers answers_;
+  EgressAttribution egress_attribution_;
+  LedgerRegistry ledger_registry_;
+  PolicyService policy_service_;
+  BatchExecutor executor_;
+  BatchStatusService status_service_;
+  bool has_updated_batches_ = false;
+  std::list<Loop> loops_;
+  std::optional<CoordinatorMonitor> monitor_;
+  std::optional<postgres::Server> postgres_server_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> StartCoordinator(const NodeConfig& config, const Federation& federation,
+                                       TransportOptions transport_options, const NodeOptions& options,
+                                       const PolicySource& policy_source) {
+  return std::make_unique<Coordinator>(config, federation, std::move(transport_options), options,
+                                       policy_source);
+}
+
+}  // namespace tercet

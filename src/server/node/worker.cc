@@ -1,0 +1,106 @@
+#include "server/node/worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "common/threads.h"
+#include "local/snapshot/snapshot_job.h"
+#include "runtime/runtime_worker.h"
+#include "server/api/node_report.h"
+#include "server/api/size_measurement.h"
+#include "server/api/worker_protocol.h"
+#include "server/monitoring/metrics_service.h"
+#include "server/plans/plan_cache.h"
+#include "server/worker/snapshot_storage.h"
+#include "server/worker/source_files.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::chrono::seconds kPolicyPollInterval{1};
+constexpr std::chrono::seconds kPolicyPollTimeout{10};
+
+class Worker : public Node {
+ public:
+  Worker(const NodeConfig& config, Federation federation, TransportOptions transport_options,
+         const NodeOptions& options, const PolicySource& policy_source)
+      : federation_(std::move(federation)),
+        transport_(std::move(transport_options)),
+        plan_cache_(federation_),
+        storage_(transport_, config.state_directory, options.scrub_interval),
+        source_files_(transport_, config, federation_),
+        runtime_(transport_, config, federation_, storage_.GetSegmentStore(), MakeRuntimeOptions(options)) {
+    ServeNodeDescription(transport_, federation_, config.state_directory);
+    ServeMethod(transport_, kGetLedgerId, [this](NoBody) { return transport_.GetEgressLedger().GetId(); });
+    ServeMethod(transport_, kReadLedger, [this](const LedgerRequest& request) {
+      return ReadEgressRows(transport_, request.batch_id);
+    });
+    ServeMethod(transport_, kPrecompilePlan,
+                [this](const CompileInput& input) { plan_cache_.CompilePlan(input); });
+    transport_.StartServing();
+    const auto check_readiness = [this, address = config.coordinator_address] {
+      if (!runtime_.IsConnected()) throw EnvironmentError("waiting for the coordinator at " + address);
+    };
+    metrics_server_ = StartMetricsServer(config, federation_, transport_, {check_readiness});
+    policy_thread_ = std::jthread(
+        [this, policy_source, coordinator = Endpoint{config.organization, config.coordinator_address}](
+            const std::stop_token& stop_token) { FollowPolicy(coordinator, policy_source, stop_token); });
+  }
+
+  ~Worker() override { transport_.Stop(); }
+
+ private:
+  void FollowPolicy(const Endpoint& coordinator, const PolicySource& source,
+                    const std::stop_token& stop_token) {
+    do {
+      try {
+        if (const auto document = CallMethod(transport_, coordinator, kFindOtherPolicy,
+                                             federation_.policy_hash, {kPolicyPollTimeout, stop_token}))
+          source.request_restart(*document);
+      } catch (const std::exception& error) {
+        spdlog::debug("event=policy_unavailable cause={:?}", error.what());
+      }
+    } while (SleepFor(kPolicyPollInterval, stop_token));
+  }
+
+  RuntimeWorkerOptions MakeRuntimeOptions(const NodeOptions& options) {
+    RuntimeWorkerOptions runtime_options{.timeouts = options.runtime_timeouts,
+                                         .owns_process = options.owns_process};
+    runtime_options.job_factories[std::string(kSnapshotJobKind)] = [this](const std::string& bytes) {
+      const auto parameters = ConvertBody<SnapshotJobParameters>(DecodeBody(Payload(bytes)));
+      return std::make_shared<const SnapshotJob>(MakeCatalog(federation_, parameters.catalog),
+                                                 parameters.request);
+    };
+    runtime_options.job_factories[std::string(kSizeJobKind)] = [this](const std::string& bytes) {
+      return MakeSizeJob(federation_, ConvertBody<SizeJobParameters>(DecodeBody(Payload(bytes))));
+    };
+    runtime_options.compile_batch = [this](const Catalog& catalog, const std::vector<QueryText>& queries,
+                                           const CompileOptions& compile_options) {
+      return *plan_cache_.CompilePlan(
+          {{catalog.manifests, catalog.public_rows, catalog.size_bounds, catalog.public_statistics},
+           queries,
+           compile_options});
+    };
+    return runtime_options;
+  }
+
+  const Federation federation_;
+  Transport transport_;
+  PlanCache plan_cache_;
+  SnapshotStorage storage_;
+  SourceFileService source_files_;
+  RuntimeWorker runtime_;
+  std::unique_ptr<HttpServer> metrics_server_;
+  std::jthread policy_thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> StartWorker(const NodeConfig& config, const Federation& federation,
+                                  TransportOptions transport_options, const NodeOptions& options,
+                                  const PolicySource& policy_source) {
+  return std::make_unique<Worker>(config, federation, std::move(transport_options), options, policy_source);
+}
+
+}  // namespace tercet

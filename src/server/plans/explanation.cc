@@ -1,0 +1,65 @@
+#include "server/plans/explanation.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/text_table.h"
+#include "compiler/explain.h"
+#include "compiler/import/importer.h"
+#include "plan/canonical_plan.h"
+#include "plan/plan_rewriting.h"
+#include "plan/sql_printer.h"
+#include "server/api/request_validation.h"
+
+namespace tercet {
+namespace {
+
+// The SQL that defines the answer of `query`; std::nullopt if no disclosure rule changes it.
+std::optional<std::string> FindRewrittenSql(const Catalog& catalog, const QueryText& query,
+                                            const QueryPlan& plan) {
+  const auto has_rules = [&](const std::string& table) {
+    return !catalog.federation.tables.at(table).disclosure_rules.empty();
+  };
+  if (std::ranges::none_of(plan.tables, has_rules)) return std::nullopt;
+  PublicDatabase database(catalog);
+  Query imported = ImportQuery(database, catalog, query.sql);
+  for (std::string& name : imported.column_names) name = QuoteIdentifier(name);
+  return fmt::format("SELECT * FROM ({}) AS answer({})",
+                     PrintPlan(PruneColumns(imported.root, GetColumnIds(imported.root->columns))),
+                     fmt::join(imported.column_names, ", "));
+}
+
+std::string AddRewrittenSql(std::string text, bool is_json, const Catalog& catalog,
+                            const std::vector<QueryText>& queries, const BatchPlan& plan) {
+  for (size_t index = 0; index < queries.size(); ++index) {
+    const std::optional<std::string> sql = FindRewrittenSql(catalog, queries[index], plan.queries[index]);
+    if (sql && is_json) {
+      nlohmann::ordered_json document = nlohmann::ordered_json::parse(text);
+      document.at("queries").at(index)["rewritten_sql"] = *sql;
+      text = document.dump(2) + '\n';
+    } else if (sql) {
+      text += fmt::format("\n{} with its disclosure rules:\n{}\n", queries[index].name, *sql);
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+Explanation ExplainQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
+                           const std::string& recipient, bool is_json, bool includes_advice) {
+  ValidateQueries(queries);
+  const CompileOptions options{.recipient = ResolveRecipient(catalog.federation, recipient)};
+  const BatchPlan plan = CompileBatch(catalog, queries, options);
+  AdviceByQuery advice;
+  for (size_t index = 0; includes_advice && index < queries.size(); ++index)
+    advice[queries[index].name] = AdviseDeclarations(catalog, queries[index], plan.queries[index], options);
+  const std::string text = (is_json ? FormatPlanJson : FormatPlanText)(catalog, plan, advice);
+  return {
+      EscapeControlCharacters(AddRewrittenSql(text, is_json, catalog, queries, plan), "\n\t"),
+      std::ranges::any_of(plan.queries, [](const QueryPlan& query) { return query.refusal.has_value(); })};
+}
+
+}  // namespace tercet

@@ -1,0 +1,75 @@
+#include "server/plans/plan_cache.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "common/crypto.h"
+#include "server/api/method.h"
+
+namespace tercet {
+namespace {
+
+// Each analyst's plan must outlast the submissions of the others.
+constexpr size_t kMaxEntryCount = 128;
+constexpr size_t kMaxLargeEntryCount = 8;
+constexpr size_t kMaxSmallOperationCount = 5000;
+constexpr int kLargeCompilationNiceness = 10;
+
+}  // namespace
+
+std::shared_ptr<const BatchPlan> PlanCache::CompilePlan(const CompileInput& input) {
+  const std::string input_hash = ComputeSha256(EncodeBody(input).payload.GetBytes());
+  std::promise<std::shared_ptr<const BatchPlan>> promise;
+  std::unique_lock lock(mutex_);
+  if (const auto entry = std::ranges::find(entries_, input_hash, &Entry::input_hash);
+      entry != entries_.end()) {
+    const auto plan = entry->plan;
+    lock.unlock();
+    return plan.get();
+  }
+  if (entries_.size() == kMaxEntryCount) entries_.pop_front();
+  entries_.push_back({input_hash, promise.get_future()});
+  lock.unlock();
+  try {
+    auto plan = std::make_shared<const BatchPlan>(RunCompiler(input));
+    if (plan->program.operations.size() > kMaxSmallOperationCount) MarkLargePlan(input_hash);
+    promise.set_value(plan);
+    return plan;
+  } catch (...) {
+    promise.set_exception(std::current_exception());
+    lock.lock();
+    std::erase_if(entries_, [&](const Entry& entry) { return entry.input_hash == input_hash; });
+    throw;
+  }
+}
+
+// Large batches take turns, which also bounds the compiler's memory. Those that had to wait get a lower
+// priority.
+BatchPlan PlanCache::RunCompiler(const CompileInput& input) {
+  const auto compile_batch = [&] {
+    return CompileBatch(MakeCatalog(federation_, input.catalog), input.queries, input.options);
+  };
+  if (input.queries.size() <= kMaxSmallQueryCount) return compile_batch();
+  std::unique_lock lock(large_compilation_mutex_, std::try_to_lock);
+  if (lock.owns_lock()) return compile_batch();
+  lock.lock();
+  const auto compile_in_background = [&] {
+    // On Linux this affects the calling thread and those that it creates (setpriority(2)), and cannot be
+    // undone.
+    std::ignore = nice(kLargeCompilationNiceness);
+    return compile_batch();
+  };
+  return std::async(std::launch::async, compile_in_background).get();
+}
+
+void PlanCache::MarkLargePlan(const std::string& input_hash) {
+  const std::lock_guard lock(mutex_);
+  for (Entry& entry : entries_) entry.is_large |= entry.input_hash == input_hash;
+  if (std::cmp_greater(std::ranges::count_if(entries_, &Entry::is_large), kMaxLargeEntryCount))
+    entries_.erase(std::ranges::find_if(entries_, &Entry::is_large));
+}
+
+}  // namespace tercet

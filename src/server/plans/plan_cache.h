@@ -1,0 +1,45 @@
+// The plans that this process compiled last.
+//
+// The submitter, the other coordinators and the workers each compile a batch for themselves (I1). A
+// submission announces its queries to all of them first, so that they compile at the same time and find
+// the plan here once the batch is accepted (journal/concurrent_compilation.md).
+#pragma once
+
+#include <deque>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "server/api/compile_input.h"
+
+namespace tercet {
+
+// A batch of more queries is large: its compilation must not delay that of an interactive query.
+inline constexpr size_t kMaxSmallQueryCount = 4;
+
+// Thread-safe.
+class PlanCache {
+ public:
+  explicit PlanCache(const Federation& federation) : federation_(federation) {}
+
+  // CompileBatch of `input`. Concurrent calls with equal input share one compilation.
+  std::shared_ptr<const BatchPlan> CompilePlan(const CompileInput& input);
+
+ private:
+  struct Entry {
+    std::string input_hash;
+    std::shared_future<std::shared_ptr<const BatchPlan>> plan;
+    bool is_large = false;
+  };
+
+  BatchPlan RunCompiler(const CompileInput& input);
+  void MarkLargePlan(const std::string& input_hash);
+
+  const Federation& federation_;
+  std::mutex large_compilation_mutex_;
+  std::mutex mutex_;
+  std::deque<Entry> entries_;  // oldest first
+};
+
+}  // namespace tercet

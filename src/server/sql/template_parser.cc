@@ -1,0 +1,190 @@
+#include "server/sql/template_parser.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/crypto.h"
+#include "common/error.h"
+#include "server/sql/sql_tokens.h"
+
+namespace tercet {
+namespace {
+
+using Tokens = std::span<const SqlToken>;
+using enum SqlToken::Kind;
+
+// Each Take function removes a construct from the start of `tokens`, if it is there.
+bool TakeToken(Tokens& tokens, std::string_view lower_case_text) {
+  if (tokens.empty() || !tokens[0].Matches(lower_case_text)) return false;
+  tokens = tokens.subspan(1);
+  return true;
+}
+
+// $name or $1.
+std::optional<std::string> TakePlaceholder(Tokens& tokens) {
+  if (!tokens.empty() && tokens[0].kind == kParameter)
+    return std::string(std::exchange(tokens, tokens.subspan(1))[0].text.substr(1));
+  if (tokens.size() < 2 || tokens[0].text != "$" || tokens[1].kind != kWord || !tokens[1].separator.empty())
+    return std::nullopt;
+  return std::exchange(tokens, tokens.subspan(2))[1].GetValue();
+}
+
+// A number, TRUE, FALSE, 'text' or DATE 'text', in at most one pair of parentheses.
+std::optional<std::string> TakeLiteral(Tokens& tokens) {
+  const bool has_parentheses = TakeToken(tokens, "(");
+  TakeToken(tokens, "date");
+  const std::string sign = TakeToken(tokens, "-") ? "-" : "";
+  if (tokens.empty()) return std::nullopt;
+  const SqlToken& token = std::exchange(tokens, tokens.subspan(1))[0];
+  const bool is_unsigned_literal =
+      (token.kind == kString && token.text[0] == '\'') || token.Matches("true") || token.Matches("false");
+  if (token.kind != kNumber && (!is_unsigned_literal || !sign.empty())) return std::nullopt;
+  if (has_parentheses && !TakeToken(tokens, ")")) return std::nullopt;
+  return sign + token.GetValue();
+}
+
+std::string TakeType(Tokens& tokens) {
+  std::string type;
+  for (; !tokens.empty() && !tokens[0].Matches("between") && !tokens[0].Matches("in");
+       tokens = tokens.subspan(1))
+    type += tokens[0].text;
+  std::ranges::transform(type, type.begin(), [](unsigned char letter) { return std::toupper(letter); });
+  if (type == "INT") return "INTEGER";
+  return type == "TEXT" ? "VARCHAR" : type;
+}
+
+// TYPE BETWEEN a AND b, TYPE IN (a, ...), or BOOLEAN.
+QueryParameter ParseDeclaration(Tokens tokens) {
+  QueryParameter parameter{.type = TakeType(tokens)};
+  if (parameter.type == "BOOLEAN" && tokens.empty()) return {parameter.type, {"false", "true"}};
+  const auto require = [](bool condition) {
+    if (!condition) throw UserError("expected TYPE BETWEEN minimum AND maximum, or TYPE IN (value, ...)");
+  };
+  const auto take_value = [&] {
+    const std::optional<std::string> literal = TakeLiteral(tokens);
+    require(literal.has_value());
+    parameter.values.push_back(CanonicalizeValue(parameter.type, literal.value_or("")));
+  };
+  parameter.is_range = TakeToken(tokens, "between");
+  require(parameter.is_range || (TakeToken(tokens, "in") && TakeToken(tokens, "(")));
+  take_value();
+  if (parameter.is_range) {
+    require(TakeToken(tokens, "and"));
+    take_value();
+  } else {
+    while (TakeToken(tokens, ",")) take_value();
+    require(TakeToken(tokens, ")"));
+  }
+  require(tokens.empty());
+  return parameter;
+}
+
+void ParseDeclarations(std::string_view comments, QueryTemplate& query_template) {
+  for (const auto range : std::views::split(comments, '\n')) {
+    const std::string_view line(range.begin(), range.end());
+    const size_t offset = line.find("--");
+    if (offset == std::string_view::npos) continue;
+    const std::vector<SqlToken> line_tokens = TokenizeSql(line.substr(offset + 2));
+    Tokens tokens = line_tokens;
+    const std::optional<std::string> name =
+        TakeToken(tokens, "param") ? TakePlaceholder(tokens) : std::nullopt;
+    if (!name) continue;
+    try {
+      if (std::ranges::count(query_template.placeholders, *name) == 0) throw UserError("it is not used");
+      if (!query_template.parameters.emplace(*name, ParseDeclaration(tokens)).second)
+        throw UserError("it is declared twice");
+    } catch (const UserError& error) {
+      throw UserError(fmt::format("the declaration of parameter ${}: {}", *name, error.what()));
+    }
+  }
+}
+
+bool TakeFragment(Tokens& tokens, const std::string& fragment) {
+  const std::vector<SqlToken> expected = TokenizeSql(fragment);
+  if (tokens.size() < expected.size() ||
+      !std::ranges::equal(expected, tokens.first(expected.size()), {}, &SqlToken::text, &SqlToken::text)) {
+    return false;
+  }
+  tokens = tokens.subspan(expected.size());
+  return true;
+}
+
+// The ::type that some clients append to a literal.
+bool TakeCast(Tokens& tokens) {
+  if (tokens.size() < 3 || tokens[0].text != ":" || tokens[1].text != ":") return false;
+  const auto is_type = [&](std::string_view type) { return tokens[2].Matches(type); };
+  if (std::ranges::none_of(std::array{"date", "text", "varchar"}, is_type)) return false;
+  tokens = tokens.subspan(3);
+  return true;
+}
+
+}  // namespace
+
+std::optional<QueryTemplate> ParseTemplate(std::string_view sql) {
+  const std::string normalized = NormalizeSql(sql);
+  const std::vector<SqlToken> all_tokens = TokenizeSql(normalized);
+  QueryTemplate query_template;
+  const char* fragment_start = normalized.data();
+  for (Tokens tokens = all_tokens; !tokens.empty();) {
+    const char* start = tokens[0].text.data();
+    if (const std::optional<std::string> name = TakePlaceholder(tokens)) {
+      query_template.fragments.emplace_back(fragment_start, start);
+      query_template.placeholders.push_back(*name);
+      fragment_start = start + 1 + name->size();
+    } else {
+      tokens = tokens.subspan(1);
+    }
+  }
+  if (query_template.placeholders.empty()) return std::nullopt;
+  query_template.fragments.emplace_back(fragment_start, normalized.data() + normalized.size());
+  for (const SqlToken& token : TokenizeSql(sql)) ParseDeclarations(token.separator, query_template);
+  for (const std::string& name : query_template.placeholders) {
+    if (query_template.parameters.contains(name)) continue;
+    throw UserError(
+        fmt::format("parameter ${0} is not declared; start the file with a line such as `-- param ${0} "
+                    "INTEGER BETWEEN 1 AND 90`",
+                    name));
+  }
+  return query_template;
+}
+
+std::optional<QueryArguments> MatchTemplate(const QueryTemplate& query_template, std::string_view sql) {
+  const std::string normalized = NormalizeSql(sql);
+  const std::vector<SqlToken> all_tokens = TokenizeSql(normalized);
+  Tokens tokens = all_tokens;
+  if (!TakeFragment(tokens, query_template.fragments.at(0))) return std::nullopt;
+  QueryArguments arguments;
+  for (size_t index = 0; index < query_template.placeholders.size(); ++index) {
+    const std::optional<std::string> literal = TakeLiteral(tokens);
+    if (!literal || arguments.emplace(query_template.placeholders[index], *literal).first->second != *literal)
+      return std::nullopt;
+    const std::string& fragment = query_template.fragments.at(index + 1);
+    if (Tokens rest = tokens; TakeCast(rest) && TakeFragment(rest, fragment)) {
+      tokens = rest;
+    } else if (!TakeFragment(tokens, fragment)) {
+      return std::nullopt;
+    }
+  }
+  return tokens.empty() ? std::optional(arguments) : std::nullopt;
+}
+
+std::vector<QueryText> BindExampleArguments(std::vector<QueryText> queries, const QueryArguments& arguments) {
+  for (QueryText& query : queries) {
+    try {
+      if (const std::optional<QueryTemplate> query_template = ParseTemplate(query.sql))
+        query.sql = query_template->BindArguments(query_template->AddExampleArguments(arguments));
+    } catch (const UserError& error) {
+      throw UserError(fmt::format("{} is refused: {}", query.name, error.what()));
+    }
+  }
+  return queries;
+}
+
+std::string ComputeQueryId(const std::string& sql) {
+  const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
+  return query_template ? query_template->ComputeId() : ComputeSha256Hex(NormalizeSql(sql));
+}
+
+}  // namespace tercet

@@ -1,0 +1,75 @@
+#include "server/storage/checksummed_store.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+
+#include "common/crypto.h"
+#include "common/error.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::string_view kExtension = ".value";
+
+// The checksum covers the key, so that a file under another name is not taken for this value.
+std::string MakeHeader(const std::string& key, std::string_view value) {
+  Sha256 digest;
+  digest.Update(key + "\n");
+  digest.Update(value);
+  return fmt::format("tercet value 1 {}\n", EncodeHex(digest.Finish()));
+}
+
+}  // namespace
+
+bool IsIdentifier(std::string_view text) {
+  return !text.empty() && text.size() <= 128 && text.front() != '.' &&
+         std::ranges::all_of(text, [](unsigned char character) {
+           return std::isalnum(character) != 0 || character == '.' || character == '-' || character == '_';
+         });
+}
+
+ChecksummedStore::ChecksummedStore(std::filesystem::path directory, FileSystem& file_system)
+    : directory_(std::move(directory)), file_system_(file_system) {}
+
+std::filesystem::path ChecksummedStore::GetPath(const std::string& key) const {
+  if (!IsIdentifier(key)) throw UserError(fmt::format("\"{}\" is not a valid key", key));
+  return directory_ / (key + std::string(kExtension));
+}
+
+void ChecksummedStore::WriteValue(const std::string& key, std::string_view value) {
+  const std::string header = MakeHeader(key, value);
+  const std::scoped_lock lock(mutex_);
+  WriteFileAtomically(GetPath(key), std::array<std::string_view, 2>{header, value}, file_system_,
+                      WriteMode::kTruncateOwnerOnly);
+}
+
+std::optional<std::string> ChecksummedStore::ReadValue(const std::string& key) const {
+  const std::filesystem::path path = GetPath(key);
+  std::unique_lock lock(mutex_);
+  if (!file_system_.Exists(path)) return std::nullopt;
+  const std::string content = file_system_.ReadFile(path);
+  lock.unlock();
+  std::string value = content.substr(content.find('\n') + 1);
+  if (content.starts_with(MakeHeader(key, value))) return value;
+  spdlog::warn("event=checksum_mismatch path={}", path.string());
+  return std::nullopt;
+}
+
+std::vector<std::string> ChecksummedStore::ListKeys() const {
+  std::vector<std::string> keys;
+  for (const std::string& name : file_system_.ListDirectory(directory_)) {
+    if (name.ends_with(kExtension)) keys.push_back(name.substr(0, name.size() - kExtension.size()));
+  }
+  return keys;
+}
+
+void ChecksummedStore::RemoveValue(const std::string& key) {
+  const std::scoped_lock lock(mutex_);
+  file_system_.Remove(GetPath(key));
+}
+
+}  // namespace tercet
