@@ -80,3 +80,15 @@ needs a single loan of EUR 10 billion. The last row was a known deviation from "
 
 DuckDB's common subexpression elimination moves an expression that occurs under two `TRY`s out of both, and the error escapes. The
 printer hides each `TRY` in a lambda.
+
+## Calls that shared every row
+
+Thirty-two single calls on a table of 1.1 billion rows, grouped by a column of the register, showed that ordinary SQL could still share every row. Planned GB, each change alone:
+
+| Call | Before | After | Change |
+| --- | --- | --- | --- |
+| Latest row per key, by `row_number() = 1` after the lookup | 3,600 | 4.3 | Owners rank within each value of the columns that the joins read |
+| `sum(greatest(a - b * lgd, 0) * pd)`, on 1.6 billion rows | 1,700 | 11.6 | Only `lgd` is enumerated. The test for a failed cast was one `CASE` in a filter, which made its 16 flags keys; it is now a sum per branch |
+| `mode(stage)` | 1,100 | 2.0 | A count per value, then `arg_max` |
+| `arg_max(id, balance)`; `first(stage ORDER BY ...)` | 476; 371 | 1.8; 1.4 | One `min` of the keys as digits of an integer |
+| `stddev(a - r.b)`; `sum(a * (b - r.c))` | 469; 272 | 3.6; 1.8 | Products are multiplied out |

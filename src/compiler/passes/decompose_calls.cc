@@ -2,6 +2,7 @@
 
 #include "compiler/passes/moments.h"
 #include "compiler/passes/ordered_aggregates.h"
+#include "compiler/passes/selecting_calls.h"
 #include "plan/expression_traits.h"
 #include "plan/ordered_call.h"
 
@@ -128,7 +129,17 @@ ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewrite
 }  // namespace
 
 PlanPtr DecomposeCalls(const PlanPtr& plan, PassContext& context) {
-  return CallRewriter::RewriteCalls(plan, context, DecomposeCall);
+  // GroupBySelectedValues needs the other calls in their decomposed form.
+  const PlanPtr partial = CallRewriter::RewriteCalls(
+      plan, context, [&](const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
+        return IsSelecting(call) ? PackSelectionKeys(call, rewriter, context)
+                                 : DecomposeCall(call, type, rewriter);
+      });
+  return CallRewriter::RewriteCalls(
+      GroupBySelectedValues(partial, context), context,
+      [](const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
+        return IsSelecting(call) ? DecomposeCall(call, type, rewriter) : nullptr;
+      });
 }
 
 }  // namespace tercet

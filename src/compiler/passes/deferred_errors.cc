@@ -48,6 +48,18 @@ ExpressionPtr TestFailure(const ExpressionPtr& expression) {
   return failure;
 }
 
+// 1 where `failure` holds, and otherwise 0. A CASE stays outermost, so that owners can sum each of its
+// branches.
+ExpressionPtr MakeFailureIndicator(const ExpressionPtr& failure) {
+  if (failure->kind != ExpressionKind::kCase)
+    return SimplifyOperation(MakeCase({failure, MakeInteger(1), MakeInteger(0)}));
+  std::vector<ExpressionPtr> arguments = failure->arguments;
+  for (size_t index = 1; index < arguments.size(); index += 2)
+    arguments[index] = MakeFailureIndicator(arguments[index]);
+  arguments.back() = MakeFailureIndicator(arguments.back());
+  return MakeCase(std::move(arguments));
+}
+
 ExpressionPtr MakeCountGuard(const ExpressionPtr& count) {
   return MakeErrorGuard(MakePredicate(Function::kGreater, {count, MakeInteger(0, count->type)}),
                         MakeBoolean(true));
@@ -123,9 +135,13 @@ PlanPtr CountFailedRows(const PlanPtr& plan, PassContext& context) {
       context.analyzer.GetRowBound(plan) <= kMaxSeparatelyTestedGroups)
     return TestFailuresSeparately(MakeNode(std::move(aggregate), plan->inputs, plan->columns), disjuncts,
                                   context);
-  aggregate.calls.push_back({.function = Function::kCountStar, .filter = has_failed});
+  const bool has_branches = has_failed->kind == ExpressionKind::kCase;
+  aggregate.calls.push_back(has_branches
+                                ? AggregateCall{Function::kSum, {MakeFailureIndicator(has_failed)}}
+                                : AggregateCall{.function = Function::kCountStar, .filter = has_failed});
   std::vector<PlanColumn> columns = plan->columns;
-  const ExpressionPtr count = MakeColumn(columns.emplace_back(context.MakeFreshColumn(kBigintType)));
+  const ExpressionPtr count =
+      MakeColumn(columns.emplace_back(context.MakeFreshColumn(has_branches ? kHugeintType : kBigintType)));
   return MakeFilter(MakeNode(std::move(aggregate), plan->inputs, std::move(columns)), MakeCountGuard(count));
 }
 

@@ -23,6 +23,36 @@ void CollectInputs(const PlanPtr& plan, PassContext& context, std::vector<PlanPt
   for (const PlanPtr& input : plan->inputs) CollectInputs(input, context, inputs, conjuncts);
 }
 
+bool IsAddition(const ExpressionPtr& expression) {
+  return IsCallOf(expression, {Function::kAdd, Function::kSubtract, Function::kExactAdd}) &&
+         expression->arguments.size() == 2;
+}
+
+// True if `addition` adds or subtracts the unscaled integers of its operands.
+bool IsExactAddition(const ExpressionPtr& addition) {
+  return IsAddition(addition) && std::ranges::all_of(addition->arguments, [&](const ExpressionPtr& operand) {
+           return IsIntegerOrDecimal(operand->type) && operand->type.scale == addition->type.scale;
+         });
+}
+
+// The exact `product` with `term` for the first occurrence of its `factor`. Null if there is none.
+ExpressionPtr ReplaceFactor(const ExpressionPtr& product, const ExpressionPtr& factor,
+                            const ExpressionPtr& term) {
+  if (product == factor) return term;
+  const bool is_cast = IsLosslessCast(product);
+  if (!is_cast && !IsCallOf(product, {Function::kMultiply, Function::kExactMultiply})) return nullptr;
+  const std::vector<ExpressionPtr>& operands = product->arguments;
+  for (size_t index = 0; index < operands.size(); ++index) {
+    const ExpressionPtr replaced = ReplaceFactor(operands[index], factor, term);
+    if (!replaced) continue;
+    const ExpressionPtr other =
+        is_cast ? MakeInteger(GetPowerOfTen(product->type.scale - operands[0]->type.scale), kHugeintType)
+                : operands[1 - index];
+    return MakeProduct(replaced, other, GetSumType(product->type));
+  }
+  return nullptr;
+}
+
 // An attribute is a maximal subexpression that reads columns, but none of the local subplan `rows`.
 class AttributeEnumerator {
  public:
@@ -31,15 +61,18 @@ class AttributeEnumerator {
 
   // An equal expression that JoinSplitter can split. It follows the cases of JoinSplitter::SplitMeasure.
   ExpressionPtr RewriteMeasure(const ExpressionPtr& expression, bool is_sum) {
-    if (!NeedsEachRow(expression) || (is_sum && IsSeparableProduct(expression))) return expression;
+    if (!NeedsEachRow(expression) || (is_sum && !FindMixedFactor(expression))) return expression;
     const std::vector<ExpressionPtr>& arguments = expression->arguments;
-    bool is_separable =
-        expression->kind == ExpressionKind::kCase ||
-        (is_sum && IsCallOf(expression, {Function::kAdd, Function::kSubtract}) && arguments.size() == 2);
+    bool is_separable = expression->kind == ExpressionKind::kCase || (is_sum && IsAddition(expression));
     for (size_t index = 0; expression->kind == ExpressionKind::kCase && index + 1 < arguments.size();
          index += 2)
       is_separable &= !NeedsEachRow(arguments[index]);
-    if (!is_separable) return EnumerateValues(expression);
+    if (!is_separable) {
+      const bool can_expand =
+          is_sum && IsIntegerOrDecimal(expression->type) && IsExactAddition(FindMixedFactor(expression));
+      return can_expand && branch_count_ <= kMaxBranchCount ? ExpandProduct(expression)
+                                                            : EnumerateValues(expression, is_sum);
+    }
     return MapArguments(expression,
                         [&](const ExpressionPtr& argument) { return RewriteMeasure(argument, is_sum); });
   }
@@ -67,16 +100,19 @@ class AttributeEnumerator {
     return !ReadsOnly(expression, row_columns_) && !ListWideColumns(expression).empty();
   }
 
-  bool IsSeparableProduct(const ExpressionPtr& expression) const {
-    if (!NeedsEachRow(expression)) return true;
+  // The first factor of `expression` that reads both the rows and an attribute. Null if there is none.
+  ExpressionPtr FindMixedFactor(const ExpressionPtr& expression) const {
+    if (!NeedsEachRow(expression)) return nullptr;
     if (IsCallOf(expression, {Function::kDivide}) && IsConstant(expression->arguments[1])) {
       const ExpressionPtr exact = FindCastOperand(expression->arguments[0]);
-      return IsSeparableProduct(exact ? exact : expression->arguments[0]);
+      return FindMixedFactor(exact ? exact : expression->arguments[0]);
     }
-    return (IsCallOf(expression, {Function::kMultiply, Function::kExactMultiply}) ||
-            IsLosslessCast(expression)) &&
-           std::ranges::all_of(expression->arguments,
-                               [&](const ExpressionPtr& factor) { return IsSeparableProduct(factor); });
+    if (!IsCallOf(expression, {Function::kMultiply, Function::kExactMultiply}) && !IsLosslessCast(expression))
+      return expression;
+    for (const ExpressionPtr& argument : expression->arguments) {
+      if (ExpressionPtr factor = FindMixedFactor(argument)) return factor;
+    }
+    return nullptr;
   }
 
   // The first attribute of `expression`, or a part of it, that has few values. Null if there is none.
@@ -91,10 +127,22 @@ class AttributeEnumerator {
     return nullptr;
   }
 
-  ExpressionPtr EnumerateValues(const ExpressionPtr& expression) {
-    const ExpressionPtr attribute = branch_count_ <= kMaxBranchCount ? FindAttribute(expression) : nullptr;
-    if (!attribute) {
-      branch_count_ = AddBounds(branch_count_, IsSeparableProduct(expression) ? 1 : kUnbounded);
+  // (a + b) * c -> a * c + b * c.
+  ExpressionPtr ExpandProduct(const ExpressionPtr& product) {
+    ++branch_count_;
+    const ExpressionPtr addition = FindMixedFactor(product);
+    std::vector<ExpressionPtr> terms = addition->arguments;
+    if (addition->function == Function::kSubtract) terms[1] = MakeNegation(terms[1]);
+    for (ExpressionPtr& term : terms)
+      term = RewriteMeasure(ReplaceFactor(product, addition, term), /*is_sum=*/true);
+    return MakeSum(terms[0], terms[1], product->type);
+  }
+
+  // Enumerates one attribute at a time, so that one that is only a factor or a condition stays a column.
+  ExpressionPtr EnumerateValues(const ExpressionPtr& expression, bool is_sum) {
+    const ExpressionPtr attribute = FindAttribute(is_sum ? FindMixedFactor(expression) : expression);
+    if (!attribute || branch_count_ > kMaxBranchCount) {
+      branch_count_ = kUnbounded;
       return expression;
     }
     std::vector<ExpressionPtr> branches;
@@ -102,8 +150,10 @@ class AttributeEnumerator {
       const ExpressionPtr constant = MakeConstant(value, attribute->type);
       branches.push_back(
           SimplifyOperation(MakePredicate(Function::kIsNotDistinctFrom, {attribute, constant})));
+      const uint64_t earlier_count = branch_count_;
       branches.push_back(
-          EnumerateValues(SimplifyExpression(ReplaceSubexpression(expression, attribute, constant))));
+          RewriteMeasure(SimplifyExpression(ReplaceSubexpression(expression, attribute, constant)), is_sum));
+      if (branch_count_ == earlier_count) branch_count_ = AddBounds(branch_count_, 1);
     }
     branches.erase(branches.end() - 2);
     return MakeCase(std::move(branches));

@@ -4,7 +4,8 @@
 //                                                    ELSE least(l.amount * 0.2, 100) END)
 //
 // Each branch reads one input, so the owners share one sum per key and value instead of every row. The pass
-// applies by default where the keys times the branches are fewer than the rows.
+// also multiplies out SUM(l.amount * (l.rate - r.rate)), for any number of values. It applies by default
+// where the keys times the branches are fewer than the rows.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -32,13 +32,55 @@ PlanPtr KeepOwnFirstRows(const PlanPtr& input, Window window, const BigInt& limi
                     MakePredicate(Function::kLessEqual, {MakeColumn(columns.back()), MakeInteger(limit)}));
 }
 
+// KeepOwnFirstRows if that lowers the row bound or leaves one row per partition, and otherwise `input`.
+PlanPtr ShrinkByRank(const PlanPtr& input, const Window& window, const BigInt& limit, PassContext& context) {
+  const PlanPtr first_rows = KeepOwnFirstRows(input, window, limit, context);
+  const ColumnSet partitions = GetPlainColumns(window.partitions);
+  const bool becomes_unique = context.analyzer.IsUniquePerOwner(first_rows, partitions) &&
+                              !context.analyzer.IsUniquePerOwner(input, partitions);
+  return becomes_unique || context.analyzer.GetRowBound(first_rows) < context.analyzer.GetRowBound(input)
+             ? first_rows
+             : input;
+}
+
+// The partitions of `window` also hold the conditions above `plan`. An owner's rows that agree on all that
+// those read have the same matches, so only the first of them can be among the first rows of the result.
+PlanPtr RankBelowJoins(const PlanPtr& plan, Window window, const BigInt& limit, PassContext& context) {
+  if (context.IsLocal(plan)) {
+    Window own{.calls = window.calls};
+    for (const SortKey& key : window.order) {
+      if (ReadsOnly(key.expression, GetColumns(plan)) &&
+          !CanRaiseError(key.expression, plan, context.analyzer)) {
+        own.order.push_back(key);
+      } else {
+        window.partitions.push_back(key.expression);
+      }
+    }
+    const ColumnSet keys = GetReferencedColumns(Window{window.partitions});
+    for (const PlanColumn& column : plan->columns) {
+      if (keys.contains(column.id)) own.partitions.push_back(MakeColumn(column));
+    }
+    return own.order.empty() ? plan : ShrinkByRank(plan, own, limit, context);
+  }
+  if (!context.IsSecret(plan)) return plan;
+  if (const auto* project = plan->GetIf<Project>()) {
+    const Substitution definitions = GetDefinitions(plan);
+    window = std::get<Window>(
+        MapExpressions(window, [&](const ExpressionPtr& key) { return Substitute(key, definitions); }));
+    std::ranges::copy_if(project->expressions, std::back_inserter(window.partitions), CanFail);
+  } else if (plan->GetIf<Join>() != nullptr || plan->GetIf<Filter>() != nullptr) {
+    std::ranges::copy(GetExpressions(plan->op), std::back_inserter(window.partitions));
+  } else {
+    return plan;
+  }
+  return MapInputs(plan, [&](const PlanPtr& input) { return RankBelowJoins(input, window, limit, context); });
+}
+
 PlanPtr RewriteFilter(const PlanPtr& plan, const Filter& /*filter*/, PassContext& context) {
   const PlanPtr& node = plan->inputs.front();
   const auto* original = node->GetIf<Window>();
-  if (original == nullptr || !context.IsLocal(node->inputs.front()) ||
-      !std::ranges::all_of(original->calls, IsRank))
-    return plan;
-  PlanPtr input = node->inputs.front();
+  if (original == nullptr || !std::ranges::all_of(original->calls, IsRank)) return plan;
+  const PlanPtr& input = node->inputs.front();
   const std::span<const PlanColumn> ranks = std::span(node->columns).subspan(input->columns.size());
   const auto get_limit = [&](const PlanColumn& column) {
     return context.analyzer.GetColumnBounds(plan).at(column.id).range.maximum;
@@ -47,17 +89,18 @@ PlanPtr RewriteFilter(const PlanPtr& plan, const Filter& /*filter*/, PassContext
   if (rank == ranks.end() ||
       get_limit(*rank) >= context.analyzer.GetColumnBounds(node).at(rank->id).range.maximum)
     return plan;
-  Window window = *original;
-  for (ExpressionPtr& partition : window.partitions) partition = context.AppendColumn(input, partition);
+  const Window window{original->partitions, original->order, {original->calls[rank - ranks.begin()]}};
+  if (context.IsSecret(input))
+    return ReplaceInputs(
+        plan, {ReplaceInputs(
+                  node, {RankBelowJoins(input, window, std::max<BigInt>(get_limit(*rank), 1), context)})});
+  PlanPtr rows = input;
+  Window by_columns = *original;
+  for (ExpressionPtr& partition : by_columns.partitions) partition = context.AppendColumn(rows, partition);
   const PlanPtr first_rows =
-      KeepOwnFirstRows(input, {window.partitions, window.order, {window.calls[rank - ranks.begin()]}},
-                       get_limit(*rank), context);
-  const ColumnSet partitions = GetPlainColumns(window.partitions);
-  const bool becomes_unique = context.analyzer.IsUniquePerOwner(first_rows, partitions) &&
-                              !context.analyzer.IsUniquePerOwner(input, partitions);
-  if (!becomes_unique && context.analyzer.GetRowBound(first_rows) >= context.analyzer.GetRowBound(input))
-    return plan;
-  return ReplaceInputs(plan, {RebuildNode(node, std::move(window), {first_rows})});
+      ShrinkByRank(rows, {by_columns.partitions, window.order, window.calls}, get_limit(*rank), context);
+  return first_rows == rows ? plan
+                            : ReplaceInputs(plan, {RebuildNode(node, std::move(by_columns), {first_rows})});
 }
 
 // `outputs` are the query's over the columns of `plan` if only projections lie above it, and otherwise empty.

@@ -6,6 +6,7 @@
 //                                         Window(rank', per owner) over the local input
 //
 // It applies if all calls are ranks, and fewer rows are shared or one row per partition and owner remains.
+// Below secret joins, the owner ranks its rows within each value of the join keys.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

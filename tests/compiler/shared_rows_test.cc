@@ -1,0 +1,46 @@
+// Reports on a large table and a register must share rows per key, and not per row of the table.
+#include <gtest/gtest.h>
+
+#include "compiler/compiler.h"
+#include "tests/compiler/support/large_catalog.h"
+
+namespace tercet {
+namespace {
+
+uint64_t CountSharedRows(const std::string& select_list, const std::string& clauses = "GROUP BY sector") {
+  const std::string sql =
+      "SELECT " + select_list + " FROM loans JOIN counterparties USING (counterparty_id) " + clauses;
+  Catalog catalog = MakeLargeCatalog();
+  catalog.federation.tables.at("loans").allow_row_level_release = true;
+  const QueryPlan plan = CompileBatch(catalog, {{"query", sql}}, {.recipient = "office"}).queries.front();
+  EXPECT_EQ(plan.refusal, std::nullopt) << sql;
+  return plan.cost.shared_rows;
+}
+
+TEST(SharedRowsTest, OwnersPreaggregateSelectionsAndMixedProducts) {
+  const uint64_t key_count = CountSharedRows("count(*)");
+  for (const char* call :
+       {"arg_max(loan_id, interest_rate)", "arg_min(parent_id, maturity_date), count(*)",
+        "first(product_type ORDER BY origination_date DESC)", "mode(product_type), avg(interest_rate)",
+        "sum(outstanding_amount * (days_past_due - length(parent_id)))",
+        "stddev(days_past_due - length(parent_id))"})
+    EXPECT_LE(CountSharedRows(call), 2 * key_count) << call;
+}
+
+TEST(SharedRowsTest, OwnersKeepTheirFirstRowsBelowALookup) {
+  EXPECT_LE(
+      CountSharedRows(
+          "sector, loan_id",
+          "QUALIFY row_number() OVER (PARTITION BY sector ORDER BY interest_rate, bank_id, loan_id) = 1"),
+      2 * CountSharedRows("count(*)"));
+}
+
+TEST(SharedRowsTest, OwnersEnumerateAnAttributeOfAFormulaThatCanFail) {
+  EXPECT_LE(CountSharedRows("sum(greatest(outstanding_amount - collateral_value * loss_given_default, 0) * "
+                            "default_probability)",
+                            "JOIN stress_scenarios USING (sector, supervisory_rating) GROUP BY scenario"),
+            2 * CountSharedRows("count(*)"));
+}
+
+}  // namespace
+}  // namespace tercet
