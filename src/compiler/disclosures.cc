@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "common/text_table.h"
+#include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/output_lineage.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_rewriting.h"
@@ -31,38 +33,78 @@ std::string FormatColumnName(const Federation& federation, const ColumnReference
   return column.table + "." + federation.tables.at(column.table).columns[column.column].name;
 }
 
+bool LeadsAnyKey(const std::vector<std::vector<size_t>>& keys, size_t column) {
+  return std::ranges::any_of(keys, [&](const std::vector<size_t>& key) { return key.at(0) == column; });
+}
+
 // "Output total is computed from aggregates of loans.amount."
 std::string DescribeOutput(const Federation& federation, const std::string& name,
                            const std::set<OutputSource>& sources) {
-  std::set<std::string> values;
-  std::set<std::string> aggregates;
-  for (const auto& [use, column] : sources) {
-    if (use != SourceUse::kRowSelector)
-      (use == SourceUse::kAggregate ? aggregates : values).insert(FormatColumnName(federation, column));
+  using enum SourceUse;
+  std::map<SourceUse, std::set<std::string>> columns;
+  for (const OutputSource& source : sources) {
+    if (source.use != kPickedValue || !federation.tables.at(source.column.table).is_public)
+      columns[source.use == kGroup ? kRowValue : source.use].insert(
+          FormatColumnName(federation, source.column));
   }
   std::vector<std::string> parts;
-  if (!values.empty()) parts.push_back(fmt::format("values of {}", fmt::join(values, ", ")));
-  if (!aggregates.empty()) parts.push_back(fmt::format("aggregates of {}", fmt::join(aggregates, ", ")));
+  if (columns.contains(kRowValue))
+    parts.push_back(fmt::format("values of {}", fmt::join(columns[kRowValue], ", ")));
+  if (columns.contains(kAggregate))
+    parts.push_back(fmt::format("aggregates of {}", fmt::join(columns[kAggregate], ", ")));
   if (parts.empty()) parts.emplace_back("counts, ranks or constants");
-  return fmt::format("Output {} is computed from {}.", name, fmt::join(parts, " and "));
+  std::string text = fmt::format("Output {} is computed from {}.", name, fmt::join(parts, " and "));
+  if (columns.contains(kPickedValue))
+    text += fmt::format(" It shows a single row's {} per group.", fmt::join(columns[kPickedValue], ", "));
+  return text;
+}
+
+// Empty unless the query selects rows by an identifier.
+std::string DescribeSelection(const Federation& federation, const OutputLineage& lineage) {
+  std::vector<std::string> names;
+  for (const auto& [column, selectivity] : lineage.selected_columns) {
+    const TableDefinition& table = federation.tables.at(column.table);
+    if (IsIdentifierColumn(federation, column) &&
+        (LeadsAnyKey(table.keys, column.column) || LeadsAnyKey(table.unique_keys, column.column)))
+      names.push_back(FormatColumnName(federation, column));
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "The query selects rows by {}, so the answer can describe individuals that its author chose.",
+      fmt::join(names, ", "));
+}
+
+// Empty if every aggregated private table has a minimum number of contributors.
+std::string DescribeSmallGroups(const Federation& federation, const OutputLineage& lineage) {
+  std::set<std::string> names;
+  for (const OutputSource& source : lineage.sources | std::views::join) {
+    const TableDefinition& table = federation.tables.at(source.column.table);
+    const auto has_minimum = [](const DisclosureRule& rule) { return rule.min_count > 1; };
+    if (source.use == SourceUse::kAggregate && !table.is_public &&
+        std::ranges::none_of(table.disclosure_rules, has_minimum))
+      names.insert(table.name);
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "No disclosure rule sets a minimum group size for {}: unless the query removes it, a group of one row "
+      "shows that row's values.",
+      fmt::join(names, ", "));
 }
 
 // Whether a row of the answer is about one entity, such as a customer.
 std::string DescribeGranularity(const Federation& federation, const OutputLineage& lineage) {
   std::set<std::string> entities;
   for (const std::set<OutputSource>& sources : lineage.sources) {
-    for (const auto& [use, column] : sources) {
-      if (use <= SourceUse::kRowSelector && !federation.tables.at(column.table).is_public)
-        entities.insert("row of " + column.table);
+    for (const OutputSource& source : sources) {
+      if (source.use <= SourceUse::kRowSelector && !federation.tables.at(source.column.table).is_public)
+        entities.insert("row of " + source.column.table);
     }
   }
   std::set<std::string> groups;
   for (const ColumnReference& column : lineage.grouping_columns) {
     const TableDefinition& table = federation.tables.at(column.table);
     if (table.is_public) continue;
-    const auto is_led_by_column = [&](const std::vector<size_t>& key) { return key.at(0) == column.column; };
-    (std::ranges::any_of(table.keys, is_led_by_column) ? entities : groups)
-        .insert(FormatColumnName(federation, column));
+    (LeadsAnyKey(table.keys, column.column) ? entities : groups).insert(FormatColumnName(federation, column));
   }
   if (!entities.empty())
     return fmt::format("The answer can describe individuals: it has rows per {}.", fmt::join(entities, ", "));
@@ -103,6 +145,9 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
   disclosures.push_back(DescribeGranularity(federation, lineage));
   for (size_t index = 0; index < lineage.sources.size(); ++index)
     disclosures.push_back(DescribeOutput(federation, query.column_names[index], lineage.sources[index]));
+  disclosures.push_back(DescribeSelection(federation, lineage));
+  disclosures.push_back(DescribeSmallGroups(federation, lineage));
+  std::erase(disclosures, "");
   disclosures.push_back(fmt::format(
       "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests{}.",
       fmt::join(federation.computing_parties, ", "),

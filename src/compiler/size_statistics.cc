@@ -6,6 +6,7 @@
 #include "catalog/publisher_copy.h"
 #include "common/error.h"
 #include "compiler/import/importer.h"
+#include "compiler/lineage/entity_selection.h"
 #include "compiler/passes/fixed_point_sums.h"
 #include "compiler/passes/optimizer.h"
 #include "plan/analysis/relation_signature.h"
@@ -255,6 +256,7 @@ class StatisticLister {
     }
     // A mere lookup has the bounds of its private input.
     if (reads_public_table && !is_selective) return false;
+    if (CanSelectEntity(statistic, analyzer_.GetCatalog())) return false;
     if (ids_.insert(statistic.id).second) statistics_.push_back(std::move(statistic));
     return !reads_public_table;
   }

@@ -3,7 +3,7 @@
 // For each relation that the optimized plan shares: its rows, the distinct values of the keys by which secret
 // operators join or group it, and its rows per key of a many-to-many join. A relation that reads a public
 // table or depends on ties also gets the statistics of its private inputs, from which the analyzer derives
-// its own.
+// its own. A relation whose filter can select one entity gets only those.
 #pragma once
 
 #include <string>

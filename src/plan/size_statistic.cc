@@ -84,15 +84,19 @@ std::vector<PublishedStatistic> ListPublishedStatistics(const PlanPtr& relation,
   return statistics;
 }
 
-uint64_t DeriveSizeBound(const SizeStatistic& statistic, const std::string& owner, PlanAnalyzer& analyzer) {
-  const uint64_t row_bound = analyzer.GetRowBound(statistic.relation, owner);
-  if (statistic.kind == SizeKind::kPairCount) return MultiplyBounds(row_bound, row_bound);
-  if (statistic.kind != SizeKind::kDistinctCount) return row_bound;
+PlanPtr ProjectKey(const SizeStatistic& statistic) {
   ColumnId next_id = GetUnusedColumnId(statistic.relation);
   std::vector<PlanColumn> columns;
   columns.reserve(statistic.key.size());
   for (const ExpressionPtr& expression : statistic.key) columns.push_back({next_id++, expression->type});
-  const PlanPtr keys = MakeNode(Project{statistic.key}, {statistic.relation}, std::move(columns));
+  return MakeNode(Project{statistic.key}, {statistic.relation}, std::move(columns));
+}
+
+uint64_t DeriveSizeBound(const SizeStatistic& statistic, const std::string& owner, PlanAnalyzer& analyzer) {
+  const uint64_t row_bound = analyzer.GetRowBound(statistic.relation, owner);
+  if (statistic.kind == SizeKind::kPairCount) return MultiplyBounds(row_bound, row_bound);
+  if (statistic.kind != SizeKind::kDistinctCount) return row_bound;
+  const PlanPtr keys = ProjectKey(statistic);
   return analyzer.GetDistinctBound(keys, GetColumns(keys), owner);
 }
 

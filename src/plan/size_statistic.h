@@ -29,6 +29,9 @@ struct PublishedStatistic {
 };
 std::vector<PublishedStatistic> ListPublishedStatistics(const PlanPtr& relation, PlanAnalyzer& analyzer);
 
+// The rows of `statistic.relation`, with one column per expression of `statistic.key`.
+PlanPtr ProjectKey(const SizeStatistic& statistic);
+
 // The bound of `statistic` at `owner` that follows from the catalog of `analyzer`.
 uint64_t DeriveSizeBound(const SizeStatistic& statistic, const std::string& owner, PlanAnalyzer& analyzer);
 

@@ -55,6 +55,40 @@ QueryPlan CompileQuery(const Catalog& catalog, const std::string& sql) {
   return CompileBatch(catalog, {{"query", sql}}, {.recipient = "office"}).queries.front();
 }
 
+TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenCustomer) {
+  const auto describe_filtered_rows = [&](const std::string& condition) {
+    return DescribeStatistics("SELECT median(outstanding_amount) FROM loans WHERE " + condition);
+  };
+  for (const char* condition : {
+           "counterparty_id = 'X'",
+           "counterparty_id IN ('X', 'Y') AND days_past_due > 0",
+           "counterparty_id >= 'X' AND counterparty_id < 'X0'",
+           "NOT counterparty_id <> 'X' OR days_past_due < 0",
+           "md5(counterparty_id) = 'X'",
+           "counterparty_id LIKE '529900T8BM49%'",
+           "counterparty_id IN (VALUES ('X'), ('Y'))",
+           "counterparty_id IN (SELECT sector FROM stress_scenarios)",
+           "counterparty_id IN (SELECT counterparty_id FROM trades WHERE trade_id = 7 AND bank_id = "
+           "loans.bank_id)",
+       }) {
+    EXPECT_THAT(describe_filtered_rows(condition), Not(Contains(AnyOf(HasSubstr("where"), HasSubstr(";")))))
+        << condition;
+  }
+  for (const char* condition : {"days_past_due = 0", "origination_date = DATE '2026-12-31'",
+                                "outstanding_amount % 1000 = 0", "counterparty_id LIKE 'DE%'"})
+    EXPECT_THAT(describe_filtered_rows(condition), Contains(HasSubstr("where"))) << condition;
+}
+
+TEST_F(SizeStatisticsTest, NoKeyCountsTheRowsOfAChosenCustomer) {
+  const auto describe_key = [&](const std::string& condition) {
+    return DescribeStatistics(
+        "SELECT max(n) FROM (SELECT count(*) n FROM loans GROUP BY outstanding_amount * (" + condition +
+        ")::INTEGER)");
+  };
+  EXPECT_THAT(describe_key("currency = 'EUR'"), Contains(HasSubstr("EUR")));
+  EXPECT_THAT(describe_key("counterparty_id = 'ACME'"), Not(Contains(HasSubstr("ACME"))));
+}
+
 TEST_F(SizeStatisticsTest, SignatureIgnoresJoinOrderAndFilterPosition) {
   const std::string id =
       GetRelationId("SELECT 1 FROM loans l JOIN fx_rates f ON l.currency = f.currency WHERE eur_rate > 1");

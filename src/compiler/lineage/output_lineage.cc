@@ -3,85 +3,31 @@
 #include <algorithm>
 #include <map>
 
-#include "compiler/lineage/resolution.h"
+#include "compiler/lineage/column_cardinality.h"
+#include "compiler/lineage/equalities.h"
+#include "compiler/lineage/group_size.h"
+#include "compiler/lineage/sources.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
+namespace lineage {
 namespace {
 
 using enum SourceUse;
 
-// More combinations of remainders or other small functions of protected columns can tell rows apart.
-constexpr uint64_t kMaxBucketCombinations = 1024;
-
-// A column of one scan. Without a table, it is a column of constant rows or a window's row number.
-struct Origin {
-  ColumnId scan_id = 0;  // tells two scans of one table apart
-  ColumnReference column;
-  bool is_row_number = false;
-  bool has_few_rows = false;  // of constant rows
-
-  auto operator<=>(const Origin&) const = default;
-  bool IsTableColumn() const { return !column.table.empty(); }
-};
-
-struct Source {
-  SourceUse use = kRowValue;
-  Origin origin;
-
-  auto operator<=>(const Source&) const = default;
-  bool IsDirect() const { return use == kRowValue || use == kGroup; }
-};
-
-using Sources = std::map<Source, Resolution>;
-
-void MergeSources(Sources& sources, const Sources& added) {
-  for (const auto& [source, resolution] : added) sources[source].Merge(resolution);
+// Whether `call` returns its argument's value in a row that another column chooses.
+bool PicksRow(const AggregateCall& call) {
+  static const std::set<std::string> kFunctions = {"first",       "arg_min",    "arg_max",
+                                                   "first_value", "last_value", "nth_value"};
+  return kFunctions.contains(call.function);
 }
 
-std::set<Source> ListExactSources(const Sources& sources) {
-  std::set<Source> exact;
-  for (const auto& [source, resolution] : sources) {
-    if (source.IsDirect() && resolution.IsExact()) exact.insert(source);
-  }
-  return exact;
-}
-
-// The operands of each conjunct `a = b`, and of each pair `a <= b AND a >= b`.
-std::vector<std::pair<ExpressionPtr, ExpressionPtr>> ListEqualities(const ExpressionPtr& condition) {
-  std::vector<std::pair<ExpressionPtr, ExpressionPtr>> equalities;
-  std::vector<ExpressionPtr> upper_bounds;
-  for (ExpressionPtr conjunct : SplitConjunction(condition)) {
-    if (conjunct->arguments.size() != 2) continue;
-    if (IsCallOf(conjunct, {">="})) conjunct = MirrorComparison(conjunct);
-    const auto is_converse = [&](const ExpressionPtr& other) {
-      return AreEqual(other->arguments[0], conjunct->arguments[1]) &&
-             AreEqual(other->arguments[1], conjunct->arguments[0]);
-    };
-    const bool is_bound = IsCallOf(conjunct, {"<="});
-    if (IsCallOf(conjunct, {"=", "is_not_distinct_from", "in"}) ||
-        (is_bound && std::ranges::any_of(upper_bounds, is_converse)))
-      equalities.emplace_back(conjunct->arguments[0], conjunct->arguments[1]);
-    if (is_bound) upper_bounds.push_back(conjunct);
-  }
-  return equalities;
-}
-
-// The operands of each equality at any depth of `expression`, such as under OR, in an IN list or in a CASE,
-// and of each `a - b = c`.
-void CollectPartialEqualities(const ExpressionPtr& expression, std::set<ExpressionPtr>& visited,
-                              std::vector<std::pair<ExpressionPtr, ExpressionPtr>>& equalities) {
-  if (!visited.insert(expression).second) return;
-  const std::vector<ExpressionPtr>& arguments = expression->arguments;
-  for (const ExpressionPtr& argument : arguments) {
-    CollectPartialEqualities(argument, visited, equalities);
-    if (!IsCallOf(expression, {"=", "is_not_distinct_from", "in"})) continue;
-    if (argument != arguments[0]) equalities.emplace_back(arguments[0], argument);
-    const ExpressionPtr operand = StripLosslessCasts(argument);
-    if (IsCallOf(operand, {"-"}) && operand->arguments.size() == 2)
-      equalities.emplace_back(operand->arguments[0], operand->arguments[1]);
-  }
+// Whether the result of `call` is the argument's value in one of the rows, or lies between two adjacent ones.
+bool PicksValue(const AggregateCall& call) {
+  static const std::set<std::string> kFunctions = {"min",       "max",           "mode",
+                                                   "any_value", "quantile_disc", "quantile_cont"};
+  return kFunctions.contains(call.function) || PicksRow(call);
 }
 
 bool HasOneRow(const PlanPtr& plan) {
@@ -94,6 +40,8 @@ struct IdentifiedScans {
   bool includes_all = false;
   std::set<ColumnId> grouped;
   std::set<Source> causes;  // the grouping columns that identify those
+  GroupSize group_size = GroupSize::kLarge;
+  Sources group_sources;
 };
 
 // Works on a tree in which each column is defined once.
@@ -125,7 +73,9 @@ class LineageTracer {
           MergeSources(sources_[columns[index].id], TraceValue(MakeColumn(input->columns[index])));
       }
     } else {
-      if (plan->GetIf<Sort>() == nullptr) RecordCondition(GetExpressions(plan->op).front());
+      const auto* sort = plan->GetIf<Sort>();
+      if (sort == nullptr) RecordCondition(GetExpressions(plan->op).front());
+      if (sort == nullptr || sort->limit) MergeSources(selectors_, TraceValues(GetExpressions(plan->op)));
       if (join == nullptr || join->type <= JoinType::kFull) AddSelectors(columns, GetExpressions(plan->op));
     }
     return grouping;
@@ -135,11 +85,34 @@ class LineageTracer {
   std::set<OutputSource> ListOutputSources(const PlanColumn& column) {
     std::set<OutputSource> result;
     for (const auto& [source, resolution] : sources_[column.id]) {
-      if (source.origin.IsTableColumn()) result.insert({source.use, source.origin.column});
+      const bool needs_exact_value = source.is_from_small_group || source.use == kPickedValue;
+      if (source.origin.IsTableColumn() && (!needs_exact_value || resolution.IsExact()))
+        result.insert({source.use, source.origin.column, source.is_from_small_group});
     }
     for (const Source& source : ListProtectedSources(ListExactSources(sources_[column.id])))
-      result.insert({kRowValue, source.origin.column});
+      result.insert({kRowValue, source.origin.column, source.is_from_small_group});
     return result;
+  }
+
+  std::map<ColumnReference, Selectivity> ListSelectedColumns() {
+    std::map<ColumnReference, Selectivity> columns;
+    const auto add_column = [&](const Source& source, Selectivity selectivity) {
+      for (const Source& equal : AddEqualSources({source}, /*requires_many_values=*/false)) {
+        const ColumnReference& column = equal.origin.column;
+        if (equal.origin.IsTableColumn()) columns[column] = std::max(columns[column], selectivity);
+      }
+    };
+    Sources tests;
+    for (const auto& [expression, sources] : expression_sources_) MergeSources(tests, sources);
+    for (const auto& [source, resolution] : tests) {
+      const std::optional<Selectivity> selectivity = resolution.GetSelectivity();
+      if (source.IsDirect() && selectivity) add_column(source, *selectivity);
+    }
+    for (const auto& [origin, matches] : partially_equal_sources_) {
+      if (IsPrivate(origin) || HasManyValues(origin)) continue;
+      for (const Source& source : matches) add_column(source, Selectivity::kFewValues);
+    }
+    return columns;
   }
 
  private:
@@ -184,8 +157,13 @@ class LineageTracer {
       FactorKind factor = FactorKind::kUnknown;
       if (IsCallOf(expression, {"*", "/", "//"}))
         factor = ClassifyFactor(arguments.at(expression->function == "*" ? 1 - index : 1));
-      for (const auto& [source, resolution] : TraceValue(arguments[index]))
-        sources[source].Merge(resolution.ApplyCall(expression, index, factor));
+      const bool is_comparison =
+          IsComparison(expression) || IsCallOf(expression, {"is_distinct_from", "is_not_distinct_from"});
+      for (const auto& [source, resolution] : TraceValue(arguments[index])) {
+        const ComparedOperand operand =
+            is_comparison ? ClassifyOperand(arguments[1 - index], source.origin) : ComparedOperand::kOther;
+        sources[source].Merge(resolution.ApplyCall(expression, index, factor, operand));
+      }
     }
     return expression_sources_[expression] = sources;
   }
@@ -204,9 +182,20 @@ class LineageTracer {
       if (!source.IsDirect() || !resolution.IsExact() || !origin.IsTableColumn() ||
           kind == FactorKind::kMeasure)
         continue;
-      kind = !federation_.tables.at(origin.column.table).is_public && HasManyValues(origin)
-                 ? FactorKind::kMeasure
-                 : FactorKind::kRate;
+      kind = IsPrivate(origin) && HasManyValues(origin) ? FactorKind::kMeasure : FactorKind::kRate;
+    }
+    return kind;
+  }
+
+  ComparedOperand ClassifyOperand(const ExpressionPtr& operand, const Origin& compared) {
+    ComparedOperand kind = ComparedOperand::kOther;
+    for (const auto& [source, resolution] : TraceValue(operand)) {
+      const Origin& origin = source.origin;
+      if (!origin.IsTableColumn() || origin == compared || !resolution.IsExact()) continue;
+      if (origin.scan_id == compared.scan_id && !(IsIdentifier(origin) && resolution.IsIdentity())) continue;
+      if (resolution.IsIdentity())
+        return source.IsDirect() ? ComparedOperand::kJoinedColumn : ComparedOperand::kAggregatedColumn;
+      if (source.IsDirect()) kind = ComparedOperand::kJoinedExpression;
     }
     return kind;
   }
@@ -220,6 +209,20 @@ class LineageTracer {
       MergeSources(sources_[call_column], sources);
   }
 
+  bool IsPrivate(const Origin& origin) const {
+    return origin.IsTableColumn() && !federation_.tables.at(origin.column.table).is_public;
+  }
+
+  // Whether `origin` is a unique key by itself, apart from the owner column.
+  bool IsRowIdentifier(const Origin& origin) const {
+    return IsIdentifier(origin) &&
+           !ListScansWithUniqueKey(std::set{origin}, /*requires_many_values=*/true).empty();
+  }
+
+  bool IsIdentifier(const Origin& origin) const {
+    return origin.IsTableColumn() && IsIdentifierColumn(federation_, origin.column) && HasManyValues(origin);
+  }
+
   bool HasManyValues(const Origin& origin) const {
     return origin.IsTableColumn() ? options_.has_many_values(origin.column) : !origin.has_few_rows;
   }
@@ -231,7 +234,7 @@ class LineageTracer {
 
   void AddSelectors(const std::vector<PlanColumn>& columns, const std::vector<ExpressionPtr>& expressions) {
     for (const auto& [source, resolution] : TraceValues(expressions)) {
-      if (source.use > kRowSelector) continue;
+      if (source.use > kRowSelector || source.is_from_small_group) continue;
       for (const PlanColumn& column : columns) sources_[column.id][{kRowSelector, source.origin}];
     }
   }
@@ -251,10 +254,7 @@ class LineageTracer {
   }
 
   void RecordPartialEqualities(const ExpressionPtr& expression) {
-    std::set<ExpressionPtr> visited;
-    std::vector<std::pair<ExpressionPtr, ExpressionPtr>> equalities;
-    CollectPartialEqualities(expression, visited, equalities);
-    for (const auto& [left_operand, right_operand] : equalities) {
+    for (const auto& [left_operand, right_operand] : ListPartialEqualities(expression)) {
       for (const auto& [origin, other] : PairSources(left_operand, right_operand))
         partially_equal_sources_[origin].insert(other);
     }
@@ -334,13 +334,20 @@ class LineageTracer {
     std::set<Origin> origins;
     for (const Source& source : AddEqualSources(sources, /*requires_many_values=*/false))
       origins.insert(source.origin);
+    return ListScansWithUniqueKey(origins, requires_many_values);
+  }
+
+  std::set<ColumnId> ListScansWithUniqueKey(const std::set<Origin>& origins,
+                                            bool requires_many_values) const {
     std::set<ColumnId> scans;
     for (const Origin& origin : origins) {
       if (!origin.IsTableColumn() || (requires_many_values && !HasManyValues(origin))) continue;
+      const TableDefinition& table = federation_.tables.at(origin.column.table);
       const auto is_covered = [&](size_t column) {
-        return origins.contains({origin.scan_id, {origin.column.table, column}});
+        return origins.contains({origin.scan_id, {origin.column.table, column}}) ||
+               IsOwnerColumn(table, column);
       };
-      for (const std::vector<size_t>& key : federation_.tables.at(origin.column.table).unique_keys) {
+      for (const std::vector<size_t>& key : table.unique_keys) {
         if (std::ranges::count(key, origin.column.column) > 0 && std::ranges::all_of(key, is_covered))
           scans.insert(origin.scan_id);
       }
@@ -348,9 +355,65 @@ class LineageTracer {
     return scans;
   }
 
-  IdentifiedScans IdentifyScans(const std::set<Source>& grouping) {
+  bool CoversNearlyUniqueKey(std::set<Source> sources) {
+    sources.insert(fixed_sources_.begin(), fixed_sources_.end());
+    std::map<std::pair<ColumnId, std::string>, std::set<size_t>> columns_by_scan;
+    for (const Source& source : AddEqualSources(sources, /*requires_many_values=*/false)) {
+      const Origin& origin = source.origin;
+      if (IsPrivate(origin))
+        columns_by_scan[{origin.scan_id, origin.column.table}].insert(origin.column.column);
+    }
+    for (const auto& [scan, columns] : columns_by_scan) {
+      const std::vector<std::vector<size_t>>& keys = federation_.tables.at(scan.second).keys;
+      for (size_t index = 0; index < keys.size(); ++index) {
+        if (std::ranges::includes(columns, std::set(keys[index].begin(), keys[index].end())) &&
+            options_.is_nearly_unique(scan.second, index))
+          return true;
+      }
+    }
+    return false;
+  }
+
+  GroupingShape DescribeGrouping(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
+                                 const std::set<Source>& grouping) {
+    GroupingShape shape{.covers_nearly_unique_key = !grouping.empty() && CoversNearlyUniqueKey(grouping)};
+    std::map<ColumnId, std::set<Origin>> keys_by_scan;
+    for (const Source& source : grouping) {
+      if (!IsPrivate(source.origin) || !HasManyValues(source.origin)) continue;
+      std::set<Origin>& keys = keys_by_scan[source.origin.scan_id];
+      if (!options_.is_releasable(source.origin.column.table)) keys.insert(source.origin);
+      shape.key_count = std::max<size_t>({shape.key_count, keys.size(), 1});
+    }
+    bool is_arbitrary_split = false;
+    for (const ExpressionPtr& group : groups) {
+      ResultCounts classes;
+      bool reads_row_number = false;
+      for (const auto& [source, resolution] : TraceGroup(input, group)) {
+        if (!source.IsDirect() || resolution.IsExact() || !HasManyValues(source.origin)) continue;
+        classes.Merge(resolution.GetClasses());
+        reads_row_number |= source.origin.is_row_number;
+        is_arbitrary_split |=
+            (IsRowIdentifier(source.origin) && !options_.is_releasable(source.origin.column.table)) ||
+            (resolution.GetClasses().HasRemainder() && !ListProtectedSources({source}).empty());
+      }
+      if (classes.CountCombinations() == 1) continue;
+      const double count =
+          std::min(classes.CountCombinations(), static_cast<double>(options_.count_results(input, group)));
+      shape.class_count *= std::max(count, 1.0);
+      if (reads_row_number) shape.row_number_class_count *= count;
+    }
+    shape.key_count += is_arbitrary_split ? 1 : 0;
+    return shape;
+  }
+
+  IdentifiedScans IdentifyScans(const PlanPtr& input, const std::vector<ExpressionPtr>& groups) {
+    Sources group_sources;
+    for (const ExpressionPtr& group : groups) MergeSources(group_sources, TraceGroup(input, group));
+    const std::set<Source> grouping = ListExactSources(group_sources);
     IdentifiedScans scans{.grouped = ListScansWithUniqueKey(grouping, /*requires_many_values=*/false),
-                          .causes = ListProtectedSources(grouping)};
+                          .causes = ListProtectedSources(grouping),
+                          .group_size = EstimateGroupSize(DescribeGrouping(input, groups, grouping)),
+                          .group_sources = std::move(group_sources)};
     for (const Source& source : scans.causes) scans.grouped.insert(source.origin.scan_id);
     for (const Source& source : grouping) {
       scans.includes_all |= source.origin.is_row_number &&
@@ -381,7 +444,8 @@ class LineageTracer {
       if (scans.includes_all || scans.grouped.contains(source.origin.scan_id)) {
         result[source].Merge(resolution);
       } else if (source.use != kRowSelector) {
-        result[{std::max(source.use, summary_use), source.origin}].Merge(resolution);
+        result[{source.IsDirect() || summary_use == kAggregate ? summary_use : source.use, source.origin}]
+            .Merge(resolution);
       }
     }
     for (const Source& cause : scans.causes) result[{kRowSelector, cause.origin}];
@@ -396,8 +460,52 @@ class LineageTracer {
     return sources;
   }
 
-  Sources TraceCall(const AggregateCall& call, const std::set<Source>& grouping,
-                    const IdentifiedScans& scans) {
+  // Whether conditions, groups and the operands of `call` can confine a group to a few rows of the scan of
+  // `value`.
+  bool CanSelectFewRows(const AggregateCall& call, const Sources& group_sources, const Origin& value) {
+    Sources selectors = TraceValues(GetExpressions(Aggregate{.calls = {call}}));
+    std::erase_if(selectors, [&](const auto& entry) { return entry.first.origin == value; });
+    MergeSources(selectors, selectors_);
+    MergeSources(selectors, group_sources);
+    const std::set<Source> grouping =
+        AddEqualSources(ListExactSources(group_sources), /*requires_many_values=*/false);
+    std::set<Source> confined = fixed_sources_;
+    confined.insert(grouping.begin(), grouping.end());
+    for (const auto& entry : selectors) {
+      const Source& source = entry.first;
+      if (!source.IsDirect() || (!IsIdentifier(source.origin) && !source.origin.is_row_number)) continue;
+      Resolution resolution;
+      for (const Source& equal : AddEqualSources({source}, /*requires_many_values=*/true)) {
+        if (selectors.contains(equal)) resolution.Merge(selectors.at(equal));
+      }
+      if (!resolution.CanSelectFewValues()) continue;
+      confined.insert(source);
+      const std::set<Source>& partition = numbered_partitions_[source.origin];
+      if (!partition.empty() && std::ranges::includes(grouping, partition)) return true;
+    }
+    return ListScansWithUniqueKey(confined, /*requires_many_values=*/true).contains(value.scan_id);
+  }
+
+  // The values of single rows that `call` returns, or that its groups are too small to hide.
+  Sources TracePickedValues(const AggregateCall& call, const IdentifiedScans& scans) {
+    Sources result;
+    if (PicksValue(call)) {
+      for (const auto& [source, resolution] : TraceValue(call.arguments.at(0))) {
+        if (source.use == kRowValue || source.use == kPickedValue)
+          result[{kPickedValue, source.origin}].Merge(resolution);
+      }
+    }
+    for (const auto& [source, resolution] : TraceProtectedValues(call)) {
+      const GroupSize max_size =
+          PicksValue(call) || source.is_from_small_group ? GroupSize::kSmall : GroupSize::kSingleRow;
+      if (scans.group_size <= max_size || CanSelectFewRows(call, scans.group_sources, source.origin))
+        result[{kRowValue, source.origin, /*is_from_small_group=*/true}].Merge(resolution);
+    }
+    return result;
+  }
+
+  Sources TraceCall(const AggregateCall& call, const IdentifiedScans& scans) {
+    const std::set<Source> grouping = ListExactSources(scans.group_sources);
     const Sources arguments = TraceValues(call.arguments);
     Sources result = SummarizeSources(arguments, scans, kAggregate);
     result[{kAggregate, {}}];
@@ -406,23 +514,19 @@ class LineageTracer {
       if (source.use == kRowValue && single_row_scans.contains(source.origin.scan_id))
         result[source].Merge(resolution);
     }
-    static const std::set<Function> kRowPickers = {Function::kFirst,     Function::kArgMin,
-                                                   Function::kArgMax,    Function::kFirstValue,
-                                                   Function::kLastValue, Function::kNthValue};
+    MergeSources(result, TracePickedValues(call, scans));
     const bool has_many_groups =
         std::ranges::any_of(grouping, [&](const Source& source) { return HasManyValues(source.origin); });
-    if (has_many_groups && kRowPickers.contains(call.function))
-      MergeSources(result, TraceProtectedValues(call));
-    if (call.function == Function::kList || call.function == Function::kStringAgg) {
+    if (has_many_groups && PicksRow(call)) MergeSources(result, TraceProtectedValues(call));
+    if (call.function.starts_with("list") || call.function.starts_with("string_agg")) {
       for (const Source& source : ListProtectedSources(ListExactSources(TraceValue(call.arguments.at(0)))))
         result[source] = Resolution(kVarcharType);
     }
     return result;
   }
 
-  // `combination_count` is the product of the result counts of the earlier groups that are buckets only
-  // because they have few results.
-  Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group, uint64_t& combination_count) {
+  // An exact function of a protected column is a bucket if it has few results.
+  Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group) {
     Sources sources = TraceValue(group);
     const bool is_exact = !ListProtectedSources(ListExactSources(sources)).empty();
     const auto is_protected = [&](const auto& entry) { return !ListProtectedSources({entry.first}).empty(); };
@@ -430,11 +534,9 @@ class LineageTracer {
         ContainsCallOf(group, Function::kModulo) && std::ranges::any_of(sources, is_protected);
     if (!is_exact && !is_remainder) return sources;
     const uint64_t result_count = std::max<uint64_t>(options_.count_results(input, group), 1);
-    const bool is_bucket =
-        result_count <= kFewValuesBound && combination_count * result_count <= kMaxBucketCombinations;
-    if (is_bucket) combination_count *= result_count;
+    const bool is_bucket = result_count <= kFewValuesBound;
     for (auto& [source, resolution] : sources) {
-      if (is_bucket && is_exact) resolution = resolution.Classify();
+      if (is_bucket && is_exact) resolution = resolution.Classify(group, static_cast<double>(result_count));
       if (!is_bucket && !is_exact) resolution = Resolution(kVarcharType);
     }
     return sources;
@@ -443,18 +545,13 @@ class LineageTracer {
   std::set<Source> TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
     for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = aggregate.calls}))
       RecordPartialEqualities(expression);
-    std::vector<Sources> groups;
-    Sources all_groups;
-    uint64_t combination_count = 1;
-    for (const ExpressionPtr& group : aggregate.groups)
-      MergeSources(all_groups, groups.emplace_back(TraceGroup(plan->inputs[0], group, combination_count)));
-    const std::set<Source> grouping = ListExactSources(all_groups);
-    IdentifiedScans scans = IdentifyScans(grouping);
+    const std::vector<ExpressionPtr>& groups = aggregate.groups;
+    IdentifiedScans scans = IdentifyScans(plan->inputs[0], groups);
     scans.includes_all |= HasOneRow(plan->inputs[0]);
     std::map<ColumnId, Sources> values;
     for (size_t index = 0; index < aggregate.calls.size(); ++index) {
       const ColumnId column = plan->columns[groups.size() + index].id;
-      sources_[column] = TraceCall(aggregate.calls[index], grouping, scans);
+      sources_[column] = TraceCall(aggregate.calls[index], scans);
       values[column] = TraceProtectedValues(aggregate.calls[index]);
     }
     for (size_t index = 0; index < aggregate.calls.size(); ++index) {
@@ -462,8 +559,9 @@ class LineageTracer {
         counted_values_[plan->columns[groups.size() + index].id] = values;
     }
     for (size_t index = 0; index < groups.size(); ++index)
-      sources_[plan->columns[index].id] = SummarizeSources(groups[index], scans, kGroup);
-    return AddEqualSources(grouping, /*requires_many_values=*/false);
+      sources_[plan->columns[index].id] =
+          SummarizeSources(TraceGroup(plan->inputs[0], groups[index]), scans, kGroup);
+    return AddEqualSources(ListExactSources(scans.group_sources), /*requires_many_values=*/false);
   }
 
   // Whether `call` gives nearly every row of a partition, or every value of a column with many, a result of
@@ -482,6 +580,7 @@ class LineageTracer {
 
   void TraceWindow(const PlanPtr& plan, const Window& window) {
     const std::set<Source> grouping = ListExactSources(TraceValues(window.partitions));
+    MergeSources(selectors_, TraceValues(GetExpressions(Window{{}, window.order})));
     size_t index = plan->inputs.front()->columns.size();
     for (const auto& [call, frame] : window.calls) {
       const PlanColumn& column = plan->columns[index++];
@@ -489,7 +588,7 @@ class LineageTracer {
       const bool is_positional =
           call.function == "lag" || call.function == "lead" || call.function == "row_number";
       if (window.order.empty() && frame.is_range && !is_positional) {
-        sources_[column.id] = TraceCall(call, grouping, IdentifyScans(grouping));
+        sources_[column.id] = TraceCall(call, IdentifyScans(plan->inputs[0], window.partitions));
       } else {
         sources_[column.id] = TraceValues(call.arguments);
         AddSelectors({column}, GetExpressions(Window{window.partitions, window.order}));
@@ -518,20 +617,23 @@ class LineageTracer {
       counted_values_;  // by count(*): the arguments of its aggregate's calls
   std::set<std::pair<Origin, Source>> compared_sources_;  // by an inequality
   std::set<Source> fixed_sources_;                        // equal to a constant
+  Sources selectors_;  // of all conditions, and of the orders of limits and windows
 };
 
 }  // namespace
+}  // namespace lineage
 
 OutputLineage TraceOutputs(const Query& query, const Federation& federation, const LineageOptions& options) {
   ColumnId next_id = 0;
   const PlanPtr tree = CopyWithFreshIds(query.root, next_id);
-  LineageTracer tracer(federation, options);
-  OutputLineage lineage;
-  for (const Source& source : tracer.TracePlan(tree)) {
-    if (source.origin.IsTableColumn()) lineage.grouping_columns.insert(source.origin.column);
+  lineage::LineageTracer tracer(federation, options);
+  OutputLineage result;
+  for (const lineage::Source& source : tracer.TracePlan(tree)) {
+    if (source.origin.IsTableColumn()) result.grouping_columns.insert(source.origin.column);
   }
-  for (const PlanColumn& column : tree->columns) lineage.sources.push_back(tracer.ListOutputSources(column));
-  return lineage;
+  for (const PlanColumn& column : tree->columns) result.sources.push_back(tracer.ListOutputSources(column));
+  result.selected_columns = tracer.ListSelectedColumns();
+  return result;
 }
 
 }  // namespace tercet

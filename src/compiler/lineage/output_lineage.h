@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/federation.h"
+#include "compiler/lineage/value_selection.h"
 #include "plan/plan.h"
 
 namespace tercet {
@@ -20,11 +21,13 @@ enum class SourceUse {
   kRowSelector,  // that value decides whether the output row exists, or its position
   kGroup,        // the output labels a group of several rows
   kAggregate,    // the output summarizes the column over such a group
+  kPickedValue,  // the output is the value of one of the group's rows, such as a maximum or a median
 };
 
 struct OutputSource {
   SourceUse use = SourceUse::kRowValue;
   ColumnReference column;
+  bool is_from_small_group = false;  // a kRowValue that is an aggregate of a group with few rows
 
   auto operator<=>(const OutputSource&) const = default;
 };
@@ -36,6 +39,11 @@ struct LineageOptions {
   ColumnPredicate has_many_values = [](const ColumnReference&) { return true; };
   // A group per value of a protected column counts as a single row of its table.
   ColumnPredicate is_protected = [](const ColumnReference&) { return false; };
+  // Whether the recipient may see every row of `table`.
+  std::function<bool(const std::string& table)> is_releasable = [](const std::string&) { return false; };
+  // Whether most values of `keys[key_index]` of `table` occur in a single row.
+  std::function<bool(const std::string& table, size_t key_index)> is_nearly_unique =
+      [](const std::string&, size_t) { return false; };
   // A public bound on the number of values of `expression` on the rows of `input`.
   std::function<uint64_t(const PlanPtr& input, const ExpressionPtr& expression)> count_results =
       [](const PlanPtr&, const ExpressionPtr&) { return UINT64_MAX; };
@@ -45,6 +53,7 @@ struct OutputLineage {
   std::vector<std::set<OutputSource>> sources;  // parallel to the query's columns
   // The columns by whose exact values the answer's rows are grouped, even if it does not output them.
   std::set<ColumnReference> grouping_columns;
+  std::map<ColumnReference, Selectivity> selected_columns;
 };
 
 OutputLineage TraceOutputs(const Query& query, const Federation& federation,

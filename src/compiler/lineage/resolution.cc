@@ -6,6 +6,7 @@
 #include <map>
 #include <regex>
 
+#include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -18,6 +19,8 @@ constexpr double kNarrowBucketSteps = 4;
 constexpr double kWideIntegerBucketWidth = 1000;
 constexpr double kWideFractionBucketWidth = 100;
 constexpr double kRatioBucketWidth = 0.01;
+// A column is assumed to span this many of its narrowest buckets, which is 11 years for a DATE.
+constexpr double kAssumedBucketCount = 1024;
 constexpr double kDaysPerHour = 1.0 / 24;
 constexpr double kSecondsPerDay = 86'400;
 constexpr size_t kTextPrefixLength = 4;
@@ -60,26 +63,6 @@ std::optional<DatePart> FindDatePart(std::string name) {
   return part == kParts.end() ? std::nullopt : std::optional(part->second);
 }
 
-std::optional<double> FindNumber(const ExpressionPtr& expression) {
-  if (expression->kind == ExpressionKind::kCast) return FindNumber(expression->arguments[0]);
-  if (IsCallOf(expression, {"-"}) && expression->arguments.size() == 1) {
-    const std::optional<double> number = FindNumber(expression->arguments[0]);
-    return number ? std::optional(-*number) : std::nullopt;
-  }
-  if (!IsConstant(expression)) return std::nullopt;
-  if (const auto* real = std::get_if<double>(&expression->value)) return *real;
-  const auto* exact = std::get_if<BigInt>(&expression->value);
-  if (exact == nullptr) return std::nullopt;
-  return exact->get_d() / std::pow(10, expression->type.scale);
-}
-
-// Empty unless `expression` is a constant string or interval.
-std::string FindText(const ExpressionPtr& expression) {
-  if (expression->kind == ExpressionKind::kCast) return FindText(expression->arguments[0]);
-  const auto* text = std::get_if<std::string>(&expression->value);
-  return text == nullptr ? "" : *text;
-}
-
 // The days in the first term of an interval such as "3 months" or "06:00:00"; 0 if there is none.
 double MeasureInterval(const std::string& interval) {
   static const std::regex kPattern(R"(^(\d{1,9})(?: ([a-z]+)|:))");
@@ -105,6 +88,26 @@ std::vector<DatePart> ListFormatParts(const std::string& format) {
 
 }  // namespace
 
+void ResultCounts::Add(const ExpressionPtr& expression, double result_count) {
+  if (std::ranges::none_of(counts_, [&](const auto& known) { return AreEqual(known.first, expression); }))
+    counts_.emplace_back(expression, std::max(1.0, std::abs(result_count)));
+}
+
+void ResultCounts::Merge(const ResultCounts& other) {
+  for (const auto& [expression, result_count] : other.counts_) Add(expression, result_count);
+}
+
+double ResultCounts::CountCombinations() const {
+  double product = 1;
+  for (const auto& [expression, result_count] : counts_) product *= result_count;
+  return product;
+}
+
+bool ResultCounts::HasRemainder() const {
+  return std::ranges::any_of(counts_,
+                             [](const auto& entry) { return IsCallOf(entry.first, {"%", "&", "right"}); });
+}
+
 Resolution::Resolution(const SqlType& type) : min_bucket_width_(kWideFractionBucketWidth) {
   if (type.kind == TypeKind::kVarchar) {
     min_bucket_width_ = kInfinity;
@@ -120,10 +123,19 @@ Resolution::Resolution(const SqlType& type) : min_bucket_width_(kWideFractionBuc
   }
 }
 
-bool Resolution::IsExact() const {
-  double part_count = 1;
-  for (const auto& [expression, value_count] : residues_) part_count *= value_count;
-  return min_bucket_width_ || part_count > split_allowance_ * kTolerance;
+bool Resolution::AreResiduesExact() const {
+  return residues_.CountCombinations() > split_allowance_ * kTolerance;
+}
+
+bool Resolution::IsExact() const { return min_bucket_width_ || AreResiduesExact(); }
+
+bool Resolution::CanSelectFewValues() const {
+  return !IsIdentity() || GetSelectivity() > Selectivity::kWideRange;
+}
+
+std::optional<Selectivity> Resolution::GetSelectivity() const {
+  const std::optional<Selectivity> selectivity = selection_.GetSelectivity(residues_.CountCombinations());
+  return AreResiduesExact() ? std::max(selectivity, std::optional(Selectivity::kUnknown)) : selectivity;
 }
 
 void Resolution::Merge(const Resolution& other) {
@@ -133,38 +145,42 @@ void Resolution::Merge(const Resolution& other) {
   }
   min_bucket_width_ = std::max(min_bucket_width_, other.min_bucket_width_);
   split_allowance_ = std::min(split_allowance_, other.split_allowance_);
-  for (const auto& residue : other.residues_) {
-    if (std::ranges::none_of(residues_,
-                             [&](const auto& known) { return AreEqual(known.first, residue.first); }))
-      residues_.push_back(residue);
-  }
+  residues_.Merge(other.residues_);
+  classes_.Merge(other.classes_);
+  selection_.Merge(other.selection_);
 }
 
-Resolution Resolution::Classify() const {
+Resolution Resolution::Coarsen() const {
   Resolution result = *this;
   result.min_bucket_width_.reset();
   return result;
 }
 
+Resolution Resolution::Classify(const ExpressionPtr& call, double result_count) const {
+  Resolution result = Coarsen();
+  result.classes_.Add(call, result_count);
+  return result;
+}
+
 Resolution Resolution::Scale(double factor) const {
-  if (factor == 0) return Classify();
+  if (factor == 0) return Coarsen();
   Resolution result = *this;
   result.min_bucket_width_ = min_bucket_width_.value_or(kInfinity) * std::abs(factor);
   result.max_prefix_length_ = 0;
   return result;
 }
 
-Resolution Resolution::Bucket(double width) const {
+Resolution Resolution::Bucket(const ExpressionPtr& call, double width) const {
   const double allowance = std::abs(width) / min_bucket_width_.value_or(kInfinity);
   if (!(allowance * kTolerance >= 1)) return *this;
-  Resolution result = Classify();
+  Resolution result = Classify(call, kAssumedBucketCount / std::min(split_allowance_, allowance));
   result.split_allowance_ = std::min(split_allowance_, allowance);
   return result;
 }
 
 Resolution Resolution::TakeResidue(const ExpressionPtr& call, double value_count) const {
-  Resolution result = Classify();
-  result.residues_.emplace_back(call, std::max(1.0, std::abs(value_count)));
+  Resolution result = Classify(call, value_count);
+  result.residues_.Add(call, value_count);
   return result;
 }
 
@@ -173,7 +189,7 @@ Resolution Resolution::TakeSubstring(const ExpressionPtr& call, bool is_prefix,
   if (!length || *length < 0) return Scale(kInfinity);
   if (!is_prefix || *length > static_cast<double>(max_prefix_length_))
     return TakeResidue(call, std::pow(10, *length));
-  Resolution result = Classify();
+  Resolution result = Classify(call, std::min(std::pow(10, *length), kAssumedBucketCount));
   result.split_allowance_ = 1;
   return result;
 }
@@ -190,7 +206,7 @@ Resolution Resolution::ApplyCast(const ExpressionPtr& cast) const {
     case TypeKind::kInteger:
     case TypeKind::kDecimal:
     case TypeKind::kDate:
-      return Bucket(std::pow(10, -cast->type.scale));
+      return Bucket(cast, std::pow(10, -cast->type.scale));
     default:
       return *this;
   }
@@ -200,7 +216,7 @@ std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call,
                                                       FactorKind factor) const {
   const std::vector<ExpressionPtr>& arguments = call->arguments;
   const std::optional<double> operand =
-      arguments.size() == 2 ? FindNumber(arguments[1 - argument_index]) : std::nullopt;
+      arguments.size() == 2 ? FindLiteralNumber(arguments[1 - argument_index]) : std::nullopt;
   Resolution ratio = *this;
   if (min_bucket_width_ != kInfinity) ratio.min_bucket_width_ = kRatioBucketWidth;
   if (IsCallOf(call, {Function::kMultiply}))
@@ -210,11 +226,11 @@ std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call,
     Resolution quotient = factor == FactorKind::kRate ? *this : ratio;
     if (factor == FactorKind::kUnknown) quotient = Scale(kInfinity);
     if (operand) quotient = Scale(argument_index == 0 && *operand != 0 ? 1 / *operand : kInfinity);
-    return call->type.kind == TypeKind::kInteger ? quotient.Bucket(1) : quotient;
+    return call->type.kind == TypeKind::kInteger ? quotient.Bucket(call, 1) : quotient;
   }
   if (IsCallOf(call, {"round", "trunc", "floor", "ceil", "even"}) && argument_index == 0 &&
       (operand || arguments.size() == 1)) {
-    return Bucket(std::pow(10, -operand.value_or(0)));
+    return Bucket(call, std::pow(10, -operand.value_or(0)));
   }
   if (!operand || !IsExactType(call->type)) return std::nullopt;
   if (IsCallOf(call, {Function::kModulo}) && argument_index == 0)
@@ -224,36 +240,45 @@ std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call,
 }
 
 std::optional<Resolution> Resolution::ApplyDateFunction(const ExpressionPtr& call) const {
-  const auto extract_part = [&](const DatePart& part) {
-    const Resolution bucket = Bucket(part.days);
-    return bucket.min_bucket_width_ ? TakeResidue(call, part.value_count) : bucket;
-  };
-  const std::string first_text = FindText(call->arguments[0]);
+  const std::string first_text = FindLiteralText(call->arguments[0]);
   if (IsCallOf(call, {"epoch"}) || (IsCallOf(call, {"date_part"}) && first_text == "epoch"))
     return Scale(kSecondsPerDay);
-  if (IsCallOf(call, {"time_bucket"})) return Bucket(MeasureInterval(first_text));
+  if (IsCallOf(call, {"time_bucket"})) return Bucket(call, MeasureInterval(first_text));
   if (IsCallOf(call, {"strftime"})) {
-    Resolution result = Classify();
-    for (const DatePart& part : ListFormatParts(first_text + FindText(call->arguments.at(1)))) {
-      const Resolution field = extract_part(part);
-      result.split_allowance_ = std::min(result.split_allowance_, field.split_allowance_);
-      if (field.residues_.size() > residues_.size()) result.residues_.push_back(field.residues_.back());
+    Resolution result = Coarsen();
+    double residue_count = 1;
+    for (const DatePart& part : ListFormatParts(first_text + FindLiteralText(call->arguments.at(1)))) {
+      const Resolution bucket = Bucket(call, part.days);
+      result.split_allowance_ = std::min(result.split_allowance_, bucket.split_allowance_);
+      if (bucket.min_bucket_width_) residue_count *= part.value_count;
     }
-    return result;
+    result.residues_.Add(call, residue_count);
+    return result.Classify(call, residue_count * kAssumedBucketCount / result.split_allowance_);
   }
   const bool names_part = IsCallOf(call, {"date_part", "date_trunc", "date_diff", "date_sub"});
   const std::optional<DatePart> part =
       FindDatePart(names_part ? first_text : GetFunctionName(call->function));
   if (!part) return std::nullopt;
-  if (IsCallOf(call, {"date_diff", "date_sub"})) return Scale(1 / part->days).Bucket(1);
-  return IsCallOf(call, {"date_trunc"}) ? Bucket(part->days) : extract_part(*part);
+  if (IsCallOf(call, {"date_diff", "date_sub"})) return Scale(1 / part->days).Bucket(call, 1);
+  const Resolution bucket = Bucket(call, part->days);
+  return IsCallOf(call, {"date_trunc"}) || !bucket.min_bucket_width_ ? bucket
+                                                                     : TakeResidue(call, part->value_count);
 }
 
-Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor) const {
+Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor,
+                                 ComparedOperand operand) const {
   if (!min_bucket_width_) return *this;
+  Resolution result = ApplyFunction(call, argument_index, factor);
+  result.selection_ =
+      selection_.ApplyCall(call, argument_index, operand, /*is_coarse=*/!result.min_bucket_width_);
+  return result;
+}
+
+Resolution Resolution::ApplyFunction(const ExpressionPtr& call, size_t argument_index,
+                                     FactorKind factor) const {
   const std::vector<ExpressionPtr>& arguments = call->arguments;
   if (call->type.kind == TypeKind::kBoolean || IsCallOf(call, {"sign", "length", "strlen", "bit_count"}))
-    return Classify();
+    return Classify(call, 2);
   if (call->kind == ExpressionKind::kCast) return ApplyCast(call);
   if (call->kind == ExpressionKind::kCase ||
       IsCallOf(call,
@@ -263,9 +288,9 @@ Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_inde
     return *this;
   }
   if (IsCallOf(call, {"left", "right"}) && argument_index == 0)
-    return TakeSubstring(call, call->function == "left", FindNumber(arguments[1]));
+    return TakeSubstring(call, call->function == "left", FindLiteralNumber(arguments[1]));
   if (IsCallOf(call, {"substring", "array_slice"}) && arguments.size() == 3 && argument_index == 0)
-    return TakeSubstring(call, FindNumber(arguments[1]) == 1, FindNumber(arguments[2]));
+    return TakeSubstring(call, FindLiteralNumber(arguments[1]) == 1, FindLiteralNumber(arguments[2]));
   if (const auto result = ApplyArithmetic(call, argument_index, factor)) return *result;
   return ApplyDateFunction(call).value_or(Scale(kInfinity));
 }

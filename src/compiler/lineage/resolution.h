@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "compiler/lineage/value_selection.h"
 #include "plan/expression.h"
 
 namespace tercet {
@@ -19,6 +20,18 @@ enum class FactorKind {
   kUnknown,
 };
 
+// Distinct expressions, each with the number of its results.
+class ResultCounts {
+ public:
+  void Add(const ExpressionPtr& expression, double result_count);
+  void Merge(const ResultCounts& other);
+  double CountCombinations() const;
+  bool HasRemainder() const;
+
+ private:
+  std::vector<std::pair<ExpressionPtr, double>> counts_;
+};
+
 class Resolution {
  public:
   // That of a value with few outcomes, such as a comparison.
@@ -28,19 +41,31 @@ class Resolution {
 
   // Whether the value can identify individual values of the column.
   bool IsExact() const;
+  // Whether the value, as a condition, a group or a weight, can separate a few values of the column from the
+  // rest.
+  bool CanSelectFewValues() const;
+  // Of its comparisons, buckets and remainders alone.
+  std::optional<Selectivity> GetSelectivity() const;
+  bool IsIdentity() const { return selection_.IsIdentity(); }
+  // The buckets, remainders and comparisons that made the value coarse. The counts of buckets are estimates.
+  const ResultCounts& GetClasses() const { return classes_; }
   // Becomes the resolution of this value and `other` together.
   void Merge(const Resolution& other);
   // The resolution of `call`, given that this is the one of its argument `argument_index`. An unknown
   // function keeps an exact value exact.
-  Resolution ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor) const;
-  // The resolution of a function of this value that has few outcomes.
-  Resolution Classify() const;
+  Resolution ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor,
+                       ComparedOperand operand) const;
+  // The resolution of `call`, a function of this value with `result_count` results.
+  Resolution Classify(const ExpressionPtr& call, double result_count) const;
 
  private:
+  bool AreResiduesExact() const;
+  Resolution Coarsen() const;
   Resolution Scale(double factor) const;
-  Resolution Bucket(double width) const;
+  Resolution Bucket(const ExpressionPtr& call, double width) const;
   Resolution TakeResidue(const ExpressionPtr& call, double value_count) const;
   Resolution TakeSubstring(const ExpressionPtr& call, bool is_prefix, std::optional<double> length) const;
+  Resolution ApplyFunction(const ExpressionPtr& call, size_t argument_index, FactorKind factor) const;
   Resolution ApplyCast(const ExpressionPtr& cast) const;
   std::optional<Resolution> ApplyArithmetic(const ExpressionPtr& call, size_t argument_index,
                                             FactorKind factor) const;
@@ -52,8 +77,9 @@ class Resolution {
   size_t max_prefix_length_ = 0;  // likewise for a string
   // How many parts the narrowest bucket may be split into before it is narrower than the minimum.
   double split_allowance_ = kFewValuesBound;
-  // Each low-order part that was taken, such as `x % 10` or `day(x)`, and the number of its values.
-  std::vector<std::pair<ExpressionPtr, double>> residues_;
+  ResultCounts residues_;  // each low-order part that was taken, such as `x % 10` or `day(x)`
+  ResultCounts classes_;
+  ValueSelection selection_;
 };
 
 }  // namespace tercet

@@ -10,8 +10,8 @@ namespace tercet {
 
 // Throws UserError if `query` outputs a column that is hidden from `recipient` row by row, unless its table
 // sets allow_row_level_release. Groups count as rows if they are formed by the table's unique key, or by the
-// exact values of a hidden column that has many and is no declared key. `query` is the imported query, so
-// that the verdict does not depend on the passes.
+// exact values of a hidden column that has many and is no declared key, or if they can hold very few rows
+// (docs/security.md). `query` is the imported query, so that the verdict does not depend on the passes.
 void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAnalyzer& analyzer);
 
 }  // namespace tercet

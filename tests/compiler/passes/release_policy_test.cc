@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/error.h"
+#include "compiler/disclosures.h"
 #include "compiler/import/importer.h"
 #include "plan/sql_printer.h"
 #include "tests/compiler/support/large_catalog.h"
@@ -14,10 +15,13 @@ namespace {
 using testing::HasSubstr;
 
 // Empty if `sql` may be released.
-std::string GetRefusal(const std::string& sql, const std::string& recipient = "office") {
+std::string GetRefusal(const std::string& sql, const std::string& recipient = "office",
+                       uint64_t key_bound = kLargeRowBound / 10) {
   Catalog catalog = MakeLargeCatalog();
-  for (auto& [owner, manifest] : catalog.manifests.at("loans"))
+  for (auto& [owner, manifest] : catalog.manifests.at("loans")) {
     manifest.columns.back().has_few_values = owner != "bank6";  // days_past_due
+    std::ranges::fill(manifest.key_bounds, key_bound);
+  }
   static PublicDatabase database(GetSqlDataSet("nightly").catalog);
   PlanAnalyzer analyzer(catalog, database);
   const Query query = ImportQuery(database, catalog, sql);
@@ -159,6 +163,150 @@ TEST(ReleasePolicyTest, RefusesGroupsByARowNumberAndItsPartition) {
                            "counterparty_id, n"),
                 HasSubstr("row by row"));
   }
+}
+
+TEST(ReleasePolicyTest, RefusesSelectionOfFewRowsByTheUniqueKey) {
+  for (const std::string condition : {
+           "loan_id BETWEEN 700 AND 701",
+           "loan_id > 699 AND loan_id < 701",
+           "701 > loan_id AND 699.5 < loan_id",
+           "loan_id < 2",
+           "loan_id IN (7, -1)",
+           "loan_id = 7 OR bank_id < 0",
+           "NOT loan_id <> 7",
+           "NOT (loan_id < 700 OR loan_id > 700)",
+           "abs(loan_id - 700) < 1",
+           "loan_id::VARCHAR LIKE '7'",
+           "loan_id // 1000 = 5 AND loan_id % 200 = 7",
+           "loan_id % 251 = 7 AND loan_id % 241 = 7",
+           "loan_id BETWEEN 500 AND 600 AND loan_id % 100 = 7",
+           "loan_id = bank_id + 6",
+           "loan_id IN (VALUES (7))",
+           "loan_id = (SELECT min(loan_id) + 7 FROM loans)",
+           "nullif(loan_id, 7) IS NULL",
+       }) {
+    for (const std::string& sql : {"SELECT sum(interest_rate) FROM loans WHERE " + condition,
+                                   "SELECT max(interest_rate) FILTER (" + condition + ") FROM loans",
+                                   "SELECT sum(interest_rate * is_selected::INTEGER) FROM (SELECT *, (" +
+                                       condition + ") AS is_selected FROM loans)",
+                                   "SELECT avg(interest_rate) FROM (SELECT *, (" + condition +
+                                       ") AS is_selected FROM loans) GROUP BY is_selected"})
+      EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
+  }
+}
+
+TEST(ReleasePolicyTest, RefusesSelectionOfFewRowsByAnOrder) {
+  for (const char* sql : {
+           "SELECT arg_min(interest_rate, abs(loan_id - 700)) FROM loans",
+           "SELECT max(interest_rate - 1000 * abs(loan_id - 700)) FROM loans",
+           "SELECT max(interest_rate) FROM (FROM loans ORDER BY abs(loan_id - 700) LIMIT 2)",
+           ("SELECT sum(a.interest_rate) FROM loans a JOIN loans b USING (bank_id, loan_id) WHERE a.loan_id "
+            "> 699 AND b.loan_id < 701"),
+           ("SELECT sum(interest_rate) FROM (FROM loans QUALIFY row_number() OVER (PARTITION BY "
+            "counterparty_id ORDER BY loan_id) = 2) GROUP BY counterparty_id"),
+       }) {
+    EXPECT_THAT(GetRefusal(sql), HasSubstr("very few rows")) << sql;
+  }
+}
+
+TEST(ReleasePolicyTest, AcceptsOrdinaryUsesOfTheUniqueKey) {
+  for (const char* sql : {
+           "SELECT max(interest_rate) FROM loans WHERE loan_id BETWEEN 1000 AND 5000",
+           "SELECT max(interest_rate) FROM loans WHERE loan_id >= 0 AND loan_id % 10 = 0",
+           "SELECT count(DISTINCT bank_id * 1000000000 + loan_id), sum(loan_id + 1), max(interest_rate) FROM "
+           "loans",
+           "SELECT max(a.interest_rate) FROM loans a JOIN loans b USING (counterparty_id) WHERE a.loan_id < "
+           "b.loan_id",
+           "SELECT sum(a.interest_rate) FROM loans a JOIN loans b ON a.loan_id + 1 = b.loan_id",
+           "SELECT sum(interest_rate) FROM counterparties LEFT JOIN loans USING (counterparty_id) GROUP BY "
+           "loan_id IS NULL",
+           "SELECT sum(interest_rate) FROM (FROM loans ORDER BY outstanding_amount DESC, loan_id LIMIT 20)",
+           ("SELECT avg(interest_rate) FROM (FROM loans QUALIFY row_number() OVER (PARTITION BY "
+            "counterparty_id ORDER BY loan_id) = 1) GROUP BY currency"),
+       }) {
+    EXPECT_EQ(GetRefusal(sql), "") << sql;
+  }
+}
+
+// Whether `call` per `groups` is refused. An aggregate and a window must agree.
+bool IsRefusedPerGroup(const std::string& call, const std::string& groups) {
+  const std::string rows = " FROM (SELECT *, row_number() OVER (ORDER BY loan_id) AS position FROM loans)";
+  const std::string refusal = GetRefusal("SELECT " + call + rows + " GROUP BY " + groups);
+  EXPECT_EQ(GetRefusal("SELECT DISTINCT " + call + " OVER (PARTITION BY " + groups + ")" + rows).empty(),
+            refusal.empty())
+      << call << " per " << groups;
+  return !refusal.empty();
+}
+
+TEST(ReleasePolicyTest, RefusesExtremesAndQuantilesOfSmallGroups) {
+  for (const std::string groups : {"loan_id % 100", "loan_id % 5, year(maturity_date)", "days_past_due % 100",
+                                   "position // 4", "counterparty_id, date_trunc('month', origination_date)",
+                                   "date_trunc('week', origination_date), year(maturity_date)",
+                                   "round(outstanding_amount, -3), strftime(maturity_date, '%Y-%m')"}) {
+    for (const std::string function : {"min", "max", "mode", "any_value", "median"})
+      EXPECT_THAT(GetRefusal("SELECT " + function +
+                             "(interest_rate) FROM (SELECT *, row_number() OVER (ORDER BY loan_id) AS "
+                             "position FROM loans) GROUP BY " +
+                             groups),
+                  HasSubstr("very few rows"))
+          << function << " per " << groups;
+    EXPECT_TRUE(IsRefusedPerGroup("max(interest_rate)", groups)) << groups;
+    for (const char* call : {"sum(interest_rate)", "max(currency)", "max(interest_rate > 5)"})
+      EXPECT_FALSE(IsRefusedPerGroup(call, groups)) << call << " per " << groups;
+  }
+}
+
+TEST(ReleasePolicyTest, RefusesSumsOfGroupsThatAreNearlyRows) {
+  for (const char* groups :
+       {"loan_id // 1000", "least(greatest(loan_id, 0), 200)", "loan_id % 100, year(maturity_date)",
+        "floor(outstanding_amount / 100), floor(impairment_amount / 100)",
+        "counterparty_id, date_trunc('month', origination_date), year(maturity_date)"}) {
+    EXPECT_TRUE(IsRefusedPerGroup("sum(interest_rate)", groups)) << groups;
+  }
+}
+
+TEST(ReleasePolicyTest, AcceptsExtremesOfOrdinaryGroups) {
+  for (const char* groups :
+       {"bank_id, counterparty_id, currency", "counterparty_id, year(origination_date)", "loan_id % 10",
+        "year(origination_date), month(origination_date), year(maturity_date), product_type",
+        "date_trunc('quarter', origination_date), date_trunc('quarter', maturity_date)",
+        "date_diff('month', origination_date, maturity_date), days_past_due > 90",
+        "round(outstanding_amount / collateral_value, 1), year(origination_date)"}) {
+    EXPECT_FALSE(IsRefusedPerGroup("max(interest_rate)", groups)) << groups;
+  }
+}
+
+TEST(ReleasePolicyTest, OnlyTheExactExtremeOfASmallGroupIsARowValue) {
+  const std::string groups =
+      " FROM (SELECT loan_id % 100 AS g, max(interest_rate) AS m FROM loans GROUP BY 1)";
+  for (const std::string& sql : {"SELECT sum(m)" + groups + " GROUP BY g", "SELECT DISTINCT m + 1" + groups,
+                                 "SELECT list(m ORDER BY g)" + groups})
+    EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
+  for (const std::string& sql :
+       {"SELECT avg(m)" + groups, "SELECT g, m > 5" + groups, "SELECT g" + groups + " WHERE m > 5"})
+    EXPECT_EQ(GetRefusal(sql), "") << sql;
+}
+
+TEST(ReleasePolicyTest, RefusesExtremesPerKeyThatIsNearlyUniqueByItsManifest) {
+  const std::string sql = "SELECT counterparty_id, max(interest_rate) FROM loans GROUP BY 1";
+  EXPECT_EQ(GetRefusal(sql, "office", kLargeRowBound / 2), "");
+  EXPECT_THAT(GetRefusal(sql, "office", kLargeRowBound), HasSubstr("very few rows"));
+}
+
+TEST(DisclosuresTest, NameSingleValuesChosenCustomersAndSmallGroups) {
+  const Catalog& catalog = GetSqlDataSet("nightly").catalog;
+  PublicDatabase database(catalog);
+  const auto list_disclosures = [&](const std::string& sql) {
+    return DescribeExposure(catalog.federation, ImportQuery(database, catalog, sql), "office").disclosures;
+  };
+  const auto single_value = Contains(HasSubstr("a single row's loans.interest_rate per group"));
+  const auto chosen_customer = Contains(HasSubstr("selects rows by loans.counterparty_id"));
+  EXPECT_THAT(list_disclosures("SELECT median(interest_rate) FROM loans WHERE counterparty_id = 'X'"),
+              AllOf(single_value, chosen_customer));
+  EXPECT_THAT(
+      list_disclosures("SELECT avg(m) FROM (SELECT max(interest_rate) m FROM loans JOIN counterparties USING "
+                       "(counterparty_id) WHERE currency = 'EUR' GROUP BY parent_id)"),
+      AllOf(Not(single_value), Not(chosen_customer), Contains(HasSubstr("minimum group size for loans"))));
 }
 
 TEST(DisclosureRulesTest, ARowWithANullSecondArgumentIsNoContribution) {

@@ -1,0 +1,71 @@
+#include "compiler/lineage/column_cardinality.h"
+
+#include <algorithm>
+#include <set>
+
+namespace tercet {
+namespace {
+
+bool HasFewPublicValues(const Catalog& catalog, const ColumnReference& column) {
+  const auto rows = catalog.public_rows.find(column.table);
+  if (rows == catalog.public_rows.end()) return false;
+  std::set<SqlValue> values;
+  return std::ranges::all_of(rows->second, [&](const SqlRow& row) {
+    values.insert(row[column.column]);
+    return values.size() <= kFewValuesBound;
+  });
+}
+
+}  // namespace
+
+bool IsSmallRange(const Range& range) { return range.maximum - range.minimum < kFewValuesBound; }
+
+bool HasFewValues(const Catalog& catalog, const ColumnReference& column, const std::string& ignored_owner) {
+  const TableDefinition& table = catalog.federation.tables.at(column.table);
+  const ColumnDefinition& definition = table.columns[column.column];
+  if (IsOwnerColumn(table, column.column)) return true;
+  if (IsExactType(definition.type) && IsSmallRange(definition.range.value_or(GetTypeRange(definition.type))))
+    return true;
+  if (table.is_public) return HasFewPublicValues(catalog, column);
+  const auto has_few_values = [&](const auto& part) {
+    const auto& [owner, manifest] = part;
+    return (owner == ignored_owner && table.owners.size() > 1) || manifest.row_bound <= kFewValuesBound ||
+           manifest.columns.at(column.column).has_few_values;
+  };
+  const auto manifests = catalog.manifests.find(column.table);
+  if (manifests == catalog.manifests.end() || std::ranges::all_of(manifests->second, has_few_values))
+    return true;
+  const auto domain = catalog.GetDomain(column);
+  return domain && domain->size() <= kFewValuesBound;
+}
+
+bool IsNearlyUniqueKey(const Catalog& catalog, const std::string& table, size_t key_index,
+                       const std::string& ignored_owner) {
+  const auto manifests = catalog.manifests.find(table);
+  return manifests != catalog.manifests.end() &&
+         std::ranges::any_of(manifests->second, [&](const auto& part) {
+           const auto& [owner, manifest] = part;
+           const uint64_t key_bound = manifest.key_bounds.at(key_index);
+           return owner != ignored_owner && key_bound > kFewValuesBound &&
+                  key_bound > manifest.row_bound / 4 * 3;
+         });
+}
+
+bool IsOwnerColumn(const TableDefinition& table, size_t column) {
+  return table.owner_column && table.owner_column->column == column;
+}
+
+bool IsInAnyKey(const std::vector<std::vector<size_t>>& keys, size_t column) {
+  return std::ranges::any_of(
+      keys, [&](const std::vector<size_t>& key) { return std::ranges::count(key, column) > 0; });
+}
+
+bool IsIdentifierColumn(const Federation& federation, const ColumnReference& column) {
+  const TableDefinition& table = federation.tables.at(column.table);
+  const TypeKind kind = table.columns[column.column].type.kind;
+  return !table.is_public && kind != TypeKind::kDate && kind != TypeKind::kTimestamp &&
+         !IsOwnerColumn(table, column.column) &&
+         (IsInAnyKey(table.keys, column.column) || IsInAnyKey(table.unique_keys, column.column));
+}
+
+}  // namespace tercet

@@ -1,0 +1,29 @@
+// What the declarations and the manifests say about the number of a column's values.
+#pragma once
+
+#include <string>
+
+#include "catalog/catalog.h"
+
+namespace tercet {
+
+// Whether `range` has at most kFewValuesBound values.
+bool IsSmallRange(const Range& range);
+
+// Whether `column` has at most kFewValuesBound values at each owner. The part of `ignored_owner` counts only
+// if the table has no other.
+bool HasFewValues(const Catalog& catalog, const ColumnReference& column,
+                  const std::string& ignored_owner = "");
+
+// Whether the manifest of an owner other than `ignored_owner` shows that at least half of its rows have their
+// own value of `keys[key_index]` of `table`.
+bool IsNearlyUniqueKey(const Catalog& catalog, const std::string& table, size_t key_index,
+                       const std::string& ignored_owner);
+
+bool IsOwnerColumn(const TableDefinition& table, size_t column);
+bool IsInAnyKey(const std::vector<std::vector<size_t>>& keys, size_t column);
+// Whether `column` is part of a declared or unique key of a private table, and is neither a time nor the
+// owner column.
+bool IsIdentifierColumn(const Federation& federation, const ColumnReference& column);
+
+}  // namespace tercet

@@ -1,0 +1,30 @@
+// Estimates from the grouping expressions alone whether groups are nearly rows. Row counts are no input, so a
+// report has the same verdict on a sample and on the full data. Columns with few values do not count.
+//
+//   customer, year(opened)                                  kLarge
+//   customer, date_trunc('month', opened)      id % 100     kSmall
+//   amount // 100, limit // 100                             kSingleRow
+#pragma once
+
+#include <cstddef>
+
+namespace tercet::lineage {
+
+enum class GroupSize {
+  kSingleRow,  // every aggregate gives a row's value
+  kSmall,      // extremes and quantiles give a large part of the rows' values
+  kLarge,
+};
+
+struct GroupingShape {
+  // The most many-valued columns of one scan that are grouped by exactly. An arbitrary split of the rows, by
+  // a remainder or a function of the unique key, counts as one more.
+  size_t key_count = 0;
+  double class_count = 1;  // the estimated combinations of all buckets, remainders and comparisons
+  double row_number_class_count = 1;
+  bool covers_nearly_unique_key = false;
+};
+
+GroupSize EstimateGroupSize(const GroupingShape& shape);
+
+}  // namespace tercet::lineage
