@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "catalog/published_values.h"
 #include "catalog/toml_entry.h"
 #include "common/crypto.h"
 
@@ -88,6 +89,17 @@ std::set<std::string> ListKeyColumns(const Federation& federation) {
   return columns;
 }
 
+std::vector<std::string> ListPublishedColumns(const Federation& federation) {
+  std::vector<std::string> columns;
+  for (const auto& [name, table] : federation.tables) {
+    for (const ColumnDefinition& column : table.columns) {
+      if (!ListPublishingOwners(federation, table, column).empty())
+        columns.push_back(name + "." + column.name);
+    }
+  }
+  return columns;
+}
+
 }  // namespace
 
 bool KeepsSnapshots(const Federation& before, const Federation& after, const std::string& table,
@@ -156,6 +168,12 @@ std::vector<std::string> DescribePolicyChange(const Federation& before, const Fe
     if (!old_key_columns.contains(column))
       changes.push_back(
           std::format("+ approved queries may list the values of {}, which is now in `keys`", column));
+  }
+  for (const auto& [name, organization] : after.organizations) {
+    if (before.organizations.contains(name)) continue;
+    for (const std::string& column : ListPublishedColumns(before))
+      changes.push_back(
+          std::format("+ {} reads the log, whose manifests can list values of {}", name, column));
   }
   return changes;
 }

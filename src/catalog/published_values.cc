@@ -1,8 +1,25 @@
 #include "catalog/published_values.h"
 
+#include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace tercet {
+
+bool IsVisibleToAll(const Federation& federation, const ColumnDefinition& column, const std::string& owner) {
+  const auto may_see = [&](const std::string& name) {
+    return name == owner || column.visible_to.contains(name);
+  };
+  return !column.visible_to.empty() &&
+         std::ranges::all_of(std::views::keys(federation.organizations), may_see);
+}
+
+std::vector<std::string> ListPublishingOwners(const Federation& federation, const TableDefinition& table,
+                                              const ColumnDefinition& column) {
+  std::vector<std::string> owners = table.owners;
+  std::erase_if(owners, [&](const std::string& owner) { return !IsVisibleToAll(federation, column, owner); });
+  return owners;
+}
 
 ValuesByOwner FindPublishedValues(const Catalog& catalog, const ColumnReference& column) {
   const auto manifests = catalog.manifests.find(column.table);

@@ -7,6 +7,13 @@ namespace tercet {
 
 using ValuesByOwner = std::map<std::string, std::vector<SqlValue>>;
 
+// Whether every organization may see `column` of `owner`, whose manifests then list its values if they are
+// few.
+bool IsVisibleToAll(const Federation& federation, const ColumnDefinition& column, const std::string& owner);
+// The owners of `table` for which that holds.
+std::vector<std::string> ListPublishingOwners(const Federation& federation, const TableDefinition& table,
+                                              const ColumnDefinition& column);
+
 // Empty unless the manifest of every owner lists the values of `column`.
 ValuesByOwner FindPublishedValues(const Catalog& catalog, const ColumnReference& column);
 

@@ -8,10 +8,12 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/published_values.h"
 #include "common/text_table.h"
 #include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/output_lineage.h"
 #include "plan/canonical_plan.h"
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -91,6 +93,16 @@ std::string DescribeSmallGroups(const Federation& federation, const OutputLineag
       fmt::join(names, ", "));
 }
 
+// Whether a limit lies below an operator that can omit a column of its rows.
+bool HasInnerLimit(PlanPtr plan) {
+  while (plan->GetIf<Project>() != nullptr && std::ranges::all_of(GetExpressions(plan->op), IsColumn))
+    plan = plan->inputs.front();
+  return std::ranges::any_of(ListNodes(plan), [&](const PlanPtr& node) {
+    const auto* sort = node->GetIf<Sort>();
+    return node != plan && sort != nullptr && (sort->limit || sort->offset > 0);
+  });
+}
+
 // Whether a row of the answer is about one entity, such as a customer.
 std::string DescribeGranularity(const Federation& federation, const OutputLineage& lineage) {
   std::set<std::string> entities;
@@ -124,6 +136,13 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
     }
     std::map<std::string, std::vector<std::string>> columns_by_viewer;
     for (const size_t column : columns) {
+      if (const auto owners = ListPublishingOwners(federation, table, table.columns[column]);
+          !owners.empty()) {
+        disclosures.push_back(
+            fmt::format("Whether or not this query runs, each manifest of {} lists the values of {}.{} for "
+                        "all organizations, if there are at most {}.",
+                        fmt::join(owners, ", "), name, table.columns[column].name, kFewValuesBound));
+      }
       for (const std::string& viewer : table.columns[column].visible_to) {
         columns_by_viewer[viewer].push_back(name + "." + table.columns[column].name);
       }
@@ -148,6 +167,10 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
   disclosures.push_back(DescribeSelection(federation, lineage));
   disclosures.push_back(DescribeSmallGroups(federation, lineage));
   std::erase(disclosures, "");
+  if (HasInnerLimit(query.root))
+    disclosures.emplace_back(
+        "Ties at a subquery's LIMIT follow all columns that the query reads of it, so the answer can show "
+        "their order.");
   disclosures.push_back(fmt::format(
       "The computing parties ({}) otherwise see only shares, in sizes that follow from the manifests{}.",
       fmt::join(federation.computing_parties, ", "),

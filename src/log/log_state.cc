@@ -128,7 +128,8 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
                            .record = shared_record,
                            .log_index = entry.position.index,
                            .list_id = shared_record->snapshot_id,
-                           .policy_hashes = {shared_record->policy_hash}};
+                           .policy_hashes = {shared_record->policy_hash},
+                           .format = format_};
   }
 }
 

@@ -30,6 +30,7 @@ struct LoggedSnapshot {
   uint64_t log_index = 0;  // equal for the snapshots of one delivery
   std::string list_id;     // names its segment list at the owner: the snapshot ID, until a compaction
   std::set<std::string> policy_hashes;  // under which it was validated, or to which it was carried over
+  int format = 0;                       // of the log when the snapshot was added
 };
 
 // A query's one outcome (I12), or kPending.

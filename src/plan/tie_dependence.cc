@@ -78,4 +78,17 @@ std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std:
   return keys;
 }
 
+std::vector<PlanColumn> ListTieBreakers(PlanAnalyzer& analyzer, const PlanPtr& input) {
+  ColumnSet owner_columns;
+  for (const PlanPtr& node : ListNodes(input)) {
+    for (const auto& [column, values] : analyzer.GetPlacement(node).owner_columns)
+      owner_columns.insert(column);
+  }
+  std::vector<PlanColumn> columns = input->columns;
+  std::erase_if(columns, [](const PlanColumn& column) { return column.type.kind == TypeKind::kOther; });
+  std::ranges::stable_partition(columns,
+                                [&](const PlanColumn& column) { return !owner_columns.contains(column.id); });
+  return columns;
+}
+
 }  // namespace tercet

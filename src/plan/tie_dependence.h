@@ -16,4 +16,8 @@ bool DependsOnTies(PlanAnalyzer& analyzer, const PlanPtr& plan);
 std::vector<SortKey> BreakTies(PlanAnalyzer& analyzer, const PlanPtr& plan, std::vector<SortKey> keys,
                                const std::vector<ExpressionPtr>& tie_breakers);
 
+// The columns that order the tied rows of `input`. Those that a local subplan defines as a constant per owner
+// come last, so that the order tells the owner only where all other columns agree.
+std::vector<PlanColumn> ListTieBreakers(PlanAnalyzer& analyzer, const PlanPtr& input);
+
 }  // namespace tercet

@@ -66,6 +66,15 @@ TEST(PolicyChangeTest, NamesTheColumnsThatAKeyExemptsFromTheRowLevelCheck) {
               testing::Contains(testing::HasSubstr("may list the values of t.amount")));
 }
 
+TEST(PolicyChangeTest, NamesThePublishedValuesThatANewOrganizationCanRead) {
+  const Federation after = LoadVariant("c = {}", "c = {}, d = {}");
+  const auto warning = testing::Contains("+ d reads the log, whose manifests can list values of t.code");
+  EXPECT_THAT(DescribePolicyChange(LoadVariant("owners", "visible_to.code = ['a', 'c']\nowners"), after),
+              warning);
+  EXPECT_THAT(DescribePolicyChange(LoadVariant("owners", "visible_to.code = ['a']\nowners"), after),
+              testing::Not(warning));
+}
+
 TEST(PolicyChangeTest, ADocumentIsTheSamePolicy) {
   PolicyDocument document = MakePolicyDocument(LoadVariant("Y\"", "Z\""));
   EXPECT_THAT(

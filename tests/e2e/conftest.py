@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SmallFederation, Tercet
+from harness import SmallFederation, Tercet, run_dev_federation
 from postgres_harness import PostgresFederation, start_postgres_federation
 
 
@@ -19,12 +19,8 @@ def federation(tmp_path: Path) -> SmallFederation:
 
 @pytest.fixture
 def running_federation(tercet: Tercet, federation: SmallFederation) -> Iterator[SmallFederation]:
-    """`tercet dev up`, with both queries approved, and the office's user as the default user."""
-    tercet.run("dev", "up", *federation.options, federation.totals_query, federation.customers_query)
-    tercet.environment["TERCET_CONFIG"] = str(tercet.directory / ".tercet" / "office" / "user.toml")
-    yield federation
-    tercet.run("dev", "down", expected_exit_code=None)
-    tercet.check_sanitizer_reports()
+    with run_dev_federation(tercet, federation):
+        yield federation
 
 
 @pytest.fixture(scope="module")

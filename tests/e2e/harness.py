@@ -5,8 +5,8 @@ import re
 import socket
 import subprocess
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -116,6 +116,18 @@ class SmallFederation:
             )
             connection.sql(query.read_text()).write_csv(str(path), header=True)
         return path.read_text()
+
+
+@contextmanager
+def run_dev_federation(tercet: Tercet, federation: SmallFederation) -> Iterator[None]:
+    """`tercet dev up`, with both queries approved, and the office's user as the default user."""
+    tercet.run("dev", "up", *federation.options, federation.totals_query, federation.customers_query)
+    tercet.environment["TERCET_CONFIG"] = str(tercet.directory / ".tercet" / "office" / "user.toml")
+    try:
+        yield
+    finally:
+        tercet.run("dev", "down", expected_exit_code=None)
+    tercet.check_sanitizer_reports()
 
 
 def read_report(output_directory: Path) -> dict[str, Any]:

@@ -1,9 +1,10 @@
 """Changes of the policy: votes, running batches, and what stays valid. month.py has the routine ones."""
 
 import json
+from functools import partial
 from typing import Any
 
-from harness import OWNERS, SCHEMA, SmallFederation, Tercet, wait_until
+from harness import OWNERS, SCHEMA, SmallFederation, Tercet, run_dev_federation, wait_until
 
 
 def run_json(tercet: Tercet, *arguments: object) -> Any:
@@ -64,3 +65,44 @@ def test_an_edited_file_invalidates_only_what_it_affects(
     restart_with_domain(', "US"', "")
     assert not any(snapshot["is_usable"] for snapshot in run_json(tercet, "snapshot", "list"))
     assert "no snapshot" in tercet.run("run", query, expected_exit_code=1).stderr
+
+
+def test_commands_wait_for_an_owner_that_has_not_adopted_the_policy(
+    tercet: Tercet, federation: SmallFederation
+) -> None:
+    (federation.directory / "schema.sql").write_text(SCHEMA + "CREATE TABLE regions (region VARCHAR);")
+    edit_policy(federation, '["EU", "US"]', '"regions.region"')
+    publisher = '[organizations.west]\n[tables.regions]\npublic = true\npublisher = "west"\n'
+    edit_policy(federation, "[tables.sales]", publisher + "[tables.sales]")
+    regions_directory = federation.data_directory / "public" / "regions"
+    regions_directory.mkdir(parents=True)
+    (regions_directory / "part.csv").write_text("region\nEU\nUS\n")
+    query = federation.totals_query
+    commands: list[list[object]] = [
+        ["explain", query],
+        ["approve", query],
+        ["snapshot", "add", "sales", federation.get_sales_path("south")],
+    ]
+    with run_dev_federation(tercet, federation):
+        edit_policy(federation, "public = true", "public = true\nmax_age_days = 9")
+        tercet.run("policy", "accept", federation.federation_file, "--as=west")
+        tercet.run("dev", "kill", "west/coordinator")
+        for name in ["office", *OWNERS]:
+            tercet.run("policy", "accept", federation.federation_file, f"--as={name}")
+        wait_until(
+            lambda: (
+                not all(
+                    snapshot["is_usable"] for snapshot in run_json(tercet, "snapshot", "list", "--as=south")
+                )
+            )
+        )
+
+        def is_waiting_for_west(command: list[object]) -> bool:
+            error = tercet.run(*command, "--as=south", "--timeout=1", expected_exit_code=3).stderr
+            return "waiting for the coordinator of west" in error
+
+        for command in commands:
+            wait_until(partial(is_waiting_for_west, command))
+        tercet.run("dev", "restart", "west/coordinator")
+        for command in commands:
+            tercet.run(*command, "--as=south", "--timeout=600")

@@ -2,11 +2,12 @@
 
 import gzip
 import json
+import re
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from harness import wait_until
+from harness import run_dev_federation, wait_until
 
 
 def has_open_file(process_id, path):
@@ -32,6 +33,21 @@ def test_ambiguous_file_is_added_once_its_format_is_stated(tercet, running_feder
     tercet.run("snapshot", "add", "--as=south", "sales", "--empty")
     answer = tercet.run("run", "--format=csv", running_federation.customers_query).stdout
     assert answer == "customer,total\n007,1250.00\n"
+
+
+def test_dry_run_shows_published_values_and_a_hidden_total_stays_hidden(tercet, federation):
+    path = federation.federation_file
+    path.write_text(
+        path.read_text().replace("unique", 'visible_to.region = ["office", "north", "south"]\nunique')
+    )
+    with run_dev_federation(tercet, federation):
+        arguments = ["snapshot", "add", "--as=north", "sales", federation.get_sales_path("north")]
+        manifest = tercet.run(*arguments, "--dry-run").stdout
+        assert sorted(re.findall(r"value (\S+) of region", manifest)) == ["'EU'", "'US'", "NULL"]
+        assert "total magnitude of sale_id" in manifest
+        assert "lists the values of sales.region" in tercet.run("explain", federation.totals_query).stdout
+        tercet.run(*arguments, "--hide-small-totals")
+        assert "total magnitude" not in tercet.run(*arguments, "--dry-run").stdout
 
 
 def test_delivery_appends_a_partitioned_directory(tercet, running_federation, tmp_path):

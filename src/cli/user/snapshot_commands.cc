@@ -10,6 +10,9 @@
 #include "common/text_table.h"
 #include "server/api/api_json.h"
 #include "server/api/request_validation.h"
+#include "server/api_json.h"
+#include "server/request_validation.h"
+#include "server/value_text.h"
 
 namespace tercet {
 namespace {
@@ -59,8 +62,10 @@ std::string FormatManifest(const TableDefinition& table, const Manifest& manifes
       bounds.rows.push_back(
           {"bytes in " + column.name, std::to_string(manifest.columns.at(index).max_length)});
     }
-    if (const auto& values = manifest.columns.at(index).values)
-      bounds.rows.push_back({"published values of " + column.name, std::to_string(values->size())});
+    for (const SqlValue& value : manifest.columns.at(index).values.value_or(std::vector<SqlValue>())) {
+      const std::string text = IsNull(value) ? "NULL" : QuoteString(FormatValue(value, column.type));
+      bounds.rows.push_back({"value " + EscapeControlCharacters(text) + " of " + column.name, ""});
+    }
     if (manifest.columns.at(index).has_few_values)
       bounds.rows.push_back({"distinct values of " + column.name, std::to_string(kFewValuesBound)});
     if (!manifest.columns.at(index).has_small_total) continue;

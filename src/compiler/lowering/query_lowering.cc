@@ -179,7 +179,8 @@ SecretTable QueryLowering::LowerSort(const PlanPtr& plan) {
   const PlanPtr& input = plan->inputs.front();
   Sort sort = *plan->GetIf<Sort>();
   if (!sort.limit && sort.offset == 0) return Lower(input);
-  sort.keys = BreakTies(context_.GetAnalyzer(), input, sort.keys, MakeColumns(input->columns));
+  sort.keys = BreakTies(context_.GetAnalyzer(), input, sort.keys,
+                        MakeColumns(ListTieBreakers(context_.GetAnalyzer(), input)));
   return {.blocks = {ApplySort(
               CompactBlocks(context_, Lower(input), context_.GetAnalyzer().GetRowBound(input)), sort)}};
 }

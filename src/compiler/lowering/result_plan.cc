@@ -56,7 +56,17 @@ ResultPlan SeparateResult(PlanAnalyzer& analyzer, const PlanPtr& root) {
     const bool stays_in_rows =
         (sort.limit || sort.offset > 0) && (!is_secret() || std::ranges::any_of(result.outputs, can_fail));
     result.sort = stays_in_rows ? Sort{.keys = sort.keys} : sort;
-    if (!stays_in_rows) result.rows = result.rows->inputs.front();
+    const PlanPtr input = result.rows->inputs.front();
+    if (!stays_in_rows) {
+      result.rows = input;
+    } else if (is_secret()) {
+      // Operands that the answer omits may only order the rows that agree on all other outputs (I5).
+      std::vector<ExpressionPtr> tie_breakers = result.outputs;
+      std::erase_if(tie_breakers, can_fail);
+      result.rows =
+          MakeNode(Sort{BreakTies(analyzer, input, sort.keys, tie_breakers), sort.limit, sort.offset},
+                   {input}, input->columns);
+    }
   }
   while (is_secret() && result.rows->GetIf<Project>() != nullptr) AbsorbProjection(result);
   if (!is_secret()) PushExpressions(result);

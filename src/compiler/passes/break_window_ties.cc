@@ -5,6 +5,7 @@
 
 #include "compiler/passes/call_rewriter.h"
 #include "plan/expression_traits.h"
+#include "plan/tie_dependence.h"
 
 namespace tercet {
 namespace {
@@ -14,20 +15,6 @@ bool DependsOnOrderOfPeers(const WindowCall& window_call) {
   if (HasProperty(call.function, FunctionProperty::kRanksPeers)) return false;
   return HasProperty(call.function, FunctionProperty::kPositional) ||
          (!frame.is_range && (frame.start || frame.end));
-}
-
-// The columns of `input` that its local subplans define as a constant per owner come last.
-std::vector<PlanColumn> ListTieBreakers(const PlanPtr& input, PassContext& context) {
-  ColumnSet owner_columns;
-  for (const PlanPtr& node : ListNodes(input)) {
-    for (const auto& [column, values] : context.analyzer.GetPlacement(node).owner_columns)
-      owner_columns.insert(column);
-  }
-  std::vector<PlanColumn> columns = input->columns;
-  std::erase_if(columns, [](const PlanColumn& column) { return column.type.kind == TypeKind::kOther; });
-  std::ranges::stable_partition(columns,
-                                [&](const PlanColumn& column) { return !owner_columns.contains(column.id); });
-  return columns;
 }
 
 // One of the windows that replace the original.
@@ -79,7 +66,7 @@ PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& co
   WindowPart ordered = unchanged;
   WindowPart peers{{.partitions = GetExpressions(Window{window.partitions, window.order})}};
   ColumnSet keys = GetPlainColumns(peers.window.partitions);
-  for (const PlanColumn& column : ListTieBreakers(input, context)) {
+  for (const PlanColumn& column : ListTieBreakers(context.analyzer, input)) {
     if (context.analyzer.IsDetermined(input, keys, {column.id})) continue;
     keys.insert(column.id);
     ordered.window.order.push_back({MakeColumn(column)});

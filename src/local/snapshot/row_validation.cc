@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "catalog/published_values.h"
 #include "catalog/serialization.h"
 #include "common/crypto.h"
 #include "common/error.h"
@@ -49,12 +50,7 @@ TableRules GetTableRules(const Catalog& catalog, const SnapshotRequest& request)
     const ColumnDefinition& column = rules.table.columns[index];
     if (column.domain_source || column.domain_values)
       rules.domains[index] = GetDomainRule(catalog, request, index);
-    const auto may_see = [&](const std::string& name) {
-      return name == request.owner || column.visible_to.contains(name);
-    };
-    if (!column.visible_to.empty() &&
-        std::ranges::all_of(std::views::keys(catalog.federation.organizations), may_see))
-      rules.published_columns.insert(index);
+    if (IsVisibleToAll(catalog.federation, column, request.owner)) rules.published_columns.insert(index);
   }
   return rules;
 }

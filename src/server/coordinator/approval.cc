@@ -11,6 +11,7 @@
 #include "server/api/request_validation.h"
 #include "server/coordinator/approval_list.h"
 #include "server/coordinator/logged_catalog.h"
+#include "server/coordinator/policy_service.h"
 #include "server/coordinator/release_history.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
@@ -181,6 +182,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
                         .terms = request.terms};
   context.log.CatchUp(kLogTimeout);
   ValidateTerms(context, request.terms);
+  CheckCarryOvers(context, request.terms.absent_owners);
   record.base_index = context.log.GetIndex();
   const SnapshotVersions versions = SelectVersions(context);
   Catalog catalog = MakeCatalog(context.federation, LoadCatalogContent(context, versions, record.base_index));

@@ -4,6 +4,8 @@
 
 #include "catalog/policy_change.h"
 #include "server/api/request_validation.h"
+#include "server/coordinator/policy_service.h"
+#include "server/request_validation.h"
 
 namespace tercet {
 
@@ -83,6 +85,7 @@ CatalogContent LoadUserCatalog(const CoordinatorContext& context, const CatalogR
     throw UserError("the client's federation file or schema differs from the coordinator's");
   }
   context.log.CatchUp(kLogTimeout);
+  CheckCarryOvers(context, /*absent_owners=*/{});
   return LoadCatalogContent(context, SelectVersions(context, request.versions), context.log.GetIndex());
 }
 

@@ -67,7 +67,7 @@ SnapshotRecord MakeSnapshotRecord(const Federation& federation, const SnapshotIm
 Manifest CollectPublishedBounds(const CoordinatorContext& context, const SnapshotRecord& record) {
   Manifest bounds{.key_bounds = std::vector<uint64_t>(record.key_names.size())};
   bounds.columns.resize(record.column_names.size(), {.has_few_values = true, .has_small_total = true});
-  const auto raise_bounds = [&](const SnapshotRecord& earlier) {
+  const auto raise_bounds = [&](const SnapshotRecord& earlier, int log_format) {
     bounds.row_bound = std::max(bounds.row_bound, earlier.manifest.row_bound);
     for (size_t key = 0; key < bounds.key_bounds.size(); ++key) {
       const size_t index =
@@ -82,16 +82,15 @@ Manifest CollectPublishedBounds(const CoordinatorContext& context, const Snapsho
       const ColumnBounds& published = earlier.manifest.columns.at(index);
       bounds.columns[column].max_length = std::max(bounds.columns[column].max_length, published.max_length);
       bounds.columns[column].has_few_values &= published.has_few_values;
-      // A manifest of release 0.1.0 has this flag for no column.
-      if (std::ranges::any_of(earlier.manifest.columns, &ColumnBounds::has_small_total))
-        bounds.columns[column].has_small_total &= published.has_small_total;
+      // Manifests of log format 1 say nothing about totals.
+      if (log_format > 1) bounds.columns[column].has_small_total &= published.has_small_total;
     }
   };
   context.log.ReadState([&](const LogState& state) {
     for (const auto& [version, snapshot] : state.GetSnapshots()) {
       const SnapshotRecord& earlier = *snapshot.record;
       if (snapshot.owner == context.organization && earlier.table == record.table && !earlier.IsPublic())
-        raise_bounds(earlier);
+        raise_bounds(earlier, snapshot.format);
     }
   });
   return bounds;

@@ -293,12 +293,17 @@ TEST(ReleasePolicyTest, RefusesExtremesPerKeyThatIsNearlyUniqueByItsManifest) {
   EXPECT_THAT(GetRefusal(sql, "office", kLargeRowBound), HasSubstr("very few rows"));
 }
 
-TEST(DisclosuresTest, NameSingleValuesChosenCustomersAndSmallGroups) {
+TEST(DisclosuresTest, NameWhatCanStillShowIndividualValues) {
   const Catalog& catalog = GetSqlDataSet("nightly").catalog;
   PublicDatabase database(catalog);
   const auto list_disclosures = [&](const std::string& sql) {
     return DescribeExposure(catalog.federation, ImportQuery(database, catalog, sql), "office").disclosures;
   };
+  const auto tie_order = Contains(HasSubstr("Ties at a subquery's LIMIT"));
+  EXPECT_THAT(list_disclosures("SELECT round(tier1_capital, -9) FROM (FROM bank_capital LIMIT 2)"),
+              tie_order);
+  EXPECT_THAT(list_disclosures("SELECT round(tier1_capital, -9) FROM bank_capital ORDER BY bank_id LIMIT 2"),
+              Not(tie_order));
   const auto single_value = Contains(HasSubstr("a single row's loans.interest_rate per group"));
   const auto chosen_customer = Contains(HasSubstr("selects rows by loans.counterparty_id"));
   EXPECT_THAT(list_disclosures("SELECT median(interest_rate) FROM loans WHERE counterparty_id = 'X'"),
