@@ -88,8 +88,8 @@ tables.sales = { owners = ["north", "south", "west"], keys = [["id"]] }
 TEST_F(PublishedSizeTest, SelectiveAndFailingFiltersPublishOnlyTheFloor) {
   AddSales(100);
   std::vector<QueryText> queries;
-  for (const char* predicate : {"id = 7 AND amount > 1", "id % 1000 = 7 AND amount > 5", "amount > 1",
-                                "CASE WHEN id = 7 THEN CAST(region AS INTEGER) > 0 END"})
+  for (const char* predicate : {"region = 'EU' AND amount > 1", "id % 100 = 7 AND amount > 5", "amount > 1",
+                                "CASE WHEN amount > 1 THEN CAST(region AS INTEGER) > 0 END"})
     queries.push_back({std::format("q{}", queries.size()),
                        std::format("SELECT count(DISTINCT id) FROM sales WHERE {}", predicate)});
   deployment_.GetClient("north").Approve({.queries = queries, .is_dry_run = true});
@@ -98,6 +98,14 @@ TEST_F(PublishedSizeTest, SelectiveAndFailingFiltersPublishOnlyTheFloor) {
   EXPECT_THAT(reports.back().size_bounds, Contains(Field(&SizeBoundInfo::bound, kSizeBoundFloor)));
   EXPECT_GE(ListBounds().size(), 3U);
   EXPECT_THAT(ListBounds(), Each(kSizeBoundFloor));
+}
+
+TEST_F(PublishedSizeTest, FilterOnAKeyPublishesNoBound) {
+  AddSales(100);
+  const std::vector<ApprovalReport> reports = deployment_.GetClient("north").Approve(
+      {.queries = {{"chosen", "SELECT median(amount) FROM sales WHERE id BETWEEN 100 AND 80000"}}});
+  EXPECT_TRUE(reports.at(0).is_approved);
+  EXPECT_TRUE(ListBounds().empty());
 }
 
 TEST_F(PublishedSizeTest, ChangedPublicTableIsNeverMeasured) {

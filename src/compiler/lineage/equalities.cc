@@ -13,10 +13,10 @@ void CollectPartialEqualities(const ExpressionPtr& expression, std::set<Expressi
   const std::vector<ExpressionPtr>& arguments = expression->arguments;
   for (const ExpressionPtr& argument : arguments) {
     CollectPartialEqualities(argument, visited, equalities);
-    if (!IsCallOf(expression, {"=", "is_not_distinct_from", "in"})) continue;
+    if (!IsCallOf(expression, {Function::kEqual, Function::kIsNotDistinctFrom, Function::kIn})) continue;
     if (argument != arguments[0]) equalities.emplace_back(arguments[0], argument);
     const ExpressionPtr operand = StripLosslessCasts(argument);
-    if (IsCallOf(operand, {"-"}) && operand->arguments.size() == 2)
+    if (IsCallOf(operand, {Function::kSubtract}) && operand->arguments.size() == 2)
       equalities.emplace_back(operand->arguments[0], operand->arguments[1]);
   }
 }
@@ -28,13 +28,13 @@ OperandPairs ListEqualities(const ExpressionPtr& condition) {
   std::vector<ExpressionPtr> upper_bounds;
   for (ExpressionPtr conjunct : SplitConjunction(condition)) {
     if (conjunct->arguments.size() != 2) continue;
-    if (IsCallOf(conjunct, {">="})) conjunct = MirrorComparison(conjunct);
+    if (IsCallOf(conjunct, {Function::kGreaterEqual})) conjunct = MirrorComparison(conjunct);
     const auto is_converse = [&](const ExpressionPtr& other) {
       return AreEqual(other->arguments[0], conjunct->arguments[1]) &&
              AreEqual(other->arguments[1], conjunct->arguments[0]);
     };
-    const bool is_bound = IsCallOf(conjunct, {"<="});
-    if (IsCallOf(conjunct, {"=", "is_not_distinct_from", "in"}) ||
+    const bool is_bound = IsCallOf(conjunct, {Function::kLessEqual});
+    if (IsCallOf(conjunct, {Function::kEqual, Function::kIsNotDistinctFrom, Function::kIn}) ||
         (is_bound && std::ranges::any_of(upper_bounds, is_converse)))
       equalities.emplace_back(conjunct->arguments[0], conjunct->arguments[1]);
     if (is_bound) upper_bounds.push_back(conjunct);

@@ -8,7 +8,7 @@ namespace tercet {
 
 std::optional<double> FindLiteralNumber(const ExpressionPtr& expression) {
   if (expression->kind == ExpressionKind::kCast) return FindLiteralNumber(expression->arguments[0]);
-  if (IsCallOf(expression, {"-"}) && expression->arguments.size() == 1) {
+  if (IsCallOf(expression, {Function::kSubtract}) && expression->arguments.size() == 1) {
     const std::optional<double> number = FindLiteralNumber(expression->arguments[0]);
     return number ? std::optional(-*number) : std::nullopt;
   }

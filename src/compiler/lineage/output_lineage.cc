@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <map>
 
-#include "compiler/lineage/column_cardinality.h"
 #include "compiler/lineage/equalities.h"
 #include "compiler/lineage/group_size.h"
-#include "compiler/lineage/sources.h"
+#include "compiler/lineage/source_graph.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -18,16 +17,13 @@ using enum SourceUse;
 
 // Whether `call` returns its argument's value in a row that another column chooses.
 bool PicksRow(const AggregateCall& call) {
-  static const std::set<std::string> kFunctions = {"first",       "arg_min",    "arg_max",
-                                                   "first_value", "last_value", "nth_value"};
-  return kFunctions.contains(call.function);
+  return HasProperty(call.function, FunctionProperty::kSelectsRow) && call.function != Function::kMode;
 }
 
 // Whether the result of `call` is the argument's value in one of the rows, or lies between two adjacent ones.
 bool PicksValue(const AggregateCall& call) {
-  static const std::set<std::string> kFunctions = {"min",       "max",           "mode",
-                                                   "any_value", "quantile_disc", "quantile_cont"};
-  return kFunctions.contains(call.function) || PicksRow(call);
+  return HasProperty(call.function, FunctionProperty::kSelectsByValue | FunctionProperty::kSelectsRow |
+                                        FunctionProperty::kQuantile);
 }
 
 bool HasOneRow(const PlanPtr& plan) {
@@ -48,7 +44,7 @@ struct IdentifiedScans {
 class LineageTracer {
  public:
   LineageTracer(const Federation& federation, const LineageOptions& options)
-      : federation_(federation), options_(options) {}
+      : graph_(federation, options), options_(options) {}
 
   // Returns the grouping columns of the rows of `plan`.
   std::set<Source> TracePlan(const PlanPtr& plan) {
@@ -89,7 +85,7 @@ class LineageTracer {
       if (source.origin.IsTableColumn() && (!needs_exact_value || resolution.IsExact()))
         result.insert({source.use, source.origin.column, source.is_from_small_group});
     }
-    for (const Source& source : ListProtectedSources(ListExactSources(sources_[column.id])))
+    for (const Source& source : graph_.ListProtectedSources(ListExactSources(sources_[column.id])))
       result.insert({kRowValue, source.origin.column, source.is_from_small_group});
     return result;
   }
@@ -97,7 +93,7 @@ class LineageTracer {
   std::map<ColumnReference, Selectivity> ListSelectedColumns() {
     std::map<ColumnReference, Selectivity> columns;
     const auto add_column = [&](const Source& source, Selectivity selectivity) {
-      for (const Source& equal : AddEqualSources({source}, /*requires_many_values=*/false)) {
+      for (const Source& equal : graph_.AddEqualSources({source}, /*requires_many_values=*/false)) {
         const ColumnReference& column = equal.origin.column;
         if (equal.origin.IsTableColumn()) columns[column] = std::max(columns[column], selectivity);
       }
@@ -108,10 +104,8 @@ class LineageTracer {
       const std::optional<Selectivity> selectivity = resolution.GetSelectivity();
       if (source.IsDirect() && selectivity) add_column(source, *selectivity);
     }
-    for (const auto& [origin, matches] : partially_equal_sources_) {
-      if (IsPrivate(origin) || HasManyValues(origin)) continue;
-      for (const Source& source : matches) add_column(source, Selectivity::kFewValues);
-    }
+    for (const Source& source : graph_.ListSourcesEqualToFewValues())
+      add_column(source, Selectivity::kFewValues);
     return columns;
   }
 
@@ -155,10 +149,11 @@ class LineageTracer {
     Sources sources;
     for (size_t index = 0; index < arguments.size(); ++index) {
       FactorKind factor = FactorKind::kUnknown;
-      if (IsCallOf(expression, {"*", "/", "//"}))
-        factor = ClassifyFactor(arguments.at(expression->function == "*" ? 1 - index : 1));
+      if (IsCallOf(expression, {Function::kMultiply, Function::kDivide, Function::kIntegerDivide}))
+        factor = ClassifyFactor(arguments.at(expression->function == Function::kMultiply ? 1 - index : 1));
       const bool is_comparison =
-          IsComparison(expression) || IsCallOf(expression, {"is_distinct_from", "is_not_distinct_from"});
+          IsComparison(expression) ||
+          IsCallOf(expression, {Function::kIsDistinctFrom, Function::kIsNotDistinctFrom});
       for (const auto& [source, resolution] : TraceValue(arguments[index])) {
         const ComparedOperand operand =
             is_comparison ? ClassifyOperand(arguments[1 - index], source.origin) : ComparedOperand::kOther;
@@ -182,7 +177,8 @@ class LineageTracer {
       if (!source.IsDirect() || !resolution.IsExact() || !origin.IsTableColumn() ||
           kind == FactorKind::kMeasure)
         continue;
-      kind = IsPrivate(origin) && HasManyValues(origin) ? FactorKind::kMeasure : FactorKind::kRate;
+      kind =
+          graph_.IsPrivate(origin) && graph_.HasManyValues(origin) ? FactorKind::kMeasure : FactorKind::kRate;
     }
     return kind;
   }
@@ -192,7 +188,8 @@ class LineageTracer {
     for (const auto& [source, resolution] : TraceValue(operand)) {
       const Origin& origin = source.origin;
       if (!origin.IsTableColumn() || origin == compared || !resolution.IsExact()) continue;
-      if (origin.scan_id == compared.scan_id && !(IsIdentifier(origin) && resolution.IsIdentity())) continue;
+      if (origin.scan_id == compared.scan_id && !(graph_.IsIdentifier(origin) && resolution.IsIdentity()))
+        continue;
       if (resolution.IsIdentity())
         return source.IsDirect() ? ComparedOperand::kJoinedColumn : ComparedOperand::kAggregatedColumn;
       if (source.IsDirect()) kind = ComparedOperand::kJoinedExpression;
@@ -209,27 +206,9 @@ class LineageTracer {
       MergeSources(sources_[call_column], sources);
   }
 
-  bool IsPrivate(const Origin& origin) const {
-    return origin.IsTableColumn() && !federation_.tables.at(origin.column.table).is_public;
-  }
-
-  // Whether `origin` is a unique key by itself, apart from the owner column.
-  bool IsRowIdentifier(const Origin& origin) const {
-    return IsIdentifier(origin) &&
-           !ListScansWithUniqueKey(std::set{origin}, /*requires_many_values=*/true).empty();
-  }
-
-  bool IsIdentifier(const Origin& origin) const {
-    return origin.IsTableColumn() && IsIdentifierColumn(federation_, origin.column) && HasManyValues(origin);
-  }
-
-  bool HasManyValues(const Origin& origin) const {
-    return origin.IsTableColumn() ? options_.has_many_values(origin.column) : !origin.has_few_rows;
-  }
-
   bool HasManyValues(const std::vector<ExpressionPtr>& expressions) {
     return std::ranges::any_of(ListExactSources(TraceValues(expressions)),
-                               [&](const Source& source) { return HasManyValues(source.origin); });
+                               [&](const Source& source) { return graph_.HasManyValues(source.origin); });
   }
 
   void AddSelectors(const std::vector<PlanColumn>& columns, const std::vector<ExpressionPtr>& expressions) {
@@ -256,7 +235,7 @@ class LineageTracer {
   void RecordPartialEqualities(const ExpressionPtr& expression) {
     for (const auto& [left_operand, right_operand] : ListPartialEqualities(expression)) {
       for (const auto& [origin, other] : PairSources(left_operand, right_operand))
-        partially_equal_sources_[origin].insert(other);
+        graph_.RecordPartialEquality(origin, other);
     }
   }
 
@@ -278,7 +257,7 @@ class LineageTracer {
     for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
       if (!IsOrderComparison(conjunct)) continue;
       for (const auto& pair : PairSources(conjunct->arguments[0], conjunct->arguments[1])) {
-        if (!compared_sources_.insert(pair).second) partially_equal_sources_[pair.first].insert(pair.second);
+        if (!compared_sources_.insert(pair).second) graph_.RecordPartialEquality(pair.first, pair.second);
       }
     }
   }
@@ -288,10 +267,8 @@ class LineageTracer {
     RecordPartialEqualities(condition);
     fixed_sources_.merge(ListFixedSources(condition, {}));
     for (const auto& [left_operand, right_operand] : ListEqualities(condition)) {
-      const std::set<Source> left = ListExactSources(TraceValue(left_operand));
-      const std::set<Source> right = ListExactSources(TraceValue(right_operand));
-      for (const Source& source : left) equal_sources_[source.origin].insert(right.begin(), right.end());
-      for (const Source& source : right) equal_sources_[source.origin].insert(left.begin(), left.end());
+      graph_.RecordEquality(ListExactSources(TraceValue(left_operand)),
+                            ListExactSources(TraceValue(right_operand)));
     }
     for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
       if (IsCallOf(conjunct, {Function::kEqual, Function::kLessEqual, Function::kLess}) &&
@@ -300,86 +277,14 @@ class LineageTracer {
     }
   }
 
-  // `sources`, and all that conditions equate with them.
-  std::set<Source> AddEqualSources(std::set<Source> sources, bool requires_many_values) {
-    std::vector<Source> pending(sources.begin(), sources.end());
-    while (!pending.empty()) {
-      const Origin origin = pending.back().origin;
-      pending.pop_back();
-      if (requires_many_values && !HasManyValues(origin)) continue;
-      for (const Source& equal : equal_sources_[origin]) {
-        if (sources.insert(equal).second) pending.push_back(equal);
-      }
-    }
-    return sources;
-  }
-
-  std::set<Source> ListProtectedSources(const std::set<Source>& exact_sources) {
-    std::set<Source> sources = AddEqualSources(exact_sources, /*requires_many_values=*/true);
-    for (const Source& source : std::set(sources)) {
-      if (!HasManyValues(source.origin)) continue;
-      const std::set<Source>& matches = partially_equal_sources_[source.origin];
-      sources.insert(matches.begin(), matches.end());
-    }
-    std::erase_if(sources, [&](const Source& source) {
-      return source.use != kRowValue || !source.origin.IsTableColumn() ||
-             !options_.is_protected(source.origin.column);
-    });
-    return sources;
-  }
-
-  // The scans of which `sources` cover a unique key. A key is unique within one owner's part, but a key that
-  // two owners happen to share protects neither.
-  std::set<ColumnId> ListScansWithUniqueKey(const std::set<Source>& sources, bool requires_many_values) {
-    std::set<Origin> origins;
-    for (const Source& source : AddEqualSources(sources, /*requires_many_values=*/false))
-      origins.insert(source.origin);
-    return ListScansWithUniqueKey(origins, requires_many_values);
-  }
-
-  std::set<ColumnId> ListScansWithUniqueKey(const std::set<Origin>& origins,
-                                            bool requires_many_values) const {
-    std::set<ColumnId> scans;
-    for (const Origin& origin : origins) {
-      if (!origin.IsTableColumn() || (requires_many_values && !HasManyValues(origin))) continue;
-      const TableDefinition& table = federation_.tables.at(origin.column.table);
-      const auto is_covered = [&](size_t column) {
-        return origins.contains({origin.scan_id, {origin.column.table, column}}) ||
-               IsOwnerColumn(table, column);
-      };
-      for (const std::vector<size_t>& key : table.unique_keys) {
-        if (std::ranges::count(key, origin.column.column) > 0 && std::ranges::all_of(key, is_covered))
-          scans.insert(origin.scan_id);
-      }
-    }
-    return scans;
-  }
-
-  bool CoversNearlyUniqueKey(std::set<Source> sources) {
-    sources.insert(fixed_sources_.begin(), fixed_sources_.end());
-    std::map<std::pair<ColumnId, std::string>, std::set<size_t>> columns_by_scan;
-    for (const Source& source : AddEqualSources(sources, /*requires_many_values=*/false)) {
-      const Origin& origin = source.origin;
-      if (IsPrivate(origin))
-        columns_by_scan[{origin.scan_id, origin.column.table}].insert(origin.column.column);
-    }
-    for (const auto& [scan, columns] : columns_by_scan) {
-      const std::vector<std::vector<size_t>>& keys = federation_.tables.at(scan.second).keys;
-      for (size_t index = 0; index < keys.size(); ++index) {
-        if (std::ranges::includes(columns, std::set(keys[index].begin(), keys[index].end())) &&
-            options_.is_nearly_unique(scan.second, index))
-          return true;
-      }
-    }
-    return false;
-  }
-
   GroupingShape DescribeGrouping(const PlanPtr& input, const std::vector<ExpressionPtr>& groups,
                                  const std::set<Source>& grouping) {
-    GroupingShape shape{.covers_nearly_unique_key = !grouping.empty() && CoversNearlyUniqueKey(grouping)};
+    std::set<Source> constant_in_group = fixed_sources_;
+    constant_in_group.insert(grouping.begin(), grouping.end());
+    GroupingShape shape{.covers_nearly_unique_key = graph_.CoversNearlyUniqueKey(constant_in_group)};
     std::map<ColumnId, std::set<Origin>> keys_by_scan;
     for (const Source& source : grouping) {
-      if (!IsPrivate(source.origin) || !HasManyValues(source.origin)) continue;
+      if (!graph_.IsPrivate(source.origin) || !graph_.HasManyValues(source.origin)) continue;
       std::set<Origin>& keys = keys_by_scan[source.origin.scan_id];
       if (!options_.is_releasable(source.origin.column.table)) keys.insert(source.origin);
       shape.key_count = std::max<size_t>({shape.key_count, keys.size(), 1});
@@ -389,12 +294,12 @@ class LineageTracer {
       ResultCounts classes;
       bool reads_row_number = false;
       for (const auto& [source, resolution] : TraceGroup(input, group)) {
-        if (!source.IsDirect() || resolution.IsExact() || !HasManyValues(source.origin)) continue;
+        if (!source.IsDirect() || resolution.IsExact() || !graph_.HasManyValues(source.origin)) continue;
         classes.Merge(resolution.GetClasses());
         reads_row_number |= source.origin.is_row_number;
         is_arbitrary_split |=
-            (IsRowIdentifier(source.origin) && !options_.is_releasable(source.origin.column.table)) ||
-            (resolution.GetClasses().HasRemainder() && !ListProtectedSources({source}).empty());
+            (graph_.IsRowIdentifier(source.origin) && !options_.is_releasable(source.origin.column.table)) ||
+            (resolution.GetClasses().HasRemainder() && !graph_.ListProtectedSources({source}).empty());
       }
       if (classes.CountCombinations() == 1) continue;
       const double count =
@@ -410,15 +315,16 @@ class LineageTracer {
     Sources group_sources;
     for (const ExpressionPtr& group : groups) MergeSources(group_sources, TraceGroup(input, group));
     const std::set<Source> grouping = ListExactSources(group_sources);
-    IdentifiedScans scans{.grouped = ListScansWithUniqueKey(grouping, /*requires_many_values=*/false),
-                          .causes = ListProtectedSources(grouping),
+    IdentifiedScans scans{.grouped = graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/false),
+                          .causes = graph_.ListProtectedSources(grouping),
                           .group_size = EstimateGroupSize(DescribeGrouping(input, groups, grouping)),
                           .group_sources = std::move(group_sources)};
     for (const Source& source : scans.causes) scans.grouped.insert(source.origin.scan_id);
     for (const Source& source : grouping) {
-      scans.includes_all |= source.origin.is_row_number &&
-                            std::ranges::includes(AddEqualSources(grouping, /*requires_many_values=*/false),
-                                                  numbered_partitions_[source.origin]);
+      scans.includes_all |=
+          source.origin.is_row_number &&
+          std::ranges::includes(graph_.AddEqualSources(grouping, /*requires_many_values=*/false),
+                                numbered_partitions_[source.origin]);
       if (source.use == kRowValue && scans.grouped.contains(source.origin.scan_id))
         scans.causes.insert(source);
     }
@@ -433,7 +339,7 @@ class LineageTracer {
       if (argument->kind == ExpressionKind::kCase && argument->arguments.size() == 3)
         grouping.merge(ListFixedSources(argument->arguments[0], grouping));
     }
-    return ListScansWithUniqueKey(grouping, /*requires_many_values=*/true);
+    return graph_.ListScansWithUniqueKey(grouping, /*requires_many_values=*/true);
   }
 
   // `sources` after grouping: those of other scans than `scans` get `summary_use`, or vanish if they select.
@@ -455,7 +361,7 @@ class LineageTracer {
   Sources TraceProtectedValues(const AggregateCall& call) {
     if (HasProperty(call.function, FunctionProperty::kCountsRows) || call.arguments.empty()) return {};
     Sources sources = TraceValue(call.arguments[0]);
-    const std::set<Source> protected_sources = ListProtectedSources(ListExactSources(sources));
+    const std::set<Source> protected_sources = graph_.ListProtectedSources(ListExactSources(sources));
     std::erase_if(sources, [&](const auto& entry) { return !protected_sources.contains(entry.first); });
     return sources;
   }
@@ -468,14 +374,15 @@ class LineageTracer {
     MergeSources(selectors, selectors_);
     MergeSources(selectors, group_sources);
     const std::set<Source> grouping =
-        AddEqualSources(ListExactSources(group_sources), /*requires_many_values=*/false);
+        graph_.AddEqualSources(ListExactSources(group_sources), /*requires_many_values=*/false);
     std::set<Source> confined = fixed_sources_;
     confined.insert(grouping.begin(), grouping.end());
     for (const auto& entry : selectors) {
       const Source& source = entry.first;
-      if (!source.IsDirect() || (!IsIdentifier(source.origin) && !source.origin.is_row_number)) continue;
+      if (!source.IsDirect() || (!graph_.IsIdentifier(source.origin) && !source.origin.is_row_number))
+        continue;
       Resolution resolution;
-      for (const Source& equal : AddEqualSources({source}, /*requires_many_values=*/true)) {
+      for (const Source& equal : graph_.AddEqualSources({source}, /*requires_many_values=*/true)) {
         if (selectors.contains(equal)) resolution.Merge(selectors.at(equal));
       }
       if (!resolution.CanSelectFewValues()) continue;
@@ -483,7 +390,7 @@ class LineageTracer {
       const std::set<Source>& partition = numbered_partitions_[source.origin];
       if (!partition.empty() && std::ranges::includes(grouping, partition)) return true;
     }
-    return ListScansWithUniqueKey(confined, /*requires_many_values=*/true).contains(value.scan_id);
+    return graph_.ListScansWithUniqueKey(confined, /*requires_many_values=*/true).contains(value.scan_id);
   }
 
   // The values of single rows that `call` returns, or that its groups are too small to hide.
@@ -515,11 +422,12 @@ class LineageTracer {
         result[source].Merge(resolution);
     }
     MergeSources(result, TracePickedValues(call, scans));
-    const bool has_many_groups =
-        std::ranges::any_of(grouping, [&](const Source& source) { return HasManyValues(source.origin); });
+    const bool has_many_groups = std::ranges::any_of(
+        grouping, [&](const Source& source) { return graph_.HasManyValues(source.origin); });
     if (has_many_groups && PicksRow(call)) MergeSources(result, TraceProtectedValues(call));
-    if (call.function.starts_with("list") || call.function.starts_with("string_agg")) {
-      for (const Source& source : ListProtectedSources(ListExactSources(TraceValue(call.arguments.at(0)))))
+    if (call.function == Function::kList || call.function == Function::kStringAgg) {
+      for (const Source& source :
+           graph_.ListProtectedSources(ListExactSources(TraceValue(call.arguments.at(0)))))
         result[source] = Resolution(kVarcharType);
     }
     return result;
@@ -528,8 +436,10 @@ class LineageTracer {
   // An exact function of a protected column is a bucket if it has few results.
   Sources TraceGroup(const PlanPtr& input, const ExpressionPtr& group) {
     Sources sources = TraceValue(group);
-    const bool is_exact = !ListProtectedSources(ListExactSources(sources)).empty();
-    const auto is_protected = [&](const auto& entry) { return !ListProtectedSources({entry.first}).empty(); };
+    const bool is_exact = !graph_.ListProtectedSources(ListExactSources(sources)).empty();
+    const auto is_protected = [&](const auto& entry) {
+      return !graph_.ListProtectedSources({entry.first}).empty();
+    };
     const bool is_remainder =
         ContainsCallOf(group, Function::kModulo) && std::ranges::any_of(sources, is_protected);
     if (!is_exact && !is_remainder) return sources;
@@ -561,7 +471,7 @@ class LineageTracer {
     for (size_t index = 0; index < groups.size(); ++index)
       sources_[plan->columns[index].id] =
           SummarizeSources(TraceGroup(plan->inputs[0], groups[index]), scans, kGroup);
-    return AddEqualSources(ListExactSources(scans.group_sources), /*requires_many_values=*/false);
+    return graph_.AddEqualSources(ListExactSources(scans.group_sources), /*requires_many_values=*/false);
   }
 
   // Whether `call` gives nearly every row of a partition, or every value of a column with many, a result of
@@ -585,8 +495,8 @@ class LineageTracer {
     for (const auto& [call, frame] : window.calls) {
       const PlanColumn& column = plan->columns[index++];
       // A frame that is not the whole partition moves row by row, and so gives away each row's value.
-      const bool is_positional =
-          call.function == "lag" || call.function == "lead" || call.function == "row_number";
+      const bool is_positional = call.function == Function::kLag || call.function == Function::kLead ||
+                                 call.function == Function::kRowNumber;
       if (window.order.empty() && frame.is_range && !is_positional) {
         sources_[column.id] = TraceCall(call, IdentifyScans(plan->inputs[0], window.partitions));
       } else {
@@ -601,16 +511,14 @@ class LineageTracer {
       sources_[column.id][{kRowValue, origin}] = Resolution(type);
       std::ranges::copy_if(grouping,
                            std::inserter(numbered_partitions_[origin], numbered_partitions_[origin].end()),
-                           [&](const Source& source) { return HasManyValues(source.origin); });
+                           [&](const Source& source) { return graph_.HasManyValues(source.origin); });
     }
   }
 
-  const Federation& federation_;
+  SourceGraph graph_;
   const LineageOptions& options_;
   std::map<ColumnId, Sources> sources_;
-  std::map<ExpressionPtr, Sources> expression_sources_;         // expressions share their arguments
-  std::map<Origin, std::set<Source>> equal_sources_;            // by joins and filters
-  std::map<Origin, std::set<Source>> partially_equal_sources_;  // in some rows, so not transitively
+  std::map<ExpressionPtr, Sources> expression_sources_;  // expressions share their arguments
   std::map<Origin, std::set<Source>>
       numbered_partitions_;  // a row number's partition columns with many values
   std::map<ColumnId, std::map<ColumnId, Sources>>

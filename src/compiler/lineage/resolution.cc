@@ -228,8 +228,9 @@ std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call,
     if (operand) quotient = Scale(argument_index == 0 && *operand != 0 ? 1 / *operand : kInfinity);
     return call->type.kind == TypeKind::kInteger ? quotient.Bucket(call, 1) : quotient;
   }
-  if (IsCallOf(call, {"round", "trunc", "floor", "ceil", "even"}) && argument_index == 0 &&
-      (operand || arguments.size() == 1)) {
+  if (IsCallOf(call,
+               {Function::kRound, Function::kTrunc, Function::kFloor, Function::kCeil, Function::kEven}) &&
+      argument_index == 0 && (operand || arguments.size() == 1)) {
     return Bucket(call, std::pow(10, -operand.value_or(0)));
   }
   if (!operand || !IsExactType(call->type)) return std::nullopt;
@@ -241,10 +242,10 @@ std::optional<Resolution> Resolution::ApplyArithmetic(const ExpressionPtr& call,
 
 std::optional<Resolution> Resolution::ApplyDateFunction(const ExpressionPtr& call) const {
   const std::string first_text = FindLiteralText(call->arguments[0]);
-  if (IsCallOf(call, {"epoch"}) || (IsCallOf(call, {"date_part"}) && first_text == "epoch"))
+  if (IsCallOf(call, {Function::kEpoch}) || (IsCallOf(call, {Function::kDatePart}) && first_text == "epoch"))
     return Scale(kSecondsPerDay);
-  if (IsCallOf(call, {"time_bucket"})) return Bucket(call, MeasureInterval(first_text));
-  if (IsCallOf(call, {"strftime"})) {
+  if (IsCallOf(call, {Function::kTimeBucket})) return Bucket(call, MeasureInterval(first_text));
+  if (IsCallOf(call, {Function::kStrftime})) {
     Resolution result = Coarsen();
     double residue_count = 1;
     for (const DatePart& part : ListFormatParts(first_text + FindLiteralText(call->arguments.at(1)))) {
@@ -255,14 +256,16 @@ std::optional<Resolution> Resolution::ApplyDateFunction(const ExpressionPtr& cal
     result.residues_.Add(call, residue_count);
     return result.Classify(call, residue_count * kAssumedBucketCount / result.split_allowance_);
   }
-  const bool names_part = IsCallOf(call, {"date_part", "date_trunc", "date_diff", "date_sub"});
+  const bool names_part =
+      IsCallOf(call, {Function::kDatePart, Function::kDateTrunc, Function::kDateDiff, Function::kDateSub});
   const std::optional<DatePart> part =
       FindDatePart(names_part ? first_text : GetFunctionName(call->function));
   if (!part) return std::nullopt;
-  if (IsCallOf(call, {"date_diff", "date_sub"})) return Scale(1 / part->days).Bucket(call, 1);
+  if (IsCallOf(call, {Function::kDateDiff, Function::kDateSub})) return Scale(1 / part->days).Bucket(call, 1);
   const Resolution bucket = Bucket(call, part->days);
-  return IsCallOf(call, {"date_trunc"}) || !bucket.min_bucket_width_ ? bucket
-                                                                     : TakeResidue(call, part->value_count);
+  return IsCallOf(call, {Function::kDateTrunc}) || !bucket.min_bucket_width_
+             ? bucket
+             : TakeResidue(call, part->value_count);
 }
 
 Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_index, FactorKind factor,
@@ -277,7 +280,8 @@ Resolution Resolution::ApplyCall(const ExpressionPtr& call, size_t argument_inde
 Resolution Resolution::ApplyFunction(const ExpressionPtr& call, size_t argument_index,
                                      FactorKind factor) const {
   const std::vector<ExpressionPtr>& arguments = call->arguments;
-  if (call->type.kind == TypeKind::kBoolean || IsCallOf(call, {"sign", "length", "strlen", "bit_count"}))
+  if (call->type.kind == TypeKind::kBoolean ||
+      IsCallOf(call, {Function::kSign, Function::kLength, Function::kStrlen, Function::kBitCount}))
     return Classify(call, 2);
   if (call->kind == ExpressionKind::kCast) return ApplyCast(call);
   if (call->kind == ExpressionKind::kCase ||
@@ -287,9 +291,10 @@ Resolution Resolution::ApplyFunction(const ExpressionPtr& call, size_t argument_
       (IsCallOf(call, {Function::kTrim}) && arguments.size() == 1)) {
     return *this;
   }
-  if (IsCallOf(call, {"left", "right"}) && argument_index == 0)
-    return TakeSubstring(call, call->function == "left", FindLiteralNumber(arguments[1]));
-  if (IsCallOf(call, {"substring", "array_slice"}) && arguments.size() == 3 && argument_index == 0)
+  if (IsCallOf(call, {Function::kLeft, Function::kRight}) && argument_index == 0)
+    return TakeSubstring(call, call->function == Function::kLeft, FindLiteralNumber(arguments[1]));
+  if (IsCallOf(call, {Function::kSubstring, Function::kArraySlice}) && arguments.size() == 3 &&
+      argument_index == 0)
     return TakeSubstring(call, FindLiteralNumber(arguments[1]) == 1, FindLiteralNumber(arguments[2]));
   if (const auto result = ApplyArithmetic(call, argument_index, factor)) return *result;
   return ApplyDateFunction(call).value_or(Scale(kInfinity));

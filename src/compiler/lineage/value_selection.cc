@@ -14,12 +14,13 @@ constexpr double kMaxExactDouble = 0x1p53;
 constexpr size_t kMaxPatternLength = 5;  // "SEPA%"
 
 bool IsEquality(const ExpressionPtr& call) {
-  return IsCallOf(call, {"=", "<>", "is_distinct_from", "is_not_distinct_from", "in"});
+  return IsCallOf(call, {Function::kEqual, Function::kNotEqual, Function::kIsDistinctFrom,
+                         Function::kIsNotDistinctFrom, Function::kIn});
 }
 
 bool PreservesValue(const ExpressionPtr& call) {
   return call->kind == ExpressionKind::kCase || IsLosslessCast(call) ||
-         IsCallOf(call, {"coalesce", "try", "lower", "upper"});
+         IsCallOf(call, {Function::kCoalesce, Function::kTry, Function::kLower, Function::kUpper});
 }
 
 }  // namespace
@@ -32,8 +33,9 @@ ValueSelection ValueSelection::ApplyCall(const ExpressionPtr& call, size_t argum
   const bool is_recognized =
       !is_transformed_ &&
       (operand == ComparedOperand::kJoinedColumn || operand == ComparedOperand::kAggregatedColumn ||
-       IsCallOf(call,
-                {"is_null", "is_not_null", "%", "&", "length", "strlen", "left", "right", "substring"}) ||
+       IsCallOf(call, {Function::kIsNull, Function::kIsNotNull, Function::kModulo, Function::kBitwiseAnd,
+                       Function::kLength, Function::kStrlen, Function::kLeft, Function::kRight,
+                       Function::kSubstring}) ||
        result.RecordComparison(call, argument_index));
   result.has_unknown_test_ |= !is_recognized;
   return result;
@@ -46,16 +48,18 @@ bool ValueSelection::RecordComparison(const ExpressionPtr& call, size_t argument
     has_equality_ = true;
     return true;
   }
-  if (IsCallOf(call, {"~~", "!~~", "starts_with", "prefix"})) {
+  if (IsCallOf(call, {Function::kLike, Function::kNotLike, Function::kStartsWith})) {
     const std::string pattern = FindLiteralText(call->arguments[1]);
     return !pattern.empty() && pattern.size() <= kMaxPatternLength &&
-           (pattern.ends_with('%') || !call->function.ends_with("~~"));
+           (pattern.ends_with('%') || call->function == Function::kStartsWith);
   }
   if (!IsOrderComparison(call)) return false;
   const ExpressionPtr comparison = argument_index == 0 ? call : MirrorComparison(call);
   const std::optional<double> constant = FindLiteralNumber(comparison->arguments[1]);
   if (!constant || !(std::abs(*constant) < kMaxExactDouble)) return false;
-  boundaries_.insert(IsCallOf(comparison, {"<", ">="}) ? std::ceil(*constant) : std::floor(*constant) + 1);
+  boundaries_.insert(IsCallOf(comparison, {Function::kLess, Function::kGreaterEqual})
+                         ? std::ceil(*constant)
+                         : std::floor(*constant) + 1);
   return true;
 }
 
