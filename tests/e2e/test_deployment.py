@@ -94,12 +94,27 @@ def packaged_tercet(tercet, tmp_path):
     return Tercet(executable, tmp_path)
 
 
+def install_unusable_openssl_configuration(tercet):
+    """Points the packaged libcrypto's built-in directory to the working directory. Returns the file there."""
+    (library,) = tercet.executable.parents[1].rglob("libcrypto.so.3")
+    content = library.read_bytes()
+    directory = re.search(rb'OPENSSLDIR: "([^"]+)"', content)[1]
+    library.write_bytes(content.replace(directory + b"\0", b".".ljust(len(directory) + 1, b"\0")))
+    path = tercet.directory / "openssl.cnf"
+    path.write_text("openssl_conf = a\n[a]\nalg_section = b\n[b]\ndefault_properties = provider=missing\n")
+    return path
+
+
 def test_packaged_nodes_answer_a_query(packaged_tercet, federation, tmp_path):
     tercet = packaged_tercet
     libraries = subprocess.run(["ldd", tercet.executable], check=True, capture_output=True, text=True).stdout
     assert "libduckdb" in libraries and "/.env/" not in libraries and "not found" not in libraries
 
+    openssl_configuration = install_unusable_openssl_configuration(tercet)
     with Deployment(tercet, federation) as deployment:
+        tercet.environment["OPENSSL_CONF"] = str(openssl_configuration)
+        assert tercet.run("token", "--config=office/user.toml", expected_exit_code=None).returncode != 0
+        del tercet.environment["OPENSSL_CONF"]
         assert "members/north.toml" in tercet.run("start", "office", expected_exit_code=1).stderr
         deployment.start_all()
         add_and_approve(tercet, federation)
@@ -119,6 +134,20 @@ def test_packaged_nodes_answer_a_query(packaged_tercet, federation, tmp_path):
     assert [path.name for path in root.rglob("*.key")] == ["worker1.key"]
     assert "/opt/tercet/bin/tercet node" in (root / "etc/systemd/system/tercet@.service").read_text()
     subprocess.run([root / "opt/tercet/bin/tercet", "--version"], check=True)
+
+    config = tmp_path / "north/coordinator.toml"
+    config.write_text(
+        "web_certificate_file = 'tls/web.crt'\nweb_private_key_file = \"tls/web.key\"\n" + config.read_text()
+    )
+    command = [installer, tmp_path / "north", "coordinator"]
+    result = subprocess.run(command, env={"DESTDIR": str(root)}, capture_output=True, text=True)
+    assert result.returncode == 1 and "tls/web.crt is missing" in result.stderr
+    (tmp_path / "north/tls").mkdir()
+    for name in ["web.crt", "web.key"]:
+        (tmp_path / "north/tls" / name).touch()
+    subprocess.run(command, env={"DESTDIR": str(root)}, check=True)
+    modes = {path.name: path.stat().st_mode & 0o777 for path in (root / "var/lib/tercet/tls").iterdir()}
+    assert modes == {"web.crt": 0o600, "web.key": 0o600}
 
 
 def test_worker_is_added_and_replaced(tercet, federation, tmp_path):

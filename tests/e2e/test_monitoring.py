@@ -162,3 +162,23 @@ def test_dates_pages_and_dead_workers_are_shown(tercet, running_federation):
     assert batch["input_dates"] == {"sales": {"north": "1970-01-02"}}
     page = north.fetch_json(f"/api/organization?before={batch['log_index']}")["batches"]
     assert [entry["batch_id"] for entry in page] == ["first"]
+
+
+def test_an_outage_of_the_sequencer_is_charged_to_it_alone(tercet, running_federation):
+    tercet.run("dev", "kill", "south/worker1", "south/worker2")
+    tercet.run("submit", "--batch-id=night", running_federation.totals_query)
+    north = Listeners(tercet, "north")
+
+    def get_wait_end_times():
+        timeline = north.fetch_json("/api/batch?batch=night")["timeline"] or {"lanes": []}
+        return {
+            lane["name"]: lane["intervals"][-1][1] for lane in timeline["lanes"] if lane["kind"] == "wait"
+        }
+
+    tercet.run("status", "night", "--as=north")
+    wait_until(get_wait_end_times)
+    tercet.run("dev", "kill", "office/coordinator")
+    wait_until(lambda: "sequencer at office" in str(get_wait_end_times()))
+    end_times = get_wait_end_times()
+    (current_wait,) = [name for name, end_time in end_times.items() if end_time == max(end_times.values())]
+    assert "sequencer at office" in current_wait

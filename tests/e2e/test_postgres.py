@@ -3,6 +3,7 @@
 import datetime
 import json
 import signal
+import struct
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -332,6 +333,60 @@ def test_a_described_statement_has_inferred_parameter_types(connection: psycopg.
     description = connection.pgconn.describe_prepared(b"untyped")
     names = [psycopg.postgres.types[description.param_type(index)].name for index in range(4)]
     assert names == ["int8", "numeric", "text", "date"]
+
+
+def test_the_messages_of_asyncpg_work(
+    server: PostgresFederation, connection: psycopg.Connection[Any]
+) -> None:
+    """It prepares without types, sends binary arguments, and resets pooled sessions."""
+    sql = "SELECT count(*) FROM sales WHERE sale_id > {} AND DATE '2000-01-01' + sale_id::INTEGER < {}"
+    bound_sql = sql.format(20, "DATE '2000-02-10'")
+    server.approve_query("asyncpg", bound_sql)
+    connection.pgconn.prepare(b"asyncpg", sql.format("$1", "$2").encode())
+    connection.pgconn.describe_prepared(b"asyncpg")
+    arguments = [struct.pack("!q", 20), struct.pack("!i", 40)]
+    result = connection.pgconn.exec_prepared(b"asyncpg", arguments, param_formats=[1, 1], result_format=1)
+    assert not result.error_message
+    assert [struct.unpack("!q", result.get_value(0, 0) or b"")] == server.compute_expected_rows(bound_sql)
+    connection.execute("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;")
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_rows"),
+    [
+        (
+            "SELECT typinput = 'pg_catalog.array_in'::regproc, typlen FROM pg_type WHERE typname = 'name'",
+            [(False, 64)],
+        ),
+        (
+            "SELECT s.r FROM pg_catalog.generate_series(1, array_upper(current_schemas(true), 1)) AS s(r)",
+            [(1,), (2,)],
+        ),
+        (
+            "SELECT word FROM pg_get_keywords() WHERE word LIKE 'qu%' "
+            "AND word <> ALL ('{quarter,quarters,\"quote\"}'::text[])",
+            [("qualify",)],
+        ),
+        (
+            "SELECT trim(both '3' from setting) FROM pg_catalog.pg_settings WHERE name = 'max_index_keys'",
+            [("2",)],
+        ),
+        (
+            "SELECT confkey[1], confupdtype, condeferred, indisclustered, reltuples, prorettype "
+            "FROM pg_constraint, pg_index, pg_class, pg_proc",
+            [],
+        ),
+    ],
+)
+def test_the_metadata_queries_of_jdbc_work(
+    connection: psycopg.Connection[Any], sql: str, expected_rows: list[tuple[Any, ...]]
+) -> None:
+    assert connection.execute(sql).fetchall() == expected_rows
+
+
+def test_a_long_series_is_refused(connection: psycopg.Connection[Any]) -> None:
+    with pytest.raises(psycopg.Error, match="at most 1000 rows"):
+        connection.execute("SELECT count(*) FROM generate_series(1, 1001)")
 
 
 def test_the_constructs_of_jdbc_work(connection: psycopg.Connection[Any]) -> None:

@@ -66,7 +66,10 @@ void BatchHistory::SampleBatch(const std::string& batch_id, double time) {
   const LoggedBatch batch = context_.GetBatch(batch_id);
   if (!batch.IsFinished()) {
     BatchProgress progress = executor_.GetProgress(batch_id);
-    progress.waiting_for = status_service_.DescribeBatch(batch).waiting_for;
+    // While the log waits for a computing party, the other delays are its effects, or out of date.
+    const std::string stall_reason = context_.log.GetStallReason();
+    progress.waiting_for =
+        stall_reason.empty() ? status_service_.DescribeBatch(batch).waiting_for : std::vector{stall_reason};
     std::unique_lock lock(mutex_);
     BatchTimeline& timeline = timelines_.at(batch_id);
     const bool has_started = !timeline.HasStages() && !progress.stages.empty();

@@ -25,17 +25,19 @@ CREATE TABLE pg_tercet_column (attrelid INTEGER, attnum SMALLINT, attname TEXT, 
 constexpr std::string_view kViews = R"sql(
 CREATE TYPE regclass AS INTEGER;
 CREATE TYPE regnamespace AS TEXT;
+CREATE TYPE regproc AS TEXT;
 CREATE TYPE regtype AS TEXT;
 CREATE TYPE name AS TEXT;
 CREATE TABLE pg_namespace AS FROM (VALUES (11, 'pg_catalog', 10), (2200, 'public', 10)) t(oid, nspname, nspowner);
 CREATE TABLE pg_type AS SELECT oid, typname, typlen, 11 AS typnamespace, 'b' AS typtype, ',' AS typdelim,
   0 AS typarray, 0 AS typelem, 0 AS typbasetype, 0 AS typrelid, 0 AS typcollation, -1 AS typtypmod,
-  false AS typnotnull, NULL::TEXT AS typdefault FROM pg_tercet_type;
+  false AS typnotnull, NULL::TEXT AS typdefault, typname || 'in' AS typinput
+  FROM (FROM pg_tercet_type UNION ALL SELECT 19, 'name', 'name', 64);
 CREATE TABLE pg_class AS SELECT oid, relname, 2200 AS relnamespace, 'r' AS relkind, 10 AS relowner, 0 AS relam,
   'p' AS relpersistence, 'd' AS relreplident, 0 AS relchecks, 0 AS reltablespace, 0 AS reloftype,
   0 AS reltoastrelid, false AS relhasindex, false AS relhasrules, false AS relhastriggers,
   false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition, NULL::TEXT AS relpartbound,
-  NULL::TEXT[] AS reloptions FROM pg_tercet_table;
+  NULL::TEXT[] AS reloptions, -1 AS reltuples, 0 AS relpages FROM pg_tercet_table;
 CREATE TABLE pg_attribute AS SELECT *, false AS attisdropped, false AS atthasdef, 0 AS attcollation,
   '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, -1 AS attstattarget,
   (SELECT typlen FROM pg_tercet_type t WHERE t.oid = atttypid) AS attlen
@@ -47,6 +49,7 @@ CREATE TABLE pg_database AS SELECT 1 AS oid, 'tercet' AS datname, 10 AS datdba, 
 CREATE TABLE pg_roles AS SELECT 10 AS oid, 'tercet' AS rolname, false AS rolsuper, true AS rolinherit,
   false AS rolcreaterole, false AS rolcreatedb, false AS rolcanlogin, -1 AS rolconnlimit,
   NULL::TIMESTAMP AS rolvaliduntil, false AS rolreplication, false AS rolbypassrls;
+CREATE TABLE pg_tercet_settings AS SELECT 'max_index_keys' AS name, '32' AS setting;
 CREATE VIEW pg_tables AS SELECT 'public' AS schemaname, relname AS tablename, 'tercet' AS tableowner FROM pg_class;
 
 CREATE SCHEMA pg_information_schema;
@@ -67,18 +70,19 @@ CREATE TABLE pg_attrdef (oid INTEGER, adrelid INTEGER, adnum SMALLINT, adbin TEX
 CREATE TABLE pg_collation (oid INTEGER, collname TEXT, collnamespace INTEGER);
 CREATE TABLE pg_constraint (oid INTEGER, conname TEXT, contype TEXT, conrelid INTEGER, contypid INTEGER,
   conindid INTEGER, conparentid INTEGER, confrelid INTEGER, conkey SMALLINT[], connoinherit BOOLEAN,
-  conislocal BOOLEAN, coninhcount INTEGER, convalidated BOOLEAN);
+  conislocal BOOLEAN, coninhcount INTEGER, convalidated BOOLEAN, confkey SMALLINT[], confupdtype TEXT,
+  confdeltype TEXT, condeferrable BOOLEAN, condeferred BOOLEAN);
 CREATE TABLE pg_enum (oid INTEGER, enumtypid INTEGER, enumsortorder DOUBLE, enumlabel TEXT);
 CREATE TABLE pg_index (indexrelid INTEGER, indrelid INTEGER, indnatts SMALLINT, indnkeyatts SMALLINT,
   indisunique BOOLEAN, indisprimary BOOLEAN, indisvalid BOOLEAN, indkey SMALLINT[], indclass INTEGER[],
-  indcollation INTEGER[], indoption SMALLINT[], indexprs TEXT, indpred TEXT);
+  indcollation INTEGER[], indoption SMALLINT[], indexprs TEXT, indpred TEXT, indisclustered BOOLEAN);
 CREATE TABLE pg_inherits (inhrelid INTEGER, inhparent INTEGER, inhseqno INTEGER, inhdetachpending BOOLEAN);
 CREATE TABLE pg_opclass (oid INTEGER, opcname TEXT, opcdefault BOOLEAN);
 CREATE TABLE pg_policy (polname TEXT, polrelid INTEGER, polcmd TEXT, polpermissive BOOLEAN, polroles INTEGER[],
   polqual TEXT, polwithcheck TEXT);
 CREATE TABLE pg_publication (oid INTEGER, pubname TEXT, puballtables BOOLEAN);
 CREATE TABLE pg_publication_rel (prpubid INTEGER, prrelid INTEGER);
-CREATE TABLE pg_proc (oid INTEGER, proname TEXT, pronamespace INTEGER, prokind TEXT);
+CREATE TABLE pg_proc (oid INTEGER, proname TEXT, pronamespace INTEGER, prokind TEXT, prorettype INTEGER);
 CREATE TABLE pg_sequence (seqrelid INTEGER, seqstart BIGINT, seqincrement BIGINT, seqmax BIGINT, seqmin BIGINT,
   seqcache BIGINT, seqcycle BOOLEAN);
 CREATE TABLE pg_tablespace (oid INTEGER, spcname TEXT);
@@ -104,6 +108,11 @@ CREATE MACRO obj_description(object_oid, catalog_name) AS
 CREATE MACRO json_build_object(k1, v1, k2, v2) AS NULL::TEXT,
   (k1, v1, k2, v2, k3, v3, k4, v4, k5, v5, k6, v6, k7, v7) AS NULL::TEXT;
 CREATE MACRO _pg_expandarray(index_columns) AS {'x': 0, 'n': 0};
+CREATE MACRO array_upper(elements, dimension) AS nullif(len(elements), 0);
+CREATE MACRO pg_tercet_series(first_number, last_number) AS TABLE FROM generate_series(first_number,
+  if(last_number - first_number < 1000, last_number, error('generate_series returns at most 1000 rows')));
+CREATE MACRO pg_get_keywords() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
+CREATE MACRO pg_advisory_unlock_all() AS NULL::TEXT;
 CREATE MACRO col_description(table_oid, column_number) AS NULL::TEXT;
 CREATE MACRO pg_encoding_to_char(encoding_id) AS 'UTF8';
 CREATE MACRO pg_get_function_result(function_oid) AS NULL::TEXT;

@@ -23,8 +23,8 @@ std::vector<std::span<const SqlToken>> SplitStatements(std::span<const SqlToken>
 
 bool IsSessionStatement(std::span<const SqlToken> tokens) {
   constexpr auto kKeywords =
-      std::to_array<std::string_view>({"abort", "begin", "commit", "deallocate", "discard", "end", "release",
-                                       "rollback", "savepoint", "start"});
+      std::to_array<std::string_view>({"abort", "begin", "close", "commit", "deallocate", "discard", "end",
+                                       "release", "rollback", "savepoint", "start", "unlisten"});
   return std::ranges::any_of(kKeywords, [&](std::string_view keyword) { return tokens[0].Matches(keyword); });
 }
 
@@ -300,6 +300,8 @@ std::string Session::RunSessionStatement(std::span<const SqlToken> tokens) {
   const std::string keyword = tokens[0].GetValue();
   if (keyword == "savepoint") return "SAVEPOINT";
   if (keyword == "release") return "RELEASE";
+  if (keyword == "unlisten") return "UNLISTEN";
+  if (keyword == "close") return "CLOSE CURSOR";
   if (keyword == "discard" || keyword == "deallocate") {
     if (!tokens.back().Matches("all")) {
       statements_.erase(tokens.back().GetValue());

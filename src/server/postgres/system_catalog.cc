@@ -30,6 +30,7 @@ bool IsAllowedFunction(const std::string& name) {
                                                "array_agg",
                                                "array_length",
                                                "array_to_string",
+                                               "array_upper",
                                                "avg",
                                                "bool_and",
                                                "bool_or",
@@ -49,11 +50,13 @@ bool IsAllowedFunction(const std::string& name) {
                                                "like_escape",
                                                "list_value",
                                                "not_like_escape",
+                                               "pg_advisory_unlock_all",
                                                "pg_encoding_to_char",
                                                "pg_partition_ancestors",
                                                "pg_relation_is_publishable",
                                                "pg_size_pretty",
                                                "pg_table_size",
+                                               "pg_tercet_series",
                                                "lower",
                                                "max",
                                                "min",
@@ -69,6 +72,7 @@ bool IsAllowedFunction(const std::string& name) {
                                                "substring",
                                                "sum",
                                                "to_regtype",
+                                               "trim",
                                                "unnest",
                                                "upper",
                                                "version"};
@@ -84,7 +88,10 @@ std::string TranslateCatalogSyntax(const std::string& sql, const std::string& us
       return index + offset < tokens.size() && tokens[index + offset].Matches(text);
     };
     translated += tokens[index].separator;
-    if ((is_at(0, "pg_catalog") || is_at(2, "_pg_expandarray")) && is_at(1, ".")) {
+    if (is_at(0, "pg_catalog") && is_at(2, "pg_settings")) {
+      translated += "pg_tercet_settings";  // DuckDB's own pg_settings must stay unreadable
+      index += 2;
+    } else if ((is_at(0, "pg_catalog") || is_at(2, "_pg_expandarray")) && is_at(1, ".")) {
       index += 1;
     } else if (is_at(0, "collate") && is_at(1, "pg_catalog")) {
       index += 3;
@@ -97,6 +104,11 @@ std::string TranslateCatalogSyntax(const std::string& sql, const std::string& us
       translated += "1259";
     } else if (is_at(0, "'pg_catalog.pg_constraint'")) {
       translated += "2606";
+    } else if (is_at(0, "generate_series")) {
+      translated += "pg_tercet_series";
+    } else if (const std::string_view text = tokens[index].text;
+               text.starts_with("'{") && text.ends_with("}'") && is_at(3, "text") && is_at(4, "[")) {
+      translated += "'[" + std::string(text.substr(2, text.size() - 4)) + "]'";
     } else if (is_at(0, "current_user") || is_at(0, "session_user")) {
       translated += QuoteString(user_name);
     } else {

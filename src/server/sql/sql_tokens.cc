@@ -1,6 +1,7 @@
 #include "server/sql/sql_tokens.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/ascii.h"
 
@@ -50,11 +51,29 @@ size_t MeasureQuotedText(std::string_view text, size_t quote_offset, bool has_ba
   return kUnterminated;
 }
 
+// DuckDB's Parser::StripUnicodeSpaces treats these as white space too. They occur in pasted text.
+size_t MeasureSpace(std::string_view text) {
+  constexpr auto kSpaces = std::to_array<std::string_view>(
+      {" ", "\t", "\n", "\r", "\f", "\u00a0", "\u202f", "\u205f", "\u2060", "\u3000", "\ufeff"});
+  for (const std::string_view space : kSpaces) {
+    if (text.starts_with(space)) return space.size();
+  }
+  const std::string_view character = text.substr(0, 3);
+  return character >= "\u2000" && character <= "\u200b" ? character.size() : kUnterminated;
+}
+
+size_t MeasureWord(std::string_view text) {
+  size_t length = 1;
+  while (length < text.size() && (IsAlphanumeric(text[length]) || text[length] == '$') &&
+         MeasureSpace(text.substr(length)) == kUnterminated)
+    ++length;
+  return length;
+}
+
 size_t MeasureSeparator(std::string_view text) {
   std::string_view rest = text;
   while (!rest.empty()) {
-    size_t length = kUnterminated;
-    if (std::string_view(" \t\n\r\f").find(rest[0]) != std::string_view::npos) length = 1;
+    size_t length = MeasureSpace(rest);
     if (rest.starts_with("--")) length = std::min(rest.find_first_of("\n\r"), rest.size());
     if (rest.starts_with("/*")) length = MeasureBlockComment(rest);
     if (length == kUnterminated) break;
@@ -80,8 +99,7 @@ std::pair<Kind, size_t> MeasureToken(std::string_view text) {
     return {Kind::kString, MeasureQuotedText(text, 1, true)};
   if (IsDigit(text[0]))
     return {Kind::kNumber, MeasureRun(text, [](char next) { return IsDigit(next) || next == '.'; })};
-  if (IsLetter(text[0]))
-    return {Kind::kWord, MeasureRun(text, [](char next) { return IsAlphanumeric(next) || next == '$'; })};
+  if (IsLetter(text[0])) return {Kind::kWord, MeasureWord(text)};
   return {Kind::kSymbol, 1};
 }
 

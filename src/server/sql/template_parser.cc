@@ -81,7 +81,8 @@ QueryParameter ParseDeclaration(Tokens tokens) {
   return parameter;
 }
 
-void ParseDeclarations(std::string_view comments, QueryTemplate& query_template) {
+void ParseDeclarations(std::string comments, QueryTemplate& query_template) {
+  std::ranges::replace(comments, '\r', '\n');
   for (const auto range : std::views::split(comments, '\n')) {
     const std::string_view line(range.begin(), range.end());
     const size_t offset = line.find("--");
@@ -139,7 +140,8 @@ std::optional<QueryTemplate> ParseTemplate(std::string_view sql) {
   }
   if (query_template.placeholders.empty()) return std::nullopt;
   query_template.fragments.emplace_back(fragment_start, normalized.data() + normalized.size());
-  for (const SqlToken& token : TokenizeSql(sql)) ParseDeclarations(token.separator, query_template);
+  for (const SqlToken& token : TokenizeSql(sql))
+    ParseDeclarations(std::string(token.separator), query_template);
   for (const std::string& name : query_template.placeholders) {
     if (query_template.parameters.contains(name)) continue;
     throw UserError(

@@ -27,6 +27,13 @@ TEST(TemplateParserTest, BindsCanonicalLiterals) {
   EXPECT_FALSE(ParseTemplate("-- param $x is a comment\nSELECT '$x', $$ $y $$, a$b"));
 }
 
+TEST(TemplateParserTest, LineEndingsAndPastedSpacesKeepTheId) {
+  const std::string expected = ComputeQueryId("-- A report\n-- param $x BOOLEAN\nSELECT $x AS y");
+  EXPECT_EQ(ComputeQueryId("-- A report\r-- param $x BOOLEAN\rSELECT $x AS y"), expected);
+  EXPECT_EQ(ComputeQueryId("--\u00a0param\u00a0$x\u2003BOOLEAN\nSELECT\u00a0$x\u00a0AS\u3000y"), expected);
+  EXPECT_NE(ComputeQueryId("SELECT '\u00a0'"), ComputeQueryId("SELECT ' '"));
+}
+
 TEST(TemplateParserTest, RefusesInvalidArguments) {
   const std::vector<std::pair<std::string, std::string>> arguments = {
       {"day", "2026-02-30"}, {"day", "2027-01-01"}, {"day", "3.2.2026"}, {"rate", "0.001"},
