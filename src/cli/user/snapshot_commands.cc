@@ -8,11 +8,9 @@
 #include "cli/user/snapshot_sources.h"
 #include "common/error.h"
 #include "common/text_table.h"
+#include "server/answers/value_text.h"
 #include "server/api/api_json.h"
 #include "server/api/request_validation.h"
-#include "server/api_json.h"
-#include "server/request_validation.h"
-#include "server/value_text.h"
 
 namespace tercet {
 namespace {

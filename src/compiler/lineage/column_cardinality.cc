@@ -62,8 +62,7 @@ bool IsInAnyKey(const std::vector<std::vector<size_t>>& keys, size_t column) {
 
 bool IsIdentifierColumn(const Federation& federation, const ColumnReference& column) {
   const TableDefinition& table = federation.tables.at(column.table);
-  const TypeKind kind = table.columns[column.column].type.kind;
-  return !table.is_public && kind != TypeKind::kDate && kind != TypeKind::kTimestamp &&
+  return !table.is_public && !IsTemporal(table.columns[column.column].type) &&
          !IsOwnerColumn(table, column.column) &&
          (IsInAnyKey(table.keys, column.column) || IsInAnyKey(table.unique_keys, column.column));
 }

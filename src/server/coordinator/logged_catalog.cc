@@ -5,7 +5,6 @@
 #include "catalog/policy_change.h"
 #include "server/api/request_validation.h"
 #include "server/coordinator/policy_service.h"
-#include "server/request_validation.h"
 
 namespace tercet {
 
