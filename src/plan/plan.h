@@ -52,9 +52,17 @@ enum class JoinType {
   kMark,  // outputs the left columns, then EXISTS as a BOOLEAN that is never NULL
 };
 
+// Right columns of an inner join. The operators above read no others, and are linear in `sums`.
+struct SummedMatches {
+  ColumnSet keys;
+  ColumnSet sums;
+};
+
 struct Join {
   JoinType type = JoinType::kInner;
   ExpressionPtr condition;  // TRUE for a cross product
+  // If set, the operator may replace the matches of a left row that agree on the keys by one row of sums.
+  std::optional<SummedMatches> summed_matches;
 };
 
 struct AggregateCall {

@@ -135,9 +135,10 @@ uint64_t PlanAnalyzer::GetDistinctBound(const PlanPtr& plan, const ColumnSet& co
                   state_->CountCombinations(plan, {}, state_->GetGraph(plan).GetVariables(columns), owner));
 }
 
-uint64_t PlanAnalyzer::GetGroupSizeBound(const PlanPtr& plan, const ColumnSet& columns) {
+uint64_t PlanAnalyzer::GetGroupSizeBound(const PlanPtr& plan, const ColumnSet& columns,
+                                         const std::optional<std::string>& owner) {
   const DependencyGraph& graph = state_->GetGraph(plan);
-  return state_->CountCombinations(plan, graph.GetVariables(columns), {graph.row}, std::nullopt);
+  return state_->CountCombinations(plan, graph.GetVariables(columns), {graph.row}, owner);
 }
 
 bool PlanAnalyzer::IsDetermined(const PlanPtr& plan, const ColumnSet& determinants,

@@ -79,7 +79,8 @@ class PlanAnalyzer {
   uint64_t GetDistinctBound(const PlanPtr& plan, const ColumnSet& columns,
                             const std::optional<std::string>& owner = std::nullopt);
   // A bound on the number of rows that agree on `columns`.
-  uint64_t GetGroupSizeBound(const PlanPtr& plan, const ColumnSet& columns);
+  uint64_t GetGroupSizeBound(const PlanPtr& plan, const ColumnSet& columns,
+                             const std::optional<std::string>& owner = std::nullopt);
   // True if rows that agree on `determinants` agree on `dependents`.
   bool IsDetermined(const PlanPtr& plan, const ColumnSet& determinants, const ColumnSet& dependents);
   // True if no two rows agree on `columns`.

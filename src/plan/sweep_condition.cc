@@ -9,26 +9,6 @@ namespace {
 
 using Operands = std::array<ExpressionPtr, 2>;
 
-// Two exact numbers whose difference is `distance`.
-std::optional<Operands> SplitDistance(const ExpressionPtr& distance) {
-  static const std::set<SqlValue> kAdditiveParts = {"year", "quarter", "month", "day",
-                                                    "hour", "minute",  "second"};
-  const std::vector<ExpressionPtr>& arguments = distance->arguments;
-  const auto subtract_origin = [&](size_t index) {
-    const ExpressionPtr origin = MakeConstant(BigInt(0), arguments[index]->type);
-    return ReplaceArguments(distance, arguments.size() == 3
-                                          ? std::vector{arguments[0], origin, arguments[index]}
-                                          : std::vector{arguments[index], origin});
-  };
-  if (IsCallOf(distance, {Function::kDateDiff}) && kAdditiveParts.contains(arguments[0]->value))
-    return Operands{subtract_origin(2), subtract_origin(1)};
-  const bool is_number =
-      distance->type.kind == TypeKind::kInteger || distance->type.kind == TypeKind::kDecimal;
-  if (!IsCallOf(distance, {Function::kSubtract}) || arguments.size() != 2 || !is_number) return std::nullopt;
-  if (arguments[0]->type.kind == TypeKind::kDate) return Operands{subtract_origin(0), subtract_origin(1)};
-  return Operands{arguments[0], arguments[1]};
-}
-
 // The inequalities between a build value and a probe value that bound a distance as `conjunct` does. Empty if
 // it is no such bound.
 std::vector<ExpressionPtr> ExpandDistanceBound(const ExpressionPtr& conjunct,
@@ -120,14 +100,31 @@ std::optional<SweepCondition> ParseSweepCondition(const std::vector<ExpressionPt
                                                                                   : std::nullopt;
 }
 
-std::optional<BandCondition> ParseBandCondition(const PlanPtr& node, const ColumnSet& residual_columns) {
-  std::vector<ExpressionPtr> conjuncts;
-  std::vector<ExpressionPtr> residuals;
-  for (const ExpressionPtr& conjunct : SplitConjunction(node->GetIf<Join>()->condition))
-    (ReadsOnly(conjunct, residual_columns) && !CanFail(conjunct) ? residuals : conjuncts).push_back(conjunct);
-  std::optional<SweepCondition> sweep = ParseSweepCondition(conjuncts, node->inputs[0], node->inputs[1]);
-  if (!sweep || !sweep->IsInterval() || sweep->is_endless) return std::nullopt;
-  return BandCondition{std::move(*sweep), std::move(residuals)};
+std::optional<Operands> SplitDistance(const ExpressionPtr& distance) {
+  static const std::set<SqlValue> kAdditiveParts = {"year", "quarter", "month", "day",
+                                                    "hour", "minute",  "second"};
+  const std::vector<ExpressionPtr>& arguments = distance->arguments;
+  const auto subtract_origin = [&](size_t index) {
+    const ExpressionPtr origin = MakeConstant(BigInt(0), arguments[index]->type);
+    return ReplaceArguments(distance, arguments.size() == 3
+                                          ? std::vector{arguments[0], origin, arguments[index]}
+                                          : std::vector{arguments[index], origin});
+  };
+  if (IsCallOf(distance, {Function::kDateDiff}) && kAdditiveParts.contains(arguments[0]->value))
+    return Operands{subtract_origin(2), subtract_origin(1)};
+  const bool is_number =
+      distance->type.kind == TypeKind::kInteger || distance->type.kind == TypeKind::kDecimal;
+  if (!IsCallOf(distance, {Function::kSubtract}) || arguments.size() != 2 || !is_number) return std::nullopt;
+  if (arguments[0]->type.kind == TypeKind::kDate) return Operands{subtract_origin(0), subtract_origin(1)};
+  return Operands{arguments[0], arguments[1]};
+}
+
+bool HasManyRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right,
+                       PlanAnalyzer& analyzer) {
+  constexpr uint64_t kMaxRowsPerKeyOfOrdinaryJoin = 32;
+  const EquiJoinKeys keys = GetEquiJoinKeys(condition, left, right);
+  return analyzer.GetGroupSizeBound(right, GetPlainColumns(keys.right)) > kMaxRowsPerKeyOfOrdinaryJoin &&
+         analyzer.GetGroupSizeBound(left, GetPlainColumns(keys.left)) > kMaxRowsPerKeyOfOrdinaryJoin;
 }
 
 }  // namespace tercet

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "plan/expression_traits.h"
+#include "plan/properties.h"
 
 namespace tercet {
 
@@ -30,13 +31,11 @@ bool IsInclusive(const ExpressionPtr& inequality);
 std::optional<SweepCondition> ParseSweepCondition(const std::vector<ExpressionPtr>& conjuncts,
                                                   const PlanPtr& probe, const PlanPtr& build);
 
-struct BandCondition {
-  SweepCondition sweep;  // an interval with two ends
-  std::vector<ExpressionPtr> residuals;
-};
+// Two exact numbers whose difference is `distance`, if that subtracts numbers or dates.
+std::optional<std::array<ExpressionPtr, 2>> SplitDistance(const ExpressionPtr& distance);
 
-// Parses the condition of the Join `node`, with its left input as the probe side. The residuals cannot fail,
-// and read only `residual_columns`.
-std::optional<BandCondition> ParseBandCondition(const PlanPtr& node, const ColumnSet& residual_columns);
+// False if one input has so few rows per key of `condition` that the lowering can join once per row.
+bool HasManyRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right,
+                       PlanAnalyzer& analyzer);
 
 }  // namespace tercet

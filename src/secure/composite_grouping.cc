@@ -56,16 +56,6 @@ ValueId PlaceByPrefix(ProgramBuilder& builder, const std::vector<Grouping>& runs
   }));
 }
 
-// The planes of each row's group number, from `first_number` on, in the original order.
-ValueId NumberPrefixes(ProgramBuilder& builder, const Grouping& prefixes, size_t first_number) {
-  const Shape shape = prefixes.GetShape();
-  const ValueId earlier_ends = ShiftRows(builder, builder.AddArithmetic(prefixes.GetGroupEnds(), false), -1);
-  const ValueId numbers = builder.AddLinear({{1, builder.AddPrefixSum(earlier_ends)}}, first_number);
-  return prefixes.Unsort(
-      RowOperations(builder, shape)
-          .GetBits(MakeArithmeticValue(numbers, kBigintType, {0, first_number + shape.row_count - 1})));
-}
-
 std::vector<Grouping> FindAllPrefixRuns(ProgramBuilder& builder, const std::vector<ValueId>& is_prefix_end) {
   std::vector<Grouping> runs;
   runs.reserve(is_prefix_end.size());
@@ -104,7 +94,7 @@ Grouping GroupByCompositeKey(ProgramBuilder& builder, const Grouping& prefixes,
   const ValueId by_prefix = PlaceByPrefix(builder, runs, [&](const std::vector<ValueId>& lengths) {
     return prefixes.Unsort(builder.AddPrefixSum(prefixes.Sort(ConcatenateRows(builder, lengths))));
   });
-  return GroupBySuffix(builder, runs, by_prefix, NumberPrefixes(builder, prefixes, 0), suffix);
+  return GroupBySuffix(builder, runs, by_prefix, prefixes.NumberGroups(0), suffix);
 }
 
 // A part can have more runs than `prefixes` has rows for it: its padding, or any run after an error. These
@@ -144,7 +134,7 @@ Grouping ExtendObliviousGrouping(ProgramBuilder& builder, const Grouping& prefix
     const ValueId sums = builder.AddPrefixSum(builder.AddRows(ordered));
     return move_to_runs(prefixes.Unsort(SliceRows(builder, sums, 0, prefix_row_count)), sums);
   });
-  const ValueId numbers = builder.AddMask(is_listed, NumberPrefixes(builder, prefixes, 1));
+  const ValueId numbers = builder.AddMask(is_listed, prefixes.NumberGroups(1));
   return GroupBySuffix(builder, runs, by_prefix, move_to_runs(numbers, std::nullopt), suffix);
 }
 

@@ -163,6 +163,16 @@ Grouping Grouping::SelectRows(std::vector<RowSegment> segments, size_t max_group
   return {*builder_, sort, is_group_end, BuildCompaction(*builder_, is_group_end), max_group_size};
 }
 
+ValueId Grouping::NumberGroups(size_t first_number) const {
+  ProgramBuilder& builder = *builder_;
+  const Shape shape = GetShape();
+  const ValueId earlier_ends = ShiftRows(builder, builder.AddArithmetic(GetGroupEnds(), false), -1);
+  const ValueId numbers = builder.AddLinear({{1, builder.AddPrefixSum(earlier_ends)}}, first_number);
+  return Unsort(
+      RowOperations(builder, shape)
+          .GetBits(MakeArithmeticValue(numbers, kBigintType, {0, first_number + shape.row_count - 1})));
+}
+
 ValueId Grouping::Sort(ValueId value) const { return sort_ ? sort_->Sort(value) : value; }
 
 ValueId Grouping::Unsort(ValueId sorted) const { return sort_ ? sort_->Unsort(sorted) : sorted; }

@@ -51,6 +51,8 @@ class Grouping {
   Condition IsGroup() const { return {.terms = {TakeLast(is_group_end_)}}; }
   // In sorted order, one plane.
   ValueId GetGroupEnds() const { return is_group_end_; }
+  // The planes of each row's group number, from `first_number` on, in the original order.
+  ValueId NumberGroups(size_t first_number) const;
 
   // From the original to the sorted order, and back.
   ValueId Sort(ValueId value) const;

@@ -66,8 +66,10 @@ struct SecretTable {
   // each of key_columns[i] equals key column i.
   std::shared_ptr<const KeyIndex> index;
   std::vector<ColumnSet> key_columns;
-  // Of the local inputs of a join: rows that agree on its equalities lie in the same partition of both.
-  bool is_copartitioned = false;
+  // Of a local input of a join: if not empty, the join columns whose hash selects a row's partition.
+  ColumnSet partition_key;
+  // Of the output of a join: rows that agree on one of these sets lie in the same partition of all blocks.
+  std::vector<ColumnSet> partition_keys;
 
   // True if the table has an index, and `columns` include its whole key.
   bool IsKeyedWithin(const ColumnSet& columns) const;

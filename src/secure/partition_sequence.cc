@@ -47,6 +47,17 @@ ValueId SumPrefixes(ProgramBuilder& builder, ValueId value, RowScope scope) {
       builder, {prefixes, builder.AddRows({{.source = offsets, .count = shape.row_count, .stride = 0}})});
 }
 
+ValueId SumRows(ProgramBuilder& builder, ValueId value, RowScope scope) {
+  const ValueId sums = builder.AddRowSum(value);
+  return scope == RowScope::kTable ? SumPartitions(builder, sums) : sums;
+}
+
+ValueId RepeatSum(ProgramBuilder& builder, ValueId sum, Shape shape, RowScope scope) {
+  return scope == RowScope::kTable
+             ? RepeatScalar(builder, sum, shape)
+             : builder.AddRows({{.source = sum, .count = shape.row_count, .stride = 0}});
+}
+
 ValueId SumNeighborPartitions(ProgramBuilder& builder, ValueId value, ValueId is_transparent, int direction) {
   const size_t partition_count = builder.GetShape(value).partition_count;
   const RowOperations rows(builder, {1, partition_count});

@@ -18,6 +18,10 @@ enum class RowScope {
 ValueId ShiftRows(ProgramBuilder& builder, ValueId value, int64_t offset, RowScope scope);
 // Inclusive prefix sum (arithmetic) or prefix XOR (Boolean) within `scope`.
 ValueId SumPrefixes(ProgramBuilder& builder, ValueId value, RowScope scope);
+// The sum of the arithmetic `value` within `scope`: one row per partition, or one in all.
+ValueId SumRows(ProgramBuilder& builder, ValueId value, RowScope scope);
+// Copies a result of SumRows to the rows of its `scope` in `shape`.
+ValueId RepeatSum(ProgramBuilder& builder, ValueId sum, Shape shape, RowScope scope);
 
 // `value` and the one-plane `is_transparent` have one row per partition. Each partition gets the sum of
 // `value` over its neighbors in `direction` (-1 or 1), up to and including the first that is not transparent.

@@ -76,6 +76,11 @@ size_t SecureContext::FindBestMethod(const std::vector<MethodOption>& options, u
   return indexes[decisions_.Choose(std::move(decision))];
 }
 
+void SecureContext::AddAssumption(const std::string& excess) {
+  has_assumption_ = true;
+  AddStep(std::format("assumed: {} can fail the query (limits.max_join_expansion)", excess));
+}
+
 void SecureContext::AddStep(std::string step) {
   if (!open_operators_.empty()) operators_[open_operators_.back()].steps.push_back(step);
   steps_.push_back(std::move(step));

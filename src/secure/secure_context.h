@@ -75,6 +75,9 @@ class SecureContext {
 
   // Describes an operator's location and method for explain.
   void AddStep(std::string step);
+  // Adds a step which says that the query can fail if the data has `excess`, which no metadata rules out.
+  void AddAssumption(const std::string& excess);
+  bool HasAssumption() const { return has_assumption_; }
   const std::vector<std::string>& GetSteps() const { return steps_; }
   // Steps and operations belong to the innermost open operator. Operator i has the builder's label i + 1.
   void OpenOperator(std::string description);
@@ -95,6 +98,7 @@ class SecureContext {
   std::map<ValueId, ValueId> consequences_;
   PlanPtr result_rows_;
   bool has_result_limit_ = false;
+  bool has_assumption_ = false;
   std::vector<RowError> errors_;
   std::vector<std::string> steps_;
   std::vector<PhysicalOperator> operators_;

@@ -44,41 +44,44 @@ InterleavedRows::InterleavedRows(const SecureContext& context, const std::vector
   sort_.emplace(*builder_, build_key(ConcatenateBlocks(*builder_, distributed)), scope);
 }
 
-ValueId InterleavedRows::SumEarlierRows(const std::map<size_t, ValueId>& values, size_t target) const {
+std::vector<ValueId> InterleavedRows::SumEarlierRows(const std::map<size_t, ValueId>& values) const {
   ProgramBuilder& builder = *builder_;
   std::vector<RowSegment> segments;
-  size_t first_target_row = 0;
   for (size_t part = 0; part < part_shapes_.size(); ++part) {
     const auto [partition_count, row_count] = distributed_shapes_[part];
     segments.push_back({.count = row_count});
     if (values.contains(part))
       segments.back().source =
           PadRows(builder, Distribute(builder, values.at(part), partition_count), row_count);
-    if (part < target) first_target_row += row_count;
   }
-  const ValueId sums = SumPrefixes(builder, sort_->Sort(builder.AddRows(segments)), scope_);
-  return Undistribute(builder, sort_->Unsort(sums), first_target_row, part_shapes_[target]);
+  const ValueId sums = sort_->Unsort(SumPrefixes(builder, sort_->Sort(builder.AddRows(segments)), scope_));
+  std::vector<ValueId> results;
+  for (size_t part = 0, first_row = 0; part < segments.size(); first_row += segments[part++].count)
+    results.push_back(Undistribute(builder, sums, first_row, part_shapes_[part]));
+  return results;
 }
 
-SortedGather::SortedGather(const SecureContext& context, ValueId starts, ValueId indexes, uint64_t max_index)
+SortedGather::SortedGather(const SecureContext& context, ValueId starts, ValueId indexes, uint64_t max_index,
+                           RowScope scope)
     : builder_(&context.GetBuilder()),
+      scope_(scope),
       order_(context,
              {MakeIndexKeys(context, starts, 0, max_index), MakeIndexKeys(context, indexes, 1, max_index)},
-             RowScope::kTable,
+             scope,
              [&](const Block& rows) { return context.GetRows(rows.shape).GetBits(rows.columns.at(0)); }) {}
 
 ValueId SortedGather::CopyToTargets(ValueId source_value) const {
-  const ValueId previous = ShiftRows(*builder_, source_value, -1, RowScope::kTable);
-  return order_.SumEarlierRows({{0, SubtractVectors(*builder_, source_value, previous)}}, 1);
+  const ValueId previous = ShiftRows(*builder_, source_value, -1, scope_);
+  return order_.SumEarlierRows({{0, SubtractVectors(*builder_, source_value, previous)}}).back();
 }
 
 ValueId SortedGather::SumToSources(ValueId target_value) const {
   ProgramBuilder& builder = *builder_;
-  const ValueId prefixes = order_.SumEarlierRows({{1, target_value}}, 0);
-  const ValueId total = SumPartitions(builder, builder.AddRowSum(target_value));
+  const ValueId prefixes = order_.SumEarlierRows({{1, target_value}}).front();
+  const ValueId total = SumRows(builder, target_value, scope_);
   const ValueId suffixes =
-      SubtractVectors(builder, RepeatScalar(builder, total, builder.GetShape(prefixes)), prefixes);
-  return SubtractVectors(builder, suffixes, ShiftRows(builder, suffixes, 1, RowScope::kTable));
+      SubtractVectors(builder, RepeatSum(builder, total, builder.GetShape(prefixes), scope_), prefixes);
+  return SubtractVectors(builder, suffixes, ShiftRows(builder, suffixes, 1, scope_));
 }
 
 }  // namespace tercet

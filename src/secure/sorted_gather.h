@@ -12,8 +12,8 @@ class InterleavedRows {
   InterleavedRows(const SecureContext& context, const std::vector<Block>& parts, RowScope scope,
                   const std::function<ValueId(const Block&)>& build_key);
 
-  // For each row of the part `target`: the sum of `values`, by part, over the rows up to it in sorted order.
-  ValueId SumEarlierRows(const std::map<size_t, ValueId>& values, size_t target) const;
+  // For each row of each part: the sum of `values`, by part, over the rows up to it in sorted order.
+  std::vector<ValueId> SumEarlierRows(const std::map<size_t, ValueId>& values) const;
 
  private:
   ProgramBuilder* builder_;
@@ -27,9 +27,10 @@ class InterleavedRows {
 // start, so the differences between consecutive sources add up to the source of each target.
 class SortedGather {
  public:
-  // `starts` and `indexes` are arithmetic. `starts` begins at 0 and does not decrease in RowScope::kTable. If
+  // `starts` and `indexes` are arithmetic. `starts` begins at 0 and does not decrease in `scope`. If
   // a start exceeds `max_index`, all results are arbitrary; if an index does, that of its target is.
-  SortedGather(const SecureContext& context, ValueId starts, ValueId indexes, uint64_t max_index);
+  SortedGather(const SecureContext& context, ValueId starts, ValueId indexes, uint64_t max_index,
+               RowScope scope);
 
   // For each target, the row of `source_value` that covers its index.
   ValueId CopyToTargets(ValueId source_value) const;
@@ -38,6 +39,7 @@ class SortedGather {
 
  private:
   ProgramBuilder* builder_;
+  RowScope scope_;
   InterleavedRows order_;  // of the sources and the targets
 };
 

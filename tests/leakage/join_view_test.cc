@@ -45,6 +45,13 @@ TEST(JoinViewTest, BandJoinIsIndependentOfTheData) {
                          "(FROM customers c WHERE c.customer_id BETWEEN s.region AND s.customer_id)");
 }
 
+TEST(JoinViewTest, BandSumsAreIndependentOfTheData) {
+  ExpectIndependentViews("band_join", "sorted interval ends",
+                         "SELECT sum(length(b.note)) FROM sales a JOIN sales b "
+                         "ON a.region = b.region AND a.amount < b.amount",
+                         12);
+}
+
 TEST(JoinViewTest, ExpansionIsIndependentOfTheData) {
   ExpectIndependentViews(
       "expansion_join", "by an expansion",

@@ -3,6 +3,8 @@
 
 #include <format>
 
+#include "compiler/size_statistics.h"
+#include "plan/public_database.h"
 #include "tests/compiler/support/reference_comparison.h"
 #include "tests/local/support/sql_batch.h"
 
@@ -172,6 +174,75 @@ TEST_F(JoinMethodSqlTest, BandJoinMatchesDuckDb) {
   catalog_.federation.limits.max_task_rows = 256;
   ExpectReferenceAnswers(queries, {.partition_rows = 64, .forced_method = "band_join"},
                          "sorted interval ends");
+}
+
+TEST_F(JoinMethodSqlTest, BandJoinSumsTheMatches) {
+  const std::string self_join = " FROM visits a JOIN visits b ON a.patient_id = b.patient_id AND ";
+  const std::vector<std::string> queries = {
+      "SELECT a.site, b.site, count(DISTINCT a.patient_id), avg(b.admitted - a.admitted)" + self_join +
+          "a.site <> b.site AND b.admitted BETWEEN a.admitted - 400 AND a.admitted + INTERVAL 90 DAY GROUP "
+          "BY ALL",
+      "SELECT b.is_urgent, a.visit_id, count(*), sum(a.cost - b.cost), max(a.days), count(b.cost)" +
+          self_join + "b.admitted > a.admitted - 200 AND b.admitted < a.admitted + 1 GROUP BY ALL",
+      "SELECT sum(a.cost * b.days), min(b.patient_id + a.days)" + self_join + "b.admitted >= a.admitted",
+      "SELECT drug, sum(cost), sum(dose) FROM visits JOIN prescriptions ON days < dose GROUP BY ALL"};
+  SetRowBounds(64);
+  ExpectReferenceAnswers(queries, {.partition_rows = 64, .forced_method = "band_join"},
+                         "sorted interval ends");
+  catalog_.federation.limits.max_task_rows = 256;
+  ExpectReferenceAnswers(queries, {.partition_rows = 64, .forced_method = "band_join"},
+                         "sorted interval ends");
+}
+
+TEST_F(JoinMethodSqlTest, ExpansionWithFewRowsPerKeyStaysInItsPartitions) {
+  const std::string condition =
+      " visits b ON a.patient_id = b.patient_id AND a.site < b.site AND (a.days + b.days) % 3 <> 1";
+  const std::vector<std::string> queries = {
+      "SELECT b.patient_id, b.site, sum(least(a.cost, b.cost)) FROM visits a JOIN" + condition +
+          " GROUP BY ALL",
+      "SELECT count(*), sum(a.visit_id % b.visit_id) FROM visits a LEFT JOIN" + condition};
+  SetRowBounds(1024);
+  SizeBounds bounds;
+  PublicDatabase database(catalog_);
+  PlanAnalyzer analyzer(catalog_, database);
+  for (const std::string& sql : queries) {
+    for (const SizeStatistic& statistic : ListSizeStatistics(analyzer, sql, 1)) {
+      for (const char* owner : {"north", "south", "west"})
+        bounds[statistic.id][owner] = statistic.kind == SizeKind::kMaxGroupSize ? 4 : 1024;
+    }
+  }
+  catalog_.size_bounds = bounds;
+  catalog_.federation.limits.max_task_rows = 30'000;
+  ExpectReferenceAnswers(queries, {.partition_rows = 3200, .forced_method = "expansion_join"},
+                         "pairs, in each partition");
+}
+
+TEST_F(JoinMethodSqlTest, WideKeysThatRepeatAreSortedByTheirNumbers) {
+  const std::string rows = "WITH v AS (SELECT *, 'patient ' || patient_id AS code FROM visits) ";
+  SetRowBounds(64);
+  for (auto& [owner, manifest] : catalog_.manifests.at("visits")) manifest.key_bounds.front() = 10;
+  ExpectReferenceAnswers(
+      {rows + "SELECT sum(b.cost) FROM v a JOIN v b ON a.code = b.code AND a.admitted < b.admitted"},
+      {.forced_method = "band_join"}, "number the keys");
+  ExpectReferenceAnswers({rows + "SELECT sum(least(a.cost, b.cost)) FROM v a JOIN v b ON a.code IS NOT "
+                                 "DISTINCT FROM b.code AND a.site < b.site"},
+                         {.forced_method = "expansion_join"}, "number the keys");
+}
+
+TEST_F(JoinMethodSqlTest, DisjunctionOfEqualitiesNeedsNoNestedLoop) {
+  const std::string condition =
+      " patients p ON (v.patient_id = p.patient_id OR (v.days = p.parent_id AND cost > 0))";
+  const std::vector<std::string> queries = {
+      "SELECT region, count(*), sum(cost) FROM visits v JOIN patients p ON v.patient_id IN (p.patient_id, "
+      "p.parent_id) GROUP BY 1",
+      "SELECT region, count(*), sum(cost) FROM visits v LEFT JOIN" + condition +
+          " AND days < birth_year GROUP BY 1",
+      "SELECT site, visit_id FROM visits v SEMI JOIN" + condition,
+      "SELECT site, visit_id FROM visits v ANTI JOIN" + condition};
+  ExpectReferenceAnswers(queries, {}, "secret: join");
+  SetRowBounds(1'000'000);
+  for (const std::string& sql : queries)
+    EXPECT_THAT(ListSteps(sql), testing::Not(testing::Contains(HasSubstr("nested loop")))) << sql;
 }
 
 TEST_F(JoinMethodSqlTest, OwnersEvaluateFormulaForEachValueOfAnAttribute) {

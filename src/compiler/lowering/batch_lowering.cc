@@ -17,8 +17,9 @@ LoweredQuery BatchLowering::LowerQuery(PlanAnalyzer& analyzer, const KeyedQuery&
   LocalTables local_tables(context, registry_, query.indexes, options_.partition_rows);
   SecretOutput output = QueryLowering(context, local_tables, options_.forces_compaction)
                             .LowerResult(query.result, query.column_names);
-  return {std::move(output),  local_tables.GetLayouts(), context.GetChoices(),
-          context.GetSteps(), context.GetOperators(),    local_tables.GetIndexOperators()};
+  return {std::move(output),      local_tables.GetLayouts(), context.GetChoices(),
+          context.GetSteps(),     context.GetOperators(),    local_tables.GetIndexOperators(),
+          context.HasAssumption()};
 }
 
 QueryCost BatchLowering::ComputeCost(const Program& program, const std::set<size_t>& layouts) const {

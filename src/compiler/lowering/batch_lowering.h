@@ -28,6 +28,7 @@ struct LoweredQuery {
   std::vector<std::string> steps;
   std::vector<PhysicalOperator> operators;   // without their bytes
   std::map<size_t, size_t> index_operators;  // indexes in `operators`, by index in KeyedQuery::indexes
+  bool has_assumption = false;               // see SecureContext::AddAssumption
 };
 
 // `catalog` and `options` must outlive the object.

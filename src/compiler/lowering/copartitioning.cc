@@ -3,30 +3,33 @@
 #include <algorithm>
 
 #include "compiler/lowering/index_sharing.h"
+#include "plan/analysis/assumed_bounds.h"
 #include "plan/analysis/dependency_graph.h"
+#include "plan/band_condition.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_rewriting.h"
-#include "plan/sweep_condition.h"
+#include "secure/partition_capacity.h"
 
 namespace tercet {
 namespace {
 
-// A partition has at least this many times the rows of a key, which keeps its padding near a quarter.
-constexpr uint64_t kMinPartitionRowsPerKeyRow = 4096;
+// Padded rows per 100 rows. Partitions grow until they reach the first. Above the second, a sort across
+// partitions is cheaper.
+constexpr uint64_t kTargetPaddedPercent = 115;
+constexpr uint64_t kMaxPaddedPercent = 250;
+// Per input row, how many of limits.max_task_rows are reserved for a join's events or pairs.
+constexpr uint64_t kBandTaskRowsPerRow = 3;
+constexpr uint64_t kExpansionTaskRowsPerRow = 5;
+constexpr uint64_t kAssumedRowsPerKey = 64;
 
 // The columns of one type that `node` equates, by input.
-std::array<std::vector<ColumnId>, 2> ListJoinKeys(PlanAnalyzer& analyzer, const PlanPtr& node) {
-  ColumnSet owner_columns;
-  for (const PlanPtr& input : node->inputs) {
-    const NodePlacement& placement = analyzer.GetPlacement(input);
-    if (placement.placement != Placement::kLocal) return {};
-    for (const auto& [column, values] : placement.owner_columns) owner_columns.insert(column);
-  }
-  const std::optional<BandCondition> band = ParseBandCondition(node, owner_columns);
+std::array<std::vector<ColumnId>, 2> ListJoinKeys(const PlanPtr& node) {
+  const EquiJoinKeys equal =
+      GetEquiJoinKeys(node->GetIf<Join>()->condition, node->inputs[0], node->inputs[1]);
   std::array<std::vector<ColumnId>, 2> keys;
-  for (size_t index = 0; band && index < band->sweep.keys.left.size(); ++index) {
-    const ExpressionPtr& left = band->sweep.keys.left[index];
-    const ExpressionPtr& right = band->sweep.keys.right[index];
+  for (size_t index = 0; index < equal.left.size(); ++index) {
+    const ExpressionPtr& left = equal.left[index];
+    const ExpressionPtr& right = equal.right[index];
     if (!IsColumn(left) || !IsColumn(right) || left->type != right->type || left->type == kDoubleType ||
         std::ranges::count(keys[0], left->column) + std::ranges::count(keys[1], right->column) > 0)
       continue;
@@ -36,42 +39,100 @@ std::array<std::vector<ColumnId>, 2> ListJoinKeys(PlanAnalyzer& analyzer, const 
   return keys;
 }
 
+class JoinPartitioner {
+ public:
+  JoinPartitioner(PlanAnalyzer& analyzer, const PlanPtr& join)
+      : analyzer_(analyzer), join_(join), keys_(ListJoinKeys(join)) {}
+
+  std::optional<Copartitioning> PartitionInput(size_t side, uint64_t partition_rows) {
+    const std::vector<PlanPtr>& inputs = join_->inputs;
+    // A key index serves an input with few rows per key at less cost.
+    if (keys_[0].empty() || LayOutByKey(analyzer_, inputs[1], keys_[1]) ||
+        LayOutByKey(analyzer_, inputs[0], keys_[0]))
+      return std::nullopt;
+    const bool is_band = ParseBandCondition(join_, analyzer_).has_value();
+    const Limits& limits = analyzer_.GetCatalog().federation.limits;
+    row_count_ = AddBounds(CountListedKeys(analyzer_, inputs[0]), CountListedKeys(analyzer_, inputs[1]));
+    const uint64_t max_partition_rows =
+        limits.max_task_rows / (is_band ? kBandTaskRowsPerRow : kExpansionTaskRowsPerRow);
+    // An expansion also pads its pairs, so it takes the largest partitions.
+    const uint64_t target_percent = is_band ? kTargetPaddedPercent : 0;
+    for (const bool is_assumed : {false, true}) {
+      if (is_assumed && (is_band || CanAffordPairs(limits, row_count_))) break;
+      for (const size_t input : {0, 1})
+        rows_per_key_[input] = std::min(BoundRowsPerKey(input), is_assumed ? kAssumedRowsPerKey : kUnbounded);
+      const size_t count = CountPartitions(partition_rows, max_partition_rows, target_percent);
+      if (CountPartitionRows(count) <= max_partition_rows && GetPaddedPercent(count) <= kMaxPaddedPercent)
+        return Copartitioning{LayOutByJoinKey(side), keys_[side], rows_per_key_[side], count, is_assumed};
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Of any one owner.
+  uint64_t BoundRowsPerKey(size_t side) const {
+    const PlanPtr& input = join_->inputs[side];
+    uint64_t bound = 1;
+    for (const std::string& owner : analyzer_.GetPlacement(input).owners)
+      bound = std::max(bound,
+                       analyzer_.GetGroupSizeBound(input, {keys_[side].begin(), keys_[side].end()}, owner));
+    return bound;
+  }
+
+  uint64_t CountPartitionRows(size_t partition_count) const {
+    uint64_t row_count = 0;
+    for (const size_t side : {0, 1}) {
+      const PlanPtr& input = join_->inputs[side];
+      for (const std::string& owner : analyzer_.GetPlacement(input).owners) {
+        row_count = AddBounds(row_count, GetPartitionCapacity(BoundSharedRows(analyzer_, input, owner),
+                                                              partition_count, rows_per_key_[side]));
+      }
+    }
+    return row_count;
+  }
+
+  uint64_t GetPaddedPercent(size_t partition_count) const {
+    return MultiplyBounds(100 * partition_count, CountPartitionRows(partition_count)) /
+           std::max<uint64_t>(row_count_, 1);
+  }
+
+  size_t CountPartitions(uint64_t partition_rows, uint64_t max_partition_rows,
+                         uint64_t target_percent) const {
+    size_t count = ChoosePartitionCount(row_count_, partition_rows);
+    while (count > 1 && GetPaddedPercent(count) > target_percent &&
+           CountPartitionRows(count * 7 / 8) <= max_partition_rows)
+      count = count * 7 / 8;
+    return count;
+  }
+
+  KeyedRelation LayOutByJoinKey(size_t side) const {
+    KeyedRelation relation = LayOutRows(analyzer_, join_->inputs[side]);
+    std::erase_if(relation.key, [&](ColumnId column) { return std::ranges::count(keys_[side], column) > 0; });
+    relation.key.insert(relation.key.begin(), keys_[side].begin(), keys_[side].end());
+    relation.key_list = Canonicalize(PruneColumns(relation.plan, relation.key));
+    return relation;
+  }
+
+  PlanAnalyzer& analyzer_;
+  const PlanPtr& join_;
+  std::array<std::vector<ColumnId>, 2> keys_;
+  std::array<uint64_t, 2> rows_per_key_{};
+  uint64_t row_count_ = 0;  // of both inputs
+};
+
 }  // namespace
 
 std::optional<Copartitioning> FindCopartitioning(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                                  const PlanPtr& input, uint64_t partition_rows) {
-  const std::vector<PlanPtr> nodes = ListNodes(plan);
-  const auto parent = std::ranges::find_if(nodes, [&](const PlanPtr& node) {
-    const auto* join = node->GetIf<Join>();
-    return join != nullptr && join->type > JoinType::kFull && std::ranges::count(node->inputs, input) > 0;
-  });
-  if (parent == nodes.end()) return std::nullopt;
-  const std::vector<PlanPtr>& inputs = (*parent)->inputs;
-  const std::array<std::vector<ColumnId>, 2> keys = ListJoinKeys(analyzer, *parent);
-  if (keys[0].empty()) return std::nullopt;
-  Copartitioning result{LayOutRows(analyzer, input)};
-  uint64_t row_count = 0;
-  uint64_t min_partition_rows = 1;
-  for (const size_t side : {0, 1}) {
-    const uint64_t rows_per_key =
-        analyzer.GetGroupSizeBound(inputs[side], {keys[side].begin(), keys[side].end()});
-    min_partition_rows =
-        std::max(min_partition_rows, MultiplyBounds(rows_per_key, kMinPartitionRowsPerKeyRow));
-    row_count = AddBounds(row_count, CountListedKeys(analyzer, inputs[side]));
-    if (inputs[side] != input) continue;
-    result.join_key = keys[side];
-    ColumnSet owner_key(keys[side].begin(), keys[side].end());
-    for (const auto& [column, values] : analyzer.GetPlacement(input).owner_columns) owner_key.insert(column);
-    result.max_rows_per_key = analyzer.GetGroupSizeBound(input, owner_key);
+  const auto is_local = [&](const PlanPtr& node) {
+    return analyzer.GetPlacement(node).placement == Placement::kLocal;
+  };
+  for (const PlanPtr& node : ListNodes(plan)) {
+    const size_t side = std::ranges::find(node->inputs, input) - node->inputs.begin();
+    if (node->GetIf<Join>() != nullptr && side < 2 && std::ranges::all_of(node->inputs, is_local))
+      return JoinPartitioner(analyzer, node).PartitionInput(side, partition_rows);
   }
-  if (min_partition_rows > analyzer.GetCatalog().federation.limits.max_task_rows / 3) return std::nullopt;
-  result.partition_count =
-      std::min<uint64_t>(ChoosePartitionCount(row_count, partition_rows), row_count / min_partition_rows + 1);
-  std::vector<ColumnId>& key = result.relation.key;
-  std::erase_if(key, [&](ColumnId column) { return std::ranges::count(result.join_key, column) > 0; });
-  key.insert(key.begin(), result.join_key.begin(), result.join_key.end());
-  result.relation.key_list = Canonicalize(PruneColumns(result.relation.plan, key));
-  return result;
+  return std::nullopt;
 }
 
 }  // namespace tercet

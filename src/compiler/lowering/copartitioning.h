@@ -1,4 +1,4 @@
-// Sends the rows of both local inputs of a band join to the partition of their join key's hash.
+// Sends the rows of both local inputs of a band or expansion join to the partition of their join key's hash.
 //
 // The join then sorts each partition by itself. The padding of a partition follows from a bound on the rows
 // per key, so the layout applies only where that bound is small (I2).
@@ -13,6 +13,7 @@ struct Copartitioning {
   std::vector<ColumnId> join_key;
   uint64_t max_rows_per_key = 1;
   size_t partition_count = 1;  // of both inputs
+  bool is_assumed = false;     // nothing proves `max_rows_per_key`, but no other plan is affordable
 };
 
 // std::nullopt unless the local `input` is an input of such a join of `plan`.

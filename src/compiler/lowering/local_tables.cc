@@ -69,8 +69,7 @@ std::vector<size_t> LocalTables::AddLayouts(
     const uint64_t row_bound = BoundSharedRows(analyzer_, rows, owner);
     const bool is_assumed = row_bound < analyzer_.GetRowBound(rows, owner);
     if (is_assumed && !get_key_bound) {
-      context_.AddStep(fmt::format(
-          "local: more than {} rows at {} can fail the query (limits.max_join_expansion)", row_bound, owner));
+      context_.AddAssumption(fmt::format("more than {} rows at {}", row_bound, owner));
     }
     const uint64_t key_bound = get_key_bound ? get_key_bound(owner) : row_bound;
     if (key_bound > federation.limits.max_shared_rows) {
@@ -81,10 +80,10 @@ std::vector<size_t> LocalTables::AddLayouts(
                       owner, key_bound, federation.limits.max_shared_rows,
                       FormatPlan(key_list, InferColumnNames(key_list, federation))));
     }
-    const auto& [partition_count, prefix] = partitioning;
+    const auto& [partition_count, prefix, is_prefix_assumed] = partitioning;
     const size_t capacity = GetPartitionCapacity(key_bound, partition_count, prefix.max_keys_per_value);
-    layouts.push_back(
-        registry_.AddLayout({owner, keys, {partition_count, capacity}, prefix.column_count, is_assumed}));
+    layouts.push_back(registry_.AddLayout(
+        {owner, keys, {partition_count, capacity}, prefix.column_count, is_assumed || is_prefix_assumed}));
     layouts_.insert(layouts.back());
   }
   return layouts;
@@ -340,9 +339,14 @@ SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
   Partitioning partitioning{ChoosePartitionCount(CountListedKeys(analyzer_, plan), partition_rows_)};
   if (by_join_key)
     partitioning = {by_join_key->partition_count,
-                    {by_join_key->join_key.size(), by_join_key->max_rows_per_key}};
+                    {by_join_key->join_key.size(), by_join_key->max_rows_per_key},
+                    by_join_key->is_assumed};
   const OwnerBlockBuilder block_builder(context_, registry_, relation, plan);
-  SecretTable table{.is_copartitioned = by_join_key.has_value()};
+  SecretTable table;
+  if (partitioning.is_assumed) {
+    context_.AddAssumption(fmt::format("more than {} rows per join key", by_join_key->max_rows_per_key));
+  }
+  if (by_join_key) table.partition_key = {by_join_key->join_key.begin(), by_join_key->join_key.end()};
   for (const size_t layout : AddLayouts(relation.key_list, plan, partitioning)) {
     std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(table.blocks));
   }

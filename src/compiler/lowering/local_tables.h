@@ -37,7 +37,8 @@ class LocalTables {
  private:
   struct Partitioning {
     size_t partition_count = 1;
-    KeyPrefix prefix;  // of no columns if the whole key determines the partition
+    KeyPrefix prefix;         // of no columns if the whole key determines the partition
+    bool is_assumed = false;  // of prefix.max_keys_per_value
   };
   struct SharedKeys {
     std::vector<size_t> layouts;      // by key list, then owner

@@ -124,7 +124,10 @@ SecretTable QueryLowering::LowerJoin(const PlanPtr& plan) {
 
 std::optional<SecondaryKey> QueryLowering::LowerSecondaryKey(const PlanPtr& plan) {
   const PlannedSecondaryKey* planned = FindPlannedSecondaryKey(local_tables_.GetPlannedIndexes(), plan);
-  if (planned == nullptr) return std::nullopt;
+  // Lowering the key lists would build their index even if nothing could use it.
+  if (planned == nullptr ||
+      owner_groupings_.CountSuppliers(Lower(plan->inputs[planned->input]).blocks, planned->columns) == 0)
+    return std::nullopt;
   std::vector<PlanColumn> columns;
   columns.reserve(planned->columns.size());
   for (const ColumnId column : planned->columns)

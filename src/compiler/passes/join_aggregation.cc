@@ -37,7 +37,8 @@ class JoinAggregator {
       for (const size_t build : OrderBuildSides(condition)) {
         const bool may_build =
             join_.type == JoinType::kInner || (join_.type == JoinType::kLeft && build == 1);
-        if (auto swept = may_build ? Sweep(build, condition, values) : std::nullopt) return *swept;
+        if (auto swept = may_build && demand.allows_sweep ? Sweep(build, condition, values) : std::nullopt)
+          return *swept;
       }
       AggregateOnShares(condition);
     }

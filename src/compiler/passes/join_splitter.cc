@@ -8,6 +8,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/signed_zero.h"
+#include "plan/sweep_condition.h"
 
 namespace tercet {
 namespace {
@@ -141,6 +142,9 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
     return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
   if (!side && IsUnaryPlus(argument)) return SplitProtectedSum(argument);
+  if (const auto operands = side || CanFail(argument) ? std::nullopt : SplitDistance(argument))
+    return SplitAddition(
+        MakeFunction(Function::kSubtract, {operands->begin(), operands->end()}, argument->type));
   if (side || !IsBinaryArithmetic(argument, {Function::kAdd, Function::kSubtract, Function::kExactAdd}))
     return SplitProduct(argument);
   return CanCancel(argument) ? SplitAdditionByHalves(argument) : SplitAddition(argument);

@@ -28,6 +28,7 @@
 #include "compiler/passes/limit_ranked_rows.h"
 #include "compiler/passes/match_owner_extremes.h"
 #include "compiler/passes/merge_aggregates.h"
+#include "compiler/passes/normalize_date_bands.h"
 #include "compiler/passes/place_real_expressions.h"
 #include "compiler/passes/preaggregate.h"
 #include "compiler/passes/protect_summands.h"
@@ -47,8 +48,10 @@
 #include "compiler/passes/simplify_calls.h"
 #include "compiler/passes/simplify_joins.h"
 #include "compiler/passes/simplify_windows.h"
+#include "compiler/passes/split_disjunctive_joins.h"
 #include "compiler/passes/split_wide_sums.h"
 #include "compiler/passes/subtract_same_owner_pairs.h"
+#include "compiler/passes/sum_band_matches.h"
 #include "plan/canonical_plan.h"
 #include "plan/projection_inlining.h"
 #include "plan/verifier.h"
@@ -125,6 +128,8 @@ constexpr std::array kPasses = {
     Pass{"match_owner_extremes", MatchOwnerExtremes},
     Pass{"fetch_columns_late", FetchColumnsLate},
     Pass{"push_lookups", PushLookups},
+    Pass{"split_disjunctive_joins", SplitDisjunctiveJoins},
+    Pass{"normalize_date_bands", NormalizeDateBands},
     kPushFilters,
     kInline,
     Pass{"decompose_calls", DecomposeCalls, PassKind::kRequired},
@@ -177,6 +182,7 @@ constexpr std::array kPasses = {
     Pass{"remove_tie_breakers", RemoveTieBreakers},
     Pass{"bound_needed_ranks", BoundNeededRanks},
     Pass{"check_cube_roots", CheckCubeRoots, PassKind::kRequired},
+    Pass{"sum_band_matches", SumBandMatches},
 };
 
 PlanPtr RunPass(const Pass& pass, const PlanPtr& plan, const std::set<std::string>& disabled_passes,
@@ -204,6 +210,7 @@ Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::str
                     Decisions& decisions) {
   VerifyPlan(query.root, analyzer.GetCatalog(), "import");
   PassContext context{analyzer, decisions};
+  context.sums_band_matches = !disabled_passes.contains("sum_band_matches");
   query.root = CopyWithFreshIds(query.root, context.next_column_id);
   for (const Pass& pass : kPasses) query.root = RunPass(pass, query.root, disabled_passes, context);
   return query;

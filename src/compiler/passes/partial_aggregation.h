@@ -32,6 +32,7 @@ class Demand {
   std::vector<Item> items;
   // The columns by which the aggregate above groups.
   ColumnSet grouped_columns;
+  bool allows_sweep = true;  // of a join, and not of its inputs
 
  private:
   PassContext* context_;

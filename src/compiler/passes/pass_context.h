@@ -44,6 +44,7 @@ struct PassContext {
   PlanAnalyzer& analyzer;
   Decisions& decisions;
   ColumnId next_column_id = 0;
+  bool sums_band_matches = true;  // false if that pass is disabled, so that others must not rely on it
 };
 
 }  // namespace tercet

@@ -2,14 +2,17 @@
 
 #include "compiler/passes/partial_aggregation.h"
 #include "compiler/passes/simplify.h"
+#include "compiler/passes/sum_band_matches.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
 
-PlanPtr PreaggregateNode(const PlanPtr& plan, const Aggregate& original, PassContext& context) {
+PlanPtr PreaggregateNode(const PlanPtr& plan, const Aggregate& original, bool allows_sweep,
+                         PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
   Demand demand(context);
+  demand.allows_sweep = allows_sweep;
   demand.grouped_columns = GetPlainColumns(original.groups);
   std::vector<ExpressionPtr> groups = original.groups;
   for (ExpressionPtr& group : groups) group = demand.AddKey(group);
@@ -53,8 +56,14 @@ PlanPtr Preaggregate(const PlanPtr& plan, PassContext& context) {
   return TransformBottomUp(plan, [&](const PlanPtr& node) {
     const auto* aggregate = node->GetIf<Aggregate>();
     if (aggregate == nullptr || aggregate->is_per_owner) return node;
+    if (context.sums_band_matches && IsManyToManyInequalityJoin(node->inputs.front(), context)) {
+      // The band join costs less than a sweep.
+      PlanPtr result = PreaggregateNode(node, *aggregate, false, context);
+      if (CanSumBandMatches(result->GetIf<Project>() != nullptr ? result->inputs.front() : result, context))
+        return result;
+    }
     const bool is_worthwhile = context.IsSecret(node) || HasManyToManyJoin(node->inputs.front(), context);
-    return is_worthwhile ? PreaggregateNode(node, *aggregate, context) : node;
+    return is_worthwhile ? PreaggregateNode(node, *aggregate, true, context) : node;
   });
 }
 

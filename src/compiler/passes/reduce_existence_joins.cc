@@ -4,8 +4,8 @@
 
 #include "compiler/passes/join_splitter.h"
 #include "compiler/passes/sweep_residuals.h"
+#include "plan/band_condition.h"
 #include "plan/expression_traits.h"
-#include "plan/sweep_condition.h"
 
 namespace tercet {
 namespace {
@@ -22,16 +22,6 @@ PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& c
                                      : MakePredicate(Function::kNot, {swept->is_matched}));
 }
 
-// True if secure/joins/band_join.cc applies to `plan`, which unlike a sweep moves no probe column.
-bool IsBandJoin(const PlanPtr& plan, PassContext& context) {
-  ColumnSet owner_columns;
-  for (const PlanPtr& input : plan->inputs) {
-    for (const auto& [column, values] : context.analyzer.GetPlacement(input).owner_columns)
-      owner_columns.insert(column);
-  }
-  return ParseBandCondition(plan, owner_columns).has_value();
-}
-
 PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
   const PlanPtr& right = plan->inputs[1];
   if (join.type <= JoinType::kFull || context.IsPublic(right)) return plan;
@@ -42,8 +32,9 @@ PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) 
                           return IsCallOf(conjunct, {Function::kOr}) ||
                                  (IsOrderComparison(conjunct) && IsConstant(conjunct->arguments[1]));
                         });
-  if (PlanPtr swept =
-          is_range && !IsBandJoin(plan, context) ? SweepExistenceJoin(plan, join, context) : nullptr)
+  if (PlanPtr swept = is_range && !ParseBandCondition(plan, context.analyzer)
+                          ? SweepExistenceJoin(plan, join, context)
+                          : nullptr)
     return swept;
   JoinSplitter splitter(plan, context);
   const ExpressionPtr condition = splitter.SplitCondition(join.condition, {false, true});

@@ -10,9 +10,6 @@
 namespace tercet {
 namespace {
 
-// With at most this many rows per key on one side, the lowering joins once per row.
-constexpr uint64_t kMaxRowsPerKeyOfOrdinaryJoin = 32;
-
 // The order of rows with equal values.
 enum class TieOrder { kBeforeProbe, kProbe, kAfterProbe };
 
@@ -185,11 +182,7 @@ std::optional<SweptJoin> SweepJoin(const PlanPtr& probe, const PlanPtr& build, c
   if (parsed->IsInterval() &&
       (!std::ranges::all_of(measures, is_exact_sum) || DependsOnTies(context.analyzer, build)))
     return std::nullopt;
-  if (std::min(context.analyzer.GetGroupSizeBound(probe, GetPlainColumns(parsed->keys.left)),
-               context.analyzer.GetGroupSizeBound(build, GetPlainColumns(parsed->keys.right))) <=
-      kMaxRowsPerKeyOfOrdinaryJoin) {
-    return std::nullopt;
-  }
+  if (!HasManyRowsPerKey(condition, probe, build, context.analyzer)) return std::nullopt;
   if (!parsed->HasOneProbeValue()) return SweepProbeInterval(probe, build, *parsed, measures, context);
   return Sweeper(probe, build, std::move(*parsed), context).Sweep(measures);
 }

@@ -86,8 +86,9 @@ uint64_t PlanSearch::TryChange(const Change& change, const KeyListUses& key_list
   const uint64_t score = ComputeScore(trial, key_list_uses);
   spdlog::debug("alternative {} of decision \"{}\" scores {} bytes against {}, with work {}", change.second,
                 change.first.name, score, best_score, trial.work);
-  if (std::pair(trial.refusal.has_value(), score) <
-      std::pair(best_.refusal.has_value(), best_score - GetMinSaving(best_score))) {
+  if (std::tuple(trial.refusal.has_value(), trial.lowered.has_assumption, score) <
+      std::tuple(best_.refusal.has_value(), best_.lowered.has_assumption,
+                 best_score - GetMinSaving(best_score))) {
     best_ = std::move(trial);
   } else {
     ++failure_counts_[change.first.kind];

@@ -54,7 +54,7 @@ std::vector<ExpressionPtr> ExtractEqualities(std::vector<ExpressionPtr>& conjunc
 // Adds input `right_side` of `join`, whose source is a Scan, to the branch of the other input.
 std::optional<ScanBranch> JoinBranches(const PlanPtr& join, size_t right_side, ScanBranch branch,
                                        const ScanBranch& unshifted_right) {
-  const auto& [type, condition] = std::get<Join>(join->op);
+  const auto& [type, condition, summed_matches] = std::get<Join>(join->op);
   const auto boundary = static_cast<ColumnId>(branch.source->columns.size());
   ScanBranch right = ShiftColumnIds(unshifted_right, boundary);
   Substitution outputs = GetBranchOutputs(join->inputs[1 - right_side], branch);

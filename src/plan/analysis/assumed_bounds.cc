@@ -28,6 +28,11 @@ bool IsManyToManyEquiJoin(PlanAnalyzer& analyzer, const PlanPtr& node) {
 
 }  // namespace
 
+bool CanAffordPairs(const Limits& limits, uint64_t pair_count) {
+  constexpr uint64_t kBytesPerPair = 16'000;
+  return pair_count <= limits.max_bytes / kBytesPerPair;
+}
+
 uint64_t AssumeJoinBound(const Limits& limits, uint64_t proven_bound, uint64_t input_row_count) {
   const uint64_t assumed_bound =
       std::max(MultiplyBounds(limits.max_join_expansion, input_row_count), kMinAssumedBound);

@@ -6,6 +6,9 @@
 
 namespace tercet {
 
+// Whether limits.max_bytes suffices to form and aggregate `pair_count` pairs by sorts across partitions.
+bool CanAffordPairs(const Limits& limits, uint64_t pair_count);
+
 // The rows that a join of `input_row_count` rows is padded to: `proven_bound`, or fewer by
 // limits.max_join_expansion.
 uint64_t AssumeJoinBound(const Limits& limits, uint64_t proven_bound, uint64_t input_row_count);

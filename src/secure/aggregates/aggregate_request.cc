@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "plan/expression_traits.h"
 #include "secure/operators/row_operators.h"
 
 namespace tercet {
@@ -99,6 +100,9 @@ AggregateRequest::AggregateRequest(SecureContext& context, const PlanPtr& node, 
                                      properties.columns.at(column.id).bounds));
     }
   }
+  are_groups_within_partitions = std::ranges::any_of(input.partition_keys, [&](const ColumnSet& key) {
+    return std::ranges::includes(GetPlainColumns(aggregate.groups), key);
+  });
   table = ProjectTable(context, input, aggregate.groups, group_columns);
   for (size_t block = 0; block < input.blocks.size(); ++block) {
     for (size_t call = 0; call < measures.size(); ++call) {

@@ -7,28 +7,30 @@
 #include <algorithm>
 #include <bit>
 #include <format>
-#include <numeric>
 
 #include "plan/analysis/assumed_bounds.h"
 #include "plan/analysis/published_bounds.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
+#include "secure/joins/join_keys.h"
 #include "secure/joins/slot_lookup.h"
+#include "secure/partition_capacity.h"
 #include "secure/sorted_gather.h"
 #include "secure/vectors.h"
 
 namespace tercet {
 namespace {
 
-// What the join and the operators above it are assumed to send.
-constexpr uint64_t kBytesPerPair = 16000;
+// With more padding of the pairs, sorts across partitions are cheaper.
+constexpr uint64_t kMaxPaddingFactor = 3;
 constexpr uint64_t kPairsPerPartition = uint64_t{1} << 20;
 
 // Among the rows of one key, a probe row precedes the build rows that it is paired with.
 struct BlockOrder {
-  std::vector<Block> build_blocks;
+  bool is_reversed = false;           // of the build blocks
   std::vector<size_t> first_matches;  // by probe block: the index of the first build block that can match
   uint64_t pair_bound = kUnbounded;
+  uint64_t pairs_per_key = 0;
 };
 
 // The owner of the rows of `block`, if the constant of an owner column of `plan` tells it.
@@ -44,15 +46,16 @@ std::optional<std::string> FindBlockOwner(PlanAnalyzer& analyzer, const PlanPtr&
 BlockOrder OrderBlocks(const JoinRequest& request, bool is_reversed) {
   PlanAnalyzer& analyzer = request.context.GetAnalyzer();
   const ExpressionPtr& condition = request.node->GetIf<Join>()->condition;
-  BlockOrder order{.build_blocks = request.build.blocks};
-  if (is_reversed) std::ranges::reverse(order.build_blocks);
+  BlockOrder order{is_reversed};
+  std::vector<Block> build_blocks = request.build.blocks;
+  if (is_reversed) std::ranges::reverse(build_blocks);
   std::set<std::array<std::optional<std::string>, 2>> owner_pairs;
   for (const Block& probe : request.probe.blocks) {
-    auto build = std::ranges::find_if(order.build_blocks, [&](const Block& block) {
+    auto build = std::ranges::find_if(build_blocks, [&](const Block& block) {
       return CanMatch(request.context, probe, block, SplitConjunction(condition));
     });
-    order.first_matches.push_back(build - order.build_blocks.begin());
-    for (; build != order.build_blocks.end(); ++build) {
+    order.first_matches.push_back(build - build_blocks.begin());
+    for (; build != build_blocks.end(); ++build) {
       owner_pairs.insert({FindBlockOwner(analyzer, request.probe_plan, probe),
                           FindBlockOwner(analyzer, request.build_plan, *build)});
     }
@@ -60,6 +63,11 @@ BlockOrder OrderBlocks(const JoinRequest& request, bool is_reversed) {
   const EquiJoinKeys keys = GetEquiJoinKeys(condition, request.probe_plan, request.build_plan);
   uint64_t norm_bound = 0;
   for (const auto& [probe_owner, build_owner] : owner_pairs) {
+    order.pairs_per_key = AddBounds(
+        order.pairs_per_key,
+        MultiplyBounds(
+            analyzer.GetGroupSizeBound(request.probe_plan, request.probe.partition_key, probe_owner),
+            analyzer.GetGroupSizeBound(request.build_plan, request.build.partition_key, build_owner)));
     norm_bound =
         AddBounds(norm_bound,
                   MultiplyBounds(BoundGroupSizeNorm(request.probe_plan, keys.left, analyzer, probe_owner),
@@ -101,8 +109,12 @@ class ExpansionJoin final : public JoinMethod {
       overflow_class_ = ErrorClass::kTooManyRows;
       return;
     }
-    if (pair_count_ > limits.max_bytes / kBytesPerPair)
-      pair_count_ = AssumeJoinBound(limits, pair_count_, row_count_);
+    const uint64_t input_bound = AddBounds(context_.GetAnalyzer().GetRowBound(request.probe_plan),
+                                           context_.GetAnalyzer().GetRowBound(request.build_plan));
+    if (!CanAffordPairs(limits, pair_count_))
+      pair_count_ = AssumeJoinBound(limits, pair_count_, std::min(row_count_, input_bound));
+    is_assumed_ = pair_count_ < order_.pair_bound;
+    if (request.GetSortScope() == RowScope::kPartition && HasUsableBound()) PadPartitions(limits);
   }
 
   bool HasUsableBound() const { return pair_count_ <= kMaxJoinPairs; }
@@ -111,7 +123,9 @@ class ExpansionJoin final : public JoinMethod {
     const uint64_t gathered_rows = row_count_ + pair_count_;
     const Cost gather = EstimateSort(gathered_rows, std::bit_width(gathered_rows) + 1);
     const uint64_t bit_width = GetRowBitWidth(request_.probe.blocks) + request_.GetPayloadBitWidth();
-    return {.cost = EstimateSort(row_count_, request_.GetKeyBitWidth()) + gather + gather +
+    // Any affordable method that cannot fail is better.
+    const Cost penalty{is_assumed_ ? context_.GetAnalyzer().GetCatalog().federation.limits.max_bytes : 0};
+    return {.cost = penalty + EstimateSort(row_count_, request_.GetKeyBitWidth()) + gather + gather +
                     12 * EstimatePermutation(gathered_rows, bit_width),
             .pair_count = pair_count_};
   }
@@ -121,18 +135,21 @@ class ExpansionJoin final : public JoinMethod {
         request_.equalities,
         std::format("by an expansion of {} and {} rows to {} pairs{}", CountRows(request_.probe.blocks),
                     CountRows(request_.build.blocks), pair_count_,
-                    pair_count_ < order_.pair_bound
-                        ? "; more pairs fail the query (limits.max_join_expansion)"
-                        : ""));
-    std::vector<Block> sides = DistributeForSort(context_, {RankSide(true), RankSide(false)});
-    const Block keys = ConcatenateBlocks(
-        builder_, {EvaluateKeys(sides[0], &KeyPair::probe), EvaluateKeys(sides[1], &KeyPair::build)});
+                    scope_ == RowScope::kPartition ? ", in each partition" : ""));
+    if (is_assumed_) context_.AddAssumption("more pairs");
+    JoinKeys join_keys = AppendJoinKeys(request_, scope_);
+    if (order_.is_reversed) std::ranges::reverse(join_keys.sides[1]);
+    std::vector<Block> sides = {RankSide(join_keys.sides[0], true), RankSide(join_keys.sides[1], false)};
+    if (scope_ == RowScope::kTable) {
+      sides = DistributeForSort(context_, std::move(sides));
+    } else {
+      result.partition_keys = {request_.probe.partition_key, request_.build.partition_key};
+    }
+    const Block keys = ConcatenateBlocks(builder_, {ExtractKeys(sides[0]), ExtractKeys(sides[1])});
     const RowOperations rows = context_.GetRows(keys.shape);
-    std::vector<ColumnId> key_columns(request_.equalities.size());
-    std::iota(key_columns.begin(), key_columns.end(), 0);
-    const ValueId key = BuildEqualityKey(context_, keys, key_columns, RowScope::kTable);
+    const ValueId key = BuildEqualityKey(context_, keys, join_keys.columns, scope_);
     const RowSort sort(builder_, rows.ConcatenateBits({rows.GetSortKey(keys.columns.at(kRankColumn)), key}),
-                       RowScope::kTable);
+                       scope_);
     const auto sort_side = [&](size_t side, ValueId value) {
       const ValueId placed = builder_.AddRows(
           {{.count = side * sides[0].shape.row_count}, {value, sides[side].shape.row_count}});
@@ -144,24 +161,24 @@ class ExpansionJoin final : public JoinMethod {
     };
 
     const ValueId is_build = builder_.AddArithmetic(test_side(1), false);
-    const ValueId build_ends = SumPrefixes(builder_, is_build, RowScope::kTable);
-    const Grouping runs = Grouping::FindRuns(builder_, sort.Sort(key), RowScope::kTable);
+    const ValueId build_ends = SumPrefixes(builder_, is_build, scope_);
+    const Grouping runs = Grouping::FindRuns(builder_, sort.Sort(key), scope_);
     const ValueId run_ends =
         runs.SpreadGroups(builder_.AddMask(rows.GetBit(runs.IsGroup()), runs.TakeLast(build_ends)));
     const ValueId match_counts =
         builder_.AddMask(test_side(0), SubtractVectors(builder_, run_ends, build_ends));
     const ValueId starts =
-        SubtractVectors(builder_, SumPrefixes(builder_, match_counts, RowScope::kTable), match_counts);
+        SubtractVectors(builder_, SumPrefixes(builder_, match_counts, scope_), match_counts);
 
     const ValueId pair_indexes = NumberPairs();
     const Shape shape = builder_.GetShape(pair_indexes);
-    const SortedGather probe_gather(context_, starts, pair_indexes, shape.GetTotalRowCount());
+    const SortedGather probe_gather(context_, starts, pair_indexes, CountScopeRows(shape), scope_);
     const ValueId offsets = probe_gather.CopyToTargets(SubtractVectors(builder_, build_ends, starts));
     const SortedGather build_gather(context_, SubtractVectors(builder_, build_ends, is_build),
-                                    AddVectors(builder_, {pair_indexes, offsets}), CountRows({sides[1]}));
+                                    AddVectors(builder_, {pair_indexes, offsets}),
+                                    CountScopeRows(sides[1].shape), scope_);
     Block pairs{.shape = shape, .is_valid = TestPairIndexes(pair_indexes, match_counts)};
     for (const size_t side : {0, 1}) {
-      sides[side].columns.erase(kRankColumn);
       const RowMap gather = [&](const std::vector<ValueId>& values) {
         return (side == 0 ? probe_gather : build_gather).CopyToTargets(sort_side(side, values.front()));
       };
@@ -182,12 +199,31 @@ class ExpansionJoin final : public JoinMethod {
   }
 
  private:
-  static constexpr ColumnId kRankColumn = std::numeric_limits<ColumnId>::max();
+  static constexpr ColumnId kRankColumn = kHasKeyColumn + 1;
+
+  // Keeps the pairs in the partitions of their keys, if they fit.
+  void PadPartitions(const Limits& limits) {
+    const size_t partition_count = GetInputPartitionCount();
+    const uint64_t mean = (pair_count_ - 1) / partition_count + 1;
+    uint64_t capacity = GetPartitionCapacity(pair_count_, partition_count, order_.pairs_per_key);
+    const bool assumes_even_partitions = capacity > kMaxPaddingFactor * mean;
+    if (assumes_even_partitions) capacity = mean;
+    if ((assumes_even_partitions && (!is_assumed_ || CanAffordPairs(limits, row_count_))) ||
+        capacity + row_count_ / partition_count > limits.max_task_rows)
+      return;
+    scope_ = RowScope::kPartition;
+    pair_count_ = capacity * partition_count;
+    if (!is_assumed_) overflow_class_ = ErrorClass::kPartitionOverflow;
+  }
+
+  size_t GetInputPartitionCount() const { return request_.probe.blocks.front().shape.partition_count; }
+  size_t CountScopeRows(Shape shape) const {
+    return scope_ == RowScope::kTable ? shape.GetTotalRowCount() : shape.row_count;
+  }
 
   // The rows of one side, with the rank of their block in the BlockOrder.
-  Block RankSide(bool is_probe) const {
+  Block RankSide(std::vector<Block> blocks, bool is_probe) const {
     const std::set<size_t> boundaries(order_.first_matches.begin(), order_.first_matches.end());
-    std::vector<Block> blocks = is_probe ? request_.probe.blocks : order_.build_blocks;
     for (size_t index = 0; index < blocks.size(); ++index) {
       const auto boundary_count = std::distance(
           boundaries.begin(), boundaries.upper_bound(is_probe ? order_.first_matches[index] : index));
@@ -197,39 +233,38 @@ class ExpansionJoin final : public JoinMethod {
     return ConcatenateBlocks(builder_, std::move(blocks));
   }
 
-  // Key i as column i, and the rank. A row is valid if it can match.
-  Block EvaluateKeys(const Block& block, ExpressionPtr KeyPair::* side) const {
-    Block keys{block.shape, block.is_valid, {{kRankColumn, block.columns.at(kRankColumn)}}};
-    for (size_t position = 0; position < request_.equalities.size(); ++position) {
-      const KeyPair& pair = request_.equalities[position];
-      keys.columns[position] = context_.Evaluate(block, pair.*side);
-      if (!pair.matches_nulls) keys.is_valid = Conjoin(keys.is_valid, keys.columns[position].not_null);
-    }
+  // Moves the columns of AppendJoinKeys and the rank out of `block`. A row is valid if it can match.
+  Block ExtractKeys(Block& block) const {
+    const auto first_key = block.columns.lower_bound(kHasKeyColumn - request_.equalities.size());
+    Block keys{block.shape, TestCanMatch(context_, block), {first_key, block.columns.end()}};
+    block.columns.erase(first_key, block.columns.end());
     return keys;
   }
 
   // 0, 1, 2, ... in at least pair_count_ rows.
   ValueId NumberPairs() const {
     const size_t partition_count =
-        (pair_count_ - 1) / std::min<uint64_t>(context_.GetMaxTaskRows(), kPairsPerPartition) + 1;
+        scope_ == RowScope::kPartition
+            ? GetInputPartitionCount()
+            : (pair_count_ - 1) / std::min<uint64_t>(context_.GetMaxTaskRows(), kPairsPerPartition) + 1;
     const Shape shape{partition_count, (pair_count_ - 1) / partition_count + 1};
     const ValueId ones = builder_.AddConstant(ShareKind::kArithmetic, shape, {1});
-    return builder_.AddLinear({{1, SumPrefixes(builder_, ones, RowScope::kTable)}}, -1);
+    return builder_.AddLinear({{1, SumPrefixes(builder_, ones, scope_)}}, -1);
   }
 
   // Holds in the output rows that are pairs. More pairs than output rows are an error.
   Condition TestPairIndexes(ValueId pair_indexes, ValueId match_counts) const {
     const Shape shape = builder_.GetShape(pair_indexes);
-    const BigInt capacity = shape.GetTotalRowCount();
-    const ValueId total = SumPartitions(builder_, builder_.AddRowSum(match_counts));
+    const BigInt capacity = CountScopeRows(shape);
+    const ValueId total = SumRows(builder_, match_counts, scope_);
+    const Shape total_shape = builder_.GetShape(total);
     const SecretValue exact_total =
         MakeArithmeticValue(total, kHugeintType, {0, BigInt(row_count_) * row_count_});
-    context_.AddError(
-        {overflow_class_,
-         {},
-         context_.GetRows({}).TestLessValues(MakeConstantValue(capacity, kHugeintType), exact_total)});
+    context_.AddError({overflow_class_, total_shape,
+                       context_.GetRows(total_shape)
+                           .TestLessValues(MakeConstantValue(capacity, kHugeintType), exact_total)});
     const SecretValue totals =
-        MakeArithmeticValue(RepeatScalar(builder_, total, shape), kBigintType, {0, capacity});
+        MakeArithmeticValue(RepeatSum(builder_, total, shape, scope_), kBigintType, {0, capacity});
     return context_.GetRows(shape).TestLessValues(
         MakeArithmeticValue(pair_indexes, kBigintType, {0, capacity}), totals);
   }
@@ -240,6 +275,8 @@ class ExpansionJoin final : public JoinMethod {
   uint64_t row_count_;  // of both inputs
   BlockOrder order_;
   uint64_t pair_count_;
+  bool is_assumed_ = false;
+  RowScope scope_ = RowScope::kTable;
   ErrorClass overflow_class_ = ErrorClass::kBoundExceeded;
 };
 

@@ -64,6 +64,10 @@ bool JoinRequest::IsBuildUnique(const std::vector<KeyPair>& key,
   return context.GetAnalyzer().IsUnique(build_plan, columns);
 }
 
+RowScope JoinRequest::GetSortScope() const {
+  return probe.partition_key.empty() || build.partition_key.empty() ? RowScope::kTable : RowScope::kPartition;
+}
+
 uint64_t JoinRequest::GetKeyBitWidth() const {
   uint64_t bit_width = 0;
   for (const KeyPair& pair : equalities)

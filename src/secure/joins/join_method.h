@@ -49,6 +49,7 @@ struct JoinCandidates {
   // If the key index was used: the build side's aliases of its key columns.
   std::vector<ColumnSet> build_key_columns;
   std::string method;
+  std::vector<ColumnSet> partition_keys;  // as in SecretTable, for an inner join
 };
 
 // The condition of the join `node`. A column name that both inputs have is prefixed with its side.
@@ -83,6 +84,8 @@ struct JoinRequest {
 
   // True if no two build rows agree on the build columns of `key` and on `extra_columns`.
   bool IsBuildUnique(const std::vector<KeyPair>& key, const std::vector<ColumnId>& extra_columns = {}) const;
+  // Within which a sort brings all rows of both sides with an equal key together.
+  RowScope GetSortScope() const;
   // The planes of the build expressions of `equalities`.
   uint64_t GetKeyBitWidth() const;
   // The planes of a build row, apart from the key columns, which a lookup need not move.

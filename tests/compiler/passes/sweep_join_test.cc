@@ -6,20 +6,47 @@
 namespace tercet {
 namespace {
 
+std::string OptimizeWithoutBandSums(const std::string& sql) {
+  return OptimizeToOutline(sql, {"sum_band_matches"});
+}
+
+TEST(SweepJoinTest, LeavesSumsOfOneSideToTheBandJoin) {
+  const std::string join = " FROM visits JOIN prescriptions ON issued <= admitted";
+  EXPECT_EQ(OptimizeToOutline("SELECT sum(cost), max(dose)" + join),
+            "Aggregate(InnerJoin([Aggregate(prescriptions)], [Aggregate(visits)]))");
+  EXPECT_THAT(OptimizeToOutline("SELECT count(*), max(cost), max(dose)" + join),
+              ::testing::HasSubstr("Window"));
+}
+
+TEST(SweepJoinTest, RangeOfOneDateFiltersTheOtherSideOfABand) {
+  const auto make_query = [](const std::string& filter) {
+    return "SELECT drug, issued FROM prescriptions WHERE NOT EXISTS (FROM visits WHERE admitted BETWEEN "
+           "issued - 30 AND issued " +
+           filter;
+  };
+  const std::string sql = make_query(") AND issued > DATE '2024-02-01'");
+  EXPECT_EQ(OptimizeToOutline(sql), "AntiJoin([Filter(prescriptions)], [Aggregate(Filter(visits))])");
+  EXPECT_EQ(OptimizeToOutline(sql, {"normalize_date_bands"}),
+            "AntiJoin([Filter(prescriptions)], [Aggregate(visits)])");
+  EXPECT_EQ(OptimizeToOutline(make_query("AND admitted > DATE '2024-02-01')")),
+            "AntiJoin([prescriptions], [Aggregate(Filter(visits))])");
+}
+
 TEST(SweepJoinTest, SumsMatchesOfInequality) {
   const std::string sql =
       "SELECT diagnosis, count(*), sum(cost * dose), max(dose) FROM visits JOIN prescriptions ON "
       "issued <= admitted GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql),
+  EXPECT_EQ(OptimizeWithoutBandSums(sql),
             "Aggregate(Filter(Filter(Window([Union(Aggregate(visits), Aggregate(prescriptions))]))))");
-  EXPECT_EQ(OptimizeToOutline(sql, {"preaggregate"}), "Aggregate(InnerJoin([visits], [prescriptions]))");
+  EXPECT_EQ(OptimizeToOutline(sql, {"preaggregate", "sum_band_matches"}),
+            "Aggregate(InnerJoin([visits], [prescriptions]))");
 }
 
 TEST(SweepJoinTest, SweepsWithinEquiJoinKey) {
   const std::string sql =
       "SELECT r.patient_id, count(*), min(days) FROM visits v JOIN prescriptions r ON v.patient_id "
       "= r.patient_id AND issued > admitted GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql),
+  EXPECT_EQ(OptimizeWithoutBandSums(sql),
             "Aggregate(Filter(Filter(Window([Union(Aggregate(visits), "
             "Filter(Aggregate(prescriptions)))]))))");
 }
@@ -28,7 +55,7 @@ TEST(SweepJoinTest, SubtractsIntervalsThatEnded) {
   const std::string sql =
       "SELECT drug, count(*), sum(cost) FROM visits JOIN prescriptions ON issued >= admitted AND "
       "issued < admitted + days GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql),
+  EXPECT_EQ(OptimizeWithoutBandSums(sql),
             "Aggregate(Filter(Filter(Window([Union(Aggregate(prescriptions), Filter(Aggregate(visits)), "
             "Filter(Aggregate(visits)))]))))");
 }
@@ -37,7 +64,7 @@ TEST(SweepJoinTest, CopiesProbeRowsPerSmallDomainKey) {
   const std::string sql =
       "SELECT diagnosis, drug, count(*) FROM visits JOIN prescriptions ON issued < admitted GROUP "
       "BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql),
+  EXPECT_EQ(OptimizeWithoutBandSums(sql),
             "Aggregate(Filter(Filter(Window([Union(InnerJoin(Aggregate(visits), Values), "
             "Aggregate(prescriptions))]))))");
 }
@@ -46,7 +73,7 @@ TEST(SweepJoinTest, KeepsUnmatchedRowsOfLeftJoin) {
   const std::string sql =
       "SELECT admitted, count(*), count(drug), sum(dose) FROM visits LEFT JOIN prescriptions ON "
       "issued < admitted GROUP BY ALL";
-  EXPECT_EQ(OptimizeToOutline(sql),
+  EXPECT_EQ(OptimizeWithoutBandSums(sql),
             "Aggregate(Filter(Window([Union(Aggregate(visits), Aggregate(prescriptions))])))");
 }
 
@@ -54,34 +81,34 @@ TEST(SweepJoinTest, LeavesExistenceInIntervalToTheBandJoin) {
   const std::string sql =
       "SELECT drug, issued FROM prescriptions WHERE NOT EXISTS (FROM visits WHERE issued BETWEEN "
       "admitted AND admitted + days)";
-  EXPECT_EQ(OptimizeToOutline(sql), "AntiJoin([prescriptions], [Aggregate(visits)])");
+  EXPECT_EQ(OptimizeWithoutBandSums(sql), "AntiJoin([prescriptions], [Aggregate(visits)])");
 }
 
 TEST(SweepJoinTest, SortsTwiceForIntervalOfProbeRow) {
   const std::string sql =
       "SELECT drug, max(cost) FROM visits JOIN prescriptions ON issued BETWEEN admitted AND admitted + days "
       "GROUP BY ALL";
-  EXPECT_THAT(OptimizeToOutline(sql), ::testing::ContainsRegex("Window.*Window"));
+  EXPECT_THAT(OptimizeWithoutBandSums(sql), ::testing::ContainsRegex("Window.*Window"));
 }
 
 TEST(SweepJoinTest, KeepsOneTotalPerOwnerForResidual) {
   const std::string sql =
       "SELECT count(*) FROM visits a JOIN visits b ON a.site <> b.site AND abs(a.admitted - b.admitted) < 9";
-  EXPECT_THAT(OptimizeToOutline(sql), ::testing::HasSubstr("Window"));
+  EXPECT_THAT(OptimizeWithoutBandSums(sql), ::testing::HasSubstr("Window"));
 }
 
 TEST(SweepJoinTest, SkipsMaximaOfBothSidesOverInterval) {
   const std::string sql =
       "SELECT max(dose), max(cost) FROM visits JOIN prescriptions ON issued BETWEEN admitted AND admitted + "
       "days";
-  EXPECT_THAT(OptimizeToOutline(sql), ::testing::Not(::testing::HasSubstr("Window")));
+  EXPECT_THAT(OptimizeWithoutBandSums(sql), ::testing::Not(::testing::HasSubstr("Window")));
 }
 
 TEST(SweepJoinTest, SkipsUniqueSide) {
   const std::string sql =
       "SELECT count(*) FROM visits v JOIN patients p ON v.patient_id = p.patient_id AND cost < "
       "birth_year";
-  EXPECT_EQ(OptimizeToOutline(sql), "Aggregate(InnerJoin([Aggregate(visits)], [patients]))");
+  EXPECT_EQ(OptimizeWithoutBandSums(sql), "Aggregate(InnerJoin([Aggregate(visits)], [patients]))");
 }
 
 }  // namespace

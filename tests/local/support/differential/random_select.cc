@@ -28,6 +28,10 @@ Values ListColumns(const Select& select) {
 
 bool HasKey(const Select& select) { return std::ranges::any_of(select.columns, &RandomColumn::is_key); }
 
+// Of the join conditions.
+constexpr int kDisjunctionPercent = 5;
+constexpr int kDateBandPercent = 8;
+
 std::string JoinValues(const Values& values) {
   Strings items;
   std::ranges::transform(values, std::back_inserter(items), &TypedSql::sql);
@@ -145,6 +149,16 @@ class SelectGenerator {
             ? GenerateComparison(left, right, 100, {"="})
             : GenerateComparison(left, right, 85,
                                  {"=", "=", "=", "=", "=", "=", "=", "IS NOT DISTINCT FROM", "<"});
+    if (!are_tables_large_ && random_.DrawPercent(kDisjunctionPercent))
+      condition = fmt::format("({} OR {})", condition, GenerateComparison(left, right, 30, {"="}));
+    if (random_.DrawPercent(kDateBandPercent)) {
+      const std::string first = MakeGenerator(left).GenerateExpression(ValueKind::kDate, 0);
+      const std::string second = MakeGenerator(right).GenerateExpression(ValueKind::kDate, 0);
+      const auto pattern =
+          random_.DrawOption<std::string>({" AND {1} BETWEEN {0} AND {0} + INTERVAL 400 DAY",
+                                           " AND {0} > {1} - 90 AND {0} - 1 < {1}", " AND {0} >= {1}"});
+      return condition + fmt::format(fmt::runtime(pattern), first, second);
+    }
     if (random_.DrawPercent(25))
       condition += " AND " + GenerateComparison(left, right, 0, {"=", "<>", "<", ">="});
     if (random_.DrawPercent(10)) {
