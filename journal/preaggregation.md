@@ -92,3 +92,5 @@ Thirty-two single calls on a table of 1.1 billion rows, grouped by a column of t
 | `mode(stage)` | 1,100 | 2.0 | A count per value, then `arg_max` |
 | `arg_max(id, balance)`; `first(stage ORDER BY ...)` | 476; 371 | 1.8; 1.4 | One `min` of the keys as digits of an integer |
 | `stddev(a - r.b)`; `sum(a * (b - r.c))` | 469; 272 | 3.6; 1.8 | Products are multiplied out |
+| `sum(power(a - r.b, 2))` | 1,412 | 2.2 | An exact sum of squares, where the last bit does not matter |
+| `stddev(a / r.b)`; `corr(a, ln(r.b))` | 1,240; 1,137 | 56; 36 | The register's factor scales the owners' partial moments |

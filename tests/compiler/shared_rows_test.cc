@@ -23,7 +23,8 @@ TEST(SharedRowsTest, OwnersPreaggregateSelectionsAndMixedProducts) {
        {"arg_max(loan_id, interest_rate)", "arg_min(parent_id, maturity_date), count(*)",
         "first(product_type ORDER BY origination_date DESC)", "mode(product_type), avg(interest_rate)",
         "sum(outstanding_amount * (days_past_due - length(parent_id)))",
-        "stddev(days_past_due - length(parent_id))"})
+        "stddev(days_past_due - length(parent_id))", "sum(power(days_past_due - length(parent_id), 2))",
+        "stddev(interest_rate / length(parent_id))", "corr(interest_rate, ln(1 + length(parent_id)))"})
     EXPECT_LE(CountSharedRows(call), 2 * key_count) << call;
 }
 

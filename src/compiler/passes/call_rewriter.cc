@@ -46,6 +46,12 @@ std::vector<ExpressionPtr> CallRewriter::ListFrameValues(const ExpressionPtr& va
   return values;
 }
 
+bool CallRewriter::IsLocal(const ExpressionPtr& expression) const {
+  return std::ranges::any_of(ListNodes(input_), [&](const PlanPtr& node) {
+    return context_.IsLocal(node) && ReadsOnly(expression, GetColumns(node));
+  });
+}
+
 uint64_t CallRewriter::GetPartitionSizeBound() const {
   return context_.analyzer.GetGroupSizeBound(plan_->inputs.front(), GetPlainColumns(window_.partitions));
 }

@@ -40,6 +40,8 @@ class CallRewriter {
     return context_.analyzer.GetBounds(input_, expression);
   }
   uint64_t GetPartitionSizeBound() const;
+  // True if one local subplan has all columns that `expression` reads.
+  bool IsLocal(const ExpressionPtr& expression) const;
 
   // Adds `call` over the current frame, and returns its output.
   ExpressionPtr AddCall(AggregateCall call, const SqlType& type);

@@ -31,6 +31,25 @@ void KeepFirstOccurrences(AggregateCall& call, CallRewriter& rewriter) {
   call.is_distinct = false;
 }
 
+// The sum or average of pow(x, 2) for an exact x, from the exact sum of x * x, which needs no floating-point
+// circuit per row. Null for other calls, if an owner has x, or if the result's last bit matters.
+ExpressionPtr SumExactSquares(const AggregateCall& call, CallRewriter& rewriter) {
+  if ((call.function != Function::kSum && call.function != Function::kAvg) || call.is_distinct)
+    return nullptr;
+  const ExpressionPtr& power = call.arguments.front();
+  if (!IsCallOf(power, {Function::kPow}) || !AreEqual(power->arguments[1], MakeReal(2))) return nullptr;
+  const ExpressionPtr base = FindCastOperand(power->arguments[0]);
+  if (!base || rewriter.IsLocal(base) || rewriter.IsRoundingSensitive()) return nullptr;
+  const ExpressionPtr sum = rewriter.AddCall(
+      {Function::kSum, {MakeProduct(base, base, kHugeintType)}, false, call.filter}, kHugeintType);
+  const ExpressionPtr total =
+      MakeRealFunction(Function::kDivide, {sum, MakeReal(GetPowerOfTen(2 * base->type.scale).get_d())});
+  if (call.function == Function::kSum) return total;
+  return MakeRealFunction(
+      Function::kDivide,
+      {total, rewriter.AddCall({Function::kCount, {base}, false, call.filter}, kBigintType)});
+}
+
 ExpressionPtr DecomposeAverage(const AggregateCall& call, CallRewriter& rewriter) {
   const SqlType& type = call.arguments.front()->type;
   if (type.kind != TypeKind::kInteger && type.kind != TypeKind::kDecimal && type != kDoubleType)
@@ -112,6 +131,7 @@ ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewrite
   // RemoveDistinct has cheaper methods for the other calls of an Aggregate.
   if (call.is_distinct && (rewriter.IsWindow() || IsMoment(call) || call.function == Function::kMad))
     KeepFirstOccurrences(call, rewriter);
+  if (ExpressionPtr squares = SumExactSquares(call, rewriter)) return squares;
   ExpressionPtr result;
   if (call.function == Function::kAvg) result = DecomposeAverage(call, rewriter);
   if (call.function == Function::kArgMin || call.function == Function::kArgMax)
@@ -132,8 +152,7 @@ PlanPtr DecomposeCalls(const PlanPtr& plan, PassContext& context) {
   // GroupBySelectedValues needs the other calls in their decomposed form.
   const PlanPtr partial = CallRewriter::RewriteCalls(
       plan, context, [&](const AggregateCall& call, const SqlType& type, CallRewriter& rewriter) {
-        return IsSelecting(call) ? PackSelectionKeys(call, rewriter, context)
-                                 : DecomposeCall(call, type, rewriter);
+        return IsSelecting(call) ? PackSelectionKeys(call, rewriter) : DecomposeCall(call, type, rewriter);
       });
   return CallRewriter::RewriteCalls(
       GroupBySelectedValues(partial, context), context,

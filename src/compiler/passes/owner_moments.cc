@@ -78,12 +78,81 @@ class PartialMoments {
   PassContext& context_;
 };
 
+// The factor of the DOUBLE `argument` that reads `row_columns`, if the other factors and divisors do not.
+// Null if `argument` reads none of them.
+ExpressionPtr FindRowFactor(const ExpressionPtr& argument, const ColumnSet& row_columns) {
+  const auto reads_rows = [&](const ExpressionPtr& expression) {
+    return std::ranges::any_of(GetColumns(expression),
+                               [&](ColumnId column) { return row_columns.contains(column); });
+  };
+  if (!reads_rows(argument)) return nullptr;
+  if (!IsCallOf(argument, {Function::kMultiply, Function::kDivide})) return argument;
+  const std::vector<ExpressionPtr>& operands = argument->arguments;
+  if (!reads_rows(operands[1])) return FindRowFactor(operands[0], row_columns);
+  return argument->function == Function::kMultiply && !reads_rows(operands[0])
+             ? FindRowFactor(operands[1], row_columns)
+             : argument;
+}
+
+// `argument` with `placeholder` for its row factor, and keys of `demand` for its other parts.
+ExpressionPtr DemandScaling(const ExpressionPtr& argument, const ColumnSet& row_columns,
+                            const ExpressionPtr& placeholder, Demand& demand) {
+  const ExpressionPtr factor = FindRowFactor(argument, row_columns);
+  if (!factor) return IsConstant(argument) ? argument : demand.AddKey(argument);
+  if (factor == argument) return placeholder;
+  return MapArguments(argument, [&](const ExpressionPtr& operand) {
+    return DemandScaling(operand, row_columns, placeholder, demand);
+  });
+}
+
+// The columns of the largest local subplan that the arguments of `call` read.
+ColumnSet FindRowColumns(const AggregateCall& call, const PlanPtr& input, PassContext& context) {
+  PlanPtr largest;
+  for (const PlanPtr& node : ListNodes(input)) {
+    if (!context.IsSecret(node)) continue;
+    for (const PlanPtr& source : node->inputs) {
+      const auto reads_source = [&](const ExpressionPtr& argument) {
+        return FindRowFactor(argument, GetColumns(source)) != nullptr;
+      };
+      if (context.IsLocal(source) && std::ranges::any_of(call.arguments, reads_source) &&
+          (!largest || context.analyzer.GetRowBound(source) > context.analyzer.GetRowBound(largest)))
+        largest = source;
+    }
+  }
+  return GetColumns(largest ? largest : input);
+}
+
 // What one call needs of the partial aggregate.
 struct CallDemand {
-  std::vector<ExpressionPtr> operands;  // of a moment: NULL in the rows that do not count
+  std::vector<ExpressionPtr> operands;  // of a moment: row factors, NULL in the rows that do not count
   std::vector<ExpressionPtr> maximums;  // placeholders, one per operand
+  std::vector<ExpressionPtr> scalings;  // each argument, in terms of its entry of `maximums` and of keys
   DecomposableCall measure;             // over a placeholder; for a moment, its count
 };
+
+// Turns the result of AddMoments for call.operands into that for the call's arguments.
+void ApplyScalings(const CallDemand& call, const PartialAggregate& partial,
+                   std::vector<ExpressionPtr>& moments) {
+  if (call.scalings == call.maximums) return;
+  const auto scale = [&](size_t index, const ExpressionPtr& value) {
+    return partial.Resolve(Substitute(call.scalings[index], {{call.maximums[index]->column, value}}));
+  };
+  const auto varies = [&](size_t index) {
+    return GetColumns(call.scalings[index]).contains(call.maximums[index]->column);
+  };
+  const size_t operand_count = call.operands.size();
+  size_t covariance_index = operand_count + 1;
+  for (size_t left = 0; left < operand_count; ++left) {
+    moments[left] = scale(left, moments[left]);
+    ExpressionPtr& weight = moments[operand_count];
+    weight = MakeCase(
+        {MakePredicate(Function::kIsNotNull, {moments[left]}), weight, MakeInteger(0, weight->type)});
+    for (size_t right = left; right < operand_count; ++right) {
+      ExpressionPtr& covariance = moments[covariance_index++];
+      covariance = varies(left) && varies(right) ? scale(left, scale(right, covariance)) : MakeReal(0);
+    }
+  }
+}
 
 CallDemand DemandCall(const AggregateCall& call, const PlanPtr& input, Demand& demand, PassContext& context) {
   const auto simplify = [&](const ExpressionPtr& expression) {
@@ -91,9 +160,20 @@ CallDemand DemandCall(const AggregateCall& call, const PlanPtr& input, Demand& d
   };
   CallDemand result;
   if (IsMoment(call)) {
-    for (const ExpressionPtr& argument : call.arguments) {
-      result.operands.push_back(simplify(ApplyFilter(argument, MakeMomentFilter(call))));
+    const ColumnSet row_columns = FindRowColumns(call, input, context);
+    AggregateCall on_factors = call;
+    for (size_t index = 0; index < call.arguments.size(); ++index) {
+      // An argument that is constant in each partial group takes the other one's factor, and ignores it.
+      ExpressionPtr factor = FindRowFactor(call.arguments[index], row_columns);
+      if (!factor) factor = FindRowFactor(call.arguments[call.arguments.size() - 1 - index], row_columns);
+      if (factor) on_factors.arguments[index] = factor;
+    }
+    for (size_t index = 0; index < call.arguments.size(); ++index) {
+      result.operands.push_back(
+          simplify(ApplyFilter(on_factors.arguments[index], MakeMomentFilter(on_factors))));
       result.maximums.push_back(demand.AddMeasure({Function::kMax, result.operands.back()}));
+      result.scalings.push_back(
+          DemandScaling(call.arguments[index], row_columns, result.maximums.back(), demand));
     }
   }
   result.measure =
@@ -129,7 +209,7 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
   builder.AddGroupsOf(plan, groups);
   Substitution results;
   for (size_t index = 0; index < calls.size(); ++index) {
-    const auto& [operands, maximums, measure] = calls[index];
+    const auto& [operands, maximums, scalings, measure] = calls[index];
     const PlanColumn& column = GetCallColumn(plan, index);
     if (operands.empty()) {
       results[column.id] =
@@ -140,6 +220,7 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
     }
     std::vector<ExpressionPtr> arguments = moments.AddMoments(operands, maximums, measure.argument);
     if (arguments.empty()) return plan;
+    ApplyScalings(calls[index], moments.GetPartial(), arguments);
     results[column.id] =
         builder.AddCall({aggregate.calls[index].function, std::move(arguments)}, column.type);
   }

@@ -5,6 +5,7 @@
 //   corr(y, x)  ->  corr(mean y, mean x, count, cov(y, y), cov(y, x), cov(x, x))
 //   var_pop(x)  ->  var_pop(mean x, count, cov(x, x))
 //
+// A factor or divisor from another input is constant in each partial group, and scales its moments.
 // Only DecomposeMomentInFixedPoint understands these calls.
 #pragma once
 

@@ -151,7 +151,7 @@ bool IsSelecting(const AggregateCall& call) {
          HasProperty(call.function, FunctionProperty::kArgumentOfExtreme);
 }
 
-ExpressionPtr PackSelectionKeys(AggregateCall call, CallRewriter& rewriter, const PassContext& context) {
+ExpressionPtr PackSelectionKeys(AggregateCall call, CallRewriter& rewriter) {
   if (call.function == Function::kMode || rewriter.IsWindow()) return nullptr;
   std::vector<SortKey> order = DetachOrder(call);
   const ExpressionPtr value = call.arguments.front();
@@ -178,12 +178,7 @@ ExpressionPtr PackSelectionKeys(AggregateCall call, CallRewriter& rewriter, cons
     weight *= code.GetCodeCount();
     if (GetBitLength(weight) > kMaxPackedBitWidth) return nullptr;
   }
-  const auto can_pack = [&](const PlanPtr& node) {
-    return context.IsLocal(node) && ReadsOnly(packed, GetColumns(node));
-  };
-  if (!value_code || !value_code->CanDecode() ||
-      std::ranges::none_of(ListNodes(rewriter.GetNode()), can_pack))
-    return nullptr;
+  if (!value_code || !value_code->CanDecode() || !rewriter.IsLocal(packed)) return nullptr;
   const ExpressionPtr first = rewriter.AddCall(
       {Function::kMin, {packed}, false, MakeConjunction(std::move(conditions))}, kHugeintType);
   const ExpressionPtr leading_codes =

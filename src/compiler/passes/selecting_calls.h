@@ -15,7 +15,7 @@ namespace tercet {
 bool IsSelecting(const AggregateCall& call);
 
 // The first form. Null if it does not apply.
-ExpressionPtr PackSelectionKeys(AggregateCall call, CallRewriter& rewriter, const PassContext& context);
+ExpressionPtr PackSelectionKeys(AggregateCall call, CallRewriter& rewriter);
 
 // The other forms, for aggregates in which these calls have one `v`, and all others are decomposable.
 PlanPtr GroupBySelectedValues(const PlanPtr& plan, PassContext& context);

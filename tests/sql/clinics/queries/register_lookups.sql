@@ -30,3 +30,15 @@ QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY admitted DESC, site,
 -- query: first_rows_by_keys_of_both_sides
 SELECT region, site, visit_id FROM patients FULL JOIN visits USING (patient_id)
 QUALIFY row_number() OVER (PARTITION BY region ORDER BY days DESC, birth_year, site, visit_id) = 1;
+
+-- query: moments_scaled_by_the_register
+SELECT region, stddev(cost / birth_year), var_pop(100 * (cost / nullif(parent_id, 0))), corr(cost, ln(birth_year)), covar_samp(sqrt(parent_id), cost / 3),
+       regr_intercept(cost / birth_year, days * sqrt(birth_year)), var_samp(cost / birth_year) FILTER (is_urgent), count(*)
+FROM visits LEFT JOIN patients USING (patient_id) GROUP BY ALL;
+
+-- query: moments_of_padded_rows
+SELECT region, stddev(cost / birth_year), corr(cost, ln(birth_year)) FROM patients LEFT JOIN visits USING (patient_id) GROUP BY ALL;
+
+-- query: exact_squares
+SELECT region, sum(power(cost - birth_year, 2)), avg(power(cost - parent_id, 2)) FILTER (is_urgent), sum(power(days - birth_year, 2)) FILTER (days > 400)
+FROM visits JOIN patients USING (patient_id) GROUP BY ALL;
