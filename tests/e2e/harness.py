@@ -107,11 +107,11 @@ class SmallFederation:
         path.write_text(sql)
         return path
 
-    def compute_expected_csv(self, query: Path) -> str:
+    def compute_expected_csv(self, query: Path, owners: list[str] = OWNERS) -> str:
         path = self.directory / "expected.csv"
         with duckdb.connect() as connection:
             connection.execute("PRAGMA disable_optimizer")
-            connection.read_parquet([str(self.get_sales_path(owner)) for owner in OWNERS]).create_view(
+            connection.read_parquet([str(self.get_sales_path(owner)) for owner in owners]).create_view(
                 "sales"
             )
             connection.sql(query.read_text()).write_csv(str(path), header=True)
@@ -149,8 +149,10 @@ def is_running(process_id: int) -> bool:
         return False
 
 
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def wait_until(
+    condition: Callable[[], object], interval_seconds: float = 0.02, timeout_seconds: float = TIMEOUT_SECONDS
+) -> None:
+    deadline = time.monotonic() + timeout_seconds
     while not condition():
-        assert time.monotonic() < deadline, f"the condition did not hold within {TIMEOUT_SECONDS} s"
-        time.sleep(0.02)
+        assert time.monotonic() < deadline, f"the condition did not hold within {timeout_seconds} s"
+        time.sleep(interval_seconds)

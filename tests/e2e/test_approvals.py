@@ -3,7 +3,7 @@
 import json
 from typing import Any
 
-from harness import OWNERS, SmallFederation, Tercet, wait_until
+from harness import OWNERS, SmallFederation, Tercet, run_dev_federation, wait_until
 
 TEMPLATE = (
     "-- param $minimum INTEGER BETWEEN 0 AND 500\nSELECT count(*) AS n FROM sales WHERE amount > $minimum"
@@ -122,3 +122,17 @@ def test_the_computing_parties_cannot_change(tercet: Tercet, running_federation:
     path.write_text(path.read_text().replace('["office", "north", "south"]', '["north", "office", "south"]'))
     result = tercet.run("dev", "up", f"--federation={path}", expected_exit_code=None)
     assert result.returncode != 0 and "computing_parties cannot change" in result.stderr
+
+
+def test_a_run_without_an_owner_needs_none_of_its_nodes(tercet: Tercet, federation: SmallFederation) -> None:
+    path = federation.federation_file
+    path.write_text(
+        path.read_text().replace('"north", "south"]', '"north", "west"]', 1) + "[organizations.west]\n"
+    )
+    query = federation.totals_query
+    with run_dev_federation(tercet, federation):
+        tercet.run("dev", "kill", "south/coordinator", "south/worker1", "south/worker2")
+        assert "--allow-absent" in tercet.run("run", query, "--without=south", expected_exit_code=1).stderr
+        tercet.run("approve", query, "--as=north", "--allow-absent=south")
+        answer = tercet.run("run", query, "--without=south", "--format=csv").stdout
+    assert answer == federation.compute_expected_csv(query, ["north"])

@@ -1,20 +1,29 @@
-"""The short version of month.py: each routine event once, on four organizations."""
+"""The short version of month.py: each routine event once, on an office and three banks."""
+
+from contextlib import ExitStack
 
 from harness import Tercet, wait_until
-from month import Month
+from month import run_organizations
+from month_data import check_answers
+from month_organizations import Settings
 
 
 def test_routine_events_need_no_second_approval(tercet: Tercet) -> None:
-    with Month(tercet, bank_count=3, row_count=1000) as month:
-        month.run_nights()
-        for command in [["approve", "products.sql"], ["policy", "withdraw"], ["status"]]:
-            assert "permission denied" in month.run_as("bank1", *command, user="cron", expected_exit_code=1)
+    directory = tercet.directory
+    settings = Settings(tercet.executable, None, directory, night_count=6, bank_count=3, row_count=1000)
+    office, bank = "--config=office/office/user.toml", "--config=bank1/bank1/user.toml"
+    with ExitStack() as stack:
+        run_organizations(stack, directory, settings)
+        assert check_answers(directory / "results") == 22
+        for command in [["approve", "bank1/products.sql"], ["policy", "withdraw"], ["status"]]:
+            result = tercet.run(*command, "--config=bank1/bank1/cron.toml", expected_exit_code=1)
+            assert "permission denied" in result.stderr
 
         def count_batches(pattern: str) -> int:
-            return len({path.name.split("-")[0] for path in tercet.directory.glob(pattern)})
+            return len({path.name.split("-")[0] for path in directory.glob(f"*/*/state/*/{pattern}/*")})
 
-        batch_id = month.run_as("office", "purge", "--keep-last=1").split()[-1]
-        wait_until(lambda: count_batches("*/state/*/outputs/*") == count_batches("*/state/*/answers/*") == 1)
-        assert "purged" in month.run_as("office", "fetch", batch_id, expected_exit_code=1)
-        assert "only the recipient" in month.run_as("bank1", "purge", batch_id, expected_exit_code=1)
-        month.run_as("bank1", "doctor")
+        batch_id = tercet.run("purge", "--keep-last=1", office).stdout.split()[-1]
+        wait_until(lambda: count_batches("outputs") == count_batches("answers") == 1)
+        assert "purged" in tercet.run("fetch", batch_id, office, expected_exit_code=1).stderr
+        assert "only the recipient" in tercet.run("purge", batch_id, bank, expected_exit_code=1).stderr
+        tercet.run("doctor", bank)
