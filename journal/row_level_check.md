@@ -22,6 +22,14 @@ They admit a median by two quarters (2,070) and a sum by key and week (150,000).
 Recognizing narrow ranges alone misses `abs(id - 7) < 1`, `NOT id <> 7`, `id % 251 = 7 AND id % 241 = 7` and `sum(amount * (id = 7)::INTEGER)`. The check therefore has a list of harmless tests, and assumes that any other selects one row.
 It cannot know where the identifiers end, so `id >= 999` passes on a table of 1,000 rows; `approve` names the selection.
 
+A second list of 47 model-written phrasings had 23 that passed this version. The worst released every value: `max(amount) WHERE amount <= x GROUP BY x` over the recipient's thresholds, and a grouping
+by a column that the recipient's table joins to the unique key. Five still pass: three give one value per query, one gives a value per key, as an extreme does, and one has the form of percentiles.
+
+## Ties at a subquery's limit
+
+Ties followed the input columns in table order, which starts with the owner column, so `LIMIT 1 OFFSET k` selected a bank. If an output could fail, they followed its unrounded operand before the other outputs.
+Now the outputs that cannot fail come first, and the owner column last. A random order would hide the rest, but I9 asks for a deterministic one, so `approve` states it.
+
 ## Options for size bounds
 
 | Option | Verdict |
@@ -34,4 +42,4 @@ The first version lost 4 statistics of `payments` to `customer_id <> counterpart
 
 ## Result
 
-Eleven model-written nights of 30 reports were compiled before and after, from full-scale manifests and with every `allow_row_level_release` removed. The same 25 reports were refused, and the same statistics were listed.
+Thirteen model-written nights, with 392 reports, were compiled before and after, from full-scale manifests and with every `allow_row_level_release` removed. The same 26 reports were refused, and no statistic was omitted.

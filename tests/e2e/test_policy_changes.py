@@ -2,6 +2,7 @@
 
 import json
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from harness import OWNERS, SCHEMA, SmallFederation, Tercet, run_dev_federation, wait_until
@@ -67,9 +68,8 @@ def test_an_edited_file_invalidates_only_what_it_affects(
     assert "no snapshot" in tercet.run("run", query, expected_exit_code=1).stderr
 
 
-def test_commands_wait_for_an_owner_that_has_not_adopted_the_policy(
-    tercet: Tercet, federation: SmallFederation
-) -> None:
+def add_public_regions(federation: SmallFederation) -> Path:
+    """Makes a public table of west the domain of sales.region. Returns its file."""
     (federation.directory / "schema.sql").write_text(SCHEMA + "CREATE TABLE regions (region VARCHAR);")
     edit_policy(federation, '["EU", "US"]', '"regions.region"')
     publisher = '[organizations.west]\n[tables.regions]\npublic = true\npublisher = "west"\n'
@@ -77,6 +77,22 @@ def test_commands_wait_for_an_owner_that_has_not_adopted_the_policy(
     regions_directory = federation.data_directory / "public" / "regions"
     regions_directory.mkdir(parents=True)
     (regions_directory / "part.csv").write_text("region\nEU\nUS\n")
+    return regions_directory / "part.csv"
+
+
+def test_a_publisher_is_warned_of_a_lost_domain_value(tercet: Tercet, federation: SmallFederation) -> None:
+    path = add_public_regions(federation)
+    with run_dev_federation(tercet, federation):
+        assert not tercet.run("snapshot", "add", "regions", path, "--as=west").stderr
+        path.write_text("region\nEU\n")
+        warning = tercet.run("snapshot", "add", "regions", path, "--as=west", "--dry-run").stderr
+    assert "1 of the values of sales.region, such as US" in warning
+
+
+def test_commands_wait_for_an_owner_that_has_not_adopted_the_policy(
+    tercet: Tercet, federation: SmallFederation
+) -> None:
+    add_public_regions(federation)
     query = federation.totals_query
     commands: list[list[object]] = [
         ["explain", query],

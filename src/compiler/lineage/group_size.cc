@@ -7,16 +7,22 @@
 namespace tercet::lineage {
 namespace {
 
-// See docs/security.md, and journal/row_level_check.md for the reports that these limits admit.
-constexpr double kMaxLargeGroupCount = 1 << 12;
-constexpr double kMaxSmallGroupCount = 1 << 18;
+// The most groups that count as kLarge, and as kSmall. journal/row_level_check.md has the reports that they
+// admit.
+struct GroupCountLimits {
+  double large = 0;
+  double small = 0;
+};
+constexpr GroupCountLimits kOrdinaryLimits{1 << 12, 1 << 18};
+constexpr GroupCountLimits kArbitrarySplitLimits{16, kFewValuesBound};
 
 }  // namespace
 
 GroupSize EstimateGroupSize(const GroupingShape& shape) {
   const double group_count = shape.class_count * std::pow(kFewValuesBound, shape.key_count);
-  if (group_count > kMaxSmallGroupCount) return GroupSize::kSingleRow;
-  const bool is_small = group_count > kMaxLargeGroupCount || shape.covers_nearly_unique_key ||
+  const GroupCountLimits limits = shape.is_arbitrary_split ? kArbitrarySplitLimits : kOrdinaryLimits;
+  if (group_count > limits.small) return GroupSize::kSingleRow;
+  const bool is_small = group_count > limits.large || shape.covers_nearly_unique_key ||
                         shape.row_number_class_count > kFewValuesBound;
   return is_small ? GroupSize::kSmall : GroupSize::kLarge;
 }

@@ -17,11 +17,10 @@ enum class GroupSize {
 };
 
 struct GroupingShape {
-  // The most many-valued columns of one scan that are grouped by exactly. An arbitrary split of the rows, by
-  // a remainder or a function of the unique key, counts as one more.
-  size_t key_count = 0;
+  size_t key_count = 0;    // the most many-valued columns of one scan that are grouped by exactly
   double class_count = 1;  // the estimated combinations of all buckets, remainders and comparisons
   double row_number_class_count = 1;
+  bool is_arbitrary_split = false;  // by a remainder, or by a function of the unique key
   bool covers_nearly_unique_key = false;
 };
 

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <utility>
 
 #include "compiler/lineage/equalities.h"
 #include "compiler/lineage/group_size.h"
+#include "compiler/lineage/literals.h"
 #include "compiler/lineage/source_graph.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
@@ -26,9 +29,23 @@ bool PicksValue(const AggregateCall& call) {
                                         FunctionProperty::kQuantile);
 }
 
-bool HasOneRow(const PlanPtr& plan) {
-  if (const auto* sort = plan->GetIf<Sort>(); sort != nullptr && sort->limit == 1) return true;
-  return plan->inputs.size() == 1 && HasOneRow(plan->inputs[0]);
+// The minimum and the maximum of this many rows are all of their values.
+constexpr int kMaxExposedRowCount = 2;
+
+bool KeepsVeryFewRows(const PlanPtr& plan) {
+  const auto* sort = plan->GetIf<Sort>();
+  if (sort != nullptr && sort->limit && std::cmp_less_equal(*sort->limit, kMaxExposedRowCount)) return true;
+  return plan->inputs.size() == 1 && KeepsVeryFewRows(plan->inputs[0]);
+}
+
+// The operand that `comparison` bounds by at most kMaxExposedRowCount, or null.
+ExpressionPtr FindVerySmallOperand(ExpressionPtr comparison) {
+  if (!IsComparison(comparison)) return nullptr;
+  if (FindLiteralNumber(comparison->arguments[0])) comparison = MirrorComparison(comparison);
+  const std::optional<double> bound = FindLiteralNumber(comparison->arguments[1]);
+  const bool is_small = bound && !HasProperty(comparison->function, FunctionProperty::kHoldsIfGreater) &&
+                        *bound <= kMaxExposedRowCount + (comparison->function == Function::kLess ? 1 : 0);
+  return is_small ? comparison->arguments[0] : nullptr;
 }
 
 // The scans of which each group of an aggregate or a window holds a single row, or a single protected value.
@@ -71,24 +88,29 @@ class LineageTracer {
     } else {
       const auto* sort = plan->GetIf<Sort>();
       if (sort == nullptr) RecordCondition(GetExpressions(plan->op).front());
+      if (sort != nullptr && KeepsVeryFewRows(plan))
+        fixed_sources_.merge(ListExactSources(TraceColumns(plan)));
       if (sort == nullptr || sort->limit) MergeSources(selectors_, TraceValues(GetExpressions(plan->op)));
       if (join == nullptr || join->type <= JoinType::kFull) AddSelectors(columns, GetExpressions(plan->op));
     }
     return grouping;
   }
 
-  // An output that equals a protected column, by a join or a subquery, carries its values too.
-  std::set<OutputSource> ListOutputSources(const PlanColumn& column) {
+  // An output that equals a protected column, by a join or a subquery, carries its values too. `all_sources`
+  // are those of all outputs, which can together give an exact value.
+  std::set<OutputSource> ListOutputSources(const PlanColumn& column, const Sources& all_sources) {
     std::set<OutputSource> result;
-    for (const auto& [source, resolution] : sources_[column.id]) {
+    for (const Source& source : std::views::keys(sources_[column.id])) {
       const bool needs_exact_value = source.is_from_small_group || source.use == kPickedValue;
-      if (source.origin.IsTableColumn() && (!needs_exact_value || resolution.IsExact()))
+      if (source.origin.IsTableColumn() && (!needs_exact_value || all_sources.at(source).IsExact()))
         result.insert({source.use, source.origin.column, source.is_from_small_group});
     }
     for (const Source& source : graph_.ListProtectedSources(ListExactSources(sources_[column.id])))
       result.insert({kRowValue, source.origin.column, source.is_from_small_group});
     return result;
   }
+
+  Sources TraceColumns(const PlanPtr& plan) { return TraceValues(MakeColumns(plan->columns)); }
 
   std::map<ColumnReference, Selectivity> ListSelectedColumns() {
     std::map<ColumnReference, Selectivity> columns;
@@ -197,7 +219,7 @@ class LineageTracer {
     return kind;
   }
 
-  // If `count` is a count that is now known to be at most 1, the other calls of its aggregate hold row
+  // If `count` is a count that is now known to be very small, the other calls of its aggregate hold row
   // values.
   void ExposeSingleRows(const ExpressionPtr& count) {
     const ExpressionPtr column = StripLosslessCasts(count);
@@ -271,9 +293,7 @@ class LineageTracer {
                             ListExactSources(TraceValue(right_operand)));
     }
     for (const ExpressionPtr& conjunct : SplitConjunction(condition)) {
-      if (IsCallOf(conjunct, {Function::kEqual, Function::kLessEqual, Function::kLess}) &&
-          IsConstant(conjunct->arguments[1], conjunct->function == Function::kLess ? 2 : 1))
-        ExposeSingleRows(conjunct->arguments[0]);
+      if (const ExpressionPtr count = FindVerySmallOperand(conjunct)) ExposeSingleRows(count);
     }
   }
 
@@ -289,7 +309,6 @@ class LineageTracer {
       if (!options_.is_releasable(source.origin.column.table)) keys.insert(source.origin);
       shape.key_count = std::max<size_t>({shape.key_count, keys.size(), 1});
     }
-    bool is_arbitrary_split = false;
     for (const ExpressionPtr& group : groups) {
       ResultCounts classes;
       bool reads_row_number = false;
@@ -297,7 +316,7 @@ class LineageTracer {
         if (!source.IsDirect() || resolution.IsExact() || !graph_.HasManyValues(source.origin)) continue;
         classes.Merge(resolution.GetClasses());
         reads_row_number |= source.origin.is_row_number;
-        is_arbitrary_split |=
+        shape.is_arbitrary_split |=
             (graph_.IsRowIdentifier(source.origin) && !options_.is_releasable(source.origin.column.table)) ||
             (resolution.GetClasses().HasRemainder() && !graph_.ListProtectedSources({source}).empty());
       }
@@ -307,7 +326,6 @@ class LineageTracer {
       shape.class_count *= std::max(count, 1.0);
       if (reads_row_number) shape.row_number_class_count *= count;
     }
-    shape.key_count += is_arbitrary_split ? 1 : 0;
     return shape;
   }
 
@@ -393,8 +411,28 @@ class LineageTracer {
     return graph_.ListScansWithUniqueKey(confined, /*requires_many_values=*/true).contains(value.scan_id);
   }
 
+  // How many rows of the scan of `value` remain per value of another scan's grouping column.
+  GroupSize EstimateJoinedGroupSize(const Sources& group_sources, const Origin& value) const {
+    GroupSize size = GroupSize::kLarge;
+    for (const Source& group : ListExactSources(group_sources)) {
+      if (!graph_.HasManyValues(group.origin)) continue;
+      // The recipient's table can map the unique key to any groups.
+      if (graph_.IsPrivate(group.origin) && options_.is_releasable(group.origin.column.table) &&
+          graph_.ListScansKeyedByScan(group.origin.scan_id).contains(value.scan_id))
+        size = std::min(size, graph_.IsIdentifier(group.origin) ? GroupSize::kSmall : GroupSize::kSingleRow);
+      // Under an inequality, the groups of adjacent thresholds differ by a row.
+      for (const auto& [origin, threshold] : compared_sources_) {
+        if (threshold.origin != group.origin || origin.scan_id != value.scan_id) continue;
+        if (graph_.IsRowIdentifier(origin)) return GroupSize::kSingleRow;
+        if (origin == value) size = std::min(size, GroupSize::kSmall);
+      }
+    }
+    return size;
+  }
+
   // The values of single rows that `call` returns, or that its groups are too small to hide.
   Sources TracePickedValues(const AggregateCall& call, const IdentifiedScans& scans) {
+    if (IsCount(call) || call.arguments.empty()) return {};
     Sources result;
     if (PicksValue(call)) {
       for (const auto& [source, resolution] : TraceValue(call.arguments.at(0))) {
@@ -402,10 +440,13 @@ class LineageTracer {
           result[{kPickedValue, source.origin}].Merge(resolution);
       }
     }
-    for (const auto& [source, resolution] : TraceProtectedValues(call)) {
+    for (const auto& [source, resolution] : TraceValue(call.arguments[0])) {
+      if (!graph_.ListProtectedSources({source}).contains(source)) continue;
       const GroupSize max_size =
           PicksValue(call) || source.is_from_small_group ? GroupSize::kSmall : GroupSize::kSingleRow;
-      if (scans.group_size <= max_size || CanSelectFewRows(call, scans.group_sources, source.origin))
+      if (std::min(scans.group_size, EstimateJoinedGroupSize(scans.group_sources, source.origin)) <=
+              max_size ||
+          CanSelectFewRows(call, scans.group_sources, source.origin))
         result[{kRowValue, source.origin, /*is_from_small_group=*/true}].Merge(resolution);
     }
     return result;
@@ -453,11 +494,16 @@ class LineageTracer {
   }
 
   std::set<Source> TraceAggregate(const PlanPtr& plan, const Aggregate& aggregate) {
-    for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = aggregate.calls}))
+    for (const ExpressionPtr& expression : GetExpressions(Aggregate{.calls = aggregate.calls})) {
       RecordPartialEqualities(expression);
+      // The difference of two calls has the rows between their conditions.
+      Sources conditions = TraceValue(expression);
+      std::erase_if(conditions, [](const auto& entry) { return entry.second.IsExact(); });
+      MergeSources(selectors_, conditions);
+    }
     const std::vector<ExpressionPtr>& groups = aggregate.groups;
     IdentifiedScans scans = IdentifyScans(plan->inputs[0], groups);
-    scans.includes_all |= HasOneRow(plan->inputs[0]);
+    scans.includes_all |= KeepsVeryFewRows(plan->inputs[0]);
     std::map<ColumnId, Sources> values;
     for (size_t index = 0; index < aggregate.calls.size(); ++index) {
       const ColumnId column = plan->columns[groups.size() + index].id;
@@ -465,7 +511,8 @@ class LineageTracer {
       values[column] = TraceProtectedValues(aggregate.calls[index]);
     }
     for (size_t index = 0; index < aggregate.calls.size(); ++index) {
-      if (aggregate.calls[index].function == Function::kCountStar && !aggregate.calls[index].filter)
+      const AggregateCall& call = aggregate.calls[index];
+      if (IsCount(call) && !call.filter && !call.is_distinct && std::ranges::all_of(call.arguments, IsColumn))
         counted_values_[plan->columns[groups.size() + index].id] = values;
     }
     for (size_t index = 0; index < groups.size(); ++index)
@@ -503,11 +550,15 @@ class LineageTracer {
         sources_[column.id] = TraceValues(call.arguments);
         AddSelectors({column}, GetExpressions(Window{window.partitions, window.order}));
       }
+      const Origin origin{.scan_id = column.id, .is_row_number = true};
+      if (call.function == Function::kNtile) {
+        const double tile_count = FindLiteralNumber(call.arguments.at(0)).value_or(1);
+        sources_[column.id][{kRowValue, origin}] = Resolution().Classify(MakeColumn(column), tile_count);
+      }
       if (!IsRowNumber(window, call)) continue;
       // A fraction of the rows is as fine as one of four decimal places.
       const SqlType type =
           column.type.kind == TypeKind::kDouble ? MakeDecimalType(5, 4) : ParseType("INTEGER");
-      const Origin origin{.scan_id = column.id, .is_row_number = true};
       sources_[column.id][{kRowValue, origin}] = Resolution(type);
       std::ranges::copy_if(grouping,
                            std::inserter(numbered_partitions_[origin], numbered_partitions_[origin].end()),
@@ -539,7 +590,9 @@ OutputLineage TraceOutputs(const Query& query, const Federation& federation, con
   for (const lineage::Source& source : tracer.TracePlan(tree)) {
     if (source.origin.IsTableColumn()) result.grouping_columns.insert(source.origin.column);
   }
-  for (const PlanColumn& column : tree->columns) result.sources.push_back(tracer.ListOutputSources(column));
+  const lineage::Sources all_sources = tracer.TraceColumns(tree);
+  for (const PlanColumn& column : tree->columns)
+    result.sources.push_back(tracer.ListOutputSources(column, all_sources));
   result.selected_columns = tracer.ListSelectedColumns();
   return result;
 }

@@ -85,6 +85,14 @@ std::set<ColumnId> SourceGraph::ListScansWithUniqueKey(const std::set<Origin>& o
   return scans;
 }
 
+std::set<ColumnId> SourceGraph::ListScansKeyedByScan(ColumnId scan_id) const {
+  std::set<Source> joined;
+  for (const auto& [origin, equals] : equal_sources_) {
+    if (origin.scan_id == scan_id) joined.insert(equals.begin(), equals.end());
+  }
+  return ListScansWithUniqueKey(joined, /*requires_many_values=*/true);
+}
+
 bool SourceGraph::CoversNearlyUniqueKey(const std::set<Source>& sources) const {
   std::map<std::pair<ColumnId, std::string>, std::set<size_t>> columns_by_scan;
   for (const Source& source : AddEqualSources(sources, /*requires_many_values=*/false)) {

@@ -34,6 +34,8 @@ class SourceGraph {
   // The scans of which `sources` cover a unique key. A key is unique within one owner's part, but a key that
   // two owners happen to share protects neither.
   std::set<ColumnId> ListScansWithUniqueKey(const std::set<Source>& sources, bool requires_many_values) const;
+  // The scans whose unique key equals columns of the scan `scan_id`.
+  std::set<ColumnId> ListScansKeyedByScan(ColumnId scan_id) const;
   bool CoversNearlyUniqueKey(const std::set<Source>& sources) const;
 
  private:

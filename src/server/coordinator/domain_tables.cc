@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "server/answers/value_text.h"
 #include "server/coordinator/logged_catalog.h"
 
 namespace tercet {
@@ -36,6 +37,29 @@ CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotRepli
     }
   }
   return content;
+}
+
+std::vector<std::string> DescribeLostDomainValues(const Federation& federation,
+                                                  const SnapshotRecord& previous,
+                                                  const SnapshotRecord& next) {
+  std::vector<std::string> warnings;
+  if (!previous.public_rows || !next.public_rows) return warnings;
+  for (const auto& [name, table] : federation.tables) {
+    for (const ColumnDefinition& column : table.columns) {
+      if (!column.domain_source || column.domain_source->table != next.table) continue;
+      std::set<SqlValue> lost_values;
+      for (const SqlRow& row : *previous.public_rows)
+        lost_values.insert(row.at(column.domain_source->column));
+      for (const SqlRow& row : *next.public_rows) lost_values.erase(row.at(column.domain_source->column));
+      lost_values.erase(SqlValue());
+      if (lost_values.empty()) continue;
+      warnings.push_back(fmt::format(
+          "{} no longer lists {} of the values of {}.{}, such as {}; queries that read that column fail "
+          "while a snapshot has one",
+          next.table, lost_values.size(), name, column.name, FormatValue(*lost_values.begin(), column.type)));
+    }
+  }
+  return warnings;
 }
 
 }  // namespace tercet

@@ -11,4 +11,9 @@ namespace tercet {
 CatalogContent LoadDomainTables(const CoordinatorContext& context, SnapshotReplicas& replicas,
                                 const std::vector<SnapshotRecord>& pending_records, SnapshotRequest& request);
 
+// One warning for each column whose domain loses a value when `next` replaces `previous`, two snapshots of a
+// small public table.
+std::vector<std::string> DescribeLostDomainValues(const Federation& federation,
+                                                  const SnapshotRecord& previous, const SnapshotRecord& next);
+
 }  // namespace tercet

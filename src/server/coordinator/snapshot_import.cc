@@ -133,6 +133,9 @@ class TableImporter {
     if (built.public_statistics)
       record.public_segments = {SerializeSnapshot(built.snapshot), std::move(*built.public_statistics)};
     if (record.IsPublic()) record.manifest = {.row_bound = result_.total_row_count};
+    if (previous_)
+      std::ranges::move(DescribeLostDomainValues(context_.federation, *previous_->record, record),
+                        std::back_inserter(result_.warnings));
     result_.info = {0, record.table, context_.organization, record.manifest};
     return record;
   }

@@ -199,13 +199,37 @@ TEST(ReleasePolicyTest, RefusesSelectionOfFewRowsByAnOrder) {
   for (const char* sql : {
            "SELECT arg_min(interest_rate, abs(loan_id - 700)) FROM loans",
            "SELECT max(interest_rate - 1000 * abs(loan_id - 700)) FROM loans",
-           "SELECT max(interest_rate) FROM (FROM loans ORDER BY abs(loan_id - 700) LIMIT 2)",
+           "SELECT max(interest_rate) FROM (FROM loans ORDER BY abs(loan_id - 700) LIMIT 3)",
            ("SELECT sum(a.interest_rate) FROM loans a JOIN loans b USING (bank_id, loan_id) WHERE a.loan_id "
             "> 699 AND b.loan_id < 701"),
            ("SELECT sum(interest_rate) FROM (FROM loans QUALIFY row_number() OVER (PARTITION BY "
             "counterparty_id ORDER BY loan_id) = 2) GROUP BY counterparty_id"),
        }) {
     EXPECT_THAT(GetRefusal(sql), HasSubstr("very few rows")) << sql;
+  }
+}
+
+TEST(ReleasePolicyTest, RefusesRowsThatThresholdsCountsOrTheRecipientsTableSeparate) {
+  for (const char* sql : {
+           ("SELECT sum(interest_rate) FILTER (loan_id <= 500) - sum(interest_rate) FILTER (loan_id < 500) "
+            "FROM loans"),
+           "SELECT sum(interest_rate) FROM loans, trades WHERE loan_id <= trade_id GROUP BY trade_id",
+           ("SELECT max(outstanding_amount) FROM loans, range(5000) WHERE outstanding_amount <= range GROUP "
+            "BY range"),
+           ("SELECT (SELECT min(outstanding_amount) FROM loans WHERE outstanding_amount > range) FROM "
+            "range(5000)"),
+           ("SELECT max(interest_rate) FROM loans, counterparties c WHERE loan_id::VARCHAR = "
+            "c.counterparty_id GROUP BY parent_id"),
+           "SELECT min(interest_rate) FROM (FROM loans ORDER BY loan_id LIMIT 2 OFFSET 7)",
+           ("SELECT sum(interest_rate) FROM loans WHERE loan_id IN (SELECT loan_id FROM loans ORDER BY 1 "
+            "LIMIT 1 OFFSET 7)"),
+           "SELECT sum(interest_rate) FROM loans GROUP BY counterparty_id HAVING 1 = count(loan_id)",
+           "SELECT min(interest_rate) FROM loans GROUP BY counterparty_id HAVING count(*) < 3",
+           "SELECT max(days_past_due) % 200, max(days_past_due % 201) FROM loans GROUP BY loan_id % 100",
+           ("SELECT max(interest_rate) FROM (SELECT *, ntile(200) OVER (ORDER BY loan_id) n FROM loans) "
+            "GROUP BY n, counterparty_id"),
+       }) {
+    EXPECT_THAT(GetRefusal(sql), HasSubstr("row by row")) << sql;
   }
 }
 
