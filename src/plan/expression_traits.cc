@@ -7,25 +7,6 @@ namespace {
 
 constexpr size_t kMaxRelocatedOperationCount = 200;
 
-bool CanCastFail(const ExpressionPtr& cast) {
-  const SqlType& source = cast->arguments.front()->type;
-  const SqlType& target = cast->type;
-  if (cast->function == Function::kTry || IsLosslessCast(cast) || target.kind == TypeKind::kVarchar)
-    return false;
-  if (source.kind == TypeKind::kBoolean) return target.kind != TypeKind::kInteger && target != kDoubleType;
-  if (IsIntegerOrDecimal(source) && IsIntegerOrDecimal(target)) {
-    // Rounding to a lower scale adds at most one unit.
-    const BigInt margin = target.scale < source.scale ? 1 : 0;
-    const Range range = GetTypeRange(source);
-    const auto rescale = [&](const BigInt& value) -> BigInt {
-      return value * GetPowerOfTen(target.scale) / GetPowerOfTen(source.scale);
-    };
-    return !GetTypeRange(target).Contains({rescale(range.minimum) - margin, rescale(range.maximum) + margin});
-  }
-  if (IsIntegerOrDecimal(source)) return target != kDoubleType && target != kBooleanType;
-  return !IsTemporal(source) || !IsTemporal(target);
-}
-
 size_t CountOperations(const ExpressionPtr& expression) {
   size_t count = IsConstant(expression) ? 0 : 1;
   for (const ExpressionPtr& argument : expression->arguments) count += CountOperations(argument);
@@ -115,6 +96,25 @@ bool IsLosslessCast(const ExpressionPtr& expression) {
 ExpressionPtr StripLosslessCasts(ExpressionPtr expression) {
   while (IsLosslessCast(expression)) expression = ExpressionPtr(expression->arguments.front());
   return expression;
+}
+
+bool CanCastFail(const ExpressionPtr& cast, const std::optional<Range>& operand_range) {
+  const SqlType& source = cast->arguments.front()->type;
+  const SqlType& target = cast->type;
+  if (cast->function == Function::kTry || IsLosslessCast(cast) || target.kind == TypeKind::kVarchar)
+    return false;
+  if (source.kind == TypeKind::kBoolean) return target.kind != TypeKind::kInteger && target != kDoubleType;
+  if (IsIntegerOrDecimal(source) && IsIntegerOrDecimal(target)) {
+    // Rounding to a lower scale adds at most one unit.
+    const BigInt margin = target.scale < source.scale ? 1 : 0;
+    const Range range = operand_range.value_or(GetTypeRange(source));
+    const auto rescale = [&](const BigInt& value) -> BigInt {
+      return value * GetPowerOfTen(target.scale) / GetPowerOfTen(source.scale);
+    };
+    return !GetTypeRange(target).Contains({rescale(range.minimum) - margin, rescale(range.maximum) + margin});
+  }
+  if (IsIntegerOrDecimal(source)) return target != kDoubleType && target != kBooleanType;
+  return !IsTemporal(source) || !IsTemporal(target);
 }
 
 bool CanFail(const ExpressionPtr& expression) {

@@ -42,6 +42,9 @@ ExpressionPtr StripLosslessCasts(ExpressionPtr expression);
 // True if `expression` can raise an error other than an arithmetic overflow. Unknown functions can. A rewrite
 // must not evaluate such an expression on additional rows.
 bool CanFail(const ExpressionPtr& expression);
+// The same for the conversion of `cast` alone. An exact operand lies in `operand_range`, or else in its
+// type's.
+bool CanCastFail(const ExpressionPtr& cast, const std::optional<Range>& operand_range = std::nullopt);
 // True if `expression` cannot fail, is not tied to cleartext by TRY, and is small enough to be copied into
 // other operators. The size limit stops the exponential growth of chained projections that each use a column
 // twice.

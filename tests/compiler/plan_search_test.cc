@@ -132,6 +132,15 @@ TEST(PlanSearchTest, DerivesObliviousIndexesFromTheSortOfOtherQueries) {
   EXPECT_THAT(CompileQueries(catalog, {union_query}).queries[0].steps, Contains(HasSubstr("in 6 blocks")));
 }
 
+TEST(PlanSearchTest, LookupOfFewRowsDoesNotSortTheRegister) {
+  Catalog catalog = MakeLargeCatalog();
+  catalog.federation.tables.at("loans").allow_row_level_release = true;
+  const BatchPlan plan = CompileQueries(
+      catalog, {"SELECT parent_id FROM (FROM loans ORDER BY outstanding_amount, bank_id, loan_id "
+                "LIMIT 5) JOIN counterparties USING (counterparty_id)"});
+  EXPECT_LT(plan.cost.bytes, 200 * kLargeKeyBound);
+}
+
 TEST(PlanSearchTest, RefusesTooManyConstantRows) {
   const BatchPlan plan = CompileBatch(MakeLargeCatalog(), {{"query", "FROM range(100000) a, range(300) b"}},
                                       {.recipient = "office"});

@@ -4,6 +4,8 @@
 #include <array>
 
 #include "compiler/import/bound_json.h"
+#include "compiler/import/correlation.h"
+#include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 
 namespace tercet::importer {
@@ -44,11 +46,37 @@ PlanPtr BuildUnionInput(PlanBuilder& builder, const std::array<Relation, 2>& sid
                             std::move(expressions));
 }
 
+// (A JOIN B) ASOF JOIN C becomes (A ASOF JOIN C) JOIN B, which owners can evaluate if they have both A and C.
+std::optional<Relation> JoinWithSourceOfLeft(PlanBuilder& builder, JoinType type, Relation left,
+                                             const Relation& right,
+                                             const std::vector<ExpressionPtr>& comparisons) {
+  ColumnSet operands;
+  for (const ExpressionPtr& comparison : comparisons)
+    operands.merge(GetColumns(comparison->arguments[kLeftSide]));
+  const std::optional<size_t> side = FindCheaperSource(builder, left.plan, operands);
+  if (!side || CanRaiseError(MakeConjunction(comparisons))) return std::nullopt;
+  std::vector<PlanPtr> inputs = left.plan->inputs;
+  const Relation joined = BuildAsofJoin(builder, type, MakeRelation(inputs[*side]), right, comparisons);
+  std::vector<PlanColumn> columns = inputs[*side]->columns;
+  Project project;
+  for (const ExpressionPtr& value : joined.columns) {
+    if (project.expressions.size() >= inputs[*side]->columns.size())
+      left.columns.push_back(value ? MakeColumn(columns.emplace_back(builder.CreateColumn(value->type)))
+                                   : nullptr);
+    if (value) project.expressions.push_back(value);
+  }
+  inputs[*side] = MakeNode(std::move(project), {joined.plan}, std::move(columns));
+  left.plan = ReplaceInputs(left.plan, std::move(inputs));
+  return left;
+}
+
 }  // namespace
 
 Relation BuildAsofJoin(PlanBuilder& builder, JoinType type, const Relation& left, const Relation& right,
                        const std::vector<ExpressionPtr>& comparisons) {
   const std::vector<ExpressionPtr> sorted = SortComparisons(comparisons);
+  if (std::optional<Relation> result = JoinWithSourceOfLeft(builder, type, left, right, comparisons))
+    return *std::move(result);
   const PlanPtr rows = builder.AddUnion({BuildUnionInput(builder, {left, right}, kLeftSide, sorted),
                                          BuildUnionInput(builder, {left, right}, kRightSide, sorted)});
   const std::vector<ExpressionPtr> columns = MakeColumns(rows->columns);

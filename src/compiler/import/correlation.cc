@@ -289,6 +289,17 @@ PlanPtr FindDomainSource(const PlanPtr& outer, const CorrelationDomain& domain) 
 PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const CorrelationDomain& domain,
                            const PlanPtr& subquery) {
   PlanPtr source = FindDomainSource(outer, domain);
+  const auto can_raise_error = [](const PlanPtr& node) {
+    return std::ranges::any_of(GetExpressions(node->op),
+                               [](const ExpressionPtr& value) { return CanRaiseError(value); });
+  };
+  // A subquery that raises no error may also run for values that no outer row has.
+  while (std::ranges::all_of(domain.values, IsColumn) &&
+         std::ranges::none_of(ListNodes(subquery), can_raise_error)) {
+    const std::optional<size_t> side = FindCheaperSource(builder, source, GetPlainColumns(domain.values));
+    if (!side) break;
+    source = FindDomainSource(source->inputs[*side], domain);
+  }
   for (const ExpressionPtr& filter : domain.filters) {
     if (ReadsOnly(filter, GetColumns(source)) && !CanFail(filter)) source = MakeFilter(source, filter);
   }
@@ -301,6 +312,22 @@ PlanPtr ExpandPlaceholders(PlanBuilder& builder, const PlanPtr& outer, const Cor
 }
 
 }  // namespace
+
+std::optional<size_t> FindCheaperSource(PlanBuilder& builder, const PlanPtr& plan, const ColumnSet& columns) {
+  const auto* join = plan->GetIf<Join>();
+  PlanAnalyzer& analyzer = builder.GetAnalyzer();
+  const bool has_placeholder = ListScannedColumns(plan).contains("");
+  if (join == nullptr || join->type > JoinType::kLeft || has_placeholder ||
+      analyzer.GetPlacement(plan).placement != Placement::kSecret)
+    return std::nullopt;
+  for (const size_t side : {0, 1}) {
+    if (!IsNullSupplying(join->type, side) &&
+        std::ranges::includes(GetColumns(plan->inputs[side]), columns) &&
+        analyzer.GetRowBound(plan->inputs[side]) <= analyzer.GetRowBound(plan))
+      return side;
+  }
+  return std::nullopt;
+}
 
 PlanPtr AddDomainPlaceholder(PlanBuilder& builder, const CorrelationDomain& domain) {
   std::vector<SqlType> types;

@@ -31,6 +31,10 @@ struct CorrelationDomain {
 // A leaf with one column per value of `domain`. It must not survive the import.
 PlanPtr AddDomainPlaceholder(PlanBuilder& builder, const CorrelationDomain& domain);
 
+// The input of the inner or left join `plan` that has all of `columns` and is not padded, if the join is
+// secret and keeps its row bound. An operator that needs only those columns may be local on that input.
+std::optional<size_t> FindCheaperSource(PlanBuilder& builder, const PlanPtr& plan, const ColumnSet& columns);
+
 // For one outer row, the subquery's rows are the rows of `plan` that satisfy `predicates`.
 struct PulledSubquery {
   PlanPtr plan;  // reads nothing of the outer row; null stands for one row without columns

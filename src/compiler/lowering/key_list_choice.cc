@@ -26,7 +26,6 @@ uint64_t EstimateBytes(PlanAnalyzer& analyzer, const KeyedRelation& relation, ui
 
 std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation> relations,
                                           Decisions& decisions) {
-  if (analyzer.GetCatalog().size_bounds.empty()) return relations;
   uint64_t hybrid_bytes = 0;
   uint64_t oblivious_bytes = 0;
   std::vector<KeyedRelation> oblivious_relations;

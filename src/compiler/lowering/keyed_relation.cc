@@ -13,9 +13,6 @@
 namespace tercet {
 namespace {
 
-// Unfiltered keys are shared by all queries, which is worth this many times the rows of a query's own list.
-constexpr uint64_t kMaxUnfilteredKeyRatio = 4;
-
 ColumnSet Unite(const std::vector<ColumnId>& first, const std::vector<ColumnId>& second) {
   ColumnSet columns(first.begin(), first.end());
   columns.insert(second.begin(), second.end());
@@ -103,16 +100,10 @@ std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& 
   if (analyzer.GetPlacement(own_keys).placement == Placement::kPublic) return std::nullopt;
   relation.own_key_list = Canonicalize(relation.pivots.empty() ? own_keys : SelectDistinct(own_keys));
   relation.key_list = relation.own_key_list;
-  if (std::vector<KeyOrigin> origins = analyzer.TraceOrigins(plan, key); !origins.empty()) {
-    const PlanPtr unfiltered_keys = ListUnfilteredKeys(analyzer.GetCatalog().federation, origins);
-    // With published bounds, ChooseKeyLists decides for the whole index.
-    if (!analyzer.GetCatalog().size_bounds.empty() ||
-        CountListedKeys(analyzer, unfiltered_keys) / kMaxUnfilteredKeyRatio <=
-            CountListedKeys(analyzer, relation.key_list)) {
-      relation.key_list = unfiltered_keys;
-      relation.origins = std::move(origins);
-    }
-  }
+  relation.origins = analyzer.TraceOrigins(plan, key);
+  // ChooseKeyLists decides between the two lists, for the whole index.
+  if (!relation.origins.empty())
+    relation.key_list = ListUnfilteredKeys(analyzer.GetCatalog().federation, relation.origins);
   return relation;
 }
 

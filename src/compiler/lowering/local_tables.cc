@@ -146,7 +146,9 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
   const std::string name = fmt::format("{} key index of {}", organization || prefix ? "hybrid" : "oblivious",
                                        FormatColumns(first.plan, first.key, federation));
   const auto build_grouping = [&] {
-    if (planned.is_only_searched) return SortKeys(keys, keys.layouts);
+    // The check of a cached index would keep this unused sort in the program.
+    if (planned.is_only_searched)
+      return BuildObliviousIndex(context_, keys.parts, keys.parts.size(), name)->GetGrouping();
     if (planned.prefix_index) {
       context_.AddStep(fmt::format("secret: extend the order of the first column to {} padded keys of the {}",
                                    CountRows(keys.parts), name));

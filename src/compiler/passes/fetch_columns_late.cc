@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/passes/column_path.h"
+#include "compiler/passes/join_keys.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
 #include "plan/tie_dependence.h"
@@ -166,7 +167,14 @@ PlanPtr FetchAboveLimit(const PlanPtr& plan, Sort sort, const QueryColumns& colu
   std::erase_if(outputs, [&](const PlanColumn& column) { return !columns.used.contains(column.id); });
   ColumnSet required = GetReferencedColumns(sort);
   for (const PlanColumn& output : outputs) required.merge(GetColumns(definitions.at(output.id)));
-  rows = PruneColumns(rows, {required.begin(), required.end()});
+  ColumnSet kept = required;
+  // A lookup above the selection needs the key, even if the query does not output it.
+  for (const PlanPtr& node : ListNodes(rows)) {
+    if (node->GetIf<Join>() != nullptr && context.IsSecret(node))
+      std::ranges::set_intersection(GetJoinKeyColumns(node, 0), GetColumns(rows),
+                                    std::inserter(kept, kept.end()));
+  }
+  rows = PruneColumns(rows, {kept.begin(), kept.end()});
   const auto make_selection = [&] { return MakeNode(sort, {rows}, rows->columns); };
 
   // Only outputs may decide which of two tied rows is selected (I5).

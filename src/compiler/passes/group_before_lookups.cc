@@ -46,7 +46,13 @@ class GroupingMover {
     if (context_.IsLocal(plan)) return ApplyAtOwners(plan, keys, op, std::move(above));
     const bool is_join = plan->GetIf<Join>() != nullptr;
     if (!is_join && plan->GetIf<Filter>() == nullptr) return nullptr;
-    above.merge(GetReferencedColumns(plan->op));
+    // A window needs no key of a join that keeps all rows, unless its rows or partitions depend on the
+    // result.
+    const bool commutes_with_window =
+        std::holds_alternative<Window>(op) && is_join && plan->GetIf<Join>()->type == JoinType::kLeft &&
+        std::ranges::includes(GetColumns(plan->inputs[0]), GetReferencedColumns(Project{keys})) &&
+        !Intersects(above, GetColumns(plan->inputs[1]));
+    if (!commutes_with_window) above.merge(GetReferencedColumns(plan->op));
     for (size_t side = 0; side < plan->inputs.size(); ++side) {
       if (is_join && !IsLookup(plan, 1 - side, context_.analyzer)) continue;
       const Substitution equal_values = MapToEqualValues(plan, side);

@@ -29,8 +29,10 @@ PlanPtr JoinGraph::JoinOperands(const PlanPtr& left, const JoinOperand& right) c
   if (!right.directed_join)
     return MakeJoin(JoinType::kInner, left, right.plan,
                     BuildCondition(columns, {GetColumns(left), GetColumns(right.plan)}));
-  if (!ReadsOnly(right.directed_join->GetIf<Join>()->condition, columns)) return nullptr;
-  const PlanPtr join = ReplaceInputs(right.directed_join, {left, right.plan});
+  Join directed = *right.directed_join->GetIf<Join>();
+  directed.condition = Substitute(directed.condition, MapToEqualColumns(GetColumns(left), columns));
+  if (!ReadsOnly(directed.condition, columns)) return nullptr;
+  const PlanPtr join = RebuildNode(right.directed_join, directed, {left, right.plan});
   return MakeFilter(join, BuildCondition(GetColumns(join), {GetColumns(left)}));
 }
 
@@ -47,11 +49,12 @@ ColumnSet JoinGraph::ListPendingColumns(const PlanPtr& plan) const {
   const std::vector<PlanPtr> nodes = ListNodes(plan);
   for (const JoinOperand& operand : operands_) {
     if (!operand.directed_join) continue;
-    const ExpressionPtr& condition = operand.directed_join->GetIf<Join>()->condition;
-    const auto has_condition = [&](const PlanPtr& node) {
-      return node->GetIf<Join>() != nullptr && node->GetIf<Join>()->condition == condition;
+    const auto joins_operand = [&](const PlanPtr& node) {
+      return node->GetIf<Join>() != nullptr &&
+             std::ranges::includes(GetColumns(node->inputs[1]), GetColumns(operand.plan));
     };
-    if (std::ranges::none_of(nodes, has_condition)) add_unless_applied(GetColumns(condition));
+    if (std::ranges::none_of(nodes, joins_operand))
+      add_unless_applied(GetReferencedColumns(operand.directed_join->op));
   }
   return pending;
 }
@@ -88,8 +91,8 @@ void JoinGraph::Flatten(const PlanPtr& plan) {
   }
 }
 
-// (A LEFT JOIN B) LEFT JOIN C becomes A LEFT JOIN (B LEFT JOIN C) if owners can evaluate the latter join, and
-// its condition reads only B and C, and rejects the padded rows of B.
+// (A LEFT JOIN B) LEFT JOIN C equals A LEFT JOIN (B LEFT JOIN C) if the second condition reads only B and C,
+// and rejects the padded rows of B. That is cheaper if owners can join B and C, or if A is a short list.
 void JoinGraph::AddDirectedJoin(const PlanPtr& plan) {
   const auto is_left_join = [](const PlanPtr& join) {
     return join && join->GetIf<Join>()->type == JoinType::kLeft;
@@ -99,7 +102,9 @@ void JoinGraph::AddDirectedJoin(const PlanPtr& plan) {
     if (!is_left_join(plan) || !is_left_join(operand.directed_join) || CanRaiseError(condition)) continue;
     const PlanPtr nested = ReplaceInputs(plan, {operand.plan, plan->inputs[1]});
     if (ReadsOnly(condition, GetColumns(nested)) && RejectsNulls(condition, GetColumns(operand.plan)) &&
-        !context_.IsSecret(nested)) {
+        (!context_.IsSecret(nested) ||
+         (context_.analyzer.GetRowBound(operand.directed_join->inputs[0]) <= kFewValuesBound &&
+          context_.ChooseRewrite("nest left joins", nested, true)))) {
       operand.plan = nested;
       return;
     }
@@ -141,6 +146,21 @@ void JoinGraph::SortOperands() {
       return operand_indexes.contains(member->column) ? operand_indexes.at(member->column) : SIZE_MAX;
     });
   }
+}
+
+// Replaces columns outside `available` by equal ones of `targets`. Equal DOUBLEs may differ in the sign of
+// zero.
+Substitution JoinGraph::MapToEqualColumns(const ColumnSet& targets, const ColumnSet& available) const {
+  Substitution substitution;
+  for (const std::vector<ExpressionPtr>& members : equal_columns_) {
+    const auto target = std::ranges::find_if(
+        members, [&](const ExpressionPtr& member) { return targets.contains(member->column); });
+    if (target == members.end() || (*target)->type == kDoubleType) continue;
+    for (const ExpressionPtr& member : members) {
+      if (!available.contains(member->column)) substitution[member->column] = *target;
+    }
+  }
+  return substitution;
 }
 
 // The conjuncts that read only `columns`, apart from those that read only one of `filtered_parts`.

@@ -35,6 +35,7 @@ class JoinGraph {
   void AddDirectedJoin(const PlanPtr& plan);
   void AddConjuncts(const ExpressionPtr& predicate);
   void SortOperands();
+  Substitution MapToEqualColumns(const ColumnSet& targets, const ColumnSet& available) const;
   ExpressionPtr BuildCondition(const ColumnSet& columns, const std::vector<ColumnSet>& filtered_parts) const;
 
   PassContext& context_;

@@ -52,6 +52,7 @@
 #include "compiler/passes/split_wide_sums.h"
 #include "compiler/passes/subtract_same_owner_pairs.h"
 #include "compiler/passes/sum_band_matches.h"
+#include "compiler/passes/unnest_lookups.h"
 #include "plan/canonical_plan.h"
 #include "plan/projection_inlining.h"
 #include "plan/verifier.h"
@@ -123,6 +124,7 @@ constexpr std::array kPasses = {
     kPrune,
     // Place. From here on it is settled which operators are secret.
     kReorderJoins,
+    Pass{"unnest_lookups", UnnestLookups, PassKind::kHeuristic, kPlacement},
     Pass{"group_before_lookups", GroupBeforeLookups, PassKind::kHeuristic, kPlacement},
     kReadPublisherCopies,
     Pass{"match_owner_extremes", MatchOwnerExtremes},

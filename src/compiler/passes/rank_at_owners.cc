@@ -4,6 +4,7 @@
 #include <span>
 
 #include "compiler/passes/aggregate_algebra.h"
+#include "compiler/passes/join_keys.h"
 #include "plan/analysis/overflow.h"
 #include "plan/expression_traits.h"
 #include "plan/tie_dependence.h"
@@ -103,6 +104,29 @@ PlanPtr RewriteFilter(const PlanPtr& plan, const Filter& /*filter*/, PassContext
                             : ReplaceInputs(plan, {RebuildNode(node, std::move(by_columns), {first_rows})});
 }
 
+// `plan` without the rows that are not among the first `row_count` of their owner in the order `sort`.
+// Descends through the operators that output one row for each row of their first input.
+PlanPtr LimitLocalInput(const PlanPtr& plan, Sort sort, const BigInt& row_count, PassContext& context) {
+  const auto can_raise = [&](const ExpressionPtr& key) { return CanRaiseError(key, plan, context.analyzer); };
+  if (!std::ranges::includes(GetColumns(plan), GetReferencedColumns(sort))) return plan;
+  if (!context.IsSecret(plan)) {
+    if (context.IsPublic(plan) || std::ranges::any_of(GetExpressions(sort), can_raise)) return plan;
+    const PlanPtr first_rows = KeepOwnFirstRows(
+        plan, {.order = sort.keys, .calls = {{.call = {Function::kRowNumber}}}}, row_count, context);
+    return context.analyzer.GetRowBound(first_rows) < context.analyzer.GetRowBound(plan) ? first_rows : plan;
+  }
+  const auto* join = plan->GetIf<Join>();
+  if (plan->GetIf<Project>() != nullptr) {
+    for (SortKey& key : sort.keys) key.expression = Substitute(key.expression, GetDefinitions(plan));
+  } else if (join == nullptr || join->type != JoinType::kLeft || !IsLookup(plan, 1, context.analyzer)) {
+    return plan;
+  }
+  if (std::ranges::any_of(GetExpressions(plan->op), CanFail)) return plan;
+  std::vector<PlanPtr> inputs = plan->inputs;
+  inputs.front() = LimitLocalInput(inputs.front(), std::move(sort), row_count, context);
+  return ReplaceInputs(plan, std::move(inputs));
+}
+
 // `outputs` are the query's over the columns of `plan` if only projections lie above it, and otherwise empty.
 PlanPtr RewriteLimits(const PlanPtr& original, const std::vector<ExpressionPtr>& outputs,
                       PassContext& context) {
@@ -116,7 +140,7 @@ PlanPtr RewriteLimits(const PlanPtr& original, const std::vector<ExpressionPtr>&
       MapInputs(original, [&](const PlanPtr& input) { return RewriteLimits(input, input_outputs, context); });
   const auto* sort = plan->GetIf<Sort>();
   const PlanPtr& input = plan->inputs.front();
-  if (sort == nullptr || sort->limit.value_or(0) == 0 || !context.IsLocal(input) ||
+  if (sort == nullptr || sort->limit.value_or(0) == 0 ||
       BigInt(*sort->limit) + sort->offset >= context.analyzer.GetRowBound(input))
     return plan;
   // Owners must break ties as the lowering does, or the answer would depend on who owns a row (I5).
@@ -128,9 +152,8 @@ PlanPtr RewriteLimits(const PlanPtr& original, const std::vector<ExpressionPtr>&
   total_order.keys = BreakTies(context.analyzer, input, sort->keys,
                                breaks_ties_by_outputs ? outputs : MakeColumns(input->columns));
   const PlanPtr first_rows =
-      KeepOwnFirstRows(input, {.order = total_order.keys, .calls = {{.call = {Function::kRowNumber}}}},
-                       BigInt(*sort->limit) + sort->offset, context);
-  if (context.analyzer.GetRowBound(first_rows) >= context.analyzer.GetRowBound(input)) return plan;
+      LimitLocalInput(input, total_order, BigInt(*sort->limit) + sort->offset, context);
+  if (first_rows == input) return plan;
   const PlanPtr selected = RebuildNode(plan, std::move(total_order), {first_rows});
   return outputs.empty() || breaks_ties_by_outputs
              ? selected

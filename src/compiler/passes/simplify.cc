@@ -73,6 +73,23 @@ ExpressionPtr ResolveComparison(const ExpressionPtr& test, const BoundsByColumn&
       {MakePredicate(Function::kIsNull, {operand->arguments[0]}), test_argument(1), MakeBoolean(*outcome)}));
 }
 
+// Turns each narrowing cast that ranges prove safe on `input` into TRY_CAST. A projection that can fail would
+// keep the filters, joins and aggregates above it from reaching the owners.
+ExpressionPtr RemoveCastErrors(const ExpressionPtr& expression, const PlanPtr& input,
+                               PlanAnalyzer& analyzer) {
+  ExpressionPtr call = MapArguments(
+      expression, [&](const ExpressionPtr& argument) { return RemoveCastErrors(argument, input, analyzer); });
+  if (call->kind != ExpressionKind::kCast || !CanFail(call)) return call;
+  const ExpressionPtr& operand = call->arguments.front();
+  if (CanFail(operand) || CanCastFail(call, analyzer.GetBounds(input, operand).range)) return call;
+  const ValueBounds bounds = analyzer.GetBounds(input, call);
+  auto try_cast = std::make_shared<Expression>(*call);
+  try_cast->function = Function::kTry;
+  if (bounds.is_nullable) return try_cast;
+  return MakeFunction(Function::kCoalesce, {try_cast, MakeConstant(bounds.range.minimum, call->type)},
+                      call->type);
+}
+
 PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& context) {
   const auto* sort = plan->GetIf<Sort>();
   if (sort != nullptr && !is_order_observed && !sort->limit && sort->offset == 0) {
@@ -91,6 +108,8 @@ PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& c
   const bool has_condition = node->GetIf<Filter>() != nullptr || node->GetIf<Join>() != nullptr;
   Operator op = MapExpressions(node->op, [&](const ExpressionPtr& old) {
     const ExpressionPtr simplified = SimplifyWithBounds(old, columns, context);
+    if (node->GetIf<Project>() != nullptr && !is_order_observed && context.IsSecret(node))
+      return RemoveCastErrors(simplified, node->inputs.front(), context.analyzer);
     return has_condition ? SimplifyCondition(simplified) : simplified;
   });
   if (auto* aggregate = std::get_if<Aggregate>(&op)) {

@@ -21,13 +21,24 @@ constexpr uint64_t kRetryBudgetDivisor = 4;
 // Other queries are likelier to share the operations of a default, so a change must save at least this.
 uint64_t GetMinSaving(uint64_t bytes) { return std::min<uint64_t>(bytes / 32, 250'000'000); }
 
-// The bytes of the ancestors of operators[index], and with `includes_inputs` of its whole subtree.
+// The bytes of operators[index] and of its descendants. A method changes only the form in which they deliver
+// their rows, so the part of each input is limited by its row count.
+uint64_t CountSubtreeBytes(const std::vector<PhysicalOperator>& operators, size_t index) {
+  constexpr uint64_t kMaxBytesPerRow = 4096;
+  uint64_t bytes = operators[index].bytes;
+  for (size_t next = index + 1; next < operators.size() && operators[next].depth > operators[index].depth;
+       ++next) {
+    if (operators[next].depth == operators[index].depth + 1)
+      bytes += std::min(CountSubtreeBytes(operators, next),
+                        MultiplyBounds(operators[next].row_count, kMaxBytesPerRow));
+  }
+  return bytes;
+}
+
+// The bytes of the ancestors of operators[index], and with `includes_inputs` of its subtree.
 uint64_t CountAffectedBytes(const std::vector<PhysicalOperator>& operators, size_t index,
                             bool includes_inputs) {
-  uint64_t bytes = includes_inputs ? operators[index].bytes : 0;
-  for (size_t next = index + 1;
-       includes_inputs && next < operators.size() && operators[next].depth > operators[index].depth; ++next)
-    bytes += operators[next].bytes;
+  uint64_t bytes = includes_inputs ? CountSubtreeBytes(operators, index) : 0;
   for (size_t depth = operators[index].depth; index-- > 0;) {
     if (operators[index].depth >= depth) continue;
     depth = operators[index].depth;
@@ -41,6 +52,17 @@ bool CanSaveEnough(const Trial& trial, const Decision& decision) {
   return CountAffectedBytes(trial.lowered.operators, *decision.operator_index,
                             decision.id.kind != DecisionKind::kCompaction) >
          AddBounds(decision.added_bytes, GetMinSaving(trial.cost->bytes));
+}
+
+// The number of keys in each key list of `index`, by a name that also tells hybrid from oblivious indexes.
+std::map<std::string, uint64_t> CountKeysByList(PlanAnalyzer& analyzer, const PlannedIndex& index) {
+  const std::string builder = FindIndexBuilder(analyzer, index.relations).value_or("");
+  std::map<std::string, uint64_t> key_counts;
+  for (const KeyedRelation& relation : index.relations) {
+    for (const PlanPtr& key_list : relation.GetKeyLists())
+      key_counts[GetFingerprint(key_list) + builder] = CountListedKeys(analyzer, key_list);
+  }
+  return key_counts;
 }
 
 }  // namespace
@@ -96,12 +118,11 @@ uint64_t PlanSearch::TryChange(const Change& change, const KeyListUses& key_list
   return work;
 }
 
-std::set<std::string> PlanSearch::ListKeyLists() const {
+std::set<std::string> PlanSearch::ListKeyLists() {
   std::set<std::string> fingerprints;
   for (const PlannedIndex& index : best_.query.indexes) {
-    for (const KeyedRelation& relation : index.relations) {
-      for (const PlanPtr& key_list : relation.GetKeyLists()) fingerprints.insert(GetFingerprint(key_list));
-    }
+    for (const auto& [fingerprint, key_count] : CountKeysByList(analyzer_, index))
+      fingerprints.insert(fingerprint);
   }
   return fingerprints;
 }
@@ -136,13 +157,8 @@ uint64_t PlanSearch::ComputeScore(const Trial& trial, const KeyListUses& key_lis
       ConvertToBytes({trial.cost->bytes, trial.cost->rounds}, analyzer_.GetCatalog().federation.network);
   for (const auto& [index, operator_index] : trial.lowered.index_operators) {
     const PhysicalOperator& node = trial.lowered.operators[operator_index];
-    std::map<std::string, uint64_t> key_counts;
-    for (const KeyedRelation& relation : trial.query.indexes[index].relations) {
-      for (const PlanPtr& key_list : relation.GetKeyLists())
-        key_counts[GetFingerprint(key_list)] = CountListedKeys(analyzer_, key_list);
-    }
     uint64_t shared_bytes = 0;
-    for (const auto& [fingerprint, key_count] : key_counts) {
+    for (const auto& [fingerprint, key_count] : CountKeysByList(analyzer_, trial.query.indexes[index])) {
       const uint64_t bytes = node.bytes / node.row_count * key_count;
       if (key_list_uses.contains(fingerprint)) shared_bytes += bytes - bytes / key_list_uses.at(fingerprint);
     }

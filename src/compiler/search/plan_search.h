@@ -35,7 +35,7 @@ class PlanSearch {
 
   Trial& GetBestTrial() { return best_; }
   // The fingerprints of the key lists of the best trial's indexes.
-  std::set<std::string> ListKeyLists() const;
+  std::set<std::string> ListKeyLists();
 
  private:
   using Change = std::pair<DecisionId, size_t>;

@@ -148,5 +148,39 @@ TEST(LimitAtOwnersTest, SharesOnlyTheFirstRowsOfEachOwner) {
   EXPECT_THAT(OptimizeToOutline(sql, {"limit_at_owners"}), HasSubstr("[visits]"));
 }
 
+TEST(LimitAtOwnersTest, DescendsOnlyThroughJoinsThatKeepEachRowOnce) {
+  const auto optimize = [](std::string_view join) {
+    return OptimizeToOutline(
+        fmt::format("SELECT cost, site, visit_id, p.patient_id FROM visits {} p USING (patient_id) ORDER BY "
+                    "1, 2, 3 LIMIT 2",
+                    join));
+  };
+  EXPECT_THAT(OptimizeToOutline("SELECT cost, region FROM visits LEFT JOIN patients USING (patient_id) ORDER "
+                                "BY cost, site, visit_id LIMIT 2"),
+              HasSubstr("[Filter(Window(visits))]"));
+  for (const char* join : {"JOIN patients", "LEFT JOIN prescriptions"})
+    EXPECT_THAT(optimize(join), HasSubstr("[visits]"));
+}
+
+TEST(GroupBeforeLookupsTest, MovesAnyOwnersWindowBelowALeftJoin) {
+  const std::string sql =
+      "SELECT region, lag(cost) OVER (PARTITION BY site ORDER BY visit_id) FROM visits LEFT JOIN patients "
+      "USING (patient_id)";
+  EXPECT_EQ(OptimizeToOutline(sql), "LeftJoin([Window(visits)], [patients])");
+  EXPECT_EQ(OptimizeToOutline(sql + " WHERE region IS DISTINCT FROM 'coast'"),
+            "Window(Filter(LeftJoin([visits], [patients])))");
+}
+
+TEST(SimplifyTest, CastThatCannotOverflowIsNoBarrier) {
+  const auto optimize = [](std::string_view column) {
+    return OptimizeToOutline(
+        fmt::format("SELECT count(*) FROM (SELECT {}::SMALLINT x FROM visits JOIN patients USING "
+                    "(patient_id)) WHERE x > 2",
+                    column));
+  };
+  EXPECT_THAT(optimize("days"), HasSubstr("Filter(visits)"));
+  EXPECT_THAT(optimize("cost"), Not(HasSubstr("Filter(visits)")));
+}
+
 }  // namespace
 }  // namespace tercet

@@ -1,9 +1,16 @@
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
+#include "plan/plan_formatter.h"
+#include "tests/compiler/support/plan_checker.h"
 #include "tests/compiler/support/plan_outline.h"
 
 namespace tercet {
 namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
 
 TEST(ReorderJoinsTest, JoinsPublicTableAtTheOwners) {
   const std::string sql =
@@ -62,6 +69,55 @@ TEST(ReorderJoinsTest, KeepsPublicJoinOnPaddedColumnAboveLeftJoin) {
       "coalesce(diagnosis, 'unseen')";
   EXPECT_EQ(OptimizeToOutline(sql),
             "Aggregate(InnerJoin(LeftJoin([patients], Aggregate([Aggregate(visits)])), [diagnoses]))");
+}
+
+TEST(ReorderJoinsTest, AppliesSemiJoinToAnEqualColumn) {
+  EXPECT_EQ(
+      OptimizeToOutline("SELECT count(*) FROM visits v JOIN patients p USING (patient_id) WHERE EXISTS (FROM "
+                        "visits w WHERE w.site = v.site AND w.patient_id = p.patient_id AND w.days > 5)"),
+      "Aggregate(InnerJoin([Aggregate(SemiJoin(visits, Filter(visits)))], [patients]))");
+}
+
+TEST(ReorderJoinsTest, NestsLeftJoinsOnlyIfTheSecondRejectsPadding) {
+  const std::string sql =
+      "SELECT count(category) FROM patients p LEFT JOIN visits USING (patient_id) LEFT JOIN "
+      "diagnoses ON ";
+  EXPECT_THAT(OptimizeToOutline(sql + "code = diagnosis"), HasSubstr("LeftJoin(visits, diagnoses)"));
+  EXPECT_THAT(OptimizeToOutline(sql + "severity > coalesce(days, 0)"), HasSubstr("[diagnoses]"));
+}
+
+TEST(ReorderJoinsTest, OrdersManyInputs) {
+  std::string sql = "SELECT max(v0.days) FROM visits v0";
+  for (int index = 1; index < 12; ++index)
+    sql += fmt::format(
+        " JOIN visits v{0} ON v{0}.visit_id = v0.visit_id AND v{0}.patient_id = v{1}.patient_id AND "
+        "v{0}.site = 1",
+        index, index - 1);
+  EXPECT_THAT(OptimizeToOutline(sql), HasSubstr("InnerJoin"));
+  EXPECT_THAT(FormatPlan(GetPlanChecker("clinics").Optimize(sql).root), Not(HasSubstr("ON TRUE")));
+}
+
+TEST(UnnestLookupsTest, JoinsAtTheOwnersOnlyOnAUniqueKey) {
+  const std::string nested =
+      "(SELECT site, visit_id, days, region FROM visits JOIN patients USING (patient_id) WHERE birth_year > "
+      "1970) w ON w.site = v.site AND v.days = ";
+  for (const std::string sql :
+       {"SELECT v.cost, w.days, region FROM visits v LEFT JOIN ", "SELECT cost FROM visits v ANTI JOIN "}) {
+    EXPECT_THAT(OptimizeToOutline(sql + nested + "w.visit_id"), HasSubstr("[LeftJoin(visits, visits)]"));
+    EXPECT_THAT(OptimizeToOutline(sql + nested + "w.visit_id", {"unnest_lookups"}), HasSubstr("InnerJoin"));
+    EXPECT_THAT(OptimizeToOutline(sql + nested + "w.days"), HasSubstr("InnerJoin"));
+  }
+}
+
+TEST(CheaperSourceTest, LeavesAsofJoinAndCorrelatedSubqueryToTheOwners) {
+  const std::string from = " FROM visits v JOIN patients USING (patient_id)";
+  EXPECT_THAT(OptimizeToOutline("SELECT region, v.cost, w.cost" + from +
+                                " ASOF LEFT JOIN visits w ON w.site = v.site AND v.visit_id > w.visit_id"),
+              StartsWith("InnerJoin([Filter(Window("));
+  EXPECT_THAT(
+      OptimizeToOutline(
+          "SELECT region, (SELECT max(cost) FROM visits w WHERE w.site = v.site AND w.days < v.days)" + from),
+      StartsWith("InnerJoin([LeftJoin(visits, "));
 }
 
 }  // namespace
