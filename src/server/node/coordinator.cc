@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <atomic>
-#include <list>
 #include <thread>
 
 #include "common/threads.h"
@@ -26,6 +24,7 @@
 #include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/snapshot_import.h"
 #include "server/monitoring/coordinator_monitor.h"
+#include "server/node/service_loops.h"
 #include "server/postgres/server.h"
 
 namespace tercet {
@@ -34,7 +33,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kLoopInterval{500};
-constexpr milliseconds kLoopRetryInterval{100};
 // A coordinator knows its workers only from their heartbeats. It waits for this many after its start, so that
 // it neither stores a snapshot on too few workers nor overlooks one's files.
 constexpr int kStartupHeartbeatCount = 4;
@@ -56,8 +54,7 @@ LogContext MakeLogContext(Transport& transport, const Federation& federation, co
           timeouts};
 }
 
-// Each service is level-triggered: a loop compares the log with the disk or the runtime, and closes the gap.
-// Recovery is therefore the first iteration of the ordinary code.
+// Connects the services to the transport, the listeners and the loops.
 class Coordinator : public Node {
  public:
   Coordinator(const NodeConfig& config, Federation federation, TransportOptions transport_options,
@@ -113,18 +110,11 @@ class Coordinator : public Node {
     transport_.Stop();
     postgres_server_.reset();
     monitor_.reset();
-    loops_.clear();
+    loops_.JoinLoops();
     runtime_.reset();  // its callbacks use the services
   }
 
  private:
-  struct Loop {
-    std::string name;
-    bool is_recovery = false;  // users wait for its first complete iteration
-    std::atomic<bool> has_completed = false;
-    std::jthread thread;
-  };
-
   void ServeCoordinators() {
     for (const MessageType& type : kLogMessageTypes) {
       transport_.RegisterHandler(type, [this, &type](const Request& request) {
@@ -268,69 +258,47 @@ class Coordinator : public Node {
     };
     if (!log_.IsReady()) fail(log_.GetStallReason());
     if (policy_service_.IsRestartDue()) fail("its restart with the new policy");
-    for (const Loop& loop : loops_) {
-      if (loop.is_recovery && !loop.has_completed) fail(loop.name);
-    }
+    if (const std::optional<std::string> recovery = loops_.FindPendingRecovery()) fail(*recovery);
   }
 
   void StartLoops(const NodeOptions& options) {
-    StartLoop("the update of batches", false, kLoopInterval, [this] {
+    loops_.StartLoop("the update of batches", false, kLoopInterval, [this] {
       // Workers that are known by then compile a resumed batch together with this coordinator.
       if (!std::exchange(has_updated_batches_, true) &&
           log_.ReadState([](const LogState& state) { return !state.GetUnfinishedBatchIds().empty(); }))
         std::this_thread::sleep_until(worker_discovery_end_);
       executor_.UpdateBatches();
     });
-    StartLoop("the release of committed outputs", true, kLoopInterval,
-              [this] { answers_.OpenCommittedOutputs(); });
-    StartLoop("the registration of egress ledgers", false, kLoopInterval,
-              [this] { ledger_registry_.UpdateLedgers(/*asks_all=*/false); });
-    StartLoop("the update of the policy", true, kLoopInterval, [this] { policy_service_.FollowAdoptions(); });
-    StartLoop("the removal of purged outputs", false, kLoopInterval,
-              [this, removed_count = size_t{0}]() mutable {
-                removed_count = RemovePurgedOutputs(context_, removed_count);
-              });
+    loops_.StartLoop("the release of committed outputs", true, kLoopInterval,
+                     [this] { answers_.OpenCommittedOutputs(); });
+    loops_.StartLoop("the registration of egress ledgers", false, kLoopInterval,
+                     [this] { ledger_registry_.UpdateLedgers(/*asks_all=*/false); });
+    loops_.StartLoop("the update of the policy", true, kLoopInterval,
+                     [this] { policy_service_.FollowAdoptions(); });
+    loops_.StartLoop("the removal of purged outputs", false, kLoopInterval,
+                     [this, removed_count = size_t{0}]() mutable {
+                       removed_count = RemovePurgedOutputs(context_, removed_count);
+                     });
     if (federation_.size_disclosure == SizeDisclosure::kApprovedQueries)
-      StartLoop("the publication of size bounds", false, kLoopInterval,
-                [this] { size_publisher_.PublishBounds(); });
-    StartLoop("the repair of snapshots", false, milliseconds(0), [this, interval = options.repair_interval] {
-      if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
-    });
-    StartLoop("the copy of public tables", false, options.repair_interval, [this] {
+      loops_.StartLoop("the publication of size bounds", false, kLoopInterval,
+                       [this] { size_publisher_.PublishBounds(); });
+    loops_.StartLoop("the repair of snapshots", false, milliseconds(0),
+                     [this, interval = options.repair_interval] {
+                       if (SleepFor(interval, context_.stop_token)) replicas_.RepairReplicas();
+                     });
+    loops_.StartLoop("the copy of public tables", false, options.repair_interval, [this] {
       replicas_.FetchPublicTables();
       SleepFor(kLoopInterval, context_.stop_token);
     });
-    StartLoop("the compaction of snapshots", false, milliseconds(0),
-              [this, interval = options.repair_interval] {
-                if (SleepFor(interval, context_.stop_token)) compactor_.CompactSnapshots();
-              });
+    loops_.StartLoop("the compaction of snapshots", false, milliseconds(0),
+                     [this, interval = options.repair_interval] {
+                       if (SleepFor(interval, context_.stop_token)) compactor_.CompactSnapshots();
+                     });
     if (!context_.FindParty(context_.organization)) return;
-    StartLoop("the confirmation of outputs", true, milliseconds(0),
-              [this] { output_shares_.ConfirmOutputs(); });
-    StartLoop("the repair of output shares", true, kLoopInterval, [this] { output_shares_.RepairOutputs(); });
-  }
-
-  // Runs `iteration` while the log is ready: after each change of the log, and at the latest after
-  // `interval`.
-  void StartLoop(std::string name, bool is_recovery, milliseconds interval, std::function<void()> iteration) {
-    Loop& loop = loops_.emplace_back(std::move(name), is_recovery);
-    loop.thread = std::jthread([this, &loop, interval, iteration = std::move(iteration)] {
-      std::string last_error;
-      while (!stop_source_.stop_requested()) {
-        if (!log_.WaitForState([](const LogState&) { return true; }, kLoopInterval)) continue;
-        const uint64_t index = log_.GetIndex();
-        try {
-          iteration();
-          loop.has_completed = true;
-          last_error.clear();
-          log_.WaitForState([&](const LogState& state) { return state.GetIndex() != index; }, interval);
-        } catch (const std::exception& error) {
-          if (!SleepFor(kLoopRetryInterval, context_.stop_token) || last_error == error.what()) continue;
-          last_error = error.what();
-          spdlog::warn("event=retrying activity=\"{}\" cause={:?}", loop.name, last_error);
-        }
-      }
-    });
+    loops_.StartLoop("the confirmation of outputs", true, milliseconds(0),
+                     [this] { output_shares_.ConfirmOutputs(); });
+    loops_.StartLoop("the repair of output shares", true, kLoopInterval,
+                     [this] { output_shares_.RepairOutputs(); });
   }
 
   const Federation federation_;
@@ -352,7 +320,7 @@ class Coordinator : public Node {
   BatchExecutor executor_;
   BatchStatusService status_service_;
   bool has_updated_batches_ = false;
-  std::list<Loop> loops_;
+  ServiceLoops loops_{log_, stop_source_.get_token()};
   std::optional<CoordinatorMonitor> monitor_;
   std::optional<postgres::Server> postgres_server_;
 };

@@ -82,6 +82,13 @@ size_t MeasureSeparator(std::string_view text) {
   return text.size() - rest.size();
 }
 
+bool IsEscapeString(std::string_view text) { return text.starts_with("E'") || text.starts_with("e'"); }
+
+// A line break between two strings concatenates them, and the second has the escapes of the first.
+bool HasLineBreak(std::string_view separator) {
+  return separator.find_first_of("\n\r") != std::string_view::npos;
+}
+
 std::pair<Kind, size_t> MeasureDollarToken(std::string_view text) {
   if (text.size() > 1 && IsDigit(text[1])) return {Kind::kParameter, MeasureRun(text, IsDigit)};
   const std::string_view tag = text.substr(0, MeasureRun(text, IsAlphanumeric) + 1);
@@ -90,13 +97,12 @@ std::pair<Kind, size_t> MeasureDollarToken(std::string_view text) {
   return {Kind::kString, end == std::string_view::npos ? kUnterminated : end + tag.size()};
 }
 
-std::pair<Kind, size_t> MeasureToken(std::string_view text) {
+std::pair<Kind, size_t> MeasureToken(std::string_view text, bool continues_escape_string) {
   if (text.starts_with("/*")) return {Kind::kSymbol, kUnterminated};
   if (text[0] == '$') return MeasureDollarToken(text);
   if (text[0] == '"') return {Kind::kQuotedIdentifier, MeasureQuotedText(text, 0, false)};
-  if (text[0] == '\'') return {Kind::kString, MeasureQuotedText(text, 0, false)};
-  if (text.starts_with("E'") || text.starts_with("e'"))
-    return {Kind::kString, MeasureQuotedText(text, 1, true)};
+  if (text[0] == '\'') return {Kind::kString, MeasureQuotedText(text, 0, continues_escape_string)};
+  if (IsEscapeString(text)) return {Kind::kString, MeasureQuotedText(text, 1, true)};
   if (IsDigit(text[0]))
     return {Kind::kNumber, MeasureRun(text, [](char next) { return IsDigit(next) || next == '.'; })};
   if (IsLetter(text[0])) return {Kind::kWord, MeasureWord(text)};
@@ -121,11 +127,13 @@ std::string SqlToken::GetValue() const {
 
 std::vector<SqlToken> TokenizeSql(std::string_view sql) {
   std::vector<SqlToken> tokens;
+  bool is_escape_string = false;
   while (true) {
     const std::string_view separator = sql.substr(0, MeasureSeparator(sql));
     sql.remove_prefix(separator.size());
     if (sql.empty()) return tokens;
-    const auto [kind, length] = MeasureToken(sql);
+    is_escape_string = IsEscapeString(sql) || (is_escape_string && sql[0] == '\'' && HasLineBreak(separator));
+    const auto [kind, length] = MeasureToken(sql, is_escape_string);
     tokens.push_back({length == kUnterminated ? Kind::kSymbol : kind, sql.substr(0, length), separator});
     sql.remove_prefix(tokens.back().text.size());
   }
@@ -143,9 +151,8 @@ std::string NormalizeSql(std::string_view sql) {
   for (size_t index = 0; index < tokens.size(); ++index) {
     const SqlToken& token = tokens[index];
     if (index > 0 && !token.separator.empty()) {
-      // A line break between two strings concatenates them.
       const bool continues_string = token.kind == Kind::kString && tokens[index - 1].kind == Kind::kString &&
-                                    token.separator.find_first_of("\n\r") != std::string_view::npos;
+                                    HasLineBreak(token.separator);
       normalized += continues_string ? '\n' : ' ';
     }
     normalized += token.text;
