@@ -1,7 +1,8 @@
 #include "catalog/policy_change.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -43,11 +44,11 @@ bool HasPart(const Federation& federation, const std::string& name, const std::s
 void AddSettings(const std::string& key, const nlohmann::json& value, std::set<std::string>& lines) {
   if (value.is_object()) {
     for (const auto& [name, member] : value.items())
-      AddSettings(key.empty() ? name : std::format("{}.{}", key, name), member, lines);
+      AddSettings(key.empty() ? name : fmt::format("{}.{}", key, name), member, lines);
   } else if (value.is_array() && key.find(".domains.") != std::string::npos) {
-    for (const nlohmann::json& element : value) lines.insert(std::format("{} has {}", key, element.dump()));
+    for (const nlohmann::json& element : value) lines.insert(fmt::format("{} has {}", key, element.dump()));
   } else {
-    lines.insert(std::format("{} = {}", key, value.dump()));
+    lines.insert(fmt::format("{} = {}", key, value.dump()));
   }
 }
 
@@ -64,14 +65,14 @@ std::set<std::string> ListSettings(const Federation& federation, const Federatio
   for (const auto& [name, organization] : federation.organizations) {
     lines.insert(known.organizations.contains(name)
                      ? "organization " + name
-                     : std::format("organization {} at {}, whose CA certificate file has the SHA-256 {}",
+                     : fmt::format("organization {} at {}, whose CA certificate file has the SHA-256 {}",
                                    name, organization.coordinator_address,
                                    ComputeSha256Hex(organization.ca_certificate)));
   }
   for (const auto& [name, table] : federation.tables) {
     for (size_t index = 0; index < table.columns.size(); ++index) {
       const ColumnDefinition& column = table.columns[index];
-      lines.insert(std::format("column {} of {}: {} {}{}", index + 1, name, column.name, column.type.name,
+      lines.insert(fmt::format("column {} of {}: {} {}{}", index + 1, name, column.name, column.type.name,
                                column.is_nullable ? "" : " NOT NULL"));
     }
   }
@@ -83,7 +84,7 @@ std::set<std::string> ListKeyColumns(const Federation& federation) {
   for (const auto& [name, table] : federation.tables) {
     if (table.is_public) continue;
     for (const std::vector<size_t>& key : table.keys) {
-      for (const size_t column : key) columns.insert(std::format("{}.{}", name, table.columns[column].name));
+      for (const size_t column : key) columns.insert(fmt::format("{}.{}", name, table.columns[column].name));
     }
   }
   return columns;
@@ -167,13 +168,13 @@ std::vector<std::string> DescribePolicyChange(const Federation& before, const Fe
   for (const std::string& column : ListKeyColumns(after)) {
     if (!old_key_columns.contains(column))
       changes.push_back(
-          std::format("+ approved queries may list the values of {}, which is now in `keys`", column));
+          fmt::format("+ approved queries may list the values of {}, which is now in `keys`", column));
   }
   for (const auto& [name, organization] : after.organizations) {
     if (before.organizations.contains(name)) continue;
     for (const std::string& column : ListPublishedColumns(before))
       changes.push_back(
-          std::format("+ {} reads the log, whose manifests can list values of {}", name, column));
+          fmt::format("+ {} reads the log, whose manifests can list values of {}", name, column));
   }
   return changes;
 }

@@ -1,8 +1,9 @@
 #include "log/log_state.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ctime>
-#include <format>
 #include <ranges>
 
 #include "common/error.h"
@@ -17,7 +18,7 @@ Record ParseCommittedRecord(const LogEntry& entry, int& format) {
     return ParseRecord(entry.statement.text, &format);
   } catch (const UserError& error) {
     throw EnvironmentError(
-        std::format("this program cannot read the committed log entry {} ({}); run the version that wrote "
+        fmt::format("this program cannot read the committed log entry {} ({}); run the version that wrote "
                     "it, or a later one",
                     entry.position.index, error.what()));
   }
@@ -29,13 +30,13 @@ void CheckOneBindingPerTemplate(const BatchRecord& batch) {
   for (const BatchQuery& query : batch.queries) {
     if (!query.refusal &&
         arguments.emplace(query.template_id, query.arguments).first->second != query.arguments)
-      throw UserError(std::format("the batch binds the template of {} to two sets of arguments", query.name));
+      throw UserError(fmt::format("the batch binds the template of {} to two sets of arguments", query.name));
   }
 }
 
 void CheckQueryIndex(const LoggedBatch& batch, size_t query) {
   if (query >= batch.outcomes.size()) {
-    throw UserError(std::format("batch {} has no query with index {}", batch.record->batch_id, query));
+    throw UserError(fmt::format("batch {} has no query with index {}", batch.record->batch_id, query));
   }
 }
 
@@ -113,7 +114,7 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
       if (later.log_index <= snapshot.base_index) break;
       if (later.owner != owner || later.record->table != snapshot.table) continue;
       throw UserError(
-          std::format("snapshot {} of table {} was added at the same time; add this one again if it is newer",
+          fmt::format("snapshot {} of table {} was added at the same time; add this one again if it is newer",
                       version, snapshot.table));
     }
   }
@@ -139,7 +140,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const CompactionRecord& record
   if (!version || IsSnapshotDropped(entry.statement.author, record.list_id))
     throw UserError("the compaction was abandoned");
   if (const auto batch_id = FindPinningBatch(*version))
-    throw UserError(std::format("snapshot {} is pinned by the unfinished batch {}", *version, *batch_id));
+    throw UserError(fmt::format("snapshot {} is pinned by the unfinished batch {}", *version, *batch_id));
   snapshots_.at(*version).list_id = record.list_id;
 }
 
@@ -147,7 +148,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
   if (const auto version = FindSnapshotVersion(entry.statement.author, record.snapshot_id)) {
     if (record.is_abandonment) return;
     if (const auto batch_id = FindPinningBatch(*version)) {
-      throw UserError(std::format(
+      throw UserError(fmt::format(
           "snapshot {} is pinned by the unfinished batch {}; wait for it or cancel it", *version, *batch_id));
     }
     snapshots_.at(*version).is_dropped = true;
@@ -166,12 +167,12 @@ void LogState::ApplyRecord(const LogEntry& entry, const RevocationRecord& record
 
 void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
   if (record.size_index >= entry.position.index)
-    throw UserError(std::format("size_index {} does not precede the batch", record.size_index));
-  if (batches_.contains(record.batch_id)) throw UserError(std::format("batch {} exists", record.batch_id));
+    throw UserError(fmt::format("size_index {} does not precede the batch", record.size_index));
+  if (batches_.contains(record.batch_id)) throw UserError(fmt::format("batch {} exists", record.batch_id));
   if (const size_t offset = record.batch_id.find('@');
       offset != std::string::npos &&
       record.batch_id != QualifyBatchId(record.batch_id.substr(0, offset), entry.statement.author)) {
-    throw UserError(std::format("the batch ID {} belongs to another organization", record.batch_id));
+    throw UserError(fmt::format("the batch ID {} belongs to another organization", record.batch_id));
   }
   CheckVersions(record.versions, record.policy_hash);
   CheckOneBindingPerTemplate(record);
@@ -186,7 +187,7 @@ void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
     }
     if (const auto objections = ListObjections(*this, record, query, entry.unix_time); !objections.empty()) {
       const auto& [owner, objection] = *objections.begin();
-      throw UserError(std::format("{} has not approved query {} {}", owner, query.name, objection));
+      throw UserError(fmt::format("{} has not approved query {} {}", owner, query.name, objection));
     }
     batch.outcomes.emplace_back();
   }
@@ -237,10 +238,10 @@ void LogState::ApplyRecord(const LogEntry& entry, const TerminationRecord& recor
   const std::string& author = entry.statement.author;
   if (!record.failure && author != batch.submitter && author != batch.record->recipient) {
     throw UserError(
-        std::format("only the submitter or the recipient of batch {} may cancel it", record.batch_id));
+        fmt::format("only the submitter or the recipient of batch {} may cancel it", record.batch_id));
   }
   if (record.failure && !IsParticipant(*batch.record, parties_, author)) {
-    throw UserError(std::format("{} takes no part in batch {}", author, record.batch_id));
+    throw UserError(fmt::format("{} takes no part in batch {}", author, record.batch_id));
   }
   for (const size_t query : record.queries) CheckQueryIndex(batch, query);
   for (const size_t query : record.queries) {
@@ -248,7 +249,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const TerminationRecord& recor
     if (outcome.kind != QueryOutcome::Kind::kPending) continue;
     outcome.kind = record.failure ? QueryOutcome::Kind::kFailed : QueryOutcome::Kind::kCancelled;
     outcome.message =
-        record.failure ? std::format("{}: {}", author, *record.failure) : "cancelled by " + author;
+        record.failure ? fmt::format("{}: {}", author, *record.failure) : "cancelled by " + author;
   }
   UpdateUnfinishedBatches(batch);
 }
@@ -279,9 +280,9 @@ void LogState::ApplyRecord(const LogEntry& entry, const PurgeRecord& record) {
   for (const std::string& batch_id : record.batch_ids) {
     const LoggedBatch& batch = GetBatch(batch_id);
     if (entry.statement.author != batch.record->recipient)
-      throw UserError(std::format("only the recipient of batch {} may purge it", batch_id));
+      throw UserError(fmt::format("only the recipient of batch {} may purge it", batch_id));
     if (!batch.IsFinished())
-      throw UserError(std::format("batch {} is running; wait for it or cancel it", batch_id));
+      throw UserError(fmt::format("batch {} is running; wait for it or cancel it", batch_id));
   }
   for (const std::string& batch_id : record.batch_ids) {
     GetBatch(batch_id).is_purged = true;
@@ -291,7 +292,7 @@ void LogState::ApplyRecord(const LogEntry& entry, const PurgeRecord& record) {
 
 LoggedBatch& LogState::GetBatch(const std::string& batch_id) {
   const auto batch = batches_.find(batch_id);
-  if (batch == batches_.end()) throw UserError(std::format("there is no batch {}", batch_id));
+  if (batch == batches_.end()) throw UserError(fmt::format("there is no batch {}", batch_id));
   return batch->second;
 }
 
@@ -369,11 +370,11 @@ void LogState::CheckVersions(const SnapshotVersions& versions, const std::string
     for (const auto& [owner, version] : parts) {
       const auto found = snapshots_.find(version);
       if (found == snapshots_.end() || found->second.owner != owner || found->second.record->table != table) {
-        throw UserError(std::format("{} has no snapshot {} of table {}", owner, version, table));
+        throw UserError(fmt::format("{} has no snapshot {} of table {}", owner, version, table));
       }
-      if (found->second.is_dropped) throw UserError(std::format("snapshot {} was dropped", version));
+      if (found->second.is_dropped) throw UserError(fmt::format("snapshot {} was dropped", version));
       if (!found->second.policy_hashes.contains(policy_hash)) {
-        throw UserError(std::format("snapshot {} was validated under another policy", version));
+        throw UserError(fmt::format("snapshot {} was validated under another policy", version));
       }
     }
   }

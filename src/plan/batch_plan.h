@@ -121,8 +121,8 @@ struct GroupingInput {
     kSort,
     kIsGroupEnd,  // in sorted order, one plane: the next row does not belong to the same group
     // The permutation that moves each group's last sorted row to the group's row in the subpartitions or in
-    // the
-    // target, and each separator to its subpartition's last row. Sorted rows are padded to at least that many
+    // the target, and each separator to its subpartition's last row. Sorted rows are padded to at least that
+    // many
     // rows.
     kCompaction,
     kOverflow,  // one row and plane: a subpartition or the target partition was too small, and lacks groups

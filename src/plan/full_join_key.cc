@@ -9,7 +9,7 @@ namespace tercet {
 std::optional<std::array<ColumnId, 2>> FindCoalescedKey(const PlanPtr& plan,
                                                         const ExpressionPtr& expression) {
   const auto* join = plan->GetIf<Join>();
-  if (join == nullptr || join->type != JoinType::kFull || !IsCallOf(expression, {"coalesce"}) ||
+  if (join == nullptr || join->type != JoinType::kFull || !IsCallOf(expression, {Function::kCoalesce}) ||
       expression->type == kDoubleType || !std::ranges::all_of(expression->arguments, IsColumn))
     return std::nullopt;
   const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);

@@ -4,8 +4,6 @@
 #include <map>
 #include <ranges>
 
-#include "common/error.h"
-
 namespace tercet {
 namespace {
 
@@ -335,17 +333,6 @@ constexpr bool AreDefinitionsInOrder() {
 static_assert(AreDefinitionsInOrder(), "kDefinitions needs one entry for each Function, in their order");
 
 }  // namespace
-
-Function::Function(const char* name) {
-  for (const FunctionKind kind : {kOperator, kScalar, kAggregate, kWindow, kInternal}) {
-    if (const auto function = FindFunction(kind, name)) {
-      id = function->id;
-      return;
-    }
-  }
-  Check(*name == 0, std::string("unknown function ") + name);
-  id = kNone;
-}
 
 const FunctionDefinition& GetDefinition(Function function) {
   return kDefinitions[static_cast<size_t>(function)];

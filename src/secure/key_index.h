@@ -1,4 +1,18 @@
-// The alignment of several lists of keys, on which joins and aggregates by that key run without sorting.
+// Aligns several lists of keys once, so that any number of joins and aggregates by that key need no sort.
+//
+// Each list is a "part", usually one owner's distinct keys and padding. The rows with one key form a "group".
+// A "row space" is an order in which a vector can have its rows: that of one part, or the "group order",
+// which has one row per group and then padding. With two parts, of which the parties see only shares:
+//
+//   space                        part 0       part 1     group order
+//   keys                         a  c  d      b  c       a  b  c  d  -
+//   x in part 0, y in part 1     1  2  3      40 50
+//   SumByKey({x, y}, {0, 1})                             1  40 52 3  ?
+//   SpreadToPart(those sums, 1)               40 52
+//
+// An aggregate is SumByKey. A join sums its build side, which has one row per key, and spreads it to its
+// probe side. Each call applies two secret permutations per column (grouping.h), or takes the shorter route
+// of key_transfer.h. Parts are hash-partitioned alike, and each partition is aligned separately.
 #pragma once
 
 #include <map>
@@ -11,8 +25,9 @@
 
 namespace tercet {
 
-// Groups the concatenated rows of its parts by key. Its row spaces are each part, numbered from 0, and
-// the group order, numbered GetGroupSpace(). Operators do not depend on how the grouping was built.
+// Emits operations into `builder`, which must outlive it. Not thread-safe. The parts are the spaces 0, 1,
+// ..., and the group order is GetGroupSpace(). Operators do not depend on whether the grouping is hybrid or
+// oblivious.
 class KeyIndex {
  public:
   // `keys` has one block per part, with equal partition counts. Key column i has the ColumnId i. Up to
@@ -74,12 +89,6 @@ struct SecretTable {
   // True if the table has an index, and `columns` include its whole key.
   bool IsKeyedWithin(const ColumnSet& columns) const;
 };
-
-// Planes that are equal exactly in the rows of one `scope` that agree on `columns`, NULLs counting as
-// equal. Wide keys become a seeded linear hash, which is free on Boolean shares and has a collision in the
-// block with probability below 2^-50.
-ValueId BuildEqualityKey(const SecureContext& context, const Block& block,
-                         const std::vector<ColumnId>& columns, RowScope scope = RowScope::kPartition);
 
 // Builds the index by an oblivious sort of all columns of `keys`, which has one block per part. With
 // RowScope::kTable, equal keys may be in different partitions, and `keys` come from DistributeForSort.

@@ -1,4 +1,11 @@
 // The linear map that gives each row of some parts of a key index the sum of its key's rows in other parts.
+// key_index.h defines the terms. With the source parts 0 and 1, and the target part 2:
+//
+//                           part 0      part 1     part 2
+//   keys                    a  c  d     b  c       a  c  e
+//   source_rows             1  2  3     40 50
+//   the common keys a, c    1  52
+//   SumIntoPart(.., 2)                             1  52 0
 //
 // Only the keys that occur on both sides take part. The source rows are summed into a list of these keys,
 // which is followed by zeros, and the transpose of such a sum copies the list to the target rows. With S

@@ -78,7 +78,7 @@ size_t SecureContext::FindBestMethod(const std::vector<MethodOption>& options, u
 
 void SecureContext::AddAssumption(const std::string& excess) {
   has_assumption_ = true;
-  AddStep(std::format("assumed: {} can fail the query (limits.max_join_expansion)", excess));
+  AddStep(fmt::format("assumed: {} can fail the query (limits.max_join_expansion)", excess));
 }
 
 void SecureContext::AddStep(std::string step) {

@@ -1,9 +1,9 @@
 // What the bounds of approved queries disclose, on real nodes (I2).
 #include "catalog/size_bound.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <format>
 #include <random>
 
 #include "server/api/compile_input.h"
@@ -54,7 +54,7 @@ class PublishedSizeTest : public ::testing::Test {
   void AddSales(size_t large_count) {
     std::string rows;
     for (size_t id = 0; id < 120'000; ++id)
-      rows += std::format("{},{}\n", id, id < large_count ? "EU,2" : "US,1");
+      rows += fmt::format("{},{}\n", id, id < large_count ? "EU,2" : "US,1");
     deployment_.AddSales("north", rows);
   }
 
@@ -90,8 +90,8 @@ TEST_F(PublishedSizeTest, SelectiveAndFailingFiltersPublishOnlyTheFloor) {
   std::vector<QueryText> queries;
   for (const char* predicate : {"region = 'EU' AND amount > 1", "id % 100 = 7 AND amount > 5", "amount > 1",
                                 "CASE WHEN amount > 1 THEN CAST(region AS INTEGER) > 0 END"})
-    queries.push_back({std::format("q{}", queries.size()),
-                       std::format("SELECT count(DISTINCT id) FROM sales WHERE {}", predicate)});
+    queries.push_back({fmt::format("q{}", queries.size()),
+                       fmt::format("SELECT count(DISTINCT id) FROM sales WHERE {}", predicate)});
   deployment_.GetClient("north").Approve({.queries = queries, .is_dry_run = true});
   EXPECT_TRUE(ListBounds().empty());
   const std::vector<ApprovalReport> reports = deployment_.GetClient("north").Approve({queries});

@@ -1,7 +1,6 @@
 // The search, band and expansion joins against DuckDB, in one task and across partitions.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-
-#include <format>
 
 #include "compiler/size_statistics.h"
 #include "plan/public_database.h"
@@ -163,7 +162,7 @@ TEST_F(JoinMethodSqlTest, BandJoinMatchesDuckDb) {
                            "a.cost >= b.cost - 1 AND a.cost < b.cost + 1 AND a.site < b.site",
                            "abs(a.visit_id - b.days) <= 1"}) {
     queries.push_back(
-        std::format("SELECT site, visit_id, EXISTS (FROM visits b WHERE a.patient_id = b.patient_id AND {}) "
+        fmt::format("SELECT site, visit_id, EXISTS (FROM visits b WHERE a.patient_id = b.patient_id AND {}) "
                     "FROM visits a",
                     band));
   }
@@ -265,7 +264,7 @@ TEST_F(JoinMethodSqlTest, OwnersEvaluateFormulaForEachValueOfAnAttribute) {
 TEST_F(JoinMethodSqlTest, RecursionBeyondTheDepthLimitFails) {
   catalog_.federation.limits.max_recursion_depth = 1;
   for (const char* set_operation : {"UNION", "UNION ALL"}) {
-    const std::string sql = std::format(
+    const std::string sql = fmt::format(
         "WITH RECURSIVE chain AS (SELECT parent_id FROM patients WHERE patient_id = 4 {} SELECT p.parent_id "
         "FROM chain c JOIN patients p ON p.patient_id = c.parent_id) SELECT count(*) FROM chain WHERE "
         "parent_id IS NULL",

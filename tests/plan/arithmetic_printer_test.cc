@@ -27,14 +27,15 @@ class ArithmeticPrinterTest : public ::testing::Test {
 TEST_F(ArithmeticPrinterTest, ComputesOnUnscaledIntegersBeyondTheOperandPrecision) {
   const BigInt large = GetPowerOfTen(18) - 1;
   const ExpressionPtr amount = MakeNumber(large, "DECIMAL(18,2)");
-  ExpectResult("exact_multiply", amount, amount, "DECIMAL(38,4)", large * large);
-  ExpectResult("exact_multiply", amount, MakeNumber(-3, "BIGINT"), "DECIMAL(38,2)", large * -3);
-  ExpectResult("exact_multiply", amount, MakeNumber(-3, "DECIMAL(5,4)"), "HUGEINT", large * -3);
-  ExpectResult("exact_multiply", amount, MakeNumber(100, "INTEGER"), "DECIMAL(38,4)", large * 100);
-  ExpectResult("exact_multiply", MakeNumber(15, "DECIMAL(4,1)"), MakeBoolean(true), "DECIMAL(9,1)", 15);
-  ExpectResult("exact_add", amount, amount, "DECIMAL(38,2)", large * 2);
-  ExpectResult("exact_add", amount, MakeNumber(5, "BIGINT"), "DECIMAL(38,2)", large + 5);
-  ExpectResult("exact_add", MakeNumber(127, "TINYINT"), MakeNumber(1, "TINYINT"), "BIGINT", 128);
+  ExpectResult(Function::kExactMultiply, amount, amount, "DECIMAL(38,4)", large * large);
+  ExpectResult(Function::kExactMultiply, amount, MakeNumber(-3, "BIGINT"), "DECIMAL(38,2)", large * -3);
+  ExpectResult(Function::kExactMultiply, amount, MakeNumber(-3, "DECIMAL(5,4)"), "HUGEINT", large * -3);
+  ExpectResult(Function::kExactMultiply, amount, MakeNumber(100, "INTEGER"), "DECIMAL(38,4)", large * 100);
+  ExpectResult(Function::kExactMultiply, MakeNumber(15, "DECIMAL(4,1)"), MakeBoolean(true), "DECIMAL(9,1)",
+               15);
+  ExpectResult(Function::kExactAdd, amount, amount, "DECIMAL(38,2)", large * 2);
+  ExpectResult(Function::kExactAdd, amount, MakeNumber(5, "BIGINT"), "DECIMAL(38,2)", large + 5);
+  ExpectResult(Function::kExactAdd, MakeNumber(127, "TINYINT"), MakeNumber(1, "TINYINT"), "BIGINT", 128);
 }
 
 TEST_F(ArithmeticPrinterTest, AverageEqualsAvgInEveryBit) {

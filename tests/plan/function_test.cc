@@ -12,7 +12,7 @@ namespace {
 std::vector<FunctionDefinition> ListDefinitions() {
   std::vector<FunctionDefinition> definitions;
   for (size_t index = 1; index < static_cast<size_t>(Function::kEnd); ++index)
-    definitions.push_back(GetDefinition(static_cast<Function::Id>(index)));
+    definitions.push_back(GetDefinition(static_cast<Function>(index)));
   return definitions;
 }
 

@@ -1,4 +1,5 @@
-#include <format>
+#include <fmt/chrono.h>
+
 #include <iostream>
 
 #include "cli/commands.h"
@@ -72,7 +73,7 @@ std::string FormatManifest(const TableDefinition& table, const Manifest& manifes
     if (const BigInt total = GetSmallTotalBound(column); total < implied_total)
       bounds.rows.push_back(
           {"total magnitude of " + column.name,
-           std::format("{:.1e}", BigInt(total / GetPowerOfTen(column.type.scale)).get_d())});
+           fmt::format("{:.1e}", BigInt(total / GetPowerOfTen(column.type.scale)).get_d())});
   }
   return FormatTextTable(bounds);
 }
@@ -81,13 +82,13 @@ std::string FormatManifest(const TableDefinition& table, const Manifest& manifes
 void PruneSnapshots(Client& client, const std::string& table, const RetentionRule& rule, bool is_dry_run) {
   for (const SnapshotInfo& snapshot : ListExpiredSnapshots(client.ListSnapshots(), client.GetOrganization(),
                                                            table, rule, std::time(nullptr))) {
-    const std::string name = std::format("snapshot {} of {}", snapshot.version, snapshot.table);
+    const std::string name = fmt::format("snapshot {} of {}", snapshot.version, snapshot.table);
     if (snapshot.is_pinned) {
-      std::cout << std::format("kept {}: an unfinished batch or an approval pins it\n", name);
+      std::cout << fmt::format("kept {}: an unfinished batch or an approval pins it\n", name);
       continue;
     }
     if (!is_dry_run) client.DropSnapshot(snapshot.version);
-    std::cout << std::format("{} {}\n", is_dry_run ? "would drop" : "dropped", name);
+    std::cout << fmt::format("{} {}\n", is_dry_run ? "would drop" : "dropped", name);
   }
 }
 
@@ -95,17 +96,17 @@ void PrintAddedSnapshot(const Federation& federation, const AddSnapshotRequest& 
                         const AddedSnapshot& added) {
   for (const std::string& warning : added.warnings) std::cerr << "warning: " << warning << '\n';
   if (request.is_dry_run) {
-    std::cout << std::format("{}: {} rows from {} files are valid; nothing was stored\n{}", added.info.table,
+    std::cout << fmt::format("{}: {} rows from {} files are valid; nothing was stored\n{}", added.info.table,
                              added.row_count, added.file_count,
                              FormatManifest(federation.tables.at(added.info.table), added.info.manifest));
     return;
   }
-  std::cout << std::format("added snapshot {} of {}", added.info.version, added.info.table);
+  std::cout << fmt::format("added snapshot {} of {}", added.info.version, added.info.table);
   if (added.file_count > 0)
-    std::cout << std::format(": {} rows from {} files", added.row_count, added.file_count);
+    std::cout << fmt::format(": {} rows from {} files", added.row_count, added.file_count);
   if (added.total_row_count > added.row_count)
-    std::cout << std::format(", {} rows in all", added.total_row_count);
-  std::cout << std::format("; the published row bound is {}\n", added.info.manifest.row_bound) << std::flush;
+    std::cout << fmt::format(", {} rows in all", added.total_row_count);
+  std::cout << fmt::format("; the published row bound is {}\n", added.info.manifest.row_bound) << std::flush;
 }
 
 std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const Client& client) {
@@ -123,7 +124,7 @@ std::vector<AddSnapshotRequest> MakeAddRequests(const AddOptions& options, const
     if (std::ranges::all_of(tables, [&](const TableFiles& entry) {
           return ParseReplacedDates(get_table(entry.table), {assignment}).empty();
         }))
-      throw UserError(std::format("--replace {} names no DATE column of an added table", assignment));
+      throw UserError(fmt::format("--replace {} names no DATE column of an added table", assignment));
   }
   std::vector<AddSnapshotRequest> requests;
   for (const TableFiles& entry : tables) {
@@ -189,7 +190,7 @@ void RunList(const ListOptions& options) {
     table.rows.push_back(
         {std::to_string(snapshot.version), snapshot.table, snapshot.owner,
          std::to_string(snapshot.manifest.row_bound),
-         std::format("{:%F %T}", std::chrono::sys_seconds(std::chrono::seconds(snapshot.unix_time))),
+         fmt::format("{:%F %T}", std::chrono::sys_seconds(std::chrono::seconds(snapshot.unix_time))),
          snapshot.is_pinned ? "yes" : "no", snapshot.is_usable ? "yes" : "no: other policy",
          snapshot.business_date});
   }
@@ -200,7 +201,7 @@ void RunDrop(const DropOptions& options) {
   const std::unique_ptr<Client> client = options.client.MakeClient();
   for (const uint64_t version : options.versions) {
     client->DropSnapshot(version);
-    std::cout << std::format("dropped snapshot {}\n", version);
+    std::cout << fmt::format("dropped snapshot {}\n", version);
   }
 }
 

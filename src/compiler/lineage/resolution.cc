@@ -104,8 +104,9 @@ double ResultCounts::CountCombinations() const {
 }
 
 bool ResultCounts::HasRemainder() const {
-  return std::ranges::any_of(counts_,
-                             [](const auto& entry) { return IsCallOf(entry.first, {"%", "&", "right"}); });
+  return std::ranges::any_of(counts_, [](const auto& entry) {
+    return IsCallOf(entry.first, {Function::kModulo, Function::kBitwiseAnd, Function::kRight});
+  });
 }
 
 Resolution::Resolution(const SqlType& type) : min_bucket_width_(kWideFractionBucketWidth) {

@@ -21,8 +21,8 @@ ExpressionPtr ApplyOperator(Function function, ExpressionPtr left, int64_t right
 
 // A position is the negated index of a row within its key, so the row that every run has sorts last in it.
 ExpressionPtr TestRunEnd(const PlanColumn& position) {
-  return MakePredicate(
-      "=", {ApplyOperator("%", MakeColumn(position), kMaxRunRows), MakeConstant(BigInt(0), kBigintType)});
+  return MakePredicate(Function::kEqual, {ApplyOperator(Function::kModulo, MakeColumn(position), kMaxRunRows),
+                                          MakeConstant(BigInt(0), kBigintType)});
 }
 
 KeyedRelation MakeRelation(PlanPtr plan, std::vector<ColumnId> key) {
@@ -57,14 +57,15 @@ std::vector<ColumnId> ChooseRunKey(SecureContext& context, const PlanPtr& plan,
 
 KeyRuns LayOutInRuns(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key) {
   const PlanPtr numbered = NumberRowsPerKey(analyzer, plan, key);
-  const ExpressionPtr row_index = ApplyOperator("-", MakeColumn(numbered->columns.back()), 1);
+  const ExpressionPtr row_index = ApplyOperator(Function::kSubtract, MakeColumn(numbered->columns.back()), 1);
   const PlanColumn run{GetUnusedColumnId(numbered), kBigintType};
   const PlanColumn position{run.id + 1, kBigintType};
   std::vector<PlanColumn> columns = plan->columns;
   columns.insert(columns.end(), {run, position});
-  const PlanPtr rows = MakeProjection(numbered, columns,
-                                      {{run.id, ApplyOperator("//", row_index, kMaxRunRows)},
-                                       {position.id, ApplyOperator("*", row_index, -1)}});
+  const PlanPtr rows =
+      MakeProjection(numbered, columns,
+                     {{run.id, ApplyOperator(Function::kIntegerDivide, row_index, kMaxRunRows)},
+                      {position.id, ApplyOperator(Function::kMultiply, row_index, -1)}});
   std::vector<ColumnId> layout_key = key;
   layout_key.push_back(run.id);
   KeyRuns result{

@@ -129,7 +129,7 @@ KeyedRelation RemoveListedKeys(KeyedRelation relation, const PlanPtr& key_list) 
 }
 
 PlanPtr NumberRowsPerKey(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key) {
-  Window window{.calls = {{.call = {.function = "row_number"}}}, .is_per_owner = true};
+  Window window{.calls = {{.call = {.function = Function::kRowNumber}}}, .is_per_owner = true};
   std::vector<ColumnId> other_columns = GetColumnIds(plan->columns);
   for (const ColumnId column : key) {
     window.partitions.push_back(MakeColumn(FindColumn(plan, column)));

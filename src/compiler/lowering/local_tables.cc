@@ -19,6 +19,7 @@
 #include "plan/canonical_plan.h"
 #include "plan/plan_formatter.h"
 #include "secure/composite_grouping.h"
+#include "secure/equality_key.h"
 #include "secure/partition_capacity.h"
 
 namespace tercet {

@@ -22,10 +22,8 @@ struct Fraction {
       numerator = *exact;
       denominator = GetPowerOfTen(constant.type.scale);
       real = numerator.get_d() / denominator.get_d();
-
     } else {
       real = std::get<double>(constant.value);
-
       is_exact = false;
     }
   }
@@ -149,11 +147,7 @@ class QuantileExpander {
   static ExpressionPtr TestDiscretePosition(const Ordering& ordering, const Fraction& fraction) {
     if (fraction.real == 0) return MakePredicate(Function::kEqual, {ordering.position, ordering.weight});
     if (fraction.is_exact) return TestCeilingPosition(ordering, fraction, 0);
-    const ExpressionPtr above = MakeRealFunction(
-        Function::kSubtract,
-        {ordering.count, MakeRealFunction(Function::kMultiply, {ordering.count, MakeReal(fraction.real)})});
-    const ExpressionPtr position =
-        MakeRealFunction(Function::kSubtract, {ordering.count, MakeRealFunction(Function::kFloor, {above})});
+    const ExpressionPtr position = MakeDiscretePosition(ordering.count, MakeReal(fraction.real));
     return TestRealPosition(ordering, MakeRealFunction(Function::kGreatest, {position, MakeReal(1)}));
   }
 
@@ -164,10 +158,10 @@ class QuantileExpander {
       return MakeRealFunction(Function::kMultiply,
                               {MakeSum(count, MakeInteger(-1), kBigintType), MakeReal(fraction.real)});
     };
-    const auto test_position = [&](const char* rounding) {
+    const auto test_position = [&](Function rounding) {
       // A fraction whose denominator is a small power of two gives an exact product.
       if (fraction.is_exact && (fraction.numerator * 1024) % fraction.denominator == 0) {
-        const BigInt margin = rounding == std::string_view("ceil") ? fraction.denominator : 1;
+        const BigInt margin = rounding == Function::kCeil ? fraction.denominator : 1;
         return TestCeilingPosition(ordering, fraction, margin - fraction.numerator);
       }
       return TestRealPosition(
@@ -175,10 +169,10 @@ class QuantileExpander {
           MakeRealFunction(Function::kAdd,
                            {MakeRealFunction(rounding, {make_offset(ordering.count)}), MakeReal(1)}));
     };
-    const ExpressionPtr low = PickArgument(ordering, test_position("floor"));
-    const ExpressionPtr high = PickArgument(ordering, test_position("ceil"));
-    const ExpressionPtr offset =
-        make_offset(frame_rows_.empty() ? PickValue(ordering.count, test_position("floor")) : ordering.count);
+    const ExpressionPtr low = PickArgument(ordering, test_position(Function::kFloor));
+    const ExpressionPtr high = PickArgument(ordering, test_position(Function::kCeil));
+    const ExpressionPtr offset = make_offset(
+        frame_rows_.empty() ? PickValue(ordering.count, test_position(Function::kFloor)) : ordering.count);
     const ExpressionPtr weight =
         MakeRealFunction(Function::kSubtract, {offset, MakeRealFunction(Function::kFloor, {offset})});
     return MakeCase({MakePredicate(Function::kEqual, {weight, MakeReal(0)}), MakeCast(low, type),
@@ -195,14 +189,14 @@ class QuantileExpander {
 PlanPtr CountEqualValues(const PlanPtr& plan, const Aggregate& original, PassContext& context) {
   if (ListQuantileFractions(plan, context).empty()) return plan;
   const PlanPtr& input = plan->inputs.front();
-  Demand demand(context);
-  demand.grouped_columns = GetPlainColumns(original.groups);
+  AggregationRequirement requirement(context);
+  requirement.grouped_columns = GetPlainColumns(original.groups);
   Aggregate aggregate = original;
-  for (ExpressionPtr& group : aggregate.groups) group = demand.AddKey(group);
-  const ExpressionPtr value = demand.AddKey(original.calls.front().arguments.front());
-  const ExpressionPtr weight = demand.AddMeasure(*ToMeasure({Function::kCountStar}));
+  for (ExpressionPtr& group : aggregate.groups) group = requirement.AddKey(group);
+  const ExpressionPtr value = requirement.AddKey(original.calls.front().arguments.front());
+  const ExpressionPtr weight = requirement.AddMeasure(*ToMeasure({Function::kCountStar}));
   for (AggregateCall& call : aggregate.calls) call.arguments = {value, call.arguments.back(), weight};
-  const PartialAggregate partial = AggregatePartially(input, demand, context);
+  const PartialAggregate partial = AggregatePartially(input, requirement, context);
   if (context.analyzer.GetRowBound(partial.plan) >
       context.analyzer.GetRowBound(input) / kMinPreaggregationFactor)
     return plan;
@@ -285,6 +279,12 @@ PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context) {
                    ? QuantileExpander(rewriter, context).ExpandCall(call, type)
                    : nullptr;
       });
+}
+
+ExpressionPtr MakeDiscretePosition(const ExpressionPtr& count, const ExpressionPtr& fraction) {
+  const ExpressionPtr above = MakeRealFunction(
+      Function::kSubtract, {count, MakeRealFunction(Function::kMultiply, {count, fraction})});
+  return MakeRealFunction(Function::kSubtract, {count, MakeRealFunction(Function::kFloor, {above})});
 }
 
 }  // namespace tercet

@@ -26,4 +26,7 @@ std::vector<double> ListQuantileFractions(const PlanPtr& plan, PassContext& cont
 
 PlanPtr ExpandQuantiles(const PlanPtr& plan, PassContext& context);
 
+// n - floor(n - n * q) in floating point, for the `count` n and the DOUBLE `fraction` q.
+ExpressionPtr MakeDiscretePosition(const ExpressionPtr& count, const ExpressionPtr& fraction);
+
 }  // namespace tercet

@@ -10,7 +10,7 @@ namespace tercet {
 namespace {
 
 bool IsCoalesceOfColumns(const ExpressionPtr& expression) {
-  return IsColumn(expression) || (IsCallOf(expression, {"coalesce"}) &&
+  return IsColumn(expression) || (IsCallOf(expression, {Function::kCoalesce}) &&
                                   std::ranges::all_of(expression->arguments, IsCoalesceOfColumns));
 }
 
@@ -68,7 +68,7 @@ class KeyFinder {
       if (!keys.emplace_back(FindInputColumn({&input, 1}, input_columns))) return nullptr;
     }
     const PlanPtr join = ReplaceInputs(plan, std::move(inputs));
-    ExpressionPtr key = MakeFunction("coalesce", keys, keys.front()->type);
+    ExpressionPtr key = MakeFunction(Function::kCoalesce, keys, keys.front()->type);
     if (!FindCoalescedKey(join, key)) return nullptr;
     plan = join;
     return key;

@@ -22,22 +22,23 @@ class JoinAggregator {
   JoinAggregator(const PlanPtr& plan, PassContext& context)
       : plan_(plan), join_(*plan->GetIf<Join>()), context_(context), splitter_(plan, context) {}
 
-  PartialAggregate Aggregate(const Demand& demand) {
+  PartialAggregate Aggregate(const AggregationRequirement& requirement) {
     Substitution values;
-    for (const Demand::Item& item : demand.items) {
+    for (const AggregationRequirement::Item& item : requirement.items) {
       values[item.placeholder] =
           item.IsKey() ? splitter_.SplitKey(item.measure.argument) : splitter_.SplitMeasure(item.measure);
     }
-    const ExpressionPtr condition =
-        splitter_.SplitCondition(join_.condition, {TestsExistence(0, demand), TestsExistence(1, demand)});
-    PassGroupedColumns(demand.grouped_columns);
+    const ExpressionPtr condition = splitter_.SplitCondition(
+        join_.condition, {TestsExistence(0, requirement), TestsExistence(1, requirement)});
+    PassGroupedColumns(requirement.grouped_columns);
     for (const size_t side : {0, 1})
-      sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetDemand(side), context_);
+      sides_[side] = AggregatePartially(plan_->inputs[side], splitter_.GetRequirement(side), context_);
     if (join_.type <= JoinType::kFull && context_.IsSecret(plan_)) {
       for (const size_t build : OrderBuildSides(condition)) {
         const bool may_build =
             join_.type == JoinType::kInner || (join_.type == JoinType::kLeft && build == 1);
-        if (auto swept = may_build && demand.allows_sweep ? Sweep(build, condition, values) : std::nullopt)
+        if (auto swept =
+                may_build && requirement.allows_sweep ? Sweep(build, condition, values) : std::nullopt)
           return *swept;
       }
       AggregateOnShares(condition);
@@ -69,12 +70,14 @@ class JoinAggregator {
                : std::array<size_t, 2>{1, 0};
   }
 
-  // True if duplicates do not matter to `demand`, and none of its measures reads `side`.
-  bool TestsExistence(size_t side, const Demand& demand) {
-    const auto is_sum = [](const Demand::Item& item) { return item.measure.function == Function::kSum; };
+  // True if duplicates do not matter to `requirement`, and none of its measures reads `side`.
+  bool TestsExistence(size_t side, const AggregationRequirement& requirement) {
+    const auto is_sum = [](const AggregationRequirement::Item& item) {
+      return item.measure.function == Function::kSum;
+    };
     return (join_.type == JoinType::kInner || (join_.type == JoinType::kSemi && side == 0)) &&
-           std::ranges::none_of(demand.items, is_sum) &&
-           std::ranges::all_of(splitter_.GetDemand(side).items, &Demand::Item::IsKey);
+           std::ranges::none_of(requirement.items, is_sum) &&
+           std::ranges::all_of(splitter_.GetRequirement(side).items, &AggregationRequirement::Item::IsKey);
   }
 
   // The keys of the side `build` that `values` read, by placeholder.
@@ -82,7 +85,7 @@ class JoinAggregator {
     ColumnSet used;
     for (const auto& [placeholder, value] : values) used.merge(GetColumns(value));
     Substitution keys;
-    for (const Demand::Item& item : splitter_.GetDemand(build).items) {
+    for (const AggregationRequirement::Item& item : splitter_.GetRequirement(build).items) {
       if (item.IsKey() && used.contains(item.placeholder))
         keys[item.placeholder] = sides_[build].values.at(item.placeholder);
     }
@@ -127,11 +130,11 @@ class JoinAggregator {
     PartialAggregate probe = sides_[1 - build];
     if (!keys.empty() && (join_.type != JoinType::kInner || !ProvideKeys(build, keys, probe, conjuncts)))
       return std::nullopt;
-    std::vector<Demand::Item> items = splitter_.GetDemand(build).items;
-    std::erase_if(items, std::mem_fn(&Demand::Item::IsKey));
+    std::vector<AggregationRequirement::Item> items = splitter_.GetRequirement(build).items;
+    std::erase_if(items, std::mem_fn(&AggregationRequirement::Item::IsKey));
     std::vector<DecomposableCall> measures;
     measures.reserve(items.size());
-    for (const Demand::Item& item : items)
+    for (const AggregationRequirement::Item& item : items)
       measures.push_back({item.measure.function, sides_[build].values.at(item.placeholder)});
     const std::optional<SweptJoin> swept = SweepJoinWithResiduals(
         probe.plan, sides_[build].plan, MakeConjunction(std::move(conjuncts)), measures, context_);
@@ -155,7 +158,7 @@ class JoinAggregator {
       ColumnSet pair = GetPlainColumns({left[index], right[index]});
       if (std::ranges::find_first_of(pair, grouped) != pair.end()) grouped.merge(pair);
     }
-    for (const size_t side : {0, 1}) splitter_.GetDemand(side).grouped_columns = grouped;
+    for (const size_t side : {0, 1}) splitter_.GetRequirement(side).grouped_columns = grouped;
   }
 
   // True if `side` is unique on `join_keys`, or is so at each owner and would not become unique by combining
@@ -163,11 +166,11 @@ class JoinAggregator {
   bool IsLookupSide(size_t side, const ColumnSet& join_keys) {
     const PartialAggregate& partial = sides_[side];
     if (context_.analyzer.IsUnique(partial.plan, join_keys)) return true;
-    const auto is_other_key = [&](const Demand::Item& item) {
+    const auto is_other_key = [&](const AggregationRequirement::Item& item) {
       return item.IsKey() && !ReadsOnly(partial.values.at(item.placeholder), join_keys);
     };
     return context_.analyzer.IsUniquePerOwner(partial.plan, join_keys) &&
-           std::ranges::any_of(splitter_.GetDemand(side).items, is_other_key);
+           std::ranges::any_of(splitter_.GetRequirement(side).items, is_other_key);
   }
 
   // A bound on the rows of `partial`, which stands for `side`, that have one value of the join key.
@@ -187,14 +190,14 @@ class JoinAggregator {
       return IsLookupSide(0, GetPlainColumns(keys.left)) || IsLookupSide(1, GetPlainColumns(keys.right));
     };
     for (const size_t side : {1, 0}) {
-      const Demand& demand = splitter_.GetDemand(side);
-      const bool is_grouped_above = !demand.ListKeys().empty() && demand.IsGroupedAbove();
+      const AggregationRequirement& requirement = splitter_.GetRequirement(side);
+      const bool is_grouped_above = !requirement.ListKeys().empty() && requirement.IsGroupedAbove();
       const bool stays_with_owners = side == 0 && context_.IsLocal(sides_[0].plan);
       const bool is_looked_up =
           side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
       const bool is_many_to_many = !has_lookup_side();
       if (!is_grouped_above && !is_looked_up && !is_many_to_many) continue;
-      PartialAggregate combined = AggregateFully(sides_[side], demand, context_);
+      PartialAggregate combined = AggregateFully(sides_[side], requirement, context_);
       if (combined.plan == sides_[side].plan) continue;
       const bool saves_rows =
           is_grouped_above ||
@@ -212,7 +215,7 @@ class JoinAggregator {
   }
 
   void AdmitPaddedRows(size_t side) {
-    for (const auto& [placeholder, measure] : splitter_.GetDemand(side).items) {
+    for (const auto& [placeholder, measure] : splitter_.GetRequirement(side).items) {
       ExpressionPtr& value = sides_[side].values.at(placeholder);
       value = SelectUnlessPadded(sides_[side].plan, value, EvaluateOnPadding(side, measure), context_);
     }
@@ -227,8 +230,9 @@ class JoinAggregator {
 
 }  // namespace
 
-PartialAggregate AggregateBelowJoin(const PlanPtr& plan, const Demand& demand, PassContext& context) {
-  return JoinAggregator(plan, context).Aggregate(demand);
+PartialAggregate AggregateBelowJoin(const PlanPtr& plan, const AggregationRequirement& requirement,
+                                    PassContext& context) {
+  return JoinAggregator(plan, context).Aggregate(requirement);
 }
 
 }  // namespace tercet

@@ -7,6 +7,7 @@ namespace tercet {
 
 // AggregatePartially for the Join `plan`. If neither input changes, the result has `plan` itself and no
 // values.
-PartialAggregate AggregateBelowJoin(const PlanPtr& plan, const Demand& demand, PassContext& context);
+PartialAggregate AggregateBelowJoin(const PlanPtr& plan, const AggregationRequirement& requirement,
+                                    PassContext& context);
 
 }  // namespace tercet

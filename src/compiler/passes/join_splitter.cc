@@ -41,7 +41,7 @@ JoinSplitter::JoinSplitter(const PlanPtr& join, PassContext& context)
     : join_(join),
       context_(context),
       columns_{GetColumns(join->inputs[0]), GetColumns(join->inputs[1])},
-      demands_{Demand(context), Demand(context)} {}
+      requirements_{AggregationRequirement(context), AggregationRequirement(context)} {}
 
 std::optional<size_t> JoinSplitter::FindSide(const ExpressionPtr& expression) const {
   if (GetColumns(expression).empty() || CanFail(expression)) return std::nullopt;
@@ -58,8 +58,9 @@ std::optional<size_t> JoinSplitter::FindSide(const ExpressionPtr& expression) co
 ExpressionPtr JoinSplitter::SplitKey(const ExpressionPtr& expression, bool keeps_sign_of_zero) {
   keeps_sign_of_zero = keeps_sign_of_zero && CanBeNegativeZero(expression);
   if (const std::optional<size_t> side = FindSide(expression)) {
-    if (keeps_sign_of_zero && !IsFreeKey(expression)) demands_[*side].AddKey(TestPositiveSign(expression));
-    return demands_[*side].AddKey(expression);
+    if (keeps_sign_of_zero && !IsFreeKey(expression))
+      requirements_[*side].AddKey(TestPositiveSign(expression));
+    return requirements_[*side].AddKey(expression);
   }
   size_t index = 0;
   return MapArguments(expression, [&](const ExpressionPtr& argument) {
@@ -89,8 +90,8 @@ ExpressionPtr JoinSplitter::CompareExtremes(const ExpressionPtr& conjunct,
     std::vector<ExpressionPtr> operands = inequality->arguments;
     for (const size_t side : {0, 1}) {
       const Function extreme = is_less == (side == 0) ? Function::kMin : Function::kMax;
-      operands[side] = tests_existence[side] ? demands_[side].AddMeasure({extreme, operands[side]})
-                                             : demands_[side].AddKey(operands[side]);
+      operands[side] = tests_existence[side] ? requirements_[side].AddMeasure({extreme, operands[side]})
+                                             : requirements_[side].AddKey(operands[side]);
     }
     alternatives.push_back(ReplaceArguments(inequality, std::move(operands)));
   }
@@ -111,8 +112,8 @@ ExpressionPtr JoinSplitter::SplitCondition(const ExpressionPtr& condition,
     }
     const auto [left, right, equalities] = GetEquiJoinKeys(conjunct, join_->inputs[0], join_->inputs[1]);
     conjunct = left.empty() ? SplitKey(conjunct)
-                            : ReplaceArguments(conjunct, {demands_[0].AddKey(left.front()),
-                                                          demands_[1].AddKey(right.front())});
+                            : ReplaceArguments(conjunct, {requirements_[0].AddKey(left.front()),
+                                                          requirements_[1].AddKey(right.front())});
   }
   return MakeConjunction(std::move(conjuncts));
 }
@@ -139,7 +140,7 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
   }
   if (ExpressionPtr quotient = side ? nullptr : SplitQuotient(measure)) return quotient;
   if (measure.function != Function::kSum)
-    return side ? demands_[*side].AddMeasure(measure) : SplitKey(argument);
+    return side ? requirements_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
   if (!side && IsUnaryPlus(argument)) return SplitProtectedSum(argument);
   if (const auto operands = side || CanFail(argument) ? std::nullopt : SplitDistance(argument))
@@ -176,7 +177,7 @@ ExpressionPtr JoinSplitter::SplitProduct(const ExpressionPtr& product) {
     const std::vector<Limb> previous_terms = std::exchange(terms, {});
     for (const Limb& limb :
          SplitSummand(factors[side] ? factors[side] : MakeInteger(1), join_->inputs[side], context_)) {
-      const ExpressionPtr sum = demands_[side].AddMeasure({"sum", limb.value});
+      const ExpressionPtr sum = requirements_[side].AddMeasure({Function::kSum, limb.value});
       for (const Limb& term : previous_terms)
         terms.push_back({Multiply(term.value, sum), term.shift + limb.shift});
     }

@@ -8,8 +8,8 @@
 
 namespace tercet {
 
-// Each Split function adds items to the inputs' demands, and returns an expression over their placeholders
-// that gives the value for a pair of partially aggregated rows.
+// Each Split function adds items to the inputs' requirements, and returns an expression over their
+// placeholders that gives the value for a pair of partially aggregated rows.
 class JoinSplitter {
  public:
   JoinSplitter(const PlanPtr& join, PassContext& context);
@@ -24,7 +24,7 @@ class JoinSplitter {
   // SUM(l.x / r.y) is SUM(x) / y.
   ExpressionPtr SplitMeasure(const DecomposableCall& measure);
 
-  Demand& GetDemand(size_t side) { return demands_[side]; }
+  AggregationRequirement& GetRequirement(size_t side) { return requirements_[side]; }
 
  private:
   // A product's factors from the left input, from the right input, and the others. Each may be null.
@@ -60,7 +60,7 @@ class JoinSplitter {
   PlanPtr join_;
   PassContext& context_;
   std::array<ColumnSet, 2> columns_;
-  std::array<Demand, 2> demands_;
+  std::array<AggregationRequirement, 2> requirements_;
 };
 
 }  // namespace tercet

@@ -44,7 +44,7 @@ void JoinSplitter::CollectSummedOperands(const ExpressionPtr& expression, Operan
     return;
   }
   const auto is_expression = [&](const ExpressionPtr& key) { return AreEqual(key, expression); };
-  if (!IsFreeKey(expression) && std::ranges::none_of(demands_[*side].ListKeys(), is_expression))
+  if (!IsFreeKey(expression) && std::ranges::none_of(requirements_[*side].ListKeys(), is_expression))
     FindOrAppend(operands[*side], expression);
 }
 
@@ -53,7 +53,7 @@ JoinSplitter::Operands JoinSplitter::AddOperandsOfTwoRows(size_t side,
                                                           const std::vector<ExpressionPtr>& operands,
                                                           const ExpressionPtr& filter) {
   const auto add_extreme = [&](Function function, const ExpressionPtr& value) {
-    return demands_[side].AddMeasure({function, SimplifyOperation(ApplyFilter(value, filter))});
+    return requirements_[side].AddMeasure({function, SimplifyOperation(ApplyFilter(value, filter))});
   };
   Operands rows;
   for (const ExpressionPtr& operand : operands) {

@@ -94,14 +94,14 @@ ExpressionPtr FindRowFactor(const ExpressionPtr& argument, const ColumnSet& row_
              : argument;
 }
 
-// `argument` with `placeholder` for its row factor, and keys of `demand` for its other parts.
-ExpressionPtr DemandScaling(const ExpressionPtr& argument, const ColumnSet& row_columns,
-                            const ExpressionPtr& placeholder, Demand& demand) {
+// `argument` with `placeholder` for its row factor, and keys of `requirement` for its other parts.
+ExpressionPtr RequirementScaling(const ExpressionPtr& argument, const ColumnSet& row_columns,
+                                 const ExpressionPtr& placeholder, AggregationRequirement& requirement) {
   const ExpressionPtr factor = FindRowFactor(argument, row_columns);
-  if (!factor) return IsConstant(argument) ? argument : demand.AddKey(argument);
+  if (!factor) return IsConstant(argument) ? argument : requirement.AddKey(argument);
   if (factor == argument) return placeholder;
   return MapArguments(argument, [&](const ExpressionPtr& operand) {
-    return DemandScaling(operand, row_columns, placeholder, demand);
+    return RequirementScaling(operand, row_columns, placeholder, requirement);
   });
 }
 
@@ -123,7 +123,7 @@ ColumnSet FindRowColumns(const AggregateCall& call, const PlanPtr& input, PassCo
 }
 
 // What one call needs of the partial aggregate.
-struct CallDemand {
+struct CallRequirement {
   std::vector<ExpressionPtr> operands;  // of a moment: row factors, NULL in the rows that do not count
   std::vector<ExpressionPtr> maximums;  // placeholders, one per operand
   std::vector<ExpressionPtr> scalings;  // each argument, in terms of its entry of `maximums` and of keys
@@ -131,7 +131,7 @@ struct CallDemand {
 };
 
 // Turns the result of AddMoments for call.operands into that for the call's arguments.
-void ApplyScalings(const CallDemand& call, const PartialAggregate& partial,
+void ApplyScalings(const CallRequirement& call, const PartialAggregate& partial,
                    std::vector<ExpressionPtr>& moments) {
   if (call.scalings == call.maximums) return;
   const auto scale = [&](size_t index, const ExpressionPtr& value) {
@@ -154,11 +154,12 @@ void ApplyScalings(const CallDemand& call, const PartialAggregate& partial,
   }
 }
 
-CallDemand DemandCall(const AggregateCall& call, const PlanPtr& input, Demand& demand, PassContext& context) {
+CallRequirement RequireCall(const AggregateCall& call, const PlanPtr& input,
+                            AggregationRequirement& requirement, PassContext& context) {
   const auto simplify = [&](const ExpressionPtr& expression) {
     return SimplifyWithBounds(expression, context.analyzer.GetColumnBounds(input), context);
   };
-  CallDemand result;
+  CallRequirement result;
   if (IsMoment(call)) {
     const ColumnSet row_columns = FindRowColumns(call, input, context);
     AggregateCall on_factors = call;
@@ -171,14 +172,15 @@ CallDemand DemandCall(const AggregateCall& call, const PlanPtr& input, Demand& d
     for (size_t index = 0; index < call.arguments.size(); ++index) {
       result.operands.push_back(
           simplify(ApplyFilter(on_factors.arguments[index], MakeMomentFilter(on_factors))));
-      result.maximums.push_back(demand.AddMeasure({Function::kMax, result.operands.back()}));
+      result.maximums.push_back(requirement.AddMeasure({Function::kMax, result.operands.back()}));
       result.scalings.push_back(
-          DemandScaling(call.arguments[index], row_columns, result.maximums.back(), demand));
+          RequirementScaling(call.arguments[index], row_columns, result.maximums.back(), requirement));
     }
   }
   result.measure =
       ToMeasure(IsMoment(call) ? AggregateCall{Function::kCount, {result.operands.front()}} : call).value();
-  result.measure.argument = demand.AddMeasure({result.measure.function, simplify(result.measure.argument)});
+  result.measure.argument =
+      requirement.AddMeasure({result.measure.function, simplify(result.measure.argument)});
   return result;
 }
 
@@ -195,15 +197,16 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
       !std::ranges::all_of(aggregate.calls, is_supported) ||
       std::ranges::any_of(ListNodes(input), is_aggregated_twice))
     return plan;
-  Demand demand(context);
-  demand.grouped_columns = GetPlainColumns(aggregate.groups);
+  AggregationRequirement requirement(context);
+  requirement.grouped_columns = GetPlainColumns(aggregate.groups);
   std::vector<ExpressionPtr> groups = aggregate.groups;
-  for (ExpressionPtr& group : groups) group = demand.AddKey(group);
-  std::vector<CallDemand> calls;
+  for (ExpressionPtr& group : groups) group = requirement.AddKey(group);
+  std::vector<CallRequirement> calls;
   calls.reserve(aggregate.calls.size());
-  for (const AggregateCall& call : aggregate.calls) calls.push_back(DemandCall(call, input, demand, context));
+  for (const AggregateCall& call : aggregate.calls)
+    calls.push_back(RequireCall(call, input, requirement, context));
 
-  PartialMoments moments(AggregatePartially(input, demand, context), context);
+  PartialMoments moments(AggregatePartially(input, requirement, context), context);
   for (ExpressionPtr& group : groups) group = moments.GetPartial().Resolve(group);
   AggregateBuilder builder(context);
   builder.AddGroupsOf(plan, groups);

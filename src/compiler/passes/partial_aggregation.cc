@@ -14,27 +14,29 @@ namespace {
 // helps.
 constexpr uint64_t kMaxGroupsPerUnionInput = 256;
 
-PartialAggregate KeepRows(const PlanPtr& plan, const Demand& demand) {
+PartialAggregate KeepRows(const PlanPtr& plan, const AggregationRequirement& requirement) {
   PartialAggregate result{plan};
-  for (const Demand::Item& item : demand.items)
+  for (const AggregationRequirement::Item& item : requirement.items)
     result.values[item.placeholder] = item.measure.EvaluateOnRow();
   return result;
 }
 
-// The demand on `partial` that continues `demand`.
-Demand RestateDemand(Demand demand, const PartialAggregate& partial) {
-  for (Demand::Item& item : demand.items) item.measure.argument = partial.values.at(item.placeholder);
-  return demand;
+// The requirement on `partial` that continues `requirement`.
+AggregationRequirement RestateRequirement(AggregationRequirement requirement,
+                                          const PartialAggregate& partial) {
+  for (AggregationRequirement::Item& item : requirement.items)
+    item.measure.argument = partial.values.at(item.placeholder);
+  return requirement;
 }
 
-// Groups `input` by the keys of `demand` and by `owner_column`, which may be null.
-PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const ExpressionPtr& owner_column,
-                           bool is_per_owner, PassContext& context) {
+// Groups `input` by the keys of `requirement` and by `owner_column`, which may be null.
+PartialAggregate GroupRows(const PlanPtr& input, const AggregationRequirement& requirement,
+                           const ExpressionPtr& owner_column, bool is_per_owner, PassContext& context) {
   AggregateBuilder builder(context);
   ColumnSet group_columns;
   if (owner_column) group_columns.insert(builder.AddGroup(owner_column)->column);
   PartialAggregate result;
-  for (const Demand::Item& item : demand.items) {
+  for (const AggregationRequirement::Item& item : requirement.items) {
     if (!item.IsKey()) continue;
     const ExpressionPtr& key = item.measure.argument;
     const bool is_constant_per_owner =
@@ -44,7 +46,7 @@ PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const Exp
   }
   // An aggregate without groups would output a row for an empty input.
   if (!builder.HasGroups()) builder.AddGroup(MakeBoolean(true));
-  for (const auto& [placeholder, measure] : demand.items) {
+  for (const auto& [placeholder, measure] : requirement.items) {
     if (measure.function == Function::kNone) continue;
     const bool is_constant_per_group = measure.function != Function::kSum &&
                                        ReadsOnly(measure.argument, group_columns) &&
@@ -55,72 +57,76 @@ PartialAggregate GroupRows(const PlanPtr& input, const Demand& demand, const Exp
   return result;
 }
 
-PartialAggregate AggregateAtOwners(PlanPtr plan, const Demand& demand, PassContext& context) {
-  if (context.analyzer.IsUniquePerOwner(plan, GetPlainColumns(demand.ListKeys())))
-    return KeepRows(plan, demand);
+PartialAggregate AggregateAtOwners(PlanPtr plan, const AggregationRequirement& requirement,
+                                   PassContext& context) {
+  if (context.analyzer.IsUniquePerOwner(plan, GetPlainColumns(requirement.ListKeys())))
+    return KeepRows(plan, requirement);
   const bool has_several_owners = context.analyzer.GetPlacement(plan).owners.size() > 1;
   // Grouping by the owner column, where there is one, gives the plan that a query which names it has.
   const ExpressionPtr owner_column = has_several_owners ? ExposeOwnerColumn(plan, context) : nullptr;
-  return GroupRows(plan, demand, owner_column, has_several_owners && !owner_column, context);
+  return GroupRows(plan, requirement, owner_column, has_several_owners && !owner_column, context);
 }
 
-PartialAggregate AggregateBelowFilter(const PlanPtr& plan, Demand demand, PassContext& context) {
-  const ExpressionPtr predicate = demand.AddKey(plan->GetIf<Filter>()->predicate);
-  PartialAggregate result = AggregatePartially(plan->inputs.front(), demand, context);
+PartialAggregate AggregateBelowFilter(const PlanPtr& plan, AggregationRequirement requirement,
+                                      PassContext& context) {
+  const ExpressionPtr predicate = requirement.AddKey(plan->GetIf<Filter>()->predicate);
+  PartialAggregate result = AggregatePartially(plan->inputs.front(), requirement, context);
   result.plan =
       result.plan == plan->inputs.front() ? plan : MakeFilter(result.plan, result.Resolve(predicate));
   return result;
 }
 
-PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const Demand& demand, PassContext& context) {
+PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const AggregationRequirement& requirement,
+                                     PassContext& context) {
   std::vector<PlanPtr> inputs;
   bool has_changed = false;
   const auto make_columns = [&] {
     std::vector<PlanColumn> columns;
-    columns.reserve(demand.items.size());
-    for (const Demand::Item& item : demand.items)
+    columns.reserve(requirement.items.size());
+    for (const AggregationRequirement::Item& item : requirement.items)
       columns.push_back(context.MakeFreshColumn(item.measure.GetType()));
     return columns;
   };
   for (const PlanPtr& input : plan->inputs) {
-    const Demand input_demand = demand.Rewrite(GetUnionRenaming(plan, input));
-    PartialAggregate partial = AggregatePartially(input, input_demand, context);
-    if (context.IsSecret(input) && demand.IsGroupedAbove() &&
-        CountDomainCombinations(plan, demand.ListKeys(), context) <= kMaxGroupsPerUnionInput) {
-      partial = AggregateFully(partial, input_demand, context);
+    const AggregationRequirement input_requirement = requirement.Rewrite(GetUnionRenaming(plan, input));
+    PartialAggregate partial = AggregatePartially(input, input_requirement, context);
+    if (context.IsSecret(input) && requirement.IsGroupedAbove() &&
+        CountDomainCombinations(plan, requirement.ListKeys(), context) <= kMaxGroupsPerUnionInput) {
+      partial = AggregateFully(partial, input_requirement, context);
     }
     has_changed = has_changed || partial.plan != input;
     Project project;
-    for (const Demand::Item& item : demand.items)
+    for (const AggregationRequirement::Item& item : requirement.items)
       project.expressions.push_back(partial.values.at(item.placeholder));
     inputs.push_back(MakeNode(std::move(project), {partial.plan}, make_columns()));
   }
-  if (!has_changed) return KeepRows(plan, demand);
+  if (!has_changed) return KeepRows(plan, requirement);
   PartialAggregate result{MakeNode(Union{}, std::move(inputs), make_columns())};
-  for (size_t index = 0; index < demand.items.size(); ++index) {
-    result.values[demand.items[index].placeholder] = MakeColumn(result.plan->columns[index]);
+  for (size_t index = 0; index < requirement.items.size(); ++index) {
+    result.values[requirement.items[index].placeholder] = MakeColumn(result.plan->columns[index]);
   }
   return result;
 }
 
 // The result's plan is `plan` itself if nothing below it changes.
-PartialAggregate AggregateInputs(const PlanPtr& plan, const Demand& demand, PassContext& context) {
-  if (plan->GetIf<Join>() != nullptr) return AggregateBelowJoin(plan, demand, context);
-  if (plan->GetIf<Union>() != nullptr) return AggregateBelowUnion(plan, demand, context);
-  if (plan->GetIf<Filter>() != nullptr) return AggregateBelowFilter(plan, demand, context);
+PartialAggregate AggregateInputs(const PlanPtr& plan, const AggregationRequirement& requirement,
+                                 PassContext& context) {
+  if (plan->GetIf<Join>() != nullptr) return AggregateBelowJoin(plan, requirement, context);
+  if (plan->GetIf<Union>() != nullptr) return AggregateBelowUnion(plan, requirement, context);
+  if (plan->GetIf<Filter>() != nullptr) return AggregateBelowFilter(plan, requirement, context);
   if (plan->GetIf<Project>() == nullptr) return {plan};
   PartialAggregate result =
-      AggregatePartially(plan->inputs.front(), demand.Rewrite(GetDefinitions(plan)), context);
+      AggregatePartially(plan->inputs.front(), requirement.Rewrite(GetDefinitions(plan)), context);
   return result.plan == plan->inputs.front() ? PartialAggregate{plan} : result;
 }
 
 }  // namespace
 
-ExpressionPtr Demand::AddKey(const ExpressionPtr& expression) {
+ExpressionPtr AggregationRequirement::AddKey(const ExpressionPtr& expression) {
   return GetColumns(expression).empty() ? expression : AddMeasure({Function::kNone, expression});
 }
 
-ExpressionPtr Demand::AddMeasure(const DecomposableCall& measure) {
+ExpressionPtr AggregationRequirement::AddMeasure(const DecomposableCall& measure) {
   auto item = std::ranges::find_if(items, [&](const Item& other) {
     return other.measure.function == measure.function && AreEqual(other.measure.argument, measure.argument);
   });
@@ -128,7 +134,7 @@ ExpressionPtr Demand::AddMeasure(const DecomposableCall& measure) {
   return MakeColumn(item->placeholder, measure.GetType());
 }
 
-std::vector<ExpressionPtr> Demand::ListKeys() const {
+std::vector<ExpressionPtr> AggregationRequirement::ListKeys() const {
   std::vector<ExpressionPtr> keys;
   for (const Item& item : items) {
     if (item.IsKey()) keys.push_back(item.measure.argument);
@@ -136,14 +142,14 @@ std::vector<ExpressionPtr> Demand::ListKeys() const {
   return keys;
 }
 
-bool Demand::IsGroupedAbove() const {
+bool AggregationRequirement::IsGroupedAbove() const {
   return std::ranges::all_of(ListKeys(), [&](const ExpressionPtr& key) {
     return IsColumn(key) && grouped_columns.contains(key->column);
   });
 }
 
-Demand Demand::Rewrite(const Substitution& definitions) const {
-  Demand result = *this;
+AggregationRequirement AggregationRequirement::Rewrite(const Substitution& definitions) const {
+  AggregationRequirement result = *this;
   for (Item& item : result.items)
     item.measure.argument = SimplifyExpression(Substitute(item.measure.argument, definitions));
   for (const auto& [column, definition] : definitions) {
@@ -157,15 +163,16 @@ ExpressionPtr PartialAggregate::Resolve(const ExpressionPtr& expression) const {
   return SimplifyExpression(Substitute(expression, values));
 }
 
-PartialAggregate AggregatePartially(const PlanPtr& plan, const Demand& demand, PassContext& context) {
-  if (context.IsPublic(plan)) return KeepRows(plan, demand);
+PartialAggregate AggregatePartially(const PlanPtr& plan, const AggregationRequirement& requirement,
+                                    PassContext& context) {
+  if (context.IsPublic(plan)) return KeepRows(plan, requirement);
   const bool is_local = context.IsLocal(plan);
   PartialAggregate result = !is_local || HasManyToManyJoin(plan, context)
-                                ? AggregateInputs(plan, demand, context)
+                                ? AggregateInputs(plan, requirement, context)
                                 : PartialAggregate{plan};
   if (result.plan == plan)
-    return is_local ? AggregateAtOwners(plan, demand, context) : KeepRows(plan, demand);
-  return is_local ? AggregateAtOwners(result.plan, RestateDemand(demand, result), context) : result;
+    return is_local ? AggregateAtOwners(plan, requirement, context) : KeepRows(plan, requirement);
+  return is_local ? AggregateAtOwners(result.plan, RestateRequirement(requirement, result), context) : result;
 }
 
 bool HasManyToManyJoin(const PlanPtr& plan, PassContext& context) {
@@ -186,8 +193,9 @@ bool HasManyToManyJoin(const PlanPtr& plan, PassContext& context) {
          });
 }
 
-PartialAggregate AggregateFully(const PartialAggregate& partial, const Demand& demand, PassContext& context) {
-  const Demand resolved = RestateDemand(demand, partial);
+PartialAggregate AggregateFully(const PartialAggregate& partial, const AggregationRequirement& requirement,
+                                PassContext& context) {
+  const AggregationRequirement resolved = RestateRequirement(requirement, partial);
   if (context.analyzer.IsUnique(partial.plan, GetPlainColumns(resolved.ListKeys()))) return partial;
   return GroupRows(partial.plan, resolved, nullptr, /*is_per_owner=*/false, context);
 }

@@ -9,7 +9,7 @@
 namespace tercet {
 
 // What the operators above need of a relation. Each Add function returns a placeholder column for the item.
-class Demand {
+class AggregationRequirement {
  public:
   struct Item {
     ColumnId placeholder = 0;
@@ -18,7 +18,7 @@ class Demand {
     bool IsKey() const { return measure.function == Function::kNone; }
   };
 
-  explicit Demand(PassContext& context) : context_(&context) {}
+  explicit AggregationRequirement(PassContext& context) : context_(&context) {}
 
   // Rows that differ in a key are never combined. A constant is its own placeholder.
   ExpressionPtr AddKey(const ExpressionPtr& expression);
@@ -27,7 +27,7 @@ class Demand {
   // True if every key is one of `grouped_columns`.
   bool IsGroupedAbove() const;
   // The same placeholders, for the input of a node whose outputs are `definitions`.
-  Demand Rewrite(const Substitution& definitions) const;
+  AggregationRequirement Rewrite(const Substitution& definitions) const;
 
   std::vector<Item> items;
   // The columns by which the aggregate above groups.
@@ -49,13 +49,15 @@ struct PartialAggregate {
 
 // Aggregates each local subplan that `plan` reaches through joins, unions, filters and projections. The
 // result's plan is `plan` itself if each of them is already unique on what it must supply.
-PartialAggregate AggregatePartially(const PlanPtr& plan, const Demand& demand, PassContext& context);
+PartialAggregate AggregatePartially(const PlanPtr& plan, const AggregationRequirement& requirement,
+                                    PassContext& context);
 
 // True if the local `plan` pairs duplicates with duplicates, which is quadratic in the rows of a frequent
 // key. AggregatePartially then also aggregates below that join.
 bool HasManyToManyJoin(const PlanPtr& plan, PassContext& context);
 
-// Aggregates `partial` further, on shares, to one row per combination of the keys of `demand`.
-PartialAggregate AggregateFully(const PartialAggregate& partial, const Demand& demand, PassContext& context);
+// Aggregates `partial` further, on shares, to one row per combination of the keys of `requirement`.
+PartialAggregate AggregateFully(const PartialAggregate& partial, const AggregationRequirement& requirement,
+                                PassContext& context);
 
 }  // namespace tercet

@@ -11,27 +11,27 @@ namespace {
 PlanPtr PreaggregateNode(const PlanPtr& plan, const Aggregate& original, bool allows_sweep,
                          PassContext& context) {
   const PlanPtr& input = plan->inputs.front();
-  Demand demand(context);
-  demand.allows_sweep = allows_sweep;
-  demand.grouped_columns = GetPlainColumns(original.groups);
+  AggregationRequirement requirement(context);
+  requirement.allows_sweep = allows_sweep;
+  requirement.grouped_columns = GetPlainColumns(original.groups);
   std::vector<ExpressionPtr> groups = original.groups;
-  for (ExpressionPtr& group : groups) group = demand.AddKey(group);
+  for (ExpressionPtr& group : groups) group = requirement.AddKey(group);
   // Their arguments become placeholders.
   std::vector<AggregateCall> calls = original.calls;
   for (AggregateCall& call : calls) {
     if (call.is_distinct) {
-      for (ExpressionPtr& argument : call.arguments) argument = demand.AddKey(argument);
-      if (call.filter) call.filter = demand.AddKey(call.filter);
+      for (ExpressionPtr& argument : call.arguments) argument = requirement.AddKey(argument);
+      if (call.filter) call.filter = requirement.AddKey(call.filter);
       continue;
     }
     std::optional<DecomposableCall> measure = ToMeasure(call);
     if (!measure) return plan;
     measure->argument =
         SimplifyWithBounds(measure->argument, context.analyzer.GetColumnBounds(input), context);
-    call = {measure->function, {demand.AddMeasure(*measure)}};
+    call = {measure->function, {requirement.AddMeasure(*measure)}};
   }
 
-  const PartialAggregate partial = AggregatePartially(input, demand, context);
+  const PartialAggregate partial = AggregatePartially(input, requirement, context);
   if (partial.plan == input) return plan;
   const auto resolve = [&](const ExpressionPtr& expression) { return partial.Resolve(expression); };
   const Aggregate resolved = std::get<Aggregate>(MapExpressions(Aggregate{groups, calls}, resolve));

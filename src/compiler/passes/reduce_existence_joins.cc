@@ -38,11 +38,11 @@ PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) 
     return swept;
   JoinSplitter splitter(plan, context);
   const ExpressionPtr condition = splitter.SplitCondition(join.condition, {false, true});
-  const Demand& demand = splitter.GetDemand(1);
-  PartialAggregate reduced = AggregatePartially(right, demand, context);
-  if (context.IsSecret(reduced.plan)) reduced = AggregateFully(reduced, demand, context);
+  const AggregationRequirement& requirement = splitter.GetRequirement(1);
+  PartialAggregate reduced = AggregatePartially(right, requirement, context);
+  if (context.IsSecret(reduced.plan)) reduced = AggregateFully(reduced, requirement, context);
   if (reduced.plan == right) return plan;
-  for (const Demand::Item& key : splitter.GetDemand(0).items)
+  for (const AggregationRequirement::Item& key : splitter.GetRequirement(0).items)
     reduced.values[key.placeholder] = key.measure.argument;
   return RebuildNode(plan, Join{join.type, reduced.Resolve(condition)}, {plan->inputs[0], reduced.plan});
 }

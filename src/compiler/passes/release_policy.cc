@@ -1,6 +1,6 @@
 #include "compiler/passes/release_policy.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/error.h"
 #include "compiler/lineage/column_cardinality.h"
@@ -70,12 +70,12 @@ void CheckReleasePolicy(const Query& query, const std::string& recipient, PlanAn
           is_from_small_group
               ? "its groups can hold very few rows; group by fewer keys and by wider buckets, and neither "
                 "group nor filter by a function or a narrow range of the unique key"
-              : std::format(
+              : fmt::format(
                     "aggregate over groups of several rows: by columns with at most {} values, by buckets "
                     "such as months or CASE, or by `keys` of {} that are not unique",
                     kFewValuesBound, column.table);
       throw UserError(
-          std::format("the output column {0} would release {1}.{2} to {3} row by row; {4}; or set "
+          fmt::format("the output column {0} would release {1}.{2} to {3} row by row; {4}; or set "
                       "tables.{1}.allow_row_level_release = true in the federation file",
                       query.column_names[index], column.table,
                       federation.tables.at(column.table).columns[column.column].name, recipient, advice));

@@ -37,7 +37,7 @@ std::vector<Limb> SplitIntoLimbs(const ExpressionPtr& value, size_t bit_width, c
     return GetBitLength(analyzer.GetBounds(input, expression).range.GetMagnitude());
   };
   std::vector<Limb> limbs;
-  if (IsCallOf(value, {"exact_multiply"}) && HasWideArithmetic(value, input, analyzer)) {
+  if (IsCallOf(value, {Function::kExactMultiply}) && HasWideArithmetic(value, input, analyzer)) {
     const std::vector<ExpressionPtr>& factors = value->arguments;
     const std::vector<Limb> left = SplitIntoLimbs(factors[0], bit_width / 2, input, analyzer);
     const std::vector<Limb> right = SplitIntoLimbs(factors[1], bit_width / 2, input, analyzer);
@@ -56,8 +56,8 @@ std::vector<Limb> SplitIntoLimbs(const ExpressionPtr& value, size_t bit_width, c
   const ExpressionPtr base = MakeInteger(GetPowerOfTwo(bit_width), kHugeintType);
   Limb rest{ConvertUnscaled(value, kHugeintType)};
   for (const size_t value_width = get_bit_width(value); rest.shift + bit_width < value_width;) {
-    limbs.push_back({MakeFunction("%", {rest.value, base}, kHugeintType), rest.shift});
-    rest = {MakeFunction("//", {rest.value, base}, kHugeintType), rest.shift + bit_width};
+    limbs.push_back({MakeFunction(Function::kModulo, {rest.value, base}, kHugeintType), rest.shift});
+    rest = {MakeFunction(Function::kIntegerDivide, {rest.value, base}, kHugeintType), rest.shift + bit_width};
   }
   limbs.push_back(rest);
   return limbs;
@@ -65,11 +65,11 @@ std::vector<Limb> SplitIntoLimbs(const ExpressionPtr& value, size_t bit_width, c
 
 ExpressionPtr SplitCall(AggregateCall call, const SqlType& type, CallRewriter& rewriter,
                         PassContext& context) {
-  if (rewriter.IsWindow() || call.function != "sum" || call.is_distinct) return nullptr;
+  if (rewriter.IsWindow() || call.function != Function::kSum || call.is_distinct) return nullptr;
   const PlanPtr& input = rewriter.GetNode()->inputs.front();
   // DuckDB sums all rows of a local input too, except in the sums that stand for a variance.
   const auto is_product = [](const ExpressionPtr& expression) {
-    return IsCallOf(expression, {"exact_multiply"});
+    return IsCallOf(expression, {Function::kExactMultiply});
   };
   if (!context.IsSecret(input) && std::ranges::none_of(GetExpressions(rewriter.GetNode()->op), is_product))
     return nullptr;

@@ -51,7 +51,7 @@ class MatchSummer {
   // Replaces the placeholders in `expression` by their values in a single row.
   ExpressionPtr Resolve(const ExpressionPtr& expression) {
     for (const size_t side : {0, 1}) {
-      for (const Demand::Item& item : splitter_.GetDemand(side).items) {
+      for (const AggregationRequirement::Item& item : splitter_.GetRequirement(side).items) {
         if (values_.contains(item.placeholder)) continue;
         const ExpressionPtr value = item.IsKey() ? item.measure.argument : item.measure.EvaluateOnRow();
         values_[item.placeholder] = side != build_side_ ? value

@@ -16,12 +16,8 @@ ExpressionPtr TestDiscretePosition(const ExpressionPtr& position, const Expressi
                          {MakeProduct(position, denominator, kHugeintType),
                           MakeProduct(count, MakeInteger(*numerator, kHugeintType), kHugeintType)});
   }
-  const ExpressionPtr above = MakeRealFunction(
-      Function::kSubtract, {count, MakeRealFunction(Function::kMultiply, {count, fraction})});
-  return MakePredicate(
-      Function::kGreaterEqual,
-      {MakeCast(position, kDoubleType),
-       MakeRealFunction(Function::kSubtract, {count, MakeRealFunction(Function::kFloor, {above})})});
+  return MakePredicate(Function::kGreaterEqual,
+                       {MakeCast(position, kDoubleType), MakeDiscretePosition(count, fraction)});
 }
 
 }  // namespace
@@ -69,7 +65,7 @@ PlanPtr SelectQuantile(const PlanPtr& positions, const AggregateCall& call, cons
     return MakeRealFunction(Function::kMultiply,
                             {MakeRealFunction(Function::kSubtract, {row_count, MakeReal(1)}), fraction});
   };
-  const auto select_value = [&](const char* rounding) {
+  const auto select_value = [&](Function rounding) {
     return add_minimum(value,
                        MakePredicate(Function::kGreater, {MakeCast(position, kDoubleType),
                                                           MakeRealFunction(rounding, {make_offset(count)})}));
@@ -78,8 +74,8 @@ PlanPtr SelectQuantile(const PlanPtr& positions, const AggregateCall& call, cons
   if (call.function == Function::kQuantileDisc) {
     result = MakeCast(add_minimum(value, TestDiscretePosition(position, count, fraction)), type);
   } else {
-    const ExpressionPtr low = select_value("floor");
-    const ExpressionPtr high = select_value("ceil");
+    const ExpressionPtr low = select_value(Function::kFloor);
+    const ExpressionPtr high = select_value(Function::kCeil);
     const ExpressionPtr offset = make_offset(add_minimum(count, nullptr));
     const ExpressionPtr weight =
         MakeRealFunction(Function::kSubtract, {offset, MakeRealFunction(Function::kFloor, {offset})});

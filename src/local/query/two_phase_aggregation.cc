@@ -38,30 +38,36 @@ struct Combination {
 // part first avoids cancellation.
 ExpressionPtr CombineVariances(Combination& combination, Function function, const ExpressionPtr& variance,
                                const ExpressionPtr& row_count, const ExpressionPtr& mean) {
-  const auto apply = [](const char* name, const ExpressionPtr& left, const ExpressionPtr& right) {
-    return MakeFunction(name, {left, right}, kDoubleType);
+  const auto apply = [](Function function, const ExpressionPtr& left, const ExpressionPtr& right) {
+    return MakeFunction(function, {left, right}, kDoubleType);
   };
   const ExpressionPtr weight = MakeCast(row_count, kDoubleType);
   const auto sum_weighted = [&](const ExpressionPtr& value) {
-    return MakeColumn(combination.AddCall({Function::kSum, {apply("*", weight, value)}}, kDoubleType));
+    return MakeColumn(
+        combination.AddCall({Function::kSum, {apply(Function::kMultiply, weight, value)}}, kDoubleType));
   };
   std::vector<PlanColumn> columns = combination.input->columns;
   columns.push_back(combination.allocator.AllocateColumn(kDoubleType));
   const Window window{.partitions = combination.aggregate.groups,
                       .calls = {{{Function::kArgMax, {mean, row_count}}}}};
   combination.input = MakeNode(window, {combination.input}, columns);
-  const ExpressionPtr offset = apply("-", mean, MakeColumn(columns.back()));
+  const ExpressionPtr offset = apply(Function::kSubtract, mean, MakeColumn(columns.back()));
   const ExpressionPtr zero = MakeConstant(0.0, kDoubleType);
   const ExpressionPtr one = MakeConstant(1.0, kDoubleType);
   const ExpressionPtr count = sum_weighted(one);
   const ExpressionPtr offset_sum = sum_weighted(offset);
-  const ExpressionPtr square_sum = sum_weighted(apply("+", variance, apply("*", offset, offset)));
+  const ExpressionPtr square_sum =
+      sum_weighted(apply(Function::kAdd, variance, apply(Function::kMultiply, offset, offset)));
   const ExpressionPtr deviation_sum =
-      apply("greatest", apply("-", square_sum, apply("*", offset_sum, apply("/", offset_sum, count))), zero);
+      apply(Function::kGreatest,
+            apply(Function::kSubtract, square_sum,
+                  apply(Function::kMultiply, offset_sum, apply(Function::kDivide, offset_sum, count))),
+            zero);
   const ExpressionPtr divisor =
-      HasProperty(function, FunctionProperty::kOfSample) ? apply("-", count, one) : count;
-  const ExpressionPtr result = MakeCase({MakePredicate(Function::kGreater, {divisor, zero}),
-                                         apply("/", deviation_sum, divisor), MakeConstant({}, kDoubleType)});
+      HasProperty(function, FunctionProperty::kOfSample) ? apply(Function::kSubtract, count, one) : count;
+  const ExpressionPtr result =
+      MakeCase({MakePredicate(Function::kGreater, {divisor, zero}),
+                apply(Function::kDivide, deviation_sum, divisor), MakeConstant({}, kDoubleType)});
   return HasProperty(function, FunctionProperty::kStandardDeviation)
              ? MakeFunction(Function::kSqrt, {result}, kDoubleType)
              : result;

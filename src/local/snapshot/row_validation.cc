@@ -1,7 +1,8 @@
 #include "local/snapshot/row_validation.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
@@ -21,7 +22,7 @@ DomainRule GetDomainRule(const Catalog& catalog, const SnapshotRequest& request,
     rule.source_column = GetSegmentColumns(catalog.federation.tables.at(source->table)).at(source->column);
     if (source->table == request.table) return rule;
     if (!catalog.public_rows.contains(source->table) && !request.domain_tables.contains(source->table)) {
-      throw UserError(std::format("the domain of {}.{} is a column of {}; add a snapshot of that table first",
+      throw UserError(fmt::format("the domain of {}.{} is a column of {}; add a snapshot of that table first",
                                   request.table, column.name, source->table));
     }
   }
@@ -71,9 +72,9 @@ std::string FormatDomainViolation(TaskDatabase& database, const std::string& val
                                   const std::vector<SqlValue>& domain) {
   RowSet members{.column_names = {"member"}, .column_types = {type}};
   for (const SqlValue& member : domain) members.rows.push_back({member});
-  const std::string table = std::format("domain {} {}", type.name, HashDomain(domain));
+  const std::string table = fmt::format("domain {} {}", type.name, HashDomain(domain));
   database.GetConnection().CreateTable(table, members);
-  return std::format("({0} IS NOT NULL AND {0} NOT IN (FROM {1}))", value, QuoteIdentifier(table));
+  return fmt::format("({0} IS NOT NULL AND {0} NOT IN (FROM {1}))", value, QuoteIdentifier(table));
 }
 
 RowValidator::RowValidator(TaskDatabase& database, const TableRules& rules, std::string source,
@@ -95,7 +96,7 @@ void RowValidator::AddDeclarationChecks(size_t index) {
   const ColumnDefinition& column = rules_.table.columns[index];
   const std::string name = GetPositionalName(index);
   const auto format_inequality = [&](const SqlValue& value) {
-    return std::format("{} IS DISTINCT FROM {}", name, FormatLiteral(value, column.type));
+    return fmt::format("{} IS DISTINCT FROM {}", name, FormatLiteral(value, column.type));
   };
   if (!column.is_nullable) checks_.push_back({index, name + " IS NULL", "violates NOT NULL"});
   if (rules_.owner_value && rules_.table.owner_column->column == index) {
@@ -106,7 +107,7 @@ void RowValidator::AddDeclarationChecks(size_t index) {
     const Range range = ClampRange(*column.range, GetTypeRange(column.type));
     checks_.push_back(
         {index,
-         std::format("{} NOT BETWEEN {} AND {}", name, FormatLiteral(range.minimum, column.type),
+         fmt::format("{} NOT BETWEEN {} AND {}", name, FormatLiteral(range.minimum, column.type),
                      FormatLiteral(range.maximum, column.type)),
          "is outside the declared range"});
   }
@@ -120,7 +121,7 @@ void RowValidator::AddDeclarationChecks(size_t index) {
 
 std::string RowValidator::FormatViolation() const {
   std::string violation = "FALSE";
-  for (const RowCheck& check : checks_) violation += std::format(" OR ({})", check.violation);
+  for (const RowCheck& check : checks_) violation += fmt::format(" OR ({})", check.violation);
   return violation;
 }
 
@@ -128,17 +129,17 @@ void RowValidator::CheckRows(const RowDescriber& describe_row) const {
   if (checks_.empty()) return;
   std::string cases;
   for (const RowCheck& check : checks_) {
-    cases += std::format(
+    cases += fmt::format(
         " WHEN {} THEN {} || coalesce(CAST({} AS VARCHAR), 'NULL') || {}", check.violation,
-        QuoteString(std::format("column {}: the value ", rules_.table.columns[check.column].name)),
+        QuoteString(fmt::format("column {}: the value ", rules_.table.columns[check.column].name)),
         GetPositionalName(check.column), QuoteString(" " + check.description));
   }
-  const RowSet violations = database_.GetConnection().QueryRows(std::format(
+  const RowSet violations = database_.GetConnection().QueryRows(fmt::format(
       "SELECT position, message FROM (SELECT position, CASE{} END AS message FROM (SELECT *, "
       "row_number() OVER () AS position FROM {})) WHERE message IS NOT NULL ORDER BY position LIMIT 1",
       cases, source_));
   if (violations.rows.empty()) return;
-  throw UserError(std::format("{}, {}", describe_row(std::get<BigInt>(violations.rows[0][0]).get_ui()),
+  throw UserError(fmt::format("{}, {}", describe_row(std::get<BigInt>(violations.rows[0][0]).get_ui()),
                               std::get<std::string>(violations.rows[0][1])));
 }
 

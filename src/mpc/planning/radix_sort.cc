@@ -1,6 +1,6 @@
 #include "mpc/planning/radix_sort.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "mpc/circuits/integer_circuits.h"
 #include "mpc/protocols/sort.h"
@@ -14,7 +14,7 @@ constexpr uint64_t kRoundsPerDigit = 9;
 
 ValueId AddDigit(ProgramBuilder& builder, ValueId key, size_t first_bit) {
   const size_t key_width = builder.GetBitWidth(key);
-  return builder.AddCircuit(std::format("radix digit {}", first_bit), {key}, [&] {
+  return builder.AddCircuit(fmt::format("radix digit {}", first_bit), {key}, [&] {
     CircuitBuilder circuit;
     return circuit.Finish(
         SliceWord(circuit.AddInput(key_width), first_bit, std::min(kDigitWidth, key_width - first_bit)));
@@ -24,7 +24,7 @@ ValueId AddDigit(ProgramBuilder& builder, ValueId key, size_t first_bit) {
 // 1 in the rows in which `digit` equals `value`, else 0. Arithmetic.
 ValueId AddIndicator(ProgramBuilder& builder, ValueId digit, size_t value) {
   const size_t bit_width = builder.GetBitWidth(digit);
-  const ValueId is_equal = builder.AddCircuit(std::format("radix indicator {}", value), {digit}, [&] {
+  const ValueId is_equal = builder.AddCircuit(fmt::format("radix indicator {}", value), {digit}, [&] {
     CircuitBuilder circuit;
     return circuit.Finish(
         {TestEqual(circuit, circuit.AddInput(bit_width), MakeConstantWord(value, bit_width))});
@@ -35,7 +35,7 @@ ValueId AddIndicator(ProgramBuilder& builder, ValueId digit, size_t value) {
 // Plane `plane` of the reflected binary code of `key`. Local.
 ValueId AddGrayCodePlane(ProgramBuilder& builder, ValueId key, size_t plane) {
   const size_t key_width = builder.GetBitWidth(key);
-  return builder.AddCircuit(std::format("Gray code plane {}", plane), {key}, [&] {
+  return builder.AddCircuit(fmt::format("Gray code plane {}", plane), {key}, [&] {
     CircuitBuilder circuit;
     return circuit.Finish({circuit.XorAll(SliceWord(circuit.AddInput(key_width), plane, 2))});
   });

@@ -30,13 +30,13 @@ bool IsSafeTimeArgument(const ExpressionPtr& argument, const ValueBounds& bounds
 bool CountsWeeks(const ExpressionPtr& call) {
   static const std::regex kWeekField("^(w|weeks?|weekofyear|isoyear|yearweek)$");
   static const std::regex kWeekFormat("%[GV]");
-  if (IsCallOf(call, {"strftime"})) {
+  if (IsCallOf(call, {Function::kStrftime})) {
     return std::ranges::any_of(call->arguments, [](const ExpressionPtr& argument) {
       const auto* format = std::get_if<std::string>(&argument->value);
       return format != nullptr && std::regex_search(*format, kWeekFormat);
     });
   }
-  return IsCallOf(call, {"week", "isoyear", "yearweek", "date_part", "datepart"}) &&
+  return IsCallOf(call, {Function::kWeek, Function::kIsoYear, Function::kYearWeek, Function::kDatePart}) &&
          std::regex_search(GetFieldName(call), kWeekField);
 }
 
@@ -45,15 +45,16 @@ bool IsTimeArithmetic(const ExpressionPtr& call) {
     return call->function != Function::kTry && call->type.kind == TypeKind::kTimestamp &&
            call->arguments[0]->type.kind == TypeKind::kDate;
   // These convert their arguments to microseconds.
-  if (IsCallOf(call, {"epoch_us", "date_sub"})) return true;
-  if (IsCallOf(call, {"date_diff", "datediff"})) {
+  if (IsCallOf(call, {Function::kEpochUs, Function::kDateSub})) return true;
+  if (IsCallOf(call, {Function::kDateDiff})) {
     static const std::regex kCheckedUnit("^(micro|milli|us|ms|isoyear)");
     return std::regex_search(GetUnitName(call), kCheckedUnit);
   }
   const auto is_date = [](const ExpressionPtr& argument) { return argument->type.kind == TypeKind::kDate; };
   if (std::ranges::any_of(call->arguments, is_date) && CountsWeeks(call)) return true;
   return (is_date(call) || call->type.kind == TypeKind::kTimestamp || call->type.name == "INTERVAL") &&
-         IsCallOf(call, {"+", "-", "*", "/", "date_trunc", "last_day"});
+         IsCallOf(call, {Function::kAdd, Function::kSubtract, Function::kMultiply, Function::kDivide,
+                         Function::kDateTrunc, Function::kLastDay});
 }
 
 bool IsCheckedOperation(const ExpressionPtr& call) {
@@ -67,14 +68,15 @@ using BoundsGetter = std::function<ValueBounds(const ExpressionPtr&)>;
 
 // Considers only the outermost operation of `call`.
 bool CanOperationOverflow(const ExpressionPtr& call, const BoundsGetter& get_bounds) {
-  const bool is_slice = IsCallOf(call, {"left", "right", "substr", "substring"});
-  const bool is_remainder = call->type.kind == TypeKind::kInteger && IsCallOf(call, {"%", "mod"});
+  const bool is_slice = IsCallOf(call, {Function::kLeft, Function::kRight, Function::kSubstring});
+  const bool is_remainder = call->type.kind == TypeKind::kInteger && IsCallOf(call, {Function::kModulo});
   const bool is_time_arithmetic = IsTimeArithmetic(call);
   if (!is_slice && !is_remainder && !is_time_arithmetic && !IsCheckedOperation(call)) return false;
   std::vector<ValueBounds> arguments;
   std::ranges::transform(call->arguments, std::back_inserter(arguments), get_bounds);
   if (is_time_arithmetic)
-    return IsCallOf(call, {"*", "/"}) || !std::ranges::equal(call->arguments, arguments, IsSafeTimeArgument);
+    return IsCallOf(call, {Function::kMultiply, Function::kDivide}) ||
+           !std::ranges::equal(call->arguments, arguments, IsSafeTimeArgument);
   if (is_slice) {
     return std::ranges::any_of(
         arguments, [](const ValueBounds& argument) { return argument.range.GetMagnitude() > UINT32_MAX; });
@@ -88,8 +90,9 @@ bool CanOperationOverflow(const ExpressionPtr& call, const BoundsGetter& get_bou
 
 bool CanOverflow(const ExpressionPtr& expression, const BoundsGetter& get_bounds) {
   const auto can_overflow = [&](const ExpressionPtr& argument) { return CanOverflow(argument, get_bounds); };
-  return !IsCallOf(expression, {"try"}) && (std::ranges::any_of(expression->arguments, can_overflow) ||
-                                            CanOperationOverflow(expression, get_bounds));
+  return !IsCallOf(expression, {Function::kTry}) &&
+         (std::ranges::any_of(expression->arguments, can_overflow) ||
+          CanOperationOverflow(expression, get_bounds));
 }
 
 BoundsGetter MakeBoundsGetter(const BoundsByColumn& columns, PublicDatabase& database) {
@@ -120,7 +123,7 @@ bool HasWideArithmetic(const ExpressionPtr& expression, const PlanPtr& input, Pl
     return HasWideArithmetic(argument, input, analyzer);
   };
   return std::ranges::any_of(expression->arguments, is_wide) ||
-         (IsCallOf(expression, {"exact_add", "exact_multiply"}) &&
+         (IsCallOf(expression, {Function::kExactAdd, Function::kExactMultiply}) &&
           CanOperationOverflow(expression,
                                MakeBoundsGetter(analyzer.GetColumnBounds(input), analyzer.GetDatabase())));
 }

@@ -14,9 +14,10 @@ using Visitor = std::function<void(const PlanPtr&, const ExpressionPtr&)>;
 bool KeepsRelativeError(const ExpressionPtr& parent, size_t index) {
   if (parent->type != kDoubleType) return false;
   if (parent->kind == ExpressionKind::kCase) return index % 2 == 1 || index + 1 == parent->arguments.size();
-  if (IsCallOf(parent, {"+", "-"})) return parent->arguments.size() == 1;
-  return IsCallOf(
-      parent, {"*", "/", "abs", "sqrt", "cbrt", "pow", "exp", "average", "coalesce", "least", "greatest"});
+  if (IsCallOf(parent, {Function::kAdd, Function::kSubtract})) return parent->arguments.size() == 1;
+  return IsCallOf(parent, {Function::kMultiply, Function::kDivide, Function::kAbs, Function::kSqrt,
+                           Function::kCbrt, Function::kPow, Function::kExp, Function::kFinishAverage,
+                           Function::kCoalesce, Function::kLeast, Function::kGreatest});
 }
 
 bool KeepsRelativeError(const AggregateCall& call) {
@@ -47,7 +48,7 @@ class SensitivityFinder {
     }
     for (const auto& [call, column] : ListCalls(node)) {
       if (call.filter) VisitKeys({call.filter});
-      const bool counts_values = call.function == "count" && !call.is_distinct;
+      const bool counts_values = call.function == Function::kCount && !call.is_distinct;
       for (const ExpressionPtr& argument : call.arguments)
         VisitExpression(argument,
                         !counts_values && (columns_.contains(column.id) || !KeepsRelativeError(call)));
@@ -67,7 +68,7 @@ class SensitivityFinder {
   void VisitExpression(const ExpressionPtr& expression, bool is_sensitive) {
     if (is_sensitive) visit_(node_, expression);
     if (is_sensitive && IsColumn(expression)) columns_.insert(expression->column);
-    const bool is_null_test = IsCallOf(expression, {"is_null", "is_not_null"});
+    const bool is_null_test = IsCallOf(expression, {Function::kIsNull, Function::kIsNotNull});
     for (size_t index = 0; index < expression->arguments.size(); ++index)
       VisitExpression(expression->arguments[index],
                       !is_null_test && (is_sensitive || !KeepsRelativeError(expression, index)));

@@ -6,7 +6,7 @@
 namespace tercet {
 namespace {
 
-std::string GetSectionSlot(size_t section) { return "section " + std::to_string(section); }
+std::string GetSectionTag(size_t section) { return "section " + std::to_string(section); }
 
 DetachedCoroutine SendComponents(std::shared_ptr<SecretRun> context) {
   const TaskIndex task = context->assignment.task;
@@ -23,7 +23,7 @@ DetachedCoroutine SendComponents(std::shared_ptr<SecretRun> context) {
       const Shares shares = DeserializeShares(element.GetValues<uint8_t>());
       AppendToByteList(GetBytes(ExtractRepairMessage(shares, context->party, repaired_party)), components);
     }
-    context->SendShares(repaired_party, GetSectionSlot(section), {.payload = Payload(std::move(components))});
+    context->SendShares(repaired_party, GetSectionTag(section), {.payload = Payload(std::move(components))});
   }
 }
 
@@ -54,8 +54,8 @@ DetachedCoroutine ReceiveComponents(std::shared_ptr<SecretRun> context) {
   std::vector<std::string> sections;
   for (size_t section = 0; section < context->node.section_count; ++section) {
     const RunMessage from_previous =
-        co_await context->ReceiveFromParty(previous_party, GetSectionSlot(section));
-    const RunMessage from_next = co_await context->ReceiveFromParty(next_party, GetSectionSlot(section));
+        co_await context->ReceiveFromParty(previous_party, GetSectionTag(section));
+    const RunMessage from_next = co_await context->ReceiveFromParty(next_party, GetSectionTag(section));
     sections.push_back(CombineComponents(from_previous, from_next));
   }
   co_await context->services.blocking_pool.SwitchThread();

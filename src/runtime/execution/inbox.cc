@@ -20,13 +20,13 @@ void RefuseMessage(const Responder& responder) {
 Inbox::Inbox(ThreadPool& pool, uint64_t ticket, const std::stop_token& stop_token)
     : pool_(pool), ticket_(ticket), stop_callback_(stop_token, [this] { CloseInbox(); }) {}
 
-std::vector<Message> EncodeRunMessage(RunId run, const std::string& slot, const RunMessage& message) {
+std::vector<Message> EncodeRunMessage(RunId run, const std::string& tag, const RunMessage& message) {
   std::vector<Message> fragments;
   const size_t byte_count = message.payload.size();
   for (size_t offset = 0; offset < byte_count || offset == 0; offset += kFragmentBytes) {
     Message& fragment = fragments.emplace_back();
     fragment.payload = message.payload.GetSlice(offset, std::min(kFragmentBytes, byte_count - offset));
-    fragment.header = nlohmann::json::array({run, slot, message.words, offset, byte_count});
+    fragment.header = nlohmann::json::array({run, tag, message.words, offset, byte_count});
   }
   return fragments;
 }
@@ -62,7 +62,7 @@ std::optional<Payload> Inbox::AssemblePayload(const Address& address, const Payl
 bool Inbox::AddWaiter(const Address& address, std::coroutine_handle<> coroutine) {
   const std::lock_guard lock(mutex_);
   if (is_closed_ || messages_.contains(address)) return false;
-  Check(waiters_.emplace(address, coroutine).second, "two coroutines receive the same slot");
+  Check(waiters_.emplace(address, coroutine).second, "two coroutines receive the same tag");
   return true;
 }
 

@@ -1,6 +1,6 @@
 // The messages that a worker receives for its secret runs.
 //
-// A message is addressed by run, authenticated sender and slot. A slot names a step of the protocol, such as
+// A message is addressed by run, authenticated sender and tag. A tag names a step of the protocol, such as
 // "round 17", so the order of arrival does not matter.
 #pragma once
 
@@ -22,7 +22,7 @@
 namespace tercet {
 
 struct RunMessage {
-  std::vector<uint64_t> words;  // whatever the slot defines
+  std::vector<uint64_t> words;  // whatever the tag defines
   Payload payload;
 };
 
@@ -32,8 +32,8 @@ class Inbox {
   Inbox(ThreadPool& pool, uint64_t ticket, const std::stop_token& stop_token);
 
   // `co_await` yields the message, on a thread of the pool unless it is already there. Throws
-  // EnvironmentError once the run is stopped. Each slot is received once.
-  auto ReceiveMessage(std::string sender, std::string slot) {
+  // EnvironmentError once the run is stopped. Each tag is received once.
+  auto ReceiveMessage(std::string sender, std::string tag) {
     struct Awaiter : std::suspend_always {
       Inbox* inbox;
       Address address;
@@ -42,7 +42,7 @@ class Inbox {
       }
       RunMessage await_resume() const { return inbox->TakeMessage(address); }
     };
-    return Awaiter{{}, this, {std::move(sender), std::move(slot)}};
+    return Awaiter{{}, this, {std::move(sender), std::move(tag)}};
   }
 
   // A message becomes available with its last fragment.
@@ -75,7 +75,7 @@ class Inbox {
 };
 
 // The fragments of `message`. They can take different connections, and let an earlier ticket pass.
-std::vector<Message> EncodeRunMessage(RunId run, const std::string& slot, const RunMessage& message);
+std::vector<Message> EncodeRunMessage(RunId run, const std::string& tag, const RunMessage& message);
 
 // Routes messages to inboxes. Thread-safe.
 class MessageRouter {

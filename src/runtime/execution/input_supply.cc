@@ -34,12 +34,12 @@ DetachedCoroutine ShareChunk(std::shared_ptr<SecretRun> context, const InputChun
   }
   const uint64_t sharing_id = GenerateRandomId();
   for (int party = 0; party < kPartyCount; ++party) {
-    context->SendShares(party, GetChunkSlot(chunk), {{sharing_id}, Payload(std::move(payloads[party]))},
+    context->SendShares(party, GetChunkTag(chunk), {{sharing_id}, Payload(std::move(payloads[party]))},
                         permit);
   }
 }
 
-std::string GetKeySlot(const IndexPart& part) { return fmt::format("keys {}.{}", part.index, part.part); }
+std::string GetKeyTag(const IndexPart& part) { return fmt::format("keys {}.{}", part.index, part.part); }
 
 Payload EncodeKeyColumns(const std::vector<ClearColumn>& columns) {
   std::vector<uint64_t> limbs;
@@ -105,7 +105,7 @@ DetachedCoroutine SupplyOwnedInputs(std::shared_ptr<SecretRun> context, const St
   for (const IndexPart& part : supply.key_parts) {
     const LayoutPartition& partition =
         partitions->at(plan.hybrid_indexes[part.index].parts[part.part].layout);
-    context->SendIndexKeys(part.index, GetKeySlot(part),
+    context->SendIndexKeys(part.index, GetKeyTag(part),
                            {.payload = EncodeKeyColumns(partition.GetKeyColumns(part.index, part.part))});
   }
   const ColumnSource get_column = [partitions, &plan](size_t input_id, const Operation& input) {
@@ -133,8 +133,8 @@ DetachedCoroutine SupplyIndexInputs(std::shared_ptr<SecretRun> context, size_t h
   const BatchPlan& plan = context->graph.GetPlan();
   std::vector<std::vector<ClearColumn>> keys;
   for (const HybridIndex::Part& part : plan.hybrid_indexes[hybrid_index].parts) {
-    const std::string slot = GetKeySlot({.index = hybrid_index, .part = keys.size()});
-    const RunMessage message = co_await context->inbox->ReceiveMessage(plan.layouts[part.layout].owner, slot);
+    const std::string tag = GetKeyTag({.index = hybrid_index, .part = keys.size()});
+    const RunMessage message = co_await context->inbox->ReceiveMessage(plan.layouts[part.layout].owner, tag);
     keys.push_back(DecodeKeyColumns(plan, part, message.payload));
   }
   const auto index = std::make_shared<const ClearIndex>(ComputeClearIndex(std::move(keys)));
@@ -146,7 +146,7 @@ DetachedCoroutine SupplyIndexInputs(std::shared_ptr<SecretRun> context, size_t h
 
 }  // namespace
 
-std::string GetChunkSlot(const InputChunk& chunk) { return "input " + std::to_string(chunk.inputs.front()); }
+std::string GetChunkTag(const InputChunk& chunk) { return "input " + std::to_string(chunk.inputs.front()); }
 
 std::vector<const InputChunk*> ListChunks(const StageSupply& supply) {
   std::vector<const InputChunk*> chunks;

@@ -13,9 +13,9 @@
 
 namespace tercet {
 
-// The slot of a chunk's message. Its one word is the random ID of the chunk's sharing, and its payload is a
+// The tag of a chunk's message. Its one word is the random ID of the chunk's sharing, and its payload is a
 // byte list of the ShareInput messages.
-std::string GetChunkSlot(const InputChunk& chunk);
+std::string GetChunkTag(const InputChunk& chunk);
 // All chunks that one organization sends.
 std::vector<const InputChunk*> ListChunks(const StageSupply& supply);
 

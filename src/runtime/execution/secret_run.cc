@@ -28,15 +28,15 @@ SecretRun::SecretRun(WorkerServices& services, std::shared_ptr<LoadedBatch> batc
       partition(graph.GetPartition(this->assignment.task)),
       party(graph.FindParty(services.organization)) {}
 
-void SecretRun::SendShares(int receiver_party, const std::string& slot, const RunMessage& message,
+void SecretRun::SendShares(int receiver_party, const std::string& tag, const RunMessage& message,
                            const SendWindow::Permit& permit) {
   SendFragments(kDeliverShares, graph.GetParties()[receiver_party], GetStageLabel(stage_index),
-                EncodeRunMessage(assignment.run.id, slot, message), permit);
+                EncodeRunMessage(assignment.run.id, tag, message), permit);
 }
 
-void SecretRun::SendIndexKeys(size_t hybrid_index, const std::string& slot, const RunMessage& message) {
+void SecretRun::SendIndexKeys(size_t hybrid_index, const std::string& tag, const RunMessage& message) {
   SendFragments(kDeliverIndexKeys, graph.GetPlan().hybrid_indexes[hybrid_index].organization,
-                GetIndexLabel(hybrid_index), EncodeRunMessage(assignment.run.id, slot, message), {});
+                GetIndexLabel(hybrid_index), EncodeRunMessage(assignment.run.id, tag, message), {});
 }
 
 // The recipient comes from this worker's own plan, and TLS authenticates it. The leader supplies only its

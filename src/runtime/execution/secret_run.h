@@ -18,12 +18,12 @@ class SecretRun {
 
   // These do not block. The run stays incomplete until the message is acknowledged, and fails if it is lost.
   // `permit` is held until then.
-  void SendShares(int receiver_party, const std::string& slot, const RunMessage& message,
+  void SendShares(int receiver_party, const std::string& tag, const RunMessage& message,
                   const SendWindow::Permit& permit = {});
-  void SendIndexKeys(size_t hybrid_index, const std::string& slot, const RunMessage& message);
+  void SendIndexKeys(size_t hybrid_index, const std::string& tag, const RunMessage& message);
 
-  auto ReceiveFromParty(int sender_party, std::string slot) {
-    return inbox->ReceiveMessage(graph.GetParties()[sender_party], std::move(slot));
+  auto ReceiveFromParty(int sender_party, std::string tag) {
+    return inbox->ReceiveMessage(graph.GetParties()[sender_party], std::move(tag));
   }
 
   // Blocks. Reads sections of the assignment's checkpoints, wherever in the organization they are.

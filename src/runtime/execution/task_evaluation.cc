@@ -129,7 +129,7 @@ DetachedCoroutine EvaluateTask(std::shared_ptr<SecretRun> context) {
   uint64_t input_digest = record.lineage;
   for (const auto& [supplier, supply] : context->node.supplies) {
     for (const InputChunk* chunk : ListChunks(supply)) {
-      const RunMessage message = co_await context->inbox->ReceiveMessage(supplier, GetChunkSlot(*chunk));
+      const RunMessage message = co_await context->inbox->ReceiveMessage(supplier, GetChunkTag(*chunk));
       input_digest ^= message.words.at(0);
       inputs.AddPieces(chunk->inputs, message.payload);
     }
@@ -154,13 +154,13 @@ DetachedCoroutine EvaluateTask(std::shared_ptr<SecretRun> context) {
     const bool is_protocol_round = sent.has_value();
     if (!is_protocol_round) sent.emplace();
     context->run->SetRound(round);
-    const std::string slot = "round " + std::to_string(round);
-    context->SendShares(previous_party, slot, {{input_digest}, Payload(std::move(sent->previous.bytes))});
-    context->SendShares(next_party, slot, {{input_digest}, Payload(std::move(sent->next.bytes))});
+    const std::string tag = "round " + std::to_string(round);
+    context->SendShares(previous_party, tag, {{input_digest}, Payload(std::move(sent->previous.bytes))});
+    context->SendShares(next_party, tag, {{input_digest}, Payload(std::move(sent->next.bytes))});
     RoundMessages received;
     received.previous =
-        ParseRoundMessage(co_await context->ReceiveFromParty(previous_party, slot), input_digest);
-    received.next = ParseRoundMessage(co_await context->ReceiveFromParty(next_party, slot), input_digest);
+        ParseRoundMessage(co_await context->ReceiveFromParty(previous_party, tag), input_digest);
+    received.next = ParseRoundMessage(co_await context->ReceiveFromParty(next_party, tag), input_digest);
     sent = is_protocol_round ? evaluator->RunRound(std::move(received)) : std::nullopt;
   }
   record.round_count += evaluator->GetStatistics().round_count;

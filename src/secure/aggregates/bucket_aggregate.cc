@@ -5,9 +5,10 @@
 // and its last row has their group's number. Summing such chunks is local, and leaves so few rows that one
 // indicator per chunk and group is cheap. Opens only what AddPlacement opens.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 
 #include "mpc/planning/radix_sort.h"
 #include "secure/aggregates/aggregate_method.h"
@@ -201,7 +202,7 @@ SecretTable AggregateByBuckets(const AggregateRequest& request) {
         return request.Reduce(merged, BucketReducer(request.context, merged, request.secret_columns, party),
                               true);
       });
-  request.context.AddStep(std::format("secret: aggregate {} rows into {} possible groups by buckets",
+  request.context.AddStep(fmt::format("secret: aggregate {} rows into {} possible groups by buckets",
                                       CountRows(request.table.blocks), CountRows(results)));
   return {.blocks = {ConcatenateBlocks(request.context.GetBuilder(), results)}};
 }

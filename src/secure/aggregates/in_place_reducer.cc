@@ -1,6 +1,7 @@
 #include "secure/aggregates/in_place_reducer.h"
 
 #include "secure/equality_grouping.h"
+#include "secure/equality_key.h"
 
 namespace tercet {
 namespace {

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "secure/aggregates/aggregate_method.h"
+#include "secure/equality_key.h"
 #include "secure/vectors.h"
 
 namespace tercet {

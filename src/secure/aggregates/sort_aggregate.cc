@@ -1,8 +1,9 @@
 // Aggregates by permutations that bring each group's rows together. An organization that knows the groups
 // supplies them, and otherwise the parties sort. It applies to every aggregate with groups (I8).
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "plan/analysis/dependency_graph.h"
 #include "secure/aggregates/aggregate_method.h"
@@ -35,7 +36,7 @@ Block ReduceBySort(const AggregateRequest& request, std::vector<Block> blocks) {
     return request.Reduce(
         {block}, *MakeSortReducer(request.context, block, request.secret_columns, group_bound, scope), false);
   };
-  request.context.AddStep(std::format("secret: aggregate {} rows by an oblivious sort", CountRows(blocks)));
+  request.context.AddStep(fmt::format("secret: aggregate {} rows by an oblivious sort", CountRows(blocks)));
   if (request.IsKeyed() || request.are_groups_within_partitions) return reduce(blocks, RowScope::kPartition);
   const Shape shape = ConcatenateBlocks(builder, blocks).shape;
   if (shape.partition_count > 1 && group_bound < shape.row_count / 2)

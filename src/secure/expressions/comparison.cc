@@ -1,6 +1,7 @@
 // Comparisons. Their circuits are as narrow as the public bounds allow.
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/error.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -62,7 +63,7 @@ ValueId MatchCode(const RowOperations& rows, ValueId planes, const BigInt& code)
         return ConcatenateWords(
             {low, DecodeWord(builder, SliceWord(words[0], low_width, bit_width - low_width))});
       });
-  return ApplyCircuit(rows, std::format("match code {} {}", bit_width, index), {{halves}},
+  return ApplyCircuit(rows, fmt::format("match code {} {}", bit_width, index), {{halves}},
                       [&](CircuitBuilder& builder, auto words) {
                         const Wire high_match =
                             low_width == bit_width ? kTrueWire : words[0][low_count + index / low_count];

@@ -1,7 +1,6 @@
 #include "secure/expressions/double_functions.h"
 
 #include <algorithm>
-#include <format>
 #include <map>
 #include <numbers>
 #include <variant>

@@ -1,17 +1,19 @@
 // Evaluates a join on equalities and one interval without forming pairs, if only the existence of a probe
 // row's matches is needed, or sums over them.
+#include "secure/equality_key.h"
 //
 // One sort orders the values of one side and the interval ends of the other by key and value. Sums over the
 // build rows that sort earlier return to the probe rows, and their difference is the sum over the matches. No
 // other column moves. It opens only what RowSort opens.
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "mpc/planning/quotient.h"
 #include "plan/analysis/magnitude_sum.h"
 #include "plan/band_condition.h"
+#include "secure/joins/index_lookup.h"
 #include "secure/joins/join_keys.h"
-#include "secure/joins/slot_lookup.h"
 #include "secure/operators/row_operators.h"
 #include "secure/sorted_gather.h"
 #include "secure/vectors.h"
@@ -58,15 +60,16 @@ class BandJoin final : public JoinMethod {
     JoinCandidates result{
         .residuals = residuals_,
         .keeps_probe_index = true,
-        .method = std::format("by sums over the sorted interval ends of {} and {} rows{}",
+        .method = fmt::format("by sums over the sorted interval ends of {} and {} rows{}",
                               CountRows(request_.probe.blocks), CountRows(request_.build.blocks),
                               scope_ == RowScope::kPartition ? ", in each partition" : "")};
     for (const Block& probe : request_.probe.blocks) result.blocks.push_back({probe});
     const SortedEvents sorted = SortEvents();
     std::vector<Block> build_blocks = request_.build.blocks;
     for (size_t index = 0; index < build_blocks.size(); ++index) build_blocks[index].space = index;
-    for (const Slot& slot : SlotPlan{class_columns_}.FormSlots(context_, std::move(build_blocks))) {
-      std::vector<Block> matches = CombineMatches(sorted, slot);
+    for (const UniqueSubset& subset :
+         SubsetPlan{class_columns_}.FormSubsets(context_, std::move(build_blocks))) {
+      std::vector<Block> matches = CombineMatches(sorted, subset);
       for (size_t index = 0; index < matches.size(); ++index)
         result.blocks[index].candidates.push_back(std::move(matches[index]));
     }
@@ -86,9 +89,9 @@ class BandJoin final : public JoinMethod {
             {context_, events, scope_, [&](const Block& rows) { return BuildEventKey(rows, keys.columns); }}};
   }
 
-  // By probe block: one row for all matches of a row in `slot`, whose spaces are indexes of build blocks.
-  std::vector<Block> CombineMatches(const SortedEvents& sorted, const Slot& slot) const {
-    const std::vector<Condition> has_match = TestMatches(sorted, slot);
+  // By probe block: one row for all matches of a row in `subset`, whose spaces are indexes of build blocks.
+  std::vector<Block> CombineMatches(const SortedEvents& sorted, const UniqueSubset& subset) const {
+    const std::vector<Condition> has_match = TestMatches(sorted, subset);
     std::vector<Block> matches;
     for (const Block& probe : request_.probe.blocks) {
       const size_t index = matches.size();
@@ -97,32 +100,33 @@ class BandJoin final : public JoinMethod {
     }
     for (const PlanColumn& column : request_.build_plan->columns) {
       if (summed_columns_.contains(column.id)) {
-        SumColumn(sorted, slot, column, matches);
+        SumColumn(sorted, subset, column, matches);
         continue;
       }
       // No operator reads the other columns. A constant would claim that all matches have its value.
       const bool is_class_column = std::ranges::count(class_columns_, column.id) > 0;
       for (Block& block : matches) {
-        block.columns[column.id] = is_class_column ? slot.front().columns.at(column.id)
+        block.columns[column.id] = is_class_column ? subset.front().columns.at(column.id)
                                                    : context_.GetRows(block.shape)
                                                          .Reencode(MakeConstantValue({}, column.type),
-                                                                   UniteColumnBounds(slot, column.id));
+                                                                   UniteColumnBounds(subset, column.id));
       }
     }
     return matches;
   }
 
-  void SumColumn(const SortedEvents& sorted, Slot slot, const PlanColumn& column,
+  void SumColumn(const SortedEvents& sorted, UniqueSubset subset, const PlanColumn& column,
                  std::vector<Block>& matches) const {
-    for (Block& block : slot) block.is_valid = Conjoin(block.is_valid, block.columns.at(column.id).not_null);
-    const std::vector<Condition> has_value = TestMatches(sorted, slot);
-    const std::vector<ValueId> sums = SumMatches(sorted, slot, [&](const Block& block) {
+    for (Block& block : subset)
+      block.is_valid = Conjoin(block.is_valid, block.columns.at(column.id).not_null);
+    const std::vector<Condition> has_value = TestMatches(sorted, subset);
+    const std::vector<ValueId> sums = SumMatches(sorted, subset, [&](const Block& block) {
       const RowOperations rows = context_.GetRows(block.shape);
       return rows.GetArithmetic(rows.Mask(block.columns.at(column.id), block.is_valid));
     });
     const BigInt total =
         ComputeMagnitudeSum(request_.build_plan, MakeColumn(column), false, context_.GetAnalyzer());
-    const Range row_range = UniteRanges(UniteColumnBounds(slot, column.id).range, {0, 1});
+    const Range row_range = UniteRanges(UniteColumnBounds(subset, column.id).range, {0, 1});
     const Range range{std::max<BigInt>(row_range.minimum * GetMaxMatchCount(), -total),
                       std::min<BigInt>(row_range.maximum * GetMaxMatchCount(), total + 1)};
     for (size_t index = 0; index < matches.size(); ++index) {
@@ -140,23 +144,23 @@ class BandJoin final : public JoinMethod {
   }
 
   // By probe block. Arbitrary where the probe's event is invalid.
-  std::vector<Condition> TestMatches(const SortedEvents& sorted, const Slot& slot) const {
+  std::vector<Condition> TestMatches(const SortedEvents& sorted, const UniqueSubset& subset) const {
     const auto get_indicator = [&](const Block& block) {
       return context_.GetIndicator(block.shape, block.is_valid);
     };
     std::vector<Condition> conditions;
-    for (const ValueId count : SumMatches(sorted, slot, get_indicator))
+    for (const ValueId count : SumMatches(sorted, subset, get_indicator))
       conditions.push_back(
           context_.GetRows(builder_.GetShape(count)).TestNonzero(count, {0, GetMaxMatchCount()}));
     return conditions;
   }
 
   // By probe block. `get_weight` gives an arithmetic value that is zero in the invalid rows of its argument.
-  std::vector<ValueId> SumMatches(const SortedEvents& sorted, const Slot& slot,
+  std::vector<ValueId> SumMatches(const SortedEvents& sorted, const UniqueSubset& subset,
                                   const std::function<ValueId(const Block&)>& get_weight) const {
     const size_t first_build_event = request_.probe.blocks.size() * probe_event_count_;
     std::map<size_t, ValueId> weights;
-    for (Block block : slot) {
+    for (Block block : subset) {
       const size_t event = first_build_event + block.space * build_event_count_;
       block.is_valid = Conjoin(block.is_valid, sorted.events[event].is_valid);
       const ValueId weight = weights[event] = get_weight(block);

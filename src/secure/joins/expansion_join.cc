@@ -1,19 +1,21 @@
 // Forms the pairs of a many-to-many equi-join, up to a bound on their total. No key has a limit of its own.
 //
+#include "secure/equality_key.h"
 // A sort of both inputs by the key numbers the build rows, and gives each probe row the range of its matches.
 // Prefix sums then assign consecutive output rows to each probe row, and two gathers fetch each output row's
 // probe row and build row (compare Krastnikov, Kerschbaum and Stebila, PVLDB 13(11), 2020). It opens only
 // what its three sorts and one placement open.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 
 #include "plan/analysis/assumed_bounds.h"
 #include "plan/analysis/published_bounds.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
+#include "secure/joins/index_lookup.h"
 #include "secure/joins/join_keys.h"
-#include "secure/joins/slot_lookup.h"
 #include "secure/partition_capacity.h"
 #include "secure/sorted_gather.h"
 #include "secure/vectors.h"
@@ -133,7 +135,7 @@ class ExpansionJoin final : public JoinMethod {
   JoinCandidates FindCandidates() const override {
     JoinCandidates result = request_.MakeCandidates(
         request_.equalities,
-        std::format("by an expansion of {} and {} rows to {} pairs{}", CountRows(request_.probe.blocks),
+        fmt::format("by an expansion of {} and {} rows to {} pairs{}", CountRows(request_.probe.blocks),
                     CountRows(request_.build.blocks), pair_count_,
                     scope_ == RowScope::kPartition ? ", in each partition" : ""));
     if (is_assumed_) context_.AddAssumption("more pairs");

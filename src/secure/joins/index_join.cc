@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "plan/expression_traits.h"
-#include "secure/joins/slot_lookup.h"
+#include "secure/joins/index_lookup.h"
 
 namespace tercet {
 namespace {
@@ -29,7 +29,7 @@ std::optional<std::vector<KeyPair>> FindIndexKey(const JoinRequest& request) {
 class IndexJoin final : public JoinMethod {
  public:
   IndexJoin(const JoinRequest& request, std::vector<KeyPair> key)
-      : request_(request), key_(std::move(key)), slots_(PlanSlots(request, key_, true).value()) {}
+      : request_(request), key_(std::move(key)), subsets_(PlanSubsets(request, key_, true).value()) {}
 
   JoinEstimate EstimateCost() const override {
     const KeyIndex& index = *request_.probe.index;
@@ -38,19 +38,19 @@ class IndexJoin final : public JoinMethod {
     };
     const bool is_aligned = std::ranges::all_of(request_.probe.blocks, is_in_first_space) &&
                             std::ranges::all_of(request_.build.blocks, is_in_first_space);
-    Cost lookup = EstimateSlotLookup(request_, index.GetShape(index.GetGroupSpace()).GetTotalRowCount());
+    Cost lookup = EstimateSubsetLookup(request_, index.GetShape(index.GetGroupSpace()).GetTotalRowCount());
     // A permutation that a computing party knows costs one word instead of two.
     if (request_.context.GetBuilder().FindKnowingParty(index.GetGrouping().GetGroupEnds())) lookup.bytes /= 2;
-    return {.cost = (is_aligned ? 0 : slots_.slot_count) * lookup,
-            .pair_count = request_.CountPairs(slots_.slot_count),
+    return {.cost = (is_aligned ? 0 : subsets_.subset_count) * lookup,
+            .pair_count = request_.CountPairs(subsets_.subset_count),
             .keeps_probe_index = true};
   }
 
   JoinCandidates FindCandidates() const override {
     const KeyIndex& index = *request_.probe.index;
     JoinCandidates result = request_.MakeCandidates(key_, "on the " + index.GetName());
-    result.blocks = LookUpSlots(request_, key_, index, request_.probe.blocks,
-                                slots_.FormSlots(request_.context, request_.build.blocks));
+    result.blocks = LookUpSubsets(request_, key_, index, request_.probe.blocks,
+                                  subsets_.FormSubsets(request_.context, request_.build.blocks));
     result.keeps_probe_index = true;
     result.build_key_columns = request_.build.key_columns;
     return result;
@@ -59,7 +59,7 @@ class IndexJoin final : public JoinMethod {
  private:
   const JoinRequest& request_;
   std::vector<KeyPair> key_;
-  SlotPlan slots_;
+  SubsetPlan subsets_;
 };
 
 }  // namespace

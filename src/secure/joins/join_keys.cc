@@ -1,13 +1,15 @@
 #include "secure/joins/join_keys.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
-#include <format>
 #include <numeric>
 #include <ranges>
 
 #include "plan/expression_traits.h"
 #include "secure/equality_grouping.h"
+#include "secure/equality_key.h"
 #include "secure/partition_capacity.h"
 #include "secure/vectors.h"
 
@@ -59,7 +61,7 @@ std::vector<ValueId> NumberKeys(SecureContext& context, const std::vector<Block>
     numbers.push_back(runs[index].SpreadGroups(PadRows(builder, masked, blocks[index].shape.row_count)));
   }
   context.AddStep(
-      std::format("secret: number the keys of {} runs", builder.GetShape(run_numbers).GetTotalRowCount()));
+      fmt::format("secret: number the keys of {} runs", builder.GetShape(run_numbers).GetTotalRowCount()));
   return numbers;
 }
 

@@ -1,6 +1,6 @@
 #include "secure/joins/join_method.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/error.h"
 #include "plan/analysis/dependency_graph.h"
@@ -26,7 +26,7 @@ std::string FormatJoinCondition(const PlanPtr& node, const Federation& federatio
 void CheckJoinBlockCount(const SecureContext& context, const PlanPtr& node, size_t block_count,
                          size_t limit) {
   if (block_count <= limit) return;
-  throw UserError(std::format(
+  throw UserError(fmt::format(
       "the join on {} is many-to-many and needs more than the limit of {} blocks, one for each combination "
       "of its inputs' owners, small-domain values and broadcast rows; aggregate one side by the join columns "
       "first, or declare them `unique` in the federation file",

@@ -60,12 +60,12 @@ class SecondaryKeyJoin final : public JoinMethod {
   JoinEstimate EstimateCost() const override {
     const JoinEstimate list_estimate = list_join_->EstimateCost();
     const uint64_t list_row_count = CountRows(key_.key_lists.blocks);
-    const uint64_t slot_count = list_estimate.pair_count / list_row_count;
+    const uint64_t subset_count = list_estimate.pair_count / list_row_count;
     const uint64_t routed_row_count = CountRows(MergeEqualKeys(request_.probe.blocks, key_.columns).blocks);
     const Cost route = EstimateTransfer(std::max(list_row_count, routed_row_count),
                                         kRouteWords * request_.GetPayloadBitWidth(), kRouteRounds);
-    return {.cost = list_estimate.cost + slot_count * route,
-            .pair_count = request_.CountPairs(slot_count),
+    return {.cost = list_estimate.cost + subset_count * route,
+            .pair_count = request_.CountPairs(subset_count),
             .keeps_probe_index = true};
   }
 

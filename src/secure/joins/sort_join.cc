@@ -1,8 +1,8 @@
-// Joins by an oblivious sort of both inputs, if few slots hold the build rows of each key.
+// Joins by an oblivious sort of both inputs, if few subsets hold the build rows of each key.
 
 #include <fmt/format.h>
 
-#include "secure/joins/slot_lookup.h"
+#include "secure/joins/index_lookup.h"
 
 namespace tercet {
 namespace {
@@ -16,31 +16,33 @@ bool IsBuildUniquePerOwner(const JoinRequest& request) {
 
 class SortJoin final : public JoinMethod {
  public:
-  SortJoin(const JoinRequest& request, SlotPlan slots) : request_(request), slots_(std::move(slots)) {}
+  SortJoin(const JoinRequest& request, SubsetPlan subsets)
+      : request_(request), subsets_(std::move(subsets)) {}
 
-  JoinEstimate EstimateCost() const override { return EstimateLookupBySort(request_, slots_.slot_count); }
+  JoinEstimate EstimateCost() const override { return EstimateLookupBySort(request_, subsets_.subset_count); }
 
   JoinCandidates FindCandidates() const override {
     JoinCandidates result = request_.MakeCandidates(
         request_.equalities, fmt::format("by an oblivious sort of {} and {} rows",
                                          CountRows(request_.probe.blocks), CountRows(request_.build.blocks)));
     result.blocks = LookUpBySort(request_, request_.build.blocks, [&](const std::vector<Block>& blocks) {
-      return slots_.FormSlots(request_.context, blocks);
+      return subsets_.FormSubsets(request_.context, blocks);
     });
     return result;
   }
 
  private:
   const JoinRequest& request_;
-  SlotPlan slots_;
+  SubsetPlan subsets_;
 };
 
 }  // namespace
 
 std::unique_ptr<JoinMethod> PlanSortJoin(const JoinRequest& request) {
   if (request.equalities.empty()) return nullptr;
-  std::optional<SlotPlan> slots = PlanSlots(request, request.equalities, IsBuildUniquePerOwner(request));
-  return slots ? std::make_unique<SortJoin>(request, std::move(*slots)) : nullptr;
+  std::optional<SubsetPlan> subsets =
+      PlanSubsets(request, request.equalities, IsBuildUniquePerOwner(request));
+  return subsets ? std::make_unique<SortJoin>(request, std::move(*subsets)) : nullptr;
 }
 
 }  // namespace tercet

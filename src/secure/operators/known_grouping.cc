@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "mpc/vectors/group_routing.h"
+#include "secure/equality_key.h"
 #include "secure/operators/exchange_shape.h"
 #include "secure/vectors.h"
 

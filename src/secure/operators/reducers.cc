@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "secure/equality_grouping.h"
+#include "secure/equality_key.h"
 #include "secure/vectors.h"
 
 namespace tercet {

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "plan/expression_traits.h"
+#include "secure/equality_key.h"
 #include "secure/operators/sort.h"
 #include "secure/vectors.h"
 #include "secure/windows/keyed_window_layout.h"

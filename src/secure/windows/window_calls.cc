@@ -52,8 +52,8 @@ class WindowEvaluator {
       return EvaluateDistribution(call);
     if (call.filter && (function == Function::kFirstValue || function == Function::kLastValue))
       return EvaluateAggregate(window_call, {MeasureKind::kCombining, function, column, bounds});
-    if (function == "first_value") return frames_.GetFirstValue(get_argument(0), window_call.frame);
-    if (function == "last_value") return frames_.GetLastValue(get_argument(0), window_call.frame);
+    if (function == Function::kFirstValue) return frames_.GetFirstValue(get_argument(0), window_call.frame);
+    if (function == Function::kLastValue) return frames_.GetLastValue(get_argument(0), window_call.frame);
     if (const std::optional<int64_t> offset = FindShiftOffset(call)) {
       SecretValue shifted = frames_.ShiftValue(get_argument(0), *offset);
       if (call.arguments.size() < 3) return shifted;
@@ -140,8 +140,8 @@ Block SortAndEvaluateCalls(const WindowRequest& request, const Block& block) {
 }
 
 std::optional<int64_t> FindShiftOffset(const AggregateCall& call) {
-  if (call.function != "lag" && call.function != "lead") return std::nullopt;
-  return GetConstantArgument(call, 1, 1) * (call.function == "lag" ? -1 : 1);
+  if (call.function != Function::kLag && call.function != Function::kLead) return std::nullopt;
+  return GetConstantArgument(call, 1, 1) * (call.function == Function::kLag ? -1 : 1);
 }
 
 int64_t GetTileCount(const AggregateCall& call) {

@@ -6,6 +6,7 @@
 
 #include "plan/analysis/dependency_graph.h"
 #include "plan/expression_traits.h"
+#include "secure/equality_key.h"
 #include "secure/operators/sort.h"
 #include "secure/vectors.h"
 

@@ -1,9 +1,8 @@
 #include "server/coordinator/approval.h"
 
-#include <spdlog/fmt/ranges.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <format>
 
 #include "common/crypto.h"
 #include "log/approval_rules.h"
@@ -51,7 +50,7 @@ SnapshotVersions SelectPinnedVersions(const ApprovalReport& report, PinnedInputs
     for (const auto& [owner, version] : parts) {
       if (pinned_inputs == PinnedInputs::kOfRecipient && owner != report.recipient) continue;
       if (version == 0)
-        throw UserError(std::format("cannot pin the inputs: {} has no snapshot of table {}", owner, table));
+        throw UserError(fmt::format("cannot pin the inputs: {} has no snapshot of table {}", owner, table));
       versions[table][owner] = version;
     }
   }
@@ -122,11 +121,11 @@ std::optional<std::string> DescribeConsent(const CoordinatorContext& context, co
 
 void ValidateTerms(const CoordinatorContext& context, const ApprovalTerms& terms) {
   if (terms.expiry_time != 0 && terms.expiry_time <= std::time(nullptr))
-    throw UserError(std::format("the expiry time {} has passed", FormatUnixTime(terms.expiry_time)));
+    throw UserError(fmt::format("the expiry time {} has passed", FormatUnixTime(terms.expiry_time)));
   ValidateOrganizations(context.federation, terms.absent_owners);
   for (const uint64_t version : terms.superseded_versions) {
     if (!context.log.ReadState([&](const LogState& state) { return state.GetSnapshots().contains(version); }))
-      throw UserError(std::format("there is no snapshot {}; see `tercet snapshot list`", version));
+      throw UserError(fmt::format("there is no snapshot {}; see `tercet snapshot list`", version));
   }
 }
 

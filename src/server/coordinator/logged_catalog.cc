@@ -1,6 +1,6 @@
 #include "server/coordinator/logged_catalog.h"
 
-#include <format>
+#include <fmt/format.h>
 
 #include "catalog/policy_change.h"
 #include "server/api/request_validation.h"
@@ -62,7 +62,7 @@ CatalogContent LoadCatalogContent(const CoordinatorContext& context, const Snaps
         const auto snapshot = state.GetSnapshots().find(version);
         if (snapshot == state.GetSnapshots().end() ||
             !IsValidSnapshot(context.federation, snapshot->second)) {
-          throw UserError(std::format("{} is not a valid snapshot of table {} at {}", version, table, owner));
+          throw UserError(fmt::format("{} is not a valid snapshot of table {} at {}", version, table, owner));
         }
         const SnapshotRecord& record = *snapshot->second.record;
         if (record.public_rows) {

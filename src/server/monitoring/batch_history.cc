@@ -1,8 +1,8 @@
 #include "server/monitoring/batch_history.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <ranges>
 
 #include "common/threads.h"
@@ -18,7 +18,7 @@ constexpr double kMaxStartDelaySeconds = 2;  // the log has whole seconds
 constexpr int kFormatVersion = 1;
 
 std::string GetKey(const LoggedBatch& batch, std::string_view kind) {
-  return std::format("{}.{}.v{}", batch.log_index, kind, kFormatVersion);
+  return fmt::format("{}.{}.v{}", batch.log_index, kind, kFormatVersion);
 }
 
 std::string DumpJson(const nlohmann::json& value) {
@@ -111,7 +111,7 @@ std::string BatchHistory::LoadPlanDiagrams(const LoggedBatch& batch) {
   const std::shared_ptr<const BatchPlan> plan = RecompileBatch(context_, *batch.record);
   if (plan == nullptr) {
     throw UserError(
-        std::format("the plan of {} is unavailable: the policy or the program has changed since it ran",
+        fmt::format("the plan of {} is unavailable: the policy or the program has changed since it ran",
                     batch.record->batch_id));
   }
   std::string text = DumpJson(BuildPlanDiagrams(context_.federation, *plan));

@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <format>
-
 #include "server/postgres/settings.h"
 #include "server/postgres/types.h"
 
@@ -168,7 +166,7 @@ void CreateCatalogTables(DuckDbConnection& connection, const Federation& federat
   for (const std::string_view statements : {kViews, kEmptyTables, kFunctions})
     connection.Execute(std::string(statements));
   connection.Execute(
-      std::format("CREATE MACRO version() AS 'PostgreSQL {} (Tercet {})'", kServerVersion, TERCET_VERSION));
+      fmt::format("CREATE MACRO version() AS 'PostgreSQL {} (Tercet {})'", kServerVersion, TERCET_VERSION));
 }
 
 }  // namespace tercet::postgres

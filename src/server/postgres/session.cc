@@ -1,8 +1,9 @@
 #include "server/postgres/session.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
-#include <format>
 
 #include "server/postgres/error.h"
 #include "server/postgres/parameters.h"
@@ -33,7 +34,7 @@ std::vector<bool> ReadBinaryFlags(FieldReader& reader) {
   for (auto count = reader.ReadInteger<uint16_t>(); count > 0; --count) {
     const auto code = reader.ReadInteger<uint16_t>();
     if (code > 1)
-      throw PostgresError(sqlstate::kProtocolViolation, std::format("format code {} is not 0 or 1", code));
+      throw PostgresError(sqlstate::kProtocolViolation, fmt::format("format code {} is not 0 or 1", code));
     flags.push_back(code == 1);
   }
   return flags;
@@ -43,14 +44,14 @@ std::vector<bool> ExpandBinaryFlags(std::vector<bool> flags, size_t value_count)
   if (flags.size() <= 1) flags.resize(value_count, !flags.empty() && flags[0]);
   if (flags.size() == value_count) return flags;
   throw PostgresError(sqlstate::kProtocolViolation,
-                      std::format("Bind has {} format codes for {} values", flags.size(), value_count));
+                      fmt::format("Bind has {} format codes for {} values", flags.size(), value_count));
 }
 
 std::vector<std::string> ReadParameterLiterals(FieldReader& reader, const std::vector<TypeOid>& types) {
   const std::vector<bool> binary_flags = ExpandBinaryFlags(ReadBinaryFlags(reader), types.size());
   if (const auto count = reader.ReadInteger<uint16_t>(); count != types.size()) {
     throw PostgresError(sqlstate::kProtocolViolation,
-                        std::format("Bind has {} parameters; the statement has {}", count, types.size()));
+                        fmt::format("Bind has {} parameters; the statement has {}", count, types.size()));
   }
   std::vector<std::string> literals;
   for (size_t index = 0; index < types.size(); ++index) {
@@ -109,10 +110,10 @@ template <typename Entry>
 void AddEntry(std::map<std::string, Entry>& entries, const std::string& name, Entry entry, size_t max_count,
               std::string_view noun, std::string_view duplicate_code) {
   if (!name.empty() && entries.contains(name))
-    throw PostgresError(duplicate_code, std::format("{} \"{}\" already exists", noun, name));
+    throw PostgresError(duplicate_code, fmt::format("{} \"{}\" already exists", noun, name));
   if (!name.empty() && entries.size() - entries.count("") >= max_count) {
     throw PostgresError(sqlstate::kLimitExceeded,
-                        std::format("a session has at most {} named {}s; close one", max_count, noun));
+                        fmt::format("a session has at most {} named {}s; close one", max_count, noun));
   }
   entries[name] = std::move(entry);
 }
@@ -127,7 +128,7 @@ void Session::ServeMessages() {
     if (type == 'X') return;
     if (std::string_view("BCDEHPQS").find(type) == std::string_view::npos) {
       throw PostgresError(sqlstate::kProtocolViolation,
-                          std::format("unsupported message type {:#04x}", static_cast<unsigned char>(type)));
+                          fmt::format("unsupported message type {:#04x}", static_cast<unsigned char>(type)));
     }
     if (skips_until_sync && type != 'S') continue;
     skips_until_sync = false;
@@ -285,7 +286,7 @@ void Session::SendResult(Portal& portal, size_t max_row_count) {
   }
   std::string body;
   AppendTerminatedString(
-      body, result.command_tag == "SELECT" ? std::format("SELECT {}", row_count) : result.command_tag);
+      body, result.command_tag == "SELECT" ? fmt::format("SELECT {}", row_count) : result.command_tag);
   stream_.SendMessage('C', body);
 }
 
@@ -320,13 +321,13 @@ std::string Session::RunSessionStatement(std::span<const SqlToken> tokens) {
 
 Session::PreparedStatement& Session::GetStatement(const std::string& name) {
   if (!statements_.contains(name))
-    throw PostgresError(sqlstate::kUndefinedStatement, std::format("no prepared statement \"{}\"", name));
+    throw PostgresError(sqlstate::kUndefinedStatement, fmt::format("no prepared statement \"{}\"", name));
   return statements_.at(name);
 }
 
 Session::Portal& Session::GetPortal(const std::string& name) {
   if (!portals_.contains(name))
-    throw PostgresError(sqlstate::kUndefinedPortal, std::format("no portal \"{}\"", name));
+    throw PostgresError(sqlstate::kUndefinedPortal, fmt::format("no portal \"{}\"", name));
   return portals_.at(name);
 }
 

@@ -1,7 +1,8 @@
 #include "server/postgres/system_catalog.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <set>
 #include <thread>
 
@@ -176,14 +177,14 @@ bool ReadsFederationTable(const References& references, const Federation& federa
 void CheckLocalQuery(const References& references, const std::map<std::string, bool>& is_readable_by_table) {
   if (references.forbidden_construct) {
     throw PostgresError(sqlstate::kFeatureNotSupported,
-                        std::format("{} is not supported in a query that reads no table of the federation",
+                        fmt::format("{} is not supported in a query that reads no table of the federation",
                                     *references.forbidden_construct));
   }
   for (const std::string& table : references.tables) {
     const auto is_readable = is_readable_by_table.find(table);
     if (is_readable == is_readable_by_table.end() ? !references.common_tables.contains(table)
                                                   : !is_readable->second)
-      throw PostgresError(sqlstate::kUndefinedTable, std::format("the federation has no table {}", table));
+      throw PostgresError(sqlstate::kUndefinedTable, fmt::format("the federation has no table {}", table));
   }
 }
 
@@ -193,10 +194,10 @@ RowSet QueryWithinLimits(DuckDbConnection& connection, const std::string& sql) {
       connection.Cancel();
   });
   RowSet rows =
-      connection.QueryRows(std::format("FROM query({}) LIMIT {}", QuoteString(sql), kMaxLocalRowCount + 1));
+      connection.QueryRows(fmt::format("FROM query({}) LIMIT {}", QuoteString(sql), kMaxLocalRowCount + 1));
   if (rows.rows.size() <= kMaxLocalRowCount) return rows;
   throw PostgresError(sqlstate::kLimitExceeded,
-                      std::format("a catalog query returns at most {} rows", kMaxLocalRowCount));
+                      fmt::format("a catalog query returns at most {} rows", kMaxLocalRowCount));
 }
 
 }  // namespace
@@ -217,14 +218,14 @@ DuckDbConnection SystemCatalog::OpenConnection() {
 
 std::optional<RowSet> SystemCatalog::RunLocalQuery(const std::string& sql, const std::string& user_name) {
   if (sql.size() > importer::kMaxSqlBytes) {
-    throw PostgresError(sqlstate::kLimitExceeded, std::format("the query has {} bytes, above the limit of {}",
+    throw PostgresError(sqlstate::kLimitExceeded, fmt::format("the query has {} bytes, above the limit of {}",
                                                               sql.size(), importer::kMaxSqlBytes));
   }
   const std::string translated = TranslateCatalogSyntax(sql, user_name);
   DuckDbConnection connection = OpenConnection();
   try {
     const RowSet serialized =
-        connection.QueryRows(std::format("SELECT json_serialize_sql({})::VARCHAR", QuoteString(translated)));
+        connection.QueryRows(fmt::format("SELECT json_serialize_sql({})::VARCHAR", QuoteString(translated)));
     const References references = CollectReferences(
         importer::ParseSerializerOutput(std::get<std::string>(serialized.rows.at(0).at(0)), translated));
     if (ReadsFederationTable(references, federation_)) return std::nullopt;
@@ -233,7 +234,7 @@ std::optional<RowSet> SystemCatalog::RunLocalQuery(const std::string& sql, const
   } catch (const DuckDbError& error) {
     if (error.GetKind() == DuckDbErrorKind::kInterrupted) {
       throw PostgresError(sqlstate::kQueryCanceled,
-                          std::format("a catalog query runs for at most {} s", kLocalQueryTimeout.count()));
+                          fmt::format("a catalog query runs for at most {} s", kLocalQueryTimeout.count()));
     }
     const std::string message = error.what();  // the lines after the first quote the translated SQL
     throw UserError(message.substr(0, message.find('\n')));

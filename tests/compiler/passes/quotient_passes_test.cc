@@ -44,10 +44,11 @@ TEST(QuotientPassesTest, HoistsADenominatorThatTheGroupsDetermine) {
   const std::string sql =
       "SELECT sum(power(cost / (is_urgent::INTEGER + 2), 2)), max(days / is_urgent::INTEGER)" + kTotals +
       "GROUP BY is_urgent";
-  EXPECT_THAT(FindSecretCalls(sql, "/"), ElementsAre("Project"));
-  EXPECT_THAT(FindSecretCalls(sql, "/", {"hoist_denominators"}), ElementsAre("Aggregate"));
-  EXPECT_THAT(FindSecretCalls("SELECT sum(cost / visits)" + kTotals + "GROUP BY is_urgent", "/"),
-              ElementsAre("Aggregate"));
+  EXPECT_THAT(FindSecretCalls(sql, Function::kDivide), ElementsAre("Project"));
+  EXPECT_THAT(FindSecretCalls(sql, Function::kDivide, {"hoist_denominators"}), ElementsAre("Aggregate"));
+  EXPECT_THAT(
+      FindSecretCalls("SELECT sum(cost / visits)" + kTotals + "GROUP BY is_urgent", Function::kDivide),
+      ElementsAre("Aggregate"));
 }
 
 TEST(QuotientPassesTest, ComparesIntegersWhereRoundingCannotMatter) {
@@ -55,18 +56,21 @@ TEST(QuotientPassesTest, ComparesIntegersWhereRoundingCannotMatter) {
        {"days / visits > 0.7", "100 * (days / visits - 1) <= 5", "cost / peak >= 2", "cost / days = 0",
         "coalesce(round(days / nullif(visits, 0), 1), 0) >= 4.5", "cost / 1000 > 0.1"}) {
     const std::string sql = "SELECT count(*)" + kTotals + "WHERE " + condition;
-    EXPECT_THAT(FindSecretCalls(sql, "/"), IsEmpty()) << condition;
-    EXPECT_THAT(FindSecretCalls(sql, "/", {"compare_quotients"}), ElementsAre("other")) << condition;
+    EXPECT_THAT(FindSecretCalls(sql, Function::kDivide), IsEmpty()) << condition;
+    EXPECT_THAT(FindSecretCalls(sql, Function::kDivide, {"compare_quotients"}), ElementsAre("other"))
+        << condition;
   }
-  EXPECT_THAT(FindSecretCalls("SELECT count(*)" + kTotals + "WHERE cost / peak > 0.7", "/"),
+  EXPECT_THAT(FindSecretCalls("SELECT count(*)" + kTotals + "WHERE cost / peak > 0.7", Function::kDivide),
               ElementsAre("other"));
 }
 
 TEST(QuotientPassesTest, GroupsByBoundedBucketsOnly) {
   const std::string sql = "SELECT least(floor(days / visits), 9) * 10, count(*)" + kTotals + "GROUP BY 1";
-  EXPECT_THAT(FindSecretCalls(sql, "*"), ElementsAre("Project"));
-  EXPECT_THAT(FindSecretCalls(sql, "*", {"group_by_bucket_numbers"}), ElementsAre("Aggregate"));
-  EXPECT_THAT(FindSecretCalls("SELECT floor(visits / days) * 10, count(*)" + kTotals + "GROUP BY 1", "*"),
+  EXPECT_THAT(FindSecretCalls(sql, Function::kMultiply), ElementsAre("Project"));
+  EXPECT_THAT(FindSecretCalls(sql, Function::kMultiply, {"group_by_bucket_numbers"}),
+              ElementsAre("Aggregate"));
+  EXPECT_THAT(FindSecretCalls("SELECT floor(visits / days) * 10, count(*)" + kTotals + "GROUP BY 1",
+                              Function::kMultiply),
               ElementsAre("Aggregate"));
 }
 
@@ -74,14 +78,15 @@ TEST(QuotientPassesTest, DividesAtTheSmallerInputOfAJoin) {
   const std::string sql =
       "SELECT count(*) FROM visits JOIN (SELECT is_urgent, sum(cost) / sum(days) AS rate FROM visits GROUP "
       "BY 1) USING (is_urgent) WHERE cost > rate";
-  EXPECT_THAT(FindSecretCalls(sql, "/"), ElementsAre("Project"));
-  EXPECT_THAT(FindSecretCalls(sql, "/", {"place_real_expressions"}), ElementsAre("Join"));
+  EXPECT_THAT(FindSecretCalls(sql, Function::kDivide), ElementsAre("Project"));
+  EXPECT_THAT(FindSecretCalls(sql, Function::kDivide, {"place_real_expressions"}), ElementsAre("Join"));
 }
 
 TEST(QuotientPassesTest, SumsInFixedPointOnlyWithBoundedExponents) {
-  EXPECT_THAT(FindSecretCalls("SELECT sum(cost / visits)" + kTotals, "to_fixed_point"),
+  EXPECT_THAT(FindSecretCalls("SELECT sum(cost / visits)" + kTotals, Function::kToFixedPoint),
               ElementsAre("Aggregate"));
-  EXPECT_THAT(FindSecretCalls("SELECT sum(exp(days / visits))" + kTotals, "to_fixed_point"), IsEmpty());
+  EXPECT_THAT(FindSecretCalls("SELECT sum(exp(days / visits))" + kTotals, Function::kToFixedPoint),
+              IsEmpty());
 }
 
 // The two groups of the partial aggregate are the owner column and the join key.

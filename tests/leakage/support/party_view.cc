@@ -1,8 +1,8 @@
 #include "tests/leakage/support/party_view.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <format>
 #include <random>
 
 #include "mpc/protocols/permute.h"
@@ -123,7 +123,7 @@ class ViewSampler {
   void FixInputShares(const Operation& input, size_t partition, PerParty<Shares>& shares) {
     const Shares& drawn = shares[options_.observer];
     const size_t index = input_count_++;
-    RecordShares(std::format("input {}", index), input.sharing.IsReplicated() ? drawn : RepeatAddend(drawn));
+    RecordShares(fmt::format("input {}", index), input.sharing.IsReplicated() ? drawn : RepeatAddend(drawn));
     if (index == first_shares_.size()) first_shares_.push_back(drawn);
     std::visit(
         [&](const auto& fixed) { FixObserverShares(input, partition, options_.observer, fixed, shares); },
@@ -138,7 +138,7 @@ class ViewSampler {
   void RecordMessage(const TappedMessage& tapped) {
     if (tapped.sender != options_.observer && tapped.receiver != options_.observer) return;
     sample_.RecordField(run_,
-                        std::format("round {} of task {}.{} from party {} to party {}", tapped.round,
+                        fmt::format("round {} of task {}.{} from party {} to party {}", tapped.round,
                                     tapped.stage, tapped.partition, tapped.sender, tapped.receiver),
                         tapped.message->bytes);
   }
@@ -147,11 +147,11 @@ class ViewSampler {
     for (size_t output = 0; output < result.outputs.size(); ++output) {
       for (int party = 0; party < kPartyCount; ++party) {
         if (party != options_.observer && !options_.is_recipient) continue;
-        RecordShares(std::format("output {} of party {}", output, party),
+        RecordShares(fmt::format("output {} of party {}", output, party),
                      result.output_shares[output][party]);
       }
       if (options_.is_recipient) {
-        sample_.RecordField(run_, std::format("opened output {}", output),
+        sample_.RecordField(run_, fmt::format("opened output {}", output),
                             Payload(result.outputs[output].limbs).GetValues<uint8_t>());
       }
     }

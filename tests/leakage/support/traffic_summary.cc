@@ -54,10 +54,14 @@ class SchedulingChecker {
 
   void CheckState(const BatchReport& report) {
     if (report.is_broken) problems_.insert("a broken batch");
-    for (const auto& [task, participation] : std::array{report.supplies, report.runs} | std::views::join) {
-      CheckTask(task);
-      if (IsFatal(participation.state)) problems_.insert(fmt::format("a fatal error in task {}", task));
-    }
+    const auto check_participations = [&](const auto& participations) {
+      for (const auto& [task, participation] : participations) {
+        CheckTask(task);
+        if (IsFatal(participation.state)) problems_.insert(fmt::format("a fatal error in task {}", task));
+      }
+    };
+    check_participations(report.supplies);
+    check_participations(report.runs);
     for (const TaskIndex task : std::views::keys(report.checkpoints)) CheckTask(task);
     CheckPhrases(report.waiting_for);
   }

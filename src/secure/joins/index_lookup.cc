@@ -1,4 +1,4 @@
-#include "secure/joins/slot_lookup.h"
+#include "secure/joins/index_lookup.h"
 
 #include <algorithm>
 
@@ -10,17 +10,17 @@
 namespace tercet {
 namespace {
 
-// The most slots into which the secret values of the build side are split.
-constexpr size_t kMaxSplitSlots = 64;
+// The most subsets into which the secret values of the build side are split.
+constexpr size_t kMaxSplitSubsets = 64;
 // Converting a wider value to planes after a move costs less than moving its planes too.
 constexpr size_t kMaxMovedPlanes = 32;
 // GroupByEquality sorts by a hash of about this many planes.
 constexpr uint64_t kMaxSortedKeyBitWidth = 54;
 
-// Sums the one valid row per key of `slot` into the group space.
-Block MoveToGroups(ProgramBuilder& builder, const KeyIndex& index, std::vector<Block> slot,
+// Sums the one valid row per key of `subset` into the group space.
+Block MoveToGroups(ProgramBuilder& builder, const KeyIndex& index, std::vector<Block> subset,
                    const std::vector<size_t>& spaces) {
-  for (Block& block : slot) {
+  for (Block& block : subset) {
     for (auto& [column, value] : block.columns) {
       if (value.arithmetic && value.bits && builder.GetBitWidth(*value.bits) > kMaxMovedPlanes)
         value.bits.reset();
@@ -29,7 +29,7 @@ Block MoveToGroups(ProgramBuilder& builder, const KeyIndex& index, std::vector<B
   const RowMap sum_by_key = [&](const std::vector<ValueId>& values) {
     return index.SumByKey(values, spaces);
   };
-  Block groups = SumExclusiveRows(builder, slot, index.GetShape(index.GetGroupSpace()), sum_by_key, false);
+  Block groups = SumExclusiveRows(builder, subset, index.GetShape(index.GetGroupSpace()), sum_by_key, false);
   groups.is_valid = Conjoin(groups.is_valid, index.GetGrouping().IsGroup());
   for (const auto& [column, value] : groups.columns) {
     for (const std::optional<ValueId>& form : {value.arithmetic, value.bits}) {
@@ -39,23 +39,23 @@ Block MoveToGroups(ProgramBuilder& builder, const KeyIndex& index, std::vector<B
   return groups;
 }
 
-// Moves the one valid row per key of `slot` to each of `target_spaces`.
+// Moves the one valid row per key of `subset` to each of `target_spaces`.
 std::map<size_t, Block> MoveToSpaces(ProgramBuilder& builder, const KeyIndex& index,
-                                     const std::vector<Block>& slot, std::set<size_t> target_spaces) {
+                                     const std::vector<Block>& subset, std::set<size_t> target_spaces) {
   std::vector<size_t> spaces;
-  std::ranges::transform(slot, std::back_inserter(spaces), &Block::space);
+  std::ranges::transform(subset, std::back_inserter(spaces), &Block::space);
   std::map<size_t, Block> results;
   const size_t home = spaces.front();
   const bool has_one_space = std::ranges::count(spaces, home) == std::ssize(spaces);
   if (has_one_space) {
     const RowMap add = [&](const std::vector<ValueId>& values) { return AddVectors(builder, values); };
-    results[home] =
-        slot.size() == 1 ? slot.front() : SumExclusiveRows(builder, slot, index.GetShape(home), add, true);
+    results[home] = subset.size() == 1 ? subset.front()
+                                       : SumExclusiveRows(builder, subset, index.GetShape(home), add, true);
     target_spaces.erase(home);
   }
   if (target_spaces.empty()) return results;
   if (!results.contains(index.GetGroupSpace()))
-    results[index.GetGroupSpace()] = MoveToGroups(builder, index, slot, spaces);
+    results[index.GetGroupSpace()] = MoveToGroups(builder, index, subset, spaces);
   target_spaces.erase(index.GetGroupSpace());
   for (const size_t part : target_spaces)
     results[part] = index.SpreadToPart(results.at(index.GetGroupSpace()), part, target_spaces);
@@ -80,53 +80,54 @@ bool CanMatch(SecureContext& context, const Block& probe, const Block& build,
   return !context.TestConjuncts(constants, conjuncts).is_false;
 }
 
-std::vector<Slot> SlotPlan::FormSlots(const SecureContext& context, std::vector<Block> build_blocks) const {
-  std::vector<Slot> slots;
+std::vector<UniqueSubset> SubsetPlan::FormSubsets(const SecureContext& context,
+                                                  std::vector<Block> build_blocks) const {
+  std::vector<UniqueSubset> subsets;
   if (!columns) {
-    for (const Block& block : build_blocks) slots.push_back({block});
-    return slots;
+    for (const Block& block : build_blocks) subsets.push_back({block});
+    return subsets;
   }
   for (const ColumnId column : *columns) build_blocks = SplitByValue(context, build_blocks, column);
   for (const std::vector<size_t>& indexes : GroupByConstants(build_blocks, *columns)) {
-    Slot& slot = slots.emplace_back();
-    for (const size_t index : indexes) slot.push_back(build_blocks[index]);
+    UniqueSubset& subset = subsets.emplace_back();
+    for (const size_t index : indexes) subset.push_back(build_blocks[index]);
   }
-  return slots;
+  return subsets;
 }
 
-std::optional<SlotPlan> PlanSlots(const JoinRequest& request, const std::vector<KeyPair>& key,
-                                  bool is_unique_per_block) {
+std::optional<SubsetPlan> PlanSubsets(const JoinRequest& request, const std::vector<KeyPair>& key,
+                                      bool is_unique_per_block) {
   const std::vector<Block>& blocks = request.build.blocks;
-  // The columns whose values may tell slots apart, the ones with the most values first.
+  // The columns whose values may tell subsets apart, the ones with the most values first.
   std::vector<ColumnId> columns;
   for (const auto& [column, value] : blocks.front().columns) {
-    const bool can_split = !is_unique_per_block && CountDenseGroups(blocks, {column}) <= kMaxSplitSlots;
+    const bool can_split = !is_unique_per_block && CountDenseGroups(blocks, {column}) <= kMaxSplitSubsets;
     if (value.type.kind != TypeKind::kDouble && (can_split || IsConstantPerBlock(blocks, column)))
       columns.push_back(column);
   }
   std::ranges::stable_sort(columns, std::greater(),
                            [&](ColumnId column) { return CountDenseGroups(blocks, {column}); });
   if (!request.IsBuildUnique(key, columns))
-    return is_unique_per_block ? std::optional(SlotPlan{.slot_count = blocks.size()}) : std::nullopt;
+    return is_unique_per_block ? std::optional(SubsetPlan{.subset_count = blocks.size()}) : std::nullopt;
   for (const ColumnId column : std::vector(columns)) {
     std::vector<ColumnId> others = columns;
     std::erase(others, column);
     if (request.IsBuildUnique(key, others)) columns = std::move(others);
   }
   const size_t value_count = CountDenseGroups(blocks, columns);
-  if (!is_unique_per_block && value_count > kMaxSplitSlots) return std::nullopt;
+  if (!is_unique_per_block && value_count > kMaxSplitSubsets) return std::nullopt;
   const bool are_constant =
       std::ranges::all_of(columns, [&](ColumnId column) { return IsConstantPerBlock(blocks, column); });
-  return SlotPlan{columns, are_constant ? GroupByConstants(blocks, columns).size() : value_count};
+  return SubsetPlan{columns, are_constant ? GroupByConstants(blocks, columns).size() : value_count};
 }
 
-std::vector<ProbeBlock> LookUpSlots(const JoinRequest& request, const std::vector<KeyPair>& key,
-                                    const KeyIndex& index, const std::vector<Block>& probe_blocks,
-                                    std::vector<Slot> slots) {
+std::vector<ProbeBlock> LookUpSubsets(const JoinRequest& request, const std::vector<KeyPair>& key,
+                                      const KeyIndex& index, const std::vector<Block>& probe_blocks,
+                                      std::vector<UniqueSubset> subsets) {
   SecureContext& context = request.context;
-  CheckJoinBlockCount(context, request.node, probe_blocks.size() * slots.size(), kMaxCandidateBlocks);
-  for (Slot& slot : slots) {
-    for (Block& block : slot) {
+  CheckJoinBlockCount(context, request.node, probe_blocks.size() * subsets.size(), kMaxCandidateBlocks);
+  for (UniqueSubset& subset : subsets) {
+    for (Block& block : subset) {
       for (const KeyPair& pair : key) {
         if (!pair.matches_nulls)
           block.is_valid = Conjoin(block.is_valid, context.Evaluate(block, pair.build).not_null);
@@ -137,18 +138,18 @@ std::vector<ProbeBlock> LookUpSlots(const JoinRequest& request, const std::vecto
   result.reserve(probe_blocks.size());
   for (const Block& probe : probe_blocks) result.push_back({probe});
   const std::vector<ExpressionPtr> conjuncts = SplitConjunction(request.node->GetIf<Join>()->condition);
-  for (const Slot& slot : slots) {
+  for (const UniqueSubset& subset : subsets) {
     std::vector<ProbeBlock*> targets;
     std::set<size_t> target_spaces;
     for (ProbeBlock& block : result) {
       const auto can_match = [&](const Block& build) {
         return CanMatch(context, block.probe, build, conjuncts);
       };
-      if (std::ranges::none_of(slot, can_match)) continue;
+      if (std::ranges::none_of(subset, can_match)) continue;
       targets.push_back(&block);
       target_spaces.insert(block.probe.space);
     }
-    const std::map<size_t, Block> moved = MoveToSpaces(context.GetBuilder(), index, slot, target_spaces);
+    const std::map<size_t, Block> moved = MoveToSpaces(context.GetBuilder(), index, subset, target_spaces);
     for (ProbeBlock* block : targets) block->candidates.push_back(moved.at(block->probe.space));
   }
   for (ProbeBlock& block : result) {
@@ -162,13 +163,13 @@ std::vector<ProbeBlock> LookUpSlots(const JoinRequest& request, const std::vecto
   return result;
 }
 
-Cost EstimateSlotLookup(const JoinRequest& request, uint64_t index_row_count) {
+Cost EstimateSubsetLookup(const JoinRequest& request, uint64_t index_row_count) {
   const Cost permutation = EstimatePermutation(index_row_count, request.GetPayloadBitWidth());
   return permutation + permutation + permutation + permutation;
 }
 
 std::vector<ProbeBlock> LookUpBySort(const JoinRequest& request, const std::vector<Block>& build_blocks,
-                                     const SlotSplitter& split) {
+                                     const SubsetSplitter& split) {
   SecureContext& context = request.context;
   const std::vector<KeyPair>& key = request.equalities;
   ProgramBuilder& builder = context.GetBuilder();
@@ -194,16 +195,16 @@ std::vector<ProbeBlock> LookUpBySort(const JoinRequest& request, const std::vect
   }
   const auto first_build_block = blocks.begin() + std::ssize(request.probe.blocks);
   const RowScope scope = keeps_partitions ? RowScope::kPartition : RowScope::kTable;
-  return LookUpSlots(request, key, *BuildObliviousIndex(context, keys, std::nullopt, "", scope),
-                     {blocks.begin(), first_build_block}, split({first_build_block, blocks.end()}));
+  return LookUpSubsets(request, key, *BuildObliviousIndex(context, keys, std::nullopt, "", scope),
+                       {blocks.begin(), first_build_block}, split({first_build_block, blocks.end()}));
 }
 
-JoinEstimate EstimateLookupBySort(const JoinRequest& request, size_t slot_count) {
+JoinEstimate EstimateLookupBySort(const JoinRequest& request, size_t subset_count) {
   const uint64_t probe_row_count = CountRows(request.probe.blocks);
   const uint64_t row_count = probe_row_count + CountRows(request.build.blocks);
   return {.cost = EstimateSort(row_count, std::min(request.GetKeyBitWidth(), kMaxSortedKeyBitWidth)) +
-                  slot_count * EstimateSlotLookup(request, row_count),
-          .pair_count = request.CountPairs(slot_count)};
+                  subset_count * EstimateSubsetLookup(request, row_count),
+          .pair_count = request.CountPairs(subset_count)};
 }
 
 }  // namespace tercet
