@@ -68,6 +68,7 @@ struct ProgramBuilder::State {
   Budget operation_budget;
   Budget gate_budget;
   uint32_t label = 0;
+  uint64_t charged_work = 0;
 
   // Invalidates references to operations.
   ValueId InternOperation(Operation operation) {
@@ -190,7 +191,11 @@ void ProgramBuilder::SetLimits(uint64_t operation_limit, uint64_t gate_limit) {
   state_->gate_budget = {gate_limit};
 }
 
-uint64_t ProgramBuilder::CountAddedOperations() const { return state_->operation_budget.used; }
+uint64_t ProgramBuilder::CountAddedOperations() const {
+  return state_->operation_budget.used + state_->charged_work;
+}
+
+void ProgramBuilder::ChargeWork(uint64_t operation_count) { state_->charged_work += operation_count; }
 
 void ProgramBuilder::SetLabel(uint32_t label) { state_->label = label; }
 

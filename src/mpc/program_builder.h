@@ -178,8 +178,10 @@ class ProgramBuilder {
   // From now on, the Add functions throw UserError after `operation_limit` operations, equal ones included,
   // or after `gate_limit` gates of new circuits. Initially there is no limit.
   void SetLimits(uint64_t operation_limit, uint64_t gate_limit);
-  // The operations that count towards `operation_limit`.
+  // The operations that count towards `operation_limit`, and those of ChargeWork.
   uint64_t CountAddedOperations() const;
+  // Records other work of the compiler that takes as long as adding `operation_count` operations.
+  void ChargeWork(uint64_t operation_count);
   // New operations get this `label`, by which ComputeLabelBytes attributes their traffic.
   void SetLabel(uint32_t label);
   // Lets AddCircuit reuse the circuits that `other` has used, instead of building them.

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "compiler/compiler.h"
-#include "compiler/lowering/input_registry.h"
 #include "compiler/lowering/key_planner.h"
 #include "compiler/lowering/result_plan.h"
+#include "secure/inputs/input_registry.h"
 #include "secure/operators/output.h"
 
 namespace tercet {

@@ -4,7 +4,7 @@
 // per key, so the layout applies only where that bound is small (I2).
 #pragma once
 
-#include "compiler/lowering/keyed_relation.h"
+#include "secure/inputs/keyed_relation.h"
 
 namespace tercet {
 

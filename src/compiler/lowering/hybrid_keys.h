@@ -1,7 +1,7 @@
 // The keys of a hybrid index, as inputs of the organization that has received them in cleartext.
 #pragma once
 
-#include "compiler/lowering/input_registry.h"
+#include "secure/inputs/input_registry.h"
 #include "secure/key_index.h"
 
 namespace tercet {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "compiler/lowering/input_registry.h"
 #include "secure/grouping.h"
+#include "secure/inputs/input_registry.h"
 #include "secure/secure_context.h"
 
 namespace tercet {

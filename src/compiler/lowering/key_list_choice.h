@@ -7,8 +7,8 @@
 
 #include <vector>
 
-#include "compiler/lowering/keyed_relation.h"
 #include "plan/decisions.h"
+#include "secure/inputs/keyed_relation.h"
 
 namespace tercet {
 

@@ -9,8 +9,8 @@
 #include <map>
 #include <vector>
 
-#include "compiler/lowering/keyed_relation.h"
 #include "plan/decisions.h"
+#include "secure/inputs/keyed_relation.h"
 
 namespace tercet {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "compiler/lowering/keyed_relation.h"
+#include "secure/inputs/keyed_relation.h"
 
 namespace tercet {
 

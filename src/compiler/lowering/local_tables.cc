@@ -13,13 +13,13 @@
 #include "compiler/lowering/index_cache.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/key_runs.h"
-#include "compiler/lowering/owner_blocks.h"
 #include "compiler/lowering/prefix_indexes.h"
 #include "plan/analysis/assumed_bounds.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_formatter.h"
 #include "secure/composite_grouping.h"
 #include "secure/equality_key.h"
+#include "secure/inputs/owner_blocks.h"
 #include "secure/partition_capacity.h"
 
 namespace tercet {

@@ -10,10 +10,10 @@
 #include <string>
 #include <vector>
 
-#include "compiler/lowering/input_registry.h"
 #include "compiler/lowering/key_planner.h"
 #include "compiler/lowering/key_prefix.h"
-#include "compiler/lowering/owner_groupings.h"
+#include "secure/inputs/input_registry.h"
+#include "secure/inputs/owner_groupings.h"
 #include "secure/key_index.h"
 
 namespace tercet {

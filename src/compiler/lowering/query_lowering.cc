@@ -1,7 +1,6 @@
 #include "compiler/lowering/query_lowering.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "common/error.h"
 #include "compiler/lowering/compaction_choice.h"
@@ -88,8 +87,7 @@ SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
   if (plan->GetIf<Aggregate>() != nullptr) {
     return AggregateTable(
         context_, plan, input,
-        {.share_owner_grouping = std::bind_front(&OwnerGroupings::ShareGrouping, &owner_groupings_),
-         .count_suppliers = std::bind_front(&OwnerGroupings::CountSuppliers, &owner_groupings_),
+        {.owner_groupings = owner_groupings_,
          .secondary_key = LowerSecondaryKey(plan),
          .keeps_owner_rows = FindNeededInput(local_tables_.GetPlannedIndexes(), plan).has_value()});
   }
@@ -134,8 +132,9 @@ std::optional<SecondaryKey> QueryLowering::LowerSecondaryKey(const PlanPtr& plan
     columns.push_back(FindColumn(plan->inputs[planned->input], column));
   const SecretTable key_lists =
       ProjectTable(context_, Lower(planned->keys), MakeColumns(planned->keys->columns), columns);
-  return owner_groupings_.FindSecondaryKey(Lower(plan->inputs[planned->input]),
-                                           {planned->input, planned->columns, key_lists});
+  SecondaryKey key{planned->input, planned->columns, key_lists, &owner_groupings_};
+  if (!owner_groupings_.CanRoute(key, Lower(plan->inputs[planned->input]))) return std::nullopt;
+  return key;
 }
 
 SecretTable QueryLowering::LowerFilter(const PlanPtr& plan) {

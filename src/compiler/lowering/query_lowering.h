@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "compiler/lowering/local_tables.h"
-#include "compiler/lowering/owner_groupings.h"
 #include "compiler/lowering/result_plan.h"
 #include "plan/plan_formatter.h"
+#include "secure/inputs/owner_groupings.h"
 #include "secure/operators/output.h"
 
 namespace tercet {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "compiler/lowering/keyed_relation.h"
 #include "compiler/passes/join_keys.h"
 #include "plan/analysis/dependency_graph.h"
+#include "secure/inputs/keyed_relation.h"
 
 namespace tercet {
 namespace {

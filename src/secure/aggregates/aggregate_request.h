@@ -13,9 +13,7 @@ namespace tercet {
 
 // What key planning and the owners have prepared for an aggregate.
 struct AggregateOptions {
-  OwnerGroupingSource share_owner_grouping;
-  // The number of owners that supply the columns of the blocks; 0 if a block's columns are computed.
-  std::function<size_t(const std::vector<Block>&, const std::vector<ColumnId>&)> count_suppliers;
+  OwnerGroupings& owner_groupings;
   std::optional<SecondaryKey> secondary_key;
   // A later operator has a secondary key, and so needs each group in a row whose owner knows that key.
   bool keeps_owner_rows = false;

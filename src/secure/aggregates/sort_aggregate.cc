@@ -7,6 +7,7 @@
 
 #include "plan/analysis/dependency_graph.h"
 #include "secure/aggregates/aggregate_method.h"
+#include "secure/inputs/owner_groupings.h"
 
 namespace tercet {
 namespace {
@@ -19,7 +20,7 @@ constexpr size_t kFewGroupsFactor = 1024;
 std::optional<Block> ReduceAtOwner(const AggregateRequest& request, const std::vector<Block>& blocks,
                                    size_t max_group_rows) {
   std::optional<SharedOwnerGrouping> grouping =
-      request.options.share_owner_grouping(blocks, request.secret_columns, max_group_rows);
+      request.options.owner_groupings.ShareGrouping(blocks, request.secret_columns, max_group_rows);
   if (!grouping) return std::nullopt;
   Block groups = request.Reduce(blocks, *MakeOwnerReducer(request.context, std::move(*grouping)), true);
   // The result may be concatenated with blocks that were not reduced.
@@ -74,7 +75,7 @@ std::optional<AggregateMethod> PlanSortAggregate(const AggregateRequest& request
       std::min(row_count, MultiplyBounds(request.GetGroupBound(), request.CountClasses()));
   Cost cost = 2 * EstimatePermutation(row_count, request.GetTotalMeasureBitWidth());
   uint64_t sorted_row_count = row_count;
-  const size_t owner_count = request.options.count_suppliers(blocks, request.secret_columns);
+  const size_t owner_count = request.options.owner_groupings.CountSuppliers(blocks, request.secret_columns);
   if (!request.IsKeyed() && owner_count > 0) {
     sorted_row_count = owner_count == 1 ? 0 : std::min(row_count, owner_count * group_count);
   } else if (!request.IsKeyed() && request.FindKnowingParty()) {

@@ -224,6 +224,7 @@ std::optional<FallibleValue> LookUpExpression(const RowOperations& rows, PublicD
   if (!combinations) {
     return std::nullopt;
   }
+  rows.GetBuilder().ChargeWork(combinations->size());
   std::vector<Outcome> outcomes;
   EvaluateCombinations(database, expression, plan_columns, *combinations, outcomes);
   const LookupTable table(rows, std::move(inputs), std::move(outcomes));

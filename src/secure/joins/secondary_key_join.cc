@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "secure/inputs/owner_groupings.h"
 #include "secure/joins/join_method.h"
 
 namespace tercet {
@@ -74,7 +75,7 @@ class SecondaryKeyJoin final : public JoinMethod {
     const std::vector<Block>& probe_blocks = request_.probe.blocks;
     const DistinctKeys keys = MergeEqualKeys(probe_blocks, key_.columns);
     std::vector<std::vector<Block>> candidates(keys.blocks.size());
-    for (const KeyRoute& route : key_.share_routes(keys.blocks, key_.columns)) {
+    for (const KeyRoute& route : key_.owner_groupings->ShareRoutes(key_, keys.blocks, key_.columns)) {
       for (size_t part = 0; part < route.block_indexes.size(); ++part) {
         for (const Block& list_rows : join.blocks[route.list_index].candidates)
           candidates[route.block_indexes[part]].push_back(

@@ -6,7 +6,6 @@
 // Nothing is opened, and all shapes follow from public bounds (I2).
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -36,11 +35,6 @@ struct SharedOwnerGrouping {
   Block groups;  // the target's rows, with the grouping columns
   std::vector<Part> parts;
 };
-
-// Shares the grouping of `blocks` by `columns`, with one part per block, if one owner knows it and it has at
-// most `max_group_rows` padded groups.
-using OwnerGroupingSource = std::function<std::optional<SharedOwnerGrouping>(
-    const std::vector<Block>& blocks, const std::vector<ColumnId>& columns, size_t max_group_rows)>;
 
 // Reduces the blocks that `grouping` was shared for.
 std::unique_ptr<Reducer> MakeOwnerReducer(const SecureContext& context, SharedOwnerGrouping grouping);

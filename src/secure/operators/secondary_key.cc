@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "secure/inputs/owner_groupings.h"
+
 namespace tercet {
 namespace {
 
@@ -11,7 +13,7 @@ class SecondaryKeyReducer final : public Reducer {
                       const std::vector<ColumnId>& columns)
       : context_(context),
         row_count_(CountRows(blocks)),
-        routes_(key.share_routes(blocks, columns)),
+        routes_(key.owner_groupings->ShareRoutes(key, blocks, columns)),
         applied_conditions_(blocks.size()) {
     SecretTable lists{.index = key.key_lists.index};
     for (const ColumnId column : columns) lists.key_columns.push_back({column});

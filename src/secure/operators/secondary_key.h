@@ -6,7 +6,6 @@
 // the organization that builds a hybrid index sees only the key lists, not how many rows have a key (I3).
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -14,6 +13,8 @@
 #include "secure/operators/owner_reducer.h"
 
 namespace tercet {
+
+class OwnerGroupings;
 
 // Two sources of one owner's grouping.
 struct KeyRoute {
@@ -28,10 +29,7 @@ struct SecondaryKey {
   std::vector<ColumnId> columns;  // of that input
   // Has an index, the key columns `columns`, and in each owner's block all keys of that owner's valid rows.
   SecretTable key_lists;
-  // Routes that cover `blocks`, whose `block_columns` have the values of `columns` in blocks of the input.
-  std::function<std::vector<KeyRoute>(const std::vector<Block>& blocks,
-                                      const std::vector<ColumnId>& block_columns)>
-      share_routes;
+  OwnerGroupings* owner_groupings = nullptr;  // shares the routes; must outlive the key
 };
 
 // Copies each group's row of `group_value` to the group's rows in the part `part` of `grouping`.

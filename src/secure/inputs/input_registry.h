@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "catalog/federation.h"
-#include "compiler/lowering/relation_merging.h"
 #include "plan/batch_plan.h"
+#include "secure/inputs/relation_merging.h"
 
 namespace tercet {
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "compiler/lowering/input_registry.h"
+#include "secure/inputs/input_registry.h"
 #include "secure/operators/secondary_key.h"
 
 namespace tercet {
@@ -27,21 +27,23 @@ class OwnerGroupings {
   void AddRuns(const Block& rows, const Block& runs, const std::vector<ColumnId>& key,
                const Grouping& grouping);
 
-  // An OwnerGroupingSource, which falls back to ShareKnownGrouping. Records overflows as errors in the
-  // context.
+  // Shares the grouping of `blocks` by `columns`, with one part per block, if one owner or computing party
+  // knows it and it has at most `max_group_rows` padded groups. Records overflows as errors in the context.
   std::optional<SharedOwnerGrouping> ShareGrouping(const std::vector<Block>& blocks,
                                                    const std::vector<ColumnId>& columns,
                                                    size_t max_group_rows);
 
-  // For AggregateOptions::count_suppliers.
+  // The number of owners that supply `columns` of `blocks`; 0 if a block's columns are computed.
   size_t CountSuppliers(const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) const {
     const auto sources = FindSources(blocks, columns);
     return sources ? sources->size() : 0;
   }
 
-  // `key` with its `share_routes`, if the owners supply its columns in `table` and in its key lists. The
-  // result must not outlive this object.
-  std::optional<SecondaryKey> FindSecondaryKey(const SecretTable& table, SecondaryKey key);
+  // True if the owners supply the columns of `key` in `table` and in its key lists.
+  bool CanRoute(const SecondaryKey& key, const SecretTable& table) const;
+  // Routes that cover `blocks`, whose `columns` have the values of `key` in blocks of its input.
+  std::vector<KeyRoute> ShareRoutes(const SecondaryKey& key, const std::vector<Block>& blocks,
+                                    const std::vector<ColumnId>& columns);
 
  private:
   // Apart from zero in the rows that `plan` lacks, `input` has only values of `column` of the local `plan`.
@@ -72,6 +74,8 @@ class OwnerGroupings {
   // If `block` lies in runs of equal `columns`, replaces it by one row per run, and returns the runs'
   // grouping.
   std::optional<Grouping> ReplaceByRuns(Block& block, const std::vector<ColumnId>& columns) const;
+  // By owner: its block among the key lists of `key`. Empty unless owners supply those.
+  std::map<std::string, size_t> FindListIndexes(const SecondaryKey& key) const;
   const RowLayout& GetLayout(const SuppliedKey& key) const;
   std::optional<SuppliedKey> FindSuppliedKey(const Block& block, const std::vector<ColumnId>& columns) const;
   uint64_t GetGroupBound(const std::vector<SuppliedKey>& keys) const;

@@ -1,12 +1,12 @@
-#include "compiler/lowering/owner_groupings.h"
+#include "secure/inputs/owner_groupings.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
-#include "compiler/lowering/keyed_relation.h"
-#include "compiler/lowering/owner_blocks.h"
 #include "plan/analysis/dependency_graph.h"
+#include "secure/inputs/keyed_relation.h"
+#include "secure/inputs/owner_blocks.h"
 #include "secure/operators/exchange_shape.h"
 #include "secure/operators/known_grouping.h"
 
@@ -170,32 +170,38 @@ std::optional<SharedOwnerGrouping> OwnerGroupings::ShareGrouping(const std::vect
   return std::move(shared.front());
 }
 
-std::optional<SecondaryKey> OwnerGroupings::FindSecondaryKey(const SecretTable& table, SecondaryKey key) {
-  const auto sources = FindSources(table.blocks, key.columns);
-  const auto list_sources = FindSources(key.key_lists.blocks, key.columns);
-  if (!sources || !list_sources || key.key_lists.index == nullptr) return std::nullopt;
+std::map<std::string, size_t> OwnerGroupings::FindListIndexes(const SecondaryKey& key) const {
   std::map<std::string, size_t> list_indexes;
-  for (const auto& [source, indexes] : *list_sources) list_indexes[source.first] = indexes.front();
-  for (const auto& [source, indexes] : *sources) {
-    if (!list_indexes.contains(source.first)) return std::nullopt;
+  if (const auto sources = FindSources(key.key_lists.blocks, key.columns)) {
+    for (const auto& [source, indexes] : *sources) list_indexes[source.first] = indexes.front();
   }
-  key.share_routes = [this, list_indexes, lists = key.key_lists.blocks, list_columns = key.columns](
-                         const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) {
-    std::vector<KeyRoute> routes;
-    const auto block_sources = FindSources(blocks, columns).value();
-    for (const auto& [source, indexes] : block_sources) {
-      const size_t list_index = list_indexes.at(source.first);
-      Block list{.shape = lists[list_index].shape, .is_valid = lists[list_index].is_valid};
-      for (size_t position = 0; position < columns.size(); ++position)
-        list.columns[columns[position]] = lists[list_index].columns.at(list_columns[position]);
-      std::vector<Block> rows;
-      for (const size_t index : indexes) rows.push_back(blocks[index]);
-      const std::vector<SharedOwnerGrouping> shared = ShareSources({rows, {list}}, columns, SIZE_MAX);
-      routes.push_back({indexes, list_index, shared.front(), shared.back()});
-    }
-    return routes;
-  };
-  return key;
+  return list_indexes;
+}
+
+bool OwnerGroupings::CanRoute(const SecondaryKey& key, const SecretTable& table) const {
+  const auto sources = FindSources(table.blocks, key.columns);
+  const std::map<std::string, size_t> list_indexes = FindListIndexes(key);
+  const auto has_list = [&](const auto& source) { return list_indexes.contains(source.first.first); };
+  return sources && key.key_lists.index != nullptr && std::ranges::all_of(*sources, has_list);
+}
+
+std::vector<KeyRoute> OwnerGroupings::ShareRoutes(const SecondaryKey& key, const std::vector<Block>& blocks,
+                                                  const std::vector<ColumnId>& columns) {
+  const std::map<std::string, size_t> list_indexes = FindListIndexes(key);
+  const auto sources = FindSources(blocks, columns).value();
+  std::vector<KeyRoute> routes;
+  for (const auto& [source, indexes] : sources) {
+    const size_t list_index = list_indexes.at(source.first);
+    const Block& keys = key.key_lists.blocks[list_index];
+    Block list{.shape = keys.shape, .is_valid = keys.is_valid};
+    for (size_t position = 0; position < columns.size(); ++position)
+      list.columns[columns[position]] = keys.columns.at(key.columns[position]);
+    std::vector<Block> rows;
+    for (const size_t index : indexes) rows.push_back(blocks[index]);
+    const std::vector<SharedOwnerGrouping> shared = ShareSources({rows, {list}}, columns, SIZE_MAX);
+    routes.push_back({indexes, list_index, shared.front(), shared.back()});
+  }
+  return routes;
 }
 
 std::optional<std::map<OwnerGroupings::SourceId, std::vector<size_t>>> OwnerGroupings::FindSources(

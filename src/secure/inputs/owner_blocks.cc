@@ -1,4 +1,4 @@
-#include "compiler/lowering/owner_blocks.h"
+#include "secure/inputs/owner_blocks.h"
 
 #include <algorithm>
 

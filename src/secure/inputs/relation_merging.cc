@@ -1,4 +1,4 @@
-#include "compiler/lowering/relation_merging.h"
+#include "secure/inputs/relation_merging.h"
 
 #include <algorithm>
 #include <ranges>

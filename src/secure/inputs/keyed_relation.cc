@@ -1,4 +1,4 @@
-#include "compiler/lowering/keyed_relation.h"
+#include "secure/inputs/keyed_relation.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,4 +1,4 @@
-#include "compiler/lowering/input_registry.h"
+#include "secure/inputs/input_registry.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>

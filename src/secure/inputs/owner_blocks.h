@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "compiler/lowering/input_registry.h"
-#include "compiler/lowering/keyed_relation.h"
+#include "secure/inputs/input_registry.h"
+#include "secure/inputs/keyed_relation.h"
 #include "secure/secure_context.h"
 
 namespace tercet {
