@@ -25,3 +25,17 @@ month ends cost no extra key bits. A party that knows the groups sorts in cleart
 | credit 09 | 7.91 | 6.74 |
 
 The guess that nightly 30 is mostly its sort was wrong. Its last aggregate still sends 17.9 GB, of which 11 are the three 92-bit comparisons and two selections of its arguments.
+
+## How many values of a range to list
+
+A declared range of up to 64 values had a domain, so a quarter's 92 days could not be pivots, and `(customer, day)` needed an oblivious index of 547 million rows.
+
+| Planned GB | Up to 64 | Up to 128 | Up to 400 |
+| --- | --- | --- | --- |
+| Lowest running balance per customer | 3,108 | 401 | 401 |
+| Active days per customer | 404 | 8.8 | 8.8 |
+| Amounts by sector and day | 189 | 19 | 19 |
+| Outliers by the day of a year, on a small table | 13 | 13 | 464 |
+| CPU seconds to compile 270 reports one by one | 100 | 101 | 387 |
+
+The limit is now 128.

@@ -102,8 +102,10 @@ ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<Value
     result.max_length = ComputeResultLength(call, arguments).value_or(result.max_length);
   if (const auto samples = SamplePeriods(call, arguments, kMaxPeriodCount))
     return EvaluateOnDomains(call, *samples, kMaxDomainSize, database).value_or(result);
+  // A product takes few of the values in its range.
   if (IsCallOf(call, {Function::kExactAdd, Function::kExactMultiply}) ||
-      (range && range->maximum - range->minimum < kMaxEnumeratedRangeSize))
+      (range && range->maximum - range->minimum < kMaxEnumeratedRangeSize &&
+       !IsCallOf(call, {Function::kMultiply})))
     return result;
   return EvaluateOnDomains(call, arguments, range ? kMaxEnumeratedRangeSize : kMaxDomainSize, database)
       .value_or(result);

@@ -8,7 +8,7 @@ namespace tercet {
 // The length assumed for strings of unknown length, in bytes. Owners check it when they share a value.
 inline constexpr size_t kDefaultMaxStringLength = 256;
 // An exact value with at most this many possible values gets a domain.
-inline constexpr size_t kMaxEnumeratedRangeSize = 64;
+inline constexpr size_t kMaxEnumeratedRangeSize = 128;
 
 // The bounds that admit every value of `type`.
 ValueBounds GetTypeBounds(const SqlType& type);
