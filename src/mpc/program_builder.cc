@@ -115,7 +115,7 @@ struct ProgramBuilder::State {
   }
 
   std::vector<Operation> operations;
-  std::vector<int> knowers;  // of a prefix of `operations`
+  std::vector<int> knowing_parties;  // of a prefix of `operations`
   std::unordered_map<std::string, ValueId> operation_index;
   // By name and input widths. `circuits` has those that this builder has used.
   using CircuitMap = std::unordered_map<std::string, std::shared_ptr<const CircuitSchedule>>;
@@ -137,9 +137,9 @@ size_t ProgramBuilder::GetBitWidth(ValueId boolean) const {
 }
 
 std::optional<int> ProgramBuilder::FindKnowingParty(ValueId value) const {
-  state_->knowers = FindKnowers(state_->operations, std::move(state_->knowers));
-  const int knower = state_->knowers.at(value);
-  return knower >= 0 ? std::optional(knower) : std::nullopt;
+  state_->knowing_parties = FindKnowingParties(state_->operations, std::move(state_->knowing_parties));
+  const int knowing_party = state_->knowing_parties.at(value);
+  return knowing_party >= 0 ? std::optional(knowing_party) : std::nullopt;
 }
 
 size_t ProgramBuilder::CountPrecedingPermutations(ValueId value, size_t max_depth) const {

@@ -107,7 +107,7 @@ std::string PrintExpression(const ExpressionPtr& expression) {
     case ExpressionKind::kConstant:
       return FormatLiteral(expression->value, expression->type);
     case ExpressionKind::kCast:
-      return fmt::format("{}({} AS {})", GetFunctionName(expression->function) == "try" ? "TRY_CAST" : "CAST",
+      return fmt::format("{}({} AS {})", expression->function == Function::kTry ? "TRY_CAST" : "CAST",
                          arguments.at(0), expression->type.name);
     case ExpressionKind::kCase:
       return PrintCase(arguments);

@@ -1,7 +1,6 @@
 #include "plan/expression_simplifier.h"
 
 #include <algorithm>
-#include <map>
 
 #include "plan/expression_traits.h"
 

@@ -202,8 +202,7 @@ bool IsNullSupplying(JoinType type, size_t input_index) {
 ExpressionPtr FindCastOperand(const ExpressionPtr& expression) {
   if (expression->kind != ExpressionKind::kCast || expression->type != kDoubleType) return nullptr;
   const ExpressionPtr& operand = expression->arguments.front();
-  return operand->type.kind == TypeKind::kInteger || operand->type.kind == TypeKind::kDecimal ? operand
-                                                                                              : nullptr;
+  return IsIntegerOrDecimal(operand->type) ? operand : nullptr;
 }
 
 }  // namespace tercet

@@ -182,7 +182,7 @@ std::string FormatExpression(const ExpressionPtr& expression, const ColumnNames&
     case ExpressionKind::kConstant:
       return FormatConstant(expression->value, expression->type);
     case ExpressionKind::kCast:
-      return fmt::format("{}({} AS {})", GetFunctionName(expression->function) == "try" ? "TRY_CAST" : "CAST",
+      return fmt::format("{}({} AS {})", expression->function == Function::kTry ? "TRY_CAST" : "CAST",
                          FormatExpression(expression->arguments[0], names), expression->type.name);
     case ExpressionKind::kCase: {
       const Strings items = FormatAll(expression->arguments, names);

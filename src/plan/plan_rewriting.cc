@@ -202,13 +202,6 @@ std::vector<std::pair<AggregateCall, PlanColumn>> ListCalls(const PlanPtr& plan)
   return calls;
 }
 
-Substitution GetUnionRenaming(const PlanPtr& plan, const PlanPtr& input) {
-  Substitution renaming;
-  for (size_t index = 0; index < plan->columns.size(); ++index)
-    renaming[plan->columns[index].id] = MakeColumn(input->columns[index]);
-  return renaming;
-}
-
 Substitution GetDefinitions(const PlanPtr& plan) {
   const auto* project = plan->GetIf<Project>();
   const auto& expressions = project != nullptr ? project->expressions : std::get<Aggregate>(plan->op).groups;

@@ -48,8 +48,6 @@ PlanPtr MakeProjection(PlanPtr input, const std::vector<PlanColumn>& columns,
 Substitution GetDefinitions(const PlanPtr& plan);
 // Replaces each column of `from` by the column of `to` with the same index.
 Substitution MapColumnsByIndex(const PlanPtr& from, const PlanPtr& to);
-// The column of `input` behind each output of the Union `plan`.
-Substitution GetUnionRenaming(const PlanPtr& plan, const PlanPtr& input);
 
 // A copy of `plan` as a tree in which each column is defined once, with ids from `next_id` upwards. Outputs
 // correspond by position. Throws UserError if expanding the shared nodes gives too large a tree.

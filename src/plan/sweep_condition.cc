@@ -112,8 +112,7 @@ std::optional<Operands> SplitDistance(const ExpressionPtr& distance) {
   };
   if (IsCallOf(distance, {Function::kDateDiff}) && kAdditiveParts.contains(arguments[0]->value))
     return Operands{subtract_origin(2), subtract_origin(1)};
-  const bool is_number =
-      distance->type.kind == TypeKind::kInteger || distance->type.kind == TypeKind::kDecimal;
+  const bool is_number = IsIntegerOrDecimal(distance->type);
   if (!IsCallOf(distance, {Function::kSubtract}) || arguments.size() != 2 || !is_number) return std::nullopt;
   if (arguments[0]->type.kind == TypeKind::kDate) return Operands{subtract_origin(0), subtract_origin(1)};
   return Operands{arguments[0], arguments[1]};

@@ -1,7 +1,6 @@
 #include "plan/tie_dependence.h"
 
 #include <algorithm>
-#include <set>
 
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"

@@ -133,7 +133,7 @@ class RuleRewriter {
       if (call.function == Function::kList || call.function == Function::kStringAgg)
         throw UserError("the aggregate " + GetFunctionName(call.function));
       if (rule.min_count > 1) FindOrAppend(conditions, MakeContributionCondition(call));
-      if (rule.max_percent < 100 && !HasProperty(call.function, FunctionProperty::kCountsRows))
+      if (rule.max_percent < 100 && !IsCount(call))
         violations.push_back(TestDominance(call, rule.max_percent, contributors, totals));
     }
     for (const ExpressionPtr& condition : std::span(conditions).subspan(1)) {

@@ -1,7 +1,6 @@
 #include "compiler/import/grouping_sets.h"
 
 #include <algorithm>
-#include <set>
 #include <span>
 
 #include "compiler/passes/aggregate_algebra.h"

@@ -36,8 +36,7 @@ AggregateCall RestrictToData(AggregateCall call, const ExpressionPtr& is_data) {
 // A difference of running DOUBLE sums would lose the small values that follow a large one.
 void CheckCall(const AggregateCall& call) {
   const bool is_exact_sum = (call.function == Function::kSum || call.function == Function::kAvg) &&
-                            (call.arguments[0]->type.kind == TypeKind::kInteger ||
-                             call.arguments[0]->type.kind == TypeKind::kDecimal);
+                            IsIntegerOrDecimal(call.arguments[0]->type);
   if (call.is_distinct || !(IsCount(call) || is_exact_sum)) {
     RefuseConstruct(
         "this call of " + GetFunctionName(call.function) +

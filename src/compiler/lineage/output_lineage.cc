@@ -377,7 +377,7 @@ class LineageTracer {
   }
 
   Sources TraceProtectedValues(const AggregateCall& call) {
-    if (HasProperty(call.function, FunctionProperty::kCountsRows) || call.arguments.empty()) return {};
+    if (IsCount(call) || call.arguments.empty()) return {};
     Sources sources = TraceValue(call.arguments[0]);
     const std::set<Source> protected_sources = graph_.ListProtectedSources(ListExactSources(sources));
     std::erase_if(sources, [&](const auto& entry) { return !protected_sources.contains(entry.first); });

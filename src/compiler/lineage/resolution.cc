@@ -6,6 +6,7 @@
 #include <map>
 #include <regex>
 
+#include "common/ascii.h"
 #include "compiler/lineage/literals.h"
 #include "plan/expression_traits.h"
 
@@ -57,7 +58,7 @@ std::optional<DatePart> FindDatePart(std::string name) {
                                                          {"hour", {kDaysPerHour, 24}},
                                                          {"minute", {kDaysPerHour / 60, 60}},
                                                          {"second", {1 / kSecondsPerDay, 60}}};
-  std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  name = ConvertToLowerCase(name);
   if (name.ends_with('s')) name.pop_back();
   const auto part = kParts.find(name);
   return part == kParts.end() ? std::nullopt : std::optional(part->second);

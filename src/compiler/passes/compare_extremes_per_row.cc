@@ -58,8 +58,7 @@ class ComparisonRewriter {
       const AggregateCall& call = aggregate_.calls[index];
       const PlanColumn& column = GetCallColumn(node, index);
       if (call.is_distinct || !IsExactType(column.type)) continue;
-      if (call.function == Function::kSum || call.function == Function::kCount ||
-          call.function == Function::kCountStar) {
+      if (call.function == Function::kSum || IsCount(call)) {
         window_.calls.push_back({call, kWholePartition});
         row_values_[column.id] =
             MakeColumn(window_columns_.emplace_back(context.MakeFreshColumn(column.type)));

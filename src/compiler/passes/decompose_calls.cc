@@ -134,7 +134,7 @@ ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewrite
   if (ExpressionPtr squares = SumExactSquares(call, rewriter)) return squares;
   ExpressionPtr result;
   if (call.function == Function::kAvg) result = DecomposeAverage(call, rewriter);
-  if (call.function == Function::kArgMin || call.function == Function::kArgMax)
+  if (HasProperty(call.function, FunctionProperty::kArgumentOfExtreme))
     result = DecomposeArgumentOfExtreme(call, rewriter);
   if (call.function == Function::kMad && !call.is_distinct)
     result = DecomposeMedianDeviation(call, type, rewriter);

@@ -251,8 +251,7 @@ ExpressionPtr InterpolateQuantile(const ExpressionPtr& low, const ExpressionPtr&
 }
 
 bool IsPlainQuantile(const AggregateCall& call) {
-  return (call.function == Function::kQuantileDisc || call.function == Function::kQuantileCont) &&
-         !call.is_distinct;
+  return HasProperty(call.function, FunctionProperty::kQuantile) && !call.is_distinct;
 }
 
 std::vector<double> ListQuantileFractions(const PlanPtr& plan, PassContext& context) {

@@ -25,10 +25,7 @@ ExpressionPtr Multiply(const ExpressionPtr& left, const ExpressionPtr& right) {
       is_decimal ? MakeDecimalType(38, std::min(left->type.scale + right->type.scale, 38)) : kHugeintType);
 }
 
-bool IsNumber(const ExpressionPtr& expression) {
-  const TypeKind kind = expression->type.kind;
-  return kind == TypeKind::kInteger || kind == TypeKind::kDecimal || kind == TypeKind::kDouble;
-}
+bool IsNumber(const ExpressionPtr& expression) { return IsNumberType(expression->type); }
 
 bool IsBinaryArithmetic(const ExpressionPtr& expression, std::initializer_list<Function> functions) {
   return IsCallOf(expression, functions) && expression->arguments.size() == 2 &&

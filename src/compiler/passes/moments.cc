@@ -21,8 +21,7 @@ ExpressionPtr TestZero(const ExpressionPtr& real) {
 ExpressionPtr FindExactOperand(const ExpressionPtr& argument) {
   const bool is_cast = argument->kind == ExpressionKind::kCast && argument->function == Function::kNone;
   const ExpressionPtr& operand = is_cast ? argument->arguments.front() : argument;
-  return operand->type.kind == TypeKind::kInteger || operand->type.kind == TypeKind::kDecimal ? operand
-                                                                                              : nullptr;
+  return IsIntegerOrDecimal(operand->type) ? operand : nullptr;
 }
 
 bool HasExactOperands(const AggregateCall& call) {

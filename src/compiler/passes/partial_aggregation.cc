@@ -88,7 +88,7 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const AggregationRequi
     return columns;
   };
   for (const PlanPtr& input : plan->inputs) {
-    const AggregationRequirement input_requirement = requirement.Rewrite(GetUnionRenaming(plan, input));
+    const AggregationRequirement input_requirement = requirement.Rewrite(MapColumnsByIndex(plan, input));
     PartialAggregate partial = AggregatePartially(input, input_requirement, context);
     if (context.IsSecret(input) && requirement.IsGroupedAbove() &&
         CountDomainCombinations(plan, requirement.ListKeys(), context) <= kMaxGroupsPerUnionInput) {

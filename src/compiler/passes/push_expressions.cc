@@ -134,7 +134,7 @@ class ExpressionPusher {
     for (PlanPtr& input : inputs) {
       std::vector<PlanColumn> columns = input->columns;
       const ExpressionPtr pushed =
-          PushInto(input, Substitute(expression, GetUnionRenaming(plan, input)), scope);
+          PushInto(input, Substitute(expression, MapColumnsByIndex(plan, input)), scope);
       if (!pushed) return nullptr;
       columns.push_back(context_.MakeFreshColumn(expression->type));
       input = MakeProjection(input, columns, {{columns.back().id, pushed}});

@@ -22,7 +22,7 @@ class OrdinalCode {
   bool CanEncode() const {
     if (IsString())
       return bounds_.domain && !bounds_.domain->empty() && bounds_.domain->size() <= kMaxEncodedStrings;
-    return IsDate() || value_->type.kind == TypeKind::kInteger || value_->type.kind == TypeKind::kDecimal;
+    return IsDate() || IsIntegerOrDecimal(value_->type);
   }
   // Adding days yields no infinite date.
   bool CanDecode() const {

@@ -18,7 +18,7 @@ bool CanPartialSumOverflow(const ExpressionPtr& summand, const PlanPtr& plan, Pa
   if (!ReadsOnly(summand, GetColumns(plan))) return false;
   if (context.IsSecret(plan)) {
     return std::ranges::any_of(plan->inputs, [&](const PlanPtr& input) {
-      const Substitution definitions = plan->GetIf<Union>() != nullptr     ? GetUnionRenaming(plan, input)
+      const Substitution definitions = plan->GetIf<Union>() != nullptr     ? MapColumnsByIndex(plan, input)
                                        : plan->GetIf<Project>() != nullptr ? GetDefinitions(plan)
                                                                            : Substitution();
       return CanPartialSumOverflow(Substitute(summand, definitions), input, context);

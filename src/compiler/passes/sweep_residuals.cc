@@ -41,10 +41,7 @@ ExpressionPtr TestCombination(const Substitution& combination) {
 ExpressionPtr CombineTotals(const DecomposableCall& measure, const std::vector<ExpressionPtr>& totals) {
   const SqlType type = measure.GetType();
   if (measure.function != Function::kSum)
-    return MakeFunction(measure.function == Function::kMin || measure.function == Function::kBoolAnd
-                            ? Function::kLeast
-                            : Function::kGreatest,
-                        totals, type);
+    return MakeFunction(GetDefinition(measure.function).relations.combiner, totals, type);
   const ExpressionPtr zero = type == kDoubleType ? MakeReal(0) : MakeInteger(0, type);
   ExpressionPtr sum = zero;
   std::vector<ExpressionPtr> tests;

@@ -1,7 +1,6 @@
 #include "local/query/shared_scan.h"
 
 #include <algorithm>
-#include <map>
 
 namespace tercet {
 namespace {

@@ -1,7 +1,6 @@
 #include "local/query/two_phase_aggregation.h"
 
 #include <algorithm>
-#include <set>
 
 namespace tercet {
 namespace {

@@ -1,7 +1,6 @@
 #include "local/snapshot/table_columns.h"
 
 #include <algorithm>
-#include <cctype>
 #include <numeric>
 
 namespace tercet {

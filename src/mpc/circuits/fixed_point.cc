@@ -10,8 +10,8 @@
 namespace tercet {
 
 Float MakeExtendedConstant(const BigInt& fixed_point) {
-  CircuitBuilder folder;
-  return ConvertToFloat(folder, MakeConstantWord(fixed_point, GetBitLength(fixed_point)), false,
+  CircuitBuilder builder;
+  return ConvertToFloat(builder, MakeConstantWord(fixed_point, GetBitLength(fixed_point)), false,
                         kExtendedPrecision, kFixedFractionWidth);
 }
 

@@ -113,8 +113,8 @@ Float SelectFloat(CircuitBuilder& builder, Wire condition, const Float& if_true,
 }
 
 Float MakeConstantFloat(double value) {
-  CircuitBuilder folder;
-  Float constant = UnpackDouble(folder, MakeConstantWord(std::bit_cast<uint64_t>(value), 64));
+  CircuitBuilder builder;
+  Float constant = UnpackDouble(builder, MakeConstantWord(std::bit_cast<uint64_t>(value), 64));
   constant.min_exponent = constant.max_exponent = std::isfinite(value) && value != 0 ? std::ilogb(value) : 0;
   return constant;
 }

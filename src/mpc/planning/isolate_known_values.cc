@@ -17,13 +17,13 @@ class KnownValueIsolator {
 
   // Returns whether any protocol can be replaced.
   bool FindKnownValues() {
-    const std::vector<int> knowers = FindKnowers(graph_.operations);
+    const std::vector<int> knowing_parties = FindKnowingParties(graph_.operations);
     bool has_known_protocol = false;
     for (ValueId value = 0; value < values_.size(); ++value) {
       const Operation& operation = graph_.operations[value];
       ValueState& state = values_[value];
-      state.knower = knowers[value];
-      state.is_cleartext = state.knower >= 0 && !IsSharedByKnower(operation) &&
+      state.knowing_party = knowing_parties[value];
+      state.is_cleartext = state.knowing_party >= 0 && !IsSharedByKnowingParty(operation) &&
                            (!GetKernel(operation).IsRecomputable(operation) ||
                             AnyOperand(operation, &ValueState::is_cleartext));
       has_known_protocol |= state.is_cleartext;
@@ -46,7 +46,7 @@ class KnownValueIsolator {
 
  private:
   struct ValueState {
-    int knower = kNobody;
+    int knowing_party = kNobody;
     bool is_cleartext = false;  // known to one party, and its shares would need communication
     bool is_read_as_shares = false;
     ValueId shares = 0;  // in the result
@@ -82,7 +82,7 @@ class KnownValueIsolator {
     if (operation.kind == ShareKind::kPermutation) return values_[value].shares;
     if (const auto found = cleartexts_.find({value, party}); found != cleartexts_.end()) return found->second;
     operation.sharing = Sharing::MakeOneParty(party);
-    if (IsSharedByKnower(operation))
+    if (IsSharedByKnowingParty(operation))
       return cleartexts_[{value, party}] = EmitReshare(values_[value].shares, operation.sharing);
     for (ValueId& operand : operation.operands) operand = RequireCleartext(operand, party);
     return cleartexts_[{value, party}] = Emit(std::move(operation));
@@ -95,18 +95,18 @@ class KnownValueIsolator {
     const bool has_shared_operands = std::ranges::all_of(operation.operands, [&](ValueId operand) {
       return !values_[operand].is_cleartext || values_[operand].is_read_as_shares;
     });
-    if (operation.Is<operation::Exchange>() && IsSharedByKnower(operation)) {
-      operation.operands = {EmitReshare(RequireCleartext(operation.operands[0], state.knower), {})};
+    if (operation.Is<operation::Exchange>() && IsSharedByKnowingParty(operation)) {
+      operation.operands = {EmitReshare(RequireCleartext(operation.operands[0], state.knowing_party), {})};
       state.shares = Emit(std::move(operation));
     } else if (!state.is_cleartext ||
                (GetKernel(operation).IsRecomputable(operation) && has_shared_operands)) {
       for (ValueId& operand : operation.operands) operand = values_[operand].shares;
       state.shares = Emit(std::move(operation));
     } else if (operation.Is<operation::Placement>()) {
-      operation.operands = {RequireCleartext(operation.operands[0], state.knower)};
+      operation.operands = {RequireCleartext(operation.operands[0], state.knowing_party)};
       state.shares = Emit(std::move(operation));
     } else {
-      state.shares = EmitReshare(RequireCleartext(value, state.knower), {});
+      state.shares = EmitReshare(RequireCleartext(value, state.knowing_party), {});
     }
   }
 

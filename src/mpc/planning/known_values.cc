@@ -10,34 +10,34 @@ bool HasCleartextForm(const Operation& operation) {
   return FindCleartextForm(operation) != nullptr || operation.Is<operation::Placement>();
 }
 
-int FindKnower(const Operation& operation, const std::vector<int>& knowers) {
+int FindKnowingParty(const Operation& operation, const std::vector<int>& knowing_parties) {
   if (const auto* input = std::get_if<operation::Input>(&operation.parameters))
     return input->supplier_party.value_or(kNobody);
   if (operation.Is<operation::Constant>()) return kEveryone;
-  if (!HasCleartextForm(operation) && !IsSharedByKnower(operation)) return kNobody;
-  int knower = kEveryone;
+  if (!HasCleartextForm(operation) && !IsSharedByKnowingParty(operation)) return kNobody;
+  int knowing_party = kEveryone;
   for (const ValueId operand : operation.operands) {
-    const int operand_knower = knowers[operand];
-    if (operand_knower == kEveryone) continue;
-    if (knower != kEveryone && knower != operand_knower) return kNobody;
-    knower = operand_knower;
+    const int operand_knowing_party = knowing_parties[operand];
+    if (operand_knowing_party == kEveryone) continue;
+    if (knowing_party != kEveryone && knowing_party != operand_knowing_party) return kNobody;
+    knowing_party = operand_knowing_party;
   }
   // The result depends on the addends, so a public operand must not be divided both in cleartext and on
   // shares.
-  if (knower == kEveryone && operation.Is<operation::DivideAddends>()) return kNobody;
+  if (knowing_party == kEveryone && operation.Is<operation::DivideAddends>()) return kNobody;
   // The placement of public destinations has three factors, of which each party lacks one.
-  return knower == kEveryone && operation.kind == ShareKind::kPermutation ? kNobody : knower;
+  return knowing_party == kEveryone && operation.kind == ShareKind::kPermutation ? kNobody : knowing_party;
 }
 
 }  // namespace
 
-std::vector<int> FindKnowers(std::span<const Operation> operations, std::vector<int> knowers) {
-  for (const Operation& operation : operations.subspan(knowers.size()))
-    knowers.push_back(FindKnower(operation, knowers));
-  return knowers;
+std::vector<int> FindKnowingParties(std::span<const Operation> operations, std::vector<int> knowing_parties) {
+  for (const Operation& operation : operations.subspan(knowing_parties.size()))
+    knowing_parties.push_back(FindKnowingParty(operation, knowing_parties));
+  return knowing_parties;
 }
 
-bool IsSharedByKnower(const Operation& operation) {
+bool IsSharedByKnowingParty(const Operation& operation) {
   const auto* exchange = std::get_if<operation::Exchange>(&operation.parameters);
   return operation.Is<operation::Input>() || (exchange != nullptr && exchange->stays_known);
 }

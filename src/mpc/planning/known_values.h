@@ -13,10 +13,11 @@ namespace tercet {
 inline constexpr int kEveryone = -1;
 inline constexpr int kNobody = -2;
 
-// One entry per operation. `knowers` is the result for a prefix of `operations`.
-std::vector<int> FindKnowers(std::span<const Operation> operations, std::vector<int> knowers = {});
+// One entry per operation. `knowing_parties` is the result for a prefix of `operations`.
+std::vector<int> FindKnowingParties(std::span<const Operation> operations,
+                                    std::vector<int> knowing_parties = {});
 
 // Whether a party that knows `operation` holds all its nonzero components, as it does for its inputs.
-bool IsSharedByKnower(const Operation& operation);
+bool IsSharedByKnowingParty(const Operation& operation);
 
 }  // namespace tercet

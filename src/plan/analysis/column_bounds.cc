@@ -199,7 +199,7 @@ class BoundsDeriver {
         call.arguments.empty() ? ValueBounds{.is_nullable = false} : GetBounds(call.arguments.front());
     const bool can_be_empty = row_count.minimum == 0 || call.filter != nullptr || argument.is_nullable;
     ValueBounds bounds = GetTypeBounds(type);
-    if (function == Function::kCountStar || function == Function::kCount) {
+    if (HasProperty(function, FunctionProperty::kCountsRows)) {
       bounds = {.is_nullable = false, .range = {can_be_empty ? 0 : 1, row_count.maximum}};
       if (call.is_distinct && argument.domain)
         bounds.range = ClampRange(bounds.range, {0, argument.domain->size()});

@@ -89,8 +89,7 @@ class MagnitudeSummer {
       if (index < aggregate->groups.size())
         return SumExpression(input, aggregate->groups[index], is_cleartext);
       const AggregateCall& call = aggregate->calls[index - aggregate->groups.size()];
-      if (call.function == Function::kCountStar || call.function == Function::kCount)
-        return analyzer_.GetRowBound(input);
+      if (IsCount(call)) return analyzer_.GetRowBound(input);
       if (call.function != Function::kSum && call.function != Function::kMin &&
           call.function != Function::kMax)
         return std::nullopt;

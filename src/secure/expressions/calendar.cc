@@ -94,8 +94,8 @@ Word BuildDateFields(CircuitBuilder& builder, const Word& days, const Range& ran
 
 BigInt GetYear(const BigInt& days) {
   const Range range = {days, days};
-  CircuitBuilder folder;
-  const Word fields = BuildDateFields(folder, MakeConstantWord(days, range.GetBitWidth()), range);
+  CircuitBuilder builder;
+  const Word fields = BuildDateFields(builder, MakeConstantWord(days, range.GetBitWidth()), range);
   const BigInt year = *GetConstantValue(SliceWord(fields, kFieldsWidth, kYearWidth));
   return fields.back() == kTrueWire ? BigInt(year - GetPowerOfTwo(kYearWidth)) : year;
 }

@@ -1,7 +1,6 @@
 #include "secure/expressions/date_functions.h"
 
 #include <algorithm>
-#include <cctype>
 #include <map>
 
 #include "secure/expressions/calendar.h"

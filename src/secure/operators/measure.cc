@@ -18,7 +18,7 @@ MeasureKind GetMeasureKind(const AggregateCall& call, const SqlType& type) {
   const Function function = call.function;
   const bool is_boolean = type.kind == TypeKind::kBoolean;
   if (!call.is_distinct) {
-    if (function == Function::kCount || function == Function::kCountStar) return MeasureKind::kCount;
+    if (HasProperty(function, FunctionProperty::kCountsRows)) return MeasureKind::kCount;
     if (function == Function::kSum) return IsExactType(type) ? MeasureKind::kSum : MeasureKind::kCombining;
     if (function == Function::kProduct) return MeasureKind::kCombining;
     if (function == Function::kBoolOr || function == Function::kMax || function == Function::kAnyValue)
