@@ -108,21 +108,6 @@ ExpressionPtr DecomposeMedianDeviation(const AggregateCall& call, const SqlType&
       type);
 }
 
-// DuckDB interpolates the microseconds in floating point, and rounds. An infinite value fails the query.
-ExpressionPtr DecomposeTimestampQuantile(AggregateCall call, const SqlType& type, CallRewriter& rewriter) {
-  const ExpressionPtr moment = MakeCast(call.arguments.front(), type);
-  const ExpressionPtr microseconds = MakeFunction(Function::kEpochUs, {moment}, kBigintType);
-  const ExpressionPtr is_infinite = MakeConjunction(
-      {MakePredicate(Function::kIsNull, {microseconds}), MakePredicate(Function::kIsNotNull, {moment})});
-  const ExpressionPtr has_infinity =
-      rewriter.AddCall({Function::kBoolOr, {is_infinite}, false, call.filter}, kBooleanType);
-  call.arguments.front() = microseconds;
-  const ExpressionPtr rounded =
-      MakeRealFunction(Function::kRound, {rewriter.AddCall(std::move(call), kDoubleType)});
-  return MakeErrorGuard(has_infinity,
-                        MakeFunction(Function::kMakeTimestamp, {MakeCast(rounded, kBigintType)}, type));
-}
-
 ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewriter& rewriter) {
   if (HasProperty(call.function, FunctionProperty::kDependsOnRowOrder))
     return DecomposeOrderedCall(call, rewriter);
@@ -138,8 +123,6 @@ ExpressionPtr DecomposeCall(AggregateCall call, const SqlType& type, CallRewrite
     result = DecomposeArgumentOfExtreme(call, rewriter);
   if (call.function == Function::kMad && !call.is_distinct)
     result = DecomposeMedianDeviation(call, type, rewriter);
-  if (call.function == Function::kQuantileCont && type.kind == TypeKind::kTimestamp)
-    result = DecomposeTimestampQuantile(call, type, rewriter);
   if (call.function == Function::kNthValue) result = DecomposeNthValue(call, rewriter);
   if (IsMoment(call) && !call.is_distinct) result = DecomposeMoment(call, rewriter);
   if (!result) result = rewriter.AddCall(call, type);

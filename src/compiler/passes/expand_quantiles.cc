@@ -222,6 +222,17 @@ bool CanBeNull(const PlanPtr& plan, const ExpressionPtr& expression, PassContext
          context.analyzer.GetBounds(plan, expression).is_nullable;
 }
 
+// The BIGINT in which DuckDB stores `timestamp`: its microseconds, or an extreme value if it is infinite.
+ExpressionPtr EncodeTimestamp(const ExpressionPtr& timestamp) {
+  const ExpressionPtr epoch = MakeInteger(0, timestamp->type);
+  const ExpressionPtr infinity =
+      MakeCase({MakePredicate(Function::kGreater, {timestamp, epoch}), MakeInteger(INT64_MAX),
+                MakePredicate(Function::kLess, {timestamp, epoch}), MakeInteger(-INT64_MAX),
+                MakeConstant({}, kBigintType)});
+  return MakeFunction(Function::kCoalesce,
+                      {MakeFunction(Function::kEpochUs, {timestamp}, kBigintType), infinity}, kBigintType);
+}
+
 }  // namespace
 
 ExpressionPtr InterpolateQuantile(const ExpressionPtr& low, const ExpressionPtr& high,
@@ -234,6 +245,12 @@ ExpressionPtr InterpolateQuantile(const ExpressionPtr& low, const ExpressionPtr&
          MakeRealFunction(Function::kMultiply, {second, weight})});
   };
   if (type == kDoubleType) return blend(low, high);
+  if (type.kind == TypeKind::kTimestamp) {
+    const ExpressionPtr microseconds = MakeRealFunction(
+        Function::kRound,
+        {blend(EncodeTimestamp(MakeCast(low, type)), EncodeTimestamp(MakeCast(high, type)))});
+    return MakeFunction(Function::kMakeTimestamp, {MakeCast(microseconds, kBigintType)}, type);
+  }
   if (type.kind != TypeKind::kDecimal) {
     throw UserError("a continuous quantile or median of type " + type.name +
                     " cannot be computed on shares; use quantile_disc");

@@ -116,26 +116,51 @@ ExpressionPtr FormatQuantiles(const ExpressionPtr& list) {
   return Concatenate(text, MakeText("]"));
 }
 
-// DuckDB prints the shortest digits that identify a DOUBLE. For a rounded value of at most 15 digits, those
-// are the digits of the decimal number without its trailing zeros.
+ExpressionPtr MakeDouble(double value) { return MakeConstant(value, kDoubleType); }
+
+// The fraction of `magnitude`, in thousandths, with the fewest digits that identify the DOUBLE. From 2^43 on,
+// those can be fewer than the digits that it was rounded to.
+IntegerFormula FindShortestFraction(const ExpressionPtr& magnitude, const ExpressionPtr& integer_part) {
+  const ExpressionPtr fraction = MakeFunction(Function::kSubtract, {magnitude, integer_part}, kDoubleType);
+  const auto scale_fraction = [&](int unit) {
+    return IntegerFormula(MakeFunction(Function::kMultiply, {fraction, MakeDouble(unit)}, kDoubleType)) %
+           unit;
+  };
+  std::vector<ExpressionPtr> branches;
+  for (const int unit : {10, 100}) {
+    const IntegerFormula digits = scale_fraction(unit);
+    const ExpressionPtr value = MakeFunction(
+        Function::kDivide, {MakeCast(digits.expression, kDoubleType), MakeDouble(unit)}, kDoubleType);
+    branches.push_back(MakePredicate(
+        Function::kEqual, {MakeFunction(Function::kAdd, {integer_part, value}, kDoubleType), magnitude}));
+    branches.push_back((digits * (1000 / unit)).expression);
+  }
+  branches.push_back(scale_fraction(1000).expression);
+  return MakeCase(std::move(branches));
+}
+
+// DuckDB prints the shortest digits that identify a DOUBLE, without an exponent below 1e16.
 ExpressionPtr FormatRoundedDouble(const ExpressionPtr& rounded) {
   const SqlValue digit_count = rounded->arguments.size() == 1 ? BigInt(0) : rounded->arguments.back()->value;
   if (digit_count < SqlValue(BigInt(0)) || digit_count > SqlValue(BigInt(3))) return nullptr;
-  const auto make_real = [](double value) { return MakeConstant(value, kDoubleType); };
   const ExpressionPtr magnitude = MakeFunction(Function::kAbs, {rounded}, kDoubleType);
-  const IntegerFormula thousandths =
-      MakeFunction(Function::kMultiply, {magnitude, make_real(1000)}, kDoubleType);
-  const ExpressionPtr digits =
-      MakeFunction(Function::kRtrim, {FormatDigits(thousandths % 1000, 3), MakeText("0")}, kVarcharType);
+  const ExpressionPtr integer_part = MakeFunction(Function::kFloor, {magnitude}, kDoubleType);
+  const ExpressionPtr digits = MakeFunction(
+      Function::kRtrim, {FormatDigits(FindShortestFraction(magnitude, integer_part), 3), MakeText("0")},
+      kVarcharType);
   const ExpressionPtr fraction =
       MakeCase({MakePredicate(Function::kEqual, {digits, MakeText("")}), MakeText("0"), digits});
-  // The reciprocal shows the sign of -0.0 too.
+  const ExpressionPtr integer = MakeCast(IntegerFormula(integer_part).expression, kVarcharType);
+  const ExpressionPtr finite_text =
+      MakeErrorGuard(MakePredicate(Function::kGreaterEqual, {magnitude, MakeDouble(1e16)}),
+                     Concatenate(integer, Concatenate(MakeText("."), fraction)), kBoundExceededMessage);
+  // The reciprocal shows the sign of -0.0, and the value itself that of -inf.
+  const ExpressionPtr reciprocal = MakeFunction(Function::kDivide, {MakeDouble(1), rounded}, kDoubleType);
   const ExpressionPtr is_negative = MakePredicate(
-      Function::kLess, {MakeFunction(Function::kDivide, {make_real(1), rounded}, kDoubleType), make_real(0)});
-  const ExpressionPtr integer = Concatenate(MakeCase({is_negative, MakeText("-"), MakeText("")}),
-                                            MakeCast((thousandths / 1000).expression, kVarcharType));
-  return MakeErrorGuard(MakePredicate(Function::kGreaterEqual, {magnitude, make_real(1e12)}),
-                        Concatenate(integer, Concatenate(MakeText("."), fraction)), kBoundExceededMessage);
+      Function::kLess, {MakeFunction(Function::kLeast, {rounded, reciprocal}, kDoubleType), MakeDouble(0)});
+  return Concatenate(MakeCase({is_negative, MakeText("-"), MakeText("")}),
+                     MakeCase({MakePredicate(Function::kIsNan, {rounded}), MakeText("nan"),
+                               MakePredicate(Function::kIsInf, {rounded}), MakeText("inf"), finite_text}));
 }
 
 }  // namespace

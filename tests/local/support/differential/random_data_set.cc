@@ -37,6 +37,9 @@ const std::vector<ValuePool>& GetValuePools() {
        kString,
        {"", " ", "A", "a", "a very long string that has more than 32 bytes", "ab", "é", "日本"}},
       {"DATE", kDate, {"1969-12-31", "2023-12-31", "2024-01-01", "2024-02-29", "2024-03-01", "2031-07-15"}},
+      {"DATE", kDate, {"2024-01-15", "2024-01-31", "2024-02-29", "2024-03-31", "2024-04-30"}},
+      {"DATE", kDate, {"-infinity", "2024-01-01", "9999-12-31", "infinity"}},
+      {"HUGEINT", kInteger, {"-1", "0", "2", "90000000000000000000000000000000000000"}},
       {"BOOLEAN", kBoolean, {"false", "true"}},
       {"TINYINT", kInteger, {"-127", "-2", "3", "11", "127"}}};
   return kPools;

@@ -1,6 +1,7 @@
 #include "tests/local/support/differential/random_expression.h"
 
 #include <algorithm>
+#include <format>
 #include <map>
 #include <regex>
 
@@ -103,12 +104,17 @@ const std::vector<CallPattern> kSimpleAggregates = {
 const std::vector<CallPattern> kOtherAggregates = {
     {"count(DISTINCT <a>)", 'i'}, {"count(DISTINCT <a>)", 'i'},     {"sum(DISTINCT <i>)", 'i'},
     {"avg(DISTINCT <d>)", 'r'},   {"quantile_disc(<a>, 0.5)", 'a'}, {"quantile_disc(<d>, 0.9)", 'd'},
-    {"median(<d>)", 'd'}};
+    {"median(<d>)", 'd'},         {"median(<t>)::DATE", 't'},       {"median(<r>)", 'r'},
+    {"max(<n> / <n>)", 'r'},      {"sum(<d> * <n> - <n>)", 'd'}};
+// Terms of DOUBLE sums, whose operands a join may take from both of its inputs.
+const Strings kSummands = {"<n> / <n>", "<n> * <n> / 100", "<n> / <n> * <n>",       "<n> / <n> - 1",
+                           "<r> - <r>", "<r> * <r>",       "coalesce(<n> / <r>, 0)"};
 // Each orders by its argument, so that ties do not matter. "$" is that argument.
 const std::vector<CallPattern> kOrderedAggregates = {{"string_agg(DISTINCT $, ',' ORDER BY $)", 's'},
                                                      {"list($ ORDER BY $ DESC)::VARCHAR", 's'},
                                                      {"last($ ORDER BY $ NULLS FIRST)", 'a'},
-                                                     {"mode($ ORDER BY $)", 'a'}};
+                                                     {"mode($ ORDER BY $)", 'a'},
+                                                     {"arg_max($, $)", 'a'}};
 const std::vector<CallPattern> kInexactAggregates = {{"var_samp(<i> % 1000)", 'x'},
                                                      {"stddev_pop(<f>)", 'x'},
                                                      {"var_pop(DISTINCT <d> % 100)", 'x'},
@@ -120,7 +126,8 @@ const std::vector<CallPattern> kInexactAggregates = {{"var_samp(<i> % 1000)", 'x
                                                      {"quantile_cont(<i>, 0.3)", 'x'},
                                                      {"sum(abs(<n>) / abs(<n>))", 'x'},
                                                      {"avg(abs(<r>))", 'x'},
-                                                     {"max(<n> / <n>)", 'x'},
+                                                     {"sum(<i> % 100 / <n> * (<i> % 100))", 'x'},
+                                                     {"avg(<i> % 100 * (<d> % 100) / 100 - <f>)", 'x'},
                                                      {"stddev(<n> % 100 / 7)", 'x'}};
 const std::vector<CallPattern> kPeerFunctions = {
     {"rank()", 'i'}, {"dense_rank()", 'i'}, {"percent_rank()", 'r'}, {"cume_dist()", 'r'}};
@@ -179,6 +186,11 @@ TypedSql ExpressionGenerator::GenerateAggregate(bool allows_inexact) {
     return {std::regex_replace(ordered.pattern, std::regex("[$]"), column.sql),
             ordered.result_kind == 'a' ? column.kind : kString};
   }
+  // A sum of two terms does not depend on their order, so each of its bits must match.
+  if (random_.DrawPercent(6)) {
+    const std::string term = ExpandPattern(random_.DrawOption(kSummands), 'r', 0).sql;
+    return {std::format("CASE WHEN count({0}) <= 2 THEN sum({0}) - max({0}) - min({0}) END", term), kRatio};
+  }
   const size_t choice = random_.DrawBelow(100);
   const CallPattern call = random_.DrawOption(choice < 70                     ? kSimpleAggregates
                                               : choice > 90 && allows_inexact ? kInexactAggregates
@@ -190,9 +202,10 @@ TypedSql ExpressionGenerator::GenerateAggregate(bool allows_inexact) {
   return result;
 }
 
-TypedSql ExpressionGenerator::GenerateWindowCall(const std::string& total_order) {
-  std::string specification = random_.DrawPercent(75) ? "PARTITION BY " + DrawColumn(50).sql : "";
-  std::string order = " ORDER BY " + DrawColumn().sql;
+TypedSql ExpressionGenerator::GenerateWindowCall(const std::string& partition, std::string order,
+                                                 const std::string& total_order) {
+  std::string specification = partition.empty() ? "" : "PARTITION BY " + partition;
+  order = " ORDER BY " + order;
   order += random_.DrawOption<std::string>({"", " DESC", " NULLS FIRST"});
   const size_t choice = random_.DrawBelow(8);
   const CallPattern call = random_.DrawOption(choice == 0   ? kPeerFunctions

@@ -27,8 +27,9 @@ class ExpressionGenerator {
   // A column or an expression of any kind but kInexact.
   TypedSql GenerateValue();
   TypedSql GenerateAggregate(bool allows_inexact);
-  // `total_order` is an ORDER BY list under which only identical rows tie.
-  TypedSql GenerateWindowCall(const std::string& total_order);
+  // `partition` may be empty. `total_order` is an ORDER BY list under which only identical rows tie.
+  TypedSql GenerateWindowCall(const std::string& partition, std::string order,
+                              const std::string& total_order);
 
  private:
   // Replaces each "<letter>" of `pattern` by an expression of that ValueKind. 'n' is 'i' or 'd'. 'a' is the

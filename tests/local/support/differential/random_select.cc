@@ -13,6 +13,8 @@ namespace {
 using Strings = std::vector<std::string>;
 using Values = std::vector<TypedSql>;
 
+constexpr size_t kIdiomPercent = 30;  // of the operators
+
 // Column names are unique within a query, so no reference needs a table alias.
 struct Select {
   std::string sql;
@@ -65,6 +67,7 @@ class SelectGenerator {
   Select GenerateRelation(size_t depth) {
     if (depth == 0) return GenerateScan();
     const Select input = GenerateRelation(depth - 1);
+    if (!are_tables_large_ && random_.DrawPercent(kIdiomPercent)) return GenerateIdiom(input);
     const size_t choice = random_.DrawBelow(100);
     if (choice < 32) return GenerateJoin(input, GenerateRelation(random_.DrawBelow(depth)));
     if (choice < 54) return GenerateAggregate(input, false);
@@ -75,6 +78,102 @@ class SelectGenerator {
     if (choice < 99) return GenerateLimit(input);
     return {fmt::format("FROM ({}) ORDER BY {} OFFSET 2", input.sql, GenerateTotalOrder(input)),
             input.columns};
+  }
+
+  // A combination of operators that analysts write and that a rewrite recognizes, but independent draws
+  // rarely give.
+  Select GenerateIdiom(const Select& input) {
+    using Generator = Select (SelectGenerator::*)(const Select&);
+    const auto generate = random_.DrawOption<Generator>(
+        {&SelectGenerator::GenerateTimeSeries, &SelectGenerator::GenerateTopRows,
+         &SelectGenerator::GenerateGroupComparison, &SelectGenerator::GenerateSelfJoin,
+         &SelectGenerator::GenerateReconciliation, &SelectGenerator::GenerateStarAggregate});
+    return (this->*generate)(input);
+  }
+
+  Select RenameColumns(const Select& input) {
+    return MakeSelect(ListColumns(input), fmt::format("FROM ({})", input.sql));
+  }
+
+  // Outputs `groups`, and then one aggregate.
+  Select AggregateBy(const Select& input, Values groups) {
+    const std::string grouping = JoinValues(groups);
+    groups.push_back(MakeGenerator(input).GenerateAggregate(false));
+    return MakeSelect(groups, fmt::format("FROM ({}) GROUP BY ({})", input.sql, grouping));
+  }
+
+  Select GenerateTimeSeries(const Select& input) {
+    const TypedSql key = MakeGenerator(input).DrawColumn(100);
+    TypedSql period = MakeGenerator(input).DrawColumn();
+    if (period.kind == ValueKind::kDate && random_.DrawPercent(50))
+      period.sql = fmt::format("date_trunc('month', {})::DATE", period.sql);
+    const Select series = AggregateBy(input, {key, period});
+    Values outputs = ListColumns(series);
+    const std::string total_order = GenerateTotalOrder(series);
+    outputs.push_back(MakeGenerator(series).GenerateWindowCall(outputs[0].sql, outputs[1].sql, total_order));
+    const std::string filter = GenerateFilter(series, 25);
+    return MakeSelect(outputs, fmt::format("FROM ({}){}", series.sql, filter));
+  }
+
+  Select GenerateTopRows(const Select& input) {
+    const std::string partition = MakeGenerator(input).DrawColumn(50).sql;
+    const auto function = random_.DrawOption<std::string>({"row_number", "row_number", "rank", "dense_rank"});
+    const std::string order = function == "row_number" ? GenerateTotalOrder(input)
+                                                       : MakeGenerator(input).DrawColumn().sql + " DESC";
+    const size_t max_rank = random_.DrawBetween(1, 3);
+    return MakeSelect(ListColumns(input),
+                      fmt::format("FROM ({}) QUALIFY {}() OVER (PARTITION BY {} ORDER BY {}) <= {}",
+                                  input.sql, function, partition, order, max_rank));
+  }
+
+  // Compares each row with an aggregate of its group, or of all rows.
+  Select GenerateGroupComparison(const Select& input) {
+    const Select copy = RenameColumns(input);
+    const size_t key = random_.DrawPercent(60) ? 0 : random_.DrawBelow(input.columns.size());
+    const size_t value = random_.DrawBelow(input.columns.size());
+    Strings calls = {"max({})", "min({})", "quantile_disc({}, 0.75)"};
+    if (const ValueKind kind = input.columns[value].kind;
+        kind == ValueKind::kInteger || kind == ValueKind::kDecimal)
+      calls.insert(calls.end(), {"avg({})", "sum({}) / 4", "median({})"});
+    const std::string call = fmt::format(fmt::runtime(random_.DrawOption(calls)), copy.columns[value].name);
+    const std::string correlation =
+        random_.DrawPercent(70)
+            ? fmt::format(" WHERE {} = {}", input.columns[key].name, copy.columns[key].name)
+            : "";
+    const auto comparison = random_.DrawOption<std::string>({"=", ">", ">=", "<"});
+    return MakeSelect(ListColumns(input),
+                      fmt::format("FROM ({}) WHERE {} {} (SELECT {} FROM ({}){})", input.sql,
+                                  input.columns[value].name, comparison, call, copy.sql, correlation));
+  }
+
+  // The last column of a scan is often its owner column.
+  Select GenerateSelfJoin(const Select& input) {
+    const Select copy = RenameColumns(input);
+    const size_t index =
+        random_.DrawPercent(50) ? input.columns.size() - 1 : random_.DrawBelow(input.columns.size());
+    const auto comparison = random_.DrawOption<std::string>({"<>", "<", "<=", "="});
+    return SelectFromJoin(input, copy,
+                          fmt::format("{} = {} AND {} {} {}", input.columns[0].name, copy.columns[0].name,
+                                      input.columns[index].name, comparison, copy.columns[index].name));
+  }
+
+  // A full join of two aggregates by key.
+  Select GenerateReconciliation(const Select& input) {
+    const Select left = AggregateBy(input, {MakeGenerator(input).DrawColumn(100)});
+    const Select scan = GenerateScan();
+    const Select right = AggregateBy(scan, {MakeGenerator(scan).DrawColumn(100)});
+    Values outputs = ListColumns(left);
+    if (outputs[0].kind != right.columns[0].kind) return GenerateJoin(left, right);
+    outputs[0].sql = fmt::format("coalesce({}, {})", left.columns[0].name, right.columns[0].name);
+    outputs.push_back(ListColumns(right).back());
+    return MakeSelect(outputs, fmt::format("FROM ({}) FULL JOIN ({}) ON {} = {}", left.sql, right.sql,
+                                           left.columns[0].name, right.columns[0].name));
+  }
+
+  Select GenerateStarAggregate(const Select& input) {
+    const Select scan = GenerateScan();
+    const std::string condition = GenerateComparison(input, {scan.sql, {scan.columns.front()}}, 100, {"="});
+    return GenerateAggregate(SelectFromJoin(input, scan, condition), false);
   }
 
   Select GenerateLimit(const Select& input) {
@@ -175,11 +274,14 @@ class SelectGenerator {
 
   Select GenerateJoin(const Select& left, Select right) {
     if (are_tables_large_ && !(HasKey(left) && HasKey(right))) right = GenerateLimit(right);
+    return SelectFromJoin(left, right, GenerateCondition(left, right));
+  }
+
+  Select SelectFromJoin(const Select& left, const Select& right, const std::string& condition) {
     const auto type = random_.DrawOption<std::string>(
         {"INNER", "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"});
-    const std::string condition = GenerateCondition(left, right);
     Values outputs;
-    for (const Select* side : {&left, &std::as_const(right)}) {
+    for (const Select* side : {&left, &right}) {
       if (side == &right && (type == "SEMI" || type == "ANTI")) continue;
       outputs.push_back(MakeGenerator(*side).DrawColumn(100));
       for (const TypedSql& column : ListColumns(*side)) {
@@ -200,8 +302,12 @@ class SelectGenerator {
       ordinals.push_back(std::to_string(outputs.size()));
     }
     std::string grouping = fmt::format("({})", fmt::join(ordinals, ", "));
-    if (!ordinals.empty() && random_.DrawPercent(10))
-      grouping = random_.DrawOption<std::string>({"ROLLUP ", "CUBE "}) + grouping;
+    if (!ordinals.empty() && random_.DrawPercent(15)) {
+      const auto pattern =
+          random_.DrawOption<std::string>({"ROLLUP {}", "ROLLUP {}", "CUBE {}", "GROUPING SETS ({}, ())"});
+      grouping = fmt::format(fmt::runtime(pattern), grouping);
+      if (random_.DrawPercent(30)) outputs.push_back({fmt::format("grouping({})", outputs.front().sql)});
+    }
     for (size_t count = random_.DrawBetween(ordinals.empty() ? 1 : 0, 3); count > 0; --count) {
       outputs.push_back(generator.GenerateAggregate(allows_inexact));
     }
@@ -258,7 +364,10 @@ class SelectGenerator {
 
   Select GenerateWindow(const Select& input) {
     Values outputs = ListColumns(input);
-    outputs.push_back(MakeGenerator(input).GenerateWindowCall(GenerateTotalOrder(input)));
+    ExpressionGenerator generator = MakeGenerator(input);
+    const std::string partition = random_.DrawPercent(75) ? generator.DrawColumn(50).sql : "";
+    const std::string order = generator.DrawColumn().sql;
+    outputs.push_back(generator.GenerateWindowCall(partition, order, GenerateTotalOrder(input)));
     return MakeSelect(outputs, fmt::format("FROM ({})", input.sql));
   }
 

@@ -52,7 +52,8 @@ void AddOptimizerQueries(RandomSource& random, Scenario& scenario) {
   scenario.schema_sql = ReadFile(directory / "schema.sql");
   scenario.federation_toml = ReadFile(directory / "federation.toml");
   scenario.data_sql = ReadFile(directory / "data.sql");
-  AddQueries(random, [&] { return GenerateRandomQuery(random.DrawBelow(UINT32_MAX)); }, scenario);
+  AddQueries(
+      random, [&] { return GenerateRandomQuery(random.DrawBelow(UINT32_MAX)); }, scenario);
 }
 
 void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scenario& scenario) {
@@ -61,7 +62,8 @@ void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scena
   scenario.federation_toml = data_set.federation_toml;
   scenario.data_sql = data_set.data_sql;
   if (!options.IsLarge())
-    AddQueries(random, [&] { return GenerateSelect(random, data_set.tables); }, scenario);
+    AddQueries(
+        random, [&] { return GenerateSelect(random, data_set.tables); }, scenario);
   while (scenario.queries.size() < kScenarioQueryCount)
     scenario.queries.push_back(GenerateChecksumSelect(random, data_set.tables));
 }
@@ -103,15 +105,15 @@ class ScenarioRunner {
     catalog_ = federation_.GetCatalog();
     catalog_.federation.limits.max_bytes = kMaxQueryBytes;
     catalog_.federation.limits.max_task_rows = scenario.max_task_rows;
-    if (scenario.has_exact_bounds) UseExactManifests();
+    if (scenario.has_exact_bounds) UseExactManifests(scenario.row_bound_factor);
     if (scenario.has_approved_sizes) catalog_ = AddExactSizeBounds(federation_, catalog_, scenario.queries);
   }
 
-  void UseExactManifests() {
+  void UseExactManifests(uint64_t row_bound_factor) {
     for (const auto& [table, parts] : data_set_.parts) {
       for (const auto& [owner, part] : parts) {
         Manifest& manifest = catalog_.manifests.at(table).at(owner);
-        manifest.row_bound = std::max<size_t>(part.rows.size(), 1);
+        manifest.row_bound = std::max<size_t>(part.rows.size(), 1) * row_bound_factor;
         for (size_t key = 0; key < manifest.key_bounds.size(); ++key) {
           manifest.key_bounds[key] =
               std::max<size_t>(CountDistinct(part, catalog_.federation.tables.at(table).keys[key]), 1);
@@ -185,6 +187,7 @@ Scenario GenerateScenario(uint64_t seed, ScenarioKind kind) {
     scenario.options.forced_method = methods[random.DrawBetween(0, methods.size() - 1)];
   else if (random.DrawPercent(20))
     scenario.options.forced_method = "key_runs";
+  if (kind == ScenarioKind::kSecret && random.DrawPercent(15)) scenario.row_bound_factor = 32;
   return scenario;
 }
 

@@ -21,6 +21,8 @@ struct Scenario {
   // Replaces the manifests' rounded counts by exact ones. That exposes a bound that the compiler
   // underestimates, and keeps joins that compare all pairs small.
   bool has_exact_bounds = false;
+  // Multiplies the exact row counts, but not the key counts, so that the rewrites for large tables apply.
+  uint64_t row_bound_factor = 1;
   bool has_approved_sizes = false;  // see AddExactSizeBounds
   uint64_t max_task_rows = Limits().max_task_rows;
   size_t worker_count = 1;  // of each owner

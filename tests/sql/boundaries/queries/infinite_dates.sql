@@ -32,3 +32,9 @@ SELECT count(*) FILTER (WHERE date_trunc('month', ts) <> DATE '2026-01-31'),
        count(*) FILTER (WHERE date_trunc('year', ts) <= DATE 'infinity'),
        count(*) FILTER (WHERE ts::DATE = DATE 'infinity')
 FROM events;
+
+-- query: medians
+SELECT median(d), median(ts), quantile_cont(d, 0.9), quantile_cont(d, 0), quantile_cont(ts, 1) FROM events;
+
+-- query: median_beyond_53_bits
+SELECT median(d + INTERVAL 1 MICROSECOND) FROM events WHERE id >= 3;

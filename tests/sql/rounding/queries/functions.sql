@@ -19,3 +19,7 @@ SELECT sum(floor(cbrt(basket * basket * basket))) FROM items;
 -- query: rounded_cube_root_on_shares
 -- expect plan refusal: write pow(x, 1 / 3)
 SELECT floor(cbrt(sum(price))) FROM items;
+
+-- query: text_of_large_and_infinite_values
+SELECT trio, round(total * 7e10 / 3, 3)::VARCHAR, round(-total * pow(10, 12 + trio) / 7, 2)::VARCHAR, round((trio - 0.5) / (total - total))::VARCHAR
+FROM (SELECT trio, sum(price) AS total FROM trios GROUP BY 1);
