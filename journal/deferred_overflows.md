@@ -52,9 +52,6 @@ A `TRY` around the arguments, with a guard on the pulled output, did not fix the
 `push_filters` had the same defect in the filters that it derives: the copy of a filter for the other side of an equi-join, and the filter that a
 disjunction implies for one input. It now omits those that can overflow.
 
-One case remains. The dependent join takes its domain from the outer rows before the `WHERE` clause that contains the subquery. DuckDB
-first applies the other conjuncts of that clause, so it evaluates the subquery for fewer values.
-
 ## What failed
 
 The printer hides each `TRY` from DuckDB's common subexpression elimination in a lambda. A `CASE` on a condition that always holds hides it too, and
@@ -72,3 +69,31 @@ No plan in `plan_costs.csv` changed.
 
 An expression that shares cannot evaluate moves below an aggregate and returns through `any_value`. That is NULL in the one row of an aggregate
 without groups or input, which gave a wrong value. An expression without columns now stays above the aggregate.
+
+## Partial sums beyond 38 digits
+
+Two separate limb decompositions, for sums and for variances, each missed a case: a factor of `sum(a * b)` that pre-aggregation sums alone, and a square
+that reaches an owner through a `UNION ALL`. One decomposition in `split_wide_sums` now serves the pass and the join splitter, and `push_expressions` leaves
+on shares any product that a rewrite made and that can exceed its type. Splitting where the owner's aggregate is built was rejected: unions and sweeps put a
+projection above that aggregate, which would recombine the limbs at the owner. No report's planned bytes changed by more than 1%.
+
+Calling every function that counts as unable to fail on extreme arguments in DuckDB showed four more kinds of errors, which now have guards: the least
+integer modulo -1, slices beyond 32 bits, week numbers in the earliest year, and arithmetic that gives an `INTERVAL`.
+
+## Filters above joins
+
+`FROM a JOIN b ... WHERE ln(a.x) > 0` failed for an unmatched row of `a`. DuckDB's optimizer does the same, so this had passed for correct, but the reference is
+unoptimized. The tester missed it because it puts each filter into a `SELECT` of its own.
+
+| Option | Verdict |
+| --- | --- |
+| Push the filter down under `TRY`, and test a failure bit above the join | Not built: it evaluates the filter twice, but would keep small approved sizes |
+| Leave the filter above the join, where the existing guards apply | Chosen |
+
+Of 210 reports in seven nights, none changed by more than 2%, with or without their `ranges`. A probe with `WHERE ln(amount) > 5` stayed at 0.6 GB under `sum`, and
+went from 0.3 to 2.0 GB under `count(DISTINCT key)`. A comparison between the inputs of a many-to-many join still moves into the condition, because the join's bound depends on it.
+
+## A guard inside a guard
+
+Differential seed 400052 pushed an expression through a projection that already held a guard. That put `error()` under `TRY`, which DuckDB refuses, and the query
+failed on any data. The check now follows each substitution.

@@ -50,3 +50,8 @@ The same seeds at `6fc7118` gave no wrong answer and no crash. 19,138 answers eq
 | `list` or `string_agg` that relies on a subquery's order, or exceeds 64 values | 12 |
 | An overflow or failed cast in public data | 8 |
 | More gates or operations than a query may have | 3 |
+
+## Idioms
+
+Independent draws rarely give the shapes that rewrites look for. 30% of the operators are now idioms: a window over a key's time series, the top rows of each group, a row against
+its group's aggregate, a self-join, a full join of two aggregates, and an aggregate over a lookup. 15% of the seeds multiply the row bounds by 32, so that the planner sees many rows per key.

@@ -1,4 +1,5 @@
 // Queries for which DuckDB 1.5.1 is no oracle: it has a defect, or SQL leaves the answer open.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "tests/local/support/sql_batch.h"
@@ -61,6 +62,31 @@ TEST_F(ExpectedValuesTest, SkipsACorrelatedSubqueryForRowsThatAnotherConjunctRem
               {"SELECT count(*) FROM accounts a WHERE (SELECT sum(huge * 2) FROM postings p WHERE p.account "
                "= a.account) < 0 AND tier = 1",
                {1}}});
+}
+
+// The offset is exact, so the true values are those without it.
+TEST_F(ExpectedValuesTest, ComputesIllConditionedMomentsAsAccuratelyAsDuckDb) {
+  const std::string rows =
+      "SELECT range AS id, hash(range) % 41 AS account, DATE '2026-01-01', NULL, NULL FROM range(60)";
+  federation_.AddQuery("events", "north", rows + " WHERE id < 23");
+  federation_.AddQuery("events", "south", rows + " WHERE id >= 23");
+  for (const char* call :
+       {"var_pop(account / 4 + {0})", "covar_samp(account / 4 + {0}, (account + id % 7) / 8 + {0})",
+        "regr_slope(account / 4 + {0}, (account + id % 7) / 8 + {0})"}) {
+    const std::string sql =
+        fmt::format("SELECT abs({} / {} - 1) FROM events", fmt::format(fmt::runtime(call), "1e9"),
+                    fmt::format(fmt::runtime(call), "0"));
+    double max_duckdb_error = 0;
+    for (int seed = 0; seed < 20; ++seed) {
+      const RowSet error =
+          DuckDbConnection(data_set_.reference)
+              .QueryRows(fmt::format("WITH events AS ({} ORDER BY hash(id, {})) {}", rows, seed, sql));
+      max_duckdb_error = std::max(max_duckdb_error, std::get<double>(error.rows.at(0).at(0)));
+    }
+    const SqlResult result = RunSqlBatch(federation_, federation_.GetCatalog(), {sql}, {}).front();
+    EXPECT_GT(max_duckdb_error, 1e-9) << sql;
+    EXPECT_LE(std::get<double>(result.answer.rows.rows.at(0).at(0)), max_duckdb_error) << sql;
+  }
 }
 
 TEST_F(ExpectedValuesTest, BreaksTiesByValueWhicheverOwnerHasARow) {

@@ -76,7 +76,7 @@ std::string JoinGraph::DescribePlan(const PlanPtr& plan) const {
 void JoinGraph::Flatten(const PlanPtr& plan) {
   const auto* filter = plan->GetIf<Filter>();
   const auto* join = plan->GetIf<Join>();
-  if (filter != nullptr && !CanFail(filter->predicate)) {
+  if (filter != nullptr && !CanRaiseError(filter->predicate, plan->inputs.front(), context_.analyzer)) {
     Flatten(plan->inputs[0]);
     AddConjuncts(filter->predicate);
   } else if (join == nullptr || join->type == JoinType::kFull) {

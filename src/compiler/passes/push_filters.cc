@@ -95,6 +95,10 @@ class FilterPusher {
 
   // Returns the rows of `plan` that satisfy `conjuncts`.
   PlanPtr Push(const PlanPtr& plan, Conjuncts conjuncts) {
+    const Conjuncts retained = ExtractIf(conjuncts, [&](const ExpressionPtr& conjunct) {
+      return ShieldsConjunct(plan, conjunct) && CanRaiseError(conjunct, plan, context_.analyzer);
+    });
+    if (!retained.empty()) return MakeFilter(Push(plan, std::move(conjuncts)), MakeConjunction(retained));
     if (const auto* filter = plan->GetIf<Filter>()) {
       Conjuncts merged = SplitConjunction(filter->predicate);
       AppendConjuncts(merged, conjuncts);
@@ -120,6 +124,25 @@ class FilterPusher {
   }
 
  private:
+  // True if `plan` removes rows on which `conjunct` would be evaluated after moving into it.
+  bool ShieldsConjunct(const PlanPtr& plan, const ExpressionPtr& conjunct) const {
+    if (plan->GetIf<Filter>() != nullptr) {
+      PlanPtr source = plan->inputs.front();
+      while (source->GetIf<Project>() != nullptr) source = PlanPtr(source->inputs.front());
+      return source->GetIf<Aggregate>() != nullptr || source->GetIf<Window>() != nullptr;
+    }
+    const auto* join = plan->GetIf<Join>();
+    if (join == nullptr || join->type == JoinType::kFull || join->type == JoinType::kMark ||
+        IsConstant(join->condition, 1))
+      return false;
+    if (ReadsOnly(conjunct, GetColumns(plan->inputs[0]))) return join->type != JoinType::kLeft;
+    if (ReadsOnly(conjunct, GetColumns(plan->inputs[1]))) return true;
+    // A many-to-many join needs each comparison of its inputs to bound its pairs.
+    const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
+    return context_.analyzer.IsUnique(plan->inputs[0], GetPlainColumns(keys.left)) ||
+           context_.analyzer.IsUnique(plan->inputs[1], GetPlainColumns(keys.right));
+  }
+
   // The outputs of `plan` on which a filter commutes with it, as expressions over `input`. std::nullopt if
   // not even a constant filter does.
   static std::optional<Substitution> MapToInput(const PlanPtr& plan, const PlanPtr& input) {

@@ -5,7 +5,8 @@
 //   Filter(r.key IS NULL) over a left join      ->  anti join
 //   Filter that rejects NULL over an outer join ->  left or inner join
 //
-// A conjunct that can fail does not leave its SELECT block, as in DuckDB.
+// A conjunct that can raise an error stays above a join or HAVING that removes rows (I9), unless it relates
+// the inputs of a many-to-many join.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -89,12 +89,25 @@ TEST(QuotientPassesTest, SumsInFixedPointOnlyWithBoundedExponents) {
               IsEmpty());
 }
 
+TEST(QuotientPassesTest, KeepsTheTermsOfASumWhoseLastBitMatters) {
+  const std::string sum = "sum(cost / (is_urgent::INTEGER + 2))";
+  const std::string source = " AS total" + kTotals + "GROUP BY is_urgent";
+  EXPECT_THAT(FindSecretCalls("SELECT 100 * " + sum + source, "/"), ElementsAre("Project"));
+  for (const std::string& sql : {"SELECT round(" + sum + ", 2)" + source, "SELECT 1 - " + sum + source,
+                                 "SELECT " + sum + source + " ORDER BY 1"}) {
+    EXPECT_THAT(FindSecretCalls(sql, "/"), ElementsAre("Aggregate")) << sql;
+    EXPECT_THAT(FindSecretCalls(sql, "to_fixed_point"), IsEmpty()) << sql;
+  }
+}
+
 // The two groups of the partial aggregate are the owner column and the join key.
 TEST(QuotientPassesTest, OwnersShareOneRowPerKey) {
   PlanChecker checker("clinics");
   PlanAnalyzer& analyzer = checker.GetAnalyzer();
-  for (const std::string call : {"avg(100 * cost / birth_year)", "max(cost / (birth_year - 1980))",
-                                 "sum(birth_year / cost)", "stddev(cost / 7)", "corr(cost / 7, days)"}) {
+  for (const std::string call :
+       {"avg(100 * cost / birth_year)", "max(cost / (birth_year - 1980))", "sum(birth_year / cost)",
+        "round(sum(cost / birth_year), 2)", "sum(cost / birth_year * days)", "sum(days * birth_year / 100)",
+        "stddev(cost / 7)", "corr(cost / 7, days)"}) {
     const Query query = SumInFixedPoint(
         checker.Optimize("SELECT " + call + " FROM visits JOIN patients USING (patient_id) GROUP BY region"),
         analyzer);

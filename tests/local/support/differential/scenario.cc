@@ -78,6 +78,10 @@ std::optional<RowSet> QueryReference(const SqlDataSet& data_set, const std::stri
 }
 
 QueryOutcome JudgeResult(const SqlDataSet& data_set, const std::string& sql, const SqlResult& result) {
+  // An error in public data refuses the query, so DuckDB must raise it too.
+  if (result.refusal && result.refusal->find(" Error: ") != std::string::npos &&
+      QueryReference(data_set, sql))
+    return {Verdict::kWrongAnswer, "unexpected refusal: " + *result.refusal};
   if (result.refusal)
     return {result.refusal->starts_with("the compiler failed") ? Verdict::kCrash : Verdict::kRefused,
             *result.refusal};

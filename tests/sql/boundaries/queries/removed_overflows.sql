@@ -45,3 +45,45 @@ SELECT tier, max(epoch(ts - TIMESTAMP '2026-01-01')) FROM events JOIN accounts O
 
 -- query: guard_inside_a_guarded_expression
 SELECT sum(narrow * id) FROM (SELECT (id::HUGEINT * id * account)::BIGINT AS narrow, id FROM (SELECT *, count(*) OVER (PARTITION BY account) AS n FROM events) WHERE n > 0);
+
+-- query: filter_above_a_join
+SELECT count(*) FROM postings JOIN accounts USING (account) WHERE huge * 2 > 0;
+
+-- query: cast_above_a_join
+SELECT count(*) FROM postings JOIN accounts USING (account) WHERE (postings.account * 20)::TINYINT > 0;
+
+-- query: filter_beside_a_semi_join
+SELECT count(*) FROM postings WHERE account IN (SELECT account FROM accounts) AND huge * 2 > 0;
+
+-- query: filter_above_a_semi_join
+SELECT count(*) FROM (FROM postings WHERE account IN (SELECT account FROM accounts)) WHERE huge * 2 > 0;
+
+-- query: filter_above_a_filter
+SELECT count(*) FROM (FROM postings WHERE account < 9) WHERE huge * 2 > 0;
+
+-- query: date_filter_above_a_join
+SELECT count(*) FROM postings JOIN accounts USING (account) WHERE due + 30 > DATE '2026-01-01';
+
+-- query: key_of_a_later_join
+SELECT count(*) FROM postings p JOIN accounts a USING (account) JOIN events e ON e.id = p.huge * 2;
+
+-- query: filter_above_a_public_join
+SELECT count(*) FROM postings p JOIN (VALUES (1), (2)) v(account) USING (account) WHERE huge * 2 > 0;
+
+-- query: filter_above_having
+SELECT count(*) FROM (SELECT huge FROM postings GROUP BY 1 HAVING count(*) = 1) WHERE huge * 2 > 0;
+
+-- query: factor_of_a_self_join
+SELECT sum(p.huge * q.account) FROM postings p JOIN postings q ON p.account = q.account + 1;
+
+-- query: partial_average
+SELECT avg(huge) FROM postings JOIN accounts USING (account);
+
+-- query: comparison_of_both_inputs
+SELECT count(*) FROM postings JOIN accounts USING (account) WHERE huge * 2 > tier;
+
+-- query: equality_of_both_inputs
+SELECT count(*) FROM postings JOIN accounts USING (account) WHERE huge * 2 = tier;
+
+-- query: logarithm_above_a_join
+SELECT count(*) FROM postings JOIN accounts USING (account) WHERE ln(9 - postings.account) > 0;
