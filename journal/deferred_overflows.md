@@ -93,6 +93,9 @@ unoptimized. The tester missed it because it puts each filter into a `SELECT` of
 Of 210 reports in seven nights, none changed by more than 2%, with or without their `ranges`. A probe with `WHERE ln(amount) > 5` stayed at 0.6 GB under `sum`, and
 went from 0.3 to 2.0 GB under `count(DISTINCT key)`. A comparison between the inputs of a many-to-many join still moves into the condition, because the join's bound depends on it.
 
+Join reordering had the same defect for a key that can fail, and decorrelation for a sum of a 38-digit column. The joins below such a key now stay together, and such a subquery takes
+the dependent join. Neither changed any of the 210 reports.
+
 ## A guard inside a guard
 
 Differential seed 400052 pushed an expression through a projection that already held a guard. That put `error()` under `TRY`, which DuckDB refuses, and the query

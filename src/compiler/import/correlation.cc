@@ -1,6 +1,7 @@
 #include "compiler/import/correlation.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "compiler/import/set_operations.h"
 #include "plan/analysis/expression_bounds.h"
@@ -43,15 +44,13 @@ void AddTypeBounds(const ExpressionPtr& expression, BoundsByColumn& bounds) {
   for (const ExpressionPtr& argument : expression->arguments) AddTypeBounds(argument, bounds);
 }
 
-// Bounds for the columns of `expression` on the rows of `input`. Only the scans of `input` are analyzed,
-// because it may contain the placeholders of enclosing subqueries.
-BoundsByColumn GetScanBounds(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
+// Only the scans of `input` are analyzed, because it may contain the placeholders of enclosing subqueries.
+BoundsByColumn GetScanBounds(const PlanPtr& input, PlanAnalyzer& analyzer) {
   BoundsByColumn bounds;
   for (const PlanPtr& node : ListNodes(input)) {
     const auto* scan = node->GetIf<Scan>();
     if (scan != nullptr && !scan->table.empty()) bounds.merge(BoundsByColumn(analyzer.GetColumnBounds(node)));
   }
-  AddTypeBounds(expression, bounds);
   return bounds;
 }
 
@@ -135,7 +134,9 @@ class PredicatePuller {
     const std::optional<KeyPredicates> keys = SplitKeyPredicates(*input);
     if (!keys || input->plan == nullptr) return std::nullopt;
     const auto adds_errors = [&](const ExpressionPtr& expression) { return AddsErrors(expression, *input); };
-    if (std::ranges::any_of(GetExpressions(op), adds_errors)) return std::nullopt;
+    if (std::ranges::any_of(GetExpressions(op), adds_errors) ||
+        CanSumOverflow(MakeNode(op, {}, node->columns), *input))
+      return std::nullopt;
     if (const auto* window = std::get_if<Window>(&op))
       return PullWindow(*window, *node, *std::move(input), *keys);
     return PullAggregate(std::get<Aggregate>(op), *node, input->plan, *keys);
@@ -144,9 +145,26 @@ class PredicatePuller {
  private:
   // Below the pulled predicates, `expression` is also evaluated on rows that match no outer row (I9).
   bool AddsErrors(const ExpressionPtr& expression, const PulledSubquery& input) const {
-    PlanAnalyzer& analyzer = builder_.GetAnalyzer();
-    return !input.predicates.empty() && !IsColumn(expression) &&
-           CanRaiseError(expression, GetScanBounds(expression, input.plan, analyzer), analyzer.GetDatabase());
+    if (input.predicates.empty() || IsColumn(expression)) return false;
+    BoundsByColumn bounds = GetScanBounds(input.plan, builder_.GetAnalyzer());
+    AddTypeBounds(expression, bounds);
+    return CanRaiseError(expression, bounds, builder_.GetAnalyzer().GetDatabase());
+  }
+
+  // Likewise for the sums among the calls of `node`. Only a column that is this wide in its table can
+  // overflow one.
+  bool CanSumOverflow(const PlanPtr& node, const PulledSubquery& input) const {
+    const auto is_wide = [](const Range& range) {
+      return GetBitLength(range.GetMagnitude()) > kMaxSummandBitWidth;
+    };
+    const auto is_wide_sum = [&](const AggregateCall& call) {
+      return (call.function == Function::kSum || call.function == Function::kAvg) &&
+             is_wide(GetTypeBounds(call.arguments.front()->type).range);
+    };
+    return !input.predicates.empty() &&
+           std::ranges::any_of(ListCalls(node) | std::views::keys, is_wide_sum) &&
+           std::ranges::any_of(GetScanBounds(input.plan, builder_.GetAnalyzer()) | std::views::values,
+                               is_wide, &ValueBounds::range);
   }
 
   PulledSubquery PullPlaceholder(const PlanNode& node) const {

@@ -12,6 +12,11 @@
 
 namespace tercet {
 
+bool IsCrossProduct(const PlanPtr& plan) {
+  const auto* join = plan->GetIf<Join>();
+  return join != nullptr && join->type == JoinType::kInner && IsConstant(join->condition, 1);
+}
+
 JoinGraph::JoinGraph(const PlanPtr& plan, PassContext& context) : context_(context) {
   Flatten(plan);
   for (JoinOperand& operand : operands_) {
@@ -82,12 +87,29 @@ void JoinGraph::Flatten(const PlanPtr& plan) {
   } else if (join == nullptr || join->type == JoinType::kFull) {
     operands_.push_back({plan});
   } else if (join->type == JoinType::kInner) {
-    Flatten(plan->inputs[0]);
-    Flatten(plan->inputs[1]);
+    FlattenInput(plan->inputs[0], join->condition);
+    FlattenInput(plan->inputs[1], join->condition);
     AddConjuncts(join->condition);
   } else {
-    Flatten(plan->inputs[0]);
+    FlattenInput(plan->inputs[0], join->condition);
     AddDirectedJoin(plan);
+  }
+}
+
+// The joins of `input` stay together if `condition` can raise an error in a row that they remove (I9).
+void JoinGraph::FlattenInput(const PlanPtr& input, const ExpressionPtr& condition) {
+  const auto can_fail_on_input = [&](const ExpressionPtr& conjunct) {
+    return std::ranges::any_of(conjunct->arguments, [&](const ExpressionPtr& operand) {
+      return !GetColumns(operand).empty() && ReadsOnly(operand, GetColumns(input)) &&
+             CanRaiseError(operand, input, context_.analyzer);
+    });
+  };
+  if (input->GetIf<Join>() != nullptr &&
+      std::ranges::any_of(SplitConjunction(condition), can_fail_on_input) &&
+      std::ranges::none_of(ListNodes(input), IsCrossProduct)) {
+    operands_.push_back({input});
+  } else {
+    Flatten(input);
   }
 }
 

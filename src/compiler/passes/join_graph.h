@@ -8,6 +8,8 @@
 
 namespace tercet {
 
+bool IsCrossProduct(const PlanPtr& plan);
+
 // An input of an inner join, or the right input of a left, semi, anti or mark join.
 struct JoinOperand {
   PlanPtr plan;
@@ -32,6 +34,7 @@ class JoinGraph {
 
  private:
   void Flatten(const PlanPtr& plan);
+  void FlattenInput(const PlanPtr& input, const ExpressionPtr& condition);
   void AddDirectedJoin(const PlanPtr& plan);
   void AddConjuncts(const ExpressionPtr& predicate);
   void SortOperands();

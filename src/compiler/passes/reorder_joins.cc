@@ -20,11 +20,6 @@ bool IsSwapped(const JoinOperand& earlier, const JoinOperand& later, const PassC
   return !later.directed_join && context.IsPublic(earlier.plan) && !context.IsPublic(later.plan);
 }
 
-bool IsCrossProduct(const PlanPtr& plan) {
-  const auto* join = plan->GetIf<Join>();
-  return join != nullptr && join->type == JoinType::kInner && IsConstant(join->condition, 1);
-}
-
 // Whether no order is cheaper than one that starts with the join `plan`.
 bool IsCleartextLookup(const PlanPtr& plan, PassContext& context) {
   if (context.IsSecret(plan)) return false;
@@ -175,7 +170,10 @@ PlanPtr ReorderGraph(const PlanPtr& plan, const AggregationKeys& keys, PassConte
   std::vector<JoinOperand> operands = graph.GetOperands();
   for (auto& [operand, directed_join] : operands) {
     if (!directed_join) {
-      operand = ReorderInputs(operand, context);
+      const auto* join = operand->GetIf<Join>();
+      operand = join != nullptr && join->type != JoinType::kFull
+                    ? ReorderGraph(operand, model.ListAggregationKeys(operand), context)
+                    : ReorderInputs(operand, context);
       continue;
     }
     const bool tests_existence = directed_join->GetIf<Join>()->type != JoinType::kLeft;

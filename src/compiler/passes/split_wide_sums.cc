@@ -10,9 +10,6 @@
 namespace tercet {
 namespace {
 
-// A HUGEINT holds the sum of 2^41 limbs of this width.
-constexpr size_t kLimbBitWidth = 86;
-
 // True if `summand` reads one cleartext subplan of `plan`, over whose rows its sum may exceed its type.
 bool CanPartialSumOverflow(const ExpressionPtr& summand, const PlanPtr& plan, PassContext& context) {
   if (!ReadsOnly(summand, GetColumns(plan))) return false;
@@ -86,7 +83,7 @@ ExpressionPtr SplitCall(AggregateCall call, const SqlType& type, CallRewriter& r
 
 std::vector<Limb> SplitSummand(const ExpressionPtr& summand, const PlanPtr& input, PassContext& context) {
   if (!IsExactType(summand->type) || !CanPartialSumOverflow(summand, input, context)) return {{summand}};
-  return SplitIntoLimbs(summand, kLimbBitWidth, input, context.analyzer);
+  return SplitIntoLimbs(summand, kMaxSummandBitWidth, input, context.analyzer);
 }
 
 // By Horner's rule, so that each constant is a HUGEINT.

@@ -5,6 +5,9 @@
 
 namespace tercet {
 
+// A HUGEINT holds the sum of 2^41 values of this width.
+inline constexpr size_t kMaxSummandBitWidth = 86;
+
 // True if DuckDB can raise an error in `expression`: CanFail holds, or an operation can overflow. Operations
 // under TRY do not count. The columns have any values of their types, the bounds `columns`, or those of
 // `input`.

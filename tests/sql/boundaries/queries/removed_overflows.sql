@@ -87,3 +87,21 @@ SELECT count(*) FROM postings JOIN accounts USING (account) WHERE huge * 2 = tie
 
 -- query: logarithm_above_a_join
 SELECT count(*) FROM postings JOIN accounts USING (account) WHERE ln(9 - postings.account) > 0;
+
+-- query: key_of_a_later_public_join
+SELECT count(*) FROM accounts a JOIN postings p USING (account) JOIN (VALUES (-14), (10)) v(x) ON x = p.huge * 2;
+
+-- query: key_of_a_later_outer_join
+SELECT count(*) FROM accounts a JOIN postings p USING (account) LEFT JOIN (VALUES (-14), (10)) v(x) ON x = p.huge * 2;
+
+-- query: correlated_sum
+SELECT count(*) FROM accounts a WHERE (SELECT sum(huge) FROM postings p WHERE p.account = a.account) > 0;
+
+-- query: correlated_average
+SELECT count(*) FROM accounts a WHERE (SELECT avg(wide) FROM postings p WHERE p.account = a.account) > 0;
+
+-- query: partial_sum_in_a_sweep
+SELECT sum(huge) FROM postings p JOIN accounts a ON p.account <= a.account;
+
+-- query: partial_sum_below_a_union
+SELECT sum(x) FROM (SELECT account, huge x FROM postings UNION ALL SELECT account, id FROM events UNION ALL SELECT account, tier FROM accounts) JOIN accounts USING (account);
