@@ -23,18 +23,6 @@ constexpr std::array<std::string_view, 4> kKindIds = {"rows", "distinct", "max",
 constexpr std::array<std::string_view, 4> kKindDescriptions = {"rows", "distinct", "rows per",
                                                                "pairs of rows with equal"};
 
-ExpressionPtr SuppressErrors(const ExpressionPtr& expression) {
-  return CanRaiseError(expression) ? MakeFunction(Function::kTry, {expression}, expression->type)
-                                   : expression;
-}
-
-ExpressionPtr SelectFailingRows(const ExpressionPtr& conjunct) {
-  if (!CanRaiseError(conjunct)) return conjunct;
-  const ExpressionPtr is_selected =
-      MakePredicate(Function::kIsNotDistinctFrom, {conjunct, MakeBoolean(true)});
-  return MakePredicate(Function::kCoalesce, {SuppressErrors(is_selected), MakeBoolean(true)});
-}
-
 PlanPtr SuppressNodeErrors(const PlanPtr& node) {
   const auto* join = node->GetIf<Join>();
   if (join == nullptr && node->GetIf<Filter>() == nullptr)

@@ -55,6 +55,12 @@ QueryPlan CompileQuery(const Catalog& catalog, const std::string& sql) {
   return CompileBatch(catalog, {{"query", sql}}, {.recipient = "office"}).queries.front();
 }
 
+TEST_F(SizeStatisticsTest, AFilterThatCanFailLowersTheSizesBelowAJoin) {
+  EXPECT_THAT(DescribeStatistics("SELECT sector, median(outstanding_amount) FROM loans JOIN counterparties "
+                                 "USING (counterparty_id) WHERE ln(outstanding_amount) > 15 GROUP BY 1"),
+              Contains(HasSubstr("ln(")));
+}
+
 TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenCustomer) {
   const auto describe_filtered_rows = [&](const std::string& condition) {
     return DescribeStatistics("SELECT median(outstanding_amount) FROM loans WHERE " + condition);

@@ -96,9 +96,13 @@ class FilterPusher {
   // Returns the rows of `plan` that satisfy `conjuncts`.
   PlanPtr Push(const PlanPtr& plan, Conjuncts conjuncts) {
     const Conjuncts retained = ExtractIf(conjuncts, [&](const ExpressionPtr& conjunct) {
-      return ShieldsConjunct(plan, conjunct) && CanRaiseError(conjunct, plan, context_.analyzer);
+      return ShieldsConjunct(plan, conjunct) && MustFollowJoins(conjunct, plan, context_.analyzer);
     });
-    if (!retained.empty()) return MakeFilter(Push(plan, std::move(conjuncts)), MakeConjunction(retained));
+    if (!retained.empty()) {
+      PlanPtr rows = plan;
+      for (const ExpressionPtr& conjunct : retained) rows = PrefilterAtOwners(rows, conjunct);
+      return MakeFilter(Push(rows, std::move(conjuncts)), MakeConjunction(retained));
+    }
     if (const auto* filter = plan->GetIf<Filter>()) {
       Conjuncts merged = SplitConjunction(filter->predicate);
       AppendConjuncts(merged, conjuncts);
@@ -124,6 +128,21 @@ class FilterPusher {
   }
 
  private:
+  // Lets owners drop the rows that `conjunct` rejects without an error, which lowers their approved sizes.
+  PlanPtr PrefilterAtOwners(const PlanPtr& plan, const ExpressionPtr& conjunct) const {
+    const auto* join = plan->GetIf<Join>();
+    if (context_.analyzer.GetCatalog().federation.size_disclosure != SizeDisclosure::kApprovedQueries ||
+        join == nullptr || !context_.IsSecret(plan) || ContainsCallOf(conjunct, Function::kError))
+      return plan;
+    return MapInputs(plan, [&](const PlanPtr& input) {
+      if (!ReadsOnly(conjunct, GetColumns(input)) ||
+          IsNullSupplying(join->type, input == plan->inputs[0] ? 0 : 1))
+        return input;
+      return context_.IsLocal(input) ? MakeFilter(input, SelectFailingRows(conjunct))
+                                     : PrefilterAtOwners(input, conjunct);
+    });
+  }
+
   // True if `plan` removes rows on which `conjunct` would be evaluated after moving into it.
   bool ShieldsConjunct(const PlanPtr& plan, const ExpressionPtr& conjunct) const {
     if (plan->GetIf<Filter>() != nullptr) {

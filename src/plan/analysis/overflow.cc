@@ -88,11 +88,17 @@ bool CanOperationOverflow(const ExpressionPtr& call, const BoundsGetter& get_bou
   return !range || !limits.Contains(*range);
 }
 
-bool CanOverflow(const ExpressionPtr& expression, const BoundsGetter& get_bounds) {
-  const auto can_overflow = [&](const ExpressionPtr& argument) { return CanOverflow(argument, get_bounds); };
-  return !IsCallOf(expression, {Function::kTry}) &&
-         (std::ranges::any_of(expression->arguments, can_overflow) ||
-          CanOperationOverflow(expression, get_bounds));
+bool CanOverflow(const ExpressionPtr& expression, const BoundsGetter& get_bounds,
+                 bool counts_distant_dates = true) {
+  const auto can_overflow = [&](const ExpressionPtr& argument) {
+    return CanOverflow(argument, get_bounds, counts_distant_dates);
+  };
+  if (IsCallOf(expression, {Function::kTry})) return false;
+  if (std::ranges::any_of(expression->arguments, can_overflow)) return true;
+  // A difference of timestamps also fails for an infinite one.
+  if (!counts_distant_dates && IsTimeArithmetic(expression) && expression->type.name != "INTERVAL")
+    return false;
+  return CanOperationOverflow(expression, get_bounds);
 }
 
 BoundsGetter MakeBoundsGetter(const BoundsByColumn& columns, PublicDatabase& database) {
@@ -116,6 +122,24 @@ bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& column
 
 bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
   return CanRaiseError(expression, analyzer.GetColumnBounds(input), analyzer.GetDatabase());
+}
+
+bool MustFollowJoins(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
+  return CanFail(expression) ||
+         CanOverflow(expression, MakeBoundsGetter(analyzer.GetColumnBounds(input), analyzer.GetDatabase()),
+                     /*counts_distant_dates=*/false);
+}
+
+ExpressionPtr SuppressErrors(const ExpressionPtr& expression) {
+  return CanRaiseError(expression) ? MakeFunction(Function::kTry, {expression}, expression->type)
+                                   : expression;
+}
+
+ExpressionPtr SelectFailingRows(const ExpressionPtr& conjunct) {
+  if (!CanRaiseError(conjunct)) return conjunct;
+  const ExpressionPtr is_selected =
+      MakePredicate(Function::kIsNotDistinctFrom, {conjunct, MakeBoolean(true)});
+  return MakePredicate(Function::kCoalesce, {SuppressErrors(is_selected), MakeBoolean(true)});
 }
 
 bool HasWideArithmetic(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {

@@ -15,6 +15,17 @@ bool CanRaiseError(const ExpressionPtr& expression);
 bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database);
 bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
 
+// True if the filter or join key `expression` must not move below the operators of `input` that remove rows.
+// This is CanRaiseError, except for finite dates beyond 100,000 years. A date without `ranges` would
+// otherwise keep its filters and lookups from the owners, at hundreds of times the bytes
+// (journal/deferred_overflows.md).
+bool MustFollowJoins(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
+
+// NULL where `expression` raises an error. Cleartext only.
+ExpressionPtr SuppressErrors(const ExpressionPtr& expression);
+// TRUE where `conjunct` holds or raises an error. Cleartext only.
+ExpressionPtr SelectFailingRows(const ExpressionPtr& conjunct);
+
 // True if an exact_add or exact_multiply in `expression` can exceed its type on the rows of `input`. Only
 // rewrites create these, so their overflow is no error of the query (I9), and they must stay on shares.
 bool HasWideArithmetic(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);

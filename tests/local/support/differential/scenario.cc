@@ -52,8 +52,7 @@ void AddOptimizerQueries(RandomSource& random, Scenario& scenario) {
   scenario.schema_sql = ReadFile(directory / "schema.sql");
   scenario.federation_toml = ReadFile(directory / "federation.toml");
   scenario.data_sql = ReadFile(directory / "data.sql");
-  AddQueries(
-      random, [&] { return GenerateRandomQuery(random.DrawBelow(UINT32_MAX)); }, scenario);
+  AddQueries(random, [&] { return GenerateRandomQuery(random.DrawBelow(UINT32_MAX)); }, scenario);
 }
 
 void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scenario& scenario) {
@@ -62,8 +61,7 @@ void AddSchemaQueries(RandomSource& random, const DataSetOptions& options, Scena
   scenario.federation_toml = data_set.federation_toml;
   scenario.data_sql = data_set.data_sql;
   if (!options.IsLarge())
-    AddQueries(
-        random, [&] { return GenerateSelect(random, data_set.tables); }, scenario);
+    AddQueries(random, [&] { return GenerateSelect(random, data_set.tables); }, scenario);
   while (scenario.queries.size() < kScenarioQueryCount)
     scenario.queries.push_back(GenerateChecksumSelect(random, data_set.tables));
 }
