@@ -119,7 +119,7 @@ def inline_common_tables(select: Node) -> Node:
         query, column_names = entry["value"]["query"]["node"], entry["value"]["aliases"]
         return tree.make_subquery_table(query, tree.get_table_name(node), column_names)
 
-    result = select | {"cte_map": {"map": []}}
+    result: Node = select | {"cte_map": {"map": []}}
     for entry in reversed(select["cte_map"]["map"]):
         result = tree.transform_tree(result, partial(inline_reference, entry))
     return result

@@ -149,8 +149,12 @@ PlanPtr RewriteLimits(const PlanPtr& original, const std::vector<ExpressionPtr>&
   };
   const bool breaks_ties_by_outputs = !outputs.empty() && std::ranges::none_of(outputs, can_raise);
   Sort total_order = *sort;
-  total_order.keys = BreakTies(context.analyzer, input, sort->keys,
-                               breaks_ties_by_outputs ? outputs : MakeColumns(input->columns));
+  std::vector<ExpressionPtr> tie_breakers = outputs;
+  std::erase_if(tie_breakers, can_raise);
+  if (!breaks_ties_by_outputs)
+    std::ranges::copy(MakeColumns(ListTieBreakers(context.analyzer, input)),
+                      std::back_inserter(tie_breakers));
+  total_order.keys = BreakTies(context.analyzer, input, sort->keys, tie_breakers);
   const PlanPtr first_rows =
       LimitLocalInput(input, total_order, BigInt(*sort->limit) + sort->offset, context);
   if (first_rows == input) return plan;

@@ -137,7 +137,10 @@ ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsBy
   if (TestsNulls(result)) return ResolveNullTest(result, columns, database);
   if (IsErrorGuard(result) && DecideComparison(result->arguments.front(), columns) == false)
     return result->arguments.back();
-  if (IsComparison(result)) result = ResolveComparison(result, columns);
+  // A filter of FALSE would move to the scans, and suppress the errors of the operators in between.
+  if (ExpressionPtr resolved = IsComparison(result) ? ResolveComparison(result, columns) : result;
+      !IsConstant(resolved, 0))
+    result = std::move(resolved);
   if (result->arguments.empty() || !std::ranges::all_of(result->arguments, [](const ExpressionPtr& argument) {
         return IsConstant(argument);
       })) {
