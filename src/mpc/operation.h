@@ -75,6 +75,7 @@ struct Constant {
 };
 struct EvaluateCircuit {
   std::shared_ptr<const CircuitSchedule> schedule;
+  std::optional<int> hub;  // the party on whose links all messages travel; see circuit_evaluation.h
 };
 struct Linear {
   std::vector<BigInt> coefficients;  // one per operand
@@ -110,6 +111,7 @@ struct Rows {
 struct Sort {
   size_t limit = 0;
   size_t tolerance = 1;
+  size_t offset = 0;
 };
 struct Placement {};
 // The operands are the permutation and the value.
@@ -138,6 +140,12 @@ struct RandomBits {};
 struct RouteKnownGroups {
   RoutingSubpartitions subpartitions;
 };
+// Only the party that knows the operand evaluates it.
+struct RankKnownRows {};
+struct SampleRows {
+  size_t interval = 1;
+  uint64_t seed = 0;
+};
 
 }  // namespace operation
 
@@ -147,7 +155,8 @@ using OperationParameters =
                  operation::Addends, operation::ToArithmetic, operation::Rows, operation::Sort,
                  operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
                  operation::Broadcast, operation::DivideAddends, operation::BitProduct, operation::RandomBits,
-                 operation::RouteKnownGroups, operation::Store, operation::Load, operation::SelectTiles>;
+                 operation::RouteKnownGroups, operation::Store, operation::Load, operation::SelectTiles,
+                 operation::RankKnownRows, operation::SampleRows>;
 
 struct Operation {
   OperationParameters parameters;

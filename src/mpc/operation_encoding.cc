@@ -54,7 +54,7 @@ class OperationEncoder {
 
   void Encode(const operation::Input& input) { EncodeAll(input.input_id, input.supplier_party); }
   void Encode(const operation::Constant& constant) { Encode(*constant.values); }
-  void Encode(const operation::EvaluateCircuit& circuit) { Encode(circuit.schedule); }
+  void Encode(const operation::EvaluateCircuit& circuit) { EncodeAll(circuit.schedule, circuit.hub); }
   void Encode(const operation::Linear& linear) { EncodeAll(linear.coefficients, linear.constant); }
   void Encode(const operation::ScaleRows& scale) {
     Encode(scale.factors != nullptr);
@@ -72,10 +72,8 @@ class OperationEncoder {
     output_ += store.key->name;
   }
   void Encode(const operation::Load& load) { Encode(load.position); }
-  void Encode(const operation::Sort& sort) {
-    Encode(sort.limit);
-    Encode(sort.tolerance);
-  }
+  void Encode(const operation::Sort& sort) { EncodeAll(sort.limit, sort.tolerance, sort.offset); }
+  void Encode(const operation::SampleRows& sample) { EncodeAll(sample.interval, sample.seed); }
   void Encode(const operation::Exchange& exchange) { Encode(exchange.stays_known); }
   void Encode(const operation::RouteKnownGroups& routing) {
     const RoutingSubpartitions& subpartitions = routing.subpartitions;

@@ -128,6 +128,8 @@ struct ProgramBuilder::State {
 ProgramBuilder::ProgramBuilder() : state_(std::make_unique<State>()) {}
 ProgramBuilder::~ProgramBuilder() = default;
 
+const Operation& ProgramBuilder::GetOperation(ValueId value) const { return state_->operations.at(value); }
+
 ShareKind ProgramBuilder::GetKind(ValueId value) const { return state_->operations.at(value).kind; }
 Shape ProgramBuilder::GetShape(ValueId value) const { return state_->operations.at(value).shape; }
 
@@ -439,10 +441,18 @@ ValueId ProgramBuilder::AddRows(const std::vector<RowSegment>& segments) {
   return state_->InternOperation(std::move(result));
 }
 
-ValueId ProgramBuilder::AddSort(ValueId key, std::optional<size_t> limit, size_t tolerance) {
+ValueId ProgramBuilder::AddRowSample(ValueId value, size_t interval, uint64_t seed) {
+  state_->CheckKind(value, ShareKind::kBoolean);
+  Operation sample = state_->DeriveOperation(operation::SampleRows{interval, seed}, {value});
+  Check(interval > 0 && sample.shape.row_count % interval == 0, "interval does not divide row_count");
+  sample.shape.row_count /= interval;
+  return state_->InternOperation(std::move(sample));
+}
+
+ValueId ProgramBuilder::AddSort(ValueId key, std::optional<size_t> limit, size_t tolerance, size_t offset) {
   Check(tolerance > 0, "the tolerance of a sort is 0");
   const size_t row_count = GetShape(key).row_count;
-  const Operation sort{operation::Sort{std::min(limit.value_or(row_count), row_count), tolerance},
+  const Operation sort{operation::Sort{std::min(limit.value_or(row_count), row_count), tolerance, offset},
                        {key},
                        ShareKind::kPermutation,
                        GetShape(key),
@@ -479,6 +489,14 @@ KnownRouting ProgramBuilder::AddKnownRouting(ValueId key, const RoutingSubpartit
                                                   shape,
                                                   2 * GetIndexBitWidth(shape.row_count) + kRoutingFlagCount});
   return UnpackKnownRouting(*this, planes, GetShape(key).row_count, subpartitions);
+}
+
+ValueId ProgramBuilder::AddKnownRanks(ValueId key) {
+  state_->CheckKind(key, ShareKind::kBoolean);
+  Check(FindKnowingParty(key).has_value(), "no party knows the key of a ranking");
+  const Shape shape = GetShape(key);
+  return state_->InternOperation(
+      {operation::RankKnownRows{}, {key}, ShareKind::kBoolean, shape, GetIndexBitWidth(shape.row_count)});
 }
 
 ValueId ProgramBuilder::AddExchange(ValueId value, size_t partition_count, bool stays_known) {

@@ -22,6 +22,7 @@
 
 namespace tercet {
 
+struct Operation;
 struct Program;
 struct RoutingSubpartitions;
 
@@ -81,6 +82,8 @@ class ProgramBuilder {
   ProgramBuilder();
   ~ProgramBuilder();
 
+  // The result is valid until the next Add function.
+  const Operation& GetOperation(ValueId value) const;
   ShareKind GetKind(ValueId value) const;
   Shape GetShape(ValueId value) const;
   size_t GetBitWidth(ValueId boolean) const;
@@ -143,12 +146,16 @@ class ProgramBuilder {
   // Concatenates `segments`. Local. The sources have one kind, bit width and partition count, and at
   // least one segment has a source.
   ValueId AddRows(const std::vector<RowSegment>& segments);
+  // Every `interval`-th row of the Boolean `value`, from a row that `seed` and the partition select
+  // pseudorandomly. `interval` divides the row count. Local.
+  ValueId AddRowSample(ValueId value, size_t interval, uint64_t seed);
 
   // The permutation that sorts stably by the unsigned Boolean `key`, ascending. With a `limit`, only the
   // first `limit` output rows are in order. Opens only values that are independent of the data (I4).
   // It may leave runs of up to `tolerance` rows unordered among themselves, which saves about log2(tolerance)
-  // comparisons per row.
-  ValueId AddSort(ValueId key, std::optional<size_t> limit = std::nullopt, size_t tolerance = 1);
+  // comparisons per row, and likewise the first `offset` rows.
+  ValueId AddSort(ValueId key, std::optional<size_t> limit = std::nullopt, size_t tolerance = 1,
+                  size_t offset = 0);
   // The permutation that moves row i to row destinations[i]. The arithmetic `destinations` are distinct.
   ValueId AddPlacement(ValueId destinations);
   // Applies `permutation` or its inverse to an arithmetic or Boolean value.
@@ -157,6 +164,9 @@ class ProgramBuilder {
   // RouteGroups on the Boolean `key`, which one party knows. Rows in which its first plane is 0
   // belong to no group. Opens nothing, and costs one row index per row of each permutation.
   KnownRouting AddKnownRouting(ValueId key, const RoutingSubpartitions& subpartitions);
+  // Unsigned planes: the number of distinct smaller values of the unsigned Boolean `key` in the partition.
+  // One party knows `key`, and so the result.
+  ValueId AddKnownRanks(ValueId key);
 
   // Splits each partition into `partition_count` equal subpartitions. Output partition d is the concatenation
   // of every input partition's subpartition d. With partition_count = 1 it collects all rows. With

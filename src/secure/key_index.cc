@@ -98,6 +98,55 @@ Block KeyIndex::SpreadToPart(const Block& groups, size_t space, const std::set<s
   return result;
 }
 
+std::shared_ptr<const KeyIndex> KeyIndex::SelectParts(const std::set<size_t>& parts) const {
+  if (std::shared_ptr<const KeyIndex> existing = children_[parts].lock()) return existing;
+  std::vector<Block> keys;
+  std::vector<RowSegment> segments;
+  for (size_t part = 0, start = 0; part < GetGroupSpace(); start += GetShape(part++).row_count) {
+    if (!parts.contains(part)) continue;
+    keys.push_back(spaces_[part]);
+    segments.push_back({.count = GetShape(part).row_count, .start = start});
+  }
+  const auto child = std::make_shared<KeyIndex>(*builder_, keys, grouping_.SelectRows(segments, parts.size()),
+                                                name_, keys_per_hash_);
+  child->parent_ = shared_from_this();
+  child->parent_parts_.assign(parts.begin(), parts.end());
+  children_[parts] = child;
+  return child;
+}
+
+Block KeyIndex::MoveToParent(const Block& block) const {
+  Block result = block;
+  if (block.space != GetGroupSpace()) {
+    result.space = parent_parts_.at(block.space);
+    return result;
+  }
+  // Both indexes order their groups alike, and each group of this one has one last row.
+  const ValueId is_group_end = grouping_.Unsort(grouping_.GetGroupEnds());
+  std::vector<ValueId> marks;
+  for (size_t part = 0, start = 0; part < GetGroupSpace(); start += GetShape(part++).row_count)
+    marks.push_back(SliceRows(*builder_, is_group_end, start, GetShape(part).row_count));
+  const Shape shape = parent_->grouping_.GetShape();
+  const ValueId compaction = BuildCompaction(*builder_, parent_->SumByKey(marks, parent_parts_));
+  result.is_valid = Conjoin(block.is_valid, grouping_.IsGroup());
+  const Condition is_valid = result.is_valid;
+  result = MapRows(*builder_, {result}, shape, [&](const std::vector<ValueId>& values) {
+    return builder_->AddPermute(compaction, PadRows(*builder_, values.front(), shape.row_count), true);
+  });
+  result.space = parent_->GetGroupSpace();
+  for (const auto& [column, value] : result.columns) {
+    const SecretValue& source = block.columns.at(column);
+    const auto sum = source.arithmetic ? part_sums_.find(*source.arithmetic) : part_sums_.end();
+    if (sum == part_sums_.end()) continue;
+    PartSum& moved = parent_->part_sums_[value.arithmetic.value()];
+    moved.rows = sum->second.rows;
+    for (const size_t part : sum->second.parts) moved.parts.insert(parent_parts_[part]);
+    if (GetMissingTerms(Conjoin(is_valid, source.not_null), sum->second.zero_unless).IsTrue())
+      moved.zero_unless = Conjoin(result.is_valid, value.not_null);
+  }
+  return result;
+}
+
 SecretValue KeyIndex::SortParts(const std::vector<std::optional<SecretValue>>& part_values,
                                 const SqlType& type) const {
   std::vector<Block> parts;
@@ -116,6 +165,37 @@ bool SecretTable::IsKeyedWithin(const ColumnSet& columns) const {
   return index != nullptr && std::ranges::all_of(key_columns, [&](const ColumnSet& aliases) {
            return std::ranges::any_of(aliases, [&](ColumnId column) { return columns.contains(column); });
          });
+}
+
+SecretTable NarrowIndex(SecretTable table) {
+  std::set<size_t> parts;
+  for (const Block& block : table.blocks) parts.insert(block.space);
+  table.index = table.index->SelectParts(parts);
+  for (Block& block : table.blocks) block.space = std::distance(parts.begin(), parts.find(block.space));
+  return table;
+}
+
+void MoveToCommonIndex(std::span<SecretTable> tables) {
+  std::set<const KeyIndex*> indexes;
+  std::set<const KeyIndex*> roots;
+  for (const SecretTable& table : tables) {
+    const KeyIndex* index = *indexes.insert(table.index.get()).first;
+    while (index != nullptr && index->GetParent()) index = index->GetParent().get();
+    roots.insert(index);
+  }
+  if (indexes.size() == 1 || roots.size() > 1) return;
+  for (SecretTable& table : tables) {
+    while (const std::shared_ptr<const KeyIndex> parent = table.index->GetParent()) {
+      for (Block& block : table.blocks) {
+        block = table.index->MoveToParent(block);
+        for (size_t position = 0; position < table.key_columns.size(); ++position) {
+          for (const ColumnId column : table.key_columns[position])
+            block.columns[column] = parent->GetKey(block.space, position);
+        }
+      }
+      table.index = parent;
+    }
+  }
 }
 
 std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context,

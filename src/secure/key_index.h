@@ -18,6 +18,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,8 @@ namespace tercet {
 // Emits operations into `builder`, which must outlive it. Not thread-safe. The parts are the spaces 0, 1,
 // ..., and the group order is GetGroupSpace(). Operators do not depend on whether the grouping is hybrid or
 // oblivious.
-class KeyIndex {
+
+class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
  public:
   // `keys` has one block per part, with equal partition counts. Key column i has the ColumnId i. Up to
   // `keys_per_hash` keys of a part have the same input to the hash that selects their partition.
@@ -51,6 +53,14 @@ class KeyIndex {
   // Copies each group's row of `groups` to the group's rows in the part `space`. Calls with equal
   // `target_parts`, which include `space`, share their work.
   Block SpreadToPart(const Block& groups, size_t space, const std::set<size_t>& target_parts) const;
+  // The index of only `parts`, numbered in ascending order. Its group space has only as many rows as they
+  // have.
+  std::shared_ptr<const KeyIndex> SelectParts(const std::set<size_t>& parts) const;
+  // The index of which SelectParts made this one, or null.
+  const std::shared_ptr<const KeyIndex>& GetParent() const { return parent_; }
+  // Moves `block` to the corresponding space of the parent. From the group space that costs one permutation.
+  Block MoveToParent(const Block& block) const;
+
   // The rows of all parts in sorted order. Parts without a value are NULL.
   SecretValue SortParts(const std::vector<std::optional<SecretValue>>& part_values,
                         const SqlType& type) const;
@@ -70,6 +80,9 @@ class KeyIndex {
   std::string name_;
   uint64_t keys_per_hash_;
   std::vector<Block> spaces_;  // the keys in each space
+  std::shared_ptr<const KeyIndex> parent_;
+  std::vector<size_t> parent_parts_;  // by part
+  mutable std::map<std::set<size_t>, std::weak_ptr<const KeyIndex>> children_;
   mutable std::map<ValueId, PartSum> part_sums_;
   mutable std::map<std::array<std::set<size_t>, 2>, KeyTransfer> transfers_;
 };
@@ -85,10 +98,17 @@ struct SecretTable {
   ColumnSet partition_key;
   // Of the output of a join: rows that agree on one of these sets lie in the same partition of all blocks.
   std::vector<ColumnSet> partition_keys;
+  // Of a local input of a window: each partition of each block ascends by these columns, as a RowLayout does.
+  std::vector<ColumnId> sorted_columns;
 
   // True if the table has an index, and `columns` include its whole key.
   bool IsKeyedWithin(const ColumnSet& columns) const;
 };
+
+// `table`, whose blocks all lie in parts, on the index of only those parts.
+SecretTable NarrowIndex(SecretTable table);
+// If the indexes of `tables` differ but derive from one index, moves the tables to that one.
+void MoveToCommonIndex(std::span<SecretTable> tables);
 
 // Builds the index by an oblivious sort of all columns of `keys`, which has one block per part. With
 // RowScope::kTable, equal keys may be in different partitions, and `keys` come from DistributeForSort.

@@ -1,6 +1,7 @@
 #include "secure/row_compaction.h"
 
 #include "secure/grouping.h"
+#include "secure/row_provenance.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -37,7 +38,7 @@ Block RowCompaction::Compact(const Block& block) const {
     return SliceRows(*builder_, builder_->AddPermute(permutation_, Deal(values.front())), 0, shape.row_count);
   });
   result.is_valid = {.terms = {is_marked_}};
-  return result;
+  return ReadColumnsLate(*builder_, std::move(result));
 }
 
 ValueId RowCompaction::Expand(ValueId value) const {

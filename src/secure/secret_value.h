@@ -30,7 +30,9 @@ struct SecretValue {
   std::optional<ValueId> arithmetic;  // exact types only
   std::optional<ValueId> bits;        // GetEncodedRange(type, bounds).GetBitWidth() planes
   Condition not_null;
-  // The encoding is zero in every row in which one of these terms is 0.
+  // The encoding is zero in every row in which one of these terms is 0. For a sum, that excludes the rows
+  // that
+  // stand for no group, which a further term of the validity rejects.
   Condition zero_unless;
 };
 

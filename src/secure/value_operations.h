@@ -42,6 +42,10 @@ class RowOperations {
   Condition TestNonzero(ValueId value, const Range& range) const;
   // Holds where two Boolean values of one width are equal.
   Condition TestEqualBits(ValueId left, ValueId right) const;
+  // Compares two unsigned Boolean values.
+  Condition TestLessBits(ValueId left, ValueId right) const;
+  // Holds where the arithmetic `value`, which is at most `magnitude` in absolute value, is negative.
+  Condition TestNegative(ValueId value, const BigInt& magnitude) const;
   // Compare two values of one type. The outcome is arbitrary where either is NULL.
   Condition TestEqualValues(const SecretValue& left, const SecretValue& right) const;
   Condition TestLessValues(const SecretValue& left, const SecretValue& right) const;

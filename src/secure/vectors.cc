@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "mpc/circuits/circuit_builder.h"
+#include "secure/value_operations.h"
 
 namespace tercet {
 
@@ -72,6 +73,14 @@ ValueId SumPartitions(ProgramBuilder& builder, ValueId value) {
   const Shape shape = builder.GetShape(value);
   if (shape.partition_count == 1) return value;
   return builder.AddRowSum(builder.AddExchange(value, 1), shape.row_count);
+}
+
+ValueId CountSetBits(ProgramBuilder& builder, ValueId flags) {
+  const RowOperations rows(builder, builder.GetShape(flags));
+  std::vector<ValueId> counts(builder.GetBitWidth(flags));
+  for (size_t plane = 0; plane < counts.size(); ++plane)
+    counts[plane] = builder.AddRowSum(builder.AddArithmetic(rows.SliceBits(flags, plane, 1), false));
+  return SumPartitions(builder, ConcatenateRows(builder, counts));
 }
 
 ValueId TransposeRows(ProgramBuilder& builder, ValueId value, size_t column_count) {

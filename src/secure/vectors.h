@@ -27,6 +27,9 @@ ValueId ShiftRows(ProgramBuilder& builder, ValueId value, int64_t offset);
 ValueId RepeatScalar(ProgramBuilder& builder, ValueId value, Shape shape);
 // Sums an arithmetic value over its partitions, row by row.
 ValueId SumPartitions(ProgramBuilder& builder, ValueId value);
+// Row p of the result, which is arithmetic and has one partition, counts the rows in which plane p of the
+// Boolean `flags` is 1. With many rows, that sends about 4 bits per row and plane.
+ValueId CountSetBits(ProgramBuilder& builder, ValueId flags);
 // Reads the rows of each partition as a matrix of `column_count` columns, and lists them column by column.
 ValueId TransposeRows(ProgramBuilder& builder, ValueId value, size_t column_count);
 

@@ -1,6 +1,7 @@
-// Two-party and split inputs, bit products and key transfers show a computing party nothing (I4).
+// Inputs that are not replicated, and single protocols, show a computing party nothing (I4).
 #include <gmock/gmock.h>
 
+#include "secure/indexed_read.h"
 #include "secure/key_transfer.h"
 #include "secure/vectors.h"
 #include "tests/leakage/support/party_view.h"
@@ -47,6 +48,25 @@ TEST_P(InputViewTest, HidesTheCommonKeysOfATransfer) {
       FinishSum({transfer.SumIntoPart(
           SliceRows(builder_, AddInput(ShareKind::kArithmetic, std::nullopt), 0, 5), 1)}),
       GetParam());
+}
+
+TEST_P(InputViewTest, HidesTheIndexesOfARead) {
+  const ValueId indexes = AddInput(ShareKind::kBoolean, std::nullopt, 7);
+  const ValueId ranks = builder_.AddKnownRanks(AddInput(ShareKind::kBoolean, 0, 5));
+  ExpectViewIndependentOfInputs(builder_.Finish({builder_.AddExchange(
+                                    ReadRows(builder_, ranks, SliceRows(builder_, indexes, 0, 2)), 1)}),
+                                GetParam());
+}
+
+TEST_P(InputViewTest, HidesTheWiresOfACircuitWithAHub) {
+  const ValueId bit = AddInput(ShareKind::kBoolean, std::nullopt);
+  const ValueId product = builder_.AddMask(bit, AddInput(ShareKind::kBoolean, std::nullopt, 2));
+  Program program = builder_.Finish(
+      {builder_.AddExchange(builder_.AddMask(AddInput(ShareKind::kBoolean, std::nullopt), product), 1)});
+  for (Operation& operation : program.operations) {
+    if (auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) circuit->hub = 0;
+  }
+  ExpectViewIndependentOfInputs(program, GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(AllParties, InputViewTest, testing::Range(0, kPartyCount));

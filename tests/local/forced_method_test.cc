@@ -21,6 +21,16 @@ constexpr const char* kComputedGroups =
     "SELECT sign(total), lender_count, count(*), sum(total), min(total) FROM (SELECT sum(mark_to_market) AS "
     "total, count(DISTINCT bank_id) AS lender_count "
     "FROM trades WHERE is_cleared GROUP BY counterparty_id) GROUP BY ALL";
+constexpr const char* kCounts =
+    "SELECT c.supervisory_rating, c.is_on_watch_list, count(*), count(total), bool_or(total > 1e6), "
+    "bool_and(total > 1e3) FROM (SELECT counterparty_id, sum(undrawn_amount) AS total FROM loans GROUP BY "
+    "ALL) LEFT JOIN counterparties c USING (counterparty_id) GROUP BY ALL";
+// Each aggregate runs on an index of its own key lists, and returns to the index of all three tables.
+constexpr const char* kAggregatesOfFewerKeyLists =
+    "SELECT sector, count(*), sum(lent), sum(traded), max(delay) FROM (SELECT counterparty_id, "
+    "sum(undrawn_amount) AS lent, max(days_past_due) AS delay FROM loans GROUP BY ALL HAVING count(*) > 2) "
+    "LEFT JOIN (SELECT counterparty_id, sum(mark_to_market) AS traded FROM trades WHERE is_cleared GROUP BY "
+    "ALL) USING (counterparty_id) RIGHT JOIN counterparties USING (counterparty_id) GROUP BY ALL";
 constexpr const char* kNoRows =
     "SELECT c.sector, count(*), max(l.interest_rate) FROM loans l JOIN counterparties c USING "
     "(counterparty_id) WHERE l.impairment_amount < 0 GROUP BY ALL";
@@ -137,7 +147,7 @@ INSTANTIATE_TEST_SUITE_P(
         MethodCase{"broadcast_join", "by a broadcast", {kSmallJoin}},
         MethodCase{"sort_join", "join by an oblivious sort", {kLookup, kRowLevelJoin, kSmallJoin}},
         MethodCase{"nested_loop_join", "by a nested loop", {kSmallJoin}},
-        MethodCase{"index_aggregate", "aggregate on the", {kKeyAndComputedGroup}},
+        MethodCase{"index_aggregate", "aggregate on the", {kKeyAndComputedGroup, kAggregatesOfFewerKeyLists}},
         MethodCase{"in_place_aggregate", "sort of each partition", {kKeyAndComputedGroup}},
         MethodCase{
             "pairwise_aggregate",
@@ -147,6 +157,7 @@ INSTANTIATE_TEST_SUITE_P(
              "total, max(delay) AS delay FROM series GROUP BY counterparty_id, delay // 50) GROUP BY ALL"}},
         MethodCase{"aligned_window", "across aligned blocks", ListSeriesQueries()},
         MethodCase{"indicator_aggregate", "by dot products", {kLookup}},
+        MethodCase{"count_aggregate", "by counting bits", {kCounts}},
         MethodCase{"bucket_aggregate", "by buckets", {kLookup, kExtremes, kComputedGroups, kNoRows}},
         MethodCase{"secondary_key_aggregate", "aggregate on the .* through permutations", {kNestedKeys}},
         MethodCase{"sort_aggregate",

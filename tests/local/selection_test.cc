@@ -136,6 +136,34 @@ TEST(QuantileSelectionTest, SortsIfTheGroupsAreUnknown) {
               Not(Contains(HasSubstr(kThresholdStep))));
 }
 
+constexpr const char* kSortedRunStep = "in sorted runs";
+
+TEST(SortedRunTest, FindsExtremeAndOverlappingQuantilesInManyRuns) {
+  CheckAnswers("sorted_run_window",
+               {"SELECT quantile_disc(energy, 0), quantile_disc(energy, 0.00004), quantile_cont(energy, "
+                "0.9), quantile_disc(energy, 0.90001::DOUBLE), quantile_cont(energy, 1) FROM readings"},
+               kSortedRunStep, true, 16'000);
+}
+
+TEST(SortedRunTest, KeepsTinyGroupsAndGroupsOfNulls) {
+  CheckAnswers(
+      "sorted_run_window",
+      {"SELECT tariff, count(*), median(energy), quantile_disc(energy, 0.75) FROM readings GROUP BY ALL "
+       "ORDER BY ALL",
+       "SELECT utility = 2, outages > 0, median(energy * voltage) FROM readings GROUP BY ALL ORDER BY ALL"},
+      kSortedRunStep);
+}
+
+TEST(SortedRunTest, AcceptsHeavyTiesNullsDoublesAndNoRows) {
+  CheckAnswers("sorted_run_window",
+               {"SELECT quantile_disc(energy * outages, 0.01), median(energy * outages), "
+                "quantile_disc(energy * outages, 0.945) FROM readings",
+                "SELECT median(energy / voltage) FROM readings",
+                "SELECT quantile_disc(-energy::DOUBLE * outages, 0.3) FROM readings",
+                "SELECT median(energy) FROM readings WHERE meter % 7 = 9"},
+               kSortedRunStep, true, 40'000);
+}
+
 TEST(FirstRowSelectionTest, BreaksHeavyTiesByTheLastKey) {
   CheckAnswers("first_rows_window",
                {"SELECT tariff, meter, utility, rank() OVER w AS n, sum(energy) OVER w FROM readings "

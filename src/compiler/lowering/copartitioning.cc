@@ -106,11 +106,7 @@ class JoinPartitioner {
   }
 
   KeyedRelation LayOutByJoinKey(size_t side) const {
-    KeyedRelation relation = LayOutRows(analyzer_, join_->inputs[side]);
-    std::erase_if(relation.key, [&](ColumnId column) { return std::ranges::count(keys_[side], column) > 0; });
-    relation.key.insert(relation.key.begin(), keys_[side].begin(), keys_[side].end());
-    relation.key_list = Canonicalize(PruneColumns(relation.plan, relation.key));
-    return relation;
+    return LayOutRows(analyzer_, join_->inputs[side], keys_[side]);
   }
 
   PlanAnalyzer& analyzer_;

@@ -14,6 +14,7 @@
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/key_runs.h"
 #include "compiler/lowering/prefix_indexes.h"
+#include "compiler/lowering/sorted_layout.h"
 #include "plan/analysis/assumed_bounds.h"
 #include "plan/canonical_plan.h"
 #include "plan/plan_formatter.h"
@@ -332,6 +333,9 @@ SecretTable LocalTables::ShareByIndex(const KeyedRelation& relation, const Plann
 }
 
 SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
+  if (const std::optional<SortedLayout> sorted = ChooseSortedLayout(context_, plan))
+    return {.blocks = ShareBlocks(sorted->relation, plan, {sorted->partition_count}),
+            .sorted_columns = sorted->columns};
   const std::optional<Copartitioning> by_join_key =
       FindCopartitioning(analyzer_, context_.GetResultRows(), plan, partition_rows_);
   if (!by_join_key) {
@@ -344,16 +348,21 @@ SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
     partitioning = {by_join_key->partition_count,
                     {by_join_key->join_key.size(), by_join_key->max_rows_per_key},
                     by_join_key->is_assumed};
-  const OwnerBlockBuilder block_builder(context_, registry_, relation, plan);
-  SecretTable table;
+  SecretTable table{.blocks = ShareBlocks(relation, plan, partitioning)};
   if (partitioning.is_assumed) {
     context_.AddAssumption(fmt::format("more than {} rows per join key", by_join_key->max_rows_per_key));
   }
   if (by_join_key) table.partition_key = {by_join_key->join_key.begin(), by_join_key->join_key.end()};
-  for (const size_t layout : AddLayouts(relation.key_list, plan, partitioning)) {
-    std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(table.blocks));
-  }
   return table;
+}
+
+std::vector<Block> LocalTables::ShareBlocks(const KeyedRelation& relation, const PlanPtr& plan,
+                                            const Partitioning& partitioning) {
+  const OwnerBlockBuilder block_builder(context_, registry_, relation, plan);
+  std::vector<Block> blocks;
+  for (const size_t layout : AddLayouts(relation.key_list, plan, partitioning))
+    std::ranges::move(block_builder.BuildBlocks(layout), std::back_inserter(blocks));
+  return blocks;
 }
 
 SecretTable LocalTables::ShareInRuns(const PlanPtr& plan, const std::vector<ColumnId>& key) {

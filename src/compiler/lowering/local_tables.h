@@ -71,6 +71,8 @@ class LocalTables {
 
   SecretTable ShareByIndex(const KeyedRelation& relation, const PlannedIndex& planned);
   SecretTable ShareRows(const PlanPtr& plan);
+  std::vector<Block> ShareBlocks(const KeyedRelation& relation, const PlanPtr& plan,
+                                 const Partitioning& partitioning);
   SecretTable ShareInRuns(const PlanPtr& plan, const std::vector<ColumnId>& key);
   void DescribeRelation(const PlanPtr& plan, const SecretTable& table);
 

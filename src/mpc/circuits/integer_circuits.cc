@@ -197,6 +197,17 @@ Word SelectWord(CircuitBuilder& builder, Wire condition, const Word& if_true, co
   return XorWords(builder, if_false, MaskWord(builder, condition, XorWords(builder, if_true, if_false)));
 }
 
+Word SelectOneHot(CircuitBuilder& builder, const Word& selectors, std::span<const Word> words) {
+  Word result;
+  for (size_t plane = 0; plane < words.front().size(); ++plane) {
+    Word terms;
+    for (size_t index = 0; index < words.size(); ++index)
+      terms.push_back(builder.And(selectors[index], words[index][plane]));
+    result.push_back(builder.XorAll(terms));
+  }
+  return result;
+}
+
 Word AddWithCarry(CircuitBuilder& builder, const Word& left, const Word& right, Wire carry) {
   const size_t bit_width = std::max(left.size(), right.size());
   const Word carries =

@@ -28,6 +28,8 @@ Word XorWords(CircuitBuilder& builder, const Word& left, const Word& right);
 // `word` if `condition` holds, else zero.
 Word MaskWord(CircuitBuilder& builder, Wire condition, Word word);
 Word SelectWord(CircuitBuilder& builder, Wire condition, const Word& if_true, const Word& if_false);
+// The XOR of the `words` whose selector is 1. It sends one word, because a sum of products is reshared once.
+Word SelectOneHot(CircuitBuilder& builder, const Word& selectors, std::span<const Word> words);
 
 // left + right + carry, with the carry-out as an additional top bit. If only the top bits are used, the
 // finished circuit is a carry-only circuit. The prefix tree is Sklansky's (IRE Trans. EC-9, 1960).

@@ -52,7 +52,7 @@ class LinkBalancer {
 
   // Chooses, for each class of partitions, the role shift of `value`, and its pair if it has a `reshare`.
   void ReassignRoles(ValueId value, std::optional<ValueId> reshare) {
-    if (Declare(value, 0).GetTotalBytes() * kMinimumShare < stage_.task_bytes) return;
+    if (!IsSignificant(value)) return;
     Operation& operation = program_.operations[value];
     for (size_t partition = 0; partition < std::min(stage_.partition_count, PairRotation::kPeriod);
          ++partition) {
@@ -70,6 +70,29 @@ class LinkBalancer {
     }
   }
 
+  // Gives the circuit `value` the hub, or none, that leaves the least sum of squared loads.
+  void ChooseHub(ValueId value) {
+    if (!IsSignificant(value)) return;
+    std::optional<int>& hub = std::get<operation::EvaluateCircuit>(program_.operations[value].parameters).hub;
+    const auto declare = [&] {
+      ProtocolCost cost;
+      for (size_t partition = 0; partition < std::min(stage_.partition_count, PairRotation::kPeriod);
+           ++partition)
+        cost.AddCost(Declare(value, partition),
+                     PairRotation::CountEqualRoles(partition, stage_.partition_count));
+      return cost;
+    };
+    VisitLinks(loads_, declare(), [](uint64_t& load, uint64_t bytes) { load -= bytes; });
+    uint8_t option = 0;
+    const auto get_hub = [&] { return option == 0 ? std::nullopt : std::optional(option - 1); };
+    ChooseOption(option, kPartyCount + 1, [&] {
+      hub = get_hub();
+      return declare();
+    });
+    hub = get_hub();
+    VisitLinks(loads_, declare(), [](uint64_t& load, uint64_t bytes) { load += bytes; });
+  }
+
   const LinkBytes& GetLoads() const { return loads_; }
 
  private:
@@ -79,15 +102,19 @@ class LinkBalancer {
                                             : DeclareOperation(program_.operations, {value, partition});
   }
 
-  // All options have equal totals, so the least overlap with the loads gives the least sum of squares.
+  bool IsSignificant(ValueId value) const {
+    return Declare(value, 0).GetTotalBytes() * kMinimumShare >= stage_.task_bytes;
+  }
+
+  // Chooses the first option that adds the least to the sum of the squared loads.
   void ChooseOption(uint8_t& option, size_t option_count, const std::function<ProtocolCost()>& declare) {
-    std::vector<unsigned __int128> overlaps(option_count);
+    std::vector<unsigned __int128> increases(option_count);
     for (option = 0; option < option_count; ++option) {
       VisitLinks(loads_, declare(), [&](uint64_t load, uint64_t bytes) {
-        overlaps[option] += static_cast<unsigned __int128>(load) * bytes;
+        increases[option] += static_cast<unsigned __int128>(2 * load + bytes) * bytes;
       });
     }
-    option = std::ranges::min_element(overlaps) - overlaps.begin();
+    option = std::ranges::min_element(increases) - increases.begin();
   }
 
   Program& program_;
@@ -113,12 +140,17 @@ void BalanceLinks(Program& program, Stage& stage) {
   for (size_t index = 0; index < stage.operations.size(); ++index) {
     const ValueId value = stage.operations[index];
     const Operation& operation = program.operations[value];
-    // Circuits and sorts load all links evenly.
+    // Sorts, and circuits without a hub, load all links evenly.
     if (is_computed_elsewhere[index] || operation.Is<operation::EvaluateCircuit>() ||
         operation.Is<operation::Sort>())
       continue;
     const auto reshare = reshares.find(value);
     balancer.ReassignRoles(value, reshare == reshares.end() ? std::nullopt : std::optional(reshare->second));
+  }
+  for (size_t index = 0; index < stage.operations.size(); ++index) {
+    const ValueId value = stage.operations[index];
+    if (!is_computed_elsewhere[index] && program.operations[value].Is<operation::EvaluateCircuit>())
+      balancer.ChooseHub(value);
   }
   stage.link_bytes = balancer.GetLoads();
 }

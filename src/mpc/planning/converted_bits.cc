@@ -8,10 +8,9 @@
 namespace tercet {
 namespace {
 
-// Adders save about 20 bits per row, and add about 12 rounds.
-constexpr size_t kMinimumCountedRows = size_t{1} << 20;
 constexpr size_t kAddendCount = 7;
-constexpr size_t kAdderLevelCount = 2;
+// A third level of adders saves 2 bits per row, for 10 more rounds.
+constexpr size_t kMinimumRowsForThreeLevels = size_t{1} << 23;
 
 class BitRewriter {
  public:
@@ -82,7 +81,10 @@ class BitRewriter {
         operations_[conversion].shape.GetTotalRowCount() < kMinimumCountedRows)
       return false;
     ValueId counts = GetBit(conversion);
-    for (size_t level = 0; level < kAdderLevelCount; ++level) counts = AddSlices(counts, sum_count);
+    const Shape shape = operations_[conversion].shape;
+    const bool has_three_levels = shape.GetTotalRowCount() >= kMinimumRowsForThreeLevels &&
+                                  shape.row_count >= kAddendCount * kAddendCount * kAddendCount * sum_count;
+    for (size_t level = 0; level < (has_three_levels ? 3 : 2); ++level) counts = AddSlices(counts, sum_count);
     const ValueId converted =
         Append({operation::ToArithmetic{}, {counts}, ShareKind::kArithmetic, operations_[counts].shape});
     operations_[value].operands = {converted};

@@ -13,7 +13,10 @@ namespace tercet {
 // such a term. Saves the three words that replicate the inner product.
 bool MergeNestedMasks(std::vector<Operation>& operations);
 
-// Counts many bits with adders across rows, and converts only the partial counts: about 5 bits per row.
+// Adders save about 20 bits per row, and add about 12 rounds.
+inline constexpr size_t kMinimumCountedRows = size_t{1} << 20;
+// Counts at least that many bits with adders across rows, and converts only the partial counts: 4 to 6 bits
+// per row.
 bool CountBitsByAdders(std::vector<Operation>& operations);
 
 // Replaces the products that read a converted bit by BitProducts, if it has one use, or two whose rows are

@@ -56,19 +56,29 @@ TERCET_MULTIVERSION void RunAndGates(std::span<const Instruction> gates, const u
   writer.Flush();
 }
 
+// The party to which `sender` sends its addends of the block `block_index`.
+int ChooseAddendReceiver(RoleAssignment roles, std::optional<int> hub, int sender, size_t block_index) {
+  return hub && sender != *hub ? *hub : roles.ChooseReceiver(sender, block_index);
+}
+
 // The wires of one block of rows.
 class CircuitBlock {
  public:
-  CircuitBlock(size_t index, size_t total_row_count, int party, RoleAssignment roles)
+  CircuitBlock(size_t index, size_t total_row_count, int party, RoleAssignment roles, std::optional<int> hub)
       : index_(index),
         first_row_(index * GetBlockRowCount(total_row_count)),
         row_count_(std::min(GetBlockRowCount(total_row_count), total_row_count - first_row_)),
         word_count_((row_count_ + 63) / 64),
         party_(party),
-        receiver_(roles.ChooseReceiver(party, index)) {}
+        receiver_(ChooseAddendReceiver(roles, hub, party, index)),
+        is_redirected_(receiver_ != roles.ChooseReceiver(party, index)) {
+    for (const int peer : {receiver_, GetOtherPeer()}) {
+      if (ChooseAddendReceiver(roles, hub, peer, index) == party) senders_.push_back(peer);
+    }
+  }
 
   int GetReceiver() const { return receiver_; }
-  int GetSender() const { return GetThirdParty(party_, receiver_); }
+  const std::vector<int>& GetSenders() const { return senders_; }
   size_t GetMessageSize(const CircuitSchedule::Level& level) const {
     return GetPackedSize(row_count_, level.sum_count);
   }
@@ -92,20 +102,22 @@ class CircuitBlock {
                   std::span<uint8_t> message) {
     RunXorGates(level.xor_gates, slots_.get(), word_count_);
     RunAndGates(level.and_gates, slots_.get(), row_count_, message.data());
-    masks.first.substream = masks.second.substream = index_;
+    masks.first.substream = masks.second.substream = 2 * index_;
     XorKeystream(masks.first, message);
     XorKeystream(masks.second, message);
+    if (std::ranges::count(senders_, GetOtherPeer()) == 0) {
+      RandomStream stream = SelectComponent(masks, party_, GetPairOf(party_, GetOtherPeer()));
+      ++stream.substream;
+      std::vector<uint8_t> component(message.size());
+      XorKeystream(stream, component);
+      StoreResults(level, GetOtherPeer(), component);
+      if (is_redirected_) XorKeystream(stream, message);
+    }
     StoreResults(level, receiver_, message);
   }
 
-  // Stores the component of the level's AND gates that this party shares with `peer`.
-  void StoreResults(const CircuitSchedule::Level& level, int peer, std::span<const uint8_t> message) {
-    BitReader reader(message);
-    const bool is_second = peer == GetNextParty(party_);
-    for (const Instruction& gate : level.and_gates) {
-      if (gate.result != CircuitSchedule::kNoSlot)
-        reader.ReadBits(GetComponent(gate.result, is_second), row_count_);
-    }
+  void ReceiveResults(const CircuitSchedule::Level& level, int sender, std::span<const uint8_t> message) {
+    StoreResults(level, sender, message, /*accumulates=*/sender == receiver_);
   }
 
   void StoreOutputs(const CircuitSchedule::Layout& layout, BooleanShares& outputs) {
@@ -119,6 +131,20 @@ class CircuitBlock {
   }
 
  private:
+  // Sets the component of the level's AND gates that this party shares with `peer`, or adds to it.
+  void StoreResults(const CircuitSchedule::Level& level, int peer, std::span<const uint8_t> message,
+                    bool accumulates = false) {
+    BitReader reader(message);
+    std::vector<uint64_t> addend(accumulates ? word_count_ : 0);
+    for (const Instruction& gate : level.and_gates) {
+      if (gate.result == CircuitSchedule::kNoSlot) continue;
+      uint64_t* component = GetComponent(gate.result, peer == GetNextParty(party_));
+      reader.ReadBits(accumulates ? addend.data() : component, row_count_);
+      for (size_t i = 0; i < addend.size(); ++i) component[i] ^= addend[i];
+    }
+  }
+
+  int GetOtherPeer() const { return GetThirdParty(party_, receiver_); }
   size_t GetFirstWord() const { return first_row_ / 64; }
   uint64_t* GetComponent(size_t slot, bool is_second) {
     return slots_.get() + (2 * slot + (is_second ? 1 : 0)) * word_count_;
@@ -130,6 +156,8 @@ class CircuitBlock {
   size_t word_count_;
   int party_;
   int receiver_;
+  bool is_redirected_;  // `receiver_` is not the next party of the ring
+  std::vector<int> senders_;
   std::unique_ptr<uint64_t[]> slots_;
 };
 
@@ -153,13 +181,15 @@ void SendLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
 
 void ReceiveLevel(ProtocolContext& context, const CircuitSchedule::Level& level,
                   std::span<CircuitBlock> blocks) {
-  std::vector<std::span<const uint8_t>> messages;
-  messages.reserve(blocks.size());
-  for (const CircuitBlock& block : blocks) {
-    messages.push_back(context.ReceiveBytes(block.GetSender(), block.GetMessageSize(level)));
+  std::vector<std::array<std::span<const uint8_t>, kPartyCount>> messages(blocks.size());
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    for (const int sender : blocks[i].GetSenders())
+      messages[i][sender] = context.ReceiveBytes(sender, blocks[i].GetMessageSize(level));
   }
-  context.RunInParallel(blocks.size(),
-                        [&](size_t i) { blocks[i].StoreResults(level, blocks[i].GetSender(), messages[i]); });
+  context.RunInParallel(blocks.size(), [&](size_t i) {
+    for (const int sender : blocks[i].GetSenders())
+      blocks[i].ReceiveResults(level, sender, messages[i][sender]);
+  });
 }
 
 const CircuitSchedule& GetSchedule(const Operation& operation) {
@@ -169,12 +199,12 @@ const CircuitSchedule& GetSchedule(const Operation& operation) {
 }  // namespace
 
 Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const CircuitSchedule& schedule,
-                                              std::span<const BooleanShares* const> inputs,
-                                              size_t row_count) {
+                                              std::span<const BooleanShares* const> inputs, size_t row_count,
+                                              std::optional<int> hub) {
   const CircuitSchedule::Layout& layout = schedule.GetLayout();
   std::vector<CircuitBlock> blocks;
   while (blocks.size() * GetBlockRowCount(row_count) < row_count) {
-    blocks.emplace_back(blocks.size(), row_count, context.GetParty(), context.GetRoles());
+    blocks.emplace_back(blocks.size(), row_count, context.GetParty(), context.GetRoles(), hub);
   }
   context.RunInParallel(blocks.size(), [&](size_t i) { blocks[i].LoadInputs(layout, inputs); });
   for (size_t level = 0; level + 1 < layout.levels.size(); ++level) {
@@ -188,16 +218,18 @@ Protocol<BooleanShares> EvaluateSharedCircuit(ProtocolContext& context, const Ci
   co_return outputs;
 }
 
-ProtocolCost DeclareCircuit(RoleAssignment roles, const CircuitSchedule& schedule, size_t row_count) {
+ProtocolCost DeclareCircuit(RoleAssignment roles, const CircuitSchedule& schedule, size_t row_count,
+                            std::optional<int> hub) {
   const size_t block_row_count = GetBlockRowCount(row_count);
   const size_t full_block_count = row_count / block_row_count;
   const uint64_t full_size = schedule.GetMessageBytes(block_row_count);
   const uint64_t last_size = schedule.GetMessageBytes(row_count % block_row_count);
   ProtocolCost cost{.round_count = schedule.GetSumCounts().size()};
   for (int party = 0; party < kPartyCount; ++party) {
-    cost.AddMessage(party, roles.ChooseReceiver(party, 0), (full_block_count + 1) / 2 * full_size);
-    cost.AddMessage(party, roles.ChooseReceiver(party, 1), full_block_count / 2 * full_size);
-    cost.AddMessage(party, roles.ChooseReceiver(party, full_block_count), last_size);
+    cost.AddMessage(party, ChooseAddendReceiver(roles, hub, party, 0),
+                    (full_block_count + 1) / 2 * full_size);
+    cost.AddMessage(party, ChooseAddendReceiver(roles, hub, party, 1), full_block_count / 2 * full_size);
+    cost.AddMessage(party, ChooseAddendReceiver(roles, hub, party, full_block_count), last_size);
   }
   return cost;
 }
@@ -210,7 +242,8 @@ uint64_t EstimateCircuitBytes(const CircuitSchedule& schedule, size_t row_count)
 
 ProtocolCost CircuitKernel::DeclareCost(const OperationInstance& instance) const {
   const Operation& operation = instance.GetOperation();
-  return DeclareCircuit(instance.roles, GetSchedule(operation), operation.shape.row_count);
+  return DeclareCircuit(instance.roles, GetSchedule(operation), operation.shape.row_count,
+                        std::get<Parameters>(operation.parameters).hub);
 }
 
 Protocol<Shares> CircuitKernel::Evaluate(ProtocolContext& context, const Operation& operation,
@@ -218,8 +251,8 @@ Protocol<Shares> CircuitKernel::Evaluate(ProtocolContext& context, const Operati
   std::vector<const BooleanShares*> inputs;
   inputs.reserve(operands.size());
   for (const Operand& operand : operands) inputs.push_back(&operand.GetShares<BitPlanes>());
-  co_return co_await EvaluateSharedCircuit(context, GetSchedule(operation), inputs,
-                                           operation.shape.row_count);
+  co_return co_await EvaluateSharedCircuit(context, GetSchedule(operation), inputs, operation.shape.row_count,
+                                           std::get<Parameters>(operation.parameters).hub);
 }
 
 Shares CircuitKernel::ComputeCleartext(ProtocolContext& /*context*/, const Operation& operation,

@@ -3,12 +3,14 @@
 #include "mpc/protocols/addend_division.h"
 #include "mpc/protocols/circuit_evaluation.h"
 #include "mpc/protocols/conversion.h"
+#include "mpc/protocols/known_ranks.h"
 #include "mpc/protocols/known_routing.h"
 #include "mpc/protocols/linear_operations.h"
 #include "mpc/protocols/permute.h"
 #include "mpc/protocols/products.h"
 #include "mpc/protocols/random_bits.h"
 #include "mpc/protocols/reshare.h"
+#include "mpc/protocols/row_sampling.h"
 #include "mpc/protocols/sort.h"
 #include "mpc/protocols/task_boundary.h"
 #include "mpc/protocols/tile_selection.h"
@@ -46,7 +48,7 @@ const KernelEntry& GetEntry(const Operation& operation) {
                      PermuteKernel, ReshareKernel, TaskInputKernel<operation::Exchange>,
                      TaskInputKernel<operation::Broadcast>, DivideAddendsKernel, BitProductKernel,
                      RandomBitsKernel, RouteKnownGroupsKernel, StoreKernel, TaskInputKernel<operation::Load>,
-                     SelectTilesKernel>(operation.parameters);
+                     SelectTilesKernel, RankKnownRowsKernel, SampleRowsKernel>(operation.parameters);
 }
 
 }  // namespace

@@ -38,7 +38,8 @@ SampleSorter::SampleSorter(const SortParameters& parameters)
 }
 
 void SampleSorter::AddSegment(size_t begin, size_t size, size_t sample_size) {
-  if (size > parameters_.tolerance && sample_size < size && begin < parameters_.limit)
+  if (size > parameters_.tolerance && sample_size < size && begin < parameters_.limit &&
+      begin + size > parameters_.offset)
     segments_.push_back({begin, size, sample_size});
 }
 
@@ -159,7 +160,7 @@ std::vector<size_t> EstimateSortPasses(const SortParameters& parameters) {
       size = (size - 1) * (known_count + pivot_count + 2) / ((pivot_count + 1) * (known_count + 2));
       sample_size = (known_count - pivot_count) / (pivot_count + 1);
     }
-    active_row_count = std::min(active_row_count, parameters.limit + size);
+    active_row_count = std::min(active_row_count, parameters.limit - parameters.offset + size);
   }
   // Segments that are larger than the typical one take further, smaller passes.
   if (passes.size() > 1)

@@ -18,6 +18,7 @@ struct SortParameters {
   // one.
   size_t pass_budget = 0;
   size_t tolerance = 1;  // segments of at most this many rows stay unordered
+  size_t offset = 0;     // the first `offset` rows need no order among themselves
 };
 
 // Comparison i asks whether row left_rows[i] is less than row right_rows[i].

@@ -24,11 +24,12 @@ size_t GetDepth(const CircuitSchedule& circuit) { return circuit.GetSumCounts().
 // are unfinished, may keep half the size of the first.
 SortParameters ChooseSortParameters(size_t bit_width, const Operation& sort) {
   const CircuitSchedule& comparator = *GetComparator(bit_width, 2);
-  const auto [limit, tolerance] = std::get<operation::Sort>(sort.parameters);
+  const auto [limit, tolerance, offset] = std::get<operation::Sort>(sort.parameters);
   const uint64_t pass_bits = 8 * kBytesPerRound * (GetDepth(comparator) + 1);
   const uint64_t comparison_bits = kPartyCount * (comparator.GetMessageBytes(8) + 1);
   return {sort.shape.row_count, limit,
-          std::max<size_t>(pass_bits / comparison_bits / sort.shape.partition_count, limit / 2), tolerance};
+          std::max<size_t>(pass_bits / comparison_bits / sort.shape.partition_count, (limit - offset) / 2),
+          tolerance, offset};
 }
 
 std::vector<const CircuitSchedule*> ListComparators(size_t bit_width) {

@@ -25,6 +25,7 @@ std::optional<AggregateMethod> PlanIndexAggregate(const AggregateRequest& reques
 std::optional<AggregateMethod> PlanInPlaceAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanPairwiseAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanIndicatorAggregate(const AggregateRequest& request);
+std::optional<AggregateMethod> PlanCountAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanBucketAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanSecondaryKeyAggregate(const AggregateRequest& request);
 std::optional<AggregateMethod> PlanSortAggregate(const AggregateRequest& request);
@@ -40,6 +41,7 @@ inline constexpr std::array kAggregateMethods = {
     AggregateMethodEntry{"in_place_aggregate", PlanInPlaceAggregate},
     AggregateMethodEntry{"pairwise_aggregate", PlanPairwiseAggregate},
     AggregateMethodEntry{"indicator_aggregate", PlanIndicatorAggregate},
+    AggregateMethodEntry{"count_aggregate", PlanCountAggregate},
     AggregateMethodEntry{"bucket_aggregate", PlanBucketAggregate},
     AggregateMethodEntry{"secondary_key_aggregate", PlanSecondaryKeyAggregate},
     AggregateMethodEntry{"sort_aggregate", PlanSortAggregate},

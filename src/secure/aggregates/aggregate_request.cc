@@ -254,11 +254,9 @@ std::vector<Block> AggregateRequest::MergeAlignedBlocks(const std::vector<Block>
   }
   std::vector<Block> merged;
   for (const std::vector<Block>& members : classes) {
-    Block groups = members.front();
-    groups.is_valid = {};
     merged.push_back(members.size() == 1
                          ? members.front()
-                         : Reduce(members, *MakeRowReducer(context, groups, members.size()), true));
+                         : Reduce(members, *MakeRowReducer(context, members.front(), members), true));
   }
   return merged;
 }
@@ -288,10 +286,9 @@ Block AggregateRequest::Reduce(const std::vector<Block>& blocks, const Reducer& 
     const size_t first_aligned = std::ranges::find(alignments, alignments.back()) - alignments.begin();
     summation.inputs.push_back({block.shape, GetMissingTerms(block.is_valid, applied), first_aligned});
   }
-  if (drops_empty_groups) {
-    result.is_valid =
-        Conjoin(result.is_valid, summation.TestAny(context, std::vector<Condition>(blocks.size())));
-  }
+  const Condition has_rows =
+      drops_empty_groups ? summation.TestAny(context, std::vector<Condition>(blocks.size())) : Condition{};
+  result.is_valid = Conjoin(result.is_valid, has_rows);
   for (const Measure& measure : measures) {
     const bool is_combining = measure.kind == MeasureKind::kCombining;
     std::vector<SecretValue> values;
@@ -300,10 +297,16 @@ Block AggregateRequest::Reduce(const std::vector<Block>& blocks, const Reducer& 
       values.push_back(
           context.GetRows(block.shape)
               .Restrict(block.columns.at(measure.column.id), is_combining ? block.is_valid : Condition{}));
+      // A term that the reducer applies needs no mask, even if it is also one of the value's.
+      if (!is_combining)
+        values.back().not_null =
+            GetMissingTerms(values.back().not_null, reducer.GetAppliedCondition(values.size() - 1));
     }
-    result.columns[measure.column.id] =
+    SecretValue& value = result.columns[measure.column.id] =
         is_combining ? reducer.Combine(values, MakeCombiner(context, measure))
                      : SumMeasure(context, measure, values, summation, !group_columns.empty());
+    if (measure.kind == MeasureKind::kSum || measure.kind == MeasureKind::kCount)
+      value.zero_unless = Conjoin(value.zero_unless, has_rows);
   }
   if (has_scanned) context.AddStep("secret: test the groups' conditions by a segmented OR");
   return result;

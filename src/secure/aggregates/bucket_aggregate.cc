@@ -12,6 +12,7 @@
 
 #include "mpc/planning/radix_sort.h"
 #include "secure/aggregates/aggregate_method.h"
+#include "secure/aggregates/group_codes.h"
 #include "secure/expressions/row_circuit.h"
 #include "secure/vectors.h"
 
@@ -24,36 +25,6 @@ constexpr size_t kMaxGroupCount = 255;
 // Balances the neutral rows against the chunks' indicators.
 size_t ChooseChunkSize(size_t row_count) {
   return size_t{1} << std::max<size_t>((std::bit_width(row_count) - 1) / 2, 2) >> 1;
-}
-
-// For each row, 1 plus the index of its values of `columns` in ListDenseGroups.
-ValueId NumberGroups(const RowOperations& rows, const Block& block, const std::vector<ColumnId>& columns,
-                     const BoundsByColumn& bounds, size_t bit_width) {
-  std::vector<LookupEntry> entries = {{0, 0}};
-  std::vector<ValueId> planes;
-  size_t key_width = 0;
-  for (const ColumnId column : columns) {
-    const ValueBounds& column_bounds = bounds.at(column);
-    const SecretValue value = rows.Reencode(block.columns.at(column), column_bounds);
-    const ValueId not_null = rows.GetBit(value.not_null);
-    planes.push_back(rows.GetBuilder().AddMask(not_null, rows.GetBits(value)));
-    const size_t value_width = rows.GetBuilder().GetBitWidth(planes.back());
-    const size_t null_width = column_bounds.is_nullable ? 1 : 0;
-    if (null_width > 0) planes.push_back(not_null);
-    std::vector<LookupEntry> refined;
-    for (const auto& [key, number] : entries) {
-      for (const SqlValue& member : ListPossibleValues(column_bounds)) {
-        const BigInt code = IsNull(member) ? BigInt(0)
-                                           : BigInt((EncodeValue(member, value.type, column_bounds).value() &
-                                                     (GetPowerOfTwo(value_width) - 1)) +
-                                                    (BigInt(null_width) << value_width));
-        refined.push_back({key + (code << key_width), refined.size() + 1});
-      }
-    }
-    entries = std::move(refined);
-    key_width += value_width + null_width;
-  }
-  return ApplyLookup(rows, rows.ConcatenateBits(planes), entries, bit_width);
 }
 
 class BucketReducer final : public Reducer {
@@ -76,8 +47,9 @@ class BucketReducer final : public Reducer {
                     [&](ValueId term) { return party && builder_.FindKnowingParty(term) != party; });
       // Invalid rows get the number 0.
       const RowOperations rows = context.GetRows(block.shape);
+      const GroupCodes codes = EncodeGroups(rows, block, columns, bounds);
       numbers.push_back(builder_.AddMask(rows.GetBit(part.is_valid),
-                                         NumberGroups(rows, block, columns, bounds, bit_width)));
+                                         ApplyLookup(rows, codes.planes, codes.numbers, bit_width)));
     }
     const Shape input = GetConcatenatedShape(blocks);
     chunk_size_ = ChooseChunkSize(input.row_count);
@@ -228,7 +200,9 @@ std::optional<AggregateMethod> PlanBucketAggregate(const AggregateRequest& reque
       request.FindKnowingParty()
           ? request.EstimateMasks() +
                 sort_count * (EstimateTransfer(row_count, bit_width + std::bit_width(row_count)) + indicators)
-          : sort_count * (EstimateSort(row_count, std::bit_width(group_count)) +
+          : sort_count * (EstimateTransfer(row_count,
+                                           (6 * std::bit_width(group_count) - 2) * std::bit_width(row_count),
+                                           6 * std::bit_width(group_count)) +
                           EstimatePermutation(row_count, bit_width) + 3 * indicators);
   return AggregateMethod{.cost = cost,
                          .output_row_count = group_count * request.CountClasses(),

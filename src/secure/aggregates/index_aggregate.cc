@@ -69,8 +69,28 @@ std::vector<Block> ReturnToParts(const AggregateRequest& request, const std::vec
   return results;
 }
 
+// Whether to derive an index of only the table's parts, whose smaller group space makes the aggregate and the
+// operators above it cheaper. Unless a party knows the index, that costs as much as summing about 60 bits.
+bool ChooseNarrowIndex(const AggregateRequest& request) {
+  constexpr uint64_t kMinSummedBitWidth = 256;
+  const KeyIndex& index = *request.table.index;
+  std::set<size_t> spaces;
+  size_t row_count = 0;
+  for (const Block& block : request.table.blocks)
+    row_count += spaces.insert(block.space).second ? block.shape.row_count : 0;
+  if (request.options.keeps_owner_rows || spaces.size() == 1 ||
+      4 * row_count > 3 * index.GetShape(index.GetGroupSpace()).row_count)
+    return false;
+  const bool is_cheaper = request.context.GetBuilder().FindKnowingParty(index.GetGrouping().GetGroupEnds()) ||
+                          std::ranges::count(request.measures, MeasureKind::kCombining, &Measure::kind) > 0 ||
+                          request.CountClasses() * request.GetTotalMeasureBitWidth() >= kMinSummedBitWidth;
+  return request.context.GetDecisions().ChooseBoolean({DecisionKind::kMethod, "index of fewer key lists"},
+                                                      is_cheaper);
+}
+
 SecretTable AggregateOnIndex(AggregateRequest request) {
   request.SplitNonKeyColumns();
+  if (ChooseNarrowIndex(request)) request.table = NarrowIndex(request.table);
   const SecretTable& table = request.table;
   request.context.AddStep("secret: aggregate on the " + table.index->GetName());
   std::vector<std::vector<Block>> classes;

@@ -230,6 +230,14 @@ Condition RowOperations::TestEqualBits(ValueId left, ValueId right) const {
       .terms = {CompareOperands(*this, Relation::kEqual, {std::min(left, right)}, {std::max(left, right)})}};
 }
 
+Condition RowOperations::TestLessBits(ValueId left, ValueId right) const {
+  return {.terms = {CompareOperands(*this, Relation::kLess, {left}, {right})}};
+}
+
+Condition RowOperations::TestNegative(ValueId value, const BigInt& magnitude) const {
+  return {.terms = {ExtractSign(*this, value, {-magnitude, magnitude})}};
+}
+
 Condition RowOperations::TestEqualValues(const SecretValue& left, const SecretValue& right) const {
   return CompareValues(*this, Relation::kEqual, left, right);
 }

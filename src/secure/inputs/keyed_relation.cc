@@ -142,7 +142,8 @@ PlanPtr NumberRowsPerKey(PlanAnalyzer& analyzer, const PlanPtr& plan, const std:
   return MakeNode(std::move(window), {plan}, std::move(columns));
 }
 
-KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan) {
+KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan,
+                         const std::vector<ColumnId>& leading_columns) {
   KeyedRelation relation{.plan = plan, .key = GetColumnIds(plan->columns)};
   if (!analyzer.IsUniquePerOwner(plan, GetColumns(plan))) {
     relation.plan = NumberRowsPerKey(analyzer, plan, relation.key);
@@ -150,6 +151,9 @@ KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan) {
   } else if (!DependsOnTies(analyzer, plan)) {
     relation.key = MinimizeKey(analyzer, plan, {}, relation.key);
   }
+  std::erase_if(relation.key,
+                [&](ColumnId column) { return std::ranges::count(leading_columns, column) > 0; });
+  relation.key.insert(relation.key.begin(), leading_columns.begin(), leading_columns.end());
   if (relation.key.empty()) {
     relation.plan = AppendColumn(plan, MakeBoolean(true));
     relation.key = {relation.plan->columns.back().id};

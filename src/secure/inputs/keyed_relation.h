@@ -53,8 +53,10 @@ KeyedRelation RemoveListedKeys(KeyedRelation relation, const PlanPtr& key_list);
 // evaluation gives a row the same number.
 PlanPtr NumberRowsPerKey(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key);
 
-// Lays out any local `plan` as one block per owner. The result's plan may have extra columns.
-KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan);
+// Lays out any local `plan` as one block per owner. The result's plan may have extra columns. Its key
+// begins with `leading_columns`.
+KeyedRelation LayOutRows(PlanAnalyzer& analyzer, const PlanPtr& plan,
+                         const std::vector<ColumnId>& leading_columns = {});
 
 // The keys of all owners together, counting a key once per owner.
 uint64_t CountListedKeys(PlanAnalyzer& analyzer, const PlanPtr& key_list);

@@ -180,8 +180,9 @@ std::optional<Block> MergeAlignedInputs(SecureContext& context, const PlanPtr& n
 
 }  // namespace
 
-SecretTable JoinTables(SecureContext& context, const PlanPtr& node, const std::array<SecretTable, 2>& inputs,
+SecretTable JoinTables(SecureContext& context, const PlanPtr& node, std::array<SecretTable, 2> inputs,
                        const JoinOptions& options) {
+  MoveToCommonIndex(inputs);
   const JoinType type = node->GetIf<Join>()->type;
   if (type == JoinType::kFull) {
     // Neither side's key columns hold the key in all rows.

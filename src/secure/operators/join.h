@@ -9,7 +9,7 @@ namespace tercet {
 
 // Evaluates the Join `node` on `inputs` by the cheapest method and probe side. Throws UserError if every
 // method exceeds its limits.
-SecretTable JoinTables(SecureContext& context, const PlanPtr& node, const std::array<SecretTable, 2>& inputs,
+SecretTable JoinTables(SecureContext& context, const PlanPtr& node, std::array<SecretTable, 2> inputs,
                        const JoinOptions& options);
 
 }  // namespace tercet

@@ -174,7 +174,9 @@ SecretValue SumMeasure(const SecureContext& context, const Measure& measure,
       (has_rows && std::ranges::all_of(not_nulls, &Condition::IsTrue))) {
     return result;
   }
-  return context.GetRows(summation.output_shape).Restrict(result, summation.TestAny(context, not_nulls));
+  const Condition has_values = summation.TestAny(context, not_nulls);
+  if (!is_logical) result.zero_unless = has_values;
+  return context.GetRows(summation.output_shape).Restrict(result, has_values);
 }
 
 }  // namespace tercet

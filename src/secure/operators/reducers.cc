@@ -121,6 +121,7 @@ class RowReducer final : public Reducer {
   Block GetGroups() const override { return groups_; }
   size_t GetMaxGroupSize() const override { return block_count_; }
   bool IsRowByRow() const override { return true; }
+  Condition GetAppliedCondition(size_t /*block_index*/) const override { return groups_.is_valid; }
   ValueId Sum(const std::vector<ValueId>& values) const override { return AddVectors(builder_, values); }
 
   SecretValue Combine(const std::vector<SecretValue>& values, const Combiner& combine) const override {
@@ -286,14 +287,17 @@ std::unique_ptr<Reducer> MakeDenseReducer(const SecureContext& context, const st
   return std::make_unique<DenseReducer>(context, blocks, columns);
 }
 
-std::unique_ptr<Reducer> MakeRowReducer(const SecureContext& context, Block groups, size_t block_count) {
-  return std::make_unique<RowReducer>(context, std::move(groups), block_count);
+std::unique_ptr<Reducer> MakeRowReducer(const SecureContext& context, Block groups,
+                                        const std::vector<Block>& blocks) {
+  groups.is_valid = kFalseCondition;
+  for (const Block& block : blocks) groups.is_valid = GetCommonTerms(groups.is_valid, block.is_valid);
+  return std::make_unique<RowReducer>(context, std::move(groups), blocks.size());
 }
 
 std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const SecretTable& table) {
   const size_t space = table.blocks.front().space;
   if (std::ranges::count(table.blocks, space, &Block::space) == std::ssize(table.blocks)) {
-    return MakeRowReducer(context, ListKeys(table, space), table.blocks.size());
+    return MakeRowReducer(context, ListKeys(table, space), table.blocks);
   }
   return std::make_unique<IndexReducer>(context, table);
 }

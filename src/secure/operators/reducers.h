@@ -45,8 +45,10 @@ Block ListDenseGroups(ProgramBuilder& builder, const std::vector<Block>& blocks,
 std::unique_ptr<Reducer> MakeDenseReducer(const SecureContext& context, const std::vector<Block>& blocks,
                                           const std::vector<ColumnId>& columns);
 
-// Combines `block_count` blocks row by row; row i of each belongs to the group in row i of `groups`.
-std::unique_ptr<Reducer> MakeRowReducer(const SecureContext& context, Block groups, size_t block_count);
+// Combines `blocks` row by row; row i of each belongs to the group in row i of `groups`. The validity of
+// `groups` is replaced by the terms that all blocks have, which then need no mask.
+std::unique_ptr<Reducer> MakeRowReducer(const SecureContext& context, Block groups,
+                                        const std::vector<Block>& blocks);
 
 // Groups `table` by the key of its index. Free if all blocks lie in one space.
 std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const SecretTable& table);

@@ -32,7 +32,8 @@ SecretTable ProjectTable(SecureContext& context, const SecretTable& table,
   return result;
 }
 
-SecretTable UniteTables(const std::vector<SecretTable>& tables) {
+SecretTable UniteTables(std::vector<SecretTable> tables) {
+  MoveToCommonIndex(tables);
   SecretTable result{.index = tables.front().index, .key_columns = tables.front().key_columns};
   for (const SecretTable& table : tables) {
     std::ranges::copy(table.blocks, std::back_inserter(result.blocks));

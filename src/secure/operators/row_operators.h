@@ -16,7 +16,7 @@ SecretTable ProjectTable(SecureContext& context, const SecretTable& table,
                          const std::vector<ExpressionPtr>& expressions,
                          const std::vector<PlanColumn>& columns);
 // UNION ALL of tables with equal columns.
-SecretTable UniteTables(const std::vector<SecretTable>& tables);
+SecretTable UniteTables(std::vector<SecretTable> tables);
 // One block for each block and each possible value of `column`, which has a domain and becomes constant.
 std::vector<Block> SplitByValue(const SecureContext& context, const std::vector<Block>& blocks,
                                 ColumnId column);

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "plan/expression_traits.h"
 #include "secure/partition_capacity.h"
 #include "secure/row_compaction.h"
+#include "secure/row_provenance.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -18,9 +20,18 @@ Block SortPartitions(SecureContext& context, const Block& block, const std::vect
   ProgramBuilder& builder = context.GetBuilder();
   const size_t row_count = std::min<uint64_t>(block.shape.row_count, limit);
   const ValueId permutation =
-      builder.AddSort(BuildSortKey(context, block, keys),
+      builder.AddSort(BuildSortKey(context, block, keys, RowScope::kPartition),
                       row_count < block.shape.row_count ? std::optional(row_count) : std::nullopt);
-  return SelectRows(builder, PermuteRows(builder, block, permutation), {.count = row_count});
+  std::set<ValueId> compared_values;
+  for (const SortKey& key : keys) {
+    if (!IsColumn(key.expression)) continue;
+    if (const std::optional<ValueId> bits =
+            ReplaceByKnownRanks(builder, block.columns.at(key.expression->column)).bits)
+      compared_values.insert(*bits);
+  }
+  return ReadColumnsLate(builder,
+                         SelectRows(builder, PermuteRows(builder, block, permutation), {.count = row_count}),
+                         compared_values);
 }
 
 // Dropped rows are the fault of the hash seed if all of `block` has at most `row_bound` valid rows.
@@ -49,11 +60,13 @@ Block CompactPartitions(SecureContext& context, const Block& block, size_t capac
   return RowCompaction(context, block.shape, block.is_valid, {capacity, error_class}).Compact(block);
 }
 
-ValueId BuildSortKey(SecureContext& context, const Block& block, const std::vector<SortKey>& keys) {
+ValueId BuildSortKey(SecureContext& context, const Block& block, const std::vector<SortKey>& keys,
+                     RowScope scope) {
   const RowOperations rows = context.GetRows(block.shape);
   std::vector<ValueId> parts;
   for (const SortKey& key : std::views::reverse(keys)) {
-    const SecretValue value = context.Evaluate(block, key.expression);
+    SecretValue value = context.Evaluate(block, key.expression);
+    if (scope == RowScope::kPartition) value = ReplaceByKnownRanks(context.GetBuilder(), value);
     if (!value.constant) parts.push_back(rows.GetSortKey(value, key.is_descending, key.are_nulls_first));
   }
   parts.push_back(rows.GetBit(rows.Negate(block.is_valid)));

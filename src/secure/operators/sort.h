@@ -8,8 +8,9 @@
 
 namespace tercet {
 
-// Planes that order the rows of `block` by `keys`, with the invalid rows last.
-ValueId BuildSortKey(SecureContext& context, const Block& block, const std::vector<SortKey>& keys);
+// Planes that order the rows of `block` by `keys` within `scope`, with the invalid rows last.
+ValueId BuildSortKey(SecureContext& context, const Block& block, const std::vector<SortKey>& keys,
+                     RowScope scope = RowScope::kTable);
 
 // One partition with the valid rows of `blocks` in the order of `keys`, then invalid rows; at most `limit`
 // rows. Each partition selects its own first rows before they are collected.

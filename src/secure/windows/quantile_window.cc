@@ -17,10 +17,7 @@ Condition TestNearQuantiles(const RowOperations& rows, const ZoneSummary& summar
   // Rounding a fraction to this denominator moves its position by less than 1.
   const int64_t denominator = int64_t{1} << std::bit_width(row_count);
   const BigInt magnitude = BigInt(denominator) * (row_count + kQuantilePositionMargin);
-  const auto test_negative = [&](ValueId value) {
-    return rows.TestLessValues(MakeArithmeticValue(value, kHugeintType, {-magnitude, magnitude}),
-                               MakeConstantValue(BigInt(0), kHugeintType));
-  };
+
   std::vector<Condition> conditions;
   for (const double fraction : fractions) {
     const auto numerator = static_cast<int64_t>(fraction * static_cast<double>(denominator));
@@ -29,7 +26,8 @@ Condition TestNearQuantiles(const RowOperations& rows, const ZoneSummary& summar
     const ValueId excess =
         rows.GetBuilder().AddLinear({{denominator, position}, {-denominator, weight}, {-numerator, count}},
                                     denominator * (1 - kQuantilePositionMargin));
-    conditions.push_back(Conjoin(test_negative(shortfall), test_negative(excess)));
+    const Condition reaches_quantile = rows.TestNegative(shortfall, magnitude);
+    conditions.push_back(Conjoin(reaches_quantile, rows.TestNegative(excess, magnitude)));
   }
   return rows.Disjoin(conditions);
 }

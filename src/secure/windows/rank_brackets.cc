@@ -22,11 +22,6 @@ constexpr size_t kMinReductionFactor = 2;
 // 2^-50.
 constexpr int64_t kMaxTiedSampleRows = 24;
 
-// The natural logarithm of the inverse failure probability of each of `event_count` events.
-double GetTailExponent(size_t event_count) {
-  return std::numbers::ln2 * (kTableSecurityBits + static_cast<int>(std::bit_width(event_count)));
-}
-
 size_t CountSampledRows(const SelectionInput& input, size_t sampling_interval) {
   return input.shape.partition_count * ((input.shape.row_count + sampling_interval - 1) / sampling_interval);
 }
@@ -75,6 +70,10 @@ std::optional<RankBrackets> ChooseSamplingInterval(const SelectionInput& input, 
 }
 
 }  // namespace
+
+double GetTailExponent(size_t event_count) {
+  return std::numbers::ln2 * (kTableSecurityBits + static_cast<int>(std::bit_width(event_count)));
+}
 
 std::optional<RankBrackets> BracketQuantiles(const SelectionInput& input,
                                              const std::vector<double>& fractions, bool splits_ties,

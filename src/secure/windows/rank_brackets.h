@@ -37,6 +37,9 @@ struct RankBrackets {
   bool deals_rows = false;  // the capacity holds only after the selected rows are dealt to all partitions
 };
 
+// The natural logarithm of the inverse failure probability of each of `event_count` events.
+double GetTailExponent(size_t event_count);
+
 // How far from a quantile's fraction of the row count a position may be and still lie in the bracket.
 inline constexpr int64_t kQuantilePositionMargin = 3;
 

@@ -35,14 +35,11 @@ Block KeepKeyBits(const WindowRequest& request, Block block) {
 SecretValue CountRowsPerFlag(const SecureContext& context, ValueId flags, const Condition& condition) {
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations rows = context.GetRows(builder.GetShape(flags));
-  const ValueId counted = builder.AddMask(rows.GetBit(condition), flags);
-  std::vector<ValueId> counts(builder.GetBitWidth(flags));
-  for (size_t plane = 0; plane < counts.size(); ++plane)
-    counts[plane] = builder.AddRowSum(builder.AddArithmetic(rows.SliceBits(counted, plane, 1), false));
-  SecretValue count = MakeArithmeticValue(SumPartitions(builder, ConcatenateRows(builder, counts)),
-                                          kBigintType, {0, rows.GetShape().GetTotalRowCount()});
+  SecretValue count =
+      MakeArithmeticValue(CountSetBits(builder, builder.AddMask(rows.GetBit(condition), flags)), kBigintType,
+                          {0, rows.GetShape().GetTotalRowCount()});
   // Passing through the Boolean form keeps the indicators of all rows in a narrow ring.
-  count.bits = context.GetRows({1, counts.size()}).GetBits(count);
+  count.bits = context.GetRows({1, builder.GetBitWidth(flags)}).GetBits(count);
   count.arithmetic = builder.AddArithmetic(*count.bits, false);
   return count;
 }

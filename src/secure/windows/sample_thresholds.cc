@@ -8,6 +8,7 @@
 
 #include "mpc/circuits/integer_circuits.h"
 #include "secure/expressions/row_circuit.h"
+#include "secure/indexed_read.h"
 #include "secure/row_sort.h"
 #include "secure/vectors.h"
 #include "secure/windows/sorted_frames.h"
@@ -15,34 +16,12 @@
 namespace tercet {
 namespace {
 
-// The XOR of the `words` whose selector is 1. It sends one word, because a sum of products is reshared once.
-Word SelectOneHot(CircuitBuilder& circuit, const Word& selectors, std::span<const Word> words) {
-  Word result;
-  for (size_t plane = 0; plane < words.front().size(); ++plane) {
-    Word terms;
-    for (size_t index = 0; index < words.size(); ++index)
-      terms.push_back(circuit.And(selectors[index], words[index][plane]));
-    result.push_back(circuit.XorAll(terms));
-  }
-  return result;
-}
-
 // One uniformly chosen row of every `interval` rows of the Boolean `value`, which is padded with zero rows.
 ValueId DrawSample(ProgramBuilder& builder, ValueId value, size_t interval) {
-  const Shape shape = builder.GetShape(value);
-  const size_t row_count = (shape.row_count + interval - 1) / interval;
-  const ValueId padded =
-      builder.AddRows({{value, shape.row_count}, {.count = row_count * interval - shape.row_count}});
-  std::vector<CircuitOperand> operands;
-  operands.reserve(interval + 1);
-  for (size_t index = 0; index < interval; ++index)
-    operands.push_back({SliceRows(builder, padded, index * row_count, row_count)});
-  operands.push_back({builder.AddRandomBits(*operands.front().planes, std::countr_zero(interval))});
-  return ApplyCircuit({builder, {shape.partition_count, row_count}}, "select row", operands,
-                      [&](CircuitBuilder& circuit, auto words) {
-                        return SelectOneHot(circuit, DecodeWord(circuit, words.back()),
-                                            words.first(interval));
-                      });
+  const size_t row_count = (builder.GetShape(value).row_count + interval - 1) / interval;
+  return SelectSlice(
+      builder, value,
+      builder.AddRandomBits(SliceRows(builder, value, 0, row_count), std::countr_zero(interval)));
 }
 
 // The index of the plane of `flags` that is 1. Local.
@@ -97,9 +76,7 @@ ValueId TestBoundaries(const SecureContext& context, const WindowFrames& frames,
     const BigInt magnitude =
         BigInt(kRankDenominator + std::abs(slope)) * frames.GetShape().GetTotalRowCount() +
         kRankDenominator * std::abs(offset);
-    planes.push_back(rows.GetBit(
-        rows.Negate(rows.TestLessValues(MakeArithmeticValue(excess, kHugeintType, {-magnitude, magnitude}),
-                                        MakeConstantValue(BigInt(0), kHugeintType)))));
+    planes.push_back(rows.GetBit(rows.Negate(rows.TestNegative(excess, magnitude))));
   }
   return ApplyCircuit(rows, "order boundaries", {{rows.ConcatenateBits(planes)}},
                       [](CircuitBuilder& circuit, auto words) {

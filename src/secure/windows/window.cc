@@ -68,6 +68,7 @@ SecretTable EvaluateWindow(SecureContext& context, const PlanPtr& node, const Se
       choice.AddOption(name, method->cost, std::move(method->evaluate));
   }
   SecretTable result = choice.TakeBest()();
+  result.sorted_columns.clear();
   KeepColumns(result, GetColumns(node));
   return result;
 }

@@ -33,6 +33,9 @@ struct WindowRequest {
 // Adds the columns of `results`, whose rows are those of all `blocks` in order, to `blocks`.
 void AppendColumns(ProgramBuilder& builder, const Block& results, std::vector<Block>& blocks);
 
+// The SecretTable::sorted_columns with which PlanSortedRunWindow applies to `window`; empty if it never does.
+std::vector<ColumnId> ListQuantileOrder(const Window& window);
+
 // One method, planned for one WindowRequest, which must outlive it.
 struct WindowMethod {
   Cost cost;
@@ -42,6 +45,7 @@ struct WindowMethod {
 // Each returns std::nullopt if its method does not apply, and emits no operation.
 std::optional<WindowMethod> PlanAlignedWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanIndexWindow(const WindowRequest& request);
+std::optional<WindowMethod> PlanSortedRunWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanQuantileWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanFirstRowsWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanSmallRankWindow(const WindowRequest& request);
@@ -56,6 +60,7 @@ struct WindowMethodEntry {
 inline constexpr std::array kWindowMethods = {
     WindowMethodEntry{"aligned_window", PlanAlignedWindow},
     WindowMethodEntry{"index_window", PlanIndexWindow},
+    WindowMethodEntry{"sorted_run_window", PlanSortedRunWindow},
     WindowMethodEntry{"quantile_window", PlanQuantileWindow},
     WindowMethodEntry{"first_rows_window", PlanFirstRowsWindow},
     WindowMethodEntry{"small_rank_window", PlanSmallRankWindow},

@@ -24,7 +24,7 @@ SortedWindow SortWindow(SecureContext& context, const Block& block, const Window
   const ValueId partition_key =
       rows.ConcatenateBits({BuildEqualityKey(context, partition_values, partition_columns, scope),
                             rows.GetBit(rows.Negate(block.is_valid))});
-  const ValueId order_key = BuildSortKey(context, block, window.order);
+  const ValueId order_key = BuildSortKey(context, block, window.order, scope);
   const RowSort sort(builder, rows.ConcatenateBits({order_key, partition_key}), scope);
   const ValueId sorted_partition_key = sort.Sort(partition_key);
   const ValueId sorted_peer_key = rows.ConcatenateBits({sort.Sort(order_key), sorted_partition_key});

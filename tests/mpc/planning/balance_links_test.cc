@@ -25,6 +25,24 @@ TEST(BalanceLinksTest, ConversionsOffsetThePermutationsOfAComputingParty) {
   for (const auto& sent_bytes : cost.link_bytes) EXPECT_LT(std::ranges::max(sent_bytes), 1.15 * mean_bytes);
 }
 
+// Without a hub, the links between the other two parties would carry 1.4 times the mean.
+TEST(BalanceLinksTest, CircuitsOffsetThePermutationsOfAComputingParty) {
+  for (int supplier = 0; supplier < kPartyCount; ++supplier) {
+    CheckedProgram program(1);
+    const Shape shape{6, 4100};
+    const ValueId permutation = program.AddRandomInput(kPermutation, shape, 0, supplier);
+    ValueId value = program.AddRandomInput(kBoolean, shape, 64);
+    for (size_t i = 0; i < 8; ++i)
+      value = program.AddPrefixSum(program.AddPermute(permutation, value, i % 2 == 1));
+    for (size_t i = 0; i < 10; ++i)
+      value = program.AddPrefixSum(program.AddMask(program.AddRandomInput(kBoolean, shape, 1), value));
+    program.AddOutput(program.AddRows({{.source = value, .count = 41, .stride = 100}}));
+    const ProgramCost cost = program.ExpectCorrectRun();
+    const double mean_bytes = static_cast<double>(cost.total_bytes - cost.input_bytes) / 6;
+    for (const auto& sent_bytes : cost.link_bytes) EXPECT_LT(std::ranges::max(sent_bytes), 1.25 * mean_bytes);
+  }
+}
+
 TEST(BalanceLinksTest, LeavesACleartextConversionAtItsParty) {
   constexpr Shape kShape{6, 16384};
   CheckedProgram program(1);
