@@ -36,7 +36,7 @@ constexpr const char* kNoRows =
     "(counterparty_id) WHERE l.impairment_amount < 0 GROUP BY ALL";
 // The inner aggregate returns its groups to the owners' rows.
 constexpr const char* kNestedKeys =
-    "SELECT c.sector, sum(loan_ids), max(peak) FROM (SELECT counterparty_id, count(*) AS loan_ids, "
+    "SELECT c.sector, sum(loan_ids), sum(peak) FROM (SELECT counterparty_id, count(*) AS loan_ids, "
     "max(total) AS peak FROM "
     "(SELECT counterparty_id, loan_id // 50, sum(collateral_value) AS total FROM loans WHERE days_past_due = "
     "0 GROUP BY ALL HAVING count(*) < 3) GROUP BY ALL) "
