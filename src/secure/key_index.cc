@@ -175,6 +175,21 @@ SecretTable NarrowIndex(SecretTable table) {
   return table;
 }
 
+SecretTable MoveToRootIndex(SecretTable table) {
+  while (table.index && table.index->GetParent()) {
+    const std::shared_ptr<const KeyIndex> child = table.index;
+    table.index = child->GetParent();
+    for (Block& block : table.blocks) {
+      block = child->MoveToParent(block);
+      for (size_t position = 0; position < table.key_columns.size(); ++position) {
+        for (const ColumnId column : table.key_columns[position])
+          block.columns[column] = table.index->GetKey(block.space, position);
+      }
+    }
+  }
+  return table;
+}
+
 void MoveToCommonIndex(std::span<SecretTable> tables) {
   std::set<const KeyIndex*> indexes;
   std::set<const KeyIndex*> roots;
@@ -184,18 +199,7 @@ void MoveToCommonIndex(std::span<SecretTable> tables) {
     roots.insert(index);
   }
   if (indexes.size() == 1 || roots.size() > 1) return;
-  for (SecretTable& table : tables) {
-    while (const std::shared_ptr<const KeyIndex> parent = table.index->GetParent()) {
-      for (Block& block : table.blocks) {
-        block = table.index->MoveToParent(block);
-        for (size_t position = 0; position < table.key_columns.size(); ++position) {
-          for (const ColumnId column : table.key_columns[position])
-            block.columns[column] = parent->GetKey(block.space, position);
-        }
-      }
-      table.index = parent;
-    }
-  }
+  for (SecretTable& table : tables) table = MoveToRootIndex(table);
 }
 
 std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context,

@@ -107,6 +107,8 @@ struct SecretTable {
 
 // `table`, whose blocks all lie in parts, on the index of only those parts.
 SecretTable NarrowIndex(SecretTable table);
+// Undoes NarrowIndex.
+SecretTable MoveToRootIndex(SecretTable table);
 // If the indexes of `tables` differ but derive from one index, moves the tables to that one.
 void MoveToCommonIndex(std::span<SecretTable> tables);
 

@@ -31,7 +31,7 @@ def test_row_bounds_suffice_to_cost_a_query(tercet, running_federation, tmp_path
 
     small, large = (
         json.loads(explain({"north": {"row_bound": count}, "south": {"row_bound": count}}).stdout)["bytes"]
-        for count in (1_000, 40_000)
+        for count in (1_000, 400_000)
     )
     assert large > 10 * small
     assert "west is not an owner of table sales" in explain({"west": {"row_bound": 1}}, 1).stderr

@@ -150,7 +150,7 @@ TEST(SortedRunTest, KeepsTinyGroupsAndGroupsOfNulls) {
       "sorted_run_window",
       {"SELECT tariff, count(*), median(energy), quantile_disc(energy, 0.75) FROM readings GROUP BY ALL "
        "ORDER BY ALL",
-       "SELECT utility = 2, outages > 0, median(energy * voltage) FROM readings GROUP BY ALL ORDER BY ALL"},
+       "SELECT tariff, outages > 0, median(energy * voltage) FROM readings GROUP BY ALL ORDER BY ALL"},
       kSortedRunStep);
 }
 

@@ -183,6 +183,10 @@ std::optional<Block> MergeAlignedInputs(SecureContext& context, const PlanPtr& n
 SecretTable JoinTables(SecureContext& context, const PlanPtr& node, std::array<SecretTable, 2> inputs,
                        const JoinOptions& options) {
   MoveToCommonIndex(inputs);
+  if (options.secondary_key) {
+    SecretTable& indexed = inputs[1 - options.secondary_key->input];
+    indexed = MoveToRootIndex(indexed);
+  }
   const JoinType type = node->GetIf<Join>()->type;
   if (type == JoinType::kFull) {
     // Neither side's key columns hold the key in all rows.
