@@ -18,12 +18,16 @@ The maximum per key is a poor bound under Zipf keys; the norm is not. For `a.ins
 owner that it can match, so the other owners' rows are never paired.
 
 The expansion uses two sorts by row index. A monotone routing network would send less, but needs 28 exchanges between partitions. Expanding within
-partitions needs slack for a key of 110^2 pairs, which costs about what a columnsort does. Neither was built.
+partitions needs slack for a key of 110^2 pairs, which costs about what a columnsort does.
 
 ## Without a bound
 
 Under `size_disclosure = "tables"`, nothing public bounds the pairs. Assuming a bound runs most real joins, but can fail a night after its bytes are spent.
-Refusing is the default, and `limits.max_join_expansion` opts in. Insurance 10 therefore needs that limit or approved sizes.
+Refusing was the first default. It refused a report in three independently written nights, and a refused report is as useless as a failed one. The bound is now assumed
+where every other plan exceeds the limits. A cheaper plan with an assumption never replaces an affordable one without: the first version let it, and would have turned 30 GB
+nested loops that always succeed into joins that can fail. The assumption is never a property of the plan, because ring widths follow from those and nothing would check them.
+
+The register of liquidity 27 joins a `UNION ALL` of hierarchy levels. Its proven bound was 2 * 10^12 rows. A union now bounds its rows per key, and the report plans 23 GB.
 
 ## What each change gained
 
@@ -40,7 +44,36 @@ Planned GB at 2.4 billion rows, approved sizes, one change after the other.
 
 I expected 1.6 kB per row from the band join across partitions, and `explain` gave 3.3 kB. Within partitions it is 0.9 kB.
 
-## Remaining excess
+## Sums over an interval, and sorts within partitions
 
-Of insurance 10, 377 GB are the join and most of the rest is the sort of `count(DISTINCT)`. Far fewer than 59 million pairs are within seven
-days, but no owner can bound that alone. Sums over an interval join still use the sweep, which carries the probe's columns through its sort.
+"The same customer at another bank within 30 days" was the costliest report of a fresh night (households 25), and of most of 50 join queries written to find such cases.
+The sweep carried all columns of both sides through a window, once per owner; a difference of dates could not be split at all, so it fell to the expansion.
+Planned GB at 2.4 billion rows with default sizes, unless marked. Households and the three liquidity queries use extrapolated manifests.
+
+| Report | Before | Band sums, date ranges and partitions by key | Key numbers |
+| --- | --- | --- | --- |
+| households 25 | 1,451 | 436 | 436 |
+| households 25, approved sizes | about 1,030 | 150 | 150 |
+| insurance 29 | 3,818 | 3,025 | 1,104 |
+| insurance 29, approved sizes | 215 | 116 (extrapolated bounds) | 99 (the same) |
+| insurance 10 | refused | about 4,000 | 2,355, also with less assumed padding |
+| insurance 10, approved sizes | 617 | 306 | 295, by dropping an unused index |
+| `EXISTS` a transfer within two days, 520 million rows on each side | 9,524 | about 3,200 | 1,003 |
+| Transfers within 30 days of a new account | 46,715 | about 1,100 | 796 |
+
+Expanding within partitions gained after all. The earlier estimate took 110 rows per key on each side; by pairs of owners a key has at most 4,600 pairs, and the largest
+partitions pad 59 million pairs to 98 million.
+
+I expected the running sums to dominate. It was the sort by a fingerprint of 100 bits, at 1.5 kB per event. Rows arrive in key order, so one row per run can be sorted
+instead, and the events then sort by about 35 bits at 0.5 kB.
+
+`sum_band_matches` marks the join instead of adding an operator, so DuckDB can still evaluate the plan in tests, and every other method stays correct for it.
+The bounds of insurance 29 in `manifests.json` were counted by DuckDB on the full-scale data, and rounded with the mean noise.
+
+## Not built
+
+| Design | Estimate |
+| --- | --- |
+| A bitmap of days per key for `EXISTS` | About 150 GB instead of 1,003 for a range of 92 days; no gain at 365 days with few rows per key |
+| A routing network instead of the sort that copies probe rows to their pairs | 50 GB of insurance 10 |
+| Pairs per key and week as a published bound | 38 instead of 59 million pairs: the Cauchy-Schwarz bound stays weak between a large and a small owner |

@@ -199,7 +199,8 @@ class StatisticLister {
     if (window == nullptr) return true;
     Key order = window->partitions;
     for (const SortKey& key : window->order) order.push_back(key.expression);
-    const bool has_ties = !analyzer_.IsUniquePerOwner(node->inputs.front(), GetPlainColumns(order));
+    const bool has_ties = !window->is_peer_order_irrelevant &&
+                          !analyzer_.IsUniquePerOwner(node->inputs.front(), GetPlainColumns(order));
     static const std::set<Function> kPositionalFunctions = {Function::kRowNumber,  Function::kNtile,
                                                             Function::kLag,        Function::kLead,
                                                             Function::kFirstValue, Function::kLastValue};

@@ -121,6 +121,7 @@ struct Window {
   // If set, the one call is ROW_NUMBER or RANK, and the operator may output max_rank + 1 for any larger
   // value.
   std::optional<uint64_t> max_rank;
+  bool is_peer_order_irrelevant = false;  // to the results, although the calls are positional
 };
 
 // UNION ALL. Output i is column i of each input, and the types are equal.

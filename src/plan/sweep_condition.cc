@@ -118,6 +118,10 @@ std::optional<Operands> SplitDistance(const ExpressionPtr& distance) {
   return Operands{arguments[0], arguments[1]};
 }
 
+bool NeedsMatch(JoinType type, size_t side) {
+  return side == 1 ? type != JoinType::kFull : type == JoinType::kInner || type == JoinType::kSemi;
+}
+
 bool HasManyRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right,
                        PlanAnalyzer& analyzer) {
   constexpr uint64_t kMaxRowsPerKeyOfOrdinaryJoin = 32;

@@ -34,6 +34,9 @@ std::optional<SweepCondition> ParseSweepCondition(const std::vector<ExpressionPt
 // Two exact numbers whose difference is `distance`, if that subtracts numbers or dates.
 std::optional<std::array<ExpressionPtr, 2>> SplitDistance(const ExpressionPtr& distance);
 
+// True if the rows of input `side` that have no match do not affect a join of `type`.
+bool NeedsMatch(JoinType type, size_t side);
+
 // False if one input has so few rows per key of `condition` that the lowering can join once per row.
 bool HasManyRowsPerKey(const ExpressionPtr& condition, const PlanPtr& left, const PlanPtr& right,
                        PlanAnalyzer& analyzer);

@@ -42,8 +42,8 @@ bool IsOrderDependent(PlanAnalyzer& analyzer, const PlanPtr& node) {
   if (window == nullptr) return false;
   const bool are_peers_identical =
       analyzer.IsDetermined(node->inputs.front(), GetKeyColumns(*window), GetColumns(node->inputs.front()));
-  return (!are_peers_identical && !std::ranges::all_of(window->calls, IsEqualInPeers) &&
-          CanHavePeers(analyzer, node)) ||
+  return (!are_peers_identical && !window->is_peer_order_irrelevant &&
+          !std::ranges::all_of(window->calls, IsEqualInPeers) && CanHavePeers(analyzer, node)) ||
          HasFloatingPointAggregate(node->inputs.front());
 }
 

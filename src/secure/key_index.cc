@@ -28,11 +28,12 @@ bool IsTransferCheaper(const ProgramBuilder& builder, const Grouping& grouping, 
 }  // namespace
 
 KeyIndex::KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, const Grouping& grouping,
-                   std::string name, uint64_t keys_per_hash)
+                   std::string name, uint64_t keys_per_hash, std::optional<ValueId> series_numbers)
     : builder_(&builder),
       grouping_(grouping),
       name_(std::move(name)),
       keys_per_hash_(keys_per_hash),
+      series_numbers_(series_numbers),
       spaces_(keys) {
   spaces_.push_back(MapRows(builder, keys, grouping_.GetShape(), [&](const std::vector<ValueId>& values) {
     return grouping_.TakeLast(grouping_.Sort(ConcatenateRows(builder, values)));
@@ -200,6 +201,11 @@ void MoveToCommonIndex(std::span<SecretTable> tables) {
   }
   if (indexes.size() == 1 || roots.size() > 1) return;
   for (SecretTable& table : tables) table = MoveToRootIndex(table);
+}
+
+bool SecretTable::HasSeriesWithin(const ColumnSet& columns) const {
+  return index != nullptr && index->GetSeriesNumbers() &&
+         std::ranges::find_first_of(columns, key_columns.front()) != columns.end();
 }
 
 std::shared_ptr<const KeyIndex> BuildObliviousIndex(const SecureContext& context,

@@ -35,11 +35,14 @@ class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
   // `keys` has one block per part, with equal partition counts. Key column i has the ColumnId i. Up to
   // `keys_per_hash` keys of a part have the same input to the hash that selects their partition.
   KeyIndex(ProgramBuilder& builder, const std::vector<Block>& keys, const Grouping& grouping,
-           std::string name, uint64_t keys_per_hash = 1);
+           std::string name, uint64_t keys_per_hash = 1,
+           std::optional<ValueId> series_numbers = std::nullopt);
 
   const Grouping& GetGrouping() const { return grouping_; }
   const std::string& GetName() const { return name_; }
   uint64_t GetKeysPerHash() const { return keys_per_hash_; }
+  // Of a series index, in the concatenated parts: planes that stand for the first key column.
+  std::optional<ValueId> GetSeriesNumbers() const { return series_numbers_; }
   size_t GetGroupSpace() const { return spaces_.size() - 1; }
   Shape GetShape(size_t space) const { return spaces_.at(space).shape; }
   const SecretValue& GetKey(size_t space, size_t key_position) const {
@@ -79,12 +82,20 @@ class KeyIndex : public std::enable_shared_from_this<KeyIndex> {
   Grouping grouping_;
   std::string name_;
   uint64_t keys_per_hash_;
+  std::optional<ValueId> series_numbers_;
   std::vector<Block> spaces_;  // the keys in each space
   std::shared_ptr<const KeyIndex> parent_;
   std::vector<size_t> parent_parts_;  // by part
   mutable std::map<std::set<size_t>, std::weak_ptr<const KeyIndex>> children_;
   mutable std::map<ValueId, PartSum> part_sums_;
   mutable std::map<std::array<std::set<size_t>, 2>, KeyTransfer> transfers_;
+};
+
+// Of an input of `join` that has one block per owner, in the order and the hash partitions of `key`.
+struct JoinPartitioning {
+  PlanPtr join;  // null if there is none
+  ColumnSet key;
+  std::vector<uint64_t> key_counts;  // by block: a bound on the distinct keys, those of invalid rows included
 };
 
 // A union of blocks with equal columns.
@@ -94,8 +105,7 @@ struct SecretTable {
   // each of key_columns[i] equals key column i.
   std::shared_ptr<const KeyIndex> index;
   std::vector<ColumnSet> key_columns;
-  // Of a local input of a join: if not empty, the join columns whose hash selects a row's partition.
-  ColumnSet partition_key;
+  JoinPartitioning join_partitioning;
   // Of the output of a join: rows that agree on one of these sets lie in the same partition of all blocks.
   std::vector<ColumnSet> partition_keys;
   // Of a local input of a window: each partition of each block ascends by these columns, as a RowLayout does.
@@ -103,6 +113,8 @@ struct SecretTable {
 
   // True if the table has an index, and `columns` include its whole key.
   bool IsKeyedWithin(const ColumnSet& columns) const;
+  // True if the table has a series index, and `columns` include its first key column.
+  bool HasSeriesWithin(const ColumnSet& columns) const;
 };
 
 // `table`, whose blocks all lie in parts, on the index of only those parts.

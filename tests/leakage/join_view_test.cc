@@ -52,6 +52,14 @@ TEST(JoinViewTest, BandSumsAreIndependentOfTheData) {
                          12);
 }
 
+TEST(JoinViewTest, SeriesIndexIsIndependentOfTheData) {
+  ExpectIndependentViews(
+      "series_window", "window in the order of",
+      "SELECT sum(n) FROM (SELECT lag(count(*)) OVER (PARTITION BY customer_id ORDER BY quantity) AS n "
+      "FROM sales GROUP BY customer_id, quantity)",
+      12);
+}
+
 TEST(JoinViewTest, ExpansionIsIndependentOfTheData) {
   ExpectIndependentViews(
       "expansion_join", "by an expansion",

@@ -184,6 +184,12 @@ TEST_F(JoinMethodSqlTest, BandJoinSumsTheMatches) {
       "SELECT b.is_urgent, a.visit_id, count(*), sum(a.cost - b.cost), max(a.days), count(b.cost)" +
           self_join + "b.admitted > a.admitted - 200 AND b.admitted < a.admitted + 1 GROUP BY ALL",
       "SELECT sum(a.cost * b.days), min(b.patient_id + a.days)" + self_join + "b.admitted >= a.admitted",
+      "SELECT a.site, count(*), sum(b.cost), count(DISTINCT b.patient_id), bool_or(b.is_urgent IS NULL) FROM "
+      "visits a LEFT JOIN visits b "
+      "ON a.patient_id = b.patient_id AND b.admitted > a.admitted AND b.admitted <= a.admitted + INTERVAL 3 "
+      "MONTH GROUP BY 1",
+      "SELECT region, sum(b.days)" + self_join +
+          "a.admitted <= b.admitted JOIN patients p ON p.patient_id = a.days GROUP BY 1",
       "SELECT drug, sum(cost), sum(dose) FROM visits JOIN prescriptions ON days < dose GROUP BY ALL"};
   SetRowBounds(64);
   ExpectReferenceAnswers(queries, {.partition_rows = 64, .forced_method = "band_join"},
@@ -226,6 +232,33 @@ TEST_F(JoinMethodSqlTest, WideKeysThatRepeatAreSortedByTheirNumbers) {
   ExpectReferenceAnswers({rows + "SELECT sum(least(a.cost, b.cost)) FROM v a JOIN v b ON a.code IS NOT "
                                  "DISTINCT FROM b.code AND a.site < b.site"},
                          {.forced_method = "expansion_join"}, "number the keys");
+}
+
+TEST_F(JoinMethodSqlTest, SeriesIndexServesWindowsAndAggregatesByItsFirstColumn) {
+  const std::string totals =
+      "WITH d AS (SELECT patient_id, days, sum(cost) AS total FROM visits GROUP BY ALL HAVING count(*) + "
+      "days <> 3) ";
+  const auto make_window = [&](const std::string& direction) {
+    return totals +
+           "SELECT patient_id, days, sum(total) OVER w, lag(total) OVER w FROM d WINDOW w AS (PARTITION BY "
+           "patient_id ORDER BY days " +
+           direction + ")";
+  };
+  SetRowBounds(64);
+  ExpectReferenceAnswers({make_window("ASC")}, {.partition_rows = 8, .forced_method = "series_window"},
+                         "window in the order of");
+  ExpectReferenceAnswers(
+      {make_window("DESC"), totals + "SELECT patient_id, max(total), count(*) FROM d GROUP BY 1"},
+      {.partition_rows = 8, .forced_method = "secondary_key_aggregate"}, "into the series");
+}
+
+TEST_F(JoinMethodSqlTest, LargeWindowSortsByTheNumbersOfAWideKey) {
+  SetRowBounds(64);
+  catalog_.federation.limits.max_task_rows = 128;
+  ExpectReferenceAnswers(
+      {"SELECT site, visit_id, lag(cost) OVER w, sum(days) OVER w FROM visits "
+       "WINDOW w AS (PARTITION BY 'patient ' || patient_id ORDER BY admitted, site, visit_id)"},
+      {.partition_rows = 64}, "number the keys by");
 }
 
 TEST_F(JoinMethodSqlTest, DisjunctionOfEqualitiesNeedsNoNestedLoop) {

@@ -26,6 +26,18 @@ std::vector<ExpressionPtr> SortComparisons(std::vector<ExpressionPtr> comparison
   return comparisons;
 }
 
+// Keeps one of the rows of `right` that agree on the operands of `comparisons`.
+Relation RemoveTies(PlanBuilder& builder, Relation right, const std::vector<ExpressionPtr>& comparisons) {
+  std::vector<ExpressionPtr> operands;
+  operands.reserve(comparisons.size());
+  for (const ExpressionPtr& comparison : comparisons) operands.push_back(comparison->arguments[kRightSide]);
+  if (builder.GetAnalyzer().IsUnique(right.plan, GetPlainColumns(operands))) return right;
+  const PlanPtr numbered = builder.AddRowNumber(right.plan, std::move(operands), {});
+  right.plan = MakeFilter(numbered, MakePredicate(Function::kEqual, {MakeColumn(numbered->columns.back()),
+                                                                     MakeConstant(BigInt(1), kBigintType)}));
+  return right;
+}
+
 // One input of the union: the operands of `comparisons`, whether `side` is the left one, then the columns of
 // both sides, of which those of the other side are NULL.
 PlanPtr BuildUnionInput(PlanBuilder& builder, const std::array<Relation, 2>& sides, size_t side,
@@ -77,11 +89,12 @@ Relation BuildAsofJoin(PlanBuilder& builder, JoinType type, const Relation& left
   const std::vector<ExpressionPtr> sorted = SortComparisons(comparisons);
   if (std::optional<Relation> result = JoinWithSourceOfLeft(builder, type, left, right, comparisons))
     return *std::move(result);
-  const PlanPtr rows = builder.AddUnion({BuildUnionInput(builder, {left, right}, kLeftSide, sorted),
-                                         BuildUnionInput(builder, {left, right}, kRightSide, sorted)});
+  const std::array sides = {left, RemoveTies(builder, right, sorted)};
+  const PlanPtr rows = builder.AddUnion({BuildUnionInput(builder, sides, kLeftSide, sorted),
+                                         BuildUnionInput(builder, sides, kRightSide, sorted)});
   const std::vector<ExpressionPtr> columns = MakeColumns(rows->columns);
   auto next_column = columns.begin() + std::ssize(sorted) - 1;
-  std::vector<ExpressionPtr> partitions(columns.begin(), next_column);
+  const std::vector<ExpressionPtr> partitions(columns.begin(), next_column);
   const ExpressionPtr& order_key = *next_column++;
   const ExpressionPtr& is_left = *next_column++;
 
@@ -94,25 +107,36 @@ Relation BuildAsofJoin(PlanBuilder& builder, JoinType type, const Relation& left
        .is_descending = IsCallOf(sorted.back(), {Function::kLess, Function::kGreater})}};
   const AggregateCall count_right_rows{.function = Function::kCountStar,
                                        .filter = MakePredicate(Function::kNot, {is_left})};
-  const PlanPtr counted = builder.AddWindow(rows, {partitions, order, {{count_right_rows}}}, {kBigintType});
-  const ExpressionPtr match_count = MakeColumn(counted->columns.back());
-
-  // The rows with one match_count are the nearest right rows and their left rows. For 0 there is no right
-  // row, so first_value returns the NULL padding of a left row.
-  partitions.push_back(match_count);
-  Window copy_window{std::move(partitions), {{is_left}}};
-  std::vector<SqlType> types;
+  Window window{.partitions = partitions,
+                .order = order,
+                .calls = {{count_right_rows, {.is_range = false}}},
+                .is_peer_order_irrelevant = true};
+  std::vector<SqlType> types = {kBigintType};
   Relation result;
   for (const ExpressionPtr& column : left.columns)
     result.columns.push_back(column != nullptr ? *next_column++ : nullptr);
+  // Two calls per right column: its last value, and whether it is NULL in the last right row.
   for (; next_column != columns.end(); ++next_column) {
-    copy_window.calls.push_back({{Function::kFirstValue, {*next_column}}, {.is_range = false}});
-    types.push_back((*next_column)->type);
+    const ExpressionPtr is_null =
+        MakeCase({is_left, MakeConstant({}, kBooleanType), MakePredicate(Function::kIsNull, {*next_column})});
+    for (const ExpressionPtr& value : {*next_column, is_null}) {
+      const AggregateCall call{.function = Function::kLastValue,
+                               .arguments = {value},
+                               .filter = MakePredicate(Function::kIsNotNull, {value})};
+      window.calls.push_back({call, {.is_range = false}});
+      types.push_back(value->type);
+    }
   }
-  const PlanPtr copied = types.empty() ? counted : builder.AddWindow(counted, std::move(copy_window), types);
-  size_t index = counted->columns.size();
-  for (const ExpressionPtr& column : right.columns)
-    result.columns.push_back(column != nullptr ? MakeColumn(copied->columns[index++]) : nullptr);
+  const PlanPtr copied = builder.AddWindow(rows, std::move(window), types);
+  size_t index = rows->columns.size();
+  const ExpressionPtr match_count = MakeColumn(copied->columns[index++]);
+  for (const ExpressionPtr& column : right.columns) {
+    ExpressionPtr& output = result.columns.emplace_back();
+    if (column == nullptr) continue;
+    output = MakeCase({MakeColumn(copied->columns[index + 1]), MakeConstant({}, column->type),
+                       MakeColumn(copied->columns[index])});
+    index += 2;
+  }
 
   std::vector<ExpressionPtr> conjuncts = {is_left};
   if (type == JoinType::kInner)

@@ -1,4 +1,4 @@
-// Rewrites ASOF JOIN as a union of both inputs under two windows: O(n log n), without a pair of rows.
+// Rewrites ASOF JOIN as a union of both inputs under one window: O(n log n), without a pair of rows.
 #pragma once
 
 #include <vector>

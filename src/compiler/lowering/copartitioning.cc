@@ -6,7 +6,6 @@
 #include "plan/analysis/assumed_bounds.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/band_condition.h"
-#include "plan/canonical_plan.h"
 #include "plan/plan_rewriting.h"
 #include "secure/partition_capacity.h"
 
@@ -39,20 +38,41 @@ std::array<std::vector<ColumnId>, 2> ListJoinKeys(const PlanPtr& node) {
   return keys;
 }
 
+// The local subplan that supplies `key` and each row of `plan`, below joins that only look up other rows. May
+// be null.
+PlanPtr FindRowSource(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key) {
+  if (analyzer.GetPlacement(plan).placement == Placement::kLocal) return plan;
+  const auto* join = plan->GetIf<Join>();
+  if (join == nullptr || join->type == JoinType::kFull) return nullptr;
+  for (size_t side = 0; side < (join->type == JoinType::kInner ? 2 : 1); ++side) {
+    const PlanPtr& rows = plan->inputs[side];
+    const PlanPtr& other = plan->inputs[1 - side];
+    if (std::ranges::includes(GetColumns(rows), ColumnSet(key.begin(), key.end())) &&
+        analyzer.IsUnique(other, GetPlainColumns(GetEquiJoinKeys(join->condition, rows, other).right)))
+      return FindRowSource(analyzer, rows, key);
+  }
+  return nullptr;
+}
+
 class JoinPartitioner {
  public:
   JoinPartitioner(PlanAnalyzer& analyzer, const PlanPtr& join)
-      : analyzer_(analyzer), join_(join), keys_(ListJoinKeys(join)) {}
+      : analyzer_(analyzer),
+        join_(join),
+        keys_(ListJoinKeys(join)),
+        sources_{FindRowSource(analyzer, join->inputs[0], keys_[0]),
+                 FindRowSource(analyzer, join->inputs[1], keys_[1])} {}
 
-  std::optional<Copartitioning> PartitionInput(size_t side, uint64_t partition_rows) {
-    const std::vector<PlanPtr>& inputs = join_->inputs;
+  std::optional<Copartitioning> PartitionSource(const PlanPtr& source, uint64_t partition_rows) {
+    const size_t side = std::ranges::find(sources_, source) - sources_.begin();
+    if (side == sources_.size() || !sources_[1 - side]) return std::nullopt;
     // A key index serves an input with few rows per key at less cost.
-    if (keys_[0].empty() || LayOutByKey(analyzer_, inputs[1], keys_[1]) ||
-        LayOutByKey(analyzer_, inputs[0], keys_[0]))
+    if (keys_[0].empty() || LayOutByKey(analyzer_, sources_[1], keys_[1]) ||
+        LayOutByKey(analyzer_, sources_[0], keys_[0]))
       return std::nullopt;
     const bool is_band = ParseBandCondition(join_, analyzer_).has_value();
     const Limits& limits = analyzer_.GetCatalog().federation.limits;
-    row_count_ = AddBounds(CountListedKeys(analyzer_, inputs[0]), CountListedKeys(analyzer_, inputs[1]));
+    row_count_ = AddBounds(CountListedKeys(analyzer_, sources_[0]), CountListedKeys(analyzer_, sources_[1]));
     const uint64_t max_partition_rows =
         limits.max_task_rows / (is_band ? kBandTaskRowsPerRow : kExpansionTaskRowsPerRow);
     // An expansion also pads its pairs, so it takes the largest partitions.
@@ -60,29 +80,28 @@ class JoinPartitioner {
     for (const bool is_assumed : {false, true}) {
       if (is_assumed && (is_band || CanAffordPairs(limits, row_count_))) break;
       for (const size_t input : {0, 1})
-        rows_per_key_[input] = std::min(BoundRowsPerKey(input), is_assumed ? kAssumedRowsPerKey : kUnbounded);
+        rows_per_key_[input] = std::min(BoundOwnerRowsPerKey(analyzer_, sources_[input], keys_[input]),
+                                        is_assumed ? kAssumedRowsPerKey : kUnbounded);
       const size_t count = CountPartitions(partition_rows, max_partition_rows, target_percent);
       if (CountPartitionRows(count) <= max_partition_rows && GetPaddedPercent(count) <= kMaxPaddedPercent)
-        return Copartitioning{LayOutByJoinKey(side), keys_[side], rows_per_key_[side], count, is_assumed};
+        return Copartitioning{LayOutRows(analyzer_, source, keys_[side]), DescribePartitioning(side),
+                              rows_per_key_[side], count, is_assumed};
     }
     return std::nullopt;
   }
 
  private:
-  // Of any one owner.
-  uint64_t BoundRowsPerKey(size_t side) const {
-    const PlanPtr& input = join_->inputs[side];
-    uint64_t bound = 1;
-    for (const std::string& owner : analyzer_.GetPlacement(input).owners)
-      bound = std::max(bound,
-                       analyzer_.GetGroupSizeBound(input, {keys_[side].begin(), keys_[side].end()}, owner));
-    return bound;
+  JoinPartitioning DescribePartitioning(size_t side) const {
+    JoinPartitioning partitioning{join_, {keys_[side].begin(), keys_[side].end()}};
+    for (const std::string& owner : analyzer_.GetPlacement(sources_[side]).owners)
+      partitioning.key_counts.push_back(analyzer_.GetDistinctBound(sources_[side], partitioning.key, owner));
+    return partitioning;
   }
 
   uint64_t CountPartitionRows(size_t partition_count) const {
     uint64_t row_count = 0;
     for (const size_t side : {0, 1}) {
-      const PlanPtr& input = join_->inputs[side];
+      const PlanPtr& input = sources_[side];
       for (const std::string& owner : analyzer_.GetPlacement(input).owners) {
         row_count = AddBounds(row_count, GetPartitionCapacity(BoundSharedRows(analyzer_, input, owner),
                                                               partition_count, rows_per_key_[side]));
@@ -105,13 +124,10 @@ class JoinPartitioner {
     return count;
   }
 
-  KeyedRelation LayOutByJoinKey(size_t side) const {
-    return LayOutRows(analyzer_, join_->inputs[side], keys_[side]);
-  }
-
   PlanAnalyzer& analyzer_;
   const PlanPtr& join_;
   std::array<std::vector<ColumnId>, 2> keys_;
+  std::array<PlanPtr, 2> sources_;
   std::array<uint64_t, 2> rows_per_key_{};
   uint64_t row_count_ = 0;  // of both inputs
 };
@@ -120,15 +136,17 @@ class JoinPartitioner {
 
 std::optional<Copartitioning> FindCopartitioning(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                                  const PlanPtr& input, uint64_t partition_rows) {
-  const auto is_local = [&](const PlanPtr& node) {
-    return analyzer.GetPlacement(node).placement == Placement::kLocal;
-  };
   for (const PlanPtr& node : ListNodes(plan)) {
-    const size_t side = std::ranges::find(node->inputs, input) - node->inputs.begin();
-    if (node->GetIf<Join>() != nullptr && side < 2 && std::ranges::all_of(node->inputs, is_local))
-      return JoinPartitioner(analyzer, node).PartitionInput(side, partition_rows);
+    if (node->GetIf<Join>() == nullptr || analyzer.GetPlacement(node).placement != Placement::kSecret)
+      continue;
+    if (auto result = JoinPartitioner(analyzer, node).PartitionSource(input, partition_rows)) return result;
   }
   return std::nullopt;
+}
+
+// Partitions grow as far as their padding requires, so their initial size hardly matters.
+bool IsCopartitioned(PlanAnalyzer& analyzer, const PlanPtr& plan, const PlanPtr& input) {
+  return FindCopartitioning(analyzer, plan, input, 1).has_value();
 }
 
 }  // namespace tercet

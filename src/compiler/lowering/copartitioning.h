@@ -5,19 +5,22 @@
 #pragma once
 
 #include "secure/inputs/keyed_relation.h"
+#include "secure/key_index.h"
 
 namespace tercet {
 
 struct Copartitioning {
-  KeyedRelation relation;  // its key begins with `join_key`
-  std::vector<ColumnId> join_key;
+  KeyedRelation relation;  // its key begins with partitioning.key
+  JoinPartitioning partitioning;
   uint64_t max_rows_per_key = 1;
   size_t partition_count = 1;  // of both inputs
   bool is_assumed = false;     // nothing proves `max_rows_per_key`, but no other plan is affordable
 };
 
-// std::nullopt unless the local `input` is an input of such a join of `plan`.
+// std::nullopt unless the local `input` is an input of such a join of `plan`, directly or through lookups.
 std::optional<Copartitioning> FindCopartitioning(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                                  const PlanPtr& input, uint64_t partition_rows);
+
+bool IsCopartitioned(PlanAnalyzer& analyzer, const PlanPtr& plan, const PlanPtr& input);
 
 }  // namespace tercet

@@ -67,7 +67,9 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
     if (!FindIndexBuilder(analyzer, relations) && !FindVisiblePrefix(analyzer, relations))
       key_count = ChooseStableKeyCount(analyzer.GetCatalog(), relations.front().key_list, key_count);
     for (PlannedIndex* index : group.indexes) {
-      const uint64_t factor = FindVisiblePrefix(analyzer, index->relations) ? kPrefixPartitionFactor : 1;
+      const uint64_t factor = index->is_series                                ? 2 * kPrefixPartitionFactor
+                              : FindVisiblePrefix(analyzer, index->relations) ? kPrefixPartitionFactor
+                                                                              : 1;
       index->partition_count = ChoosePartitionCount(key_count / factor, partition_rows);
     }
   }
@@ -75,8 +77,8 @@ void AssignPartitionCounts(PlanAnalyzer& analyzer, const std::vector<PlannedInde
 
 void ShareObliviousSorts(PlanAnalyzer& analyzer, std::vector<PlannedIndex*> indexes) {
   std::erase_if(indexes, [&](const PlannedIndex* index) {
-    return index->is_only_searched || index->prefix_index || FindIndexBuilder(analyzer, index->relations) ||
-           FindVisiblePrefix(analyzer, index->relations);
+    return index->is_only_searched || index->is_series || index->prefix_index ||
+           FindIndexBuilder(analyzer, index->relations) || FindVisiblePrefix(analyzer, index->relations);
   });
   for (const RelatedIndexes& group : GroupRelatedIndexes(indexes)) {
     for (PlannedIndex* index : group.indexes) {

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "compiler/lowering/copartitioning.h"
 #include "compiler/lowering/key_list_choice.h"
 #include "compiler/lowering/prefix_indexes.h"
 #include "compiler/lowering/search_indexes.h"
+#include "compiler/lowering/series_indexes.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
@@ -21,6 +23,10 @@ namespace {
 constexpr uint64_t kObliviousIndexCost = 4;
 // An input of at most this many rows is broadcast or sorted at less cost than a secondary key has.
 constexpr uint64_t kMaxSmallInputRows = 32;
+// Of a date with a declared range.
+constexpr size_t kMaxSeriesBitWidth = 16;
+// A key's number has about 25 bits.
+constexpr size_t kMinNumberedBitWidth = 56;
 
 // Columns of one node.
 struct NodeKey {
@@ -85,14 +91,6 @@ std::vector<ColumnId> ReplaceByEqualColumns(const PlanPtr& join, size_t input,
   return columns;
 }
 
-// Each owner's distinct values of the columns `key` of the local `plan`, in that order.
-PlanPtr SelectDistinctKeys(const PlanPtr& plan, const std::vector<ColumnId>& key) {
-  const PlanPtr keys = PruneColumns(plan, key);
-  Aggregate aggregate{.is_per_owner = true};
-  for (const PlanColumn& column : keys->columns) aggregate.groups.push_back(MakeColumn(column));
-  return Canonicalize(MakeNode(std::move(aggregate), {keys}, keys->columns));
-}
-
 NodeKey SelectInputKey(const PlanPtr& node, const std::vector<KeyColumn>& key, size_t input) {
   NodeKey input_key{node->inputs[input], {}};
   for (const KeyColumn& column : key) input_key.columns.push_back(column[input]);
@@ -117,6 +115,7 @@ class KeyPlanner {
   KeyPlanner(PlanAnalyzer& analyzer, Decisions& decisions) : analyzer_(analyzer), decisions_(decisions) {}
 
   std::vector<PlannedIndex> Run(const PlanPtr& plan) {
+    root_ = plan;
     const ColumnSet join_columns = ListJoinColumns(plan);
     for (const PlanPtr& node : ListNodes(plan)) {
       if (analyzer_.GetProperties(node).placement != Placement::kSecret) continue;
@@ -132,6 +131,7 @@ class KeyPlanner {
     for (PlannedIndex& index : indexes_)
       index.relations = ChooseKeyLists(analyzer_, index.relations, decisions_);
     AddPrefixIndexes(analyzer_, indexes_, decisions_);
+    ChooseSeriesIndexes(analyzer_, indexes_, decisions_);
     for (PlannedIndex& index : indexes_) {
       // A secondary key needs each owner's keys in one block.
       if (index.secondary_keys.empty() && !index.prefix_index)
@@ -146,7 +146,8 @@ class KeyPlanner {
     const auto* aggregate = node->GetIf<Aggregate>();
     if (const auto* window = node->GetIf<Window>(); window != nullptr || aggregate != nullptr) {
       for (const ExpressionPtr& group : window != nullptr ? window->partitions : aggregate->groups) {
-        if (IsColumn(group)) columns.push_back({group->column});
+        if (IsColumn(group) && std::ranges::count(columns, KeyColumn{group->column}) == 0)
+          columns.push_back({group->column});
       }
     } else if (const auto* join = node->GetIf<Join>()) {
       const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, node->inputs[0], node->inputs[1]);
@@ -190,6 +191,10 @@ class KeyPlanner {
       }
     }
     if (wide_columns.empty()) return {};
+    // A column of a small range comes last, so that the key can be that of a series index.
+    std::ranges::stable_partition(wide_columns, [&](const KeyColumn& column) {
+      return GetBitWidth(node->inputs.front(), {column.front()}) > kMaxSeriesBitWidth;
+    });
     std::vector<std::vector<KeyColumn>> candidates = {wide_columns};
     if (!narrow_columns.empty())
       std::ranges::copy(narrow_columns, std::back_inserter(candidates.emplace_back(wide_columns)));
@@ -197,6 +202,24 @@ class KeyPlanner {
       candidates.push_back({wide_columns[index]});
     }
     return candidates;
+  }
+
+  size_t GetBitWidth(const PlanPtr& node, const std::vector<ColumnId>& columns) const {
+    size_t bit_width = 0;
+    for (const ColumnId column : columns)
+      bit_width += GetEncodedRange(FindColumn(node, column).type, analyzer_.GetColumnBounds(node).at(column))
+                       .GetBitWidth();
+    return bit_width;
+  }
+
+  // Whether a window sorts by the numbers that an index gives the values of `key`, instead of by those
+  // values.
+  bool ChooseKeyNumbers(const PlanPtr& node, const NodeKey& key) const {
+    if (node->GetIf<Window>() == nullptr) return false;
+    const bool is_large =
+        analyzer_.GetRowBound(node) > analyzer_.GetCatalog().federation.limits.max_task_rows;
+    return is_large && decisions_.ChooseBoolean({DecisionKind::kKey, "window key numbers"},
+                                                GetBitWidth(key.node, key.columns) >= kMinNumberedBitWidth);
   }
 
   bool IsOwnerColumn(const NodeKey& key) const {
@@ -281,7 +304,14 @@ class KeyPlanner {
     PlanPtr& keys = distinct_keys_[{source, columns}];
     if (!keys) keys = SelectDistinctKeys(source, columns);
     if (analyzer_.GetPlacement(keys).placement != Placement::kLocal) return std::nullopt;
-    return PlannedSecondaryKey{node, input, key.columns, keys, std::move(trace.probe_sides), source, columns};
+    return PlannedSecondaryKey{node,
+                               input,
+                               key.columns,
+                               keys,
+                               std::move(trace.probe_sides),
+                               source,
+                               columns,
+                               !trace.passes_aggregate && ChooseKeyNumbers(node, key)};
   }
 
   // Appends the index of `node` by `key`, if there is one. `secondary_input` takes part by its distinct keys.
@@ -318,6 +348,8 @@ class KeyPlanner {
       if (std::ranges::any_of(indexes_, has_conflict) || std::ranges::any_of(relations, conflicts))
         return std::nullopt;
       if (std::ranges::count(relations, source.node, &KeyedRelation::plan) > 0) continue;
+      // Without its partitioning, a join would sort across partitions.
+      if (IsCopartitioned(analyzer_, root_, source.node)) return std::nullopt;
       std::optional<KeyedRelation> relation = LayOutByKey(analyzer_, source.node, source.columns);
       if (!relation) return std::nullopt;
       relations.push_back(std::move(*relation));
@@ -363,6 +395,7 @@ class KeyPlanner {
 
   PlanAnalyzer& analyzer_;
   Decisions& decisions_;
+  PlanPtr root_;
   std::vector<PlannedIndex> indexes_;
   std::map<std::pair<PlanPtr, std::vector<ColumnId>>, PlanPtr>
       distinct_keys_;  // by local subplan and columns

@@ -24,6 +24,7 @@ struct PlannedSecondaryKey {
   std::map<PlanPtr, size_t> probe_sides;
   PlanPtr source;                        // the local subplan that has those rows
   std::vector<ColumnId> source_columns;  // parallel to `columns`
+  bool is_numbered = false;              // `node` is a Window that sorts by the numbers of these keys
 };
 
 struct PlannedIndex {
@@ -35,6 +36,7 @@ struct PlannedIndex {
   bool is_only_searched = false;  // no operator needs the grouping of its keys
   // If set, this index extends the oblivious index of that number, whose key is a prefix of its own.
   std::optional<size_t> prefix_index;
+  bool is_series = false;  // see series_indexes.h
 };
 
 // Null if `node` has none.

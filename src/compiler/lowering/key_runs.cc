@@ -37,7 +37,8 @@ std::vector<ColumnId> ChooseRunKey(SecureContext& context, const PlanPtr& plan,
   std::vector<std::vector<ColumnId>> keys;
   for (const PlannedIndex& index : indexes) {
     for (const PlannedSecondaryKey& key : index.secondary_keys) {
-      if (key.source == plan && std::ranges::count(keys, key.source_columns) == 0)
+      if (key.source == plan && (key.is_numbered || key.node->GetIf<Window>() == nullptr) &&
+          std::ranges::count(keys, key.source_columns) == 0)
         keys.push_back(key.source_columns);
     }
   }

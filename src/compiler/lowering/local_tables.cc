@@ -14,6 +14,7 @@
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/lowering/key_runs.h"
 #include "compiler/lowering/prefix_indexes.h"
+#include "compiler/lowering/series_indexes.h"
 #include "compiler/lowering/sorted_layout.h"
 #include "plan/analysis/assumed_bounds.h"
 #include "plan/canonical_plan.h"
@@ -22,6 +23,8 @@
 #include "secure/equality_key.h"
 #include "secure/inputs/owner_blocks.h"
 #include "secure/partition_capacity.h"
+#include "secure/run_numbers.h"
+#include "secure/vectors.h"
 
 namespace tercet {
 namespace {
@@ -138,6 +141,10 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
     partitioning = {planned_indexes_[*planned.prefix_index].partition_count,
                     {1, std::ranges::max(key_lists | std::views::transform(count_suffixes))}};
   }
+  if (planned.is_series) {
+    const auto bound_length = [&](const PlanPtr& key_list) { return BoundSeriesLength(analyzer_, key_list); };
+    partitioning.prefix = {1, std::ranges::max(key_lists | std::views::transform(bound_length))};
+  }
   index_operators_[&planned - planned_indexes_.data()] = context_.GetOperators().size();
   context_.OpenOperator("Key index");
   const SharedKeys keys = ShareKeys(key_lists, partitioning);
@@ -147,7 +154,19 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
   const KeyedRelation& first = planned.relations.front();
   const std::string name = fmt::format("{} key index of {}", organization || prefix ? "hybrid" : "oblivious",
                                        FormatColumns(first.plan, first.key, federation));
+  const std::optional<ValueId> series_numbers =
+      planned.is_series ? std::optional(NumberSeries(key_lists, keys, partitioning)) : std::nullopt;
   const auto build_grouping = [&] {
+    if (series_numbers) {
+      context_.AddStep(
+          fmt::format("secret: sort {} padded keys into the series of the {}", CountRows(keys.parts), name));
+      const Block rows = ConcatenateBlocks(context_.GetBuilder(), keys.parts);
+      const RowOperations operations = context_.GetRows(rows.shape);
+      const ValueId key =
+          operations.ConcatenateBits({operations.GetSortKey(rows.columns.at(1)), *series_numbers,
+                                      operations.GetBits(rows.columns.at(2))});
+      return Grouping::SortByKey(context_.GetBuilder(), key, keys.parts.size());
+    }
     // The check of a cached index would keep this unused sort in the program.
     if (planned.is_only_searched)
       return BuildObliviousIndex(context_, keys.parts, keys.parts.size(), name)->GetGrouping();
@@ -180,7 +199,7 @@ const LocalTables::BuiltIndex& LocalTables::GetIndex(const PlannedIndex& planned
   UseHybridKeys(registry_, federation, grouping, parts);
   const BuiltIndex& built = built_indexes_[&planned] = {
       std::make_shared<const KeyIndex>(context_.GetBuilder(), parts, grouping, name,
-                                       partitioning.prefix.max_keys_per_value),
+                                       partitioning.prefix.max_keys_per_value, series_numbers),
       keys.layouts, partitioning};
   context_.CloseOperator(CountRows(keys.parts));
   return built;
@@ -250,6 +269,41 @@ Grouping LocalTables::ExtendPrefixIndex(const PlannedIndex& planned, const Share
   const ValueId suffix = BuildSuffix(keys, 1);
   return ExtendObliviousGrouping(builder, prefixes.index->GetGrouping(), prefix_rows,
                                  builder.AddRows(is_listed), is_prefix_end, suffix);
+}
+
+ValueId LocalTables::NumberSeries(const std::vector<PlanPtr>& key_lists, const SharedKeys& keys,
+                                  const Partitioning& partitioning) {
+  std::map<size_t, size_t> run_layouts;  // by the layout of the keys
+  for (const PlanPtr& key_list : key_lists) {
+    const std::vector<size_t> layouts = AddIndexLayouts(key_list, partitioning);
+    const std::vector<size_t> prefix_layouts = AddIndexLayouts(
+        SelectDistinctKeys(key_list, {key_list->columns.front().id}), {partitioning.partition_count});
+    for (size_t owner = 0; owner < layouts.size(); ++owner)
+      run_layouts[layouts[owner]] = prefix_layouts.at(owner);
+  }
+  ProgramBuilder& builder = context_.GetBuilder();
+  std::vector<Grouping> runs;
+  std::vector<Block> run_blocks;
+  for (size_t part = 0; part < keys.parts.size(); ++part) {
+    const size_t layout = run_layouts.at(keys.layouts[part]);
+    const auto share_key = [&](size_t position, const ValueBounds& bounds) {
+      return ShareColumn(context_, registry_, MakeKeyInput(registry_.GetPlan(), layout, position, bounds));
+    };
+    const ValueId run_ends = SharePrefixEnds(keys.layouts[part], 1);
+    runs.emplace_back(builder, std::nullopt, run_ends, BuildCompaction(builder, run_ends),
+                      partitioning.prefix.max_keys_per_value);
+    run_blocks.push_back({registry_.GetPlan().layouts[layout].shape,
+                          {.terms = {*share_key(1, keys.bounds.back()).bits}},
+                          {{0, share_key(0, keys.bounds.front())}}});
+    RecordOwnerErrors(context_, registry_, {layout});
+    owner_groupings_.AddTable(nullptr, {.blocks = {run_blocks.back()}});
+    owner_groupings_.AddRuns(keys.parts[part], run_blocks.back(), {0}, runs.back());
+  }
+  const ValueId run_keys = BuildEqualityKey(context_, ConcatenateBlocks(builder, run_blocks), {0});
+  std::vector<RowSegment> segments;
+  for (size_t part = 0, start = 0; part < runs.size(); start += segments[part++].count)
+    segments.push_back({run_keys, run_blocks[part].shape.row_count, start});
+  return ConcatenateRows(builder, NumberRunKeys(context_, runs, segments));
 }
 
 ValueId LocalTables::BuildSuffix(const SharedKeys& keys, size_t prefix_column_count) {
@@ -346,13 +400,13 @@ SecretTable LocalTables::ShareRows(const PlanPtr& plan) {
   Partitioning partitioning{ChoosePartitionCount(CountListedKeys(analyzer_, plan), partition_rows_)};
   if (by_join_key)
     partitioning = {by_join_key->partition_count,
-                    {by_join_key->join_key.size(), by_join_key->max_rows_per_key},
+                    {by_join_key->partitioning.key.size(), by_join_key->max_rows_per_key},
                     by_join_key->is_assumed};
   SecretTable table{.blocks = ShareBlocks(relation, plan, partitioning)};
   if (partitioning.is_assumed) {
     context_.AddAssumption(fmt::format("more than {} rows per join key", by_join_key->max_rows_per_key));
   }
-  if (by_join_key) table.partition_key = {by_join_key->join_key.begin(), by_join_key->join_key.end()};
+  if (by_join_key) table.join_partitioning = by_join_key->partitioning;
   return table;
 }
 

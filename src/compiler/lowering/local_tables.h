@@ -61,6 +61,9 @@ class LocalTables {
   const BuiltIndex& GetIndex(const PlannedIndex& planned);
   // One plane: the row of `layout` is the last with its value of the first `column_count` key columns.
   ValueId SharePrefixEnds(size_t layout, size_t column_count);
+  // In the rows of `keys`, which are those of `key_lists`: planes that stand for the first key column.
+  ValueId NumberSeries(const std::vector<PlanPtr>& key_lists, const SharedKeys& keys,
+                       const Partitioning& partitioning);
   ValueId BuildSuffix(const SharedKeys& keys, size_t prefix_column_count);
   Grouping ExtendPrefixIndex(const PlannedIndex& planned, const SharedKeys& keys,
                              const Partitioning& partitioning);

@@ -91,7 +91,7 @@ SecretTable QueryLowering::LowerSecret(const PlanPtr& plan) {
          .secondary_key = LowerSecondaryKey(plan),
          .keeps_owner_rows = FindNeededInput(local_tables_.GetPlannedIndexes(), plan).has_value()});
   }
-  if (plan->GetIf<Window>() != nullptr) return EvaluateWindow(context_, plan, input, plan);
+  if (plan->GetIf<Window>() != nullptr) return LowerWindow(plan, plan);
   if (plan->GetIf<Union>() != nullptr) return LowerUnion(plan);
   Check(plan->GetIf<Sort>() != nullptr, "a scan cannot be secret");
   return LowerSort(plan);
@@ -137,14 +137,20 @@ std::optional<SecondaryKey> QueryLowering::LowerSecondaryKey(const PlanPtr& plan
   return key;
 }
 
+SecretTable QueryLowering::LowerWindow(const PlanPtr& plan, const PlanPtr& consumer) {
+  const SecretTable& input = Lower(plan->inputs.front());
+  const PlannedSecondaryKey* key = FindPlannedSecondaryKey(local_tables_.GetPlannedIndexes(), plan);
+  const bool is_numbered = key != nullptr && key->is_numbered && input.index == nullptr;
+  return EvaluateWindow(context_, plan, input, consumer,
+                        is_numbered ? LowerSecondaryKey(plan) : std::nullopt);
+}
+
 SecretTable QueryLowering::LowerFilter(const PlanPtr& plan) {
   const PlanPtr& input = plan->inputs.front();
   const bool is_on_secret_window =
       input->GetIf<Window>() != nullptr &&
       context_.GetAnalyzer().GetProperties(input).placement == Placement::kSecret;
-  return FilterTable(context_,
-                     is_on_secret_window ? EvaluateWindow(context_, input, Lower(input->inputs.front()), plan)
-                                         : Lower(input),
+  return FilterTable(context_, is_on_secret_window ? LowerWindow(input, plan) : Lower(input),
                      plan->GetIf<Filter>()->predicate);
 }
 

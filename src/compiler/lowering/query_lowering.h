@@ -32,6 +32,7 @@ class QueryLowering {
   SecretTable LowerProject(const PlanPtr& plan);
   SecretTable LowerJoin(const PlanPtr& plan);
   std::optional<SecondaryKey> LowerSecondaryKey(const PlanPtr& plan);
+  SecretTable LowerWindow(const PlanPtr& plan, const PlanPtr& consumer);
   SecretTable LowerFilter(const PlanPtr& plan);
   SecretTable LowerPublic(const PlanPtr& plan);
   SecretTable LowerUnion(const PlanPtr& plan);

@@ -58,7 +58,8 @@ void AddOrderDependentCall(const WindowCall& window_call, const PlanColumn& colu
 }
 
 PlanPtr CompleteOrder(const PlanPtr& plan, const Window& window, PassContext& context) {
-  if (!window.quantile_fractions.empty() || std::ranges::none_of(window.calls, DependsOnOrderOfPeers))
+  if (window.is_peer_order_irrelevant || !window.quantile_fractions.empty() ||
+      std::ranges::none_of(window.calls, DependsOnOrderOfPeers))
     return plan;
   const PlanPtr& input = plan->inputs.front();
   WindowPart unchanged{window};

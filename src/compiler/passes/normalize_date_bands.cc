@@ -17,19 +17,25 @@ struct ShiftedDate {
 
 // `dates[1] - dates[0]` is at most, or at least, `limit`. Date i is a column of input i.
 struct DistanceBound {
-  ExpressionPtr conjunct;
   std::array<ExpressionPtr, 2> dates;
   bool is_upper = false;
   BigInt limit;
 };
 
+// A constant INTERVAL of months and whole days.
+std::optional<Interval> ParseWholeDays(const ExpressionPtr& expression) {
+  if (!IsConstant(expression) || IsNullConstant(expression) || expression->type.name != "INTERVAL")
+    return std::nullopt;
+  Interval interval = ParseInterval(std::get<std::string>(expression->value));
+  return interval.microseconds % kMicrosecondsPerDay == 0 ? std::optional(std::move(interval)) : std::nullopt;
+}
+
 std::optional<BigInt> ParseDayCount(const ExpressionPtr& expression) {
   if (!IsConstant(expression) || IsNullConstant(expression)) return std::nullopt;
   if (expression->type.kind == TypeKind::kInteger) return std::get<BigInt>(expression->value);
-  if (expression->type.name != "INTERVAL") return std::nullopt;
-  const Interval interval = ParseInterval(std::get<std::string>(expression->value));
-  if (interval.months != 0 || interval.microseconds % kMicrosecondsPerDay != 0) return std::nullopt;
-  return BigInt(interval.microseconds / kMicrosecondsPerDay);
+  const std::optional<Interval> interval = ParseWholeDays(expression);
+  if (!interval || interval->months != 0) return std::nullopt;
+  return BigInt(interval->microseconds / kMicrosecondsPerDay);
 }
 
 std::optional<ShiftedDate> ParseShiftedDate(const ExpressionPtr& expression) {
@@ -56,60 +62,81 @@ std::optional<DistanceBound> ParseDistanceBound(const ExpressionPtr& conjunct,
       right_columns.contains(left->date->column))
     return std::nullopt;
   const int correction = IsInclusive(comparison) ? 0 : IsLess(comparison) ? -1 : 1;
-  return DistanceBound{conjunct,
-                       {left->date, right->date},
-                       IsLess(comparison),
-                       left->day_count - right->day_count + correction};
+  return DistanceBound{
+      {left->date, right->date}, IsLess(comparison), left->day_count - right->day_count + correction};
 }
 
-// The rows of input `side` whose date is within `distances` of some possible date of the other input.
-PlanPtr FilterByRange(const PlanPtr& join, size_t side, const std::array<ExpressionPtr, 2>& dates,
-                      const Range& distances, PlanAnalyzer& analyzer) {
-  const Range own = analyzer.GetBounds(join->inputs[side], dates[side]).range;
-  const Range other = analyzer.GetBounds(join->inputs[1 - side], dates[1 - side]).range;
-  std::vector<ExpressionPtr> tests;
-  if (const BigInt first = other.minimum + distances.minimum; first > own.minimum && first <= own.maximum)
-    tests.push_back(
-        MakePredicate(Function::kGreaterEqual, {dates[side], MakeConstant(first, dates[side]->type)}));
-  if (const BigInt last = other.maximum + distances.maximum; last >= own.minimum && last < own.maximum)
-    tests.push_back(
-        MakePredicate(Function::kLessEqual, {dates[side], MakeConstant(last, dates[side]->type)}));
-  return MakeFilter(join->inputs[side], MakeConjunction(std::move(tests)));
+// What `conjunct` implies for a DATE column of `input`, given the range of its operand from `other_input`.
+// May be TRUE.
+ExpressionPtr DeriveRangeFilter(const ExpressionPtr& conjunct, const PlanPtr& input,
+                                const PlanPtr& other_input, PlanAnalyzer& analyzer) {
+  if (!IsOrderComparison(conjunct) || CanFail(conjunct)) return MakeBoolean(true);
+  const ExpressionPtr comparison =
+      ReadsOnly(conjunct->arguments[0], GetColumns(input)) ? conjunct : MirrorComparison(conjunct);
+  const ExpressionPtr& date = comparison->arguments[0];
+  if (!IsColumn(date) || date->type.kind != TypeKind::kDate || !ReadsOnly(date, GetColumns(input)) ||
+      !ReadsOnly(comparison->arguments[1], GetColumns(other_input)))
+    return MakeBoolean(true);
+  const Range own = analyzer.GetBounds(input, date).range;
+  const Range other = analyzer.GetBounds(other_input, comparison->arguments[1]).range;
+  const BigInt& limit = IsLess(comparison) ? other.maximum : other.minimum;
+  if (limit <= own.minimum || limit >= own.maximum) return MakeBoolean(true);
+  return ReplaceArguments(comparison, {date, MakeConstant(limit, date->type)});
 }
 
-PlanPtr RewriteBand(const PlanPtr& plan, const DistanceBound& lower, const DistanceBound& upper,
-                    PlanAnalyzer& analyzer) {
-  const Join& join = *plan->GetIf<Join>();
+ExpressionPtr MakeDistanceTest(const DistanceBound& bound) {
   const ExpressionPtr distance =
-      MakeFunction(Function::kSubtract, {lower.dates[1], lower.dates[0]}, kBigintType);
-  std::vector<ExpressionPtr> conjuncts = SplitConjunction(join.condition);
-  std::ranges::replace(
-      conjuncts, lower.conjunct,
-      MakePredicate(Function::kGreaterEqual, {distance, MakeConstant(lower.limit, kBigintType)}));
-  std::ranges::replace(
-      conjuncts, upper.conjunct,
-      MakePredicate(Function::kLessEqual, {distance, MakeConstant(upper.limit, kBigintType)}));
-  std::vector<PlanPtr> inputs = plan->inputs;
-  if (join.type == JoinType::kInner || join.type == JoinType::kSemi)
-    inputs[0] = FilterByRange(plan, 0, lower.dates, {-upper.limit, -lower.limit}, analyzer);
-  if (join.type != JoinType::kFull)
-    inputs[1] = FilterByRange(plan, 1, lower.dates, {lower.limit, upper.limit}, analyzer);
-  return RebuildNode(plan, Join{join.type, MakeConjunction(std::move(conjuncts))}, std::move(inputs));
+      MakeFunction(Function::kSubtract, {bound.dates[1], bound.dates[0]}, kBigintType);
+  return MakePredicate(bound.is_upper ? Function::kLessEqual : Function::kGreaterEqual,
+                       {distance, MakeConstant(bound.limit, kBigintType)});
+}
+
+void RestateBands(std::vector<ExpressionPtr>& conjuncts, const ColumnSet& right_columns) {
+  std::map<size_t, DistanceBound> bounds;  // by index in `conjuncts`
+  for (size_t index = 0; index < conjuncts.size(); ++index) {
+    const std::optional<DistanceBound> bound = ParseDistanceBound(conjuncts[index], right_columns);
+    if (!bound) continue;
+    for (const auto& [other_index, other] : bounds) {
+      if (other.is_upper == bound->is_upper || !std::ranges::equal(other.dates, bound->dates, AreEqual))
+        continue;
+      conjuncts[index] = MakeDistanceTest(*bound);
+      conjuncts[other_index] = MakeDistanceTest(other);
+    }
+    bounds[index] = *bound;
+  }
+}
+
+// The DATE of a TIMESTAMP that is a date plus whole months and days, or null.
+ExpressionPtr FindMidnightDate(const ExpressionPtr& timestamp) {
+  if (timestamp->type.kind != TypeKind::kTimestamp || timestamp->arguments.empty()) return nullptr;
+  const ExpressionPtr& date = timestamp->arguments.front();
+  if (!IsColumn(date) || date->type.kind != TypeKind::kDate) return nullptr;
+  if (timestamp->kind == ExpressionKind::kCast) return date;
+  const bool adds_days = IsCallOf(timestamp, {Function::kAdd, Function::kSubtract}) &&
+                         ParseWholeDays(timestamp->arguments.back());
+  return adds_days ? MakeCast(timestamp, date->type) : nullptr;
+}
+
+ExpressionPtr CompareAsDates(const ExpressionPtr& conjunct) {
+  if (!IsOrderComparison(conjunct)) return conjunct;
+  const ExpressionPtr left = FindMidnightDate(conjunct->arguments[0]);
+  const ExpressionPtr right = FindMidnightDate(conjunct->arguments[1]);
+  return left && right ? ReplaceArguments(conjunct, {left, right}) : conjunct;
 }
 
 PlanPtr NormalizeJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
-  std::vector<DistanceBound> bounds;
-  for (const ExpressionPtr& conjunct : SplitConjunction(join.condition)) {
-    const std::optional<DistanceBound> bound = ParseDistanceBound(conjunct, GetColumns(plan->inputs[1]));
-    if (!bound) continue;
-    for (const DistanceBound& other : bounds) {
-      if (other.is_upper != bound->is_upper && std::ranges::equal(other.dates, bound->dates, AreEqual))
-        return RewriteBand(plan, other.is_upper ? *bound : other, other.is_upper ? other : *bound,
-                           context.analyzer);
-    }
-    bounds.push_back(*bound);
+  std::vector<ExpressionPtr> conjuncts = SplitConjunction(join.condition);
+  std::ranges::transform(conjuncts, conjuncts.begin(), CompareAsDates);
+  std::vector<PlanPtr> inputs = plan->inputs;
+  for (const size_t side : {0, 1}) {
+    if (!NeedsMatch(join.type, side)) continue;
+    for (const ExpressionPtr& conjunct : conjuncts)
+      inputs[side] = MakeFilter(
+          inputs[side], DeriveRangeFilter(conjunct, inputs[side], inputs[1 - side], context.analyzer));
   }
-  return plan;
+  RestateBands(conjuncts, GetColumns(inputs[1]));
+  if (conjuncts == SplitConjunction(join.condition) && inputs == plan->inputs) return plan;
+  return RebuildNode(plan, Join{join.type, MakeConjunction(std::move(conjuncts))}, std::move(inputs));
 }
 
 }  // namespace

@@ -16,6 +16,7 @@
 #include "compiler/passes/defer_filters.h"
 #include "compiler/passes/defer_lookups.h"
 #include "compiler/passes/enumerate_attributes.h"
+#include "compiler/passes/enumerate_join_values.h"
 #include "compiler/passes/expand_quantiles.h"
 #include "compiler/passes/expose_full_join_keys.h"
 #include "compiler/passes/fetch_columns_late.h"
@@ -130,6 +131,7 @@ constexpr std::array kPasses = {
     Pass{"match_owner_extremes", MatchOwnerExtremes},
     Pass{"fetch_columns_late", FetchColumnsLate},
     Pass{"push_lookups", PushLookups},
+    Pass{"enumerate_join_values", EnumerateJoinValues, PassKind::kHeuristic},
     Pass{"split_disjunctive_joins", SplitDisjunctiveJoins},
     Pass{"normalize_date_bands", NormalizeDateBands},
     kPushFilters,

@@ -2,15 +2,15 @@
 
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
+#include "plan/sweep_condition.h"
 
 namespace tercet {
 namespace {
 
 PlanPtr FilterJoinInput(const PlanPtr& node, const Join& join, size_t side, PlanAnalyzer& analyzer) {
   const PlanPtr& input = node->inputs[side];
-  const bool needs_match = side == 1 ? join.type != JoinType::kFull
-                                     : join.type == JoinType::kInner || join.type == JoinType::kSemi;
-  if (!needs_match || analyzer.GetPlacement(input).placement != Placement::kLocal) return input;
+  if (!NeedsMatch(join.type, side) || analyzer.GetPlacement(input).placement != Placement::kLocal)
+    return input;
   const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, input, node->inputs[1 - side]);
   std::vector<ExpressionPtr> tests;
   for (size_t index = 0; index < keys.left.size(); ++index) {

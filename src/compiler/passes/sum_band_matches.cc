@@ -4,6 +4,7 @@
 
 #include "compiler/passes/join_splitter.h"
 #include "plan/band_condition.h"
+#include "plan/expression_simplifier.h"
 
 namespace tercet {
 namespace {
@@ -13,6 +14,7 @@ class MatchSummer {
   MatchSummer(const PlanPtr& plan, size_t build_side, PassContext& context)
       : plan_(plan),
         join_(plan->inputs.front()),
+        type_(join_->GetIf<Join>()->type),
         build_side_(build_side),
         build_(join_->inputs[build_side]),
         context_(context),
@@ -41,7 +43,7 @@ class MatchSummer {
       }
     }
     if (!is_supported_) return nullptr;
-    const PlanPtr join = RebuildNode(join_, Join{JoinType::kInner, join_->GetIf<Join>()->condition, matches_},
+    const PlanPtr join = RebuildNode(join_, Join{type_, join_->GetIf<Join>()->condition, matches_},
                                      {join_->inputs[1 - build_side_], build_});
     if (!ParseBandCondition(join, context_.analyzer)) return nullptr;
     return MakeProjection(builder.Build(join), plan_->columns, results);
@@ -54,12 +56,19 @@ class MatchSummer {
       for (const AggregationRequirement::Item& item : splitter_.GetRequirement(side).items) {
         if (values_.contains(item.placeholder)) continue;
         const ExpressionPtr value = item.IsKey() ? item.measure.argument : item.measure.EvaluateOnRow();
-        values_[item.placeholder] = side != build_side_ ? value
-                                    : item.IsKey()      ? AddKey(value)
-                                                        : AddSum(item.measure);
+        values_[item.placeholder] =
+            side == build_side_ ? AddBuildValue(value, item.measure.function == Function::kSum) : value;
       }
     }
     return Substitute(expression, values_);
+  }
+
+  // An extreme is exact if its argument is a key.
+  ExpressionPtr AddBuildValue(const ExpressionPtr& value, bool is_summed) {
+    ExpressionPtr result = is_summed ? AddSum(value) : AddKey(value);
+    if (type_ == JoinType::kInner) return result;
+    if (!is_matched_) is_matched_ = MakePredicate(Function::kIsNotNull, {AddKey(MakeBoolean(true))});
+    return MakeCase({is_matched_, result, SubstituteNulls(value, GetColumns(value))});
   }
 
   ExpressionPtr AddKey(const ExpressionPtr& key) {
@@ -74,23 +83,25 @@ class MatchSummer {
   }
 
   // A column of its own, because the condition or a key may read the same one.
-  ExpressionPtr AddSum(const DecomposableCall& measure) {
-    is_supported_ &= measure.function == Function::kSum && IsExactType(measure.GetType());
+  ExpressionPtr AddSum(const ExpressionPtr& value) {
+    is_supported_ &= IsExactType(value->type);
     std::vector<PlanColumn> columns = build_->columns;
-    const PlanColumn column = columns.emplace_back(context_.MakeFreshColumn(measure.GetType()));
-    build_ = MakeProjection(build_, columns, {{column.id, measure.EvaluateOnRow()}});
+    const PlanColumn column = columns.emplace_back(context_.MakeFreshColumn(value->type));
+    build_ = MakeProjection(build_, columns, {{column.id, value}});
     matches_.sums.insert(column.id);
     return MakeColumn(column);
   }
 
   const PlanPtr& plan_;
   const PlanPtr& join_;
+  JoinType type_;
   size_t build_side_;
   PlanPtr build_;
   PassContext& context_;
   JoinSplitter splitter_;
   Substitution values_;  // by placeholder
   SummedMatches matches_;
+  ExpressionPtr is_matched_;  // of a left join, once it is needed
   bool is_supported_ = true;
 };
 
@@ -101,6 +112,7 @@ PlanPtr SumMatches(const PlanPtr& plan, const Aggregate& /*aggregate*/, PassCont
   const size_t larger_side =
       context.analyzer.GetRowBound(join->inputs[0]) > context.analyzer.GetRowBound(join->inputs[1]) ? 0 : 1;
   for (const size_t build_side : {larger_side, 1 - larger_side}) {
+    if (build_side == 0 && join->GetIf<Join>()->type == JoinType::kLeft) continue;
     if (PlanPtr result = MatchSummer(plan, build_side, context).Rewrite()) return result;
   }
   return plan;
@@ -114,7 +126,7 @@ PlanPtr SumBandMatches(const PlanPtr& plan, PassContext& context) {
 
 bool IsManyToManyInequalityJoin(const PlanPtr& plan, PassContext& context) {
   const auto* join = plan->GetIf<Join>();
-  return join != nullptr && join->type == JoinType::kInner && context.IsSecret(plan) &&
+  return join != nullptr && join->type <= JoinType::kLeft && context.IsSecret(plan) &&
          std::ranges::any_of(SplitConjunction(join->condition), IsOrderComparison) &&
          HasManyRowsPerKey(join->condition, plan->inputs[0], plan->inputs[1], context.analyzer);
 }

@@ -69,6 +69,17 @@ PlanPtr ListUnfilteredKeys(const Federation& federation, const std::vector<KeyOr
                           : SelectDistinct(MakeNode(Union{}, lists, make_columns(origins.front()))));
 }
 
+PlanPtr SelectDistinctKeys(const PlanPtr& plan, const std::vector<ColumnId>& key) {
+  return Canonicalize(SelectDistinct(PruneColumns(plan, key)));
+}
+
+uint64_t BoundOwnerRowsPerKey(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key) {
+  uint64_t bound = 1;
+  for (const std::string& owner : analyzer.GetPlacement(plan).owners)
+    bound = std::max(bound, analyzer.GetGroupSizeBound(plan, {key.begin(), key.end()}, owner));
+  return bound;
+}
+
 std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                          const std::vector<ColumnId>& key) {
   const ColumnSet key_set(key.begin(), key.end());

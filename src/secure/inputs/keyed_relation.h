@@ -38,6 +38,12 @@ bool HasFewValues(const ValueBounds& bounds);
 // Canonical: each owner's distinct values of the columns of all `origins`.
 PlanPtr ListUnfilteredKeys(const Federation& federation, const std::vector<KeyOrigin>& origins);
 
+// Each owner's distinct values of the columns `key` of the local `plan`, in that order.
+PlanPtr SelectDistinctKeys(const PlanPtr& plan, const std::vector<ColumnId>& key);
+
+// The most rows of one owner that agree on `key` in the local `plan`.
+uint64_t BoundOwnerRowsPerKey(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vector<ColumnId>& key);
+
 // Lays out `plan` by `key`; std::nullopt if an owner's rows per key cannot be pivoted into few blocks.
 std::optional<KeyedRelation> LayOutByKey(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                          const std::vector<ColumnId>& key);

@@ -19,7 +19,8 @@ class OwnerGroupings {
   OwnerGroupings(SecureContext& context, InputRegistry& registry, uint64_t partition_rows)
       : context_(context), registry_(registry), partition_rows_(partition_rows) {}
 
-  // Records the columns that owners supply for `table`, the shares of the local `plan`.
+  // Records the columns that owners supply for `table`, the shares of the local `plan`. That may be null if
+  // all columns are keys of their layouts.
   void AddTable(const PlanPtr& plan, const SecretTable& table);
 
   // Records that the groups of `grouping` are rows of `rows` with an equal `key`, and that `runs` has one row

@@ -52,7 +52,8 @@ class BandJoin final : public JoinMethod {
                                build_event_count_ * CountRows(request_.build.blocks);
     return {.cost = EstimateSort(row_count, request_.GetKeyBitWidth() + kValueBitWidth) +
                     2 * CountClasses() * EstimatePermutation(row_count, request_.GetPayloadBitWidth()),
-            .pair_count = CountRows(request_.probe.blocks) * (summed_columns_.empty() ? 1 : CountClasses()),
+            .pair_count = CountRows(request_.probe.blocks) *
+                          (request_.node->GetIf<Join>()->summed_matches ? CountClasses() : 1),
             .keeps_probe_index = true};
   }
 

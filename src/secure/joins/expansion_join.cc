@@ -65,11 +65,13 @@ BlockOrder OrderBlocks(const JoinRequest& request, bool is_reversed) {
   const EquiJoinKeys keys = GetEquiJoinKeys(condition, request.probe_plan, request.build_plan);
   uint64_t norm_bound = 0;
   for (const auto& [probe_owner, build_owner] : owner_pairs) {
-    order.pairs_per_key = AddBounds(
-        order.pairs_per_key,
-        MultiplyBounds(
-            analyzer.GetGroupSizeBound(request.probe_plan, request.probe.partition_key, probe_owner),
-            analyzer.GetGroupSizeBound(request.build_plan, request.build.partition_key, build_owner)));
+    if (request.GetSortScope() == RowScope::kPartition)
+      order.pairs_per_key = AddBounds(
+          order.pairs_per_key,
+          MultiplyBounds(analyzer.GetGroupSizeBound(request.probe_plan, request.probe.join_partitioning.key,
+                                                    probe_owner),
+                         analyzer.GetGroupSizeBound(request.build_plan, request.build.join_partitioning.key,
+                                                    build_owner)));
     norm_bound =
         AddBounds(norm_bound,
                   MultiplyBounds(BoundGroupSizeNorm(request.probe_plan, keys.left, analyzer, probe_owner),
@@ -145,7 +147,7 @@ class ExpansionJoin final : public JoinMethod {
     if (scope_ == RowScope::kTable) {
       sides = DistributeForSort(context_, std::move(sides));
     } else {
-      result.partition_keys = {request_.probe.partition_key, request_.build.partition_key};
+      result.partition_keys = {request_.probe.join_partitioning.key, request_.build.join_partitioning.key};
     }
     const Block keys = ConcatenateBlocks(builder_, {ExtractKeys(sides[0]), ExtractKeys(sides[1])});
     const RowOperations rows = context_.GetRows(keys.shape);

@@ -8,9 +8,9 @@
 #include <ranges>
 
 #include "plan/expression_traits.h"
-#include "secure/equality_grouping.h"
 #include "secure/equality_key.h"
 #include "secure/partition_capacity.h"
+#include "secure/run_numbers.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -22,14 +22,11 @@ constexpr uint64_t kFingerprintBitWidth = 100;
 
 // By block of both sides: a bound on the runs per partition. The padding is one more run.
 std::vector<size_t> BoundRuns(const JoinRequest& request) {
-  PlanAnalyzer& analyzer = request.context.GetAnalyzer();
   std::vector<size_t> run_bounds;
-  for (const auto& [plan, table] :
-       {std::tie(request.probe_plan, request.probe), std::tie(request.build_plan, request.build)}) {
-    size_t block = 0;
-    for (const std::string& owner : analyzer.GetPlacement(plan).owners) {
-      const auto [partition_count, row_count] = table.blocks.at(block++).shape;
-      const uint64_t key_count = analyzer.GetDistinctBound(plan, table.partition_key, owner);
+  for (const SecretTable* table : {&request.probe, &request.build}) {
+    for (size_t index = 0; index < table->blocks.size(); ++index) {
+      const auto [partition_count, row_count] = table->blocks[index].shape;
+      const uint64_t key_count = table->join_partitioning.key_counts.at(index);
       run_bounds.push_back(std::min(GetPartitionCapacity(key_count, partition_count) + 1, row_count));
     }
   }
@@ -52,17 +49,7 @@ std::vector<ValueId> NumberKeys(SecureContext& context, const std::vector<Block>
     const ValueId has_overflow = SliceRows(builder, *grouping.IsGroup().terms.begin(), run_bounds[index], 1);
     context.AddError({ErrorClass::kPartitionOverflow, {partition_count, 1}, {.terms = {has_overflow}}});
   }
-  const ValueId run_numbers =
-      GroupByEquality(builder, builder.AddRows(run_keys), {context.GetHashSeed()}).NumberGroups(0);
-  std::vector<ValueId> numbers;
-  for (size_t index = 0, start = 0; index < blocks.size(); start += run_bounds[index++]) {
-    const ValueId is_run = SliceRows(builder, *runs[index].IsGroup().terms.begin(), 0, run_bounds[index]);
-    const ValueId masked = builder.AddMask(is_run, SliceRows(builder, run_numbers, start, run_bounds[index]));
-    numbers.push_back(runs[index].SpreadGroups(PadRows(builder, masked, blocks[index].shape.row_count)));
-  }
-  context.AddStep(
-      fmt::format("secret: number the keys of {} runs", builder.GetShape(run_numbers).GetTotalRowCount()));
-  return numbers;
+  return NumberRunKeys(context, runs, run_keys);
 }
 
 // Replaces `columns`, which hold the partition key, by its number if that makes the sorts cheaper.
@@ -97,8 +84,8 @@ JoinKeys AppendJoinKeys(const JoinRequest& request, RowScope scope) {
   std::vector<ColumnId> partition_columns;
   for (const KeyPair& pair : request.equalities) {
     keys.columns.push_back(kHasKeyColumn - 1 - keys.columns.size());
-    if (IsColumn(pair.probe) && request.probe.partition_key.contains(pair.probe->column) &&
-        IsColumn(pair.build) && request.build.partition_key.contains(pair.build->column))
+    if (IsColumn(pair.probe) && request.probe.join_partitioning.key.contains(pair.probe->column) &&
+        IsColumn(pair.build) && request.build.join_partitioning.key.contains(pair.build->column))
       partition_columns.push_back(keys.columns.back());
   }
   for (const size_t side : {0, 1}) {

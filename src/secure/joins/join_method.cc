@@ -65,7 +65,11 @@ bool JoinRequest::IsBuildUnique(const std::vector<KeyPair>& key,
 }
 
 RowScope JoinRequest::GetSortScope() const {
-  return probe.partition_key.empty() || build.partition_key.empty() ? RowScope::kTable : RowScope::kPartition;
+  const auto is_partitioned = [&](const SecretTable& table) {
+    return table.join_partitioning.join == node &&
+           table.join_partitioning.key_counts.size() == table.blocks.size();
+  };
+  return is_partitioned(probe) && is_partitioned(build) ? RowScope::kPartition : RowScope::kTable;
 }
 
 uint64_t JoinRequest::GetKeyBitWidth() const {

@@ -13,16 +13,6 @@ namespace {
 constexpr uint64_t kRouteWords = 16;
 constexpr uint64_t kRouteRounds = 12;
 
-// Copies each row of `list_rows`, which lies in the route's key list, to the rows of `part` with its key.
-Block CopyFromList(const SecureContext& context, const KeyRoute& route, const Block& list_rows, size_t part) {
-  const std::unique_ptr<Reducer> list_reducer = MakeOwnerReducer(context, route.list);
-  const RowMap copy = [&](const std::vector<ValueId>& values) {
-    return SpreadValidGroups(context, route.rows, list_reducer->Sum(values), part);
-  };
-  return SumExclusiveRows(context.GetBuilder(), {list_rows}, route.rows.parts[part].GetBlockShape(), copy,
-                          true);
-}
-
 // Blocks that have the same keys in the same rows, such as the pivots of one layout, need one lookup.
 struct DistinctKeys {
   std::vector<Block> blocks;    // valid where any of its blocks may be

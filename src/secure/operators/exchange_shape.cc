@@ -8,6 +8,9 @@ namespace {
 // A target partition receives about this many times the rows of a key index's partition, before padding.
 // Fewer target partitions have larger subpartitions, which need less padding.
 constexpr uint64_t kTargetPartitionRatio = 8;
+// With thousands of source partitions, a target grows up to this ratio to receive this many rows of each.
+constexpr uint64_t kMaxTargetPartitionRatio = 24;
+constexpr uint64_t kRowsPerSourcePartition = 512;
 
 }  // namespace
 
@@ -15,9 +18,11 @@ ExchangeShape ChooseExchangeShape(const std::vector<SourceSize>& sources, uint64
                                   uint64_t partition_rows) {
   uint64_t partial_count = 0;
   for (const SourceSize& source : sources) partial_count += source.GetPartialCount();
+  const uint64_t target_rows =
+      std::clamp<uint64_t>(kRowsPerSourcePartition * sources.front().shape.partition_count,
+                           kTargetPartitionRatio * partition_rows, kMaxTargetPartitionRatio * partition_rows);
   const size_t subpartition_count =
-      std::min((partial_count - 1) / (kTargetPartitionRatio * partition_rows) + 1,
-               sources.front().GetPartitionGroups());
+      std::min((partial_count - 1) / target_rows + 1, sources.front().GetPartitionGroups());
   ExchangeShape result{.target = {subpartition_count, 0}};
   for (const SourceSize& source : sources) {
     // Counting the subpartitions of all source partitions keeps their mean, and bounds the probability that

@@ -113,6 +113,8 @@ SecretTable MatchSide(SecureContext& context, JoinType type, const PlanPtr& node
   if (type == JoinType::kInner) result.partition_keys = join.partition_keys;
   if (!join.keeps_probe_index) return result;
   result.index = inputs[probe_side].index;
+  if (join.has_one_match_at_most || type > JoinType::kFull)
+    result.join_partitioning = inputs[probe_side].join_partitioning;
   result.key_columns = inputs[probe_side].key_columns;
   for (size_t position = 0; type == JoinType::kInner && position < join.build_key_columns.size();
        ++position) {

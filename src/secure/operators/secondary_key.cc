@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "secure/inputs/owner_groupings.h"
+#include "secure/vectors.h"
 
 namespace tercet {
 namespace {
@@ -79,6 +80,36 @@ ValueId SpreadValidGroups(const SecureContext& context, const SharedOwnerGroupin
   const ValueId is_group = context.GetRows(grouping.groups.shape).GetBit(grouping.groups.is_valid);
   ProgramBuilder& builder = context.GetBuilder();
   return SpreadOwnerGroups(builder, grouping, builder.AddMask(is_group, group_value), part);
+}
+
+Block CopyFromList(const SecureContext& context, const KeyRoute& route, const Block& list_rows, size_t part) {
+  const std::unique_ptr<Reducer> list_reducer = MakeOwnerReducer(context, route.list);
+  const RowMap copy = [&](const std::vector<ValueId>& values) {
+    return SpreadValidGroups(context, route.rows, list_reducer->Sum(values), part);
+  };
+  return SumExclusiveRows(context.GetBuilder(), {list_rows}, route.rows.parts[part].GetBlockShape(), copy,
+                          true);
+}
+
+std::vector<SecretValue> NumberSecondaryKey(SecureContext& context, const SecondaryKey& key,
+                                            const std::vector<Block>& blocks) {
+  ProgramBuilder& builder = context.GetBuilder();
+  const KeyIndex& index = *key.key_lists.index;
+  context.AddStep("secret: number the keys by the " + index.GetName());
+  const Shape shape = index.GetShape(index.GetGroupSpace());
+  const ValueId row_numbers = SumPrefixes(builder, context.GetIndicator(shape, {}), RowScope::kTable);
+  const Block groups = KeepBooleanForms(
+      builder, {shape,
+                index.GetGrouping().IsGroup(),
+                {{0, MakeArithmeticValue(row_numbers, kBigintType, {0, shape.GetTotalRowCount()})}}});
+  std::vector<SecretValue> numbers(blocks.size());
+  for (const KeyRoute& route : key.owner_groupings->ShareRoutes(key, blocks, key.columns)) {
+    const size_t space = key.key_lists.blocks[route.list_index].space;
+    const Block list_rows = index.SpreadToPart(groups, space, {space});
+    for (size_t part = 0; part < route.block_indexes.size(); ++part)
+      numbers[route.block_indexes[part]] = CopyFromList(context, route, list_rows, part).columns.at(0);
+  }
+  return numbers;
 }
 
 std::unique_ptr<Reducer> MakeSecondaryKeyReducer(const SecureContext& context, const SecondaryKey& key,

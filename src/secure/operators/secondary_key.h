@@ -36,6 +36,14 @@ struct SecondaryKey {
 ValueId SpreadValidGroups(const SecureContext& context, const SharedOwnerGrouping& grouping,
                           ValueId group_value, size_t part);
 
+// Copies each row of `list_rows`, which lies in the route's key list, to the rows of `part` with its key.
+Block CopyFromList(const SecureContext& context, const KeyRoute& route, const Block& list_rows, size_t part);
+
+// For each of `blocks`, which are those of the key's input: an integer of few bits that is equal exactly in
+// the valid rows whose keys are not distinct.
+std::vector<SecretValue> NumberSecondaryKey(SecureContext& context, const SecondaryKey& key,
+                                            const std::vector<Block>& blocks);
+
 // Groups `blocks` by `columns`, which hold the key. The groups lie in a space of the key's index.
 std::unique_ptr<Reducer> MakeSecondaryKeyReducer(const SecureContext& context, const SecondaryKey& key,
                                                  const std::vector<Block>& blocks,

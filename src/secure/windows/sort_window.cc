@@ -16,7 +16,8 @@ SecretTable EvaluateBySort(const WindowRequest& request) {
   if (first_rows.shape != block.shape || !request.input.index)
     return {{SortAndEvaluateCalls(request, first_rows)}};
   // Returning the results to the input's rows moves no other column, and keeps the index.
-  const bool is_keyed = request.input.IsKeyedWithin(GetPlainColumns(request.window.partitions));
+  const ColumnSet partitions = GetPlainColumns(request.window.partitions);
+  const bool is_keyed = request.input.IsKeyedWithin(partitions) || request.input.HasSeriesWithin(partitions);
   context.AddStep(
       fmt::format("secret: window over {} rows by an oblivious sort", block.shape.GetTotalRowCount()));
   const SortedWindow sorted = is_keyed ? SortWindow(context, block, request.window)

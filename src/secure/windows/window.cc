@@ -36,8 +36,18 @@ std::optional<uint64_t> FindRowLimit(PlanAnalyzer& analyzer, const PlanPtr& node
 }
 
 // Adds a column to request.input for each partition and order expression that is not one.
-void MaterializeKeys(WindowRequest& request) {
+void MaterializeKeys(WindowRequest& request, const std::optional<SecondaryKey>& numbered_key) {
   ColumnId next_column = GetUnusedColumnId(request.node);
+  if (numbered_key) {
+    const std::vector<SecretValue> numbers =
+        NumberSecondaryKey(request.context, *numbered_key, request.input.blocks);
+    for (size_t block = 0; block < numbers.size(); ++block)
+      request.input.blocks[block].columns[next_column] = numbers[block];
+    std::erase_if(request.window.partitions, [&](const ExpressionPtr& partition) {
+      return IsColumn(partition) && std::ranges::count(numbered_key->columns, partition->column) > 0;
+    });
+    request.window.partitions.push_back(MakeColumn(next_column++, kBigintType));
+  }
   const auto materialize = [&](ExpressionPtr& expression) {
     if (IsColumn(expression)) return;
     for (Block& block : request.input.blocks)
@@ -56,12 +66,12 @@ void KeepColumns(SecretTable& table, const ColumnSet& columns) {
 }  // namespace
 
 SecretTable EvaluateWindow(SecureContext& context, const PlanPtr& node, const SecretTable& input,
-                           const PlanPtr& consumer) {
+                           const PlanPtr& consumer, const std::optional<SecondaryKey>& numbered_key) {
   WindowRequest request{context, node, *node->GetIf<Window>(), input,
                         FindRowLimit(context.GetAnalyzer(), node, consumer)};
   KeepColumns(request.input, GetColumns(node->inputs.front()));
   request.input.partition_keys.clear();
-  MaterializeKeys(request);
+  MaterializeKeys(request, numbered_key);
   MethodChoice<std::function<SecretTable()>> choice(context);
   for (const auto& [name, plan] : kWindowMethods) {
     if (std::optional<WindowMethod> method = plan(request))

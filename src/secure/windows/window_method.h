@@ -46,6 +46,7 @@ struct WindowMethod {
 std::optional<WindowMethod> PlanAlignedWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanIndexWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanSortedRunWindow(const WindowRequest& request);
+std::optional<WindowMethod> PlanSeriesWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanQuantileWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanFirstRowsWindow(const WindowRequest& request);
 std::optional<WindowMethod> PlanSmallRankWindow(const WindowRequest& request);
@@ -61,6 +62,7 @@ inline constexpr std::array kWindowMethods = {
     WindowMethodEntry{"aligned_window", PlanAlignedWindow},
     WindowMethodEntry{"index_window", PlanIndexWindow},
     WindowMethodEntry{"sorted_run_window", PlanSortedRunWindow},
+    WindowMethodEntry{"series_window", PlanSeriesWindow},
     WindowMethodEntry{"quantile_window", PlanQuantileWindow},
     WindowMethodEntry{"first_rows_window", PlanFirstRowsWindow},
     WindowMethodEntry{"small_rank_window", PlanSmallRankWindow},

@@ -24,7 +24,7 @@ TEST(SweepJoinTest, RangeOfOneDateFiltersTheOtherSideOfABand) {
            "issued - 30 AND issued " +
            filter;
   };
-  const std::string sql = make_query(") AND issued > DATE '2024-02-01'");
+  const std::string sql = make_query(") AND issued BETWEEN DATE '2024-02-01' AND DATE '2024-12-31'");
   EXPECT_EQ(OptimizeToOutline(sql), "AntiJoin([Filter(prescriptions)], [Aggregate(Filter(visits))])");
   EXPECT_EQ(OptimizeToOutline(sql, {"normalize_date_bands"}),
             "AntiJoin([Filter(prescriptions)], [Aggregate(visits)])");
