@@ -4,7 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <deque>
+#include <memory>
 #include <thread>
 
 #include "catalog/publisher_copy.h"
@@ -22,6 +22,8 @@ namespace {
 
 // Each thread holds the programs of two trials.
 constexpr unsigned kMaxThreadCount = 8;
+
+unsigned CountThreads() { return std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount); }
 
 // A missing owner is never omitted (I10).
 void CheckSnapshots(const Catalog& catalog, const std::string& table_name) {
@@ -48,14 +50,14 @@ class BatchCompiler {
   BatchPlan Compile(const std::vector<QueryText>& texts) {
     for (const QueryText& text : texts) {
       queries_.push_back({.name = text.name});
-      searches_.emplace_back(catalog_, database_, options_);
+      searches_.push_back(std::make_unique<PlanSearch>(catalog_, database_, options_));
     }
     ForEachAcceptedQuery(
-        [&](size_t index) { searches_[index].RunFirstTrial(ImportAndCheck(texts[index].sql, index)); });
+        [&](size_t index) { searches_[index]->RunFirstTrial(ImportAndCheck(texts[index].sql, index)); });
     SearchPlans();
     if (options_.defers_plan_refusals) return {.queries = std::move(queries_)};
     if (texts.size() != 1 || queries_.front().refusal) return LowerBatch();
-    Trial& trial = searches_.front().GetBestTrial();
+    Trial& trial = searches_.front()->GetBestTrial();
     queries_.front().columns = trial.lowered.output.columns;
     return trial.lowering->TakePlan(std::move(trial.program), std::move(queries_), trial.lowered.layouts);
   }
@@ -80,8 +82,7 @@ class BatchCompiler {
     const auto run_step = [&](size_t position) {
       RefuseOnError(indexes[position], [&] { step(indexes[position]); });
     };
-    RunInParallel(indexes.size(), run_step,
-                  std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount));
+    RunInParallel(indexes.size(), run_step, CountThreads());
   }
 
   Query ImportAndCheck(const std::string& sql, size_t index) {
@@ -91,15 +92,15 @@ class BatchCompiler {
     query.tables = std::move(exposure.tables);
     query.disclosures = std::move(exposure.disclosures);
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);
-    CheckReleasePolicy(imported, options_.recipient, searches_[index].GetAnalyzer());
+    CheckReleasePolicy(imported, options_.recipient, searches_[index]->GetAnalyzer());
     return imported;
   }
 
   KeyListUses CountKeyListUses() {
     KeyListUses key_list_uses;
     for (const size_t index : ListAcceptedQueries()) {
-      if (searches_[index].GetBestTrial().refusal) continue;
-      for (const std::string& fingerprint : searches_[index].ListKeyLists()) ++key_list_uses[fingerprint];
+      if (searches_[index]->GetBestTrial().refusal) continue;
+      for (const std::string& fingerprint : searches_[index]->ListKeyLists()) ++key_list_uses[fingerprint];
     }
     return key_list_uses;
   }
@@ -108,7 +109,7 @@ class BatchCompiler {
   void SearchPlans() {
     const KeyListUses key_list_uses = CountKeyListUses();
     ForEachAcceptedQuery([&](size_t index) {
-      PlanSearch& search = searches_[index];
+      PlanSearch& search = *searches_[index];
       const Trial& trial = search.GetBestTrial();
       if (trial.refusal && options_.defers_plan_refusals) {
         queries_[index].cost = trial.cost.value_or(QueryCost());
@@ -128,7 +129,7 @@ class BatchCompiler {
              final_uses.at(fingerprint) < key_list_uses.at(fingerprint);
     };
     ForEachAcceptedQuery([&](size_t index) {
-      PlanSearch& search = searches_[index];
+      PlanSearch& search = *searches_[index];
       const Trial& trial = search.GetBestTrial();
       if (trial.refusal) return;
       if (std::ranges::any_of(search.ListKeyLists(), has_fewer_uses)) search.RetryKeyDecisions(final_uses);
@@ -142,7 +143,8 @@ class BatchCompiler {
   BatchPlan LowerBatch() {
     std::vector<PlannedIndex*> indexes;
     for (const size_t index : ListAcceptedQueries()) {
-      for (PlannedIndex& planned : searches_[index].GetBestTrial().query.indexes) indexes.push_back(&planned);
+      for (PlannedIndex& planned : searches_[index]->GetBestTrial().query.indexes)
+        indexes.push_back(&planned);
     }
     PlanAnalyzer analyzer(catalog_, database_);
     AssignPartitionCounts(analyzer, indexes, options_.partition_rows);
@@ -152,10 +154,10 @@ class BatchCompiler {
     std::set<size_t> layouts;
     for (const size_t index : ListAcceptedQueries()) {
       RefuseOnError(index, [&] {
-        Trial trial = std::move(searches_[index].GetBestTrial());
+        Trial& trial = searches_[index]->GetBestTrial();
         lowering.GetBuilder().ImportCircuits(trial.lowering->GetBuilder());
-        LoweredQuery lowered =
-            lowering.LowerQuery(searches_[index].GetAnalyzer(), trial.query, trial.decisions, &trial.lowered);
+        LoweredQuery lowered = lowering.LowerQuery(searches_[index]->GetAnalyzer(), trial.query,
+                                                   trial.decisions, &trial.lowered);
         queries_[index].output = outputs.size();
         queries_[index].columns = lowered.output.columns;
         outputs.push_back(lowered.output.value);
@@ -166,6 +168,8 @@ class BatchCompiler {
         outputs, options_.decision_seed
                      ? DrawQueryTiers(outputs.size(), *options_.decision_seed)
                      : AssignQueryTiers(queries_, catalog_.federation.network.GetBytesPerRound()));
+    // Freeing the trials and their analyses takes a tenth of the compilation's CPU time.
+    RunInParallel(searches_.size(), [&](size_t index) { searches_[index].reset(); }, CountThreads());
     return lowering.TakePlan(std::move(program), std::move(queries_), layouts);
   }
 
@@ -173,7 +177,7 @@ class BatchCompiler {
   const CompileOptions& options_;
   PublicDatabase database_;
   std::vector<QueryPlan> queries_;
-  std::deque<PlanSearch> searches_;  // parallel to `queries_`
+  std::vector<std::unique_ptr<PlanSearch>> searches_;  // parallel to `queries_`
 };
 
 }  // namespace

@@ -5,9 +5,12 @@
 namespace tercet {
 
 size_t Decisions::Choose(Decision decision) {
-  if (decision.alternative_count < 2) return 0;
+  return decision.alternative_count < 2 ? 0 : GetAlternative(history_.emplace_back(std::move(decision)));
+}
+
+size_t Decisions::GetAlternative(const Decision& decision) const {
   const size_t alternative_count = decision.alternative_count;
-  const DecisionId& id = history_.emplace_back(std::move(decision)).id;
+  const DecisionId& id = decision.id;
   if (const auto found = alternatives_.find(id); found != alternatives_.end())
     return found->second % alternative_count;
   if (!random_seed_) return 0;

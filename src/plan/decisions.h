@@ -46,6 +46,8 @@ class Decisions {
 
   // Returns an alternative below decision.alternative_count.
   size_t Choose(Decision decision);
+  // The same, without adding `decision` to the history.
+  size_t GetAlternative(const Decision& decision) const;
   // For a decision between applying something and not applying it.
   bool ChooseBoolean(DecisionId id, bool default_value);
 

@@ -141,6 +141,15 @@ TEST(PlanSearchTest, LookupOfFewRowsDoesNotSortTheRegister) {
   EXPECT_LT(plan.cost.bytes, 200 * kLargeKeyBound);
 }
 
+TEST(PlanSearchTest, KeyOfAnOwnersFullJoinUsesTheHybridIndex) {
+  const BatchPlan plan = CompileQueries(
+      MakeLargeCatalog(),
+      {"SELECT sector, count(*) FROM loans FULL JOIN (SELECT *, trade_id AS loan_id FROM trades) USING "
+       "(bank_id, loan_id, counterparty_id) JOIN counterparties USING (counterparty_id) GROUP BY ALL"});
+  EXPECT_THAT(plan.queries.front().steps, Contains(HasSubstr("join on the hybrid key index")));
+  EXPECT_LT(plan.cost.shared_rows, 14 * kLargeKeyBound);
+}
+
 TEST(PlanSearchTest, RefusesTooManyConstantRows) {
   const BatchPlan plan = CompileBatch(MakeLargeCatalog(), {{"query", "FROM range(100000) a, range(300) b"}},
                                       {.recipient = "office"});

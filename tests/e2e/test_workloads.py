@@ -3,6 +3,7 @@
 import pytest
 
 import nightly
+import phrasings
 import plan_costs
 from answers import find_wrong_answers
 
@@ -30,3 +31,11 @@ def test_plan_costs_are_recorded(tercet):
     """After an intended change, run benchmarks/plan_costs.py."""
     actual = plan_costs.compute_plan_costs(tercet.executable)
     assert actual.splitlines() == plan_costs.PLAN_COSTS_PATH.read_text().splitlines()
+
+
+def test_rewrites_of_a_report_plan_equal_bytes(tercet, tmp_path):
+    arguments = phrasings.parse_arguments(["--query=q11", f"--executable={tercet.executable}"])
+    ratios = phrasings.compare_phrasings(arguments, tmp_path)
+
+    assert len(ratios) >= 10
+    assert max(ratios.values()) <= 1.25

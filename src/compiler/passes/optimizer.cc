@@ -15,6 +15,7 @@
 #include "compiler/passes/decompose_calls.h"
 #include "compiler/passes/defer_filters.h"
 #include "compiler/passes/defer_lookups.h"
+#include "compiler/passes/distribute_joins.h"
 #include "compiler/passes/enumerate_attributes.h"
 #include "compiler/passes/enumerate_join_values.h"
 #include "compiler/passes/expand_quantiles.h"
@@ -130,6 +131,7 @@ constexpr std::array kPasses = {
     kReadPublisherCopies,
     Pass{"match_owner_extremes", MatchOwnerExtremes},
     Pass{"fetch_columns_late", FetchColumnsLate},
+    Pass{"distribute_joins", DistributeJoins, PassKind::kHeuristic, kPlacement},
     Pass{"push_lookups", PushLookups},
     Pass{"enumerate_join_values", EnumerateJoinValues, PassKind::kHeuristic},
     Pass{"split_disjunctive_joins", SplitDisjunctiveJoins},
@@ -203,6 +205,16 @@ PlanPtr RunPass(const Pass& pass, const PlanPtr& plan, const std::set<std::strin
   return result;
 }
 
+// Whether `decisions` would repeat the choices of `run`. If so, it records them.
+bool ReplayChoices(const PassRun& run, Decisions& decisions) {
+  const auto is_repeated = [&](const auto& choice) {
+    return decisions.GetAlternative(choice.first) == choice.second;
+  };
+  if (!std::ranges::all_of(run.choices, is_repeated)) return false;
+  for (const auto& [decision, alternative] : run.choices) decisions.Choose(decision);
+  return true;
+}
+
 }  // namespace
 
 Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::string>& disabled_passes) {
@@ -211,12 +223,31 @@ Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::str
 }
 
 Query OptimizeQuery(Query query, PlanAnalyzer& analyzer, const std::set<std::string>& disabled_passes,
-                    Decisions& decisions) {
-  VerifyPlan(query.root, analyzer.GetCatalog(), "import");
+                    Decisions& decisions, PassCache* cache) {
+  PassCache own_cache;
+  if (cache == nullptr) cache = &own_cache;
   PassContext context{analyzer, decisions};
   context.sums_band_matches = !disabled_passes.contains("sum_band_matches");
-  query.root = CopyWithFreshIds(query.root, context.next_column_id);
-  for (const Pass& pass : kPasses) query.root = RunPass(pass, query.root, disabled_passes, context);
+  const auto run_step = [&](size_t step, const auto& rewrite) {
+    std::vector<PassRun>& runs = (*cache)[{step, query.root}];
+    auto run =
+        std::ranges::find_if(runs, [&](const PassRun& earlier) { return ReplayChoices(earlier, decisions); });
+    if (run == runs.end()) {
+      const size_t decision_count = decisions.GetHistory().size();
+      run = runs.insert(run, {.result = rewrite()});
+      run->next_column_id = context.next_column_id;
+      for (const Decision& decision : std::span(decisions.GetHistory()).subspan(decision_count))
+        run->choices.emplace_back(decision, decisions.GetAlternative(decision));
+    }
+    query.root = run->result;
+    context.next_column_id = std::max(context.next_column_id, run->next_column_id);
+  };
+  run_step(kPasses.size(), [&] {
+    VerifyPlan(query.root, analyzer.GetCatalog(), "import");
+    return CopyWithFreshIds(query.root, context.next_column_id);
+  });
+  for (size_t step = 0; step < kPasses.size(); ++step)
+    run_step(step, [&] { return RunPass(kPasses.at(step), query.root, disabled_passes, context); });
   return query;
 }
 

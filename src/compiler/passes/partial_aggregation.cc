@@ -10,10 +10,6 @@
 namespace tercet {
 namespace {
 
-// A secret input of a union with at most this many groups is aggregated alone, where its own layout still
-// helps.
-constexpr uint64_t kMaxGroupsPerUnionInput = 256;
-
 PartialAggregate KeepRows(const PlanPtr& plan, const AggregationRequirement& requirement) {
   PartialAggregate result{plan};
   for (const AggregationRequirement::Item& item : requirement.items)
@@ -76,6 +72,15 @@ PartialAggregate AggregateBelowFilter(const PlanPtr& plan, AggregationRequiremen
   return result;
 }
 
+// Whether to aggregate a secret input of a union alone, where its own layout still helps.
+bool AggregatesUnionInput(const PartialAggregate& input, const AggregationRequirement& requirement,
+                          PassContext& context) {
+  const ColumnSet keys = GetPlainColumns(RestateRequirement(requirement, input).ListKeys());
+  const bool halves_rows =
+      context.analyzer.GetDistinctBound(input.plan, keys) <= context.analyzer.GetRowBound(input.plan) / 2;
+  return context.ChooseRewrite("aggregate union input", input.plan, halves_rows);
+}
+
 PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const AggregationRequirement& requirement,
                                      PassContext& context) {
   std::vector<PlanPtr> inputs;
@@ -91,7 +96,7 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const AggregationRequi
     const AggregationRequirement input_requirement = requirement.Rewrite(MapColumnsByIndex(plan, input));
     PartialAggregate partial = AggregatePartially(input, input_requirement, context);
     if (context.IsSecret(input) && requirement.IsGroupedAbove() &&
-        CountDomainCombinations(plan, requirement.ListKeys(), context) <= kMaxGroupsPerUnionInput) {
+        AggregatesUnionInput(partial, input_requirement, context)) {
       partial = AggregateFully(partial, input_requirement, context);
     }
     has_changed = has_changed || partial.plan != input;

@@ -16,7 +16,8 @@ std::optional<AggregateCall> FindExtremeCall(const std::vector<SortKey>& order, 
   return AggregateCall{is_descending ? Function::kMax : Function::kMin, {key}};
 }
 
-// The importer reads the one row of a scalar subquery by MIN.
+// The importer reads the one row of a scalar subquery by MIN, and DuckDB counts that of an uncorrelated
+// EXISTS.
 PlanPtr ReplaceLimit(const PlanPtr& plan, const Aggregate& aggregate, PassContext& context) {
   const PlanPtr& first_row = plan->inputs.front();
   const auto* sort = first_row->GetIf<Sort>();
@@ -24,6 +25,13 @@ PlanPtr ReplaceLimit(const PlanPtr& plan, const Aggregate& aggregate, PassContex
       aggregate.calls.size() != 1)
     return plan;
   const AggregateCall& call = aggregate.calls.front();
+  if (call.function == Function::kCountStar && !call.filter) {
+    const PlanColumn count = context.MakeFreshColumn(kBigintType);
+    return MakeProjection(
+        MakeNode(aggregate, first_row->inputs, {count}), plan->columns,
+        {{plan->columns.front().id,
+          MakeFunction(Function::kLeast, {MakeColumn(count), MakeInteger(1)}, kBigintType)}});
+  }
   const std::optional<AggregateCall> extreme =
       FindExtremeCall(sort->keys, first_row->inputs.front(), context);
   if (!extreme || call.function != Function::kMin || call.filter ||

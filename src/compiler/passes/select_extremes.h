@@ -4,6 +4,7 @@
 //   QUALIFY RANK() OVER (PARTITION BY k ORDER BY x DESC) = 1  ->  QUALIFY x IS NOT DISTINCT FROM MAX(x) OVER
 //   (PARTITION BY k)
 //
+// An uncorrelated EXISTS likewise counts all rows instead of selecting one.
 // Owners can pre-aggregate an extreme. NULL must sort last or not occur.
 #pragma once
 

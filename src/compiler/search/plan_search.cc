@@ -11,7 +11,7 @@ namespace tercet {
 namespace {
 
 // In units of Trial::work.
-constexpr uint64_t kMaxQueryWork = 700'000;
+constexpr uint64_t kMaxQueryWork = 400'000;
 // Every node compiles a batch before it starts, so a search may take only this fraction of its query's time
 // on the links.
 constexpr uint64_t kLinkTimeDivisor = 8;
@@ -69,7 +69,7 @@ std::map<std::string, uint64_t> CountKeysByList(PlanAnalyzer& analyzer, const Pl
 
 void PlanSearch::RunFirstTrial(Query imported) {
   imported_ = std::move(imported);
-  best_ = RunTrial(analyzer_, imported_, options_, {}, nullptr);
+  best_ = RunTrial(analyzer_, imported_, options_, {}, nullptr, pass_cache_);
 }
 
 void PlanSearch::ImprovePlan(const KeyListUses& key_list_uses) {
@@ -102,7 +102,7 @@ uint64_t PlanSearch::ComputeWorkBudget() const {
 uint64_t PlanSearch::TryChange(const Change& change, const KeyListUses& key_list_uses) {
   Alternatives alternatives = best_.decisions.GetAlternatives();
   alternatives[change.first] = change.second;
-  Trial trial = RunTrial(analyzer_, imported_, options_, std::move(alternatives), &best_);
+  Trial trial = RunTrial(analyzer_, imported_, options_, std::move(alternatives), &best_, pass_cache_);
   const uint64_t work = trial.work;
   const uint64_t best_score = ComputeScore(best_, key_list_uses);
   const uint64_t score = ComputeScore(trial, key_list_uses);

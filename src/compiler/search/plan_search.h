@@ -49,6 +49,7 @@ class PlanSearch {
   PlanAnalyzer analyzer_;
   const CompileOptions& options_;
   Query imported_;
+  PassCache pass_cache_;
   Trial best_;
   std::set<Change> tried_changes_;
   std::map<DecisionKind, size_t> failure_counts_;

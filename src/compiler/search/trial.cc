@@ -9,7 +9,6 @@
 #include "common/error.h"
 #include "compiler/lowering/index_sharing.h"
 #include "compiler/passes/fixed_point_sums.h"
-#include "compiler/passes/optimizer.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -44,7 +43,7 @@ auto SelectPlanAlternatives(const Decisions& decisions) {
 }
 
 KeyedQuery PlanQuery(PlanAnalyzer& analyzer, const Query& imported, const CompileOptions& options,
-                     Decisions& decisions, const Trial* earlier) {
+                     Decisions& decisions, const Trial* earlier, PassCache& pass_cache) {
   if (earlier != nullptr && earlier->query.result.rows &&
       std::ranges::equal(SelectPlanAlternatives(decisions), SelectPlanAlternatives(earlier->decisions))) {
     for (const Decision& decision : earlier->decisions.GetHistory()) {
@@ -52,8 +51,8 @@ KeyedQuery PlanQuery(PlanAnalyzer& analyzer, const Query& imported, const Compil
     }
     return earlier->query;
   }
-  const Query optimized =
-      SumInFixedPoint(OptimizeQuery(imported, analyzer, options.disabled_passes, decisions), analyzer);
+  const Query optimized = SumInFixedPoint(
+      OptimizeQuery(imported, analyzer, options.disabled_passes, decisions, &pass_cache), analyzer);
   KeyedQuery query{SeparateResult(analyzer, optimized.root), optimized.column_names};
   query.indexes = PlanKeyIndexes(analyzer, query.result.rows, decisions);
   std::vector<PlannedIndex*> indexes;
@@ -66,14 +65,14 @@ KeyedQuery PlanQuery(PlanAnalyzer& analyzer, const Query& imported, const Compil
 }  // namespace
 
 Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const CompileOptions& options,
-               Alternatives alternatives, const Trial* earlier) {
+               Alternatives alternatives, const Trial* earlier, PassCache& pass_cache) {
   Trial trial{.decisions = Decisions(std::move(alternatives), options.decision_seed),
               .lowering = std::make_unique<BatchLowering>(analyzer.GetCatalog(), options)};
   ProgramBuilder& builder = trial.lowering->GetBuilder();
   builder.SetLimits(kMaxQueryOperations, kMaxQueryGates);
   if (earlier != nullptr) builder.ImportCircuits(earlier->lowering->GetBuilder());
   trial.refusal = CatchRefusal([&] {
-    trial.query = PlanQuery(analyzer, imported, options, trial.decisions, earlier);
+    trial.query = PlanQuery(analyzer, imported, options, trial.decisions, earlier, pass_cache);
     trial.lowered = trial.lowering->LowerQuery(analyzer, trial.query, trial.decisions);
     trial.program = builder.Finish({trial.lowered.output.value});
     trial.cost = trial.lowering->ComputeCost(trial.program, trial.lowered.layouts);

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "compiler/lowering/batch_lowering.h"
+#include "compiler/passes/optimizer.h"
 
 namespace tercet {
 
@@ -25,7 +26,7 @@ struct Trial {
 
 // `earlier` is another trial of `imported` whose circuits are reused, or null.
 Trial RunTrial(PlanAnalyzer& analyzer, const Query& imported, const CompileOptions& options,
-               Alternatives alternatives, const Trial* earlier);
+               Alternatives alternatives, const Trial* earlier, PassCache& pass_cache);
 
 // Runs `step`, and returns the message of its user error or broken invariant. Compilation reads public
 // metadata only, so the message may be shown to anyone.

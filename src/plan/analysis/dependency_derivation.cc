@@ -214,6 +214,25 @@ class DependencyDeriver {
   void Apply(const Project& project) {
     graph_ = std::move(inputs_.front());
     NameOutputs(DefineVariables(graph_, project.expressions));
+    BoundCoalescedOutputs(project.expressions);
+  }
+
+  // A COALESCE of columns, such as the key of a full join, has only their values.
+  void BoundCoalescedOutputs(const std::vector<ExpressionPtr>& expressions) {
+    for (size_t index = 0; placement_.placement == Placement::kLocal && index < expressions.size(); ++index) {
+      const std::vector<ExpressionPtr>& operands = expressions[index]->arguments;
+      if (!IsCallOf(expressions[index], {Function::kCoalesce}) || !std::ranges::all_of(operands, IsColumn))
+        continue;
+      ValueCount count{0};
+      for (const std::string& owner : placement_.owners) {
+        uint64_t& bound = count.by_owner[owner];
+        for (const ExpressionPtr& operand : operands)
+          bound =
+              AddBounds(bound, analyzer_.GetDistinctBound(plan_->inputs.front(), {operand->column}, owner));
+        count.total = AddBounds(count.total, bound);
+      }
+      graph_.AddComposite({graph_.owner, graph_.columns.at(plan_->columns[index].id)}, std::move(count));
+    }
   }
 
   void NameOutputs(const Variables& variables) {
@@ -274,6 +293,7 @@ class DependencyDeriver {
     graph_ = std::move(inputs_.front());
     Variables groups = DefineVariables(graph_, aggregate.groups);
     NameOutputs(groups);
+    BoundCoalescedOutputs(aggregate.groups);
     if (aggregate.is_per_owner) groups.push_back(graph_.owner);
     graph_.row = graph_.AddComposite(groups);
     AddComputedColumns(aggregate.groups.size());

@@ -48,6 +48,23 @@ std::set<KeyOrigin> TraceThroughJoin(const PlanPtr& plan, const Join& join,
   return {};
 }
 
+// COALESCE of one column of each input of a full join is never a padded NULL.
+std::set<KeyOrigin> TraceFullJoinKey(PlanPtr plan, const ExpressionPtr& key, const Catalog& catalog) {
+  while (plan->GetIf<Filter>() != nullptr) plan = plan->inputs.front();
+  const auto* join = plan->GetIf<Join>();
+  if (join == nullptr || join->type != JoinType::kFull || key->arguments.size() != 2 ||
+      !std::ranges::all_of(key->arguments, IsColumn))
+    return {};
+  const size_t left_operand = GetColumns(plan->inputs[0]).contains(key->arguments[0]->column) ? 0 : 1;
+  std::set<KeyOrigin> left =
+      TraceColumnOrigins(plan->inputs[0], {key->arguments[left_operand]->column}, catalog);
+  std::set<KeyOrigin> right =
+      TraceColumnOrigins(plan->inputs[1], {key->arguments[1 - left_operand]->column}, catalog);
+  if (left.empty() || right.empty()) return {};
+  left.merge(right);
+  return left;
+}
+
 std::set<KeyOrigin> TraceThroughUnion(const PlanPtr& plan, const std::vector<size_t>& indexes,
                                       const Catalog& catalog) {
   std::set<KeyOrigin> origins;
@@ -129,7 +146,10 @@ std::set<KeyOrigin> TraceColumnOrigins(const PlanPtr& plan, const std::vector<Co
   std::vector<ColumnId> input_columns;
   for (const ColumnId column : columns) {
     const auto definition = definitions.find(column);
-    if (definition == definitions.end() || !IsColumn(definition->second)) return {};
+    if (definition == definitions.end()) return {};
+    if (columns.size() == 1 && IsCallOf(definition->second, {Function::kCoalesce}))
+      return TraceFullJoinKey(plan->inputs.front(), definition->second, catalog);
+    if (!IsColumn(definition->second)) return {};
     input_columns.push_back(definition->second->column);
   }
   return TraceColumnOrigins(plan->inputs.front(), input_columns, catalog);

@@ -112,6 +112,11 @@ TEST(SelectExtremesTest, ReplacesTheFirstRowOfAScalarSubquery) {
               HasSubstr("LIMIT 1"));
 }
 
+TEST(SelectExtremesTest, CountsTheRowsOfAnUncorrelatedExists) {
+  for (const char* table : {"visits", "recalls"})
+    EXPECT_THAT(OptimizeToText(fmt::format("SELECT EXISTS (FROM {})", table)), Not(HasSubstr("LIMIT")));
+}
+
 TEST(SelectExtremesTest, ReplacesOnlyTheFirstRank) {
   const std::string sql =
       "SELECT visit_id FROM visits QUALIFY dense_rank() OVER (PARTITION BY patient_id ORDER BY cost) ";

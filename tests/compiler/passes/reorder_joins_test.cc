@@ -109,6 +109,19 @@ TEST(UnnestLookupsTest, JoinsAtTheOwnersOnlyOnAUniqueKey) {
   }
 }
 
+TEST(DistributeJoinsTest, SeparatesOnlyAnInputThatIsAlignedByAnotherKey) {
+  const auto optimize = [](std::string_view key, const std::set<std::string>& disabled_passes = {}) {
+    return OptimizeToOutline(
+        fmt::format("SELECT region FROM (SELECT patient_id id FROM prescriptions UNION ALL SELECT {} FROM "
+                    "visits JOIN patients USING (patient_id)) JOIN patients ON patient_id = id",
+                    key),
+        disabled_passes);
+  };
+  EXPECT_THAT(optimize("parent_id"), StartsWith("Union("));
+  EXPECT_THAT(optimize("parent_id", {"distribute_joins"}), StartsWith("InnerJoin(Union("));
+  EXPECT_THAT(optimize("patient_id"), StartsWith("InnerJoin(Union("));
+}
+
 TEST(CheaperSourceTest, LeavesAsofJoinAndCorrelatedSubqueryToTheOwners) {
   const std::string from = " FROM visits v JOIN patients USING (patient_id)";
   EXPECT_THAT(OptimizeToOutline("SELECT region, v.cost, w.cost" + from +

@@ -1,0 +1,15 @@
+// Joins the inputs of a secret union separately:
+//
+//   (A UNION ALL B UNION ALL C) JOIN R  ->  ((A UNION ALL B) JOIN R) UNION ALL (C JOIN R)
+//
+// A union has a key index only if all its inputs do. One input whose key comes from a secret lookup would
+// otherwise make the join sort the rows of all. The local inputs stay together.
+#pragma once
+
+#include "compiler/passes/pass_context.h"
+
+namespace tercet {
+
+PlanPtr DistributeJoins(const PlanPtr& plan, PassContext& context);
+
+}  // namespace tercet
