@@ -78,12 +78,8 @@ std::array<std::vector<ExpressionPtr>, 2> FindJoinKeys(const PlanPtr& plan) {
 
 // True if `fragments` are at `task_count` tasks by the hash of exactly `keys`.
 bool IsHashedBy(const Fragments& fragments, const std::vector<ExpressionPtr>& keys, size_t task_count) {
-  const auto is_same_column = [](ColumnId column, const ExpressionPtr& key) {
-    return IsColumn(key) && key->column == column;
-  };
   if (task_count == 1) return IsOneTask(fragments);
-  return fragments.size() == 1 && fragments[0].task_count == task_count &&
-         std::ranges::equal(fragments[0].hash_columns, keys, is_same_column);
+  return fragments.size() == 1 && fragments[0].task_count == task_count && IsHashedBy(fragments[0], keys);
 }
 
 // True for a Filter that only bounds, from above, the one call of a Window: a row_number, rank or dense_rank.
@@ -102,6 +98,13 @@ bool SelectsFirstRanks(const PlanPtr& plan) {
 }
 
 }  // namespace
+
+bool IsHashedBy(const Fragment& fragment, const std::vector<ExpressionPtr>& keys) {
+  const auto is_same_column = [](ColumnId column, const ExpressionPtr& key) {
+    return IsColumn(key) && key->column == column;
+  };
+  return !keys.empty() && std::ranges::equal(fragment.hash_columns, keys, is_same_column);
+}
 
 Distributor::Distributor(const OwnerData& data, size_t worker_count, bool use_clustering,
                          std::map<PlanPtr, size_t> narrow_plans, SizeEstimator& estimator,

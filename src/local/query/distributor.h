@@ -30,6 +30,9 @@ struct Exchange {
   std::vector<ExpressionPtr> keys;  // to hash; if empty, every receiving task gets every row
 };
 
+// True if each row of `fragment` is at the task that FormatHashBucket gives for exactly `keys`.
+bool IsHashedBy(const Fragment& fragment, const std::vector<ExpressionPtr>& keys);
+
 class Distributor {
  public:
   // `narrow_plans` maps the narrow plan of each SharedScan, which a task evaluates on its own rows alone, to

@@ -17,7 +17,7 @@ constexpr size_t kCombineKind = 1;
 constexpr size_t kFirstSliceKind = 2;
 // A bucket with more than this multiple of the mean row count starts first.
 constexpr uint64_t kHotBucketFactor = 3;
-// This fraction of the streamed partitions occupies the links while the owner computes kOtherTotals.
+// This fraction of the streamed partitions occupies the links while the owner computes the totals.
 constexpr double kLeadingFraction = 0.125;
 
 uint64_t CountBucketRows(const StagePlan& plan, const LocalStage& stage, size_t bucket) {
@@ -95,6 +95,9 @@ class TaskLister {
   void AddSender(const TaskPosition& position) {
     for (const Route& route : ListRoutes(plan_, position.stage, position.task)) {
       for (size_t i = 0; i < route.tasks.count; ++i) {
+        if (!CanSendRows(plan_, position.stage, position.task, plan_.stages[route.stage],
+                         route.tasks.first + i))
+          continue;
         senders_[route.stage][route.tasks.first + i].push_back({position, route.first_output + i});
       }
     }
@@ -153,9 +156,9 @@ std::vector<size_t> CountRequiredStatements(const StagePlan& plan) {
 std::tuple<int, size_t, double> RankAssemblyTask(const LocalStage& stage, size_t task,
                                                  size_t statement_count) {
   const double progress = static_cast<double>(task + 1) / static_cast<double>(stage.task_count);
-  if (stage.priority == LocalPriority::kScanTotals) return {0, statement_count, progress};
+  if (stage.priority == LocalPriority::kScanTotals) return {1, statement_count, progress};
   if (stage.priority == LocalPriority::kOtherTotals) return {2, statement_count, progress};
-  if (stage.is_streamed) return {progress <= kLeadingFraction ? 1 : 3, 0, progress};
+  if (stage.is_streamed) return {progress <= kLeadingFraction ? 0 : 3, 0, progress};
   return {4, statement_count, progress};
 }
 

@@ -25,10 +25,10 @@ struct QueryTasks {
   std::vector<std::vector<size_t>> indexes;  // the inverse, without slices: by stage, then task
 };
 
-// Each assembly task directly follows the last task that it needs. Totals come first. Streamed layouts follow
-// by ascending partition, so that all owners finish the same partitions early, and then the others, cheapest
-// first. Only the buckets of the hottest keys start before their turn, since they would otherwise finish
-// last.
+// Each assembly task directly follows the last task that it needs. Streamed layouts go by ascending
+// partition, so that all owners finish the same partitions early. The totals follow their first partitions,
+// and the other layouts come last, cheapest first. Only the buckets of the hottest keys start before their
+// turn, since they would otherwise finish last.
 QueryTasks ListQueryTasks(const StagePlan& plan);
 
 }  // namespace tercet

@@ -107,7 +107,9 @@ class SqlStageBuilder {
       const size_t sending_stage = stage_indexes_.at(GetStageKey(sender));
       plan_.stages[sending_stage].sends.push_back(
           {sender.plan, id, exchange.keys, receiving_stage, relations_.at(receiver)});
-      plan_.stages[receiving_stage].sending_stages.insert(sending_stage);
+      LocalStage& stage = plan_.stages[receiving_stage];
+      if (stage.sending_stages.insert(sending_stage).second) stage.clustered_senders.insert(sending_stage);
+      if (!IsHashedBy(sender, exchange.keys)) stage.clustered_senders.erase(sending_stage);
     }
   }
 
@@ -195,15 +197,16 @@ void AddAssemblyStages(StagePlan& plan) {
       stage.sending_stages.insert(sender);
       if (is_clustered) stage.clustered_senders.insert(sender);
     }
-    stage.is_streamed = std::ranges::all_of(senders, [&](const auto& sender) {
-      const LocalStage& sending_stage = plan.stages[sender.first];
-      const auto is_small = [&](size_t index) {
-        return plan.stages[index].task_count == 1 && plan.stages[index].sending_stages.empty();
-      };
-      return (sender.second || sending_stage.task_count == 1) &&
-             std::ranges::all_of(sending_stage.sending_stages, is_small);
-    });
     plan.stages.push_back(std::move(stage));
+  }
+}
+
+void MarkStreamedStages(std::vector<LocalStage>& stages) {
+  for (LocalStage& stage : stages) {
+    stage.is_streamed = std::ranges::all_of(stage.sending_stages, [&](size_t sender) {
+      return stages[sender].is_streamed &&
+             (stages[sender].task_count == 1 || stage.clustered_senders.contains(sender));
+    });
   }
 }
 
@@ -250,6 +253,7 @@ StagePlan PlanStages(const BatchPlan& batch, OwnerData data, LayoutColumns layou
     AddSqlStages(plan, std::move(new_relations), priority);
   }
   AddAssemblyStages(plan);
+  MarkStreamedStages(plan.stages);
   return plan;
 }
 

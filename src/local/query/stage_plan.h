@@ -43,6 +43,10 @@ struct LocalStage {
   size_t task_count = 1;
   LocalPriority priority = LocalPriority::kPerKey;
   std::set<size_t> sending_stages;
+  // The sending stages whose rows are already divided by the hash that divides this stage's. Each of their
+  // tasks has rows for only a few tasks of this stage.
+  std::set<size_t> clustered_senders;
+  bool is_streamed = false;  // each task depends only on the buckets of its own range of the hash
 
   // A SQL stage:
   std::vector<std::string> segment_tables;  // in the order of LocalTask::segments
@@ -54,9 +58,6 @@ struct LocalStage {
   // An assembly stage has these layouts, which have one partition count.
   std::vector<size_t> layouts;
   size_t partition_count = 0;
-  // The sending stages of which each task has only the keys of GetBucketPartitions.
-  std::set<size_t> clustered_senders;
-  bool is_streamed = false;  // each task depends only on the buckets of its own partitions
 };
 
 // A domain that has changed since the snapshot was validated, so that tasks must check the column again.

@@ -1,5 +1,7 @@
 #include "local/query/stage_routes.h"
 
+#include <numeric>
+
 #include "local/query/key_partitioning.h"
 
 namespace tercet {
@@ -7,7 +9,8 @@ namespace {
 
 IndexRange GetReceivingTasks(const LocalStage& receiver, size_t sending_stage, size_t bucket,
                              size_t bucket_count) {
-  if (!receiver.clustered_senders.contains(sending_stage)) return {0, receiver.task_count};
+  if (receiver.layouts.empty() || !receiver.clustered_senders.contains(sending_stage))
+    return {0, receiver.task_count};
   const IndexRange partitions = GetBucketPartitions(bucket, bucket_count, receiver.partition_count);
   const size_t first = GetAssemblyTask(receiver, partitions.first);
   return {first, GetAssemblyTask(receiver, partitions.first + partitions.count - 1) + 1 - first};
@@ -26,6 +29,14 @@ std::vector<Route> ListRoutes(const StagePlan& plan, size_t stage, size_t task) 
     output_count += tasks.count;
   }
   return routes;
+}
+
+// A SQL task's index is its rows' hash modulo the task count.
+bool CanSendRows(const StagePlan& plan, size_t stage, size_t task, const LocalStage& receiver,
+                 size_t receiving_task) {
+  if (!receiver.layouts.empty() || !receiver.clustered_senders.contains(stage)) return true;
+  const size_t modulus = std::gcd(plan.stages[stage].task_count, receiver.task_count);
+  return task % modulus == receiving_task % modulus;
 }
 
 IndexRange GetAssembledPartitions(const LocalStage& stage, size_t task) {

@@ -21,6 +21,11 @@ struct Route {
 // layouts.
 std::vector<Route> ListRoutes(const StagePlan& plan, size_t stage, size_t task);
 
+// False if task `task` of `stage` can have no rows for task `receiving_task` of `receiver`, although a route
+// leads there. The receiving task then does not wait for it.
+bool CanSendRows(const StagePlan& plan, size_t stage, size_t task, const LocalStage& receiver,
+                 size_t receiving_task);
+
 // The partitions that task `task` of the assembly `stage` produces. GetAssemblyTask is the inverse.
 IndexRange GetAssembledPartitions(const LocalStage& stage, size_t task);
 size_t GetAssemblyTask(const LocalStage& stage, size_t partition);

@@ -323,6 +323,23 @@ TEST_F(QueryJobTest, MergesAggregationsOfOneTableAndKey) {
   for (size_t i = 0; i < scans.size(); ++i) EXPECT_THAT(scans[i].GetMembers(), SizeIs(groups[i].size()));
 }
 
+TEST_F(QueryJobTest, StreamsAKeyOfTablesWithDifferentBucketCounts) {
+  RelationFixture fixture;
+  fixture.SetRows("trades", "SELECT i, 'customer ' || i % 997, 'EUR', i FROM range(4500) AS t(i)");
+  const auto snapshots = fixture.GetFederation().GetSnapshots("a");
+  const size_t bucket_count = snapshots.at("loans").buckets.size();
+  ASSERT_EQ(snapshots.at("trades").buckets.size(), bucket_count / 2);
+  RelationBatch batch(fixture);
+  const std::string sql = "SELECT customer FROM loans UNION SELECT customer FROM trades";
+  batch.AddQuery(sql);
+  const QueryJob job = batch.MakeJob({.worker_count = 4});
+  const auto first_tasks = std::span(job.GetTasks()).first(job.GetPartitionOutput(0, 0).task);
+  const auto is_scan = [](const LocalTask& task) { return !task.segments.empty(); };
+  EXPECT_EQ(2 * std::ranges::count_if(first_tasks, is_scan), std::ranges::count_if(job.GetTasks(), is_scan));
+  batch.Run({.worker_count = 4});
+  EXPECT_THAT(batch.GetRows(0), UnorderedElementsAreArray(fixture.GetReference().QueryRows(sql).rows));
+}
+
 TEST_F(QueryJobTest, FinishesTotalsBeforeItStartsOtherWork) {
   batch_.AddQuery("SELECT loan, sum(units) FROM payments GROUP BY 1");
   batch_.AddQuery("SELECT currency, count(*) FROM loans JOIN payments ON loan = id GROUP BY 1", 1, "",
