@@ -9,6 +9,7 @@
 #include <asio/use_awaitable.hpp>
 
 #include "common/encoding.h"
+#include "net/congestion_control.h"
 #include "net/sockets.h"
 
 namespace tercet {
@@ -144,6 +145,8 @@ void Connection::StartHandshakeTimer() {
 
 asio::awaitable<Peer> Connection::Authenticate(TlsStream::Side side) {
   ConfigureSocket(socket_);
+  if (const std::string& name = context_->options.tcp_congestion_control; !name.empty())
+    SetCongestionControl(socket_.native_handle(), name);
   stream_.emplace(*context_->tls_context, socket_, side);
   const std::string certificate = co_await stream_->PerformHandshake();
   // OpenSSL accepts any pinned CA; the issuer must also be the CA of the organization that the subject names.

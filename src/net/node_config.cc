@@ -183,6 +183,8 @@ NodeConfig LoadNodeConfig(const fs::path& path) {
   config.memory_budget_bytes = kMebibyte * reader.ReadCount("memory_budget_mib", kMaxMemoryBudgetMib,
                                                             GetMemoryLimitBytes() / kMebibyte * 3 / 4);
   config.avoids_secret_tasks = reader.ReadFlag("avoids_secret_tasks");
+  if (reader.HasKey("tcp_congestion_control"))
+    config.tcp_congestion_control = reader.ReadString("tcp_congestion_control");
   config.proxies = reader.ReadAddressTable("proxies");
   config.metrics_listen_address = reader.ReadOptionalAddress("metrics_listen_address");
   if (config.role == Role::kCoordinator) ReadUserListenerKeys(reader, config);
@@ -214,6 +216,8 @@ void SaveNodeConfig(const NodeConfig& config, const fs::path& path) {
     table.insert("memory_budget_mib", static_cast<int64_t>(config.memory_budget_bytes / kMebibyte));
   }
   if (config.avoids_secret_tasks) table.insert("avoids_secret_tasks", true);
+  if (!config.tcp_congestion_control.empty())
+    table.insert("tcp_congestion_control", config.tcp_congestion_control);
   if (!config.proxies.empty()) {
     toml::table proxies;
     proxies.insert(config.proxies.begin(), config.proxies.end());

@@ -11,6 +11,10 @@
 
 namespace tercet {
 
+// BBR paces a connection at its past rate, which delays the burst of each round. It is the better choice only
+// on links that lose packets (journal/link_utilization.md).
+inline constexpr const char* kDefaultCongestionControl = "cubic";
+
 // The file of `tercet node --config`.
 struct NodeConfig {
   std::string organization;
@@ -26,6 +30,7 @@ struct NodeConfig {
   size_t thread_count = 1;                     // threads for tasks; default: the machine's cores
   uint64_t memory_budget_bytes = 0;            // key memory_budget_mib; default: 3/4 of GetMemoryLimitBytes
   bool avoids_secret_tasks = false;            // runs them only while no other worker of the organization can
+  std::string tcp_congestion_control;          // empty: kDefaultCongestionControl
   std::map<std::string, std::string> proxies;  // by organization: dial it through this HTTP CONNECT proxy
   // A coordinator's listeners for the organization's users (net/access_token.h). Empty: disabled.
   std::string postgres_listen_address;

@@ -34,6 +34,7 @@ struct TransportOptions {
   size_t thread_count = 2;                     // I/O threads, which run TLS, callbacks and AsyncHandlers
   std::filesystem::path ledger_file;           // empty: in memory only
   EgressTap tap;
+  std::string tcp_congestion_control;  // empty: the system's
 };
 
 // Load the credentials, and throw UserError if they disagree with `config` or `federation`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/congestion_control.h"
 #include "net/openssl.h"
 #include "net/transport.h"
 
@@ -24,6 +25,16 @@ TransportOptions LoadOptions(const CredentialFiles& files, const std::string& or
   return options;
 }
 
+std::string ChooseCongestionControl(const NodeConfig& config) {
+  const std::string& name = config.tcp_congestion_control;
+  if (name.empty())
+    return IsCongestionControlAllowed(kDefaultCongestionControl) ? kDefaultCongestionControl : "";
+  if (!IsCongestionControlAllowed(name))
+    throw UserError(std::format(
+        "tcp_congestion_control: net.ipv4.tcp_allowed_congestion_control does not list \"{}\"", name));
+  return name;
+}
+
 }  // namespace
 
 TransportOptions MakeTransportOptions(const NodeConfig& config, const Federation& federation) {
@@ -41,6 +52,7 @@ TransportOptions MakeTransportOptions(const NodeConfig& config, const Federation
   }
   options.listen_address = config.listen_address;
   options.proxies = config.proxies;
+  options.tcp_congestion_control = ChooseCongestionControl(config);
   if (config.role == Role::kWorker) {
     options.thread_count = std::clamp(config.thread_count / 2, kMinIoThreadCount, kMaxIoThreadCount);
   }
