@@ -30,7 +30,7 @@ std::string ChooseCongestionControl(const NodeConfig& config) {
   if (name.empty())
     return IsCongestionControlAllowed(kDefaultCongestionControl) ? kDefaultCongestionControl : "";
   if (!IsCongestionControlAllowed(name))
-    throw UserError(std::format(
+    throw UserError(fmt::format(
         "tcp_congestion_control: net.ipv4.tcp_allowed_congestion_control does not list \"{}\"", name));
   return name;
 }

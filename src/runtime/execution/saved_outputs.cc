@@ -1,6 +1,7 @@
 #include "runtime/execution/saved_outputs.h"
 
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <nlohmann/json.hpp>
 
@@ -16,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedRun, job_id, fingerprint, task, output_c
 namespace {
 
 constexpr const char* kManifestName = "manifest.json";
-constexpr int kVersion = 1;
+constexpr int kVersion = 2;
 
 nlohmann::json ComputeManifest(const std::filesystem::path& directory, const SavedRun& run) {
   nlohmann::json manifest = run;
@@ -24,7 +25,9 @@ nlohmann::json ComputeManifest(const std::filesystem::path& directory, const Sav
   Sha256 hash;
   hash.Update(manifest.dump() + directory.filename().string());
   for (size_t output = 0; output < run.output_count; ++output) {
-    hash.Update(ComputeSha256(ReadFile(GetOutputPath(directory, output))));
+    // A restarted worker verifies gigabytes before it reports, for which SHA-256 is too slow.
+    const std::string bytes = ReadFile(GetOutputPath(directory, output));
+    hash.Update(std::to_string(XXH3_64bits(bytes.data(), bytes.size())) + " ");
   }
   manifest["checksum"] = EncodeHex(hash.Finish());
   return manifest;

@@ -148,7 +148,14 @@ DetachedCoroutine EvaluateTask(std::shared_ptr<SecretRun> context) {
                                    .load_input = std::bind_front(&TaskInputs::TakeInput, &inputs),
                                    .parallel_for = std::bind_front(&ThreadPool::RunInParallel, &pool)});
   co_await pool.SwitchThread(ticket);
-  std::optional<RoundMessages> sent = evaluator->RunRound({});
+  RuntimeClock::duration compute_duration{};
+  const auto run_round = [&](RoundMessages received) {
+    const auto start_time = RuntimeClock::now();
+    std::optional<RoundMessages> messages = evaluator->RunRound(std::move(received));
+    compute_duration += RuntimeClock::now() - start_time;
+    return messages;
+  };
+  std::optional<RoundMessages> sent = run_round({});
   // A task without rounds exchanges empty messages, to compare the digests.
   for (size_t round = 0; sent || round == 0; ++round) {
     const bool is_protocol_round = sent.has_value();
@@ -161,8 +168,9 @@ DetachedCoroutine EvaluateTask(std::shared_ptr<SecretRun> context) {
     received.previous =
         ParseRoundMessage(co_await context->ReceiveFromParty(previous_party, tag), input_digest);
     received.next = ParseRoundMessage(co_await context->ReceiveFromParty(next_party, tag), input_digest);
-    sent = is_protocol_round ? evaluator->RunRound(std::move(received)) : std::nullopt;
+    sent = is_protocol_round ? run_round(std::move(received)) : std::nullopt;
   }
+  context->run->LogStep("rounds_computed", RuntimeClock::now() - compute_duration);
   record.round_count += evaluator->GetStatistics().round_count;
   const std::vector<Shares> exports = evaluator->TakeExports();
   evaluator.reset();

@@ -154,8 +154,8 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
   std::vector<bool> is_needed = is_retained;
   for (TaskIndex index = tasks_.size(); index-- > 0;) {
     Task& task = tasks_[index];
-    if (!is_retained[index]) task.runs.clear();
     task.is_needed = is_needed[index] = is_needed[index] && !task.IsDone() && task.fatal_error == nullptr;
+    if (!(task.IsDone() ? is_retained[index] : is_needed[index])) task.runs.clear();
     for (const TaskIndex input : task.input_tasks) {
       if (is_retained[index] && (retains_inputs || !task.IsDone())) is_retained[input] = true;
       if (is_needed[index]) is_needed[input] = true;

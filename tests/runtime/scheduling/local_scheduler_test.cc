@@ -81,6 +81,13 @@ TEST_F(LocalSchedulerTest, DropsIntermediateOutputsWhenADiskFillsUp) {
   EXPECT_TRUE(scheduler_->FindOutput({3, 0}));
 }
 
+TEST_F(LocalSchedulerTest, StopsRecomputingTheInputsOfAnOutputThatAWorkerStillHolds) {
+  EXPECT_THAT(RunPass(), testing::SizeIs(2));
+  AddWorker("restarted", {});
+  reports_["restarted"].jobs[kJob.id].local_runs[7] = {3, RunState::kDone};
+  EXPECT_THAT(RunPass(), IsEmpty());
+}
+
 TEST_F(LocalSchedulerTest, StartsNeededSourceTasksFirstAndOthersAtTheirPreferredWorkers) {
   const auto job = std::make_shared<ScanJob>();
   job->tasks = {{}, {}, {.source_file = 0}, {.inputs = {{0, 0}, {1, 0}, {2, 0}}}};
