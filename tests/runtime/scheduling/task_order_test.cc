@@ -41,7 +41,7 @@ class TaskOrderTest : public testing::Test {
 
   uint64_t GetOffset(size_t stage, size_t partition) const {
     const TaskGraph graph = MakeGraph();
-    return ComputeTicketOffsets(graph)[graph.GetStages()[stage].first_task + partition];
+    return TaskOrder(graph).GetTicketOffsets()[graph.GetStages()[stage].first_task + partition];
   }
 
   BatchPlan plan_;
@@ -63,7 +63,7 @@ TEST_F(TaskOrderTest, LongChainOfRoundsPrecedesCheaperBulkTraffic) {
 TEST_F(TaskOrderTest, TaskFollowsItsUpstreamTasks) {
   for (uint64_t index = 0; index < 5; ++index) AddQuery(index * 70 * kMegabyte, 900 - 200 * index);
   const TaskGraph graph = MakeGraph();
-  const std::vector<uint64_t> offsets = ComputeTicketOffsets(graph);
+  const std::vector<uint64_t> offsets = TaskOrder(graph).GetTicketOffsets();
   EXPECT_EQ(std::set(offsets.begin(), offsets.end()).size(), offsets.size());
   for (TaskIndex task = 0; task < offsets.size(); ++task) {
     for (const TaskIndex upstream : graph.ListUpstreamTasks(task))
