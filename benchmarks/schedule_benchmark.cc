@@ -41,8 +41,8 @@ class Simulation {
         link_bytes_per_second_(static_cast<double>(graph.GetNetwork().bandwidth_mbit) * 1e6 / 8),
         end_times_(graph.GetTaskCount()),
         finished_counts_(graph.GetStages().size()) {
-    for (TaskIndex task = 0; task < graph.GetTaskCount(); ++task)
-      waiting_tasks_[order_.GetTicketOffsets()[task]] = task;
+    const std::vector<uint64_t> offsets = ComputeTicketOffsets(graph);
+    for (TaskIndex task = 0; task < offsets.size(); ++task) waiting_tasks_[offsets[task]] = task;
     for (const Stage& stage : graph.GetPlan().program.stages)
       profiles_.emplace_back(stage, graph.GetStages()[profiles_.size()], graph.GetNetwork());
   }
@@ -81,7 +81,6 @@ class Simulation {
  private:
   struct Run {
     TaskIndex task = 0;
-    double start_time = 0;
     size_t next_round = 0;
     double send_time = 0;  // of the unsent bytes
     double unsent_bytes = 0;
@@ -110,17 +109,7 @@ class Simulation {
     return profiles_[graph_.GetStageIndex(task)].GetLoad(std::max<size_t>(next_round, 1) - 1);
   }
 
-  void UpdateOrder() {
-    TaskAges ages(graph_.GetTaskCount(), std::numeric_limits<double>::infinity());
-    for (const auto& [ticket, task] : waiting_tasks_) ages[task].reset();
-    for (const auto& [ticket, run] : runs_) ages[run.task] = now_ - run.start_time;
-    order_.UpdateOffsets(now_, ages);
-    for (const auto& [ticket, task] : std::exchange(waiting_tasks_, {}))
-      waiting_tasks_[order_.GetTicketOffsets()[task]] = task;
-  }
-
   void AdmitRuns() {
-    if (order_.IsUpdateDue(now_)) UpdateOrder();
     LinkAdmission links;
     for (const auto& [ticket, run] : runs_) links.AddRun(ticket, GetLoad(run.task, run.next_round));
     std::erase_if(waiting_tasks_, [&](const auto& entry) {
@@ -130,11 +119,9 @@ class Simulation {
       if (runs_.size() >= kThreadCount && !links.CanAdmitRun(ticket, GetLoad(task, 0), graph_.GetNetwork()))
         return false;
       links.AddRun(ticket, GetLoad(task, 0));
-      runs_.emplace(
-          ticket, Run{.task = task,
-                      .start_time = now_,
-                      .send_time = now_ + 2 * kStartRoundCount * options_.round_seconds,
-                      .unsent_bytes = static_cast<double>(node.task_link_bytes - GetStage(task).task_bytes)});
+      runs_[ticket] = {.task = task,
+                       .send_time = now_ + 2 * kStartRoundCount * options_.round_seconds,
+                       .unsent_bytes = static_cast<double>(node.task_link_bytes - GetStage(task).task_bytes)};
       return true;
     });
   }
@@ -210,10 +197,9 @@ class Simulation {
   const double link_bytes_per_second_;
   std::vector<LinkLoadProfile> profiles_;        // by stage
   std::map<uint64_t, TaskIndex> waiting_tasks_;  // by ticket
-  std::multimap<uint64_t, Run> runs_;            // by ticket
+  std::map<uint64_t, Run> runs_;                 // by ticket
   std::vector<double> end_times_;                // by task; zero until it ends
   std::vector<size_t> finished_counts_;          // by stage
-  TaskOrder order_{graph_};
   double now_ = 0;
   std::array<double, kLinkCount> link_bytes_{};
   std::array<double, kLinkCount> printed_link_bytes_{};
@@ -223,7 +209,7 @@ class Simulation {
 };
 
 void PrintStages(const TaskGraph& graph) {
-  const std::vector<uint64_t> offsets = TaskOrder(graph).GetTicketOffsets();
+  const std::vector<uint64_t> offsets = ComputeTicketOffsets(graph);
   fmt::print("stage tasks      GB ticket_GB task_MiB rounds memory_MiB checkpoint_MiB link_skew upstream\n");
   for (size_t index = 0; index < graph.GetStages().size(); ++index) {
     const StageNode& node = graph.GetStages()[index];

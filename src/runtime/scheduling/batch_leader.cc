@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 #include "common/crypto.h"
+#include "runtime/scheduling/task_order.h"
 #include "runtime/support/random_id.h"
 
 namespace tercet {
@@ -39,16 +39,16 @@ BatchLeader::Summary BatchLeader::Task::GetSummary() const {
 }
 
 BatchLeader::BatchLeader(std::shared_ptr<const TaskGraph> graph, uint64_t first_ticket)
-    : graph_(std::move(graph)),
-      first_ticket_(first_ticket),
-      order_(*graph_),
-      tasks_(graph_->GetTaskCount()) {}
+    : graph_(std::move(graph)), tasks_(graph_->GetTaskCount()) {
+  const std::vector<uint64_t> offsets = ComputeTicketOffsets(*graph_);
+  for (TaskIndex index = 0; index < tasks_.size(); ++index)
+    tasks_[index].ticket = first_ticket + offsets[index];
+}
 
 std::optional<uint64_t> BatchLeader::FindFirstActiveTicket() const {
   std::optional<uint64_t> ticket;
   for (const Task& task : tasks_) {
-    const RunDirective& run = task.directive.run;
-    if (run.id != 0) ticket = std::min(ticket.value_or(run.ticket), run.ticket);
+    if (task.directive.run.id != 0) ticket = std::min(ticket.value_or(task.ticket), task.ticket);
   }
   return ticket;
 }
@@ -66,7 +66,6 @@ BatchSchedule BatchLeader::UpdateSchedule(const BatchReports& reports,
       MarkNeededTasks(finished_queries);
     } while (ForgetLostAttempts());
     ObserveSupplies();
-    UpdateOrder(now);
     for (TaskIndex index = 0; index < tasks_.size(); ++index) AdvanceRun(index, now);
     // Every organization sees the delays, and the duration of a local stage depends on private rows.
     for (const std::string& supplier : late_suppliers_) AddDelay(supplier, "the local stage of an owner");
@@ -270,21 +269,6 @@ void BatchLeader::ObserveSupplies() {
   }
 }
 
-void BatchLeader::UpdateOrder(RuntimeClock::time_point now) {
-  const auto get_age = [&](RuntimeClock::time_point time) {
-    return std::chrono::duration<double>(now - time).count();
-  };
-  start_time_ = std::min(start_time_, now);
-  if (!order_.IsUpdateDue(get_age(start_time_))) return;
-  TaskAges ages(tasks_.size());
-  for (TaskIndex index = 0; index < tasks_.size(); ++index) {
-    const Task& task = tasks_[index];
-    if (task.directive.run.IsStarted()) ages[index] = get_age(task.start_time);
-    if (!task.directive.IsOutstanding()) ages[index] = std::numeric_limits<double>::infinity();
-  }
-  order_.UpdateOffsets(get_age(start_time_), ages);
-}
-
 bool BatchLeader::CanRun(TaskIndex index, RuntimeClock::time_point now) {
   const Task& task = tasks_[index];
   const bool has_inputs = task.directive.attempt != 0 || task.upstream.is_available;
@@ -312,13 +296,9 @@ void BatchLeader::AdvanceRun(TaskIndex index, RuntimeClock::time_point now) {
     if (FindCheckpoint(party, index, task.directive.attempt) == nullptr) repaired_party = party;
   }
   if (run.id == 0 || run.repaired_party != repaired_party) {
-    run = {.id = GenerateRandomId(),
-           .lineage = task.upstream.lineage,
-           .repaired_party = repaired_party,
-           .settings_digest = settings_digests_[graph_->GetStageIndex(index)]};
+    run = {GenerateRandomId(), task.ticket, task.upstream.lineage, repaired_party,
+           settings_digests_[graph_->GetStageIndex(index)]};
   }
-  run.ticket = first_ticket_ + order_.GetTicketOffsets()[index];
-  task.start_time = now;
   StartRun(index);
 }
 

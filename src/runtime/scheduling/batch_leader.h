@@ -18,7 +18,6 @@
 #include <vector>
 
 #include "runtime/records.h"
-#include "runtime/scheduling/task_order.h"
 #include "runtime/support/retry_delay.h"
 #include "runtime/task_graph.h"
 
@@ -51,8 +50,8 @@ class BatchLeader {
 
   struct Task {
     TaskDirective directive;
-    RuntimeClock::time_point start_time;  // of a started run
-    uint64_t lineage = 0;                 // of the completed attempt
+    uint64_t ticket = 0;
+    uint64_t lineage = 0;  // of the completed attempt
     bool has_internal_error = false;
     RetryDelay retry_delay;
     // Derived in each pass.
@@ -70,7 +69,6 @@ class BatchLeader {
   void MarkNeededTasks(const std::set<size_t>& finished_queries);
   bool ForgetLostAttempts();
   void ObserveSupplies();
-  void UpdateOrder(RuntimeClock::time_point now);
   bool CanRun(TaskIndex index, RuntimeClock::time_point now);
   void AdvanceRun(TaskIndex index, RuntimeClock::time_point now);
   void StartRun(TaskIndex index);
@@ -82,10 +80,7 @@ class BatchLeader {
   void AddDelay(const std::string& organization, const std::string& default_cause);
 
   const std::shared_ptr<const TaskGraph> graph_;
-  const uint64_t first_ticket_;
-  TaskOrder order_;
   std::vector<Task> tasks_;
-  RuntimeClock::time_point start_time_ = RuntimeClock::time_point::max();
   bool has_adopted_checkpoints_ = false;
   std::string failure_;
   SettingsByOwner settings_;

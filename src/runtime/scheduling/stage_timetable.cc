@@ -23,38 +23,17 @@ StageTimetable::StageTimetable(const TaskGraph& graph) : graph_(graph) {
   for (const StageNode& node : graph.GetStages()) {
     const Stage& stage = graph.GetPlan().program.stages[stages_.size()];
     const auto task_bytes = static_cast<double>(node.task_link_bytes);
-    StageEntry entry{.task_duration = 1 + task_bytes / kTaskRateFraction +
+    StageEntry entry{.traffic = task_bytes * static_cast<double>(node.task_count),
+                     .task_duration = 1 + task_bytes / kTaskRateFraction +
                                       static_cast<double>(stage.round_count + kStartRoundCount) * round_time,
                      .link_costs = LinkLoadProfile(stage, node, graph.GetNetwork()).GetLinkFractions()};
     for (double& cost : entry.link_costs) cost *= kLinkCount;
     for (const StageDependency& source : node.dependencies)
       entry.last_end_time = std::max(entry.last_end_time, stages_[source.stage].last_end_time);
     entry.last_end_time += entry.task_duration;
-    total_traffic += task_bytes * static_cast<double>(node.task_count);
+    total_traffic += entry.traffic;
     slot_duration_ = std::max(slot_duration_, std::max(total_traffic, entry.last_end_time) / kSlotCount);
     stages_.push_back(std::move(entry));
-  }
-  SetProgress(TaskAges(graph.GetTaskCount()));
-}
-
-double StageTimetable::ConvertSeconds(double seconds) const {
-  return seconds * kLinkCount * static_cast<double>(graph_.GetNetwork().bandwidth_mbit) * 1e6 / 8;
-}
-
-void StageTimetable::SetProgress(const TaskAges& ages) {
-  for (size_t stage = 0; stage < stages_.size(); ++stage) {
-    StageEntry& entry = stages_[stage];
-    const StageNode& node = graph_.GetStages()[stage];
-    entry.pending_tasks.clear();
-    entry.running_end_time = 0;
-    for (TaskIndex task = node.first_task; task < node.first_task + node.task_count; ++task) {
-      if (const std::optional<double> age = ages[task]) {
-        entry.running_end_time = std::max(entry.running_end_time, entry.task_duration - ConvertSeconds(*age));
-      } else {
-        entry.pending_tasks.push_back(task);
-      }
-    }
-    entry.traffic = static_cast<double>(entry.pending_tasks.size() * node.task_link_bytes);
   }
 }
 
@@ -79,9 +58,6 @@ void StageTimetable::PlaceStage(size_t stage) {
     last_ready_time = std::max(last_ready_time, source.last_end_time);
   }
   entry.intervals.clear();
-  entry.first_end_time = 0;
-  entry.last_end_time = entry.running_end_time;
-  if (entry.pending_tasks.empty()) return;
   // The tasks send during the first half of their duration.
   const double half_duration = entry.task_duration / 2;
   if (IsLight(stage)) {
@@ -89,8 +65,7 @@ void StageTimetable::PlaceStage(size_t stage) {
   } else {
     ReserveLinks(entry, first_ready_time, last_ready_time - first_ready_time + half_duration);
   }
-  if (entry.pending_tasks.size() == graph_.GetStages()[stage].task_count)
-    entry.first_end_time = entry.intervals.front().start_time + entry.task_duration;
+  entry.first_end_time = entry.intervals.front().start_time + entry.task_duration;
   entry.last_end_time = entry.intervals.back().end_time + half_duration;
 }
 
@@ -126,7 +101,7 @@ std::vector<double> StageTimetable::ListStartTimes() const {
     double& start_time = last_start_times[stage];
     double traffic = 0;  // of the earlier tasks
     double interval_start_traffic = 0;
-    for (const TaskIndex task : entry.pending_tasks) {
+    for (TaskIndex task = node.first_task; task < node.first_task + node.task_count; ++task) {
       while (traffic > interval_start_traffic + interval->traffic && interval + 1 != entry.intervals.end())
         interval_start_traffic += (interval++)->traffic;
       const double send_time = std::lerp(interval->start_time, interval->end_time,

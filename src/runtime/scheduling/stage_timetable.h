@@ -6,7 +6,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <vector>
 
 #include "runtime/scheduling/link_load.h"
@@ -20,17 +19,11 @@ struct StagePriority {
   double link_share = 1;
 };
 
-// By task: the seconds since its run started, infinity if it is complete, and nothing if it is pending.
-using TaskAges = std::vector<std::optional<double>>;
-
 // Not thread-safe. `graph` must outlive it.
 class StageTimetable {
  public:
   explicit StageTimetable(const TaskGraph& graph);
 
-  double ConvertSeconds(double seconds) const;
-  // From then on, time zero is the present, and only pending tasks have traffic.
-  void SetProgress(const TaskAges& ages);
   // Whether the stage has so little traffic that it never waits for the links.
   bool IsLight(size_t stage) const { return stages_[stage].traffic < kLightSlotFraction * slot_duration_; }
   // `priorities` has each stage that is not light, in descending priority. Upstream stages inherit a
@@ -53,12 +46,9 @@ class StageTimetable {
   };
 
   struct StageEntry {
+    double traffic = 0;
     double task_duration = 0;  // on links that have room
     LinkTimes link_costs{};    // the time that one byte of `traffic` takes on each link
-    // From SetProgress.
-    std::vector<TaskIndex> pending_tasks;
-    double traffic = 0;
-    double running_end_time = 0;
     // From PlaceStages.
     double link_share = 1;
     bool is_placed = false;

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <random>
 #include <ranges>
+
+#include "runtime/scheduling/stage_timetable.h"
 
 namespace tercet {
 namespace {
@@ -13,7 +16,6 @@ constexpr double kQueryTimeWeight = 0.2;
 // The search tries so many changes for each stage that it orders, and places at most so many stages in all.
 constexpr size_t kTrialsPerStage = 100;
 constexpr size_t kMaxPlacementCount = 1'000'000;
-constexpr double kUpdateIntervalSeconds = 5;
 constexpr std::array kLinkShares = {1.0, 1.0, 0.6, 0.4, 0.2, 0.1};
 
 // Shortest query first.
@@ -35,80 +37,69 @@ std::vector<StagePriority> ListInitialPriorities(const TaskGraph& graph, const S
   return priorities;
 }
 
-}  // namespace
-
-TaskOrder::TaskOrder(const TaskGraph& graph)
-    : graph_(graph),
-      timetable_(graph),
-      priorities_(ListInitialPriorities(graph, timetable_)),
-      generator_(graph.GetTaskCount()),
-      offsets_(graph.GetTaskCount()) {
-  UpdateOffsets(0, TaskAges(graph.GetTaskCount()));
-}
-
-bool TaskOrder::IsUpdateDue(double batch_seconds) const {
-  return priorities_.size() > 1 && batch_seconds >= update_seconds_ + kUpdateIntervalSeconds;
-}
-
-void TaskOrder::UpdateOffsets(double batch_seconds, const TaskAges& ages) {
-  update_seconds_ = batch_seconds;
-  timetable_.SetProgress(ages);
-  ImprovePriorities();
-  timetable_.PlaceStages(priorities_);
-  const std::vector<double> start_times = timetable_.ListStartTimes();
-  std::vector<TaskIndex> tasks(graph_.GetTaskCount());
-  std::iota(tasks.begin(), tasks.end(), 0);
-  std::ranges::stable_sort(tasks, {},
-                           [&](TaskIndex task) { return std::pair(!ages[task], start_times[task]); });
-  uint64_t offset = 0;
-  for (const TaskIndex task : tasks) {
-    if (!ages[task]) offsets_[task] = offset;
-    offset += graph_.GetStage(task).task_link_bytes + 1;
-  }
-}
-
-double TaskOrder::ComputeCost(const std::vector<StagePriority>& priorities) {
-  timetable_.PlaceStages(priorities);
-  const double elapsed_time = timetable_.ConvertSeconds(update_seconds_);
+double ComputeCost(const TaskGraph& graph, const std::vector<StagePriority>& priorities,
+                   StageTimetable& timetable) {
+  timetable.PlaceStages(priorities);
   double batch_cost = 0;
   double query_cost = 0;
-  for (const OutputLocation& output : std::views::values(graph_.GetOutputs())) {
-    const double cost = std::log(elapsed_time + timetable_.GetEndTime(graph_.GetStageIndex(output.task)));
+  for (const OutputLocation& output : std::views::values(graph.GetOutputs())) {
+    const double cost = std::log(timetable.GetEndTime(graph.GetStageIndex(output.task)));
     batch_cost = std::max(batch_cost, cost);
-    query_cost += cost / static_cast<double>(graph_.GetOutputs().size());
+    query_cost += cost / static_cast<double>(graph.GetOutputs().size());
   }
   return batch_cost + kQueryTimeWeight * query_cost;
 }
 
-// Hill climbing: a trial moves one stage, or changes its share of the links, or both.
-void TaskOrder::ImprovePriorities() {
-  const size_t stage_count = priorities_.size();
-  if (stage_count < 2) return;
-  double best_cost = ComputeCost(priorities_);
+// Hill climbing: a trial moves one stage, or changes its share of the links, or both. The seed is fixed, so
+// that a restarted leader finds the same order.
+std::vector<StagePriority> SearchPriorities(const TaskGraph& graph, StageTimetable& timetable) {
+  std::vector<StagePriority> best_priorities = ListInitialPriorities(graph, timetable);
+  const size_t stage_count = best_priorities.size();
+  if (stage_count < 2) return best_priorities;
+  double best_cost = ComputeCost(graph, best_priorities, timetable);
+  std::mt19937_64 generator(stage_count);
   const size_t trial_count =
-      std::min(kTrialsPerStage * stage_count, kMaxPlacementCount / graph_.GetStages().size());
+      std::min(kTrialsPerStage * stage_count, kMaxPlacementCount / graph.GetStages().size());
   for (size_t trial = 0; trial < trial_count; ++trial) {
-    std::vector<StagePriority> priorities = priorities_;
+    std::vector<StagePriority> priorities = best_priorities;
     const auto draw_position = [&] {
-      return priorities.begin() + static_cast<ptrdiff_t>(generator_() % stage_count);
+      return priorities.begin() + static_cast<ptrdiff_t>(generator() % stage_count);
     };
     const auto position = draw_position();
-    if (timetable_.IsLight(position->stage)) continue;
-    if (trial % 3 != 0) position->link_share = kLinkShares[generator_() % kLinkShares.size()];
+    if (trial % 3 != 0) position->link_share = kLinkShares[generator() % kLinkShares.size()];
     if (trial % 3 != 1) {
       const StagePriority moved = *position;
       priorities.erase(position);
       priorities.insert(draw_position(), moved);
     }
-    const double cost = ComputeCost(priorities);
+    const double cost = ComputeCost(graph, priorities, timetable);
     if (cost > best_cost) continue;
     best_cost = cost;
-    priorities_ = std::move(priorities);
+    best_priorities = std::move(priorities);
   }
+  return best_priorities;
+}
+
+}  // namespace
+
+std::vector<uint64_t> ComputeTicketOffsets(const TaskGraph& graph) {
+  StageTimetable timetable(graph);
+  timetable.PlaceStages(SearchPriorities(graph, timetable));
+  const std::vector<double> start_times = timetable.ListStartTimes();
+  std::vector<TaskIndex> tasks(graph.GetTaskCount());
+  std::iota(tasks.begin(), tasks.end(), 0);
+  std::ranges::stable_sort(tasks, {}, [&](TaskIndex task) { return start_times[task]; });
+  std::vector<uint64_t> offsets(tasks.size());
+  uint64_t offset = 0;
+  for (const TaskIndex task : tasks) {
+    offsets[task] = offset;
+    offset += graph.GetStage(task).task_link_bytes + 1;
+  }
+  return offsets;
 }
 
 uint64_t EstimatePeakCheckpointBytes(const TaskGraph& graph) {
-  const std::vector<uint64_t> offsets = TaskOrder(graph).GetTicketOffsets();
+  const std::vector<uint64_t> offsets = ComputeTicketOffsets(graph);
   std::vector<uint64_t> last_reads = offsets;                        // by task
   std::vector<uint64_t> last_stage_reads(graph.GetStages().size());  // of all partitions
   std::map<std::pair<uint64_t, bool>, int64_t> size_changes;         // by ticket offset; removals last

@@ -41,7 +41,7 @@ class TaskOrderTest : public testing::Test {
 
   uint64_t GetOffset(size_t stage, size_t partition) const {
     const TaskGraph graph = MakeGraph();
-    return TaskOrder(graph).GetTicketOffsets()[graph.GetStages()[stage].first_task + partition];
+    return ComputeTicketOffsets(graph)[graph.GetStages()[stage].first_task + partition];
   }
 
   BatchPlan plan_;
@@ -60,10 +60,18 @@ TEST_F(TaskOrderTest, LongChainOfRoundsPrecedesCheaperBulkTraffic) {
   EXPECT_LT(GetOffset(chain, kPartitionCount - 1), GetOffset(bulk, 0));
 }
 
+TEST_F(TaskOrderTest, StagesThatLoadDifferentLinksAreInterleaved) {
+  const std::array stages = {AddQuery(100 * kMegabyte, 10), AddQuery(100 * kMegabyte, 10)};
+  for (const int sender : {0, 1})
+    plan_.program.stages[stages[sender]].link_bytes[sender][2] = kPartitionCount * 100 * kMegabyte;
+  EXPECT_LT(GetOffset(stages[0], 40), GetOffset(stages[1], 50));
+  EXPECT_LT(GetOffset(stages[1], 40), GetOffset(stages[0], 50));
+}
+
 TEST_F(TaskOrderTest, TaskFollowsItsUpstreamTasks) {
   for (uint64_t index = 0; index < 5; ++index) AddQuery(index * 70 * kMegabyte, 900 - 200 * index);
   const TaskGraph graph = MakeGraph();
-  const std::vector<uint64_t> offsets = TaskOrder(graph).GetTicketOffsets();
+  const std::vector<uint64_t> offsets = ComputeTicketOffsets(graph);
   EXPECT_EQ(std::set(offsets.begin(), offsets.end()).size(), offsets.size());
   for (TaskIndex task = 0; task < offsets.size(); ++task) {
     for (const TaskIndex upstream : graph.ListUpstreamTasks(task))
