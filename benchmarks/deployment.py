@@ -53,10 +53,10 @@ def read_hosts(path: Path) -> list[Host]:
     return hosts
 
 
-def run_command(*arguments: object) -> str:
+def run_command(*arguments: object, needs_only_output: bool = False) -> str:
     """Return the command's standard output."""
     result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True)
-    if result.returncode != 0:
+    if result.returncode != 0 and not (needs_only_output and result.stdout):
         raise BenchmarkError(f"`{' '.join(map(str, arguments[:5]))} ...` failed: {result.stderr[-2000:]}")
     return result.stdout
 

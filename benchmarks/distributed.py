@@ -46,6 +46,11 @@ class User:
     def request_json(self, *arguments: object) -> Any:
         return json.loads(self.run_command(*arguments, "--format=json"))
 
+    def audit_batch(self, batch_id: str) -> Any:
+        """Also returns a report with missing ledgers, for which `tercet audit` fails."""
+        arguments = ["audit", batch_id, "--format=json", *self.options]
+        return json.loads(run_command(self.executable, *arguments, needs_only_output=True))
+
 
 def configure_hosts(arguments: argparse.Namespace) -> None:
     write_deployment(
@@ -158,7 +163,10 @@ def measure_batch(user: User, batch_id: str, queries: list[Path]) -> dict[str, A
 def read_link_bytes(executable: Path, deployment: Deployment, batch_id: str) -> Counter[timeline.Link]:
     link_bytes: Counter[timeline.Link] = Counter()
     for sender in deployment.federation["organizations"]:
-        for row in User(executable, deployment, sender).request_json("audit", batch_id)["egress"]:
+        report = User(executable, deployment, sender).audit_batch(batch_id)
+        for ledger in report["missing_ledgers"]:
+            print(f"warning: the roofline lacks the bytes of a lost ledger of {sender}/{ledger['node']}")
+        for row in report["egress"]:
             link_bytes[sender, row["recipient"]] += row["byte_count"]
     return link_bytes
 

@@ -9,11 +9,11 @@ namespace {
 
 // The window is this multiple of the measured bandwidth-delay product, as in BBR (Cardwell and others, ACM
 // Queue 14(5), 2016).
-constexpr double kWindowGain = 1.75;
+constexpr double kWindowGain = 1.4;
 // The measured rate is a maximum that decays by this factor in each round trip.
 constexpr double kRateDecay = 0.9;
 // The window is at least this fraction of the declared link's bandwidth-delay product.
-constexpr double kMinWindowFraction = 0.4;
+constexpr double kMinWindowFraction = 0.3;
 constexpr uint64_t kMinWindowBytes = uint64_t{512} << 10;
 // A message of at most this size delays no other, so it does not wait.
 constexpr uint64_t kMaxUnqueuedBytes = uint64_t{16} << 10;

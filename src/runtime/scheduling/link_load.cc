@@ -7,7 +7,7 @@ namespace tercet {
 namespace {
 
 // A link is full at this multiple of what it carries in a round, so that each worker has a queue for it.
-constexpr double kFullLoadFactor = 4.5;
+constexpr double kFullLoadFactor = 3.2;
 // Runs with later tickets yield the links (execution/link_queue.h), so they count with this weight. With a
 // weight of 1, a stage that loads the links evenly would keep out an earlier one that does not.
 constexpr double kLaterRunWeight = 0.75;

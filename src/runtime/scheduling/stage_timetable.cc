@@ -12,6 +12,8 @@ constexpr double kLoadedRoundFactor = 2;
 constexpr double kTaskRateFraction = 0.06;
 // The batch's traffic, or its longest chain of tasks, takes this many slots.
 constexpr double kSlotCount = 64;
+// A stage that hardly uses a link does not wait for it.
+constexpr double kMinLinkCost = 0.01;
 // Less free time than this fraction of a slot is a rounding error.
 constexpr double kMinFreeFraction = 1e-6;
 
@@ -79,8 +81,10 @@ void StageTimetable::ReserveLinks(StageEntry& entry, double start_time, double m
     const double end_time = static_cast<double>(slot + 1) * slot_duration_;
     const double send_time = std::max(start_time, end_time - slot_duration_);
     double capacity = max_rate * (end_time - send_time);
-    for (size_t link = 0; link < kLinkCount; ++link)
-      capacity = std::min(capacity, free_times[link] / entry.link_costs[link]);
+    for (size_t link = 0; link < kLinkCount; ++link) {
+      if (entry.link_costs[link] > kMinLinkCost)
+        capacity = std::min(capacity, free_times[link] / entry.link_costs[link]);
+    }
     if (capacity < kMinFreeFraction * max_rate * slot_duration_) continue;
     const double traffic = std::min(capacity, unsent_traffic);
     for (size_t link = 0; link < kLinkCount; ++link) free_times[link] -= traffic * entry.link_costs[link];

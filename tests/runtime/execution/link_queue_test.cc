@@ -45,7 +45,7 @@ TEST_F(LinkQueueTest, EarliestTicketGetsTheWindowAndSmallMessagesDoNotWait) {
 
 TEST_F(LinkQueueTest, WindowGrowsWhileTheRoundTripStaysShort) {
   for (size_t index = 0; index < 2000; ++index) EnqueueMessage(1);
-  for (size_t round_trip = 0; round_trip < 10; ++round_trip) {
+  for (size_t round_trip = 0; round_trip < 14; ++round_trip) {
     now_ += milliseconds(60);
     AcknowledgeMessages(completions_.size());
   }
@@ -55,7 +55,7 @@ TEST_F(LinkQueueTest, WindowGrowsWhileTheRoundTripStaysShort) {
     now_ += milliseconds(30);
     AcknowledgeMessages(1);
   }
-  EXPECT_EQ(completions_.size(), 4);
+  EXPECT_EQ(completions_.size(), 3);
 }
 
 TEST_F(LinkQueueTest, UnacknowledgedMessagesExpireAndStoppedOnesLeave) {
