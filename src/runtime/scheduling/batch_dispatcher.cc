@@ -326,12 +326,14 @@ bool BatchDispatcher::HasResult(TaskIndex task, const RunDirective& run) const {
 
 std::string BatchDispatcher::FindPreferredWorker(TaskIndex task) const {
   if (const HeldCheckpoint* held = FindShares(task)) return held->worker.name;
+  std::map<uint64_t, const HeldCheckpoint*> whole_checkpoints;  // by size
   for (const auto& [stage, reads_all_partitions] : graph_->GetStage(task).dependencies) {
-    if (reads_all_partitions) continue;
-    const HeldCheckpoint* held =
-        FindShares(graph_->GetStages()[stage].first_task + graph_->GetPartition(task));
-    if (held != nullptr) return held->worker.name;
+    const StageNode& source = graph_->GetStages()[stage];
+    if (reads_all_partitions && (source.task_count > 1 || graph_->GetStage(task).task_count > 1)) continue;
+    if (const HeldCheckpoint* held = FindShares(source.first_task + graph_->GetPartition(task)))
+      whole_checkpoints[source.checkpoint_bytes] = held;
   }
+  if (!whole_checkpoints.empty()) return whole_checkpoints.rbegin()->second->worker.name;
   for (const auto& [layout, output] : partition_outputs_[task]) {
     if (const WorkerId* holder = local_scheduler_->FindHolder(output.task)) return holder->name;
   }
