@@ -67,6 +67,9 @@ partitions pad 59 million pairs to 98 million.
 I expected the running sums to dominate. It was the sort by a fingerprint of 100 bits, at 1.5 kB per event. Rows arrive in key order, so one row per run can be sorted
 instead, and the events then sort by about 35 bits at 0.5 kB.
 
+Three later changes took insurance 10 from 287 to 207 GB, and from 2,288 to 1,732 with default sizes. The pairs of a key are adjacent, so the aggregate above sorts only by its
+other columns (100 to 61 GB). A routing network replaces the sort that copies probe rows to their pairs, and a self-join numbers its keys once (together 173 to 131 GB).
+
 `sum_band_matches` marks the join instead of adding an operator, so DuckDB can still evaluate the plan in tests, and every other method stays correct for it.
 The bounds of insurance 29 in `manifests.json` were counted by DuckDB on the full-scale data, and rounded with the mean noise.
 
@@ -75,5 +78,4 @@ The bounds of insurance 29 in `manifests.json` were counted by DuckDB on the ful
 | Design | Estimate |
 | --- | --- |
 | A bitmap of days per key for `EXISTS` | About 150 GB instead of 1,003 for a range of 92 days; no gain at 365 days with few rows per key |
-| A routing network instead of the sort that copies probe rows to their pairs | 50 GB of insurance 10 |
 | Pairs per key and week as a published bound | 38 instead of 59 million pairs: the Cauchy-Schwarz bound stays weak between a large and a small owner |

@@ -106,8 +106,9 @@ struct SecretTable {
   std::shared_ptr<const KeyIndex> index;
   std::vector<ColumnSet> key_columns;
   JoinPartitioning join_partitioning;
-  // Of the output of a join: rows that agree on one of these sets lie in the same partition of all blocks.
-  std::vector<ColumnSet> partition_keys;
+  // Of the output of a join: valid rows that agree on one of these sets lie in one partition, with no other
+  // valid row between them.
+  std::vector<ColumnSet> adjacent_keys;
   // Of a local input of a window: each partition of each block ascends by these columns, as a RowLayout does.
   std::vector<ColumnId> sorted_columns;
 

@@ -1,5 +1,6 @@
 #include "secure/sorted_gather.h"
 
+#include "secure/grouping.h"
 #include "secure/vectors.h"
 
 namespace tercet {
@@ -32,6 +33,20 @@ Block MakeIndexKeys(const SecureContext& context, ValueId indexes, int low_bit, 
   return KeepBooleanForms(builder, {.shape = builder.GetShape(indexes), .columns = {{0, key}}});
 }
 
+// One plane of `row_count` rows that is 1 in each row i + shifts[i]. Rows move by the highest bit of their
+// shift first, so they never collide if `shifts` does not decrease.
+ValueId MarkShiftedRows(ProgramBuilder& builder, ValueId shifts, size_t row_count) {
+  const RowOperations sources(builder, builder.GetShape(shifts));
+  ValueId planes = PadRows(builder, sources.ConcatenateBits({sources.GetBit({}), shifts}), row_count);
+  const RowOperations rows(builder, builder.GetShape(planes));
+  for (size_t plane = builder.GetBitWidth(shifts); plane > 0; --plane) {
+    const ValueId remaining = rows.SliceBits(planes, 0, plane);
+    const ValueId moved = builder.AddMask(rows.SliceBits(planes, plane, 1), remaining);
+    planes = AddVectors(builder, {remaining, moved, ShiftRows(builder, moved, -(int64_t{1} << (plane - 1)))});
+  }
+  return planes;
+}
+
 }  // namespace
 
 InterleavedRows::InterleavedRows(const SecureContext& context, const std::vector<Block>& parts,
@@ -44,6 +59,28 @@ InterleavedRows::InterleavedRows(const SecureContext& context, const std::vector
   sort_.emplace(*builder_, build_key(ConcatenateBlocks(*builder_, distributed)), scope);
 }
 
+InterleavedRows::InterleavedRows(ProgramBuilder& builder, ValueId starts, size_t target_count)
+    : builder_(&builder),
+      scope_(RowScope::kPartition),
+      part_shapes_{builder.GetShape(starts), {builder.GetShape(starts).partition_count, target_count}},
+      distributed_shapes_(part_shapes_) {
+  const ValueId is_source = MarkShiftedRows(builder, starts, part_shapes_.front().row_count + target_count);
+  separation_ = BuildCompaction(builder, is_source);
+}
+
+ValueId InterleavedRows::Sort(ValueId value) const {
+  return sort_ ? sort_->Sort(value) : builder_->AddPermute(separation_, ReverseTargets(value), true);
+}
+
+ValueId InterleavedRows::Unsort(ValueId sorted) const {
+  return sort_ ? sort_->Unsort(sorted) : ReverseTargets(builder_->AddPermute(separation_, sorted));
+}
+
+ValueId InterleavedRows::ReverseTargets(ValueId value) const {
+  return builder_->AddRows({{value, part_shapes_.front().row_count},
+                            {ReverseRows(*builder_, value), part_shapes_.back().row_count}});
+}
+
 std::vector<ValueId> InterleavedRows::SumEarlierRows(const std::map<size_t, ValueId>& values) const {
   ProgramBuilder& builder = *builder_;
   std::vector<RowSegment> segments;
@@ -54,7 +91,7 @@ std::vector<ValueId> InterleavedRows::SumEarlierRows(const std::map<size_t, Valu
       segments.back().source =
           PadRows(builder, Distribute(builder, values.at(part), partition_count), row_count);
   }
-  const ValueId sums = sort_->Unsort(SumPrefixes(builder, sort_->Sort(builder.AddRows(segments)), scope_));
+  const ValueId sums = Unsort(SumPrefixes(builder, Sort(builder.AddRows(segments)), scope_));
   std::vector<ValueId> results;
   for (size_t part = 0, first_row = 0; part < segments.size(); first_row += segments[part++].count)
     results.push_back(Undistribute(builder, sums, first_row, part_shapes_[part]));
@@ -69,6 +106,14 @@ SortedGather::SortedGather(const SecureContext& context, ValueId starts, ValueId
              {MakeIndexKeys(context, starts, 0, max_index), MakeIndexKeys(context, indexes, 1, max_index)},
              scope,
              [&](const Block& rows) { return context.GetRows(rows.shape).GetBits(rows.columns.at(0)); }) {}
+
+SortedGather::SortedGather(const SecureContext& context, ValueId starts, size_t index_count)
+    : builder_(&context.GetBuilder()),
+      scope_(RowScope::kPartition),
+      order_(*builder_,
+             context.GetRows(builder_->GetShape(starts))
+                 .GetBits(MakeArithmeticValue(starts, kBigintType, {0, index_count})),
+             index_count) {}
 
 ValueId SortedGather::CopyToTargets(ValueId source_value) const {
   const ValueId previous = ShiftRows(*builder_, source_value, -1, scope_);

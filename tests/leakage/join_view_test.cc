@@ -60,6 +60,12 @@ TEST(JoinViewTest, SeriesIndexIsIndependentOfTheData) {
       12);
 }
 
+TEST(JoinViewTest, ExpansionWithinPartitionsIsIndependentOfTheData) {
+  ExpectIndependentViews("expansion_join", "pairs, in each partition",
+                         "SELECT count(*) FROM sales s JOIN customers c ON s.note = c.segment AND "
+                         "s.customer_id <> c.customer_id");
+}
+
 TEST(JoinViewTest, ExpansionIsIndependentOfTheData) {
   ExpectIndependentViews(
       "expansion_join", "by an expansion",

@@ -100,9 +100,15 @@ AggregateRequest::AggregateRequest(SecureContext& context, const PlanPtr& node, 
                                      properties.columns.at(column.id).bounds));
     }
   }
-  are_groups_within_partitions = std::ranges::any_of(input.partition_keys, [&](const ColumnSet& key) {
-    return std::ranges::includes(GetPlainColumns(aggregate.groups), key);
-  });
+  for (const ColumnSet& key : input.adjacent_keys) {
+    std::map<ColumnId, ColumnId> outputs;
+    for (size_t index = 0; index < group_columns.size(); ++index) {
+      const ExpressionPtr& group = aggregate.groups[index];
+      if (IsColumn(group) && key.contains(group->column)) outputs[group->column] = group_columns[index].id;
+    }
+    if (outputs.size() < key.size()) continue;
+    for (const auto& [input_column, output] : outputs) adjacent_columns.insert(output);
+  }
   table = ProjectTable(context, input, aggregate.groups, group_columns);
   for (size_t block = 0; block < input.blocks.size(); ++block) {
     for (size_t call = 0; call < measures.size(); ++call) {

@@ -68,7 +68,7 @@ struct AggregateRequest {
   PlanPtr node;
   const AggregateOptions& options;
   std::vector<PlanColumn> group_columns;
-  bool are_groups_within_partitions = false;  // without an index
+  ColumnSet adjacent_columns;  // of the groups: one of the input's SecretTable::adjacent_keys, or empty
   std::vector<Measure> measures;
   SecretTable table;  // has the output's columns: the groups, and each row's contribution to each measure
   std::vector<ColumnId> constant_columns;  // the groups that are constant in each block

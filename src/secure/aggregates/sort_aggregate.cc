@@ -34,11 +34,13 @@ Block ReduceBySort(const AggregateRequest& request, std::vector<Block> blocks) {
   const uint64_t group_bound = request.GetGroupBound();
   const auto reduce = [&](const std::vector<Block>& parts, RowScope scope) {
     const Block block = ConcatenateBlocks(builder, parts);
-    return request.Reduce(
-        {block}, *MakeSortReducer(request.context, block, request.secret_columns, group_bound, scope), false);
+    return request.Reduce({block},
+                          *MakeSortReducer(request.context, block, request.secret_columns, group_bound, scope,
+                                           request.adjacent_columns),
+                          false);
   };
   request.context.AddStep(fmt::format("secret: aggregate {} rows by an oblivious sort", CountRows(blocks)));
-  if (request.IsKeyed() || request.are_groups_within_partitions) return reduce(blocks, RowScope::kPartition);
+  if (request.IsKeyed() || !request.adjacent_columns.empty()) return reduce(blocks, RowScope::kPartition);
   const Shape shape = ConcatenateBlocks(builder, blocks).shape;
   if (shape.partition_count > 1 && group_bound < shape.row_count / 2)
     blocks = {reduce(blocks, RowScope::kPartition)};
@@ -49,7 +51,7 @@ Block ReduceBySort(const AggregateRequest& request, std::vector<Block> blocks) {
 SecretTable AggregateByPermutations(const AggregateRequest& request) {
   return {.blocks = request.ReduceEachClass(request.table.blocks, [&](const std::vector<Block>& blocks) {
     std::vector<Block> merged = request.MergeAlignedBlocks(blocks);
-    if (request.IsKeyed() || request.are_groups_within_partitions) return ReduceBySort(request, merged);
+    if (request.IsKeyed() || !request.adjacent_columns.empty()) return ReduceBySort(request, merged);
     // A sort leaves few groups in few rows; a grouping by known keys keeps all rows.
     const size_t row_count = CountRows(merged);
     const bool has_few_groups =

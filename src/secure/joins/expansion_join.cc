@@ -146,8 +146,8 @@ class ExpansionJoin final : public JoinMethod {
     std::vector<Block> sides = {RankSide(join_keys.sides[0], true), RankSide(join_keys.sides[1], false)};
     if (scope_ == RowScope::kTable) {
       sides = DistributeForSort(context_, std::move(sides));
-    } else {
-      result.partition_keys = {request_.probe.join_partitioning.key, request_.build.join_partitioning.key};
+    } else if (request_.probe.join_partitioning.key.size() == request_.equalities.size()) {
+      result.adjacent_keys = {request_.probe.join_partitioning.key, request_.build.join_partitioning.key};
     }
     const Block keys = ConcatenateBlocks(builder_, {ExtractKeys(sides[0]), ExtractKeys(sides[1])});
     const RowOperations rows = context_.GetRows(keys.shape);
@@ -176,7 +176,10 @@ class ExpansionJoin final : public JoinMethod {
 
     const ValueId pair_indexes = NumberPairs();
     const Shape shape = builder_.GetShape(pair_indexes);
-    const SortedGather probe_gather(context_, starts, pair_indexes, CountScopeRows(shape), scope_);
+    const SortedGather probe_gather =
+        scope_ == RowScope::kPartition
+            ? SortedGather(context_, starts, shape.row_count)
+            : SortedGather(context_, starts, pair_indexes, shape.GetTotalRowCount(), scope_);
     const ValueId offsets = probe_gather.CopyToTargets(SubtractVectors(builder_, build_ends, starts));
     const SortedGather build_gather(context_, SubtractVectors(builder_, build_ends, is_build),
                                     AddVectors(builder_, {pair_indexes, offsets}),

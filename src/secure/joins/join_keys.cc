@@ -52,6 +52,17 @@ std::vector<ValueId> NumberKeys(SecureContext& context, const std::vector<Block>
   return NumberRunKeys(context, runs, run_keys);
 }
 
+// True for the sides of a self-join.
+bool HaveEqualKeys(const JoinKeys& keys, const std::vector<ColumnId>& columns) {
+  return std::ranges::equal(keys.sides[0], keys.sides[1], [&](const Block& probe, const Block& build) {
+    return std::ranges::all_of(columns, [&](ColumnId column) {
+      const SecretValue& first = probe.columns.at(column);
+      const SecretValue& second = build.columns.at(column);
+      return first.bits && first.bits == second.bits && first.not_null == second.not_null;
+    });
+  });
+}
+
 // Replaces `columns`, which hold the partition key, by its number if that makes the sorts cheaper.
 void NarrowKey(const JoinRequest& request, const std::vector<ColumnId>& columns, JoinKeys& keys) {
   auto all_blocks = keys.sides | std::views::join;
@@ -60,9 +71,13 @@ void NarrowKey(const JoinRequest& request, const std::vector<ColumnId>& columns,
     Block& key = blocks.emplace_back(Block{block.shape});
     for (const ColumnId column : columns) key.columns[column] = block.columns.at(column);
   }
-  const std::vector<size_t> run_bounds = BoundRuns(request);
-  const uint64_t run_count = std::reduce(run_bounds.begin(), run_bounds.end());
+  std::vector<size_t> run_bounds = BoundRuns(request);
   const uint64_t row_count = GetConcatenatedShape(blocks).row_count;
+  if (HaveEqualKeys(keys, columns)) {
+    blocks.resize(keys.sides[0].size());
+    run_bounds.resize(blocks.size());
+  }
+  const uint64_t run_count = std::reduce(run_bounds.begin(), run_bounds.end());
   const uint64_t bit_width = GetColumnBitWidth(blocks, columns);
   const Cost cost = EstimateGrouping(run_count, bit_width) +
                     EstimateSort(row_count, std::bit_width(run_count) + kRunBitWidth);
@@ -73,7 +88,8 @@ void NarrowKey(const JoinRequest& request, const std::vector<ColumnId>& columns,
   const std::vector<ValueId> numbers = NumberKeys(request.context, blocks, columns, run_bounds);
   size_t index = 0;
   for (Block& block : all_blocks)
-    block.columns[columns.front()] = MakeUnsignedValue(request.context.GetBuilder(), numbers[index++]);
+    block.columns[columns.front()] =
+        MakeUnsignedValue(request.context.GetBuilder(), numbers[index++ % numbers.size()]);
   for (const ColumnId column : columns | std::views::drop(1)) std::erase(keys.columns, column);
 }
 

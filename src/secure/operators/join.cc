@@ -110,7 +110,7 @@ SecretTable MatchSide(SecureContext& context, JoinType type, const PlanPtr& node
         std::back_inserter(result.blocks));
     CheckJoinBlockCount(context, node, result.blocks.size(), kMaxJoinOutputBlocks);
   }
-  if (type == JoinType::kInner) result.partition_keys = join.partition_keys;
+  if (type == JoinType::kInner) result.adjacent_keys = join.adjacent_keys;
   if (!join.keeps_probe_index) return result;
   result.index = inputs[probe_side].index;
   if (join.has_one_match_at_most || type > JoinType::kFull)

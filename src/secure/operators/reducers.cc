@@ -188,11 +188,9 @@ class IndexReducer final : public Reducer {
 class SortReducer final : public Reducer {
  public:
   SortReducer(const SecureContext& context, const Block& block, const std::vector<ColumnId>& columns,
-              uint64_t group_bound, RowScope scope)
+              uint64_t group_bound, RowScope scope, const ColumnSet& adjacent_columns)
       : builder_(context.GetBuilder()),
-        grouping_(
-            GroupByEquality(builder_, BuildKey(context, block, columns, scope),
-                            {.hash_seed = context.GetHashSeed(), .scope = scope, .ordered_plane_count = 1})),
+        grouping_(GroupRows(context, block, columns, scope, adjacent_columns)),
         shape_{block.shape.partition_count, std::clamp<uint64_t>(group_bound, 1, block.shape.row_count)},
         is_valid_(block.is_valid) {
     Block keys{.shape = block.shape, .is_valid = block.is_valid};
@@ -228,6 +226,19 @@ class SortReducer final : public Reducer {
     const RowOperations rows = context.GetRows(block.shape);
     return rows.ConcatenateBits(
         {BuildEqualityKey(context, block, columns, scope), rows.GetBit(rows.Negate(block.is_valid))});
+  }
+
+  static Grouping GroupRows(const SecureContext& context, const Block& block, std::vector<ColumnId> columns,
+                            RowScope scope, const ColumnSet& adjacent_columns) {
+    ProgramBuilder& builder = context.GetBuilder();
+    const ValueId key = BuildKey(context, block, columns, scope);
+    std::erase_if(columns, [&](ColumnId column) { return adjacent_columns.contains(column); });
+    if (adjacent_columns.empty() || GetColumnBitWidth({block}, columns) >= GetShortKeyWidth(block.shape))
+      return GroupByEquality(builder, key,
+                             {.hash_seed = context.GetHashSeed(), .scope = scope, .ordered_plane_count = 1});
+    const ValueId sort = builder.AddSort(BuildKey(context, block, columns, scope));
+    const ValueId is_group_end = Grouping::FindRuns(builder, builder.AddPermute(sort, key)).GetGroupEnds();
+    return {builder, sort, is_group_end, BuildCompaction(builder, is_group_end), SIZE_MAX};
   }
 
   ValueId Truncate(ValueId value) const { return SliceRows(builder_, value, 0, shape_.row_count); }
@@ -304,8 +315,8 @@ std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const Se
 
 std::unique_ptr<Reducer> MakeSortReducer(const SecureContext& context, const Block& block,
                                          const std::vector<ColumnId>& columns, uint64_t group_bound,
-                                         RowScope scope) {
-  return std::make_unique<SortReducer>(context, block, columns, group_bound, scope);
+                                         RowScope scope, const ColumnSet& adjacent_columns) {
+  return std::make_unique<SortReducer>(context, block, columns, group_bound, scope, adjacent_columns);
 }
 
 }  // namespace tercet

@@ -53,9 +53,10 @@ std::unique_ptr<Reducer> MakeRowReducer(const SecureContext& context, Block grou
 // Groups `table` by the key of its index. Free if all blocks lie in one space.
 std::unique_ptr<Reducer> MakeIndexReducer(const SecureContext& context, const SecretTable& table);
 
-// Groups `block` within `scope` by an oblivious sort. No partition has more than `group_bound` groups.
+// Groups `block` within `scope` by an oblivious sort. No partition has more than `group_bound` groups. Within
+// partitions, valid rows that agree on `adjacent_columns` are adjacent, so the sort omits those.
 std::unique_ptr<Reducer> MakeSortReducer(const SecureContext& context, const Block& block,
                                          const std::vector<ColumnId>& columns, uint64_t group_bound,
-                                         RowScope scope);
+                                         RowScope scope, const ColumnSet& adjacent_columns = {});
 
 }  // namespace tercet

@@ -70,7 +70,7 @@ SecretTable EvaluateWindow(SecureContext& context, const PlanPtr& node, const Se
   WindowRequest request{context, node, *node->GetIf<Window>(), input,
                         FindRowLimit(context.GetAnalyzer(), node, consumer)};
   KeepColumns(request.input, GetColumns(node->inputs.front()));
-  request.input.partition_keys.clear();
+  request.input.adjacent_keys.clear();
   MaterializeKeys(request, numbered_key);
   MethodChoice<std::function<SecretTable()>> choice(context);
   for (const auto& [name, plan] : kWindowMethods) {

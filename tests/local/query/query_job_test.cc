@@ -216,7 +216,10 @@ TEST_F(QueryJobTest, ReportsExceededBoundsAndCapacities) {
   batch_.AddQuery("SELECT id, rpad('', 24, 'x') || if(id = 77, 'x', '') FROM trades");
   batch_.AddQuery("SELECT id FROM trades", 1, "", {1, 4499});
   batch_.AddQuery("SELECT id FROM trades", 1, "", {1, 4500});
+  batch_.AddQuery("SELECT id FROM trades", 1, "", {1, 4499});
+  batch_.GetPlan().layouts.back().has_assumed_bound = true;
   batch_.Run({});
+  EXPECT_EQ(batch_.GetErrorWord(3), GetErrorBit(ErrorClass::kBoundExceeded));
   EXPECT_EQ(batch_.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
   EXPECT_EQ(batch_.GetErrorWord(1), GetErrorBit(ErrorClass::kPartitionOverflow));
   EXPECT_THAT((std::vector{batch_.GetRows(0), batch_.GetRows(1)}), Each(IsEmpty()));
