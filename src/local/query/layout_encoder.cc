@@ -45,6 +45,29 @@ std::vector<uint32_t> FindSelectedRows(const ResultColumn& selector, size_t row_
 
 std::string GetSubpartitionSection(size_t layout) { return std::format("subpartition/{}", layout); }
 
+class LayoutEncoder::Savepoint {
+ public:
+  Savepoint(LayoutRows& rows, const std::vector<ColumnTarget>& targets) : rows_(&rows) {
+    for (const KeyPosition& position : rows.positions) is_listed_.push_back(position.is_listed);
+    for (Cell& cell : rows.cells) {
+      for (const ColumnTarget& target : targets)
+        sizes_.emplace_back(&cell.columns[target.column], cell.columns[target.column].size());
+    }
+  }
+
+  // Later keys remain, but are no rows of the layout.
+  void RollBack() const {
+    for (size_t key = 0; key < rows_->positions.size(); ++key)
+      rows_->positions[key].is_listed = key < is_listed_.size() && is_listed_[key];
+    for (const auto& [column, size] : sizes_) column->resize(size);
+  }
+
+ private:
+  LayoutRows* rows_;
+  std::vector<bool> is_listed_;
+  std::vector<std::pair<std::string*, size_t>> sizes_;
+};
+
 bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation,
                                    const std::string& rows_sql) {
   const LocalRelation& definition = plan_.batch.relations[relation];
@@ -74,12 +97,21 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
            select_list.AddExpression(input.value), ValueEncoder(input.value->type, input.bounds)});
     }
   }
-  ResultStream stream =
-      connection.StreamQuery(std::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql));
-  while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
-    for (const auto& [layout, layout_targets] : targets) {
-      if (!AddValues(layout, layout_targets, *batch, AddKeys(layout, relation, *batch))) return false;
+  std::vector<Savepoint> savepoints;
+  savepoints.reserve(targets.size());
+  for (const auto& [layout, layout_targets] : targets)
+    savepoints.emplace_back(GetLayoutRows(layout), layout_targets);
+  try {
+    ResultStream stream =
+        connection.StreamQuery(std::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql));
+    while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
+      for (const auto& [layout, layout_targets] : targets) {
+        if (!AddValues(layout, layout_targets, *batch, AddKeys(layout, relation, *batch))) return false;
+      }
     }
+  } catch (const DuckDbError&) {
+    for (const Savepoint& savepoint : savepoints) savepoint.RollBack();
+    throw;
   }
   return true;
 }

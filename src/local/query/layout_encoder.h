@@ -26,8 +26,8 @@ class LayoutEncoder {
   LayoutEncoder(const StagePlan& plan, const std::vector<Route>& routes) : plan_(plan), routes_(routes) {}
 
   // Runs the query `rows_sql`, which outputs rows of `relation`, and encodes every column that reads it.
-  // Returns false if a value lies outside its bounds. After that, or an exception, the relation's columns
-  // are incomplete.
+  // Returns false if a value lies outside its bounds. The relation's columns are then incomplete. A
+  // DuckDbError leaves them as they were.
   bool EncodeRelation(DuckDbConnection& connection, size_t relation, const std::string& rows_sql);
 
   // Moves the subpartitions for one task of the assembly `stage` into `bundle`.
@@ -57,6 +57,7 @@ class LayoutEncoder {
     size_t value = 0;
     ValueEncoder encoder;
   };
+  class Savepoint;
 
   LayoutRows& GetLayoutRows(size_t layout);
   void AddNewKey(size_t layout, LayoutRows& rows, size_t partition) const;

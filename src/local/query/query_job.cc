@@ -90,7 +90,7 @@ QueryJob::QueryJob(const BatchPlan& plan, const std::vector<size_t>& input_ids, 
                    const std::string& owner, std::map<std::string, Snapshot> snapshots,
                    const QueryJobOptions& options) {
   catalog_ = AdoptLargePublicTables(catalog, owner, snapshots);
-  OwnerData data{*catalog_, std::move(snapshots)};
+  OwnerData data{*catalog_, std::move(snapshots), owner};
   LayoutColumns layouts = FindLayoutColumns(plan, input_ids, owner);
   CheckSnapshots(plan, layouts, data, owner);
   auto state = std::make_unique<State>(PlanStages(plan, std::move(data), std::move(layouts), options));

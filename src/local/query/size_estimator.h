@@ -15,6 +15,7 @@ namespace tercet {
 struct OwnerData {
   const Catalog& catalog;
   std::map<std::string, Snapshot> snapshots;  // by table
+  std::string owner;
 };
 
 // Caches results. Not thread-safe.

@@ -6,8 +6,8 @@
 #include <format>
 
 #include "local/query/layout_encoder.h"
-#include "local/query/narrow_tuning.h"
 #include "local/query/relation_errors.h"
+#include "local/query/speculative_plan.h"
 #include "local/snapshot/row_validation.h"
 #include "local/snapshot/table_columns.h"
 #include "plan/plan_rewriting.h"
@@ -120,9 +120,23 @@ class SqlTask {
     errors_.AddError(relations, error_class);
   }
 
-  // Returns false, and fails `relations`, if `run_sql` has a QueryError.
-  bool TrySql(const std::set<size_t>& relations, const std::function<void()>& run_sql) {
-    const std::optional<QueryError> error = database_.CatchQueryError(run_sql);
+  using QueryRunner = std::function<void(const std::string&)>;
+
+  // Calls `run_query` with SQL for the rows of `plan`. A call that throws must have no effect.
+  std::optional<QueryError> RunPlan(const PlanPtr& plan, const QueryRunner& run_query) {
+    const auto try_plan = [&](const PlanPtr& variant) {
+      return database_.CatchQueryError([&] { run_query(FormatQuery(variant)); });
+    };
+    const PlanPtr speculative =
+        BuildSpeculativePlan(plan, [this](const PlanPtr& node) { return materialized_.contains(node); });
+    std::optional<QueryError> error = try_plan(speculative);
+    if (error && !error->is_limit_exceeded && speculative != plan) error = try_plan(plan);
+    return error;
+  }
+
+  // Returns false, and fails `relations`, if `plan` has a QueryError.
+  bool TryPlan(const std::set<size_t>& relations, const PlanPtr& plan, const QueryRunner& run_query) {
+    const std::optional<QueryError> error = RunPlan(plan, run_query);
     if (!error) return true;
     FailRelations(relations, error->is_limit_exceeded ? ErrorClass::kBoundExceeded : ErrorClass::kOutOfRange,
                   error->message);
@@ -158,29 +172,28 @@ class SqlTask {
   }
 
   // After an error, finds the members that cause it by running each alone, and then runs the others.
-  bool StoreSharedScan(const std::string& table, const Materialization& narrow) {
-    for (const PlanPtr& plan : {TuneNarrowPlan(narrow.plan), narrow.plan}) {
-      if (!database_.CatchQueryError([&] { StoreQuery(table, FormatQuery(plan)); })) return true;
-    }
+  bool StoreSharedScan(const Materialization& narrow, const QueryRunner& store_query) {
+    if (!RunPlan(narrow.plan, store_query)) return true;
     const SharedScan& scan = plan_.shared_scans[*narrow.shared_scan];
-    const auto store_members = [&](const std::set<size_t>& members) {
-      StoreQuery(table, FormatQuery(ReplaceInputs(scan.BuildGuardedPlan(members), narrow.plan->inputs)));
+    const auto store_members = [&](const std::set<size_t>& relations, const std::set<size_t>& members) {
+      return TryPlan(relations, ReplaceInputs(scan.BuildGuardedPlan(members), narrow.plan->inputs),
+                     store_query);
     };
     std::set<size_t> valid_members;
     for (size_t i = 0; i < scan.GetMembers().size(); ++i) {
-      if (TrySql(scan.GetMembers()[i].relations, [&] { store_members({i}); })) valid_members.insert(i);
+      if (store_members(scan.GetMembers()[i].relations, {i})) valid_members.insert(i);
     }
-    return TrySql(narrow.relations, [&] { store_members(valid_members); });
+    return store_members(narrow.relations, valid_members);
   }
 
   void Materialize(const Materialization& materialization) {
     const std::string table = GetNextTableName();
     const PlanPtr& plan = materialization.plan;
-    const bool is_stored =
-        materialization.shared_scan
-            ? StoreSharedScan(table, materialization)
-            : TrySql(materialization.relations, [&] { StoreQuery(table, FormatQuery(plan)); });
-    if (!is_stored) StoreQuery(table, "FROM " + FormatParquetSource({}, GetNamedColumns(plan)));
+    const auto store_query = [&](const std::string& query) { StoreQuery(table, query); };
+    const bool is_stored = materialization.shared_scan
+                               ? StoreSharedScan(materialization, store_query)
+                               : TryPlan(materialization.relations, plan, store_query);
+    if (!is_stored) store_query("FROM " + FormatParquetSource({}, GetNamedColumns(plan)));
     materialized_[plan] = table;
   }
 
@@ -206,18 +219,16 @@ class SqlTask {
     const IndexRange outputs = std::ranges::find(routes_, send.receiving_stage, &Route::stage)->GetOutputs();
     std::vector<std::string> keys(send.keys.size());
     std::ranges::transform(send.keys, keys.begin(), PrintExpression);
-    TrySql(send.relations, [&] {
-      writer_.SendRows(std::to_string(send.exchange), "(" + FormatQuery(send.plan) + ")",
-                       GetNamedColumns(send.plan), keys.empty() ? "" : FormatHashBucket(keys, outputs.count),
-                       outputs);
+    TryPlan(send.relations, send.plan, [&](const std::string& query) {
+      writer_.SendRows(std::to_string(send.exchange), "(" + query + ")", GetNamedColumns(send.plan),
+                       keys.empty() ? "" : FormatHashBucket(keys, outputs.count), outputs);
     });
   }
 
   void EmitRows(const Emission& emission) {
     if (errors_.HasError(emission.relation)) return;
-    TrySql({emission.relation}, [&] {
-      if (encoder_.EncodeRelation(database_.GetConnection(), emission.relation, FormatQuery(emission.plan)))
-        return;
+    TryPlan({emission.relation}, emission.plan, [&](const std::string& query) {
+      if (encoder_.EncodeRelation(database_.GetConnection(), emission.relation, query)) return;
       FailRelations({emission.relation}, ErrorClass::kBoundExceeded,
                     "a value lies outside the plan's bounds");
     });

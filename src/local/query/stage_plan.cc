@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "local/query/aggregate_decomposition.h"
+#include "local/query/constant_keys.h"
 #include "local/query/distributor.h"
 #include "local/query/key_partitioning.h"
 #include "local/query/scan_merging.h"
@@ -134,7 +135,8 @@ void AddSqlStages(StagePlan& plan, std::map<size_t, PlanPtr> relations, LocalPri
   // The sources of shared scans number their columns from zero.
   ColumnAllocator allocator(std::max<ColumnId>(first_unused, 1 << 20));
   SizeEstimator estimator(plan.data);
-  for (auto& [relation, root] : relations) root = DecomposeAggregates(root, estimator, allocator);
+  for (auto& [relation, root] : relations)
+    root = DecomposeAggregates(RemoveConstantKeys(root, plan.data), estimator, allocator);
   // Hidden columns can make a shared scan exceed its limits, which must not empty a list that is sent in
   // cleartext (I3).
   std::map<size_t, PlanPtr> visible_key_lists;
