@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 
 #include <format>
+#include <future>
 
 #include "server/coordinator/snapshot_replicas.h"
+#include "server/coordinator/source_discovery.h"
 #include "tests/server/support/test_deployment.h"
 
 namespace tercet {
@@ -63,14 +65,26 @@ TEST(PlaceSegmentTest, SpreadsBothReplicasOverAllPairsOfWorkers) {
 TEST_F(SnapshotTest, InvalidDataNamesTheUsersFileAndStoresNothing) {
   const auto holders = ListHolders();
   const std::string path = deployment_.WriteInputFile("invalid.csv", "id,region,amount\n1,Atlantis,5\n");
-  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path}}); },
-              ThrowsMessage<UserError>(AllOf(HasSubstr(path), HasSubstr("region"))));
-  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path, path}}); },
-              ThrowsMessage<UserError>(HasSubstr("listed twice")));
-  EXPECT_THAT([&] { north_.AddSnapshot({"refunds", {path}}); },
-              ThrowsMessage<UserError>(HasSubstr("not an owner")));
-  EXPECT_THAT([&] { north_.AddSnapshot({"regions", {path}}); },
-              ThrowsMessage<UserError>(HasSubstr("not the publisher")));
+  EXPECT_THAT(
+      [&] {
+        north_.AddSnapshot({"sales", {path}});
+      },
+      ThrowsMessage<UserError>(AllOf(HasSubstr(path), HasSubstr("region"))));
+  EXPECT_THAT(
+      [&] {
+        north_.AddSnapshot({"sales", {path, path}});
+      },
+      ThrowsMessage<UserError>(HasSubstr("listed twice")));
+  EXPECT_THAT(
+      [&] {
+        north_.AddSnapshot({"refunds", {path}});
+      },
+      ThrowsMessage<UserError>(HasSubstr("not an owner")));
+  EXPECT_THAT(
+      [&] {
+        north_.AddSnapshot({"regions", {path}});
+      },
+      ThrowsMessage<UserError>(HasSubstr("not the publisher")));
   EXPECT_EQ(north_.ListSnapshots().size(), 4);
   EXPECT_EQ(ListHolders(), holders);
   for (const std::string& worker : kNorthWorkers)
@@ -91,10 +105,48 @@ TEST_F(SnapshotTest, ReadsEachFileOfASharedImportDirectoryOnce) {
   EXPECT_EQ(added.row_count, 4);
   EXPECT_EQ(added.info.manifest.row_bound, 4096);
   EXPECT_EQ(deployment_.AddSales("north", "").info.manifest.row_bound, 4096);
-  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"absent/*"}}); },
-              ThrowsMessage<UserError>(HasSubstr("no file")));
-  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"../schema.sql"}}); },
-              ThrowsMessage<UserError>(HasSubstr("outside")));
+  EXPECT_THAT(
+      [&] {
+        north_.AddSnapshot({"sales", {}, {"absent/*"}});
+      },
+      ThrowsMessage<UserError>(HasSubstr("no file")));
+  EXPECT_THAT(
+      [&] {
+        north_.AddSnapshot({"sales", {}, {"../schema.sql"}});
+      },
+      ThrowsMessage<UserError>(HasSubstr("outside")));
+}
+
+TEST_F(SnapshotTest, FinishesWithoutALostWorkerWhoseFilesAreShared) {
+  constexpr int kPartRowCount = 20'000;
+  for (int part = 0; part < 6; ++part) {
+    std::string rows = "id,region,amount\n";
+    for (int row = 0; row < kPartRowCount; ++row)
+      rows += std::format("{},EU,1\n", part * kPartRowCount + row);
+    deployment_.WriteInputFile(std::format("parts/{}.csv", part), rows);
+  }
+  const auto has_runs = [&] { return !deployment_.ListStateFiles("north/worker2", "runtime/runs").empty(); };
+  ASSERT_TRUE(WaitUntil([&] { return !has_runs(); }));
+  const AddSnapshotRequest request{.table = "sales", .worker_patterns = {"parts/*.csv"}, .worker_count = 3};
+  std::future<AddedSnapshot> added =
+      std::async(std::launch::async, [&] { return north_.AddSnapshot(request); });
+  ASSERT_TRUE(WaitUntil(
+      [&] { return has_runs() || added.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }));
+  deployment_.StopNode("north/worker2");
+  EXPECT_EQ(added.get().total_row_count, 6 * kPartRowCount);
+
+  // A worker that has not listed its files may have some that no other has.
+  Client client(deployment_.GetUserConfigPath("north", Role::kOwner), std::chrono::seconds(1));
+  EXPECT_THAT([&] { client.AddSnapshot(request); }, ThrowsMessage<EnvironmentError>(HasSubstr("worker2")));
+}
+
+TEST(MoveSourcesTest, NamesTheWorkerAndTheFileThatHasNoCopy) {
+  std::vector<SourceLocation> sources = {
+      {.worker = {"first"}, .display_name = "a.csv", .copies = {{{"second"}, "/mnt/a.csv", "b.csv"}}}};
+  MoveSourcesToLiveWorkers(sources, {{"second"}});
+  EXPECT_EQ(sources[0].path, "/mnt/a.csv");
+  EXPECT_THAT([&] { MoveSourcesToLiveWorkers(sources, {{"third"}}); },
+              ThrowsMessage<EnvironmentError>(AllOf(HasSubstr("second"), HasSubstr("b.csv"))));
 }
 
 TEST_F(SnapshotTest, PublishedBoundsOutlastAChangeOfThePolicy) {

@@ -40,9 +40,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadChunk, upload_id, file_index, file_name
 
 struct SourceLocation {
   WorkerAddress worker;
-  std::string path;           // on that worker
-  std::string display_name;   // for error messages
-  std::string relative_path;  // below the import directory; empty for an upload
+  std::string path;                    // on that worker
+  std::string display_name;            // for error messages
+  std::string relative_path;           // below the import directory; empty for an upload
+  std::vector<SourceLocation> copies;  // the same file on other workers; not sent
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLocation, worker, path, display_name)
 

@@ -14,6 +14,8 @@
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/snapshot_job_runner.h"
 #include "server/coordinator/source_discovery.h"
+#include "server/coordinator/worker_loss.h"
+#include "server/request_validation.h"
 
 namespace tercet {
 namespace {
@@ -108,12 +110,29 @@ class TableImporter {
         previous_(FindLatestSnapshot(context, request.table, context.organization)),
         sources_(FindSourceFiles(context, request)) {}
 
-  // Stores the segments and their list. `pending_records` are those of the delivery's earlier tables.
+  // Stores the segments and their list, and starts again on the other workers if one is lost.
+  // `pending_records` are those of the delivery's earlier tables.
   SnapshotRecord PrepareRecord(const std::vector<SnapshotRecord>& pending_records, bool stores_segments) {
+    while (true) {
+      const WorkerLossDetector detector(context_);
+      MoveSourcesToLiveWorkers(sources_, context_.ListLiveWorkers());
+      try {
+        return BuildRecord(pending_records, stores_segments, detector);
+      } catch (const EnvironmentError& error) {
+        if (!detector.WaitForLoss()) throw;
+        spdlog::warn("event=snapshot_worker_lost table={} cause={:?}", request_.table, error.what());
+        result_ = {};
+      }
+    }
+  }
+
+ private:
+  SnapshotRecord BuildRecord(const std::vector<SnapshotRecord>& pending_records, bool stores_segments,
+                             const WorkerLossDetector& detector) {
     SnapshotRecord record = MakeSnapshotRecord(context_.federation, request_);
     BuiltSnapshot built;
     try {
-      built = RunJobs(record, pending_records, stores_segments);
+      built = RunJobs(record, pending_records, stores_segments, detector);
     } catch (const UserError& error) {
       if (IsAnySourceLost(context_, request_.uploads, context_.stop_token))
         throw EnvironmentError("a worker lost an uploaded file");
@@ -140,16 +159,27 @@ class TableImporter {
     return record;
   }
 
- private:
   BuiltSnapshot RunJobs(const SnapshotRecord& record, const std::vector<SnapshotRecord>& pending_records,
-                        bool stores_segments) {
+                        bool stores_segments, WorkerLossDetector detector) {
+    // Tasks and calls would wait without end for a lost file or worker. After the loss of an upload, the
+    // client uploads again.
+    std::stop_source job_stop;
+    const std::stop_callback forward_stop(context_.stop_token, [&] { job_stop.request_stop(); });
+    const std::jthread watchdog([&, sources = sources_](const std::stop_token& stop_token) {
+      while (SleepFor(kSourceCheckInterval, stop_token)) {
+        if (IsBaseLost() || detector.HasLongAbsence() || IsAnySourceLost(context_, sources, stop_token))
+          job_stop.request_stop();
+      }
+    });
+    CoordinatorContext job_context = context_;
+    job_context.stop_token = job_stop.get_token();
     SnapshotRequest job_request{.table = request_.table,
                                 .owner = context_.organization,
                                 .worker_count = std::max<size_t>(context_.ListLiveWorkers().size(), 1),
                                 .replaced_dates = request_.replaced_dates};
     if (request_.KeepsRows()) job_request.base = LoadBase();
     const CatalogContent catalog = LoadDomainTables(context_, replicas_, pending_records, job_request);
-    job_request.files = InspectSourceFiles(context_, request_, sources_, result_.warnings);
+    job_request.files = InspectSourceFiles(job_context, request_, sources_, result_.warnings);
     result_.file_count = job_request.files.size();
     for (const SourceFile& file : job_request.files) {
       result_.row_count += file.row_count;
@@ -161,20 +191,14 @@ class TableImporter {
                       "to add its rows again",
                       file.path, request_.table));
     }
-    // No other worker can take over a source file, so its loss ends the attempt, and the client uploads
-    // again.
-    std::stop_source job_stop;
-    const std::stop_callback forward_stop(context_.stop_token, [&] { job_stop.request_stop(); });
-    const std::jthread watchdog([&](const std::stop_token& stop_token) {
-      while (SleepFor(kSourceCheckInterval, stop_token)) {
-        const bool is_base_lost = request_.KeepsRows() && replicas_.GetHealth().lost_snapshot_ids.contains(
-                                                              previous_->record->snapshot_id);
-        if (is_base_lost || IsAnySourceLost(context_, sources_, stop_token)) job_stop.request_stop();
-      }
-    });
     return BuildSnapshot(MakeCatalog(context_.federation, catalog), job_request,
                          {CollectPublishedBounds(context_, record), request_.pinned_manifest},
-                         WorkerJobRunner{context_, catalog, job_stop.get_token(), stores_segments});
+                         WorkerJobRunner{job_context, catalog, job_stop.get_token(), stores_segments});
+  }
+
+  bool IsBaseLost() const {
+    return request_.KeepsRows() && previous_ &&
+           replicas_.GetHealth().lost_snapshot_ids.contains(previous_->record->snapshot_id);
   }
 
   // Without a previous snapshot, as after a change of the policy, one day would silently become the whole
@@ -231,7 +255,7 @@ class TableImporter {
   const SnapshotImport& request_;
   AddedSnapshot& result_;
   const std::optional<LoggedSnapshot> previous_;
-  const std::vector<SourceLocation> sources_;
+  std::vector<SourceLocation> sources_;
 };
 
 // Groups the indexes of `requests` so that each table comes in a later group than those of its domains.

@@ -4,6 +4,7 @@
 
 #include <format>
 #include <map>
+#include <ranges>
 
 #include "common/threads.h"
 #include "local/snapshot/source_integrity.h"
@@ -33,7 +34,8 @@ std::vector<SourceFile> InspectEachFile(const CoordinatorContext& context, const
   RunInParallel(indexes_by_worker.size(), [&](size_t worker) {
     const std::vector<size_t>& indexes =
         std::next(indexes_by_worker.begin(), static_cast<ptrdiff_t>(worker))->second;
-    RunInParallel(indexes.size(), [&](size_t index) { inspect_file(indexes[index]); }, kInspectionsPerWorker);
+    RunInParallel(
+        indexes.size(), [&](size_t index) { inspect_file(indexes[index]); }, kInspectionsPerWorker);
   });
   return files;
 }
@@ -52,6 +54,9 @@ std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context,
     size_t match_count = 0;
     size_t importing_count = 0;
     for (const WorkerStatus& status : workers) {
+      if (!status.is_live)
+        throw EnvironmentError(std::format("worker {} at {} is down, and may have files that match {}",
+                                           status.name, status.address, pattern));
       const WorkerAddress worker{status.name, status.address};
       const std::optional<std::vector<MatchedFile>> files = context.CallWorker(worker, kMatchFiles, pattern);
       if (!files) continue;
@@ -69,16 +74,19 @@ std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context,
     }
   }
   std::vector<SourceLocation> sources = request.uploads;
-  for (const auto& [identity, locations] : locations_by_identity)
-    sources.push_back(locations[sources.size() % locations.size()]);
+  for (const auto& [identity, locations] : locations_by_identity) {
+    const SourceLocation& chosen = locations[sources.size() % locations.size()];
+    sources.emplace_back(chosen).copies = locations;
+  }
   return sources;
 }
 
 std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, const SnapshotImport& request,
-                                           const std::vector<SourceLocation>& sources,
+                                           std::vector<SourceLocation>& sources,
                                            std::vector<std::string>& warnings) {
   const std::vector<SourceFile> files = InspectEachFile(context, request, sources);
   std::vector<SourceFile> distinct_files;
+  std::vector<size_t> merged_indexes;
   std::map<std::pair<uint64_t, std::string>, size_t> first_copies;  // by content and relative path
   std::map<uint64_t, size_t> first_indexes;                         // by content
   for (size_t index = 0; index < files.size(); ++index) {
@@ -87,7 +95,11 @@ std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, co
     const size_t copy =
         first_copies.try_emplace({files[index].content_hash, source.relative_path}, index).first->second;
     if (copy != index && !source.relative_path.empty()) {
-      if (HaveEqualModificationTimes(files[copy].version, files[index].version)) continue;
+      if (HaveEqualModificationTimes(files[copy].version, files[index].version)) {
+        std::ranges::copy(source.copies, std::back_inserter(sources[copy].copies));
+        merged_indexes.push_back(index);
+        continue;
+      }
       if (!may_repeat) {
         throw UserError(
             std::format("{} has equal content on {} and {}; remove one copy, or state "
@@ -102,7 +114,27 @@ std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, co
     }
     distinct_files.push_back(files[index]);
   }
+  for (const size_t index : std::views::reverse(merged_indexes))
+    sources.erase(sources.begin() + static_cast<ptrdiff_t>(index));
   return distinct_files;
+}
+
+void MoveSourcesToLiveWorkers(std::vector<SourceLocation>& sources,
+                              const std::vector<WorkerAddress>& live_workers) {
+  const auto is_live = [&](const SourceLocation& location) {
+    return std::ranges::count(live_workers, location.worker.name, &WorkerAddress::name) > 0;
+  };
+  size_t moved_count = 0;
+  for (SourceLocation& source : sources) {
+    if (is_live(source)) continue;
+    std::vector<SourceLocation> copies;
+    std::ranges::copy_if(source.copies, std::back_inserter(copies), is_live);
+    if (copies.empty())
+      throw EnvironmentError(std::format("worker {} is down, and no other worker has {}", source.worker.name,
+                                         source.display_name));
+    source = copies[moved_count++ % copies.size()];
+    source.copies = std::move(copies);
+  }
 }
 
 bool IsAnySourceLost(const CoordinatorContext& context, const std::vector<SourceLocation>& sources,

@@ -14,11 +14,17 @@ namespace tercet {
 // pattern matches nothing, and EnvironmentError if a worker is down: its files would be omitted.
 std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context, const SnapshotImport& request);
 
-// A file that several workers have under one name, with equal content and modification time, is listed once.
-// Throws UserError if only the times differ, and adds to `warnings` for other files with equal content.
+// A file that several workers have under one name, with equal content and modification time, is listed once,
+// and its entries in `sources` are merged. Throws UserError if only the times differ, and adds to `warnings`
+// for other files with equal content.
 std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, const SnapshotImport& request,
-                                           const std::vector<SourceLocation>& sources,
+                                           std::vector<SourceLocation>& sources,
                                            std::vector<std::string>& warnings);
+
+// Replaces each source on a worker that is down by one of its copies. Throws EnvironmentError if there is
+// none.
+void MoveSourcesToLiveWorkers(std::vector<SourceLocation>& sources,
+                              const std::vector<WorkerAddress>& live_workers);
 
 // True if a worker reports that it no longer has one of `sources`.
 bool IsAnySourceLost(const CoordinatorContext& context, const std::vector<SourceLocation>& sources,
