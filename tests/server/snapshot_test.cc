@@ -65,26 +65,14 @@ TEST(PlaceSegmentTest, SpreadsBothReplicasOverAllPairsOfWorkers) {
 TEST_F(SnapshotTest, InvalidDataNamesTheUsersFileAndStoresNothing) {
   const auto holders = ListHolders();
   const std::string path = deployment_.WriteInputFile("invalid.csv", "id,region,amount\n1,Atlantis,5\n");
-  EXPECT_THAT(
-      [&] {
-        north_.AddSnapshot({"sales", {path}});
-      },
-      ThrowsMessage<UserError>(AllOf(HasSubstr(path), HasSubstr("region"))));
-  EXPECT_THAT(
-      [&] {
-        north_.AddSnapshot({"sales", {path, path}});
-      },
-      ThrowsMessage<UserError>(HasSubstr("listed twice")));
-  EXPECT_THAT(
-      [&] {
-        north_.AddSnapshot({"refunds", {path}});
-      },
-      ThrowsMessage<UserError>(HasSubstr("not an owner")));
-  EXPECT_THAT(
-      [&] {
-        north_.AddSnapshot({"regions", {path}});
-      },
-      ThrowsMessage<UserError>(HasSubstr("not the publisher")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path}}); },
+              ThrowsMessage<UserError>(AllOf(HasSubstr(path), HasSubstr("region"))));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {path, path}}); },
+              ThrowsMessage<UserError>(HasSubstr("listed twice")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"refunds", {path}}); },
+              ThrowsMessage<UserError>(HasSubstr("not an owner")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"regions", {path}}); },
+              ThrowsMessage<UserError>(HasSubstr("not the publisher")));
   EXPECT_EQ(north_.ListSnapshots().size(), 4);
   EXPECT_EQ(ListHolders(), holders);
   for (const std::string& worker : kNorthWorkers)
@@ -94,8 +82,8 @@ TEST_F(SnapshotTest, InvalidDataNamesTheUsersFileAndStoresNothing) {
 
 TEST_F(SnapshotTest, ReadsEachFileOfASharedImportDirectoryOnce) {
   for (int part = 0; part < 4; ++part) {
-    deployment_.WriteInputFile(std::format("parts/{}.csv", part),
-                               std::format("id,region,amount\n{},EU,1\n", part));
+    deployment_.WriteInputFile(fmt::format("parts/{}.csv", part),
+                               fmt::format("id,region,amount\n{},EU,1\n", part));
   }
   const AddedSnapshot added = north_.AddSnapshot({.table = "sales",
                                                   .worker_patterns = {"parts/*.csv", "parts/0.csv"},
@@ -105,16 +93,10 @@ TEST_F(SnapshotTest, ReadsEachFileOfASharedImportDirectoryOnce) {
   EXPECT_EQ(added.row_count, 4);
   EXPECT_EQ(added.info.manifest.row_bound, 4096);
   EXPECT_EQ(deployment_.AddSales("north", "").info.manifest.row_bound, 4096);
-  EXPECT_THAT(
-      [&] {
-        north_.AddSnapshot({"sales", {}, {"absent/*"}});
-      },
-      ThrowsMessage<UserError>(HasSubstr("no file")));
-  EXPECT_THAT(
-      [&] {
-        north_.AddSnapshot({"sales", {}, {"../schema.sql"}});
-      },
-      ThrowsMessage<UserError>(HasSubstr("outside")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"absent/*"}}); },
+              ThrowsMessage<UserError>(HasSubstr("no file")));
+  EXPECT_THAT([&] { north_.AddSnapshot({"sales", {}, {"../schema.sql"}}); },
+              ThrowsMessage<UserError>(HasSubstr("outside")));
 }
 
 TEST_F(SnapshotTest, FinishesWithoutALostWorkerWhoseFilesAreShared) {
@@ -122,8 +104,8 @@ TEST_F(SnapshotTest, FinishesWithoutALostWorkerWhoseFilesAreShared) {
   for (int part = 0; part < 6; ++part) {
     std::string rows = "id,region,amount\n";
     for (int row = 0; row < kPartRowCount; ++row)
-      rows += std::format("{},EU,1\n", part * kPartRowCount + row);
-    deployment_.WriteInputFile(std::format("parts/{}.csv", part), rows);
+      rows += fmt::format("{},EU,1\n", part * kPartRowCount + row);
+    deployment_.WriteInputFile(fmt::format("parts/{}.csv", part), rows);
   }
   const auto has_runs = [&] { return !deployment_.ListStateFiles("north/worker2", "runtime/runs").empty(); };
   ASSERT_TRUE(WaitUntil([&] { return !has_runs(); }));

@@ -18,7 +18,7 @@ bool AreComplements(const ExpressionPtr& left, const ExpressionPtr& right) {
 }
 
 bool IsPlainSum(const AggregateCall& call) {
-  return call.function == "sum" && !call.is_distinct && !call.filter;
+  return call.function == Function::kSum && !call.is_distinct && !call.filter;
 }
 
 size_t CountNodes(const ExpressionPtr& expression) {

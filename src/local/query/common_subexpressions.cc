@@ -48,10 +48,11 @@ class SubexpressionExtractor {
     uses.is_unconditional |= is_unconditional;
     if (uses.count++ > 0) return;
     const bool is_lazy =
-        expression->kind == ExpressionKind::kCase || IsCallOf(expression, {"coalesce", "and", "or", "in"});
+        expression->kind == ExpressionKind::kCase ||
+        IsCallOf(expression, {Function::kCoalesce, Function::kAnd, Function::kOr, Function::kIn});
     for (size_t index = 0; index < expression->arguments.size(); ++index)
       CountUses(expression->arguments[index],
-                is_unconditional && !IsCallOf(expression, {"try"}) && (index == 0 || !is_lazy));
+                is_unconditional && !IsCallOf(expression, {Function::kTry}) && (index == 0 || !is_lazy));
   }
 
   ExpressionPtr ReplaceRepeated(const ExpressionPtr& expression) {

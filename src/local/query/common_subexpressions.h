@@ -1,7 +1,7 @@
 // Evaluates a subexpression that several expressions of an operator have only once per row.
 #pragma once
 
-#include "local/query/partial_aggregation.h"
+#include "local/query/two_phase_aggregation.h"
 
 namespace tercet {
 

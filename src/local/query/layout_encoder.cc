@@ -19,7 +19,7 @@ class SelectList {
   size_t AddExpression(const ExpressionPtr& expression) { return AddSql(PrintExpression(expression)); }
   size_t AddSql(const std::string& sql) {
     const auto [entry, is_new] = positions_.emplace(sql, items_.size());
-    if (is_new) items_.push_back(std::format("{} AS output_{}", entry->first, entry->second));
+    if (is_new) items_.push_back(fmt::format("{} AS output_{}", entry->first, entry->second));
     return entry->second;
   }
 
@@ -43,15 +43,15 @@ std::vector<uint32_t> FindSelectedRows(const ResultColumn& selector, size_t row_
 
 }  // namespace
 
-std::string GetSubpartitionSection(size_t layout) { return std::format("subpartition/{}", layout); }
+std::string GetSubpartitionSection(size_t layout) { return fmt::format("subpartition/{}", layout); }
 
 class LayoutEncoder::Savepoint {
  public:
   Savepoint(LayoutRows& rows, const std::vector<ColumnTarget>& targets) : rows_(&rows) {
     for (const KeyPosition& position : rows.positions) is_listed_.push_back(position.is_listed);
-    for (Cell& cell : rows.cells) {
+    for (Subpartition& subpartition : rows.subpartitions) {
       for (const ColumnTarget& target : targets)
-        sizes_.emplace_back(&cell.columns[target.column], cell.columns[target.column].size());
+        sizes_.emplace_back(&subpartition.columns[target.column], subpartition.columns[target.column].size());
     }
   }
 
@@ -103,7 +103,7 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
     savepoints.emplace_back(GetLayoutRows(layout), layout_targets);
   try {
     ResultStream stream =
-        connection.StreamQuery(std::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql));
+        connection.StreamQuery(fmt::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql));
     while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
       for (const auto& [layout, layout_targets] : targets) {
         if (!AddValues(layout, layout_targets, *batch, AddKeys(layout, relation, *batch))) return false;

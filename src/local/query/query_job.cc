@@ -27,7 +27,7 @@ void CheckSnapshots(const BatchPlan& plan, const LayoutColumns& layouts, const O
         const bool is_owned =
             std::ranges::count(data.catalog.federation.tables.at(scan->table).owners, owner) > 0;
         if (is_owned != data.snapshots.contains(scan->table)) {
-          FailCheck(std::format("snapshots must have table {} exactly if {} owns it", scan->table, owner));
+          FailCheck(fmt::format("snapshots must have table {} exactly if {} owns it", scan->table, owner));
         }
       }
     }

@@ -1,9 +1,7 @@
 #include "local/query/speculative_plan.h"
 
 #include <algorithm>
-#include <set>
 
-#include "local/columnar/column_vector.h"
 #include "local/query/aggregate_reduction.h"
 #include "local/query/common_subexpressions.h"
 #include "plan/canonical_plan.h"
@@ -13,11 +11,9 @@
 namespace tercet {
 namespace {
 
-constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
-
 // The argument of `expression` if that is a cast from `kind`, and otherwise null.
 ExpressionPtr FindCastArgument(const ExpressionPtr& expression, TypeKind kind) {
-  const bool is_cast = expression->kind == ExpressionKind::kCast && expression->function.empty();
+  const bool is_cast = expression->kind == ExpressionKind::kCast && expression->function == Function::kNone;
   return is_cast && expression->arguments[0]->type.kind == kind ? expression->arguments[0] : nullptr;
 }
 
@@ -50,10 +46,11 @@ ExpressionPtr NarrowDecimalComparison(const ExpressionPtr& comparison) {
 
 // DuckDB's date_part parses its first argument in every row.
 ExpressionPtr SpecializeDatePart(const ExpressionPtr& call) {
-  static const std::map<SqlValue, const char*> kFunctions = {
-      {"year", "year"}, {"quarter", "quarter"}, {"month", "month"},   {"week", "week"},
-      {"day", "day"},   {"dow", "dayofweek"},   {"isodow", "isodow"}, {"doy", "dayofyear"},
-      {"hour", "hour"}, {"minute", "minute"}};
+  static const std::map<SqlValue, Function> kFunctions = {
+      {"year", Function::kYear},           {"quarter", Function::kQuarter}, {"month", Function::kMonth},
+      {"week", Function::kWeek},           {"day", Function::kDay},         {"dow", Function::kDayOfWeek},
+      {"isodow", Function::kIsoDayOfWeek}, {"doy", Function::kDayOfYear},   {"hour", Function::kHour},
+      {"minute", Function::kMinute}};
   const ExpressionPtr& value = call->arguments[1];
   const auto function = kFunctions.find(call->arguments[0]->value);
   if (function == kFunctions.end() ||
@@ -64,13 +61,15 @@ ExpressionPtr SpecializeDatePart(const ExpressionPtr& call) {
 
 ExpressionPtr SimplifyExpression(const ExpressionPtr& original) {
   // As a condition, AND and OR may skip the operand whose error TRY would turn into NULL.
-  if (IsCallOf(original, {"try"}) && IsCallOf(original->arguments[0], {"and", "or"})) return original;
+  if (IsCallOf(original, {Function::kTry}) &&
+      IsCallOf(original->arguments[0], {Function::kAnd, Function::kOr}))
+    return original;
   const ExpressionPtr expression = MapArguments(original, SimplifyExpression);
   const std::vector<ExpressionPtr>& arguments = expression->arguments;
-  if (IsCallOf(expression, {"try"})) return arguments[0];
-  if (IsCallOf(expression, {"date_part"})) return SpecializeDatePart(expression);
+  if (IsCallOf(expression, {Function::kTry})) return arguments[0];
+  if (IsCallOf(expression, {Function::kDatePart})) return SpecializeDatePart(expression);
   if (IsComparison(expression)) return NarrowDecimalComparison(NarrowDateComparison(expression));
-  if (IsCallOf(expression, {"*"}) && IsExactType(expression->type) &&
+  if (IsCallOf(expression, {Function::kMultiply}) && IsExactType(expression->type) &&
       GetFingerprint(arguments[1]) < GetFingerprint(arguments[0]))
     return ReplaceArguments(expression, {arguments[1], arguments[0]});
   return expression;

@@ -25,7 +25,7 @@ std::vector<NamedColumn> GetNamedColumns(const PlanPtr& plan) {
 
 std::string GetPublicTableName(const std::string& table) { return "public " + table; }
 
-std::string GetSliceChannel(size_t materialization) { return std::format("slice_{}", materialization); }
+std::string GetSliceChannel(size_t materialization) { return fmt::format("slice_{}", materialization); }
 
 class SqlTask {
  public:
@@ -159,16 +159,16 @@ class SqlTask {
     const std::string violation =
         FormatDomainViolation(database_, QuoteIdentifier(column.name), column.type, changed.domain);
     const std::string sql =
-        std::format("SELECT 1 FROM {} WHERE {} LIMIT 1", GetTableSource(table), violation);
+        fmt::format("SELECT 1 FROM {} WHERE {} LIMIT 1", GetTableSource(table), violation);
     if (database_.GetConnection().QueryRows(sql).rows.empty()) return;
     FailRelations(changed.relations, ErrorClass::kBoundExceeded,
-                  std::format("{}.{} has a value that its domain no longer contains", table, column.name));
+                  fmt::format("{}.{} has a value that its domain no longer contains", table, column.name));
   }
 
-  std::string GetNextTableName() const { return std::format("materialized_{}", materialized_.size()); }
+  std::string GetNextTableName() const { return fmt::format("materialized_{}", materialized_.size()); }
 
   void StoreQuery(const std::string& table, const std::string& query) {
-    database_.GetConnection().Execute(std::format("CREATE OR REPLACE TABLE {} AS {}", table, query));
+    database_.GetConnection().Execute(fmt::format("CREATE OR REPLACE TABLE {} AS {}", table, query));
   }
 
   // After an error, finds the members that cause it by running each alone, and then runs the others.

@@ -15,7 +15,6 @@
 #include "server/coordinator/snapshot_job_runner.h"
 #include "server/coordinator/source_discovery.h"
 #include "server/coordinator/worker_loss.h"
-#include "server/request_validation.h"
 
 namespace tercet {
 namespace {
@@ -140,7 +139,7 @@ class TableImporter {
     } catch (const EnvironmentError&) {
       // Another attempt would expand the patterns again, and omit the file.
       if (!request_.uploads.empty() || !IsAnySourceLost(context_, sources_, context_.stop_token)) throw;
-      throw UserError(std::format("a file of table {} was removed while it was read", request_.table));
+      throw UserError(fmt::format("a file of table {} was removed while it was read", request_.table));
     }
     result_.total_row_count = CountSnapshotRows(built.snapshot);
     CheckRowCount();
@@ -187,7 +186,7 @@ class TableImporter {
           !job_request.base->source_hashes.contains(file.content_hash))
         continue;
       throw UserError(
-          std::format("{}: a file with this content was already added to {}; state --allow-duplicate-files "
+          fmt::format("{}: a file with this content was already added to {}; state --allow-duplicate-files "
                       "to add its rows again",
                       file.path, request_.table));
     }
@@ -205,17 +204,17 @@ class TableImporter {
   // table.
   Snapshot LoadBase() const {
     if (context_.federation.tables.at(request_.table).is_public)
-      throw UserError(std::format(
+      throw UserError(fmt::format(
           "{} is a public table, so add all of its rows, without --append or --replace", request_.table));
     if (!previous_) {
       throw UserError(
-          std::format("{} has no usable snapshot of {} to change; add all of its rows first, without "
+          fmt::format("{} has no usable snapshot of {} to change; add all of its rows first, without "
                       "--append or --replace",
                       context_.organization, request_.table));
     }
     if (!request_.business_date.empty() && request_.business_date < previous_->record->business_date) {
       throw UserError(
-          std::format("{} already holds the delivery for {}, so --as-of {} needs all of its rows, without "
+          fmt::format("{} already holds the delivery for {}, so --as-of {} needs all of its rows, without "
                       "--append or --replace",
                       request_.table, previous_->record->business_date, request_.business_date));
     }
@@ -230,7 +229,7 @@ class TableImporter {
     try {
       return CountSnapshotRows(replicas_.LoadSnapshot(previous_->record->snapshot_id));
     } catch (const EnvironmentError& error) {
-      result_.warnings.push_back(std::format("the row count of {} was not compared with the previous one: {}",
+      result_.warnings.push_back(fmt::format("the row count of {} was not compared with the previous one: {}",
                                              request_.table, error.what()));
       return 0;
     }
@@ -240,14 +239,14 @@ class TableImporter {
     const uint64_t previous_count = request_.allows_shrinking || sources_.empty() ? 0 : CountPreviousRows();
     if (2 * result_.total_row_count >= previous_count) return;
     const std::string change =
-        std::format("shrink from {} to {} rows", previous_count, result_.total_row_count);
+        fmt::format("shrink from {} to {} rows", previous_count, result_.total_row_count);
     if (previous_count >= kMinGuardedRowCount) {
       throw UserError(
-          std::format("{} would {}; state --append to add the files to the previous rows, or --allow-shrink "
+          fmt::format("{} would {}; state --append to add the files to the previous rows, or --allow-shrink "
                       "to replace those",
                       request_.table, change));
     }
-    result_.warnings.push_back(std::format("the files make {} {}", request_.table, change));
+    result_.warnings.push_back(fmt::format("the files make {} {}", request_.table, change));
   }
 
   const CoordinatorContext& context_;
@@ -364,7 +363,7 @@ void DropSnapshot(const CoordinatorContext& context, uint64_t version) {
     const auto snapshot = state.GetSnapshots().find(version);
     if (snapshot == state.GetSnapshots().end() || snapshot->second.owner != context.organization) {
       throw UserError(
-          std::format("{} has no snapshot {}; see `tercet snapshot list`", context.organization, version));
+          fmt::format("{} has no snapshot {}; see `tercet snapshot list`", context.organization, version));
     }
     return snapshot->second.record->snapshot_id;
   });

@@ -34,8 +34,7 @@ std::vector<SourceFile> InspectEachFile(const CoordinatorContext& context, const
   RunInParallel(indexes_by_worker.size(), [&](size_t worker) {
     const std::vector<size_t>& indexes =
         std::next(indexes_by_worker.begin(), static_cast<ptrdiff_t>(worker))->second;
-    RunInParallel(
-        indexes.size(), [&](size_t index) { inspect_file(indexes[index]); }, kInspectionsPerWorker);
+    RunInParallel(indexes.size(), [&](size_t index) { inspect_file(indexes[index]); }, kInspectionsPerWorker);
   });
   return files;
 }
@@ -46,7 +45,7 @@ std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context,
                                             const SnapshotImport& request) {
   const std::vector<WorkerStatus> workers = context.runtime.ListWorkers();
   if (workers.size() < request.worker_count) {
-    throw EnvironmentError(std::format("only {} of the {} workers with files have reached the coordinator",
+    throw EnvironmentError(fmt::format("only {} of the {} workers with files have reached the coordinator",
                                        workers.size(), request.worker_count));
   }
   std::map<std::string, std::vector<SourceLocation>> locations_by_identity;
@@ -55,7 +54,7 @@ std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context,
     size_t importing_count = 0;
     for (const WorkerStatus& status : workers) {
       if (!status.is_live)
-        throw EnvironmentError(std::format("worker {} at {} is down, and may have files that match {}",
+        throw EnvironmentError(fmt::format("worker {} at {} is down, and may have files that match {}",
                                            status.name, status.address, pattern));
       const WorkerAddress worker{status.name, status.address};
       const std::optional<std::vector<MatchedFile>> files = context.CallWorker(worker, kMatchFiles, pattern);
@@ -67,9 +66,9 @@ std::vector<SourceLocation> FindSourceFiles(const CoordinatorContext& context,
             {worker, file.path, file.path, file.relative_path});
     }
     if (match_count == 0)
-      throw UserError(std::format("no file below a worker's import_directory matches {}", pattern));
+      throw UserError(fmt::format("no file below a worker's import_directory matches {}", pattern));
     if (importing_count < request.worker_count) {
-      throw UserError(std::format("only {} of the {} workers of --on-workers have an import_directory",
+      throw UserError(fmt::format("only {} of the {} workers of --on-workers have an import_directory",
                                   importing_count, request.worker_count));
     }
   }
@@ -102,14 +101,14 @@ std::vector<SourceFile> InspectSourceFiles(const CoordinatorContext& context, co
       }
       if (!may_repeat) {
         throw UserError(
-            std::format("{} has equal content on {} and {}; remove one copy, or state "
+            fmt::format("{} has equal content on {} and {}; remove one copy, or state "
                         "--allow-duplicate-files to read both",
                         source.relative_path, sources[copy].worker.name, source.worker.name));
       }
     }
     if (const size_t first = first_indexes.try_emplace(files[index].content_hash, index).first->second;
         first != index && !may_repeat) {
-      warnings.push_back(std::format("{} and {} have equal content, and both were read",
+      warnings.push_back(fmt::format("{} and {} have equal content, and both were read",
                                      sources[first].display_name, source.display_name));
     }
     distinct_files.push_back(files[index]);
@@ -130,7 +129,7 @@ void MoveSourcesToLiveWorkers(std::vector<SourceLocation>& sources,
     std::vector<SourceLocation> copies;
     std::ranges::copy_if(source.copies, std::back_inserter(copies), is_live);
     if (copies.empty())
-      throw EnvironmentError(std::format("worker {} is down, and no other worker has {}", source.worker.name,
+      throw EnvironmentError(fmt::format("worker {} is down, and no other worker has {}", source.worker.name,
                                          source.display_name));
     source = copies[moved_count++ % copies.size()];
     source.copies = std::move(copies);

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "common/threads.h"
-#include "server/worker_protocol.h"
+#include "server/api/worker_protocol.h"
 
 namespace tercet {
 namespace {

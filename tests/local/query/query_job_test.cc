@@ -56,6 +56,19 @@ const std::vector<std::string> kQueries = {
     // Aggregations of `trades`, whose lookup of `rates` is lossless.
     "SELECT customer, count(*) FROM trades GROUP BY 1",
     "SELECT customer, sum(amount * rate) FROM trades JOIN rates USING (currency) GROUP BY 1",
+    // The owner column as a key, also where an outer join makes it NULL.
+    "SELECT loan, bank, sum(amount) FROM balances GROUP BY 1, 2",
+    "SELECT bank, count(*) FROM balances WHERE amount < 0 GROUP BY 1",
+    "SELECT b.bank, count(*) FROM balances a LEFT JOIN balances b ON a.bank = b.bank AND a.loan = b.loan AND "
+    "a.day < b.day GROUP BY 1, a.bank",
+    "SELECT 1, count(*) FROM balances JOIN (SELECT 4::SMALLINT AS bank, id AS loan FROM loans) USING (bank, "
+    "loan)",
+    "SELECT loan, rank() OVER (PARTITION BY bank ORDER BY amount) FROM balances WHERE day IS NULL",
+    // Repeated subexpressions, of which one would fail outside its condition.
+    "SELECT date_part('quarter', day), sum(amount * loan), max(loan * amount + 1), sum(loan * amount), "
+    "min(date_part('dow', day)) FROM balances GROUP BY 1",
+    "SELECT days, sum(if(code <> 'x', code::INTEGER, 0)), max(code::INTEGER) FILTER (code <> 'x') FROM loans "
+    "WHERE id < 4000 GROUP BY 1",
     // Unions, and a table that the owner lacks.
     "SELECT customer, sum(amount * rate) FROM (SELECT customer, currency, amount FROM loans UNION ALL SELECT "
     "customer, currency, amount FROM trades) JOIN rates USING (currency) GROUP BY 1",

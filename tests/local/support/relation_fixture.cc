@@ -21,6 +21,7 @@ const std::string kSchema = R"(
                       days INTEGER, code VARCHAR, weight DOUBLE);
   CREATE TABLE trades (id BIGINT NOT NULL, customer VARCHAR, currency VARCHAR NOT NULL, amount DECIMAL(18,2));
   CREATE TABLE payments (loan BIGINT, units HUGEINT);
+  CREATE TABLE balances (bank SMALLINT NOT NULL, loan BIGINT NOT NULL, day DATE, amount DECIMAL(12,2));
   CREATE TABLE capital (total DECIMAL(18,2));
   CREATE TABLE register (customer VARCHAR, sector VARCHAR);
 )";
@@ -39,6 +40,10 @@ const std::string kDeclarations = R"(
   domains.currency = "rates.currency"
   [tables.payments]
   owners = ["a"]
+  [tables.balances]
+  owners = ["a"]
+  owner_column = { name = "bank", values = { a = 3 } }
+  keys = [["loan"]]
   [tables.capital]
   owners = ["a"]
   [tables.register]
@@ -55,6 +60,9 @@ const std::vector<std::pair<std::string, std::string>> kData = {
      "SELECT i, 'customer number ' || nullif(400 + hash(i, 3) % 600, 500), ['EUR', 'USD', 'JPY'][i % 3 + 1], "
      "i / 2 FROM range(4500) AS t(i)"},
     {"payments", "SELECT nullif(hash(i, 4) % 3000, 1), (1::HUGEINT << 100) + i FROM range(8500) AS t(i)"},
+    {"balances",
+     "SELECT 3, i % 900, DATE '2026-01-31' + 30 * nullif(i // 900, 2)::INTEGER, hash(i, 5) % 999 / 4 FROM "
+     "range(4400) AS t(i)"},
     {"capital", "VALUES (1000)"}};
 
 ValueBounds GetTypeBounds(const SqlType& type) {
@@ -73,7 +81,7 @@ RelationFixture::RelationFixture()
 
 void RelationFixture::SetRows(const std::string& table, const std::string& query) {
   federation_.AddQuery(table, "a", query);
-  reference_.Execute(std::format("DELETE FROM {0}; INSERT INTO {0} {1}", table, query));
+  reference_.Execute(fmt::format("DELETE FROM {0}; INSERT INTO {0} {1}", table, query));
 }
 
 PlanPtr RelationFixture::ImportPlan(const std::string& sql) {
