@@ -118,8 +118,8 @@ struct Window {
   // If not empty, the calls are ROW_NUMBER and COUNT of the one order key, and the operator may omit a row
   // whose key is NULL, or whose position differs by 2 or more from each of these fractions of the count.
   std::vector<double> quantile_fractions;
-  // If set, the one call is ROW_NUMBER or RANK, and the operator may output max_rank + 1 for any larger
-  // value.
+  // If set, the one call is ROW_NUMBER, RANK or DENSE_RANK, and the operator may output max_rank + 1 for any
+  // larger value.
   std::optional<uint64_t> max_rank;
   bool is_peer_order_irrelevant = false;  // to the results, although the calls are positional
 };

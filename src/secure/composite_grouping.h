@@ -2,7 +2,7 @@
 //
 // Each part lists its rows in the order of the leading columns, the prefix. The grouping of the parts'
 // distinct prefixes gives every row its position in the order of prefixes, and a stable sort by the remaining
-// columns, which are narrow, finishes the order. Costs about 90 row indexes per row for 4 remaining bits. The
+// columns, which are narrow, finishes the order. Costs about 60 row indexes per row for 4 remaining bits. The
 // number of rows per prefix stays secret, and only the shuffled destinations of placements are opened.
 #pragma once
 

@@ -20,7 +20,8 @@ Program BuildZoneProgram() {
   const auto add_input = [&](InputId id, size_t bit_width) {
     return builder.AddInput(id, std::nullopt, ShareKind::kBoolean, kShape, bit_width);
   };
-  const GroupedKeys rows{{.terms = {add_input(kValidity, 1)}}, add_input(kGroupFlags, 2), add_input(kKey, 8)};
+  const GroupedKeys rows{
+      {.terms = {add_input(kValidity, 1)}}, {add_input(kGroupFlags, 2)}, add_input(kKey, 8)};
   const RankBrackets brackets{.sampling_interval = 4,
                               .boundaries = {{kRankDenominator / 2, -1}, {kRankDenominator / 2, 2}},
                               .tie_breaker_width = 4};

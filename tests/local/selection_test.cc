@@ -205,6 +205,30 @@ TEST(SmallRankTest, RanksAnyNumberOfPeers) {
                kThresholdStep);
 }
 
+TEST(SmallRankTest, RanksFrequentAndRareKeysDensely) {
+  CheckAnswers("small_rank_window",
+               {"SELECT tariff, r, count(*), sum(energy) FROM (SELECT *, dense_rank() OVER (PARTITION BY "
+                "tariff ORDER BY CASE WHEN meter % 9973 = 1 THEN 1.5 ELSE outages END DESC) AS r FROM "
+                "readings) WHERE r <= 4 GROUP BY ALL ORDER BY ALL",
+                "SELECT r, count(*), min(meter) FROM (SELECT meter, dense_rank() OVER (ORDER BY nullif(meter "
+                "// 2, 5) NULLS FIRST) AS r FROM readings) WHERE r <= 7 GROUP BY ALL ORDER BY ALL",
+                "SELECT count_if(r = 1), count_if(r > 1) FROM (SELECT dense_rank() OVER (ORDER BY voltage) "
+                "AS r FROM readings)"},
+               kThresholdStep);
+}
+
+// Each tariff has a block of its own.
+TEST(SmallRankTest, LooksUpTheThresholdsOfPublicGroups) {
+  const std::string totals =
+      "WITH totals AS (SELECT tariff, sum(energy) AS e FROM readings GROUP BY meter, tariff) ";
+  CheckAnswers("small_rank_window",
+               {totals + "SELECT tariff, count_if(r <= 5), sum(e) FILTER (r = 2) FROM (SELECT *, rank() OVER "
+                         "(PARTITION BY tariff ORDER BY e) AS r FROM totals) GROUP BY ALL ORDER BY ALL"},
+               kThresholdStep);
+  CheckAnswers("quantile_window", {totals + "SELECT tariff, median(e) FROM totals GROUP BY ALL ORDER BY ALL"},
+               kThresholdStep);
+}
+
 // The groups of an aggregate by a sort are not spread by a hash.
 TEST(SmallRankTest, ReturnsRowNumbersToRowsThatWereDealt) {
   CheckAnswers("small_rank_window",

@@ -46,7 +46,7 @@ std::optional<SortedLayout> ChooseSortedLayout(SecureContext& context, const Pla
       PlanRunSelection(shapes, rank_count, context.GetMaxTaskRows());
   if (!selection) return std::nullopt;
   MethodChoice<bool> choice(context);
-  choice.AddOption("hashed_rows", row_count * kUnsortedRowCost, false);
+  choice.AddOption("quantile_window", row_count * kUnsortedRowCost, false);
   choice.AddOption("sorted_run_window", selection->cost, true);
   if (!choice.TakeBest()) return std::nullopt;
   return SortedLayout{LayOutRows(analyzer, plan, columns), columns, partition_count};

@@ -28,7 +28,8 @@ PlanPtr BoundNeededRanks(const PlanPtr& plan, PassContext& context) {
   return context.RewriteSecretNodes<Window>(plan, [&](const PlanPtr& node, Window window, PassContext&) {
     if (window.calls.size() != 1 || window.order.empty()) return node;
     const Function function = window.calls.front().call.function;
-    if (function != Function::kRowNumber && function != Function::kRank) return node;
+    if (function != Function::kRowNumber && function != Function::kRank && function != Function::kDenseRank)
+      return node;
     const ColumnId column = node->columns.back().id;
     window.max_rank = std::max<uint64_t>(FindNeededRank(plan, column, context.analyzer), 1);
     if (context.analyzer.GetColumnBounds(node).at(column).range.maximum <= *window.max_rank) return node;

@@ -34,6 +34,8 @@ PairRotation ChooseConversionPairs(ValueId value, size_t partition_count) {
   return rotation;
 }
 
+double CountRows(const Operation& operation) { return static_cast<double>(operation.shape.row_count); }
+
 double CountBits(const Operation& operation) {
   return static_cast<double>(operation.shape.row_count * operation.bit_width);
 }
@@ -123,15 +125,15 @@ class SharingPlanner {
     return graph_.operations[value].IsLinear() && state.preferred_pairs &&
            !state.lazy_sharing.IsReplicated() &&
            state.lazy_sharing != Sharing{Form::kTwoParty, *state.preferred_pairs} &&
-           CountAdditiveOperandRows(value) < GetRowCount(value);
+           SumAdditiveOperands(value, CountRows) < CountRows(graph_.operations[value]);
   }
 
-  double CountAdditiveOperandRows(ValueId value) const {
-    double row_count = 0;
+  double SumAdditiveOperands(ValueId value, double (*measure)(const Operation&)) const {
+    double sum = 0;
     for (const ValueId operand : graph_.operations[value].operands) {
-      if (IsAdditiveOperand(value, operand)) row_count += GetRowCount(operand);
+      if (IsAdditiveOperand(value, operand)) sum += measure(graph_.operations[operand]);
     }
-    return row_count;
+    return sum;
   }
 
   // Additive shares cannot cross a stage boundary, since they could not be repaired.
@@ -190,20 +192,16 @@ class SharingPlanner {
         CountBits(operation) * (state.lazy_sharing.form == Form::kTwoParty ? 2 : 3);
     state.stays_additive = state.consumer_cost <= kTieTolerance * replication_cost;
     if (operation.IsLinear() && !state.stays_additive) state.first_pairs.reset();
-    const double additive_row_count = CountAdditiveOperandRows(value);
+    const double additive_bit_count = SumAdditiveOperands(value, CountBits);
     for (const ValueId operand : operation.operands) {
       double cost = kInfiniteCost;
       if (IsAdditiveOperand(value, operand)) {
-        cost = operation.IsLinear() ? std::min(state.consumer_cost, replication_cost) * GetRowCount(operand) /
-                                          additive_row_count
+        cost = operation.IsLinear() ? std::min(state.consumer_cost, replication_cost) *
+                                          CountBits(graph_.operations[operand]) / additive_bit_count
                                     : GetAdditiveSurcharge(value, operand);
       }
       values_[operand].consumer_cost += cost;
     }
-  }
-
-  double GetRowCount(ValueId value) const {
-    return static_cast<double>(graph_.operations[value].shape.row_count);
   }
 
   // The operation of the result that holds `value` in `sharing`. A new one reshares `source_form`, by default

@@ -35,6 +35,7 @@ struct RankBrackets {
   size_t tie_breaker_width = 0;  // random bits that follow each key
   size_t capacity = 0;           // selected rows per partition
   bool deals_rows = false;  // the capacity holds only after the selected rows are dealt to all partitions
+  bool counts_distinct_keys = false;  // the boundaries are dense ranks, and form no brackets
 };
 
 // The natural logarithm of the inverse failure probability of each of `event_count` events.

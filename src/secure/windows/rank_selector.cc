@@ -31,19 +31,6 @@ Block KeepKeyBits(const WindowRequest& request, Block block) {
   return block;
 }
 
-// Row g holds the number of rows in which `condition` holds and plane g of `flags` is 1.
-SecretValue CountRowsPerFlag(const SecureContext& context, ValueId flags, const Condition& condition) {
-  ProgramBuilder& builder = context.GetBuilder();
-  const RowOperations rows = context.GetRows(builder.GetShape(flags));
-  SecretValue count =
-      MakeArithmeticValue(CountSetBits(builder, builder.AddMask(rows.GetBit(condition), flags)), kBigintType,
-                          {0, rows.GetShape().GetTotalRowCount()});
-  // Passing through the Boolean form keeps the indicators of all rows in a narrow ring.
-  count.bits = context.GetRows({1, builder.GetBitWidth(flags)}).GetBits(count);
-  count.arithmetic = builder.AddArithmetic(*count.bits, false);
-  return count;
-}
-
 }  // namespace
 
 std::optional<SelectionInput> DescribeSelectionInput(const WindowRequest& request, size_t boundary_count) {
@@ -61,6 +48,23 @@ std::optional<SelectionInput> DescribeSelectionInput(const WindowRequest& reques
                         input.blocks.size() * (input.index ? input.index->GetKeysPerHash() : 1)};
 }
 
+GroupedKeys BuildGroupedKeys(const WindowRequest& request, const Block& block) {
+  return {block.is_valid,
+          FindRowGroups(request.context, request.input.blocks, request.ListPartitionColumns()),
+          BuildSortKey(request.context, {block.shape, {}, block.columns}, request.window.order)};
+}
+
+RowCompaction CompactSelectedRows(SecureContext& context, const Block& block, const Condition& is_selected,
+                                  const RankBrackets& brackets) {
+  context.AddStep(fmt::format(
+      "secret: keep at most {} of {} rows in each partition, by thresholds from a sample of 1 row in {}",
+      brackets.capacity, block.shape.row_count, brackets.sampling_interval));
+  return {context,
+          block.shape,
+          Conjoin(block.is_valid, is_selected),
+          {.capacity = brackets.capacity, .deals_rows = brackets.deals_rows}};
+}
+
 Cost EstimateSelection(const WindowRequest& request, const RankBrackets& brackets) {
   const Shape shape = GetConcatenatedShape(request.input.blocks);
   const uint64_t row_count = shape.GetTotalRowCount();
@@ -75,29 +79,9 @@ RankSelector::RankSelector(const WindowRequest& request, Block block, const Rank
     : request_(request),
       boundary_count_(brackets.boundaries.size()),
       block_(KeepKeyBits(request, std::move(block))),
-      zones_(ComputeZones(
-          request.context,
-          {block_.is_valid, BuildGroupFlags(block_),
-           BuildSortKey(request.context, {block_.shape, {}, block_.columns}, request.window.order)},
-          brackets)),
-      compaction_(request.context, block_.shape, Conjoin(block_.is_valid, TestSelected()),
-                  {.capacity = brackets.capacity, .deals_rows = brackets.deals_rows}) {
-  request.context.AddStep(fmt::format(
-      "secret: keep at most {} of {} rows in each partition, by thresholds from a sample of 1 row in {}",
-      brackets.capacity, block_.shape.row_count, brackets.sampling_interval));
-}
-
-// One plane per possible SQL partition, in the order of ListDenseGroups.
-ValueId RankSelector::BuildGroupFlags(const Block& block) const {
-  const RowOperations rows = request_.context.GetRows(block.shape);
-  std::vector<Block> groups = {{block.shape, {}, block.columns}};
-  for (const ColumnId column : request_.ListPartitionColumns())
-    groups = SplitByValue(request_.context, groups, column);
-  std::vector<ValueId> flags;
-  flags.reserve(groups.size());
-  for (const Block& group : groups) flags.push_back(rows.GetBit(group.is_valid));
-  return rows.ConcatenateBits(flags);
-}
+      keys_(BuildGroupedKeys(request, block_)),
+      zones_(ComputeZones(request.context, keys_, brackets)),
+      compaction_(CompactSelectedRows(request.context, block_, TestSelected(), brackets)) {}
 
 Condition RankSelector::TestInBracket(ValueId zone) const {
   const RowOperations rows = request_.context.GetRows(request_.context.GetBuilder().GetShape(zone));
@@ -107,8 +91,12 @@ Condition RankSelector::TestInBracket(ValueId zone) const {
 
 SecretValue RankSelector::CountSelectedRows() const {
   const Block selected = GetSelectedRows();
-  SecretValue count = CountRowsPerFlag(request_.context, BuildGroupFlags(selected), selected.is_valid);
-  count.bits = LookUpByFlags(request_.context, *count.bits, BuildGroupFlags(block_));
+  ProgramBuilder& builder = request_.context.GetBuilder();
+  SecretValue count =
+      CountByGroup(builder, FindRowGroups(request_.context, {selected}, request_.ListPartitionColumns()),
+                   selected.is_valid);
+  count.bits =
+      LookUpByGroup(builder, keys_.groups, builder.AddBroadcast(*count.bits, block_.shape.partition_count));
   count.arithmetic.reset();
   return count;
 }
@@ -127,7 +115,7 @@ ZoneSummary RankSelector::SummarizeZones() const {
   const Block first_rows = CollectRows(builder, SelectRows(builder, selected, {.count = 1}));
 
   const Block groups = ListDenseGroups(builder, {block}, request_.ListPartitionColumns());
-  const ValueId flags = BuildGroupFlags(block);
+
   std::vector<Block> gaps;
   for (size_t gap = 0; gap <= boundary_count_; gap += 2) {
     Block& part =
@@ -137,7 +125,7 @@ ZoneSummary RankSelector::SummarizeZones() const {
     const Condition is_in_gap =
         context.GetRows(block.shape).TestEqualValues(block.columns[zone], part.columns[zone]);
     const SecretValue& count = part.columns[weight] =
-        CountRowsPerFlag(context, flags, Conjoin(block.is_valid, is_in_gap));
+        CountByGroup(builder, keys_.groups, Conjoin(block.is_valid, is_in_gap));
     part.is_valid = context.GetRows(groups.shape).TestNonzero(*count.arithmetic, count.bounds.range);
   }
 

@@ -17,6 +17,10 @@ namespace tercet {
 
 // std::nullopt if the window has many or unknown SQL partitions, or all its rows in one partition.
 std::optional<SelectionInput> DescribeSelectionInput(const WindowRequest& request, size_t boundary_count);
+// `block` has the rows of request.input.
+GroupedKeys BuildGroupedKeys(const WindowRequest& request, const Block& block);
+RowCompaction CompactSelectedRows(SecureContext& context, const Block& block, const Condition& is_selected,
+                                  const RankBrackets& brackets);
 // Includes a sort of the selected rows.
 Cost EstimateSelection(const WindowRequest& request, const RankBrackets& brackets);
 
@@ -50,12 +54,12 @@ class RankSelector {
   SecretValue ExpandValue(const SortedWindow& sorted, const SecretValue& value) const;
 
  private:
-  ValueId BuildGroupFlags(const Block& block) const;
   Condition TestInBracket(ValueId zone) const;
 
   const WindowRequest& request_;
   size_t boundary_count_;
   Block block_;
+  GroupedKeys keys_;
   Zones zones_;
   RowCompaction compaction_;
 };

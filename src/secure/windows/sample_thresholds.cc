@@ -24,17 +24,6 @@ ValueId DrawSample(ProgramBuilder& builder, ValueId value, size_t interval) {
       builder.AddRandomBits(SliceRows(builder, value, 0, row_count), std::countr_zero(interval)));
 }
 
-// The index of the plane of `flags` that is 1. Local.
-ValueId EncodeGroup(const RowOperations& rows, ValueId flags) {
-  return ApplyCircuit(rows, "encode one-hot", {{flags}}, [](CircuitBuilder& circuit, auto words) {
-    Word code(std::bit_width(words[0].size()), kFalseWire);
-    for (size_t group = 0; group < words[0].size(); ++group)
-      code =
-          XorWords(circuit, code, MaskWord(circuit, words[0][group], MakeConstantWord(group, code.size())));
-    return code;
-  });
-}
-
 // A sample, sorted by group and key within RowScope::kTable.
 struct SortedSample {
   Shape shape;
@@ -45,11 +34,10 @@ struct SortedSample {
 SortedSample SortSample(const SecureContext& context, const GroupedKeys& input, size_t interval) {
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations input_rows = context.GetRows(builder.GetShape(input.key));
-  const ValueId drawn =
-      DrawSample(builder,
-                 input_rows.ConcatenateBits({input.key, EncodeGroup(input_rows, input.group_flags),
-                                             input_rows.GetBit(input.is_valid)}),
-                 interval);
+  const ValueId drawn = DrawSample(builder,
+                                   input_rows.ConcatenateBits({input.key, NumberGroups(builder, input.groups),
+                                                               input_rows.GetBit(input.is_valid)}),
+                                   interval);
   const size_t bit_width = builder.GetBitWidth(drawn);
   const SecretValue planes = MakeUnsignedValue(builder, drawn);
   const Block block =
@@ -64,13 +52,14 @@ SortedSample SortSample(const SecureContext& context, const GroupedKeys& input, 
 
 // One plane per boundary, which is 1 in the rows at or after it. Each plane implies the one before it.
 ValueId TestBoundaries(const SecureContext& context, const WindowFrames& frames,
-                       const std::vector<SampleRank>& boundaries) {
+                       const RankBrackets& brackets) {
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations rows = context.GetRows(frames.GetShape());
-  const ValueId position = frames.CountRows(kUpToCurrentRow);
+  const ValueId position =
+      brackets.counts_distinct_keys ? frames.GetDenseRank() : frames.CountRows(kUpToCurrentRow);
   const ValueId group_size = frames.CountRows(kWholePartition);
   std::vector<ValueId> planes;
-  for (const auto& [slope, offset] : boundaries) {
+  for (const auto& [slope, offset] : brackets.boundaries) {
     const ValueId excess =
         builder.AddLinear({{kRankDenominator, position}, {-slope, group_size}}, -kRankDenominator * offset);
     const BigInt magnitude =
@@ -91,18 +80,28 @@ ValueId TestBoundaries(const SecureContext& context, const WindowFrames& frames,
                       });
 }
 
-// One plane per boundary, which is 1 in the first row at or after it unless that is the group's first row.
+// One plane per boundary, which is 1 in the first row at or after it unless that is the group's first row
+// and the boundaries count rows.
 ValueId MarkBoundaries(const SecureContext& context, const SortedSample& sample,
-                       const std::vector<SampleRank>& boundaries) {
+                       const RankBrackets& brackets) {
   ProgramBuilder& builder = context.GetBuilder();
   const RowOperations rows = context.GetRows(sample.shape);
   const Grouping groups = Grouping::FindRuns(builder, sample.group, RowScope::kTable);
-  const SortedFrames frames(context, groups, groups);
-  const ValueId reached = TestBoundaries(context, frames, boundaries);
+  const SortedFrames frames(
+      context, groups,
+      Grouping::FindRuns(builder, rows.ConcatenateBits({sample.key, sample.group}), RowScope::kTable));
+  const ValueId reached = TestBoundaries(context, frames, brackets);
   const ValueId is_valid = rows.SliceBits(sample.group, builder.GetBitWidth(sample.group) - 1, 1);
-  return builder.AddMask(
-      rows.GetBit(Conjoin(frames.HasRowAt(-1), {.terms = {is_valid}})),
-      SubtractVectors(builder, reached, ShiftRows(builder, reached, -1, RowScope::kTable)));
+  const Condition has_previous_row = frames.HasRowAt(-1);
+  ValueId previous = ShiftRows(builder, reached, -1, RowScope::kTable);
+  Condition can_mark{.terms = {is_valid}};
+  if (brackets.counts_distinct_keys) {
+    previous = builder.AddMask(rows.GetBit(has_previous_row), previous);
+  } else {
+    can_mark = Conjoin(can_mark, has_previous_row);
+  }
+  const ValueId marks = SubtractVectors(builder, reached, previous);
+  return builder.AddMask(rows.GetBit(can_mark), marks);
 }
 
 // The rows of each partition of `values` in which a plane of the last value is 1, then other rows, at most
@@ -168,51 +167,32 @@ ValueId TabulateMarkedKeys(const SecureContext& context, const SortedSample& sam
 // One step of the binary search: `high_planes` of the zone, extended by the plane `plane`. A threshold that
 // the sample lacks follows all keys, except for the start of the first bracket, which is the key zero.
 ValueId RefineZone(const SecureContext& context, const GroupedKeys& input, ValueId thresholds,
-                   std::optional<ValueId> high_planes, size_t plane) {
+                   std::optional<ValueId> high_planes, size_t plane, const RankBrackets& brackets) {
   ProgramBuilder& builder = context.GetBuilder();
-  const Shape shape = builder.GetShape(input.key);
-  const size_t group_count = builder.GetBitWidth(input.group_flags);
-  const size_t boundary_count = builder.GetShape(thresholds).row_count / group_count;
-  std::vector<CircuitOperand> operands = {{input.key}, {input.group_flags}, {high_planes}};
-  for (size_t boundary = (size_t{1} << plane) - 1; boundary < boundary_count;
-       boundary += size_t{2} << plane) {
-    for (size_t group = 0; group < group_count; ++group) {
-      operands.push_back({builder.AddRows({{.source = thresholds,
-                                            .count = shape.row_count,
-                                            .start = boundary * group_count + group,
-                                            .stride = 0}})});
-    }
-  }
-  const bool has_first_start = plane == 0 && boundary_count % 2 == 0;
+  const size_t boundary_count = brackets.boundaries.size();
+  std::vector<size_t> boundaries;
+  for (size_t boundary = (size_t{1} << plane) - 1; boundary < boundary_count; boundary += size_t{2} << plane)
+    boundaries.push_back(boundary);
+  const ValueId threshold = LookUpByGroup(builder, input.groups, thresholds, high_planes, boundaries);
+  const bool has_first_start = plane == 0 && boundary_count % 2 == 0 && !brackets.counts_distinct_keys;
   const auto build_step = [&](CircuitBuilder& circuit, std::span<const Word> words) {
-    const Word paths = DecodeWord(circuit, words[2]);
-    Word selectors;
-    for (size_t index = 0; index + 3 < words.size(); ++index)
-      selectors.push_back(circuit.And(paths[index / group_count],
-                                      group_count == 1 ? kTrueWire : words[1][index % group_count]));
-    Word threshold = SelectOneHot(circuit, selectors, words.subspan(3));
-    const Wire exists = circuit.Or(threshold.back(), has_first_start ? paths.front() : kFalseWire);
-    threshold.pop_back();
-    return ConcatenateWords(
-        {{circuit.And(exists, CircuitBuilder::Not(TestLess(circuit, words[0], threshold)))}, words[2]});
+    const Wire exists = circuit.Or(
+        words[1].back(), has_first_start ? CircuitBuilder::Not(circuit.OrAll(words[2])) : kFalseWire);
+    const Wire is_before = TestLess(circuit, words[0], SliceWord(words[1], 0, words[0].size()));
+    return ConcatenateWords({{circuit.And(exists, CircuitBuilder::Not(is_before))}, words[2]});
   };
-  return ApplyCircuit(context.GetRows(shape), fmt::format("refine zone {}", has_first_start), operands,
-                      build_step, CircuitForm::kBlocked);
+  return ApplyCircuit(context.GetRows(builder.GetShape(input.key)),
+                      fmt::format("refine zone {}", has_first_start),
+                      {{input.key}, {threshold}, {high_planes}}, build_step);
 }
 
 }  // namespace
 
-ValueId LookUpByFlags(const SecureContext& context, ValueId table, ValueId flags) {
-  ProgramBuilder& builder = context.GetBuilder();
-  const Shape shape = builder.GetShape(flags);
-  const ValueId entries = builder.AddBroadcast(table, shape.partition_count);
-  std::vector<CircuitOperand> operands = {{flags}};
-  for (size_t row = 0; row < builder.GetBitWidth(flags); ++row)
-    operands.push_back(
-        {builder.AddRows({{.source = entries, .count = shape.row_count, .start = row, .stride = 0}})});
-  return ApplyCircuit(
-      context.GetRows(shape), "select by flags", operands,
-      [](CircuitBuilder& circuit, auto words) { return SelectOneHot(circuit, words[0], words.subspan(1)); });
+ValueId LookUpByZone(ProgramBuilder& builder, const RowGroups& groups, ValueId table, ValueId zone) {
+  std::vector<size_t> boundaries(builder.GetShape(table).row_count / builder.GetBitWidth(groups.flags) + 1);
+  std::iota(boundaries.begin() + 1, boundaries.end(), 0);
+  return boundaries.size() == 2 ? LookUpByGroup(builder, groups, table)
+                                : LookUpByGroup(builder, groups, table, zone, boundaries);
 }
 
 Zones ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBrackets& brackets) {
@@ -222,17 +202,16 @@ Zones ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBra
     rows.key = context.GetRows(shape).ConcatenateBits(
         {builder.AddRandomBits(rows.key, brackets.tie_breaker_width), rows.key});
   const SortedSample sample = SortSample(context, rows, brackets.sampling_interval);
-  const ValueId table =
-      TabulateMarkedKeys(context, sample, MarkBoundaries(context, sample, brackets.boundaries),
-                         builder.GetBitWidth(rows.group_flags));
+  const ValueId table = TabulateMarkedKeys(context, sample, MarkBoundaries(context, sample, brackets),
+                                           builder.GetBitWidth(rows.groups.flags));
   const ValueId thresholds = builder.AddBroadcast(table, shape.partition_count);
   std::optional<ValueId> zone;
   for (size_t plane = std::bit_width(brackets.boundaries.size()); plane-- > 0;)
-    zone = RefineZone(context, rows, thresholds, zone, plane);
-  if (brackets.boundaries.size() > 1) return {*zone};
+    zone = RefineZone(context, rows, thresholds, zone, plane, brackets);
   const RowOperations operations = context.GetRows(shape);
   const ValueId marked_key = operations.ConcatenateBits({rows.key, operations.GetBit({})});
-  return {*zone, operations.TestEqualBits(marked_key, LookUpByFlags(context, table, rows.group_flags))};
+  return {*zone, operations.TestEqualBits(marked_key, LookUpByZone(builder, rows.groups, thresholds, *zone)),
+          thresholds};
 }
 
 }  // namespace tercet

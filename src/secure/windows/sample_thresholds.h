@@ -2,26 +2,31 @@
 //
 // Sorting the sample opens what AddSort and AddPlacement open; nothing else is opened.
 // Each row then costs about 6 bits per key bit for each of the log2(boundaries + 1) steps of a binary search,
-// or half as much if there is one group and one boundary.
+// or half as much in the first step if the groups are public.
 #pragma once
 
 #include <vector>
 
 #include "secure/secure_context.h"
 #include "secure/windows/rank_brackets.h"
+#include "secure/windows/row_groups.h"
 
 namespace tercet {
 
 // Rows of one shape, each in one of a few groups.
 struct GroupedKeys {
   Condition is_valid;
-  ValueId group_flags = 0;  // one plane per group, of which exactly one is 1 in a valid row
-  ValueId key = 0;          // unsigned planes that order the rows
+  RowGroups groups;
+  ValueId key = 0;  // unsigned planes that order the rows
 };
 
 struct Zones {
   ValueId zone = 0;
-  Condition equals_threshold;  // only if there is one boundary
+  // The row's key equals the one boundary, or with RankBrackets::counts_distinct_keys the last one of its
+  // zone.
+  Condition equals_threshold;
+  // In every partition. Row boundary * group_count + group holds a key, then a plane that is 1 if it exists.
+  ValueId thresholds = 0;
 };
 
 // The zone of each valid row: the number of boundaries at or before its key, in unsigned planes. Overlapping
@@ -29,7 +34,8 @@ struct Zones {
 // boundaries follows it, and a group's zones ascend with its keys.
 Zones ComputeZones(const SecureContext& context, GroupedKeys rows, const RankBrackets& brackets);
 
-// Each row gets row g of the Boolean `table`, which has one partition, if its plane g of `flags` is 1.
-ValueId LookUpByFlags(const SecureContext& context, ValueId table, ValueId flags);
+// Each row gets the row of `table`, ordered like Zones::thresholds, for the last boundary of its `zone`, or
+// for the first boundary in zone 0.
+ValueId LookUpByZone(ProgramBuilder& builder, const RowGroups& groups, ValueId table, ValueId zone);
 
 }  // namespace tercet
