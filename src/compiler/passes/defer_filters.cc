@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/passes/join_keys.h"
 #include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 
@@ -30,10 +31,28 @@ PlanPtr DeferInputFilters(const PlanPtr& node, const Join& join, PlanAnalyzer& a
   return MakeFilter(ReplaceInputs(node, std::move(inputs)), MakeConjunction(std::move(deferred)));
 }
 
+// A broadcast tests the whole condition with each row of the small input.
+PlanPtr DeferResiduals(const PlanPtr& node, const Join& join, PassContext& context) {
+  const auto is_small_lookup = [&](size_t side) {
+    return !context.IsLocal(node->inputs[side]) &&
+           context.analyzer.GetRowBound(node->inputs[side]) <= kFewValuesBound &&
+           IsUniqueOnJoinKey(node, side, context.analyzer);
+  };
+  const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, node->inputs[0], node->inputs[1]);
+  std::vector<ExpressionPtr> residuals = SplitConjunction(join.condition);
+  std::erase_if(residuals,
+                [&](const ExpressionPtr& conjunct) { return ContainsEqual(keys.conjuncts, conjunct); });
+  if (join.type != JoinType::kInner || keys.conjuncts.empty() || residuals.empty() ||
+      CanFail(join.condition) || (!is_small_lookup(0) && !is_small_lookup(1)))
+    return node;
+  return MakeFilter(RebuildNode(node, Join{join.type, MakeConjunction(keys.conjuncts)}, node->inputs),
+                    MakeConjunction(std::move(residuals)));
+}
+
 }  // namespace
 
 PlanPtr DeferFilters(const PlanPtr& plan, PassContext& context) {
-  return TransformBottomUp(plan, [&](const PlanPtr& node) {
+  return TransformBottomUp(context.RewriteSecretNodes<Join>(plan, DeferResiduals), [&](const PlanPtr& node) {
     const auto* join = node->GetIf<Join>();
     if (join == nullptr || join->type == JoinType::kFull || CanFail(join->condition)) return node;
     return DeferInputFilters(node, *join, context.analyzer);

@@ -1,9 +1,12 @@
 #include "compiler/passes/distribute_joins.h"
 
 #include <algorithm>
+#include <span>
 
 #include "compiler/passes/column_path.h"
 #include "compiler/passes/join_keys.h"
+#include "compiler/passes/push_filters.h"
+#include "plan/expression_simplifier.h"
 #include "plan/tie_dependence.h"
 
 namespace tercet {
@@ -39,7 +42,36 @@ std::vector<PlanPtr> SplitUnion(const PlanPtr& united, const PassContext& contex
   return parts;
 }
 
-PlanPtr DistributeJoin(const PlanPtr& plan, const Join& /*join*/, PassContext& context) {
+// The union of `parts`, each of which has the outputs of `plan`.
+PlanPtr UniteCopies(std::vector<PlanPtr> parts, const PlanPtr& plan, PassContext& context) {
+  for (PlanPtr& part : parts) part = CopyWithFreshIds(part, context.next_column_id);
+  return MakeNode(Union{}, std::move(parts), plan->columns);
+}
+
+// Null unless the key of the left, anti or mark join `plan` lacks an origin only because of NULL padding.
+PlanPtr SeparatePaddedKeys(const PlanPtr& plan, const Join& join, PassContext& context) {
+  const PlanPtr& rows = plan->inputs[0];
+  const ColumnSet key = GetJoinKeyColumns(plan, 0);
+  if (join.type == JoinType::kInner || join.type == JoinType::kSemi || join.type == JoinType::kFull ||
+      !context.IsLocal(rows) || key.size() != 1 || !RejectsNulls(join.condition, key) ||
+      !context.analyzer.TraceOrigins(rows, {*key.begin()}).empty() || DependsOnTies(context.analyzer, rows))
+    return nullptr;
+  const auto select_rows = [&](Function test) {
+    return PushFilters(MakeFilter(rows, MakePredicate(test, {MakeColumn(FindColumn(rows, *key.begin()))})),
+                       context);
+  };
+  const PlanPtr keyed_rows = select_rows(Function::kIsNotNull);
+  if (context.analyzer.TraceOrigins(keyed_rows, {*key.begin()}).empty()) return nullptr;
+  Substitution unmatched;
+  for (const PlanColumn& column : std::span(plan->columns).subspan(rows->columns.size()))
+    unmatched[column.id] = join.type == JoinType::kMark ? MakeBoolean(false) : MakeConstant({}, column.type);
+  return UniteCopies({MakeProjection(ReplaceInputs(plan, {keyed_rows, plan->inputs[1]}), plan->columns, {}),
+                      MakeProjection(select_rows(Function::kIsNull), plan->columns, unmatched)},
+                     plan, context);
+}
+
+PlanPtr DistributeJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
+  if (PlanPtr separated = SeparatePaddedKeys(plan, join, context)) return separated;
   for (const size_t side : {0, 1}) {
     const PlanPtr& united = plan->inputs[side];
     if (united->GetIf<Union>() == nullptr || !IsLookup(plan, 1 - side, context.analyzer) ||
@@ -52,9 +84,9 @@ PlanPtr DistributeJoin(const PlanPtr& plan, const Join& /*join*/, PassContext& c
     for (PlanPtr& part : joins) {
       std::vector<PlanPtr> inputs = plan->inputs;
       inputs[side] = part;
-      part = CopyWithFreshIds(ReplaceInputs(plan, std::move(inputs)), context.next_column_id);
+      part = ReplaceInputs(plan, std::move(inputs));
     }
-    return MakeNode(Union{}, std::move(joins), plan->columns);
+    return UniteCopies(std::move(joins), plan, context);
   }
   return plan;
 }

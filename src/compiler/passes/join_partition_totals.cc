@@ -54,8 +54,10 @@ PlanPtr RewriteWindow(const PlanPtr& plan, const Window& window, PassContext& co
     conjuncts.push_back(MakePredicate(Function::kIsNotDistinctFrom,
                                       {window.partitions[group], Substitute(groups[group], renaming)}));
   }
-  // Every row has a match. Only a left join tells DeferLookups so.
-  return MakeProjection(MakeJoin(JoinType::kLeft, input, aggregate, MakeConjunction(std::move(conjuncts))),
+  // Every row has a match. Only a left join tells DeferLookups so, but an inner join masks no column.
+  const JoinType type =
+      context.ChooseRewrite("inner join with totals", plan, false) ? JoinType::kInner : JoinType::kLeft;
+  return MakeProjection(MakeJoin(type, input, aggregate, MakeConjunction(std::move(conjuncts))),
                         plan->columns, totals);
 }
 
@@ -70,11 +72,17 @@ ExpressionPtr ReadFromAggregate(const ExpressionPtr& expression, const Window& w
   });
 }
 
+// Whether equal rows of the first input of `plan` give equal output rows.
+bool HandlesRowsIndependently(const PlanPtr& plan) {
+  const auto* join = plan->GetIf<Join>();
+  return join != nullptr ? join->type != JoinType::kFull
+                         : plan->GetIf<Filter>() != nullptr || plan->GetIf<Project>() != nullptr;
+}
+
 PlanPtr RewriteDistinct(const PlanPtr& plan, PassContext& context) {
   std::vector<PlanPtr> consumers = {plan};
   PlanPtr node = plan->inputs.front();
-  for (; node->GetIf<Filter>() != nullptr || node->GetIf<Project>() != nullptr; node = node->inputs.front())
-    consumers.push_back(node);
+  for (; HandlesRowsIndependently(node); node = node->inputs.front()) consumers.push_back(node);
   const auto* window = node->GetIf<Window>();
   if (window == nullptr || std::ranges::count(window->partitions, kDoubleType, &Expression::type) > 0 ||
       !std::ranges::all_of(window->calls,
@@ -87,8 +95,12 @@ PlanPtr RewriteDistinct(const PlanPtr& plan, PassContext& context) {
   for (const PlanPtr& consumer : std::views::reverse(consumers)) {
     Operator op = MapExpressions(
         consumer->op, [&](const ExpressionPtr& old) { return ReadFromAggregate(old, *window, aggregate); });
-    if (!std::ranges::includes(GetColumns(result), GetReferencedColumns(op))) return plan;
-    result = RebuildNode(consumer, std::move(op), {result});
+    std::vector<PlanPtr> inputs = consumer->inputs;
+    inputs.front() = result;
+    ColumnSet columns = GetColumns(result);
+    columns.merge(GetColumns(inputs.back()));
+    if (!std::ranges::includes(columns, GetReferencedColumns(op))) return plan;
+    result = RebuildNode(consumer, std::move(op), std::move(inputs));
   }
   return result;
 }

@@ -106,7 +106,6 @@ constexpr std::array kPasses = {
     kInline,
     Pass{"merge_window_calls", MergeWindowCalls},
     kPrune,
-    Pass{"protect_summands", ProtectSummands, PassKind::kRequired},
     Pass{"inline_published_values", InlinePublishedValues, PassKind::kHeuristic},
     kInline,
     kSimplify,
@@ -115,6 +114,7 @@ constexpr std::array kPasses = {
     // Give equivalent phrasings one form.
     Pass{"aggregate_distinct_partitions", AggregateDistinctPartitions, PassKind::kImproving, kNormalization},
     Pass{"remove_unique_aggregates", RemoveAllUniqueAggregates, PassKind::kImproving, kNormalization},
+    Pass{"protect_summands", ProtectSummands, PassKind::kRequired},
     kSimplifyJoins,
     Pass{"hoist_call_filters", HoistCallFilters, PassKind::kImproving, kNormalization},
     Pass{"select_extremes", SelectExtremes, PassKind::kHeuristic, kNormalization},

@@ -40,7 +40,10 @@ PlanPtr ReduceJoin(const PlanPtr& plan, const Join& join, PassContext& context) 
   const ExpressionPtr condition = splitter.SplitCondition(join.condition, {false, true});
   const AggregationRequirement& requirement = splitter.GetRequirement(1);
   PartialAggregate reduced = AggregatePartially(right, requirement, context);
-  if (context.IsSecret(reduced.plan)) reduced = AggregateFully(reduced, requirement, context);
+  PartialAggregate combined = AggregateFully(reduced, requirement, context);
+  if (combined.plan != reduced.plan &&
+      (context.IsSecret(reduced.plan) || context.ChooseRewrite("combine right owners", right, false)))
+    reduced = std::move(combined);
   if (reduced.plan == right) return plan;
   for (const AggregationRequirement::Item& key : splitter.GetRequirement(0).items)
     reduced.values[key.placeholder] = key.measure.argument;

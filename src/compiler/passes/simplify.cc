@@ -90,6 +90,14 @@ ExpressionPtr RemoveCastErrors(const ExpressionPtr& expression, const PlanPtr& i
                       call->type);
 }
 
+void SimplifyCall(AggregateCall& call) {
+  if (call.filter) call.filter = SimplifyCondition(call.filter);
+  if (call.function != Function::kSum) return;
+  ExpressionPtr term = StripLosslessCasts(call.arguments.front());
+  if (GetSumType(term->type) == GetSumType(call.arguments.front()->type))
+    call.arguments.front() = std::move(term);
+}
+
 PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& context) {
   const auto* sort = plan->GetIf<Sort>();
   if (sort != nullptr && !is_order_observed && !sort->limit && sort->offset == 0) {
@@ -113,8 +121,7 @@ PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& c
     return has_condition ? SimplifyCondition(simplified) : simplified;
   });
   if (auto* aggregate = std::get_if<Aggregate>(&op)) {
-    for (AggregateCall& call : aggregate->calls)
-      call.filter = call.filter ? SimplifyCondition(call.filter) : nullptr;
+    std::ranges::for_each(aggregate->calls, SimplifyCall);
   }
   if (const auto* filter = std::get_if<Filter>(&op); filter != nullptr && IsConstant(filter->predicate, 1))
     return node->inputs.front();

@@ -52,7 +52,10 @@ class CallSimplifier {
   ExpressionPtr SimplifyCall(AggregateCall call, const PlanColumn& column) {
     if (!IsExactType(column.type) && column.type != kVarcharType) return nullptr;
     if (call.arguments.size() == 1) ExtractFilter(call);
-    if (SelectsOneValue(call)) return call.filter ? SimplifyOnlyValue(call) : SimplifyDependentValue(call);
+    if (SelectsOneValue(call)) {
+      if (ExpressionPtr value = call.filter ? SimplifyOnlyValue(call) : SimplifyDependentValue(call))
+        return value;
+    }
     const ExpressionPtr indicator = SimplifyZeroTest(call, column);
     return indicator ? indicator : SimplifyCoalescedSum(call, column);
   }
@@ -74,12 +77,14 @@ class CallSimplifier {
 
   ExpressionPtr SimplifyZeroTest(const AggregateCall& call, const PlanColumn& column) {
     const std::optional<DecomposableCall> measure = ToMeasure(call);
-    if (!measure || measure->function != Function::kSum || column.type.kind != TypeKind::kInteger)
+    const bool is_maximum = call.function == Function::kMax;
+    if (!measure || (measure->function != Function::kSum && !is_maximum) ||
+        column.type.kind != TypeKind::kInteger)
       return nullptr;
     const ExpressionPtr& term = measure->argument;
     const ValueBounds bounds = analyzer_.GetBounds(input_, term);
     if (bounds.is_nullable || bounds.range.minimum != 0 || bounds.range.maximum != 1 ||
-        !std::ranges::all_of(ListColumnUses(root_, column.id), IsZeroTest))
+        (!is_maximum && !std::ranges::all_of(ListColumnUses(root_, column.id), IsZeroTest)))
       return nullptr;
     const ExpressionPtr is_counted = MakePredicate(Function::kEqual, {term, MakeInteger(1, term->type)});
     return MakeCase({builder_.AddMeasure({Function::kBoolOr, is_counted}), MakeInteger(1, column.type),

@@ -21,5 +21,13 @@ TEST(DeferFiltersTest, SkipsNullSupplyingInput) {
   EXPECT_EQ(OptimizeToOutline(sql), OptimizeToOutline(sql, {"defer_filters"}));
 }
 
+TEST(DeferFiltersTest, ComparesAfterALookupInASmallRelation) {
+  const std::string sql =
+      "SELECT cost FROM visits JOIN (SELECT diagnosis, max(days) longest FROM visits GROUP BY ALL) USING "
+      "(diagnosis) WHERE days < longest";
+  EXPECT_EQ(OptimizeToOutline(sql), "Filter(InnerJoin([visits], Aggregate([Aggregate(visits)])))");
+  EXPECT_EQ(OptimizeToOutline(sql, {"defer_filters"}), "InnerJoin([visits], Aggregate([Aggregate(visits)]))");
+}
+
 }  // namespace
 }  // namespace tercet

@@ -25,6 +25,12 @@ TEST(AggregateDistinctPartitionsTest, TurnsDistinctWindowIntoAggregate) {
   EXPECT_EQ(OptimizeToOutline(sql, {"aggregate_distinct_partitions"}), "[Aggregate(Window(visits))]");
 }
 
+TEST(AggregateDistinctPartitionsTest, LooksThroughTheJoinOfASubquery) {
+  EXPECT_EQ(OptimizeToOutline("SELECT DISTINCT site, sum(days) OVER (PARTITION BY site) - (SELECT max(dose) "
+                              "FROM prescriptions) FROM visits"),
+            "InnerJoin([Aggregate(visits)], Aggregate([Aggregate(prescriptions)]))");
+}
+
 TEST(AggregateDistinctPartitionsTest, OutputsNoRowForAnEmptyInput) {
   EXPECT_EQ(OptimizeToOutline("SELECT DISTINCT count(*) OVER () FROM recalls"),
             "Aggregate([Aggregate(recalls)])");
@@ -69,6 +75,15 @@ TEST(SimplifyCallsTest, TestsExistenceInsteadOfCounting) {
   for (const char* test : {"= 0", "> 0", ">= 1"})
     EXPECT_THAT(OptimizeToText(sql + test), HasSubstr("bool_or("));
   for (const char* test : {"= 1", "> 1"}) EXPECT_THAT(OptimizeToText(sql + test), Not(HasSubstr("bool_or(")));
+}
+
+TEST(SimplifyCallsTest, MaximumOfAnIndicatorIsADisjunction) {
+  const auto optimize = [](int value) {
+    return OptimizeToText(fmt::format(
+        "SELECT max(CASE WHEN is_urgent THEN {} ELSE 0 END) FROM visits GROUP BY patient_id", value));
+  };
+  EXPECT_THAT(optimize(1), HasSubstr("bool_or("));
+  EXPECT_THAT(optimize(2), Not(HasSubstr("bool_or(")));
 }
 
 TEST(SimplifyCallsTest, SumsZerosIfNullIsOnlyReadAsZero) {

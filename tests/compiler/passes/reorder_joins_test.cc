@@ -103,7 +103,8 @@ TEST(UnnestLookupsTest, JoinsAtTheOwnersOnlyOnAUniqueKey) {
       "1970) w ON w.site = v.site AND v.days = ";
   for (const std::string sql :
        {"SELECT v.cost, w.days, region FROM visits v LEFT JOIN ", "SELECT cost FROM visits v ANTI JOIN "}) {
-    EXPECT_THAT(OptimizeToOutline(sql + nested + "w.visit_id"), HasSubstr("[LeftJoin(visits, visits)]"));
+    EXPECT_THAT(OptimizeToOutline(sql + nested + "w.visit_id", {"distribute_joins"}),
+                HasSubstr("[LeftJoin(visits, visits)]"));
     EXPECT_THAT(OptimizeToOutline(sql + nested + "w.visit_id", {"unnest_lookups"}), HasSubstr("InnerJoin"));
     EXPECT_THAT(OptimizeToOutline(sql + nested + "w.days"), HasSubstr("InnerJoin"));
   }
@@ -120,6 +121,15 @@ TEST(DistributeJoinsTest, SeparatesOnlyAnInputThatIsAlignedByAnotherKey) {
   EXPECT_THAT(optimize("parent_id"), StartsWith("Union("));
   EXPECT_THAT(optimize("parent_id", {"distribute_joins"}), StartsWith("InnerJoin(Union("));
   EXPECT_THAT(optimize("patient_id"), StartsWith("InnerJoin(Union("));
+}
+
+TEST(DistributeJoinsTest, SeparatesRowsWithAPaddedKey) {
+  const std::string sql =
+      "SELECT v.days FROM visits v LEFT JOIN visits w ON w.site = v.site AND w.visit_id = v.days ANTI JOIN "
+      "patients p ON p.patient_id ";
+  EXPECT_THAT(OptimizeToOutline(sql + "= w.patient_id"), StartsWith("Union(AntiJoin([InnerJoin("));
+  EXPECT_THAT(OptimizeToOutline(sql + "IS NOT DISTINCT FROM w.patient_id"), StartsWith("AntiJoin("));
+  EXPECT_THAT(OptimizeToOutline(sql + "= v.patient_id"), StartsWith("AntiJoin("));
 }
 
 TEST(CheaperSourceTest, LeavesAsofJoinAndCorrelatedSubqueryToTheOwners) {
