@@ -153,6 +153,14 @@ TEST_F(JoinMethodSqlTest, BandJoinWithFewRowsPerKeyStaysInItsPartitions) {
       {.partition_rows = 64, .forced_method = "band_join"}, "in each partition");
 }
 
+TEST_F(JoinMethodSqlTest, BandJoinDoesNotPivotTheDaysOfAQuarter) {
+  SetRowBounds(100'000'000);
+  EXPECT_THAT(
+      ListSteps("WITH v AS (FROM visits WHERE days < 92) SELECT count(*) FROM v a WHERE EXISTS "
+                "(FROM v b WHERE a.patient_id = b.patient_id AND b.days BETWEEN a.days + 1 AND a.days + 2)"),
+      testing::Contains(testing::ContainsRegex("interval ends .* in each partition")));
+}
+
 TEST_F(JoinMethodSqlTest, BandJoinMatchesDuckDb) {
   std::vector<std::string> queries;
   for (const char* band : {"b.days BETWEEN a.days - 1 AND a.days + 2 AND a.site <> b.site",

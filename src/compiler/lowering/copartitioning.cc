@@ -20,6 +20,9 @@ constexpr uint64_t kMaxPaddedPercent = 250;
 constexpr uint64_t kBandTaskRowsPerRow = 3;
 constexpr uint64_t kExpansionTaskRowsPerRow = 5;
 constexpr uint64_t kAssumedRowsPerKey = 64;
+// Up to these, a join on a key index costs less than a band join.
+constexpr size_t kMaxBandCandidates = 32;
+constexpr size_t kMaxBandBlockPairs = 40'000;
 
 // The columns of one type that `node` equates, by input.
 std::array<std::vector<ColumnId>, 2> ListJoinKeys(const PlanPtr& node) {
@@ -66,11 +69,9 @@ class JoinPartitioner {
   std::optional<Copartitioning> PartitionSource(const PlanPtr& source, uint64_t partition_rows) {
     const size_t side = std::ranges::find(sources_, source) - sources_.begin();
     if (side == sources_.size() || !sources_[1 - side]) return std::nullopt;
-    // A key index serves an input with few rows per key at less cost.
-    if (keys_[0].empty() || LayOutByKey(analyzer_, sources_[1], keys_[1]) ||
-        LayOutByKey(analyzer_, sources_[0], keys_[0]))
-      return std::nullopt;
+    if (keys_[0].empty()) return std::nullopt;
     const bool is_band = ParseBandCondition(join_, analyzer_).has_value();
+    if (PrefersKeyIndex(is_band)) return std::nullopt;
     const Limits& limits = analyzer_.GetCatalog().federation.limits;
     row_count_ = AddBounds(CountListedKeys(analyzer_, sources_[0]), CountListedKeys(analyzer_, sources_[1]));
     const uint64_t max_partition_rows =
@@ -90,7 +91,26 @@ class JoinPartitioner {
     return std::nullopt;
   }
 
+  bool PrefersBandJoin() const {
+    return !keys_[0].empty() && sources_[0] && sources_[1] && ParseBandCondition(join_, analyzer_) &&
+           !PrefersKeyIndex(true);
+  }
+
  private:
+  // A key index pairs each row with one candidate per block of the other input.
+  bool PrefersKeyIndex(bool is_band) const {
+    std::vector<size_t> block_counts;
+    for (const size_t side : {0, 1}) {
+      if (const std::optional<KeyedRelation> relation = LayOutByKey(analyzer_, sources_[side], keys_[side]))
+        block_counts.push_back(relation->pivot_block_count *
+                               analyzer_.GetPlacement(sources_[side]).owners.size());
+    }
+    if (block_counts.empty() || !is_band) return !block_counts.empty();
+    // If both dates are constant per block, the compiler discards most pairs of blocks.
+    return std::ranges::min(block_counts) <= kMaxBandCandidates ||
+           (block_counts.size() == 2 && block_counts[0] * block_counts[1] <= kMaxBandBlockPairs);
+  }
+
   JoinPartitioning DescribePartitioning(size_t side) const {
     JoinPartitioning partitioning{join_, {keys_[side].begin(), keys_[side].end()}};
     for (const std::string& owner : analyzer_.GetPlacement(sources_[side]).owners)
@@ -142,6 +162,10 @@ std::optional<Copartitioning> FindCopartitioning(PlanAnalyzer& analyzer, const P
     if (auto result = JoinPartitioner(analyzer, node).PartitionSource(input, partition_rows)) return result;
   }
   return std::nullopt;
+}
+
+bool PrefersBandJoin(PlanAnalyzer& analyzer, const PlanPtr& node) {
+  return node->GetIf<Join>() != nullptr && JoinPartitioner(analyzer, node).PrefersBandJoin();
 }
 
 // Partitions grow as far as their padding requires, so their initial size hardly matters.

@@ -21,6 +21,9 @@ struct Copartitioning {
 std::optional<Copartitioning> FindCopartitioning(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                                  const PlanPtr& input, uint64_t partition_rows);
 
+// True if `node` is a band join whose inputs a key index would split into too many blocks.
+bool PrefersBandJoin(PlanAnalyzer& analyzer, const PlanPtr& node);
+
 bool IsCopartitioned(PlanAnalyzer& analyzer, const PlanPtr& plan, const PlanPtr& input);
 
 }  // namespace tercet

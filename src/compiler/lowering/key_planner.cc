@@ -118,7 +118,8 @@ class KeyPlanner {
     root_ = plan;
     const ColumnSet join_columns = ListJoinColumns(plan);
     for (const PlanPtr& node : ListNodes(plan)) {
-      if (analyzer_.GetProperties(node).placement != Placement::kSecret) continue;
+      if (analyzer_.GetProperties(node).placement != Placement::kSecret || PrefersBandJoin(analyzer_, node))
+        continue;
       std::vector<PlannedIndex> options;
       std::vector<std::vector<KeyColumn>> keys = ListCandidateKeys(node);
       // Among keys of equal cost the first wins, and one that a later join has saves that join a sort.

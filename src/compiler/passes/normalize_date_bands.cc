@@ -73,13 +73,15 @@ ExpressionPtr DeriveRangeFilter(const ExpressionPtr& conjunct, const PlanPtr& in
   if (!IsOrderComparison(conjunct) || CanFail(conjunct)) return MakeBoolean(true);
   const ExpressionPtr comparison =
       ReadsOnly(conjunct->arguments[0], GetColumns(input)) ? conjunct : MirrorComparison(conjunct);
-  const ExpressionPtr& date = comparison->arguments[0];
-  if (!IsColumn(date) || date->type.kind != TypeKind::kDate || !ReadsOnly(date, GetColumns(input)) ||
+  const std::optional<ShiftedDate> operand = ParseShiftedDate(comparison->arguments[0]);
+  if (!operand || comparison->arguments[0]->type.kind != TypeKind::kDate ||
+      !ReadsOnly(operand->date, GetColumns(input)) ||
       !ReadsOnly(comparison->arguments[1], GetColumns(other_input)))
     return MakeBoolean(true);
+  const ExpressionPtr& date = operand->date;
   const Range own = analyzer.GetBounds(input, date).range;
   const Range other = analyzer.GetBounds(other_input, comparison->arguments[1]).range;
-  const BigInt& limit = IsLess(comparison) ? other.maximum : other.minimum;
+  const BigInt limit = (IsLess(comparison) ? other.maximum : other.minimum) - operand->day_count;
   if (limit <= own.minimum || limit >= own.maximum) return MakeBoolean(true);
   return ReplaceArguments(comparison, {date, MakeConstant(limit, date->type)});
 }

@@ -10,10 +10,36 @@
 namespace tercet {
 namespace {
 
+// For two unrelated inequalities, as between overlapping intervals: some row satisfies both if the extreme of
+// one operand does, among the rows that satisfy the other.
+std::optional<SweptJoin> SweepExtreme(const PlanPtr& plan, const Join& join, PassContext& context) {
+  const ColumnSet right_columns = GetColumns(plan->inputs[1]);
+  for (const ExpressionPtr& conjunct : SplitConjunction(join.condition)) {
+    if (!IsOrderComparison(conjunct) || CanFail(conjunct)) continue;
+    const ExpressionPtr comparison =
+        ReadsOnly(conjunct->arguments[0], right_columns) ? conjunct : MirrorComparison(conjunct);
+    const std::vector<ExpressionPtr>& operands = comparison->arguments;
+    if (!ReadsOnly(operands[0], right_columns) || !ReadsOnly(operands[1], GetColumns(plan->inputs[0])))
+      continue;
+    std::vector<ExpressionPtr> others = SplitConjunction(join.condition);
+    std::erase(others, conjunct);
+    std::optional<SweptJoin> swept = SweepJoinWithResiduals(
+        plan->inputs[0], plan->inputs[1], MakeConjunction(others),
+        {{IsLess(comparison) ? Function::kMin : Function::kMax, operands[0]}}, context);
+    if (!swept) continue;
+    const ExpressionPtr is_satisfied = ReplaceArguments(comparison, {swept->totals.front(), operands[1]});
+    swept->is_matched = MakeConjunction(
+        {swept->is_matched, MakePredicate(Function::kCoalesce, {is_satisfied, MakeBoolean(false)})});
+    return swept;
+  }
+  return std::nullopt;
+}
+
 // Returns null unless SweepJoin applies.
 PlanPtr SweepExistenceJoin(const PlanPtr& plan, const Join& join, PassContext& context) {
-  const std::optional<SweptJoin> swept =
+  std::optional<SweptJoin> swept =
       SweepJoinWithResiduals(plan->inputs[0], plan->inputs[1], join.condition, {}, context);
+  if (!swept) swept = SweepExtreme(plan, join, context);
   if (!swept) return nullptr;
   if (join.type == JoinType::kMark)
     return MakeProjection(swept->plan, plan->columns, {{plan->columns.back().id, swept->is_matched}});

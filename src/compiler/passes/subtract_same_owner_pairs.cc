@@ -4,6 +4,7 @@
 
 #include "compiler/passes/aggregate_algebra.h"
 #include "compiler/passes/simplify.h"
+#include "compiler/passes/sum_band_matches.h"
 #include "plan/expression_traits.h"
 #include "plan/tie_dependence.h"
 
@@ -75,6 +76,8 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
   const std::optional<PairJoins> joins = SplitOwnerInequality(input, context);
   if (!joins || aggregate.calls.empty() || std::ranges::any_of(GetExpressions(plan->op), CanFail))
     return plan;
+  // A band join tells the owners apart by itself.
+  if (context.sums_band_matches && CanSumBandMatches(plan, context)) return plan;
   // Each call has a term for its value and one that counts its non-NULL arguments. Term 0 is positive for
   // each pair.
   std::vector<ExpressionPtr> terms = {FindPositiveTerm(input, aggregate, context)};

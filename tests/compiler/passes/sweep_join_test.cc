@@ -28,6 +28,10 @@ TEST(SweepJoinTest, RangeOfOneDateFiltersTheOtherSideOfABand) {
   EXPECT_EQ(OptimizeToOutline(sql), "AntiJoin([Filter(prescriptions)], [Aggregate(Filter(visits))])");
   EXPECT_EQ(OptimizeToOutline(sql, {"normalize_date_bands"}),
             "AntiJoin([Filter(prescriptions)], [Aggregate(visits)])");
+  EXPECT_EQ(
+      OptimizeToOutline("SELECT drug FROM prescriptions WHERE issued > DATE '2024-02-01' AND NOT EXISTS "
+                        "(FROM visits WHERE issued BETWEEN admitted AND admitted + 30)"),
+      "AntiJoin([Filter(prescriptions)], [Aggregate(Filter(visits))])");
   EXPECT_EQ(OptimizeToOutline(make_query("AND admitted > DATE '2024-02-01')")),
             "AntiJoin([prescriptions], [Aggregate(Filter(visits))])");
 }
@@ -82,6 +86,14 @@ TEST(SweepJoinTest, LeavesExistenceInIntervalToTheBandJoin) {
       "SELECT drug, issued FROM prescriptions WHERE NOT EXISTS (FROM visits WHERE issued BETWEEN "
       "admitted AND admitted + days)";
   EXPECT_EQ(OptimizeWithoutBandSums(sql), "AntiJoin([prescriptions], [Aggregate(visits)])");
+}
+
+TEST(SweepJoinTest, DecidesOverlapOfIntervalsByARunningExtreme) {
+  const std::string sql =
+      "SELECT site, visit_id, EXISTS (FROM visits b WHERE a.patient_id = b.patient_id AND a.site <> b.site "
+      "AND "
+      "a.admitted < b.admitted + 90 * b.days AND b.admitted <= a.admitted + 30 * a.days) FROM visits a";
+  EXPECT_THAT(OptimizeToOutline(sql), ::testing::HasSubstr("Window"));
 }
 
 TEST(SweepJoinTest, SortsTwiceForIntervalOfProbeRow) {
