@@ -70,6 +70,8 @@ instead, and the events then sort by about 35 bits at 0.5 kB.
 Three later changes took insurance 10 from 287 to 207 GB, and from 2,288 to 1,732 with default sizes. The pairs of a key are adjacent, so the aggregate above sorts only by its
 other columns (100 to 61 GB). A routing network replaces the sort that copies probe rows to their pairs, and a self-join numbers its keys once (together 173 to 131 GB).
 
+The differential tester found one wrong answer in this work: `b > a - 90` is not `b - a >= -89` if both dates are infinite. The rewrite now needs a finite range for one of them.
+
 `sum_band_matches` marks the join instead of adding an operator, so DuckDB can still evaluate the plan in tests, and every other method stays correct for it.
 The bounds of insurance 29 in `manifests.json` were counted by DuckDB on the full-scale data, and rounded with the mean noise.
 

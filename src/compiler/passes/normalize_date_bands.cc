@@ -22,6 +22,9 @@ struct DistanceBound {
   BigInt limit;
 };
 
+// Adding days leaves an infinite date unchanged, so only days far from both infinities obey arithmetic.
+bool IsOrdinaryDay(const BigInt& day) { return abs(day) < GetPowerOfTwo(30); }
+
 // A constant INTERVAL of months and whole days.
 std::optional<Interval> ParseWholeDays(const ExpressionPtr& expression) {
   if (!IsConstant(expression) || IsNullConstant(expression) || expression->type.name != "INTERVAL")
@@ -82,7 +85,8 @@ ExpressionPtr DeriveRangeFilter(const ExpressionPtr& conjunct, const PlanPtr& in
   const Range own = analyzer.GetBounds(input, date).range;
   const Range other = analyzer.GetBounds(other_input, comparison->arguments[1]).range;
   const BigInt limit = (IsLess(comparison) ? other.maximum : other.minimum) - operand->day_count;
-  if (limit <= own.minimum || limit >= own.maximum) return MakeBoolean(true);
+  if (!IsOrdinaryDay(limit + operand->day_count) || limit <= own.minimum || limit >= own.maximum)
+    return MakeBoolean(true);
   return ReplaceArguments(comparison, {date, MakeConstant(limit, date->type)});
 }
 
@@ -93,11 +97,16 @@ ExpressionPtr MakeDistanceTest(const DistanceBound& bound) {
                        {distance, MakeConstant(bound.limit, kBigintType)});
 }
 
-void RestateBands(std::vector<ExpressionPtr>& conjuncts, const ColumnSet& right_columns) {
+void RestateBands(std::vector<ExpressionPtr>& conjuncts, const PlanPtr& join, PlanAnalyzer& analyzer) {
+  const ColumnSet right_columns = GetColumns(join->inputs[1]);
+  const auto is_ordinary = [&](const DistanceBound& bound, size_t side) {
+    const Range range = analyzer.GetBounds(join->inputs[side], bound.dates[side]).range;
+    return IsOrdinaryDay(range.minimum) && IsOrdinaryDay(range.maximum) && IsOrdinaryDay(bound.limit);
+  };
   std::map<size_t, DistanceBound> bounds;  // by index in `conjuncts`
   for (size_t index = 0; index < conjuncts.size(); ++index) {
     const std::optional<DistanceBound> bound = ParseDistanceBound(conjuncts[index], right_columns);
-    if (!bound) continue;
+    if (!bound || (!is_ordinary(*bound, 0) && !is_ordinary(*bound, 1))) continue;
     for (const auto& [other_index, other] : bounds) {
       if (other.is_upper == bound->is_upper || !std::ranges::equal(other.dates, bound->dates, AreEqual))
         continue;
@@ -136,7 +145,7 @@ PlanPtr NormalizeJoin(const PlanPtr& plan, const Join& join, PassContext& contex
       inputs[side] = MakeFilter(
           inputs[side], DeriveRangeFilter(conjunct, inputs[side], inputs[1 - side], context.analyzer));
   }
-  RestateBands(conjuncts, GetColumns(inputs[1]));
+  RestateBands(conjuncts, plan, context.analyzer);
   if (conjuncts == SplitConjunction(join.condition) && inputs == plan->inputs) return plan;
   return RebuildNode(plan, Join{join.type, MakeConjunction(std::move(conjuncts))}, std::move(inputs));
 }

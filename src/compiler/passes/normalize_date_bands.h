@@ -1,4 +1,5 @@
-// Restates a secret join's interval of a fixed number of days as bounds on a difference:
+// Restates a secret join's interval of a fixed number of days as bounds on a difference, unless both dates
+// can be infinite:
 //
 //   b.day BETWEEN a.day AND a.day + INTERVAL 30 DAY  ->  b.day - a.day >= 0 AND b.day - a.day <= 30
 //

@@ -36,6 +36,14 @@ TEST(SweepJoinTest, RangeOfOneDateFiltersTheOtherSideOfABand) {
             "AntiJoin([prescriptions], [Aggregate(Filter(visits))])");
 }
 
+TEST(SweepJoinTest, InfiniteDateIsNotWithinAnOpenBandAroundItself) {
+  const std::string sql =
+      "WITH v AS (SELECT max(if(days > 1, DATE 'infinity', admitted)) AS day FROM visits GROUP BY site, "
+      "visit_id) "
+      "SELECT count(*) FROM v a JOIN v b ON b.day > a.day - 90 AND b.day < a.day + 1";
+  EXPECT_EQ(OptimizeToOutline(sql), OptimizeToOutline(sql, {"normalize_date_bands"}));
+}
+
 TEST(SweepJoinTest, SumsMatchesOfInequality) {
   const std::string sql =
       "SELECT diagnosis, count(*), sum(cost * dose), max(dose) FROM visits JOIN prescriptions ON "
