@@ -78,3 +78,47 @@ simulator takes as 8. Two more intervals differed:
 
 The fluid model has one queue per link and no suppliers, so it shows neither effect. The causes are inferred from the timeline, and more runs in flight may raise the cost of a crash.
 Starting large tasks earlier, by assuming 30 MB/s per task instead of 75, was rejected: in the simulator it gained 2 s on the strict `nightly`, and lost 7 s on another night.
+
+## Links at a quarter: whole files were copied
+
+`systemic` took 1.84 times its roofline, and its status named the owners' local stages. That was the wrong lead: they had ended at 53 s. The setting from here on:
+2.4 billion rows on 67 machines. The computing parties and `bank1` are as in `docs/performance.md`, without the parties' small machines. The other three banks have 10 cores each
+instead of 20. Only the links among the computing parties are capped. One run each; all answers of the completed runs were exact.
+
+The tasks' logs showed runs of one round that waited 17 s for their inputs. A worker of the office had sent 8.5 GB to its three neighbors and about 1 GB to the other parties.
+A partition's file holds the columns of all stages, 9 to 37 MB, and each of a dozen stages copied all of it.
+
+| Version | `systemic`, s | Busiest link, s | Example, s | Busiest link, s |
+| --- | --- | --- | --- | --- |
+| `4721777` | 343 | 169 | | |
+| Tasks read only their sections, and prefer the worker that has them; arrays in scheduling passes; less trimming of the heap | 260 | 160 | | |
+| Also the searched order (`task_order.md`) | | | 268 | 184 |
+| Also CUBIC | 243 | 160 | | |
+| Also shorter queues, streaming across exchanges, and the owners' faster exchanges | 233, with a cached plan | 160 | 244 | 185 |
+
+The changes of one row were not measured apart. The first run planned 5% more bytes than the later ones from the same compiler; we did not find out why.
+
+## Rounds beside traffic
+
+A task of 285 rounds computed for 0.5 s and took 24 s. With BBR, each of a link's 64 connections was paced at its own past rate of 15 to 80 Mbit/s, so one fragment
+took 25 to 130 ms whatever its ticket. On an idle link BBR and CUBIC were equal: 46 ms for a round of 1 MB, and 100 ms for 4 MB. CUBIC is now the default. It was not measured on lossy links, or with an MTU of 1,500.
+
+| Milliseconds per round in the example | BBR, window gain 1.75, admission 4.5 | CUBIC, 1.4, 3.2 |
+| --- | --- | --- |
+| 404 tasks of 12 MB and 292 rounds | 69 | 57 |
+| One task of 259 MB and 285 rounds | 85 | 63 |
+| One task of 673 MB and 285 rounds | 145 | 114 |
+| Busiest link in the middle of the batch | 89% to 98% | 94% to 97% |
+
+## The first minute
+
+In the example, nothing started before 55 s. The small banks' loans and trades had 32 and 16 buckets, so their key list needed an exchange, and each receiving task waited for all senders.
+Both bucket counts divide by the same hash, so a task now waits only for those with a congruent index. With the first eighth of the partitions before the totals, the index started at 14 s.
+The price is later totals: 39 s instead of 24 s.
+
+## What remains
+
+- The example loses about 30 s before the links are full, 10 s to links at 95%, and 18 s in its tail.
+- `systemic` is bound by one chain, not by its links. Its key list needs the largest bank's whole local stage, 30 s. Four tasks that are alone in their stages then take 97 s for 3 GB:
+  such a task sends 15 to 45 MB/s, and computes for up to a third of its time. A lower `max_task_rows` did not help in the simulator: 227 s and 233 s against 224 s, with 7% more bytes.
+- Priority holds within one worker's queue only. A stage with earlier tickets that runs beside bulk traffic took up to twice its traffic's time.

@@ -89,3 +89,18 @@ On the cluster of `query_tiers.md`, killing `bank2` at 54 s for 5.6 s made the b
 | The rest: the links refill, and this run had been slower before the kill | About 12 |
 
 The workers now compile together with the restarted coordinator. That change has not been measured.
+
+## At full scale
+
+The example on the 67 machines of `link_utilization.md`, with all of `bank2` killed for 5 s at peak traffic. One run each.
+
+| Version | Beyond the downtime, s | Restart to the first run, s | Repeated traffic, s |
+| --- | --- | --- | --- |
+| Before | About 27, against a run with other link settings | 4.5 | 14 |
+| Unneeded local runs are stopped | 26, at the last long task; the run was ended before its last answer, so its answers were not checked | 3.5 | 12 |
+
+The first worker that loaded the batch had started the owner's scan again before the others reported their saved outputs, and nothing stopped it. That cost cores, but little time.
+The links still take 7 s to fill, because 100 runs wait for their inputs together. The target of 20 s is missed.
+
+The largest stage sends 30 of its 34 GB in 42 of its 233 rounds. A cut after them needs only 0.8 GB of checkpoints. In the simulator it lowered the traffic of unfinished runs from 9.2 to 6.3 s
+(hybrid) and from 21.6 to 16.3 s (strict), but lengthened every batch by 1.4 s and 10 s. It was not kept.

@@ -57,3 +57,14 @@ been measured on a real batch.
 A party's run counted as finished once its worker said so. If that worker died before the other two parties
 finished, the leader saw two checkpoints and no failure, and would have waited forever. A finished run now fails
 when its checkpoint disappears. Reading the code found this; the random restarts had not hit the window.
+
+## Inputs from different local settings
+
+An owner's local tasks and their limits follow from its worker count and smallest memory budget, which a restarted coordinator chose again. One stage could thus read inputs that a limit error
+had zeroed, and another stage an error word without the error. Reading the code found this.
+
+| Option | Consequence |
+| --- | --- |
+| Store the settings at the coordinator | A wiped disk brings the fault back |
+| Store them in the snapshot | A larger budget would need a new snapshot |
+| **Add their digest to the lineage, and let all coordinators remember them** | Safe after any loss. Tasks are repeated only if every coordinator restarts and the workers differ |

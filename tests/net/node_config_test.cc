@@ -56,6 +56,7 @@ TEST_F(NodeConfigTest, SavesEveryOptionalKey) {
 import_directory = "/data"
 thread_count = 3
 memory_budget_mib = 5
+tcp_congestion_control = "bbr"
 proxies.office = "127.0.0.1:8000")"),
                  path_);
   const NodeConfig config = LoadNodeConfig(path_);
@@ -63,6 +64,7 @@ proxies.office = "127.0.0.1:8000")"),
   EXPECT_EQ(config.import_directory, "/data");
   EXPECT_EQ(config.thread_count, 3);
   EXPECT_EQ(config.memory_budget_bytes, 5 << 20);
+  EXPECT_EQ(config.tcp_congestion_control, "bbr");
   EXPECT_EQ(config.proxies.at("office"), "127.0.0.1:8000");
 }
 
