@@ -1,7 +1,7 @@
 // Adding, replicating and dropping snapshots.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <format>
 #include <future>
 
 #include "server/coordinator/snapshot_replicas.h"

@@ -1,7 +1,8 @@
 #include "local/query/layout_encoder.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "common/encoding.h"
 #include "local/query/key_encoding.h"

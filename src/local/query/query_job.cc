@@ -1,7 +1,8 @@
 #include "local/query/query_job.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 
 #include "catalog/publisher_copy.h"
 #include "common/error.h"

@@ -1,7 +1,8 @@
 #include "tests/local/support/relation_fixture.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <numeric>
 
 #include "compiler/import/importer.h"
