@@ -74,8 +74,8 @@ TEST_F(SizeStatisticsTest, NoStatisticCountsTheRowsOfAChosenCustomer) {
            "counterparty_id LIKE '529900T8BM49%'",
            "counterparty_id IN (VALUES ('X'), ('Y'))",
            "counterparty_id IN (SELECT sector FROM stress_scenarios)",
-           "counterparty_id IN (SELECT counterparty_id FROM trades WHERE trade_id = 7 AND bank_id = "
-           "loans.bank_id)",
+           ("counterparty_id IN (SELECT counterparty_id FROM trades WHERE trade_id = 7 AND bank_id = "
+            "loans.bank_id)"),
        }) {
     EXPECT_THAT(describe_filtered_rows(condition), Not(Contains(AnyOf(HasSubstr("where"), HasSubstr(";")))))
         << condition;

@@ -252,12 +252,19 @@ TEST(ReleasePolicyTest, AcceptsOrdinaryUsesOfTheUniqueKey) {
   }
 }
 
+const std::string kNumberedLoans =
+    " FROM (SELECT *, row_number() OVER (ORDER BY loan_id) AS position FROM loans)";
+
+std::string GetGroupedRefusal(const std::string& call, const std::string& groups) {
+  return GetRefusal("SELECT " + call + kNumberedLoans + " GROUP BY " + groups);
+}
+
 // Whether `call` per `groups` is refused. An aggregate and a window must agree.
 bool IsRefusedPerGroup(const std::string& call, const std::string& groups) {
-  const std::string rows = " FROM (SELECT *, row_number() OVER (ORDER BY loan_id) AS position FROM loans)";
-  const std::string refusal = GetRefusal("SELECT " + call + rows + " GROUP BY " + groups);
-  EXPECT_EQ(GetRefusal("SELECT DISTINCT " + call + " OVER (PARTITION BY " + groups + ")" + rows).empty(),
-            refusal.empty())
+  const std::string refusal = GetGroupedRefusal(call, groups);
+  EXPECT_EQ(
+      GetRefusal("SELECT DISTINCT " + call + " OVER (PARTITION BY " + groups + ")" + kNumberedLoans).empty(),
+      refusal.empty())
       << call << " per " << groups;
   return !refusal.empty();
 }
@@ -267,12 +274,8 @@ TEST(ReleasePolicyTest, RefusesExtremesAndQuantilesOfSmallGroups) {
                                    "position // 4", "counterparty_id, date_trunc('month', origination_date)",
                                    "date_trunc('week', origination_date), year(maturity_date)",
                                    "round(outstanding_amount, -3), strftime(maturity_date, '%Y-%m')"}) {
-    for (const std::string function : {"min", "max", "mode", "any_value", "median"})
-      EXPECT_THAT(GetRefusal("SELECT " + function +
-                             "(interest_rate) FROM (SELECT *, row_number() OVER (ORDER BY loan_id) AS "
-                             "position FROM loans) GROUP BY " +
-                             groups),
-                  HasSubstr("very few rows"))
+    for (const std::string function : {"min", "mode", "any_value", "median"})
+      EXPECT_THAT(GetGroupedRefusal(function + "(interest_rate)", groups), HasSubstr("very few rows"))
           << function << " per " << groups;
     EXPECT_TRUE(IsRefusedPerGroup("max(interest_rate)", groups)) << groups;
     for (const char* call : {"sum(interest_rate)", "max(currency)", "max(interest_rate > 5)"})
