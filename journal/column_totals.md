@@ -22,3 +22,5 @@ The first try gained little, because `amount * eur_rate` is evaluated under `TRY
 
 One bit per column: the total is at most 16 times the type's maximum, or 2^56 if that is more. The lower bounds save more, but a single value could then change a manifest under the
 default `size_disclosure`. At `ca3a6b4` the bit alone takes the example from 164.8 GB to 155.5 GB. It costs one floating-point addition per value in `snapshot add`, which was not timed.
+
+The bit must stay false once it was false. The first version took a manifest without any true bit for one of release 0.1.0, so the bits returned the night after `--hide-small-totals`. The log's format now tells the two apart.

@@ -32,3 +32,8 @@ must connect before it can read the log.
 
 Eight batches that waited for an absent owner held all eight slots. Skipping batches that look stalled needs a clock, on which the organizations can disagree. The rule now uses only the log:
 a batch waits behind those that need no other owners than it does, since their stall would be its own. A total of 32 bounds the memory.
+
+## Whom an outage is charged to
+
+Seven outages of 15 s were injected into a running batch. Five, of a party other than the sequencer, were charged only to that party, though in two lanes. An outage of the sequencer was also charged to "the local stage of an owner" for 5 s,
+which was the last schedule before its heartbeat timed out, and after a restart briefly to the healthy parties' workers. The timeline now records only the log's wait while there is one. `status` still lists every cause.

@@ -19,3 +19,14 @@ After a bank left, its old signatures failed verification, so no coordinator cou
 
 `tests/e2e/month.py` with `fa74af5` as the previous release, seven organizations and 100,000 rows per bank and night: 30 nights and four changes of the policy gave exact answers, and no report was approved twice.
 All state directories together held 15 to 44 MB. They grow between restarts and shrink at each, which fits SQLite's write-ahead logs; one bank's segments held 2.4 MB on night 21.
+
+## The month on separate machines
+
+| Option | Verdict |
+| --- | --- |
+| One script that starts each command over a remote shell | It needs access to every organization, which no real operator has |
+| One script per organization, with a fixed time per night | Slow, and a loaded machine breaks it |
+| One script per organization that waits for snapshots, proposals and batches in the log | Chosen. Only the joint upgrade uses a delay |
+
+One run on eight virtual machines of two cores, from `fa74af5` to an `-O1` build of `077c393`, with 30 ms each way and 1 Gbit/s, took 265 s and passed on the first try: 32 batches and 108 exact answers.
+On the last night every bank's segments held 2.4 MB, and its log about 3 MB. The absent bank keeps its coordinator running, to see the night end; `test_approvals.py` covers an owner without any node.

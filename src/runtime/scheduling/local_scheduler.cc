@@ -174,7 +174,6 @@ void LocalScheduler::AssignRuns(const std::set<TaskIndex>& required_tasks, LiveW
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
     if ((task.runs.empty() || IsSlow(index, now)) && is_ready(index)) StartRun(index, workers, now);
-    if (is_needed[index] && task.retry_delay.GetFailureCount() > 1) obstacle_ = "a retry of a local task";
     if (const std::string failures = task.failure_history.DescribeFailures();
         is_needed[index] && !failures.empty())
       failure_description_ = "a local task of this organization, " + failures;

@@ -115,6 +115,18 @@ TEST_F(LocalSchedulerTest, DescribesATaskWhoseWorkerKeepsStopping) {
   EXPECT_THAT(scheduler_->GetFailureDescription(), testing::HasSubstr("2 times: worker first stopped"));
 }
 
+// Every organization sees the obstacle, and a filter on one key can make a task run out of memory (I6).
+TEST_F(LocalSchedulerTest, ARepeatedFailureIsDescribedOnlyToTheOwner) {
+  for (size_t attempt = 0; attempt < 3; ++attempt) {
+    RunPass();
+    for (auto& [id, status] : reports_["first"].jobs[kJob.id].local_runs) status.state = RunState::kFailed;
+    RunPass();
+    now_ += std::chrono::minutes(1);
+  }
+  EXPECT_THAT(scheduler_->GetFailureDescription(), testing::HasSubstr("has failed"));
+  EXPECT_THAT(scheduler_->GetObstacle(), IsEmpty());
+}
+
 TEST_F(LocalSchedulerTest, RunsTasksAtTheirSegmentsAndAdoptsThemAfterARestart) {
   EXPECT_THAT(RunPass(), ElementsAre("first 0", "second 1"));
   FinishRuns("first");
