@@ -83,7 +83,7 @@ integer modulo -1, slices beyond 32 bits, week numbers in the earliest year, and
 ## Filters above joins
 
 `FROM a JOIN b ... WHERE ln(a.x) > 0` failed for an unmatched row of `a`. DuckDB's optimizer does the same, so this had passed for correct, but the reference is
-unoptimized. The tester missed it because it puts each filter into a `SELECT` of its own.
+unoptimized. The tester missed it because it put each filter into a `SELECT` of its own.
 
 Such a filter now stays above the join, where the existing guards apply. With approved sizes, owners also drop the rows that it rejects without an error.
 

@@ -288,8 +288,13 @@ class SelectGenerator {
         if (!column.is_key && random_.DrawPercent(60)) outputs.push_back(column);
       }
     }
-    return MakeSelect(outputs,
-                      fmt::format("FROM ({}) {} JOIN ({}) ON {}", left.sql, type, right.sql, condition));
+    const std::string filter =
+        random_.DrawPercent(20)
+            ? " WHERE " + MakeGenerator(left, type == "SEMI" || type == "ANTI" ? Select() : right)
+                              .GenerateExpression(ValueKind::kBoolean, 2)
+            : "";
+    return MakeSelect(
+        outputs, fmt::format("FROM ({}) {} JOIN ({}) ON {}{}", left.sql, type, right.sql, condition, filter));
   }
 
   Select GenerateAggregate(const Select& input, bool allows_inexact) {
