@@ -6,6 +6,7 @@
 #include "plan/analysis/overflow.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/sweep_condition.h"
 
 namespace tercet {
 namespace {
@@ -157,9 +158,7 @@ class FilterPusher {
     if (ReadsOnly(conjunct, GetColumns(plan->inputs[0]))) return join->type != JoinType::kLeft;
     if (ReadsOnly(conjunct, GetColumns(plan->inputs[1]))) return true;
     // A many-to-many join needs each comparison of its inputs to bound its pairs.
-    const EquiJoinKeys keys = GetEquiJoinKeys(join->condition, plan->inputs[0], plan->inputs[1]);
-    return context_.analyzer.IsUnique(plan->inputs[0], GetPlainColumns(keys.left)) ||
-           context_.analyzer.IsUnique(plan->inputs[1], GetPlainColumns(keys.right));
+    return !HasManyRowsPerKey(join->condition, plan->inputs[0], plan->inputs[1], context_.analyzer);
   }
 
   // The outputs of `plan` on which a filter commutes with it, as expressions over `input`. std::nullopt if

@@ -115,12 +115,20 @@ const std::vector<CallPattern> kOtherAggregates = {{"count(DISTINCT <a>)", 'i'},
 // Terms of DOUBLE sums, whose operands a join may take from both of its inputs.
 const Strings kSummands = {"<n> / <n>", "<n> * <n> / 100", "<n> / <n> * <n>",       "<n> / <n> - 1",
                            "<r> - <r>", "<r> * <r>",       "coalesce(<n> / <r>, 0)"};
-// Each orders by its argument, so that ties do not matter. "$" is that argument.
-const std::vector<CallPattern> kOrderedAggregates = {{"string_agg(DISTINCT $, ',' ORDER BY $)", 's'},
-                                                     {"list($ ORDER BY $ DESC)::VARCHAR", 's'},
-                                                     {"last($ ORDER BY $ NULLS FIRST)", 'a'},
-                                                     {"mode($ ORDER BY $)", 'a'},
-                                                     {"arg_max($, $)", 'a'}};
+// These take no further FILTER. "$" is one column, by which an ordered call also breaks its ties.
+const std::vector<CallPattern> kAggregateIdioms = {
+    {"first($ ORDER BY (<a> IS NULL), <i>::HUGEINT DESC, $)", 'a'},
+    {"count(DISTINCT ($, <a>))", 'i'},
+    {"(count(*) FILTER (<b>) > 0)", 'b'},
+    {"coalesce(sum(<d>) FILTER (<b>), 0)", 'd'},
+    {"sum(CASE WHEN <b> THEN <d> ELSE 0 END)", 'd'},
+    {"max(CASE WHEN <i> = 1 THEN $ END)", 'a'},
+    {"avg(<t> - <t>)", 'r'},
+    {"string_agg(DISTINCT $, ',' ORDER BY $)", 's'},
+    {"list($ ORDER BY $ DESC)::VARCHAR", 's'},
+    {"last($ ORDER BY $ NULLS FIRST)", 'a'},
+    {"mode($ ORDER BY $)", 'a'},
+    {"arg_max($, $)", 'a'}};
 const std::vector<CallPattern> kInexactAggregates = {{"var_samp(<i> % 1000)", 'x'},
                                                      {"stddev_pop(<f>)", 'x'},
                                                      {"var_pop(DISTINCT <d> % 100)", 'x'},
@@ -134,7 +142,9 @@ const std::vector<CallPattern> kInexactAggregates = {{"var_samp(<i> % 1000)", 'x
                                                      {"avg(abs(<r>))", 'x'},
                                                      {"sum(<i> % 100 / <n> * (<i> % 100))", 'x'},
                                                      {"avg(<i> % 100 * (<d> % 100) / 100 - <f>)", 'x'},
-                                                     {"stddev(<n> % 100 / 7)", 'x'}};
+                                                     {"stddev(<n> % 100 / 7)", 'x'},
+                                                     {"stddev(<n> % 100 / nullif(<i>, 0))", 'x'},
+                                                     {"sum(pow(<n> % 100 - <n> % 7, 2))", 'x'}};
 const std::vector<CallPattern> kPeerFunctions = {
     {"rank()", 'i'}, {"dense_rank()", 'i'}, {"percent_rank()", 'r'}, {"cume_dist()", 'r'}};
 const std::vector<CallPattern> kPositionFunctions = {{"row_number()", 'i'},
@@ -186,11 +196,12 @@ TypedSql ExpressionGenerator::GenerateValue() {
 }
 
 TypedSql ExpressionGenerator::GenerateAggregate(bool allows_inexact) {
-  if (random_.DrawPercent(4)) {
+  if (random_.DrawPercent(12)) {
+    const CallPattern idiom = random_.DrawOption(kAggregateIdioms);
     const TypedSql column = DrawColumn();
-    const CallPattern ordered = random_.DrawOption(kOrderedAggregates);
-    return {std::regex_replace(ordered.pattern, std::regex("[$]"), column.sql),
-            ordered.result_kind == 'a' ? column.kind : kString};
+    const TypedSql call =
+        ExpandPattern(std::regex_replace(idiom.pattern, std::regex("[$]"), column.sql), idiom.result_kind, 0);
+    return {call.sql, idiom.result_kind == 'a' ? column.kind : call.kind};
   }
   // A sum of two terms does not depend on their order, so each of its bits must match.
   if (random_.DrawPercent(6)) {

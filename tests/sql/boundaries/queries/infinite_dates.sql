@@ -38,3 +38,21 @@ SELECT median(d), median(ts), quantile_cont(d, 0.9), quantile_cont(d, 0), quanti
 
 -- query: median_beyond_53_bits
 SELECT median(d + INTERVAL 1 MICROSECOND) FROM events WHERE id >= 3;
+
+-- query: band_after_the_date
+SELECT count(*) FROM events a JOIN events b ON a.account = b.account AND b.d BETWEEN a.d + 1 AND a.d + 30;
+
+-- query: open_band_around_the_date
+SELECT count(*) FROM events a JOIN events b ON a.account = b.account AND b.d > a.d - 5 AND b.d < a.d + INTERVAL 30 DAY;
+
+-- query: half_open_band
+SELECT count(*) FROM events a JOIN events b ON a.account = b.account AND b.d >= a.d AND b.d < a.d + 30;
+
+-- query: sum_of_distances
+SELECT count(*), sum(date_diff('day', a.d, b.d)), count(date_diff('day', a.d, b.d)) FROM events a JOIN events b ON a.account = b.account AND b.id >= a.id;
+
+-- query: band_under_exists
+SELECT a.id FROM events a WHERE EXISTS (FROM events b WHERE a.account = b.account AND b.d BETWEEN a.d + 1 AND a.d + 30);
+
+-- query: packed_selections
+SELECT account, arg_max(id, d), arg_min(d, id), first(d ORDER BY id DESC), last(id ORDER BY d), arg_max(code, ts) FROM events GROUP BY 1;
