@@ -14,8 +14,8 @@ An approved size bound of `WHERE customer = 'X'` showed that customer's row coun
 | Drop or fail small groups on shares | Changes answers. It stays an owner's explicit rule |
 | Estimate the groups from the expressions, with fixed limits | Chosen |
 
-Columns with few values do not count: a manifest bounds each by 256, so product, currency and sector would already give 16 million groups. The limits, 4,096 for extremes and 262,144 for sums, are a judgment.
-They admit a median by two quarters (2,070) and a sum by key and week (150,000). The one use of manifests is a declared key that is unique in practice.
+Columns with few values do not count: a manifest bounds each by 256, so product, currency and sector would already give 16 million groups. The limits, 16,384 for extremes (4,096 with a key) and 262,144 for sums, are a judgment.
+They admit a median by month and tenth of a ratio (14,000) and a sum by key and week (150,000). The one use of manifests is a declared key that is unique in practice.
 
 ## Options for filters on the unique key
 

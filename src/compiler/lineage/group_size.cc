@@ -13,14 +13,16 @@ struct GroupCountLimits {
   double large = 0;
   double small = 0;
 };
-constexpr GroupCountLimits kOrdinaryLimits{1 << 12, 1 << 18};
+constexpr GroupCountLimits kBucketLimits{1 << 14, 1 << 18};
+constexpr GroupCountLimits kKeyLimits{1 << 12, 1 << 18};
 constexpr GroupCountLimits kArbitrarySplitLimits{16, kFewValuesBound};
 
 }  // namespace
 
 GroupSize EstimateGroupSize(const GroupingShape& shape) {
   const double group_count = shape.class_count * std::pow(kFewValuesBound, shape.key_count);
-  const GroupCountLimits limits = shape.is_arbitrary_split ? kArbitrarySplitLimits : kOrdinaryLimits;
+  GroupCountLimits limits = shape.key_count > 0 ? kKeyLimits : kBucketLimits;
+  if (shape.is_arbitrary_split) limits = kArbitrarySplitLimits;
   if (group_count > limits.small) return GroupSize::kSingleRow;
   const bool is_small = group_count > limits.large || shape.covers_nearly_unique_key ||
                         shape.row_number_class_count > kFewValuesBound;

@@ -1,5 +1,5 @@
-// Estimates from the grouping expressions alone whether groups are nearly rows. Row counts are no input, so a
-// report has the same verdict on a sample and on the full data. Columns with few values do not count.
+// Estimates from the grouping expressions whether groups are nearly rows. The limits do not depend on the
+// size of a table, so a report has one verdict at every scale. Columns with few values do not count.
 //
 //   customer, year(opened)                                  kLarge
 //   customer, date_trunc('month', opened)      id % 100     kSmall

@@ -272,8 +272,8 @@ bool IsRefusedPerGroup(const std::string& call, const std::string& groups) {
 TEST(ReleasePolicyTest, RefusesExtremesAndQuantilesOfSmallGroups) {
   for (const std::string groups : {"loan_id % 100", "loan_id % 5, year(maturity_date)", "days_past_due % 100",
                                    "position // 4", "counterparty_id, date_trunc('month', origination_date)",
-                                   "date_trunc('week', origination_date), year(maturity_date)",
-                                   "round(outstanding_amount, -3), strftime(maturity_date, '%Y-%m')"}) {
+                                   "date_trunc('week', origination_date), last_day(maturity_date)",
+                                   "round(outstanding_amount, -2), strftime(maturity_date, '%Y-%m')"}) {
     for (const std::string function : {"min", "mode", "any_value", "median"})
       EXPECT_THAT(GetGroupedRefusal(function + "(interest_rate)", groups), HasSubstr("very few rows"))
           << function << " per " << groups;
@@ -298,7 +298,7 @@ TEST(ReleasePolicyTest, AcceptsExtremesOfOrdinaryGroups) {
         "year(origination_date), month(origination_date), year(maturity_date), product_type",
         "date_trunc('quarter', origination_date), date_trunc('quarter', maturity_date)",
         "date_diff('month', origination_date, maturity_date), days_past_due > 90",
-        "round(outstanding_amount / collateral_value, 1), year(origination_date)"}) {
+        "round(outstanding_amount / collateral_value, 1), date_trunc('month', origination_date)"}) {
     EXPECT_FALSE(IsRefusedPerGroup("max(interest_rate)", groups)) << groups;
   }
 }
