@@ -127,7 +127,10 @@ class KeyPlanner {
           keys, [&](const std::vector<KeyColumn>& key) { return IsJoinedGroupKey(node, key, join_columns); });
       for (const std::vector<KeyColumn>& key : keys) AddOption(node, key, std::nullopt, options);
       if (options.empty()) AddSecondaryKeyOptions(node, ListCandidateKeys(node), options);
-      if (!options.empty()) AddIndex(ChooseOption(std::move(options)));
+      if (options.empty() ||
+          (CanSearch(analyzer_, node) && decisions_.ChooseBoolean({DecisionKind::kKey, "search"}, false)))
+        continue;
+      AddIndex(ChooseOption(std::move(options)));
     }
     for (PlannedIndex& index : indexes_)
       index.relations = ChooseKeyLists(analyzer_, index.relations, decisions_);

@@ -28,6 +28,11 @@ std::optional<KeyedRelation> LayOutForSearch(PlanAnalyzer& analyzer, const PlanP
 
 }  // namespace
 
+bool CanSearch(PlanAnalyzer& analyzer, const PlanPtr& node) {
+  return node->GetIf<Join>() != nullptr &&
+         (LayOutForSearch(analyzer, node, 0) || LayOutForSearch(analyzer, node, 1));
+}
+
 std::vector<PlannedIndex> AddSearchIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                            std::vector<PlannedIndex> indexes) {
   for (const PlanPtr& node : ListNodes(plan)) {

@@ -5,6 +5,9 @@
 
 namespace tercet {
 
+// Whether `node` is a join that can search one of its inputs.
+bool CanSearch(PlanAnalyzer& analyzer, const PlanPtr& node);
+
 // `indexes`, and one for each such local input of `plan` that they lack.
 std::vector<PlannedIndex> AddSearchIndexes(PlanAnalyzer& analyzer, const PlanPtr& plan,
                                            std::vector<PlannedIndex> indexes);

@@ -1,4 +1,4 @@
-// Moves a lookup to the owner that has both its keys and its relation:
+// Moves a lookup to the owners that have both its keys and its relation:
 //
 //   Join(r.parent = r2.key)                   Filter(has_match)
 //     Aggregate(r.parent; SUM(x))               Aggregate(r.parent, r2.sector, has_match; SUM(x))

@@ -64,5 +64,15 @@ TEST(PushLookupsTest, SkipsKeyThatIsSecretOrNotUnique) {
                   "SELECT name, total FROM " + kFamilies + " JOIN patients ON parent_id = head");
 }
 
+TEST(PushLookupsTest, JoinsTablesOfSeveralOwnersOnlyOnTheOwnerColumn) {
+  const std::string sql =
+      "SELECT total, w.cost FROM (SELECT site, days, sum(birth_year) total FROM visits JOIN patients USING "
+      "(patient_id) GROUP BY ALL) v LEFT JOIN visits w ON w.visit_id = v.days AND w.site = ";
+  EXPECT_EQ(OptimizeToOutline(sql + "v.site"),
+            "Aggregate(InnerJoin([Aggregate(LeftJoin(visits, visits))], [patients]))");
+  EXPECT_EQ(OptimizeToOutline(sql + "v.site % 2::SMALLINT"),
+            "LeftJoin(Aggregate(InnerJoin([Aggregate(visits)], [patients])), [visits])");
+}
+
 }  // namespace
 }  // namespace tercet
