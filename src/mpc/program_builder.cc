@@ -1,7 +1,8 @@
 #include "mpc/program_builder.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <format>
 #include <map>
 #include <unordered_map>
 #include <utility>
@@ -37,7 +38,7 @@ void CheckSegmentBounds(const RowSegment& segment, size_t source_row_count) {
 void CheckShape(Shape shape) {
   Check(shape.partition_count > 0 && shape.row_count > 0, "a value's partition_count or row_count is 0");
   if (shape.row_count <= UINT32_MAX) return;
-  throw UserError(std::format(
+  throw UserError(fmt::format(
       "the plan needs {} padded rows in one partition, more than the limit of {}; aggregate before a "
       "many-to-many join, or declare `keys` or `unique` for its columns in the federation file",
       shape.row_count, UINT32_MAX));
@@ -47,7 +48,7 @@ struct Budget {
   void Consume(uint64_t count, std::string_view unit) {
     used += count;
     if (used <= limit) return;
-    throw UserError(std::format(
+    throw UserError(fmt::format(
         "the query needs more than {} {}; split it into queries with fewer columns, joins or grouping sets",
         limit, unit));
   }

@@ -1,9 +1,9 @@
 #include "local/query/sql_task.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <format>
 
 #include "local/query/layout_encoder.h"
 #include "local/query/relation_errors.h"

@@ -1,7 +1,8 @@
 #include "mpc/protocols/row_sampling.h"
 
+#include <fmt/format.h>
+
 #include <cstring>
-#include <format>
 
 #include "common/crypto.h"
 
@@ -11,7 +12,7 @@ Shares SampleRowsKernel::Compute(ProtocolContext& context, const Operation& oper
                                  Operands operands) const {
   const auto [interval, seed] = std::get<Parameters>(operation.parameters);
   uint64_t start = 0;
-  std::memcpy(&start, ComputeSha256(std::format("row sample {} {}", seed, context.GetPartition())).data(),
+  std::memcpy(&start, ComputeSha256(fmt::format("row sample {} {}", seed, context.GetPartition())).data(),
               sizeof(start));
   std::vector<uint32_t> indexes(operation.shape.row_count);
   for (size_t row = 0; row < indexes.size(); ++row) indexes[row] = start % interval + row * interval;

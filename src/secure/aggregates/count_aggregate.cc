@@ -1,7 +1,7 @@
 // Counts the rows of few possible groups on Boolean shares: each row's group is decoded into one plane per
 // group, and adders count each plane. No row moves, and nothing is opened.
 
-#include <format>
+#include <fmt/format.h>
 
 #include "common/error.h"
 #include "mpc/circuits/integer_circuits.h"
@@ -83,7 +83,7 @@ SecretTable AggregateByCounts(const AggregateRequest& request) {
         }
         return request.Reduce({block}, CountReducer(request.context, block, request.secret_columns), true);
       });
-  request.context.AddStep(std::format("secret: aggregate {} rows into {} possible groups by counting bits",
+  request.context.AddStep(fmt::format("secret: aggregate {} rows into {} possible groups by counting bits",
                                       CountRows(request.table.blocks), CountRows(results)));
   return {.blocks = {ConcatenateBlocks(builder, results)}};
 }

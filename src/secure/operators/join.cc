@@ -1,7 +1,6 @@
 #include "secure/operators/join.h"
 
 #include <deque>
-#include <format>
 
 #include "common/error.h"
 #include "secure/method_choice.h"

@@ -1,8 +1,9 @@
 // Evaluates a window with Window::quantile_fractions on rows that their owners have sorted, and outputs only
 // the rows near those quantiles.
 
+#include <fmt/format.h>
+
 #include <bit>
-#include <format>
 
 #include "plan/analysis/dependency_graph.h"
 #include "plan/expression_traits.h"
@@ -31,7 +32,7 @@ SecretTable SelectFromRuns(const WindowRequest& request, const RunSelection& sel
   ProgramBuilder& builder = context.GetBuilder();
   const std::vector<Block>& blocks = request.input.blocks;
   const size_t row_count = CountRows(blocks);
-  context.AddStep(std::format("secret: search {} rows in sorted runs, from a sample of 1 row in {}",
+  context.AddStep(fmt::format("secret: search {} rows in sorted runs, from a sample of 1 row in {}",
                               row_count, selection.sampling_interval));
   const SortedRuns runs(context, blocks, request.input.sorted_columns);
   const Block groups = ListDenseGroups(builder, blocks, request.ListPartitionColumns());

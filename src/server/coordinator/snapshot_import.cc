@@ -1,8 +1,8 @@
 #include "server/coordinator/snapshot_import.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <numeric>
 #include <ranges>
 #include <thread>

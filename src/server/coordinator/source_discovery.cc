@@ -1,8 +1,8 @@
 #include "server/coordinator/source_discovery.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <format>
 #include <map>
 #include <ranges>
 
