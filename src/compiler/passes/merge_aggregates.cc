@@ -91,7 +91,8 @@ class AggregateMerger {
     const auto is_independent = [&](const DecomposableCall& measure) {
       return IsIndependentOfGrouping(measure, inner);
     };
-    return rows && std::ranges::all_of(reads.keys, is_group) &&
+    return rows && std::ranges::none_of(inner->GetIf<Aggregate>()->groups, CanFail) &&
+                   std::ranges::all_of(reads.keys, is_group) &&
                    std::ranges::all_of(reads.measures, is_independent) &&
                    context_.ChooseRewrite("merge aggregates", inner, !IsSmallAndReused(inner))
                ? rows

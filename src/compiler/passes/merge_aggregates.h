@@ -8,6 +8,7 @@
 //       register r                                             register r
 //
 // Projections, filters, unions and lookups may lie between the two, if they read only the inner groups.
+// An inner group that can fail keeps its aggregate, since nothing else might evaluate it.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

@@ -6,6 +6,7 @@
 #include "plan/column_uses.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
+#include "plan/signed_zero.h"
 
 namespace tercet {
 namespace {
@@ -62,7 +63,8 @@ class CallSimplifier {
 
   ExpressionPtr SimplifyDependentValue(const AggregateCall& call) {
     const ExpressionPtr& value = call.arguments.front();
-    return analyzer_.IsDetermined(input_, GetPlainColumns(aggregate_.groups), GetColumns(value))
+    return !ObservesSignOfZero(value) &&
+                   analyzer_.IsDetermined(input_, GetPlainColumns(aggregate_.groups), GetColumns(value))
                ? builder_.AddGroup(value)
                : nullptr;
   }

@@ -30,6 +30,11 @@ TEST(MergeAggregatesTest, SkipsCallsThatDependOnTheInnerGroups) {
   EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part) FILTER (part > 9)", "sum(cost)")), kNestedOutline);
 }
 
+TEST(MergeAggregatesTest, KeepsInnerGroupThatCanFail) {
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part)", "sum(cost)", "patient_id % 7")), kMergedOutline);
+  EXPECT_EQ(OptimizeToOutline(MakeRollup("sum(part)", "sum(cost)", "days::SMALLINT")), kNestedOutline);
+}
+
 TEST(MergeAggregatesTest, MergesCallsThatReadInnerGroups) {
   EXPECT_EQ(OptimizeToOutline("SELECT sum(part) FILTER (patient_id > 2), max(patient_id) FROM (SELECT "
                               "patient_id, sum(cost) part FROM visits GROUP BY ALL)"),

@@ -61,6 +61,12 @@ TEST(SimplifyCallsTest, GroupsByAValueThatTheGroupsDetermine) {
   EXPECT_THAT(OptimizeToText(sql + "region"), HasSubstr("max("));
 }
 
+TEST(SimplifyCallsTest, DoubleGroupDoesNotDetermineTheSignOfZero) {
+  EXPECT_THAT(OptimizeToText("SELECT max((1 / weight > 0)::INTEGER * 2) FROM visits JOIN patients USING "
+                             "(patient_id) GROUP BY weight"),
+              HasSubstr("max("));
+}
+
 TEST(SimplifyCallsTest, SumsTheOnlyValueOfAPivot) {
   const std::string rows =
       " FROM (SELECT patient_id, days, sum(cost) total FROM visits GROUP BY ALL) GROUP BY patient_id";
