@@ -43,8 +43,8 @@ grows with the square of mean over deviation, and a constant group does not give
 
 ## What changes in answers
 
-Comparisons, extremes, quantiles and buckets keep every bit. `sum(x) / y` in place of `sum(x / y)` rounds differently, as a DOUBLE sum in another order does. A single row still gives DuckDB's
-quotient: `x * sum(1 / y)` would not, so that form falls back to `x / y` where the divisor has one value. Hoisting a denominator out of a secret sum requires a row bound of 64 per
+Comparisons, extremes, quantiles and buckets keep every bit. `sum(x) / y` in place of `sum(x / y)` rounds differently, as a DOUBLE sum in another order does. `rounding_sensitivity.md`
+covers the sums for which that matters. Hoisting a denominator out of a secret sum requires a row bound of 64 per
 group, because in small groups DuckDB's own sum hardly depends on the order, and users would see exact values such as an index of 1.
 
 ## What failed

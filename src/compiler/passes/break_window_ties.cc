@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "common/error.h"
 #include "compiler/passes/call_rewriter.h"
 #include "plan/expression_traits.h"
 #include "plan/tie_dependence.h"
@@ -42,11 +43,15 @@ void AddOrderDependentCall(const WindowCall& window_call, const PlanColumn& colu
                            WindowPart& peers, PassContext& context) {
   const auto& [call, frame] = window_call;
   const bool is_first = call.function == Function::kFirstValue;
-  const bool reads_peers = frame.is_range && (is_first || call.function == Function::kLastValue);
+  const bool is_nth = call.function == Function::kNthValue;
+  const bool reads_peers = frame.is_range && (is_first || is_nth || call.function == Function::kLastValue);
+  const bool depends_on_both_ends = is_nth || call.filter;
   if (reads_peers &&
-      (call.filter ? frame.start && frame.end : (is_first ? frame.start : frame.end).has_value())) {
+      (depends_on_both_ends ? frame.start && frame.end : (is_first ? frame.start : frame.end).has_value())) {
     peers.AddCall({call, kWholePartition}, column);
-  } else if (reads_peers && call.filter && (frame.start || frame.end)) {
+  } else if (reads_peers && depends_on_both_ends && (frame.start || frame.end)) {
+    if (is_nth && !GetColumns(call.arguments.back()).empty())
+      throw UserError("nth_value over a RANGE frame with ties needs a constant position; use a ROWS frame");
     const PlanColumn row_result = context.MakeFreshColumn(column.type);
     ordered.AddCall({call, {.is_range = false, .start = frame.start, .end = frame.end}}, row_result);
     peers.AddCall({{frame.start ? Function::kFirstValue : Function::kLastValue, {MakeColumn(row_result)}},

@@ -6,7 +6,7 @@
 //
 // x and d are exact numbers. Infinities and NaNs for d = 0 are preserved. An extreme is unchanged. A sum
 // differs by rounding errors, like a DOUBLE sum in another order, so the pass applies only if groups have
-// many rows.
+// many rows, and not to the sums of protect_summands.h.
 #pragma once
 
 #include "compiler/passes/pass_context.h"

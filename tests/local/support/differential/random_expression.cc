@@ -196,9 +196,9 @@ TypedSql ExpressionGenerator::GenerateValue() {
 }
 
 TypedSql ExpressionGenerator::GenerateAggregate(bool allows_inexact) {
-  if (random_.DrawPercent(12)) {
+  // The text of a ratio would show the sign of a NaN.
+  if (const TypedSql column = DrawColumn(); column.kind != kRatio && random_.DrawPercent(12)) {
     const CallPattern idiom = random_.DrawOption(kAggregateIdioms);
-    const TypedSql column = DrawColumn();
     const TypedSql call =
         ExpandPattern(std::regex_replace(idiom.pattern, std::regex("[$]"), column.sql), idiom.result_kind, 0);
     return {call.sql, idiom.result_kind == 'a' ? column.kind : call.kind};
@@ -222,6 +222,11 @@ TypedSql ExpressionGenerator::GenerateAggregate(bool allows_inexact) {
 TypedSql ExpressionGenerator::GenerateWindowCall(const std::string& partition, std::string order,
                                                  const std::string& total_order) {
   std::string specification = partition.empty() ? "" : "PARTITION BY " + partition;
+  // The size of a RANGE frame does not depend on the order of its peers.
+  if (random_.DrawPercent(5)) {
+    return {fmt::format("(nth_value({1}, 2) OVER ({0} ORDER BY {1}) IS NULL)", specification, order),
+            kBoolean};
+  }
   order = " ORDER BY " + order;
   order += random_.DrawOption<std::string>({"", " DESC", " NULLS FIRST"});
   const size_t choice = random_.DrawBelow(8);

@@ -15,3 +15,10 @@ SELECT id, first_value(value IGNORE NULLS) OVER prefix, last_value(value IGNORE 
        last_value(value IGNORE NULLS) OVER (ORDER BY account RANGE CURRENT ROW)
 FROM (SELECT *, CASE WHEN id IN (2, 3) THEN id END AS value FROM events)
 WINDOW prefix AS (ORDER BY account), suffix AS (ORDER BY account RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING);
+
+-- query: nth_value_at_one_owner
+SELECT count(prefix), count(suffix), count(peers), sum(account)
+FROM (SELECT account, nth_value(tier, 2) OVER (ORDER BY tier) AS prefix,
+             nth_value(tier, 3) OVER (ORDER BY tier RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS suffix,
+             nth_value(tier, 2) OVER (ORDER BY tier RANGE CURRENT ROW) AS peers
+      FROM accounts);
