@@ -132,7 +132,7 @@ std::optional<SecondaryKey> QueryLowering::LowerSecondaryKey(const PlanPtr& plan
     columns.push_back(FindColumn(plan->inputs[planned->input], column));
   const SecretTable key_lists =
       ProjectTable(context_, Lower(planned->keys), MakeColumns(planned->keys->columns), columns);
-  SecondaryKey key{planned->input, planned->columns, key_lists, &owner_groupings_};
+  SecondaryKey key{planned->input, planned->columns, key_lists, &owner_groupings_, planned->keys};
   if (!owner_groupings_.CanRoute(key, Lower(plan->inputs[planned->input]))) return std::nullopt;
   return key;
 }

@@ -9,6 +9,7 @@
 #include "secure/inputs/owner_blocks.h"
 #include "secure/operators/exchange_shape.h"
 #include "secure/operators/known_grouping.h"
+#include "secure/partition_capacity.h"
 
 namespace tercet {
 namespace {
@@ -198,7 +199,12 @@ std::vector<KeyRoute> OwnerGroupings::ShareRoutes(const SecondaryKey& key, const
       list.columns[columns[position]] = keys.columns.at(key.columns[position]);
     std::vector<Block> rows;
     for (const size_t index : indexes) rows.push_back(blocks[index]);
-    const std::vector<SharedOwnerGrouping> shared = ShareSources({rows, {list}}, columns, SIZE_MAX);
+    // The owner routes only the list's valid rows, which the index's hash spreads evenly.
+    const size_t valid_rows =
+        GetPartitionCapacity(context_.GetAnalyzer().GetRowBound(key.distinct_keys, source.first),
+                             keys.shape.partition_count, key.key_lists.index->GetKeysPerHash());
+    const std::vector<SharedOwnerGrouping> shared =
+        ShareSources({rows, {list}}, columns, SIZE_MAX, valid_rows);
     routes.push_back({indexes, list_index, shared.front(), shared.back()});
   }
   return routes;
@@ -217,7 +223,8 @@ std::optional<std::map<OwnerGroupings::SourceId, std::vector<size_t>>> OwnerGrou
 
 std::vector<SharedOwnerGrouping> OwnerGroupings::ShareSources(std::vector<std::vector<Block>> sources,
                                                               const std::vector<ColumnId>& columns,
-                                                              size_t max_group_rows) {
+                                                              size_t max_group_rows,
+                                                              uint64_t last_source_groups) {
   std::vector<SuppliedKey> all_keys;
   std::vector<SourceSize> sizes;
   std::vector<ValueBounds> bounds;
@@ -236,6 +243,7 @@ std::vector<SharedOwnerGrouping> OwnerGroupings::ShareSources(std::vector<std::v
       bounds[position] = UniteBounds(bounds[position], source_bounds);
     }
   }
+  sizes.back().group_bound = std::min(sizes.back().group_bound, last_source_groups);
   const auto [subpartition_rows, target] =
       ChooseExchangeShape(sizes, GetGroupBound(all_keys), partition_rows_);
   if (target.GetTotalRowCount() > max_group_rows) return {};

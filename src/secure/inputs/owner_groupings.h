@@ -69,9 +69,11 @@ class OwnerGroupings {
   std::optional<std::map<SourceId, std::vector<size_t>>> FindSources(
       const std::vector<Block>& blocks, const std::vector<ColumnId>& columns) const;
   // Groups the `sources` of one owner together. Only the first result has the groups' columns. Empty if there
-  // would be more than `max_group_rows` padded groups.
+  // would be more than `max_group_rows` padded groups. No partition of the last source has more than
+  // `last_source_groups`.
   std::vector<SharedOwnerGrouping> ShareSources(std::vector<std::vector<Block>> sources,
-                                                const std::vector<ColumnId>& columns, size_t max_group_rows);
+                                                const std::vector<ColumnId>& columns, size_t max_group_rows,
+                                                uint64_t last_source_groups = UINT64_MAX);
   // If `block` lies in runs of equal `columns`, replaces it by one row per run, and returns the runs'
   // grouping.
   std::optional<Grouping> ReplaceByRuns(Block& block, const std::vector<ColumnId>& columns) const;

@@ -30,6 +30,7 @@ struct SecondaryKey {
   // Has an index, the key columns `columns`, and in each owner's block all keys of that owner's valid rows.
   SecretTable key_lists;
   OwnerGroupings* owner_groupings = nullptr;  // shares the routes; must outlive the key
+  PlanPtr distinct_keys;                      // the local plan of the valid rows of `key_lists`
 };
 
 // Copies each group's row of `group_value` to the group's rows in the part `part` of `grouping`.
