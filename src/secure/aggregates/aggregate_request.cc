@@ -259,6 +259,7 @@ std::vector<Block> AggregateRequest::MergeAlignedBlocks(const std::vector<Block>
     classes[index].push_back(block);
   }
   std::vector<Block> merged;
+  merged.reserve(classes.size());
   for (const std::vector<Block>& members : classes) {
     merged.push_back(members.size() == 1
                          ? members.front()
