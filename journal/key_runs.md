@@ -32,6 +32,8 @@ Planned GB at 2.4 billion rows, hybrid, default sizes. Reports without a number 
 | | Active days per customer | 404 | 268 |
 | Larger targets for thousands of source partitions | payments 21 | 686 | 596 |
 | A key list sends only its filtered keys across partitions | payments 21, approved sizes | 67 | 53 |
+| A join reorders the columns of its inputs' composite keys | commercial 22, strict | about 4,300 | 855 |
+| | commercial 22 | 373 | 189 |
 | A window sorts by its key's number | The previous bank of each account's customer | 188 | 93 |
 | `ASOF` as one window without tie-breakers | Transfers above the last month-end balance | 9,448 | 2,923 |
 | The key of a full join keeps its index | Deposits and credit per customer, by sector | 106 | 16 |

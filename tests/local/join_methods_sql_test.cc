@@ -126,6 +126,14 @@ TEST_F(JoinMethodSqlTest, KeyOfAFullJoinKeepsItsIndex) {
       {}, "join by");
 }
 
+TEST_F(JoinMethodSqlTest, GroupsJoinedInAnotherColumnOrderShareAnIndex) {
+  ExpectReferenceAnswers(
+      {"WITH f AS (SELECT patient_id AS source, days + 1 AS target, sum(cost) AS total FROM visits GROUP BY "
+       "ALL) "
+       "SELECT a.*, b.total FROM f a LEFT JOIN f b ON a.source = b.target AND a.target = b.source"},
+      {.partition_rows = 600, .forced_method = "index_join"}, "join on the oblivious key index");
+}
+
 TEST_F(JoinMethodSqlTest, GroupsThatAPartyKnowsCarryOtherColumns) {
   ExpectReferenceAnswers(
       {"SELECT site, parent_id, total, sum(cost) FROM visits JOIN patients USING (patient_id) "

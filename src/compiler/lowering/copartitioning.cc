@@ -68,8 +68,7 @@ class JoinPartitioner {
 
   std::optional<Copartitioning> PartitionSource(const PlanPtr& source, uint64_t partition_rows) {
     const size_t side = std::ranges::find(sources_, source) - sources_.begin();
-    if (side == sources_.size() || !sources_[1 - side]) return std::nullopt;
-    if (keys_[0].empty()) return std::nullopt;
+    if (side == sources_.size() || !sources_[1 - side] || keys_[0].empty()) return std::nullopt;
     const bool is_band = ParseBandCondition(join_, analyzer_).has_value();
     if (PrefersKeyIndex(is_band)) return std::nullopt;
     const Limits& limits = analyzer_.GetCatalog().federation.limits;
@@ -79,7 +78,10 @@ class JoinPartitioner {
     // An expansion also pads its pairs, so it takes the largest partitions.
     const uint64_t target_percent = is_band ? kTargetPaddedPercent : 0;
     for (const bool is_assumed : {false, true}) {
-      if (is_assumed && (is_band || CanAffordPairs(limits, row_count_))) break;
+      if (is_assumed && (is_band || CanAffordPairs(limits, row_count_) ||
+                         !HasManyRowsPerKey(join_->GetIf<Join>()->condition, join_->inputs[0],
+                                            join_->inputs[1], analyzer_)))
+        break;
       for (const size_t input : {0, 1})
         rows_per_key_[input] = std::min(BoundOwnerRowsPerKey(analyzer_, sources_[input], keys_[input]),
                                         is_assumed ? kAssumedRowsPerKey : kUnbounded);

@@ -122,6 +122,7 @@ class KeyPlanner {
         continue;
       std::vector<PlannedIndex> options;
       std::vector<std::vector<KeyColumn>> keys = ListCandidateKeys(node);
+      for (const std::vector<KeyColumn>& key : keys) AlignColumnOrder(node, key);
       // Among keys of equal cost the first wins, and one that a later join has saves that join a sort.
       std::ranges::stable_partition(
           keys, [&](const std::vector<KeyColumn>& key) { return IsJoinedGroupKey(node, key, join_columns); });
@@ -272,6 +273,33 @@ class KeyPlanner {
     if (columns != secondary_key.columns) return false;
     trace.sources.push_back({secondary_key.keys, GetColumnIds(secondary_key.keys->columns)});
     return true;
+  }
+
+  // Gives the indexes of the inputs of `node` that have the columns of `key` their order in `key`.
+  void AlignColumnOrder(const PlanPtr& node, const std::vector<KeyColumn>& key) {
+    KeyTrace trace;
+    for (size_t input = 0; input < node->inputs.size(); ++input) {
+      if (key.size() < 2 || !TraceToLocalNodes(SelectInputKey(node, key, input), trace)) return;
+    }
+    for (const NodeKey& source : trace.sources) {
+      for (PlannedIndex& index : indexes_) {
+        const auto relation = std::ranges::find(index.relations, source.node, &KeyedRelation::plan);
+        if (relation != index.relations.end() && index.secondary_keys.empty() &&
+            relation->key != source.columns && std::ranges::is_permutation(relation->key, source.columns))
+          PermuteKey(index, std::vector(relation->key), source.columns);
+      }
+    }
+  }
+
+  // Reorders the key of each relation of `index` as `new_key` reorders `old_key`.
+  void PermuteKey(PlannedIndex& index, const std::vector<ColumnId>& old_key,
+                  const std::vector<ColumnId>& new_key) {
+    for (KeyedRelation& relation : index.relations) {
+      std::vector<ColumnId> key = new_key;
+      for (ColumnId& column : key)
+        column = relation.key[std::ranges::find(old_key, column) - old_key.begin()];
+      relation = LayOutByKey(analyzer_, relation.plan, key).value();
+    }
   }
 
   void AddSecondaryKeyOptions(const PlanPtr& node, std::vector<std::vector<KeyColumn>> keys,

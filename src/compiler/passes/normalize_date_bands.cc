@@ -121,7 +121,7 @@ void RestateBands(std::vector<ExpressionPtr>& conjuncts, const PlanPtr& join, Pl
 ExpressionPtr FindMidnightDate(const ExpressionPtr& timestamp) {
   if (timestamp->type.kind != TypeKind::kTimestamp || timestamp->arguments.empty()) return nullptr;
   const ExpressionPtr& date = timestamp->arguments.front();
-  if (!IsColumn(date) || date->type.kind != TypeKind::kDate) return nullptr;
+  if (date->type.kind != TypeKind::kDate) return nullptr;
   if (timestamp->kind == ExpressionKind::kCast) return date;
   const bool adds_days = IsCallOf(timestamp, {Function::kAdd, Function::kSubtract}) &&
                          ParseWholeDays(timestamp->arguments.back());
