@@ -150,6 +150,19 @@ TEST(PlanSearchTest, KeyOfAnOwnersFullJoinUsesTheHybridIndex) {
   EXPECT_LT(plan.cost.shared_rows, 14 * kLargeKeyBound);
 }
 
+TEST(PlanSearchTest, AggregatesBetweenTwoJoins) {
+  const BatchPlan plan = CompileQueries(
+      MakeLargeCatalog(),
+      {"SELECT bank_id, sum(days_past_due * weight) FROM loans JOIN counterparties USING (counterparty_id) "
+       "JOIN (SELECT bank_id, sector, count(*) weight FROM trades JOIN counterparties USING "
+       "(counterparty_id) GROUP BY ALL) USING (bank_id, sector) GROUP BY ALL"});
+  const std::vector<PhysicalOperator>& operators = plan.queries.front().operators;
+  const auto last_join = std::ranges::find_if(
+      operators, [](const PhysicalOperator& node) { return node.description.starts_with("Join"); });
+  ASSERT_NE(last_join, operators.end());
+  EXPECT_LT(last_join->row_count, 1000);
+}
+
 TEST(PlanSearchTest, RefusesTooManyConstantRows) {
   const BatchPlan plan = CompileBatch(MakeLargeCatalog(), {{"query", "FROM range(100000) a, range(300) b"}},
                                       {.recipient = "office"});

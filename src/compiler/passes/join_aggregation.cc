@@ -196,11 +196,13 @@ class JoinAggregator {
       const bool is_looked_up =
           side == 1 && join_.type == JoinType::kLeft && !context_.IsPublic(sides_[1].plan);
       const bool is_many_to_many = !has_lookup_side();
-      if (!is_grouped_above && !is_looked_up && !is_many_to_many) continue;
+      const uint64_t group_rows =
+          context_.IsSecret(sides_[side].plan) ? CountRowsPerGroup(sides_[side], requirement, context_) : 1;
+      if (!is_grouped_above && !is_looked_up && !is_many_to_many && group_rows < 2) continue;
       PartialAggregate combined = AggregateFully(sides_[side], requirement, context_);
       if (combined.plan == sides_[side].plan) continue;
       const bool saves_rows =
-          is_grouped_above ||
+          is_grouped_above || group_rows >= kRowsPerEagerGroup ||
           ((is_looked_up || (!stays_with_owners && is_many_to_many)) &&
            BoundMatches(side, combined, condition) < BoundMatches(side, sides_[side], condition));
       if (context_.ChooseRewrite(side == 0 ? "combine left owners" : "combine right owners",

@@ -1,8 +1,10 @@
 #include "compiler/passes/join_order_cost.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "compiler/passes/join_keys.h"
+#include "compiler/passes/partial_aggregation.h"
 #include "plan/analysis/dependency_graph.h"
 #include "secure/inputs/keyed_relation.h"
 
@@ -13,6 +15,7 @@ namespace {
 constexpr uint64_t kCleartextBytes = 1;  // takes as long as an owner needs for a row
 constexpr uint64_t kSharingBytes = 40;
 constexpr uint64_t kConsumerBytes = 40;
+constexpr uint64_t kGroupBitBytes = 20;     // of an aggregate, per bit of the group number
 constexpr uint64_t kIndexLookupBytes = 80;  // per build row
 constexpr uint64_t kSecondaryKeyBytes = 120;
 constexpr uint64_t kSortBytes = 2000;
@@ -49,9 +52,14 @@ std::vector<JoinOrder> JoinOrderCostModel::EstimateJoin(const PlanPtr& plan, con
   std::vector<JoinOrder> orders = {EstimateSecretJoin(join, 0, left, right)};
   if (join->GetIf<Join>()->type == JoinType::kInner)
     orders.push_back(EstimateSecretJoin(join, 1, right, left));
+  const AggregationKeys keys = ListAggregationKeys(plan);
+  const uint64_t group_count = keys ? analyzer_.GetDistinctBound(plan, *keys) : kUnbounded;
   for (JoinOrder& order : orders) {
     order.plan = plan;
     order.bytes += input_bytes;
+    if (group_count > order.row_count / kRowsPerEagerGroup) continue;
+    const uint64_t aggregation_bytes = kGroupBitBytes * std::bit_width(group_count) * order.row_count;
+    order = {.plan = plan, .bytes = order.bytes + aggregation_bytes, .row_count = group_count};
   }
   return orders;
 }

@@ -72,15 +72,6 @@ PartialAggregate AggregateBelowFilter(const PlanPtr& plan, AggregationRequiremen
   return result;
 }
 
-// Whether to aggregate a secret input of a union alone, where its own layout still helps.
-bool AggregatesUnionInput(const PartialAggregate& input, const AggregationRequirement& requirement,
-                          PassContext& context) {
-  const ColumnSet keys = GetPlainColumns(RestateRequirement(requirement, input).ListKeys());
-  const bool halves_rows =
-      context.analyzer.GetDistinctBound(input.plan, keys) <= context.analyzer.GetRowBound(input.plan) / 2;
-  return context.ChooseRewrite("aggregate union input", input.plan, halves_rows);
-}
-
 PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const AggregationRequirement& requirement,
                                      PassContext& context) {
   std::vector<PlanPtr> inputs;
@@ -95,8 +86,10 @@ PartialAggregate AggregateBelowUnion(const PlanPtr& plan, const AggregationRequi
   for (const PlanPtr& input : plan->inputs) {
     const AggregationRequirement input_requirement = requirement.Rewrite(MapColumnsByIndex(plan, input));
     PartialAggregate partial = AggregatePartially(input, input_requirement, context);
+    // Alone, a secret input can still use its own layout.
     if (context.IsSecret(input) && requirement.IsGroupedAbove() &&
-        AggregatesUnionInput(partial, input_requirement, context)) {
+        context.ChooseRewrite("aggregate union input", input,
+                              CountRowsPerGroup(partial, input_requirement, context) >= 2)) {
       partial = AggregateFully(partial, input_requirement, context);
     }
     has_changed = has_changed || partial.plan != input;
@@ -203,6 +196,16 @@ PartialAggregate AggregateFully(const PartialAggregate& partial, const Aggregati
   const AggregationRequirement resolved = RestateRequirement(requirement, partial);
   if (context.analyzer.IsUnique(partial.plan, GetPlainColumns(resolved.ListKeys()))) return partial;
   return GroupRows(partial.plan, resolved, nullptr, /*is_per_owner=*/false, context);
+}
+
+uint64_t CountRowsPerGroup(const PartialAggregate& partial, const AggregationRequirement& requirement,
+                           PassContext& context) {
+  PlanPtr plan = partial.plan;
+  ColumnSet keys;
+  for (const ExpressionPtr& key : RestateRequirement(requirement, partial).ListKeys())
+    keys.insert(context.AppendColumn(plan, key)->column);
+  return context.analyzer.GetRowBound(plan) /
+         std::max<uint64_t>(context.analyzer.GetDistinctBound(plan, keys), 1);
 }
 
 }  // namespace tercet

@@ -60,4 +60,12 @@ bool HasManyToManyJoin(const PlanPtr& plan, PassContext& context);
 PartialAggregate AggregateFully(const PartialAggregate& partial, const AggregationRequirement& requirement,
                                 PassContext& context);
 
+// From this many rows per group, a secret input is aggregated before its next join, which then costs next to
+// nothing.
+inline constexpr uint64_t kRowsPerEagerGroup = 4096;
+
+// The factor by which AggregateFully would lower the row bound of `partial`.
+uint64_t CountRowsPerGroup(const PartialAggregate& partial, const AggregationRequirement& requirement,
+                           PassContext& context);
+
 }  // namespace tercet

@@ -139,10 +139,15 @@ class JoinEnumerator {
   bool allows_cross_products_ = false;
 };
 
-AggregationKeys ListInputKeys(const PlanPtr& plan) {
+AggregationKeys ListInputKeys(const PlanPtr& plan, PlanAnalyzer& analyzer) {
   const auto* aggregate = plan->GetIf<Aggregate>();
   if (aggregate == nullptr) return std::nullopt;
-  ColumnSet keys = GetPlainColumns(aggregate->groups);
+  ColumnSet keys;
+  for (const ExpressionPtr& group : aggregate->groups) {
+    // A bucket has far fewer values than the columns that it reads.
+    if (IsColumn(group) || !analyzer.GetBounds(plan->inputs.front(), group).domain)
+      keys.merge(GetColumns(group));
+  }
   for (const AggregateCall& call : aggregate->calls) {
     if (HasProperty(call.function, FunctionProperty::kQuantile | FunctionProperty::kDependsOnRowOrder |
                                        FunctionProperty::kArgumentOfExtreme))
@@ -160,7 +165,7 @@ PlanPtr ReorderInputs(const PlanPtr& plan, PassContext& context) {
       plan->GetIf<Filter>() != nullptr && plan->inputs.front()->GetIf<Join>() == nullptr;
   return MapInputs(plan, [&](const PlanPtr& input) {
     return is_filtered_operand ? ReorderInputs(input, context)
-                               : ReorderGraph(input, ListInputKeys(plan), context);
+                               : ReorderGraph(input, ListInputKeys(plan, context.analyzer), context);
   });
 }
 
