@@ -7,10 +7,10 @@ The example night planned 148 GB under the hybrid policy and 248 GB under the st
 | Operation | Example, hybrid | Example, strict | `systemic` | `prudential` | `credit` |
 | --- | --- | --- | --- | --- | --- |
 | Permutations of measures | 31 | 59 | 4 | 40 | 16 |
-| Arithmetic inputs | 24 | 24 | 1 | 9 | 14 |
+| Arithmetic inputs | 24 | 24 | 1 | 10 | 14 |
 | Bit conversions and their replication | 14 | 19 | 1 | 13 | 4 |
 | Comparison sorts | 7 | 47 | 14 | 135 | 11 |
-| Permutations of planes | 6 | 13 | 3 | 21 | 5 |
+| Permutations of planes | 6 | 13 | 3 | 23 | 5 |
 | Total | 148 | 248 | 41 | 345 | 105 |
 
 The last three nights are hybrid, with approved sizes that are extrapolated from smaller data.

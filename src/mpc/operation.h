@@ -77,6 +77,7 @@ struct EvaluateCircuit {
   std::shared_ptr<const CircuitSchedule> schedule;
   std::optional<int> hub;  // the party on whose links all messages travel; see circuit_evaluation.h
 };
+// A Boolean result has coefficients of 1 and no constant.
 struct Linear {
   std::vector<BigInt> coefficients;  // one per operand
   BigInt constant;
@@ -142,6 +143,8 @@ struct RouteKnownGroups {
 };
 // Only the party that knows the operand evaluates it.
 struct RankKnownRows {};
+// The operands are a bit and a Boolean value.
+struct MaskPlanes {};
 struct SampleRows {
   size_t interval = 1;
   uint64_t seed = 0;
@@ -156,7 +159,7 @@ using OperationParameters =
                  operation::Placement, operation::Permute, operation::Reshare, operation::Exchange,
                  operation::Broadcast, operation::DivideAddends, operation::BitProduct, operation::RandomBits,
                  operation::RouteKnownGroups, operation::Store, operation::Load, operation::SelectTiles,
-                 operation::RankKnownRows, operation::SampleRows>;
+                 operation::RankKnownRows, operation::SampleRows, operation::MaskPlanes>;
 
 struct Operation {
   OperationParameters parameters;

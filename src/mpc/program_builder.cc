@@ -10,7 +10,6 @@
 #include "common/encoding.h"
 #include "common/error.h"
 #include "mpc/circuit_schedule.h"
-#include "mpc/circuits/integer_circuits.h"
 #include "mpc/operation_encoding.h"
 #include "mpc/planning/cached_values.h"
 #include "mpc/planning/known_values.h"
@@ -263,6 +262,15 @@ ValueId ProgramBuilder::AddLinear(const std::vector<std::pair<BigInt, ValueId>>&
   return state_->InternOperation(state_->DeriveOperation(std::move(linear), std::move(operands)));
 }
 
+ValueId ProgramBuilder::AddXor(const std::vector<ValueId>& values) {
+  for (const ValueId value : values) {
+    state_->CheckOperand(value, ShareKind::kBoolean, GetShape(values.front()));
+    Check(GetBitWidth(value) == GetBitWidth(values.front()), "the operands of an XOR differ in bit width");
+  }
+  return state_->InternOperation(
+      state_->DeriveOperation(operation::Linear{std::vector<BigInt>(values.size(), 1)}, values));
+}
+
 ValueId ProgramBuilder::AddProducts(const std::vector<std::pair<ValueId, ValueId>>& pairs) {
   Check(!pairs.empty(), "pairs is empty");
   std::vector<std::pair<BigInt, ValueId>> terms;
@@ -304,11 +312,7 @@ ValueId ProgramBuilder::AddMask(ValueId bit, ValueId value) {
   if (const BigInt* uniform = state_->GetUniformValue(bit)) {
     return *uniform != 0 ? value : AddConstant(ShareKind::kBoolean, GetShape(value), {0}, bit_width);
   }
-  return AddCircuit("builtin mask", {bit, value}, [bit_width] {
-    CircuitBuilder circuit;
-    const Wire condition = circuit.AddInput(1)[0];
-    return circuit.Finish(MaskWord(circuit, condition, circuit.AddInput(bit_width)));
-  });
+  return state_->InternOperation(state_->DeriveOperation(operation::MaskPlanes{}, {bit, value}));
 }
 
 ValueId ProgramBuilder::AddRowSum(ValueId value, size_t row_count) {

@@ -108,6 +108,8 @@ class ProgramBuilder {
 
   // constant + sum of coefficient * value. Arithmetic, local. `terms` is not empty.
   ValueId AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms, const BigInt& constant = 0);
+  // The XOR of Boolean values of one width. Local, in every form of sharing.
+  ValueId AddXor(const std::vector<ValueId>& values);
   // Sum of products, row by row: one ring element per row and party, whatever the number of pairs.
   ValueId AddProducts(const std::vector<std::pair<ValueId, ValueId>>& pairs);
   // Each row of the arithmetic `value` times its index in the partition. Local.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "mpc/circuits/circuit_builder.h"
 #include "secure/value_operations.h"
 
 namespace tercet {
@@ -16,16 +15,7 @@ ValueId AddVectors(ProgramBuilder& builder, const std::vector<ValueId>& values) 
     for (const ValueId value : values) terms.emplace_back(1, value);
     return builder.AddLinear(terms);
   }
-  const size_t bit_width = builder.GetBitWidth(values.front());
-  return builder.AddCircuit("add_vectors", values, [&] {
-    CircuitBuilder circuit;
-    Word sum(bit_width, kFalseWire);
-    for (size_t index = 0; index < values.size(); ++index) {
-      const Word addend = circuit.AddInput(bit_width);
-      for (size_t plane = 0; plane < bit_width; ++plane) sum[plane] = circuit.Xor(sum[plane], addend[plane]);
-    }
-    return circuit.Finish(sum);
-  });
+  return builder.AddXor(values);
 }
 
 ValueId SubtractVectors(ProgramBuilder& builder, ValueId left, ValueId right) {

@@ -141,7 +141,7 @@ TEST(CompilerTest, PlanSizeDoesNotDependOnTheRowCount) {
     return Compile(MakeNightlyCatalog(400'000'000, key_count), ListReports("q08")).program.operations.size();
   };
   // Both exceed the row counts from which sums use protocols with more operations, such as RestartRing.
-  EXPECT_EQ(count_operations(2'500'000), count_operations(25'000'000));
+  EXPECT_EQ(count_operations(10'000'000), count_operations(100'000'000));
 }
 
 TEST(CompilerTest, AnnotationSelectsTheHybridIndex) {

@@ -61,8 +61,9 @@ TEST_P(InputViewTest, HidesTheIndexesOfARead) {
 TEST_P(InputViewTest, HidesTheWiresOfACircuitWithAHub) {
   const ValueId bit = AddInput(ShareKind::kBoolean, std::nullopt);
   const ValueId product = builder_.AddMask(bit, AddInput(ShareKind::kBoolean, std::nullopt, 2));
-  Program program = builder_.Finish(
-      {builder_.AddExchange(builder_.AddMask(AddInput(ShareKind::kBoolean, std::nullopt), product), 1)});
+  const RowOperations rows(builder_, kShape);
+  Program program = builder_.Finish({builder_.AddExchange(
+      rows.GetBit(rows.TestLessBits(product, AddInput(ShareKind::kBoolean, std::nullopt, 2))), 1)});
   for (Operation& operation : program.operations) {
     if (auto* circuit = std::get_if<operation::EvaluateCircuit>(&operation.parameters)) circuit->hub = 0;
   }

@@ -12,6 +12,8 @@ namespace {
 
 // For fewer rows, one sort costs less than the rounds of a join.
 constexpr uint64_t kMinRowCount = 1024;
+// Each possible group adds about 3 bytes per row to a selection.
+constexpr uint64_t kMaxGroupCount = 255;
 
 // The quantiles of one argument, as indexes in Aggregate::calls.
 struct QuantileSet {
@@ -60,7 +62,7 @@ PlanPtr SplitAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCont
   const std::vector<QuantileSet> sets = ListQuantileSets(aggregate);
   if (sets.empty() || !ListQuantileFractions(plan, context).empty() ||
       DependsOnTies(context.analyzer, input) || context.analyzer.GetRowBound(input) < kMinRowCount ||
-      CountDomainCombinations(input, aggregate.groups, context) > kMaxDotProductGroups) {
+      CountDomainCombinations(input, aggregate.groups, context) > kMaxGroupCount) {
     return plan;
   }
   AggregateBuilder builder(context);

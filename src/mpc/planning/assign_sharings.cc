@@ -192,12 +192,17 @@ class SharingPlanner {
         CountBits(operation) * (state.lazy_sharing.form == Form::kTwoParty ? 2 : 3);
     state.stays_additive = state.consumer_cost <= kTieTolerance * replication_cost;
     if (operation.IsLinear() && !state.stays_additive) state.first_pairs.reset();
+    const double additive_row_count = SumAdditiveOperands(value, CountRows);
     const double additive_bit_count = SumAdditiveOperands(value, CountBits);
     for (const ValueId operand : operation.operands) {
       double cost = kInfiniteCost;
       if (IsAdditiveOperand(value, operand)) {
-        cost = operation.IsLinear() ? std::min(state.consumer_cost, replication_cost) *
-                                          CountBits(graph_.operations[operand]) / additive_bit_count
+        // Resharing a narrow operand alone leaves the sum additive, and so saves less than its part of the
+        // rows.
+        const Operation& source = graph_.operations[operand];
+        const double part =
+            std::min(CountRows(source) / additive_row_count, CountBits(source) / additive_bit_count);
+        cost = operation.IsLinear() ? std::min(state.consumer_cost, replication_cost) * part
                                     : GetAdditiveSurcharge(value, operand);
       }
       values_[operand].consumer_cost += cost;

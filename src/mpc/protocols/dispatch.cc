@@ -48,7 +48,8 @@ const KernelEntry& GetEntry(const Operation& operation) {
                      PermuteKernel, ReshareKernel, TaskInputKernel<operation::Exchange>,
                      TaskInputKernel<operation::Broadcast>, DivideAddendsKernel, BitProductKernel,
                      RandomBitsKernel, RouteKnownGroupsKernel, StoreKernel, TaskInputKernel<operation::Load>,
-                     SelectTilesKernel, RankKnownRowsKernel, SampleRowsKernel>(operation.parameters);
+                     SelectTilesKernel, RankKnownRowsKernel, SampleRowsKernel, MaskPlanesKernel>(
+      operation.parameters);
 }
 
 }  // namespace

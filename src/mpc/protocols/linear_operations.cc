@@ -77,6 +77,13 @@ RingVector ComputeComponent(const operation::Linear& linear, const Operation& op
   return result;
 }
 
+BitPlanes ComputeComponent(const operation::Linear& /*linear*/, const Operation& operation,
+                           const ComponentOperands<BitPlanes>& operands) {
+  BitPlanes result = BitPlanes::MakeZeros(operation.shape.row_count, operation.bit_width);
+  for (const BitPlanes* operand : operands.vectors) AddVector(result, *operand);
+  return result;
+}
+
 RingVector ComputeComponent(const operation::ScaleRows& scale, const Operation& operation,
                             const ComponentOperands<RingVector>& operands) {
   RingVector result = RingVector::MakeZeros(operation.shape.row_count, operation.bit_width);

@@ -3,6 +3,18 @@
 #include "mpc/protocols/reshare.h"
 
 namespace tercet {
+namespace {
+
+void AddMaskedPlanes(BitPlanes& sum, const BitPlanes& bit, const BitPlanes& value) {
+  const size_t word_count = sum.GetPlaneWordCount();
+  for (size_t plane = 0; plane < sum.bit_width; ++plane) {
+    uint64_t* target = sum.GetPlane(plane);
+    const uint64_t* source = value.GetPlane(plane);
+    for (size_t word = 0; word < word_count; ++word) target[word] ^= bit.words[word] & source[word];
+  }
+}
+
+}  // namespace
 
 Shares ProductsKernel::Compute(ProtocolContext& /*context*/, const Operation& operation,
                                Operands operands) const {
@@ -30,6 +42,25 @@ Shares ProductsKernel::ComputeCleartext(ProtocolContext& /*context*/, const Oper
                    operands[i + 1].GetShares<RingVector>().first);
   }
   return ArithmeticShares{std::move(sum), {}};
+}
+
+Shares MaskPlanesKernel::Compute(ProtocolContext& /*context*/, const Operation& operation,
+                                 Operands operands) const {
+  const BooleanShares& bit = operands[0].GetShares<BitPlanes>();
+  const BooleanShares& value = operands[1].GetShares<BitPlanes>();
+  BitPlanes sum = BitPlanes::MakeZeros(operation.shape.row_count, operation.bit_width);
+  AddMaskedPlanes(sum, bit.first, value.first);
+  AddMaskedPlanes(sum, bit.first, value.second);
+  AddMaskedPlanes(sum, bit.second, value.first);
+  return BooleanShares{std::move(sum), {}};
+}
+
+Shares MaskPlanesKernel::ComputeCleartext(ProtocolContext& /*context*/, const Operation& operation,
+                                          Operands operands) const {
+  BitPlanes product = BitPlanes::MakeZeros(operation.shape.row_count, operation.bit_width);
+  AddMaskedPlanes(product, operands[0].GetShares<BitPlanes>().first,
+                  operands[1].GetShares<BitPlanes>().first);
+  return BooleanShares{std::move(product), {}};
 }
 
 ProtocolCost BitProductKernel::DeclareCost(const OperationInstance& instance) const {

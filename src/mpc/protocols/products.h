@@ -1,4 +1,4 @@
-// Products of secret values. Both protocols leave additive shares, which Reshare masks
+// Products of secret values. The protocols leave additive shares, which Reshare masks
 // before they are sent.
 #pragma once
 
@@ -11,6 +11,20 @@ namespace tercet {
 class ProductsKernel final : public LocalKernel, public CleartextForm {
  public:
   using Parameters = operation::Products;
+
+  ResultSharing GetResultSharing() const override { return ResultSharing::kThreeParty; }
+  Shares ComputeCleartext(ProtocolContext& context, const Operation& operation,
+                          Operands operands) const override;
+
+ protected:
+  Shares Compute(ProtocolContext& context, const Operation& operation, Operands operands) const override;
+};
+
+// The product of a bit and each plane of a Boolean value. Unlike a circuit, it lets the planner reshare a sum
+// of such products once, or to only two parties.
+class MaskPlanesKernel final : public LocalKernel, public CleartextForm {
+ public:
+  using Parameters = operation::MaskPlanes;
 
   ResultSharing GetResultSharing() const override { return ResultSharing::kThreeParty; }
   Shares ComputeCleartext(ProtocolContext& context, const Operation& operation,

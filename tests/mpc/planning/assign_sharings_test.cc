@@ -94,6 +94,17 @@ TEST_F(AssignSharingsTest, ProductMovesToAPairBeforeItIsPadded) {
                     1 + 2);
 }
 
+TEST_F(AssignSharingsTest, XorOfMaskedPlanesMovesToAPairOnce) {
+  std::vector<ValueId> masked(2);
+  for (ValueId& value : masked) {
+    const ValueId bit = program_.AddRandomInput(kBoolean, kShape, 1);
+    value = program_.AddMask(bit, program_.AddRandomInput(kBoolean, kShape, kRingWidth));
+  }
+  const ValueId sums =
+      program_.AddPrefixSum(program_.AddPermute(AddPermutation(std::nullopt), program_.AddXor(masked)));
+  ExpectWordsPerRow(program_.AddRows({{sums, 1, kShape.row_count - 1}}), 1 + 2);
+}
+
 TEST_F(AssignSharingsTest, PermutationSendsFourWordsEvenlyOverAllLinks) {
   ExpectWordsPerRow(AddSquareSum(program_.AddPermute(AddPermutation(std::nullopt), AddValue())), 4);
   const double link_share = static_cast<double>(cost_.total_bytes - cost_.input_bytes) / 6;

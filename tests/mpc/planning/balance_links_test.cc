@@ -35,7 +35,7 @@ TEST(BalanceLinksTest, CircuitsOffsetThePermutationsOfAComputingParty) {
     for (size_t i = 0; i < 8; ++i)
       value = program.AddPrefixSum(program.AddPermute(permutation, value, i % 2 == 1));
     for (size_t i = 0; i < 10; ++i)
-      value = program.AddPrefixSum(program.AddMask(program.AddRandomInput(kBoolean, shape, 1), value));
+      value = program.AddPrefixSum(program.AddMaskCircuit(program.AddRandomInput(kBoolean, shape, 1), value));
     program.AddOutput(program.AddRows({{.source = value, .count = 41, .stride = 100}}));
     const ProgramCost cost = program.ExpectCorrectRun();
     const double mean_bytes = static_cast<double>(cost.total_bytes - cost.input_bytes) / 6;

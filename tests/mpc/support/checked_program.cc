@@ -92,6 +92,22 @@ ValueId CheckedProgram::AddProducts(const std::vector<std::pair<ValueId, ValueId
   });
 }
 
+ValueId CheckedProgram::AddXor(const std::vector<ValueId>& values) {
+  return RecordRows(builder_.AddXor(values), [&](size_t partition, size_t row) {
+    BigInt sum;
+    for (const ValueId value : values) sum ^= GetRow(value, partition, row);
+    return sum;
+  });
+}
+
+ValueId CheckedProgram::AddMaskCircuit(ValueId bit, ValueId value) {
+  CircuitBuilder circuit;
+  const Wire condition = circuit.AddInput(1)[0];
+  return AddCircuit(
+      "mask", {bit, value},
+      circuit.Finish(MaskWord(circuit, condition, circuit.AddInput(builder_.GetBitWidth(value)))));
+}
+
 ValueId CheckedProgram::AddMask(ValueId bit, ValueId value) {
   return RecordRows(builder_.AddMask(bit, value), [&](size_t partition, size_t row) {
     return BigInt(GetRow(bit, partition, row) * GetRow(value, partition, row));

@@ -31,6 +31,8 @@ class CheckedProgram {
   ValueId AddConstant(ShareKind kind, Shape shape, const Rows& values, size_t bit_width = 0);
   ValueId AddLinear(const std::vector<std::pair<BigInt, ValueId>>& terms, const BigInt& constant = 0);
   ValueId AddProducts(const std::vector<std::pair<ValueId, ValueId>>& pairs);
+  ValueId AddXor(const std::vector<ValueId>& values);
+  ValueId AddMaskCircuit(ValueId bit, ValueId value);
   ValueId AddMask(ValueId bit, ValueId value);
   ValueId AddRowSum(ValueId value, size_t row_count = 1);
   ValueId AddPrefixSum(ValueId value);
