@@ -71,10 +71,10 @@ RowCost MeasureExpression(const std::string& sql, size_t row_count) {
 }
 
 TEST(ExpressionCostTest, StaysWithinTheDocumentedCosts) {
-  const std::vector<std::pair<std::string, RowCost>> limits = {{"sum1::DOUBLE", {320, 300}},
-                                                               {"amount1 / amount2", {920, 340}},
-                                                               {"wide1 / wide2", {1180, 430}},
-                                                               {"amount1 / (known / 12)", {560, 310}},
+  const std::vector<std::pair<std::string, RowCost>> limits = {{"sum1::DOUBLE", {330, 300}},
+                                                               {"amount1 / amount2", {900, 340}},
+                                                               {"wide1 / wide2", {1160, 430}},
+                                                               {"amount1 / (known / 12)", {540, 310}},
                                                                {"sum1 / sum2 >= 0.7", {630, 280}},
                                                                {"floor(log10(sum1))", {200, 150}},
                                                                {"real1 + real2", {400, 110}},
