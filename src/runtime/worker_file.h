@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string>
 #include <tuple>
+#include <vector>
 
 namespace tercet {
 
@@ -28,5 +29,8 @@ std::string ReadWorkerFile(Transport& transport, const WorkerFile& file, const s
 // Creates the directory of `target`, and does not sync.
 void CopyWorkerFile(Transport& transport, const WorkerFile& file, const std::filesystem::path& target,
                     const std::stop_token& stop_token);
+// Likewise for one or more `files` of one worker, with one call per 8 MiB. `targets` is parallel to them.
+void CopyWorkerFiles(Transport& transport, const std::vector<WorkerFile>& files,
+                     const std::vector<std::filesystem::path>& targets, const std::stop_token& stop_token);
 
 }  // namespace tercet

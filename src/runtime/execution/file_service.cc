@@ -1,9 +1,11 @@
 #include "runtime/execution/file_service.h"
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "common/files.h"
+#include "common/threads.h"
 #include "local/job.h"
 #include "net/transport.h"
 #include "runtime/protocol.h"
@@ -13,14 +15,8 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kChunkBytes = uint64_t{8} << 20;
-
-Message ReadChunk(const std::filesystem::path& path, uint64_t offset) {
-  const auto file = GetSystemFileSystem().OpenForReading(path);
-  Message response{.payload =
-                       Payload(file->ReadRange(offset, std::min(kChunkBytes, file->GetSize() - offset)))};
-  response.header = file->GetSize();
-  return response;
-}
+// A task may have inputs on each worker, and each copy waits for a round trip.
+constexpr size_t kMaxConcurrentCopies = 8;
 
 // The contents of the first sections as a byte list, which ends once it reaches the size of a chunk.
 Message EncodeFirstSections(const Bundle& sections) {
@@ -45,7 +41,8 @@ FileService::FileService(Transport& transport, std::string address, std::filesys
       segments_(segments) {
   GetSystemFileSystem().CreateDirectories(run_directory_);
   transport_.RegisterHandler(kReadWorkerFile, [this](const Request& request) {
-    return ReadChunk(ResolveName(request.header.at("name")), request.header.at("offset"));
+    return ReadChunks(request.header.at("names").get<std::vector<std::string>>(),
+                      request.header.at("offset"));
   });
   transport_.RegisterHandler(kReadBundleSections, [this](const Request& request) {
     return EncodeFirstSections(ReadBundleSections(
@@ -53,11 +50,45 @@ FileService::FileService(Transport& transport, std::string address, std::filesys
   });
 }
 
-std::filesystem::path FileService::ObtainFile(const WorkerFile& file, const std::filesystem::path& copy_path,
-                                              const std::stop_token& stop_token) const {
-  if (file.address == address_) return ResolveName(file.name);
-  CopyWorkerFile(transport_, file, copy_path, stop_token);
-  return copy_path;
+Message FileService::ReadChunks(const std::vector<std::string>& names, uint64_t offset) const {
+  std::string list;
+  bool is_last_complete = true;
+  for (auto name = names.begin(); name != names.end() && list.size() < kChunkBytes; ++name, offset = 0) {
+    const auto file = GetSystemFileSystem().OpenForReading(ResolveName(*name));
+    const uint64_t byte_count = std::min(kChunkBytes - list.size(), file->GetSize() - offset);
+    AppendToByteList(file->ReadRange(offset, byte_count), list);
+    is_last_complete = offset + byte_count == file->GetSize();
+  }
+  Message response{.payload = Payload(std::move(list))};
+  response.header = is_last_complete;
+  return response;
+}
+
+std::vector<std::filesystem::path> FileService::ObtainFiles(const std::vector<WorkerFile>& files,
+                                                            const std::string& copy_prefix,
+                                                            const std::stop_token& stop_token) const {
+  struct Copies {
+    std::vector<WorkerFile> files;
+    std::vector<std::filesystem::path> targets;
+  };
+  std::vector<Copies> copies;
+  std::map<std::string, size_t> indexes;  // in `copies`, by address
+  std::vector<std::filesystem::path> paths;
+  for (const WorkerFile& file : files) {
+    if (file.address == address_) {
+      paths.push_back(ResolveName(file.name));
+      continue;
+    }
+    const auto [entry, is_new] = indexes.try_emplace(file.address, copies.size());
+    if (is_new) copies.emplace_back();
+    copies[entry->second].files.push_back(file);
+    copies[entry->second].targets.push_back(paths.emplace_back(copy_prefix + std::to_string(paths.size())));
+  }
+  const auto copy_files = [&](size_t index) {
+    CopyWorkerFiles(transport_, copies[index].files, copies[index].targets, stop_token);
+  };
+  RunInParallel(copies.size(), copy_files, kMaxConcurrentCopies);
+  return paths;
 }
 
 Bundle FileService::ObtainSections(const WorkerFile& file, const std::set<std::string>& names,

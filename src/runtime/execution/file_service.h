@@ -11,6 +11,8 @@
 
 namespace tercet {
 
+struct Message;
+
 // Thread-safe.
 class FileService {
  public:
@@ -21,14 +23,18 @@ class FileService {
   // Holds the outputs and temporary files of one run.
   std::filesystem::path GetRunDirectory(RunId run) const { return run_directory_ / std::to_string(run); }
 
-  // The path of `file` if this worker holds it. Otherwise copies it to `copy_path`, and returns that.
-  std::filesystem::path ObtainFile(const WorkerFile& file, const std::filesystem::path& copy_path,
-                                   const std::stop_token& stop_token) const;
+  // A path for each of `files`. One that another worker holds is copied to `copy_prefix` followed by its
+  // index. Blocks.
+  std::vector<std::filesystem::path> ObtainFiles(const std::vector<WorkerFile>& files,
+                                                 const std::string& copy_prefix,
+                                                 const std::stop_token& stop_token) const;
   // ReadBundleSections of `file`, on whichever worker holds it. Blocks.
   Bundle ObtainSections(const WorkerFile& file, const std::set<std::string>& names,
                         const std::stop_token& stop_token) const;
 
  private:
+  // Starts at `offset` in the first file.
+  Message ReadChunks(const std::vector<std::string>& names, uint64_t offset) const;
   std::filesystem::path ResolveName(const std::string& name) const;
 
   Transport& transport_;

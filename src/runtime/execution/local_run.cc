@@ -3,14 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "common/files.h"
-#include "common/threads.h"
 #include "runtime/execution/saved_outputs.h"
 
 namespace tercet {
 namespace {
-
-// A task may have hundreds of small inputs, and each copy waits for a round trip.
-constexpr size_t kMaxConcurrentCopies = 8;
 
 // The worker then stops reporting the segment, so the task moves to the other replica.
 void RemoveCorruptSegments(SegmentStore& store, const std::vector<std::string>& segments) {
@@ -33,17 +29,10 @@ DetachedCoroutine RunLocalTask(WorkerServices& services, std::shared_ptr<const J
   }
   LocalTaskFiles files{.output_directory = services.files.GetRunDirectory(id)};
   const std::filesystem::path copy_directory = files.output_directory / "copies";
-  const auto obtain_files = [&](const std::vector<WorkerFile>& sources, const std::string& prefix) {
-    std::vector<std::filesystem::path> paths(sources.size());
-    const auto obtain_file = [&](size_t index) {
-      paths[index] = services.files.ObtainFile(
-          sources[index], copy_directory / (prefix + std::to_string(index)), run->GetStopToken());
-    };
-    RunInParallel(sources.size(), obtain_file, kMaxConcurrentCopies);
-    return paths;
-  };
-  files.inputs = obtain_files(assignment.inputs, "input-");
-  files.segments = obtain_files(assignment.segments, "segment-");
+  files.inputs =
+      services.files.ObtainFiles(assignment.inputs, copy_directory / "input-", run->GetStopToken());
+  files.segments =
+      services.files.ObtainFiles(assignment.segments, copy_directory / "segment-", run->GetStopToken());
   run->MarkEvaluating();
 
   try {
