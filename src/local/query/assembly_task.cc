@@ -82,7 +82,7 @@ class LayoutAssembler {
                         });
     }
     for (size_t i = 0; i < bundles.size(); ++i)
-      bundles[i].emplace(columns_[column].section, std::move(aligned[i]));
+      bundles[i].emplace(columns_[column].section, PackSparseColumn(aligned[i], byte_width));
   }
 
   const RowLayout& layout_;

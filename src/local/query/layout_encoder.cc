@@ -122,6 +122,9 @@ LayoutEncoder::LayoutRows& LayoutEncoder::GetLayoutRows(size_t layout) {
   if (rows.subpartitions.empty()) {
     const Subpartition empty_subpartition{
         .columns = std::vector<std::string>(plan_.layout_columns.at(layout).size())};
+    for (const LayoutColumn& column : plan_.layout_columns.at(layout))
+      rows.byte_widths.push_back(
+          ValueEncoder(column.input->value->type, column.input->bounds).GetByteWidth());
     rows.tasks = std::ranges::find(routes_, plan_.assembly_stages.at(layout), &Route::stage)->tasks;
     rows.subpartitions.resize(rows.tasks.count, empty_subpartition);
   }
@@ -205,7 +208,8 @@ void LayoutEncoder::MoveSubpartitions(size_t stage, size_t task, Bundle& bundle)
       AppendString(content, rows.keys.GetKey(key));
       AppendInteger(content, rows.positions[key].is_listed ? rows.positions[key].partition : kUnlistedKey);
     }
-    for (const std::string& column : subpartition.columns) AppendString(content, column);
+    for (size_t column = 0; column < subpartition.columns.size(); ++column)
+      AppendString(content, PackSparseColumn(subpartition.columns[column], rows.byte_widths[column]));
     bundle.emplace(GetSubpartitionSection(layout), std::move(content));
   }
 }

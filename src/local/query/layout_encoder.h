@@ -45,7 +45,8 @@ class LayoutEncoder {
     bool is_listed = false;
   };
   struct LayoutRows {
-    IndexRange tasks;  // the assembly tasks that the route leads to
+    IndexRange tasks;                 // the assembly tasks that the route leads to
+    std::vector<size_t> byte_widths;  // of the values of each of the layout's columns
     KeyTable keys;
     std::vector<KeyPosition> positions;       // parallel to keys
     std::vector<Subpartition> subpartitions;  // parallel to tasks
