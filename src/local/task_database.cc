@@ -79,17 +79,32 @@ void TaskDatabase::RunWithMaxMemory(const std::function<void()>& run_sql) {
   std::unique_lock lock(mutex, std::defer_lock);
   while (!lock.try_lock_until(std::chrono::system_clock::now() + std::chrono::milliseconds(100)))
     ThrowIfStopped(stop_token_);
-  const auto set_limit = [&](uint64_t byte_count) {
-    GetConnection().Execute(fmt::format("SET memory_limit = '{}B'", byte_count));
+  const auto set_limit = [&](bool has_max_memory) {
+    has_max_memory_ = has_max_memory;
+    SetMemoryLimit(has_max_memory ? limits_.max_memory_bytes : limits_.memory_bytes);
   };
-  set_limit(limits_.max_memory_bytes);
+  set_limit(true);
   try {
     run_sql();
   } catch (const DuckDbError&) {
-    set_limit(limits_.memory_bytes);
+    set_limit(false);
     throw;
   }
-  set_limit(limits_.memory_bytes);
+  set_limit(false);
+}
+
+void TaskDatabase::SetMemoryLimit(uint64_t byte_count) {
+  GetConnection().Execute(fmt::format("SET memory_limit = '{}B'", byte_count));
+}
+
+void TaskDatabase::ReserveUntrackedMemory(uint64_t byte_count) {
+  constexpr uint64_t kSlackDivisor = 4;
+  if (byte_count <= limits_.memory_bytes / kSlackDivisor) return;
+  if (!has_max_memory_ || byte_count + limits_.memory_bytes > limits_.max_memory_bytes) {
+    throw DuckDbError(fmt::format("a statement collects {} or more bytes of values", byte_count),
+                      DuckDbErrorKind::kLimitExceeded);
+  }
+  SetMemoryLimit(limits_.max_memory_bytes - byte_count);
 }
 
 std::filesystem::path TaskDatabase::MakeTemporaryPath() {

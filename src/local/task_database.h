@@ -44,14 +44,19 @@ class TaskDatabase {
   // propagates. May call `run_sql` again, with TaskLimits::max_memory_bytes or to see whether an error
   // repeats.
   std::optional<QueryError> CatchQueryError(const std::function<void()>& run_sql);
+  // For `run_sql` of CatchQueryError, before a statement that needs `byte_count` bytes which DuckDB does not
+  // count. Throws a DuckDbError if the limits do not allow them.
+  void ReserveUntrackedMemory(uint64_t byte_count);
   // A temporary path that does not exist yet.
   std::filesystem::path MakeTemporaryPath();
 
  private:
   // One task of the process at a time does this, so that the raised limits do not add up.
   void RunWithMaxMemory(const std::function<void()>& run_sql);
+  void SetMemoryLimit(uint64_t byte_count);
 
   TaskLimits limits_;
+  bool has_max_memory_ = false;
   TemporaryDirectory directory_;
   size_t path_count_ = 0;
   DuckDbConnection connection_;

@@ -64,6 +64,15 @@ TEST(TaskDatabaseTest, LimitsTheSpilledBytes) {
   EXPECT_THAT(error->message, HasSubstr("max_temp_directory_size"));
 }
 
+TEST(TaskDatabaseTest, GrantsUntrackedMemoryUpToTheMaximum) {
+  const TemporaryDirectory directory;
+  TaskDatabase database(directory.GetPath(), {}, {.memory_bytes = 100 << 20, .max_memory_bytes = 400 << 20});
+  EXPECT_FALSE(database.CatchQueryError([&] { database.ReserveUntrackedMemory(300 << 20); }));
+  EXPECT_TRUE(database.CatchQueryError([&] { database.ReserveUntrackedMemory(301 << 20); })
+                  .value()
+                  .is_limit_exceeded);
+}
+
 TEST(TaskDatabaseTest, LimitsTheSentRows) {
   const TemporaryDirectory directory;
   TaskDatabase database(directory.GetPath(), {}, {.spill_bytes = 16'000});

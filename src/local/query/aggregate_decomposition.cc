@@ -5,6 +5,7 @@
 #include "local/query/counted_quantile.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
+#include "plan/ordered_call.h"
 #include "plan/plan_rewriting.h"
 
 namespace tercet {
@@ -26,6 +27,24 @@ bool IsDecomposableDistinct(const AggregateCall& call) {
           call.function == Function::kAvg);
 }
 
+// DuckDB breaks the ties of a mode by the order of the rows, which only the value itself keeps after
+// counting.
+bool IsDecomposableSelection(AggregateCall call) {
+  if (call.is_distinct || call.arguments.empty()) return false;
+  const std::vector<SortKey> order = DetachOrder(call);
+  const ExpressionPtr& value = call.arguments.front();
+  if (call.function == Function::kMad)
+    return value->type.kind == TypeKind::kDecimal || value->type == kDoubleType;
+  if (order.empty() || value->type.kind == TypeKind::kOther) return false;
+  return call.function == Function::kFirst ||
+         (call.function == Function::kMode && AreEqual(order[0].expression, value));
+}
+
+// True for a call that becomes an aggregation of its own.
+bool IsSeparable(const AggregateCall& call) {
+  return IsDecomposableDistinct(call) || IsCountableQuantile(call) || IsDecomposableSelection(call);
+}
+
 class AggregateDecomposer {
  public:
   explicit AggregateDecomposer(ColumnAllocator& allocator) : allocator_(allocator) {}
@@ -41,13 +60,13 @@ class AggregateDecomposer {
       return MakeColumn(columns.emplace_back(allocator_.AllocateColumn(type)));
     };
     Substitution results;
-    std::vector<PlanPtr> distinct_aggregates;
+    std::vector<PlanPtr> separate_aggregates;
     for (size_t index = 0; index < original.calls.size(); ++index) {
       const AggregateCall& call = original.calls[index];
       const PlanColumn& column = plan->columns[group_count + index];
-      if (IsDecomposableDistinct(call) || IsCountableQuantile(call)) {
-        distinct_aggregates.push_back(AggregateDistinctValues(plan, call, column.type));
-        results[column.id] = MakeColumn(distinct_aggregates.back()->columns.back());
+      if (IsSeparable(call)) {
+        separate_aggregates.push_back(AggregateSeparately(plan, call, column.type));
+        results[column.id] = MakeColumn(separate_aggregates.back()->columns.back());
       } else if (IsDecomposableAverage(call)) {
         const SqlType& type = call.arguments.front()->type;
         const SqlType exact_type =
@@ -64,40 +83,97 @@ class AggregateDecomposer {
     }
     if (columns.empty()) add_call({Function::kCountStar}, kBigintType);
     PlanPtr result = MakeNode(std::move(aggregate), plan->inputs, columns);
-    for (const PlanPtr& other : distinct_aggregates) {
-      std::vector<ExpressionPtr> equalities(group_count);
-      for (size_t group = 0; group < group_count; ++group)
-        equalities[group] = MakePredicate(Function::kIsNotDistinctFrom,
-                                          {MakeColumn(columns[group]), MakeColumn(other->columns[group])});
-      result = MakeJoin(JoinType::kInner, result, other, MakeConjunction(std::move(equalities)));
-    }
+    columns.resize(group_count);
+    for (const PlanPtr& other : separate_aggregates)
+      result = JoinOnGroups(result, MakeColumns(columns), other);
     return MakeProjection(result, plan->columns, results);
   }
 
  private:
+  using Expressions = std::vector<ExpressionPtr>;
+
+  static PlanPtr JoinOnGroups(const PlanPtr& rows, const Expressions& groups, const PlanPtr& aggregate) {
+    Expressions equalities(groups.size());
+    for (size_t group = 0; group < groups.size(); ++group)
+      equalities[group] =
+          MakePredicate(Function::kIsNotDistinctFrom, {groups[group], MakeColumn(aggregate->columns[group])});
+    return MakeJoin(JoinType::kInner, rows, aggregate, MakeConjunction(std::move(equalities)));
+  }
+
   // The groups of the Aggregate `plan` in new columns, and then `call`.
-  PlanPtr AggregateDistinctValues(const PlanPtr& plan, const AggregateCall& call, const SqlType& type) {
+  PlanPtr AggregateSeparately(const PlanPtr& plan, AggregateCall call, const SqlType& type) {
+    const Expressions& groups = std::get<Aggregate>(plan->op).groups;
+    const PlanPtr& input = plan->inputs[0];
+    std::vector<SortKey> order = DetachOrder(call);
     const ExpressionPtr& argument = call.arguments.front();
-    Aggregate distinct{.groups = std::get<Aggregate>(plan->op).groups};
-    distinct.groups.push_back(
-        call.filter ? MakeCase({call.filter, argument, MakeConstant({}, argument->type)}) : argument);
+    const ExpressionPtr value =
+        call.filter ? MakeCase({call.filter, argument, MakeConstant({}, argument->type)}) : argument;
+    if (call.function == Function::kMad) return AggregateDeviations(input, groups, value, type);
+    if (call.function == Function::kFirst) {
+      if (call.filter) order.insert(order.begin(), {call.filter, /*is_descending=*/true});
+      return SelectFirstValue(input, groups, order, value);
+    }
+    Expressions keys = groups;
+    keys.push_back(value);
     if (IsCountableQuantile(call)) {
-      PlanPtr& positions = value_positions_[GetFingerprint(distinct.groups.back())];
-      if (!positions) {
-        std::vector<PlanColumn> count_columns = AllocateColumns(distinct.groups);
-        count_columns.push_back(allocator_.AllocateColumn(kBigintType));
-        distinct.calls = {{Function::kCountStar}};
-        positions = AccumulateCounts(MakeNode(distinct, plan->inputs, count_columns), allocator_);
-      }
+      PlanPtr& positions = value_positions_[{input, GetFingerprint(value)}];
+      if (!positions)
+        positions =
+            AccumulateCounts(MakeAggregate(input, keys, {Function::kCountStar}, kBigintType), allocator_);
       return SelectQuantile(positions, call, type, allocator_);
     }
-    const PlanPtr values = MakeNode(distinct, plan->inputs, AllocateColumns(distinct.groups));
-    Aggregate aggregate{.groups = MakeColumns(values->columns),
-                        .calls = {{call.function, {MakeColumn(values->columns.back())}}}};
-    aggregate.groups.pop_back();
-    std::vector<PlanColumn> columns = AllocateColumns(aggregate.groups);
+    const bool is_mode = call.function == Function::kMode;
+    const PlanPtr values = is_mode ? MakeAggregate(input, keys, {Function::kCount, {value}}, kBigintType)
+                                   : MakeNode(Aggregate{.groups = keys}, {input}, AllocateColumns(keys));
+    Expressions value_groups = MakeColumns(values->columns);
+    const ExpressionPtr distinct_value = value_groups[groups.size()];
+    value_groups.resize(groups.size());
+    if (!is_mode)
+      return Decompose(MakeAggregate(values, value_groups, {call.function, {distinct_value}}, type));
+    order[0].expression = distinct_value;
+    return SelectFirstValue(values, value_groups,
+                            {{MakeColumn(values->columns.back()), /*is_descending=*/true}, order[0]},
+                            distinct_value);
+  }
+
+  PlanPtr SelectFirstValue(const PlanPtr& input, const Expressions& groups, const std::vector<SortKey>& order,
+                           const ExpressionPtr& value) {
+    std::vector<PlanColumn> columns = input->columns;
+    columns.push_back(allocator_.AllocateColumn(kBigintType));
+    const Window window{.partitions = groups, .order = order, .calls = {{{Function::kRowNumber}}}};
+    const ExpressionPtr is_first =
+        MakePredicate(Function::kEqual, {MakeColumn(columns.back()), MakeConstant(BigInt(1), kBigintType)});
+    return MakeAggregate(MakeFilter(MakeNode(window, {input}, columns), is_first), groups,
+                         {Function::kMin, {value}}, value->type);
+  }
+
+  // The median of the distances from the median.
+  PlanPtr AggregateDeviations(const PlanPtr& input, const Expressions& groups, const ExpressionPtr& value,
+                              const SqlType& type) {
+    const auto aggregate_median = [&](const PlanPtr& rows, const ExpressionPtr& argument) {
+      const AggregateCall median{Function::kQuantileCont,
+                                 {argument, MakeConstant(BigInt(5), MakeDecimalType(2, 1))}};
+      return AggregateSeparately(MakeAggregate(rows, groups, median, argument->type), median, argument->type);
+    };
+    const PlanPtr medians = aggregate_median(input, value);
+    const SqlType wide_type =
+        type == kDoubleType ? type : MakeDecimalType(std::min(type.precision + 1, 38), type.scale);
+    const ExpressionPtr difference = MakeFunction(
+        Function::kSubtract,
+        {MakeCast(value, wide_type), MakeCast(MakeColumn(medians->columns.back()), wide_type)}, wide_type);
+    const PlanPtr deviations = aggregate_median(JoinOnGroups(input, groups, medians),
+                                                MakeFunction(Function::kAbs, {difference}, wide_type));
+    std::vector<PlanColumn> columns = deviations->columns;
+    columns.back() = allocator_.AllocateColumn(type);
+    return MakeProjection(deviations, columns,
+                          {{columns.back().id, MakeCast(MakeColumn(deviations->columns.back()), type)}});
+  }
+
+  PlanPtr MakeAggregate(const PlanPtr& input, const Expressions& groups, const AggregateCall& call,
+                        const SqlType& type) {
+    std::vector<PlanColumn> columns = AllocateColumns(groups);
     columns.push_back(allocator_.AllocateColumn(type));
-    return Decompose(MakeNode(std::move(aggregate), {values}, std::move(columns)));
+    return MakeNode(Aggregate{.groups = groups, .calls = {call}}, {input}, std::move(columns));
   }
 
   std::vector<PlanColumn> AllocateColumns(const std::vector<ExpressionPtr>& expressions) {
@@ -109,7 +185,8 @@ class AggregateDecomposer {
   }
 
   ColumnAllocator& allocator_;
-  std::map<std::string, PlanPtr> value_positions_;  // by the fingerprint of a quantile's argument
+  // By the input of a quantile, and the fingerprint of its argument.
+  std::map<std::pair<PlanPtr, std::string>, PlanPtr> value_positions_;
 };
 
 }  // namespace
@@ -119,9 +196,8 @@ PlanPtr DecomposeAggregates(const PlanPtr& plan, SizeEstimator& estimator, Colum
     const auto* aggregate = node->GetIf<Aggregate>();
     if (aggregate == nullptr || IsDecomposable(*aggregate)) return node;
     Aggregate rest = *aggregate;
-    std::erase_if(rest.calls, [](const AggregateCall& call) {
-      return IsDecomposableAverage(call) || IsDecomposableDistinct(call) || IsCountableQuantile(call);
-    });
+    std::erase_if(rest.calls,
+                  [](const AggregateCall& call) { return IsDecomposableAverage(call) || IsSeparable(call); });
     const bool has_few_groups =
         estimator.EstimateRows(node) * kMinRowsPerGroup <= estimator.EstimateRows(node->inputs.front());
     return has_few_groups && CanPreaggregate(rest) ? AggregateDecomposer(allocator).Decompose(node) : node;

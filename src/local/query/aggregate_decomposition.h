@@ -4,6 +4,8 @@
 //   avg(x)                    ->  average(sum(x), count(x))
 //   f(DISTINCT x) GROUP BY g  ->  f(x) GROUP BY g over (GROUP BY g, x), joined with the other calls on g
 //   median(x) GROUP BY g      ->  likewise, from the running sum of count(*) GROUP BY g, x
+//   mode(x), first(x ORDER BY y)  ->  likewise, from row number 1 of those counts, or of the rows
+//   mad(x)                    ->  median(abs(x - median(x)))
 #pragma once
 
 #include "local/query/size_estimator.h"

@@ -8,6 +8,7 @@
 #include "local/query/layout_encoder.h"
 #include "local/query/relation_errors.h"
 #include "local/query/speculative_plan.h"
+#include "local/query/untracked_memory.h"
 #include "local/snapshot/row_validation.h"
 #include "local/snapshot/table_columns.h"
 #include "plan/plan_rewriting.h"
@@ -120,12 +121,32 @@ class SqlTask {
     errors_.AddError(relations, error_class);
   }
 
+  // Inputs come first, because measuring an operator's input runs the operators below it.
+  void ReserveUntrackedMemory(const PlanPtr& plan) {
+    std::set<PlanPtr> visited_nodes;
+    uint64_t byte_count = 0;
+    const std::function<void(const PlanPtr&)> visit_node = [&](const PlanPtr& node) {
+      if (materialized_.contains(node) || !visited_nodes.insert(node).second) return;
+      std::ranges::for_each(node->inputs, visit_node);
+      const auto query = FormatUntrackedBytesQuery(
+          node, [&] { return FormatQuery(node->inputs[0]); }, database_.GetLimits().max_memory_bytes);
+      if (!query) return;
+      const RowSet result = database_.GetConnection().QueryRows(*query);
+      byte_count += std::get<BigInt>(result.rows.at(0).at(0)).get_ui();
+      database_.ReserveUntrackedMemory(byte_count);
+    };
+    visit_node(plan);
+  }
+
   using QueryRunner = std::function<void(const std::string&)>;
 
   // Calls `run_query` with SQL for the rows of `plan`. A call that throws must have no effect.
   std::optional<QueryError> RunPlan(const PlanPtr& plan, const QueryRunner& run_query) {
     const auto try_plan = [&](const PlanPtr& variant) {
-      return database_.CatchQueryError([&] { run_query(FormatQuery(variant)); });
+      return database_.CatchQueryError([&] {
+        ReserveUntrackedMemory(variant);
+        run_query(FormatQuery(variant));
+      });
     };
     const PlanPtr speculative =
         BuildSpeculativePlan(plan, [this](const PlanPtr& node) { return materialized_.contains(node); });

@@ -97,6 +97,12 @@ const std::vector<std::string> kQueries = {
     "quantile_disc(id, 0), quantile_disc(id, 0.7::DOUBLE), median(customer), median(id) FILTER (id < 3), "
     "quantile_cont(id * 0.01::DECIMAL(30,2), 0.37), count(*) FROM loans GROUP BY 1",
     "SELECT 1, median(days), quantile_disc(days, 0.5) FROM loans WHERE id < 0",
+    "SELECT currency, mode(days ORDER BY days), mode(customer ORDER BY customer DESC) FILTER (id < 2), "
+    "mad(amount), mad(weight) FILTER (id < 50), mad(days) FROM loans GROUP BY 1",
+    "SELECT days % 3, first(amount ORDER BY days DESC, id), last(customer ORDER BY id) FILTER (amount > 170) "
+    "FROM loans GROUP BY 1",
+    "SELECT 1, mode(days), mad(amount), first(days ORDER BY id) FROM loans WHERE id < 0",
+    "SELECT 1, mad(if(id % 3 = 0, -9.9, 9.8 + id % 2 / 10)::DECIMAL(2,1)) FROM loans",
     // Joins.
     "SELECT l.customer, count(*), sum(t.amount) FROM loans l JOIN trades t USING (customer) GROUP BY 1",
     "SELECT l.id, count(p.units), sum(p.units) FROM loans l LEFT JOIN payments p ON p.loan = l.id GROUP BY 1",
@@ -118,6 +124,7 @@ const std::vector<std::string> kQueries = {
     "SELECT 1, count(*) FROM (FROM loans WHERE days = 1) l JOIN (FROM trades WHERE id < 300) t ON l.amount < "
     "t.amount",
     // Windows and limits.
+    "SELECT id, count(DISTINCT days) OVER (PARTITION BY customer), median(days) OVER () FROM loans",
     "SELECT id, rank() OVER (PARTITION BY currency ORDER BY days) AS r FROM loans QUALIFY r <= 20",
     "SELECT id, dense_rank() OVER (ORDER BY days) AS r FROM loans QUALIFY r < 3",
     "SELECT id FROM loans QUALIFY row_number() OVER (PARTITION BY currency ORDER BY days, id) = 1",
@@ -375,6 +382,21 @@ TEST_F(QueryJobTest, FailsOnlyTheRelationThatExceedsTheMemoryBudget) {
   batch_.Run({.memory_budget_bytes = 256 << 20});
   EXPECT_EQ(batch_.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
   ExpectReferenceRows(batch_, 1, kQueries[0]);
+}
+
+TEST_F(QueryJobTest, BoundsTheMemoryThatDuckDbDoesNotCount) {
+  const std::string pairs = " FROM loans l, trades t WHERE t.id < 200";
+  batch_.AddQuery("SELECT l.id, mad(t.amount)" + pairs + " GROUP BY 1");
+  batch_.AddQuery("SELECT 1, max(n) FROM (SELECT count(DISTINCT l.id) OVER (ORDER BY t.id) AS n" + pairs +
+                  ")");
+  // Counts per distinct value replace these calls.
+  const std::string counted =
+      "SELECT l.currency, mode(l.days ORDER BY l.days), mad(t.amount)" + pairs + " GROUP BY 1";
+  batch_.AddQuery(counted);
+  batch_.Run({.memory_budget_bytes = 256 << 20});
+  EXPECT_EQ(batch_.GetErrorWord(0), GetErrorBit(ErrorClass::kBoundExceeded));
+  EXPECT_EQ(batch_.GetErrorWord(1), GetErrorBit(ErrorClass::kBoundExceeded));
+  ExpectReferenceRows(batch_, 2, counted);
 }
 
 TEST_F(QueryJobTest, WritesEqualFilesInEveryAttempt) {
