@@ -111,8 +111,8 @@ void RunAssemblyTask(const StagePlan& plan, const LocalStage& stage, size_t task
     ThrowIfStopped(stop_token);
     LayoutAssembler assembler(plan, layout, GetAssembledPartitions(stage, task), errors);
     for (const Bundle& input : inputs) {
-      if (const auto subpartition = input.find(GetSubpartitionSection(layout)); subpartition != input.end())
-        assembler.AddSubpartition(subpartition->second);
+      for (auto [section, end] = input.equal_range(GetSubpartitionSection(layout)); section != end; ++section)
+        assembler.AddSubpartition(section->second);
     }
     for (const Bundle& bundle : assembler.BuildPartitions())
       WriteBundle(GetOutputPath(files.output_directory, output++), bundle);

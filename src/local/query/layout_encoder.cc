@@ -13,6 +13,10 @@
 namespace tercet {
 namespace {
 
+// The encoder holds up to this fraction of the task's memory limit.
+constexpr uint64_t kMemoryDivisor = 4;
+constexpr size_t kKeyOverheadBytes = 56;  // in the KeyTable, the positions and a subpartition
+
 // A select list that has each distinct expression once.
 class SelectList {
  public:
@@ -69,8 +73,7 @@ class LayoutEncoder::Savepoint {
   std::vector<std::pair<std::string*, size_t>> sizes_;
 };
 
-bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation,
-                                   const std::string& rows_sql) {
+bool LayoutEncoder::EncodeRelation(size_t relation, const std::string& rows_sql) {
   const LocalRelation& definition = plan_.batch.relations[relation];
   SelectList select_list;
   for (size_t i = 0; i < definition.key_count; ++i) {
@@ -87,7 +90,7 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
   };
   if (std::ranges::any_of(plan_.layout_columns, uses_clustering_hash))
     select_list.AddSql(FormatClusteringHash({GetSqlColumnName(definition.plan->columns[0].id)}));
-  std::map<size_t, std::vector<ColumnTarget>> targets;  // by layout
+  Targets targets;
   for (const auto& [layout, columns] : plan_.layout_columns) {
     if (plan_.batch.layouts[layout].keys == relation) targets.try_emplace(layout);
     for (size_t i = 0; i < columns.size(); ++i) {
@@ -98,23 +101,91 @@ bool LayoutEncoder::EncodeRelation(DuckDbConnection& connection, size_t relation
            select_list.AddExpression(input.value), ValueEncoder(input.value->type, input.bounds)});
     }
   }
+  const std::string sql = fmt::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql);
+  Outcome outcome = EncodeInMemory(sql, relation, targets);
+  if (outcome == Outcome::kMemoryFull) outcome = EncodeWithSpilling(sql, relation, targets);
+  return outcome == Outcome::kEncoded;
+}
+
+LayoutEncoder::Outcome LayoutEncoder::EncodeBatches(ResultStream& stream, size_t relation,
+                                                    const Targets& targets) {
+  while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
+    for (const auto& [layout, layout_targets] : targets) {
+      if (!AddValues(layout, layout_targets, *batch, AddKeys(layout, relation, *batch)))
+        return Outcome::kOutOfBounds;
+    }
+    if (byte_count_ > database_.GetLimits().memory_bytes / kMemoryDivisor) return Outcome::kMemoryFull;
+  }
+  return Outcome::kEncoded;
+}
+
+LayoutEncoder::Outcome LayoutEncoder::EncodeInMemory(const std::string& sql, size_t relation,
+                                                     const Targets& targets) {
   std::vector<Savepoint> savepoints;
   savepoints.reserve(targets.size());
   for (const auto& [layout, layout_targets] : targets)
     savepoints.emplace_back(GetLayoutRows(layout), layout_targets);
   try {
-    ResultStream stream =
-        connection.StreamQuery(fmt::format("SELECT {} FROM ({})", select_list.FormatItems(), rows_sql));
-    while (const std::optional<ResultBatch> batch = stream.ReadBatch()) {
-      for (const auto& [layout, layout_targets] : targets) {
-        if (!AddValues(layout, layout_targets, *batch, AddKeys(layout, relation, *batch))) return false;
-      }
-    }
+    ResultStream stream = database_.GetConnection().StreamQuery(sql);
+    const Outcome outcome = EncodeBatches(stream, relation, targets);
+    if (outcome == Outcome::kMemoryFull) std::ranges::for_each(savepoints, &Savepoint::RollBack);
+    return outcome;
   } catch (const DuckDbError&) {
-    for (const Savepoint& savepoint : savepoints) savepoint.RollBack();
+    std::ranges::for_each(savepoints, &Savepoint::RollBack);
     throw;
   }
-  return true;
+}
+
+// No file mixes the query's rows with earlier ones, so an error can discard them.
+LayoutEncoder::Outcome LayoutEncoder::EncodeWithSpilling(const std::string& sql, size_t relation,
+                                                         const Targets& targets) {
+  SpillRows();
+  const size_t earlier_spill_count = spills_.size();
+  try {
+    ResultStream stream = database_.GetConnection().StreamQuery(sql);
+    for (uint64_t spilled_byte_count = 0;
+         spilled_byte_count < database_.GetLimits().spill_bytes.value_or(UINT64_MAX);) {
+      const Outcome outcome = EncodeBatches(stream, relation, targets);
+      if (outcome != Outcome::kMemoryFull) return outcome;
+      SpillRows();
+      for (const auto& [output, path] : spills_.back()) spilled_byte_count += file_size(path);
+    }
+    throw DuckDbError("the encoded rows of a statement exceed the spill limit",
+                      DuckDbErrorKind::kLimitExceeded);
+  } catch (const DuckDbError&) {
+    for (; spills_.size() > earlier_spill_count; spills_.pop_back()) {
+      for (const auto& [output, path] : spills_.back()) GetSystemFileSystem().Remove(path);
+    }
+    layouts_.clear();
+    byte_count_ = 0;
+    throw;
+  }
+}
+
+void LayoutEncoder::SpillRows() {
+  std::map<size_t, std::filesystem::path>& paths = spills_.emplace_back();
+  for (const Route& route : routes_) {
+    if (plan_.stages[route.stage].layouts.empty()) continue;
+    for (size_t index = 0; index < route.tasks.count; ++index) {
+      BundleWriter bundle(paths[route.first_output + index] = database_.MakeTemporaryPath());
+      MoveSubpartitions(route.stage, route.tasks.first + index, bundle);
+      bundle.FinishFile({});
+    }
+  }
+  layouts_.clear();
+  byte_count_ = 0;
+}
+
+void LayoutEncoder::WriteSubpartitions(const Route& route, size_t index, BundleWriter& bundle) {
+  for (const auto& paths : spills_) {
+    const auto path = paths.find(route.first_output + index);
+    if (path == paths.end()) continue;
+    VisitBundle(path->second, [&](const std::string& name, const std::string& content) {
+      bundle.AddSection(name, content);
+    });
+    GetSystemFileSystem().Remove(path->second);
+  }
+  MoveSubpartitions(route.stage, route.tasks.first + index, bundle);
 }
 
 LayoutEncoder::LayoutRows& LayoutEncoder::GetLayoutRows(size_t layout) {
@@ -164,6 +235,7 @@ std::vector<LayoutEncoder::KeyPosition> LayoutEncoder::AddKeys(size_t layout, si
     for (size_t i = hashed_count; i < key_count; ++i) AppendKeyValue(key, batch.GetColumn(i), row);
     const uint32_t index = rows.keys.InsertKey(key);
     if (index == rows.positions.size()) {
+      byte_count_ += key.size() + kKeyOverheadBytes;
       AddNewKey(layout, rows,
                 uses_clustering_hash
                     ? GetClusteredPartition(static_cast<uint64_t>(batch.GetColumn(key_count).GetInteger(row)),
@@ -189,6 +261,7 @@ bool LayoutEncoder::AddValues(size_t layout, const std::vector<ColumnTarget>& ta
       if (values.IsNull(row)) continue;
       if (!target.encoder.EncodeRow(values, row, value.data())) return false;
       if (value.find_first_not_of('\0') == std::string::npos) continue;
+      byte_count_ += sizeof(uint32_t) + value.size();
       AppendSparseValue(subpartitions[positions[row].subpartition].columns[target.column],
                         positions[row].index, value);
     }
@@ -196,7 +269,7 @@ bool LayoutEncoder::AddValues(size_t layout, const std::vector<ColumnTarget>& ta
   return true;
 }
 
-void LayoutEncoder::MoveSubpartitions(size_t stage, size_t task, Bundle& bundle) {
+void LayoutEncoder::MoveSubpartitions(size_t stage, size_t task, BundleWriter& bundle) {
   for (const size_t layout : plan_.stages[stage].layouts) {
     if (!layouts_.contains(layout)) continue;
     LayoutRows& rows = layouts_.at(layout);
@@ -210,7 +283,7 @@ void LayoutEncoder::MoveSubpartitions(size_t stage, size_t task, Bundle& bundle)
     }
     for (size_t column = 0; column < subpartition.columns.size(); ++column)
       AppendString(content, PackSparseColumn(subpartition.columns[column], rows.byte_widths[column]));
-    bundle.emplace(GetSubpartitionSection(layout), std::move(content));
+    bundle.AddSection(GetSubpartitionSection(layout), content);
   }
 }
 

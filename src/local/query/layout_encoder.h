@@ -22,16 +22,17 @@ inline constexpr uint64_t kUnlistedKey = UINT64_MAX;
 
 class LayoutEncoder {
  public:
-  // Both arguments must outlive the encoder. `routes` are those of the SQL task.
-  LayoutEncoder(const StagePlan& plan, const std::vector<Route>& routes) : plan_(plan), routes_(routes) {}
+  // The arguments must outlive the encoder. `routes` are those of the SQL task.
+  LayoutEncoder(TaskDatabase& database, const StagePlan& plan, const std::vector<Route>& routes)
+      : database_(database), plan_(plan), routes_(routes) {}
 
   // Runs the query `rows_sql`, which outputs rows of `relation`, and encodes every column that reads it.
   // Returns false if a value lies outside its bounds. The relation's columns are then incomplete. A
   // DuckDbError leaves them as they were.
-  bool EncodeRelation(DuckDbConnection& connection, size_t relation, const std::string& rows_sql);
+  bool EncodeRelation(size_t relation, const std::string& rows_sql);
 
-  // Moves the subpartitions for one task of the assembly `stage` into `bundle`.
-  void MoveSubpartitions(size_t stage, size_t task, Bundle& bundle);
+  // Moves the subpartitions for task `route.tasks.first + index` into `bundle`.
+  void WriteSubpartitions(const Route& route, size_t index, BundleWriter& bundle);
 
  private:
   struct Subpartition {
@@ -58,17 +59,30 @@ class LayoutEncoder {
     size_t value = 0;
     ValueEncoder encoder;
   };
+  using Targets = std::map<size_t, std::vector<ColumnTarget>>;  // by layout
+  enum class Outcome { kEncoded, kOutOfBounds, kMemoryFull };
   class Savepoint;
 
+  // Continues with the next batch of `stream`.
+  Outcome EncodeBatches(ResultStream& stream, size_t relation, const Targets& targets);
+  // Leaves the rows as they were if the memory is full or the query fails.
+  Outcome EncodeInMemory(const std::string& sql, size_t relation, const Targets& targets);
+  Outcome EncodeWithSpilling(const std::string& sql, size_t relation, const Targets& targets);
+  // Moves all rows to temporary files.
+  void SpillRows();
+  void MoveSubpartitions(size_t stage, size_t task, BundleWriter& bundle);
   LayoutRows& GetLayoutRows(size_t layout);
   void AddNewKey(size_t layout, LayoutRows& rows, size_t partition) const;
   std::vector<KeyPosition> AddKeys(size_t layout, size_t relation, const ResultBatch& batch);
   bool AddValues(size_t layout, const std::vector<ColumnTarget>& targets, const ResultBatch& batch,
                  const std::vector<KeyPosition>& positions);
 
+  TaskDatabase& database_;
   const StagePlan& plan_;
   const std::vector<Route>& routes_;
   std::map<size_t, LayoutRows> layouts_;
+  size_t byte_count_ = 0;                                        // of layouts_, approximately
+  std::vector<std::map<size_t, std::filesystem::path>> spills_;  // a bundle for each output of the task
 };
 
 }  // namespace tercet

@@ -41,7 +41,7 @@ class SqlTask {
         files_(files),
         reader_(database),
         writer_(database),
-        encoder_(plan, routes_) {}
+        encoder_(database, plan, routes_) {}
 
   void Run() {
     ReadInputs();
@@ -226,7 +226,7 @@ class SqlTask {
       writer_.SendRows(GetSliceChannel(index), materialized_.at(narrow.plan), GetNamedColumns(narrow.plan),
                        "", {0, 1});
     }
-    WriteOutput(0, {});
+    WriteOutput(0, nullptr);
   }
 
   void CollectSlices(size_t index) {
@@ -249,27 +249,26 @@ class SqlTask {
   void EmitRows(const Emission& emission) {
     if (errors_.HasError(emission.relation)) return;
     TryPlan({emission.relation}, emission.plan, [&](const std::string& query) {
-      if (encoder_.EncodeRelation(database_.GetConnection(), emission.relation, query)) return;
+      if (encoder_.EncodeRelation(emission.relation, query)) return;
       FailRelations({emission.relation}, ErrorClass::kBoundExceeded,
                     "a value lies outside the plan's bounds");
     });
   }
 
-  void WriteOutput(size_t output, Bundle subpartitions) {
+  // `route` has `output`, and is null for that of a slice.
+  void WriteOutput(size_t output, const Route* route) {
     ThrowIfStopped(database_.GetStopToken());
     BundleWriter file(GetOutputPath(files_.output_directory, output));
     writer_.WriteSections(output, file);
-    errors_.WriteSection(subpartitions);
-    file.FinishFile(subpartitions);
+    if (route != nullptr) encoder_.WriteSubpartitions(*route, output - route->first_output, file);
+    Bundle error_section;
+    errors_.WriteSection(error_section);
+    file.FinishFile(error_section);
   }
 
   void WriteOutputs() {
     for (const Route& route : routes_) {
-      for (size_t i = 0; i < route.tasks.count; ++i) {
-        Bundle subpartitions;
-        encoder_.MoveSubpartitions(route.stage, route.tasks.first + i, subpartitions);
-        WriteOutput(route.first_output + i, std::move(subpartitions));
-      }
+      for (size_t i = 0; i < route.tasks.count; ++i) WriteOutput(route.first_output + i, &route);
     }
   }
 

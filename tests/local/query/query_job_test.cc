@@ -399,6 +399,17 @@ TEST_F(QueryJobTest, BoundsTheMemoryThatDuckDbDoesNotCount) {
   ExpectReferenceRows(batch_, 2, counted);
 }
 
+TEST_F(QueryJobTest, SpillsEncodedRowsThatExceedTheMemoryLimit) {
+  // One task has all 810,000 rows of the window, which take over 60 MB when encoded.
+  const std::string rows = " FROM (SELECT row_number() OVER () AS n FROM loans l, trades t WHERE t.id < 90)";
+  const std::string keys = "SELECT n" + rows + " WHERE n % 1000 = 0";
+  batch_.AddQuery("SELECT n, n % 7" + rows, 1, keys);
+  batch_.AddQuery("SELECT n, (n // 6300)::TINYINT" + rows, 1, keys);
+  batch_.Run({.memory_budget_bytes = 256 << 20});
+  ExpectReferenceRows(batch_, 0, "SELECT n, n % 7" + rows + " WHERE n % 1000 = 0");
+  EXPECT_EQ(batch_.GetErrorWord(1), GetErrorBit(ErrorClass::kOutOfRange));
+}
+
 TEST_F(QueryJobTest, WritesEqualFilesInEveryAttempt) {
   for (size_t i = 0; i < kQueries.size(); i += 3) batch_.AddQuery(kQueries[i]);
   const QueryJob job = batch_.MakeJob({.worker_count = 4});
