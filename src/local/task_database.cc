@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <mutex>
 #include <set>
 
@@ -66,8 +67,7 @@ std::optional<QueryError> TaskDatabase::CatchQueryError(const std::function<void
         throw;
       // DuckDB's codecs report a failed allocation as an unclassified error.
       if (kind == kUnclassified && !CanAllocate(limits_.memory_bytes)) throw;
-      const bool may_succeed = kind == kUnclassified ||
-                               (kind == kLimitExceeded && limits_.max_memory_bytes > limits_.memory_bytes);
+      const bool may_succeed = kind == kUnclassified || kind == kLimitExceeded;
       if (!may_succeed || !earlier_kinds.insert(kind).second)
         return QueryError{kind == kLimitExceeded || message.ends_with(kBoundExceededMessage), message};
     }
@@ -100,7 +100,8 @@ void TaskDatabase::SetMemoryLimit(uint64_t byte_count) {
 void TaskDatabase::ReserveUntrackedMemory(uint64_t byte_count) {
   constexpr uint64_t kSlackDivisor = 4;
   if (byte_count <= limits_.memory_bytes / kSlackDivisor) return;
-  if (!has_max_memory_ || byte_count + limits_.memory_bytes > limits_.max_memory_bytes) {
+  const uint64_t min_tracked_bytes = std::min(limits_.memory_bytes, limits_.max_memory_bytes / 4);
+  if (!has_max_memory_ || byte_count + min_tracked_bytes > limits_.max_memory_bytes) {
     throw DuckDbError(fmt::format("a statement collects {} or more bytes of values", byte_count),
                       DuckDbErrorKind::kLimitExceeded);
   }

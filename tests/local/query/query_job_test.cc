@@ -386,7 +386,7 @@ TEST_F(QueryJobTest, FailsOnlyTheRelationThatExceedsTheMemoryBudget) {
 
 TEST_F(QueryJobTest, BoundsTheMemoryThatDuckDbDoesNotCount) {
   const std::string pairs = " FROM loans l, trades t WHERE t.id < 200";
-  batch_.AddQuery("SELECT l.id, mad(t.amount)" + pairs + " GROUP BY 1");
+  batch_.AddQuery("SELECT l.id, mad(t.amount), median(t.id), mode(t.id)" + pairs + " GROUP BY 1");
   batch_.AddQuery("SELECT 1, max(n) FROM (SELECT count(DISTINCT l.id) OVER (ORDER BY t.id) AS n" + pairs +
                   ")");
   // Counts per distinct value replace these calls.
