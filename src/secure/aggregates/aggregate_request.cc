@@ -132,19 +132,22 @@ AggregateRequest::AggregateRequest(SecureContext& context, const PlanPtr& node, 
             FindPartyKnowingColumns(context.GetBuilder(), table.blocks, {column}))
       known_columns[*party].insert(column);
   }
-  for (const auto& [party, columns] : known_columns) CarryDependentColumns({columns});
+  for (const auto& [party, columns] : known_columns) {
+    if (CarryDependentColumns({columns})) break;
+  }
 }
 
-void AggregateRequest::CarryDependentColumns(const std::vector<ColumnSet>& key) {
+bool AggregateRequest::CarryDependentColumns(const std::vector<ColumnSet>& key) {
   ColumnSet determinants(constant_columns.begin(), constant_columns.end());
   for (const ColumnSet& aliases : key) determinants.insert(aliases.begin(), aliases.end());
   if (!context.GetAnalyzer().IsDetermined(node, determinants, {secret_columns.begin(), secret_columns.end()}))
-    return;
+    return false;
   std::erase_if(secret_columns, [&](ColumnId column) {
     if (determinants.contains(column)) return false;
     measures.push_back({MeasureKind::kCombining, Function::kAnyValue, FindColumn(node, column), {}});
     return true;
   });
+  return true;
 }
 
 std::vector<ColumnId> AggregateRequest::ListNonKeyColumns() const {

@@ -32,8 +32,9 @@ struct AggregateRequest {
 
   // True if `secret_columns` include the key of the table's index.
   bool IsKeyed() const { return table.IsKeyedWithin({secret_columns.begin(), secret_columns.end()}); }
-  // If the constant columns and `key` determine all other grouping columns, those become measures.
-  void CarryDependentColumns(const std::vector<ColumnSet>& key);
+  // If the constant columns and `key` determine all other grouping columns, those become measures, and the
+  // result is true. Each set of `key` includes one of `secret_columns`.
+  bool CarryDependentColumns(const std::vector<ColumnSet>& key);
   // The secret columns outside table.key_columns.
   std::vector<ColumnId> ListNonKeyColumns() const;
   // Makes those columns constant, with one block for each combination of their values.
