@@ -61,9 +61,17 @@ JoinSplitter::Operands JoinSplitter::AddOperandsOfTwoRows(size_t side,
     rows[1].push_back(add_extreme(Function::kMax, operand));
   }
   if (operands.size() == 1) return rows;
-  const ExpressionPtr has_both_minimums = MakePredicate(
+  // The sum absorbs an operand that is much smaller than the other, and the product can overflow or
+  // underflow.
+  std::vector<ExpressionPtr> tests = {MakePredicate(
       Function::kEqual, {add_extreme(Function::kMin, MakeRealFunction(Function::kAdd, operands)),
-                         MakeRealFunction(Function::kAdd, rows[0])});
+                         MakeRealFunction(Function::kAdd, rows[0])})};
+  for (const Function extreme : {Function::kMin, Function::kMax}) {
+    const ExpressionPtr expected = MakeRealFunction(GetDefinition(extreme).relations.combiner,
+                                                    {MultiplyAll(rows[0]), MultiplyAll(rows[1])});
+    tests.push_back(MakePredicate(Function::kEqual, {add_extreme(extreme, MultiplyAll(operands)), expected}));
+  }
+  const ExpressionPtr has_both_minimums = MakeConjunction(std::move(tests));
   return {{{rows[0][0], MakeCase({has_both_minimums, rows[0][1], rows[1][1]})},
            {rows[1][0], MakeCase({has_both_minimums, rows[1][1], rows[0][1]})}}};
 }

@@ -53,3 +53,6 @@ FROM baskets LEFT JOIN items ON items.basket = baskets.basket AND year <> 2022 G
 -- query: products_of_two_aggregated_sides
 SELECT trio, (sum(items.price::DOUBLE * trios.price) * 1e14)::HUGEINT
 FROM items JOIN (FROM trios QUALIFY price = max(price) OVER (PARTITION BY trio)) trios ON trio = basket GROUP BY 1;
+
+-- query: two_operands_of_distant_magnitudes
+SELECT basket, round(sum(exposure * rate * probability), 2) FROM risks JOIN baskets USING (basket) GROUP BY 1;
