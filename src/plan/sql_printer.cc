@@ -216,7 +216,13 @@ class PlanPrinter {
   }
 
   static std::string PrintOperator(const Sort& sort, const PlanNode& node, const Strings& inputs) {
-    std::string text = fmt::format("{} FROM {}{}", PrintPassThrough(node), inputs[0], PrintOrder(sort.keys));
+    // If the first key is a column, DuckDB 1.5.1 skips row groups by it, even below an outer join or a LIMIT.
+    std::vector<SortKey> keys = sort.keys;
+    if (sort.limit && !keys.empty()) {
+      ExpressionPtr& key = keys.front().expression;
+      key = MakeFunction(Function::kCoalesce, {key, MakeConstant({}, key->type)}, key->type);
+    }
+    std::string text = fmt::format("{} FROM {}{}", PrintPassThrough(node), inputs[0], PrintOrder(keys));
     if (sort.limit) text += fmt::format(" LIMIT {}", *sort.limit);
     if (sort.offset > 0) text += fmt::format(" OFFSET {}", sort.offset);
     return text;
