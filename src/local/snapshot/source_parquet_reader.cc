@@ -91,6 +91,7 @@ ParquetSourceReader::ParquetSourceReader(TaskDatabase& database, const TableDefi
 }
 
 void ParquetSourceReader::CheckConversions() const {
+  CheckDecimalPrecisions();
   CheckInt96Columns();
   for (size_t index = 0; index < columns_.size(); ++index) {
     const auto& [value, type] = columns_[index];
@@ -108,6 +109,21 @@ void ParquetSourceReader::CheckConversions() const {
                     "{} without loss",
                     file_.path, column.name, type.name, std::get<std::string>(inexact.rows[0][1]),
                     std::get<BigInt>(inexact.rows[0][0]).get_ui(), column.type.name));
+  }
+}
+
+// DuckDB reads a wider DECIMAL as a DOUBLE, which version 1.5.1 multiplies by a power of 256 for most widths.
+void ParquetSourceReader::CheckDecimalPrecisions() const {
+  if (std::ranges::count(columns_, kDoubleType, &SourceColumn::type) == 0) return;
+  const std::string sql = fmt::format(
+      "SELECT name, precision FROM parquet_schema({}) WHERE precision > 38 AND type LIKE '%BYTE_ARRAY'",
+      QuoteInputPath(file_.path));
+  for (const SqlRow& row : database_.GetConnection().QueryRows(sql).rows) {
+    const auto& name = std::get<std::string>(row[0]);
+    if (std::ranges::count(columns_, "file." + QuoteIdentifier(name), &SourceColumn::sql) == 0) continue;
+    throw UserError(fmt::format(
+        "{}: column {} is a DECIMAL of {} digits, which cannot be read exactly; export it with at most 38",
+        file_.path, name, std::get<BigInt>(row[1]).get_ui()));
   }
 }
 

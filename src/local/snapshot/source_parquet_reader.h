@@ -27,6 +27,7 @@ class ParquetSourceReader {
     SqlType type;
   };
 
+  void CheckDecimalPrecisions() const;
   void CheckInt96Columns() const;
 
   TaskDatabase& database_;

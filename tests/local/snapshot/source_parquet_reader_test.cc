@@ -32,20 +32,28 @@ class ParquetSourceReaderTest : public testing::Test {
         fmt::format("COPY (SELECT {}) TO {}", select_list, QuoteString(path_.string())));
   }
 
-  // A file with one required INT96 on 1970-01-01, which DuckDB cannot write.
+  // A value on 1970-01-01.
   void WriteInt96(int64_t nanoseconds) {
     constexpr int kInt96 = 3;
-    std::string page =
+    std::string value;
+    AppendInteger(value, nanoseconds);
+    AppendInteger<int32_t>(value, 2'440'588);
+    WritePlainValue(kInt96, ThriftStruct(), value);
+  }
+
+  // A file with one required value, for the types that DuckDB cannot write. `element` has the optional fields
+  // of the column's SchemaElement.
+  void WritePlainValue(int physical_type, ThriftStruct element, const std::string& value) {
+    const std::string page =
         ThriftStruct()
             .AddInt32(1, 0)
-            .AddInt32(2, 12)
-            .AddInt32(3, 12)
+            .AddInt32(2, std::ssize(value))
+            .AddInt32(3, std::ssize(value))
             .AddStruct(5, ThriftStruct().AddInt32(1, 1).AddInt32(2, 0).AddInt32(3, 3).AddInt32(4, 3))
-            .GetBytes();
-    AppendInteger(page, nanoseconds);
-    AppendBits(page, std::vector<int64_t>{2'440'588}, 0, 32);
+            .GetBytes() +
+        value;
     ThriftStruct metadata;
-    metadata.AddInt32(1, kInt96)
+    metadata.AddInt32(1, physical_type)
         .AddList(2, ThriftType::kInt32, {})
         .AddList(3, ThriftType::kBinary, {"v"})
         .AddInt32(4, 0);
@@ -55,7 +63,7 @@ class ParquetSourceReaderTest : public testing::Test {
         ThriftStruct().AddList(1, ThriftType::kStruct, {chunk}).AddInt64(2, 0).AddInt64(3, 1).GetBytes();
     const std::vector<std::string> schema = {
         ThriftStruct().AddBinary(4, "schema").AddInt32(5, 1).GetBytes(),
-        ThriftStruct().AddInt32(1, kInt96).AddInt32(3, 0).AddBinary(4, "v").GetBytes()};
+        element.AddInt32(1, physical_type).AddInt32(3, 0).AddBinary(4, "v").GetBytes()};
     std::string footer = ThriftStruct()
                              .AddInt32(1, 1)
                              .AddList(2, ThriftType::kStruct, schema)
@@ -122,6 +130,21 @@ TEST_F(ParquetSourceReaderTest, ReadsAMissingColumnFromThePartitionDirectory) {
   EXPECT_EQ(ReadValue("INTEGER", "v=01/t.parquet"), "1");
   EXPECT_EQ(ReadValue("DATE", "v=__HIVE_DEFAULT_PARTITION__/t.parquet"), "NULL");
   EXPECT_THAT(ReadValue("DATE", "v=2026-02-30/t.parquet"), HasSubstr("does not convert"));
+}
+
+TEST_F(ParquetSourceReaderTest, RefusesADecimalOfMoreThan38Digits) {
+  constexpr int kFixedLength = 7;
+  constexpr int kDecimal = 5;
+  const auto write_decimal = [&](int precision, int byte_count) {
+    WritePlainValue(
+        kFixedLength,
+        ThriftStruct().AddInt32(2, byte_count).AddInt32(6, kDecimal).AddInt32(7, 2).AddInt32(8, precision),
+        std::string(byte_count - 1, '\0') + "\x96");
+  };
+  write_decimal(38, 16);
+  EXPECT_EQ(ReadValue("DECIMAL(18,2)"), "1.50");
+  write_decimal(55, 23);
+  EXPECT_THAT(ReadValue("DECIMAL(18,2)"), HasSubstr("column v is a DECIMAL of 55 digits"));
 }
 
 }  // namespace
