@@ -108,13 +108,15 @@ std::string CsvReader::FormatLines() const {
 std::string CsvReader::FormatRecords(size_t skipped_record_count, std::string_view extra_options) const {
   std::vector<std::string> fields(field_names_.size());
   for (size_t field = 0; field < fields.size(); ++field) fields[field] = GetFieldName(field) + ": 'VARCHAR'";
+  // In a file of one column, DuckDB 1.5.1 reads a blank line once for each empty string in nullstr.
+  const std::string& null_text = file_.csv_format.null_text;
   return fmt::format(
-      R"(read_csv({}, delim = {}, quote = '"', escape = {}, allow_quoted_nulls = {}, nullstr = ['', {}], )"
+      R"(read_csv({}, delim = {}, quote = '"', escape = {}, allow_quoted_nulls = {}, nullstr = [''{}], )"
       "skip = {}, columns = {{{}}}{})",
       FormatCommonOptions(), QuoteString(separator_),
       QuoteString(file_.csv_format.escape.empty() ? "\"" : file_.csv_format.escape),
-      file_.csv_format.quoted_empty == "null", QuoteString(file_.csv_format.null_text), skipped_record_count,
-      JoinSql(fields), extra_options);
+      file_.csv_format.quoted_empty == "null", null_text.empty() ? "" : ", " + QuoteString(null_text),
+      skipped_record_count, JoinSql(fields), extra_options);
 }
 
 // Enough for a title and a header with line breaks.

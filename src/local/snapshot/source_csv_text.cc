@@ -55,7 +55,13 @@ void ReadTranscodedText(const SourceFile& file, const ByteConsumer& consume_text
     input.erase(0, input.size() - source_size);
     consume_text(text);
   });
-  if (!input.empty()) fail_conversion();
+  // Converters such as windows-1258 buffer the last letter, in case a combining mark follows.
+  std::array<char, 4 * kMaxCharacterBytes> rest{};
+  char* target = rest.data();
+  size_t target_size = rest.size();
+  if (!input.empty() || iconv(converter, nullptr, nullptr, &target, &target_size) == SIZE_MAX)
+    fail_conversion();
+  consume_text({rest.data(), target});
 }
 
 // Returns whether the text starts with a byte-order mark, which `consume_text` does not get.

@@ -223,5 +223,15 @@ TEST(CsvConversionTest, AppliesTheStatedTextFormat) {
   EXPECT_EQ(ReadCsv(kColumns, utf16, {.encoding = "utf-16"}), "1|a\n");
 }
 
+TEST(CsvConversionTest, ReadsABlankLineOfASingleColumnAsOneRow) {
+  EXPECT_EQ(ReadCsv("a INTEGER", "a\n1\n\n2\n", {.empty_rows = "keep"}), "1\nNULL\n2\n");
+  EXPECT_EQ(ReadCsv("a INTEGER", "a\n\nNA\n", {.null_text = "NA", .empty_rows = "keep"}), "NULL\nNULL\n");
+}
+
+TEST(CsvConversionTest, KeepsALastCharacterThatCouldTakeACombiningMark) {
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,VND", {.encoding = "windows-1258"}), "1|VND\n");
+  EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,\xE0\xE1", {.encoding = "windows-1255"}), "1|\u05d0\u05d1\n");
+}
+
 }  // namespace
 }  // namespace tercet
