@@ -4,6 +4,8 @@
 could see which operator of a report sent its bytes. All figures here are `explain`'s at 2.4 billion rows. Other changes landed at the same time, so each gain is that of one decision on one
 query, with everything else equal, unless stated.
 
+[join_order.md](join_order.md) continues this entry: it replaces the greedy join order and the budget per batch.
+
 ## Options
 
 | Option | Result |

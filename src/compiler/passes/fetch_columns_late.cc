@@ -42,6 +42,19 @@ std::vector<ColumnStep> TraceToSecretJoin(const PlanPtr& plan, ColumnId column, 
   return path;
 }
 
+// `lookup` by the first unique column of its relation that `path` carries, unless that is the path's own.
+std::optional<Lookup> UseOtherUniqueKey(Lookup lookup, const std::vector<ColumnStep>& path,
+                                        PlanAnalyzer& analyzer) {
+  for (const auto& [column, bounds] : analyzer.GetColumnBounds(lookup.relation)) {
+    const std::optional<ColumnId> output = FindCarryingOutput(path, column);
+    if (!output || bounds.is_nullable || !analyzer.IsUnique(lookup.relation, {column})) continue;
+    if (column == path.back().input_column) break;
+    lookup.keys = {{*output, column}};
+    return lookup;
+  }
+  return std::nullopt;
+}
+
 std::optional<Lookup> FindLookup(const std::vector<ColumnStep>& path, PassContext& context) {
   const auto& [node, column, side, source] = path.back();
   const Join& join = *node->GetIf<Join>();
@@ -62,7 +75,7 @@ std::optional<Lookup> FindLookup(const std::vector<ColumnStep>& path, PassContex
           IsColumn(key) ? FindCarryingOutput(path, key->column) : std::nullopt;
       if (output && lookup.keys.size() == index) lookup.keys.emplace_back(*output, keys.right[index]->column);
     }
-    if (lookup.keys.size() == index) return std::nullopt;
+    if (lookup.keys.size() == index) return UseOtherUniqueKey(std::move(lookup), path, context.analyzer);
   }
   return lookup;
 }

@@ -44,6 +44,17 @@ const std::string kFamilies =
     "(SELECT coalesce(parent_id, patient_id) AS head, sum(cost) AS total FROM visits JOIN patients USING "
     "(patient_id) GROUP BY 1)";
 
+TEST(FetchColumnsLateTest, UsesAnyUniqueColumnThatTheSelectionHas) {
+  for (const std::string key : {"p.patient_id", "q.patient_id"}) {
+    EXPECT_TRUE(
+        OptimizeToOutline("SELECT " + key +
+                          ", q.name, sum(days) FROM visits v JOIN patients p USING (patient_id) JOIN "
+                          "patients q ON q.patient_id = p.patient_id GROUP BY ALL ORDER BY 3, 1 LIMIT 2")
+            .starts_with("LeftJoin(Limit("))
+        << key;
+  }
+}
+
 TEST(PushLookupsTest, JoinsParentAtItsOwner) {
   ExpectRewrite(
       "push_lookups",

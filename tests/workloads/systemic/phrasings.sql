@@ -276,3 +276,8 @@ SELECT rating, sum(outstanding) FROM (FROM loan_balances QUALIFY month_end = max
 JOIN register USING (counterparty_id) GROUP BY ALL ORDER BY ALL;
 SELECT rating, sum(outstanding) FROM (FROM loan_balances QUALIFY dense_rank() OVER (ORDER BY month_end DESC) = 1)
 JOIN register USING (counterparty_id) GROUP BY ALL ORDER BY ALL;
+
+-- report: largest_loans
+SELECT bank_id, loan_id, committed_amount FROM loans ORDER BY 3 DESC, 1, 2 LIMIT 10;
+SELECT bank_id, loan_id, committed_amount FROM loans
+QUALIFY row_number() OVER (ORDER BY committed_amount DESC, bank_id, loan_id) <= 10 ORDER BY 3 DESC, 1, 2;

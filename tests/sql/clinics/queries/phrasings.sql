@@ -28,3 +28,8 @@ ORDER BY cost DESC, site, visit_id LIMIT 3 OFFSET 1;
 -- query: every_category_with_two_left_joins
 SELECT category, count(visit_id), count(region)
 FROM diagnoses LEFT JOIN visits ON diagnosis = code LEFT JOIN patients USING (patient_id) GROUP BY ALL;
+
+-- query: names_by_an_equal_key
+SELECT q.patient_id, q.name, sum(days) total
+FROM visits v JOIN patients p USING (patient_id) JOIN patients q ON q.patient_id = p.patient_id
+WHERE p.birth_year > 1900 GROUP BY ALL ORDER BY total DESC, q.patient_id LIMIT 2;
