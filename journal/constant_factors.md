@@ -28,6 +28,7 @@ The example night, each row on top of the previous one.
 | A smaller sample in sorts with a small limit: 1.1 comparisons per row instead of 1.5 | 126.7 | 222.4 |
 | Ranks for known sort keys; late reads; sums without masks; indexes of fewer key lists; three levels of adders | 119.7 | 217.6 |
 | Resharing costs divided by bits instead of rows; narrower comparators for thresholds | 118.8 | 216.6 |
+| XORs and masks of planes stay in additive shares; the smaller of both divisions of a cost | 118.4 | 215.8 |
 
 The changes of one row were measured together.
 
@@ -42,7 +43,7 @@ mostly on owners' links, which are not the bottleneck.
 **Top-k.** IDs of 165 bits broke ties and passed through every permutation. The office now replaces them by 17-bit ranks, and the winners' IDs are read by row index. Tracking which blocks are in key order would have
 served parts under the strict policy too, but no descending order, no owner grouping and no concatenation.
 
-**Links.** A supplied permutation loads only the links between the other two parties. With circuits routed through a hub, the most loaded link is 7% above the mean instead of 10%. Stages without circuits stay uneven.
+**Links.** A supplied permutation loads only the links between the other two parties. With circuits routed through a hub, the most loaded link was 5% above the mean instead of 10%; later savings in circuits raised that to 9%. Stages without circuits stay uneven.
 
 On two later nights, a monthly comparison per person fell from 34 to 15.6 GB, and a count into 30 groups from 27 to 11.9 GB.
 

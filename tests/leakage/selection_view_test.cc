@@ -3,20 +3,27 @@
 
 #include "plan/public_database.h"
 #include "secure/windows/sample_thresholds.h"
+#include "secure/windows/sorted_runs.h"
 #include "tests/leakage/support/party_view.h"
 
 namespace tercet {
 namespace {
 
 constexpr Shape kShape{2, 32};
-enum InputId : size_t { kValidity, kGroupFlags, kKey };
+enum InputId : size_t { kValidity, kGroupFlags, kKey, kRank };
 
-Program BuildZoneProgram() {
+Program BuildProgram(const std::function<ValueId(SecureContext&)>& add_output) {
   const Catalog catalog;
   PublicDatabase database(catalog);
   PlanAnalyzer analyzer(catalog, database);
   ProgramBuilder builder;
   Decisions decisions;
+  SecureContext context(builder, analyzer, decisions, 0);
+  return builder.Finish({builder.AddExchange(add_output(context), 1)});
+}
+
+ValueId AddZones(SecureContext& context) {
+  ProgramBuilder& builder = context.GetBuilder();
   const auto add_input = [&](InputId id, size_t bit_width) {
     return builder.AddInput(id, std::nullopt, ShareKind::kBoolean, kShape, bit_width);
   };
@@ -25,8 +32,7 @@ Program BuildZoneProgram() {
   const RankBrackets brackets{.sampling_interval = 4,
                               .boundaries = {{kRankDenominator / 2, -1}, {kRankDenominator / 2, 2}},
                               .tie_breaker_width = 4};
-  return builder.Finish(
-      {builder.AddExchange(ComputeZones({builder, analyzer, decisions, 0}, rows, brackets).zone, 1)});
+  return ComputeZones(context, rows, brackets).zone;
 }
 
 // Distinct keys in two groups, or a few valid rows with one key in one group.
@@ -45,12 +51,29 @@ InputProvider ProvideRows(bool is_varied) {
 class SelectionViewTest : public testing::TestWithParam<int> {};
 
 TEST_P(SelectionViewTest, DependsOnTheRowsOnlyWithAPlantedKnownKey) {
-  const Program program = BuildZoneProgram();
+  const Program program = BuildProgram(AddZones);
   EXPECT_EQ(FindViewDifference(program, ProvideRows(true), ProvideRows(false), {.observer = GetParam()}),
             std::nullopt);
   EXPECT_NE(FindViewDifference(program, ProvideRows(true), ProvideRows(false),
                                {.observer = GetParam(), .knows_third_key = true}),
             std::nullopt);
+}
+
+// The varied keys are not sorted, so the errors of the verification differ too.
+TEST_P(SelectionViewTest, HidesTheRowsOfSortedRunsAndTheRank) {
+  const Program program = BuildProgram([](SecureContext& context) {
+    ProgramBuilder& builder = context.GetBuilder();
+    const ValueId is_valid = builder.AddInput(kValidity, std::nullopt, ShareKind::kBoolean, kShape, 1);
+    const ValueId key = builder.AddInput(kKey, std::nullopt, ShareKind::kBoolean, kShape, 3);
+    const ValueId rank =
+        builder.AddArithmetic(builder.AddInput(kRank, std::nullopt, ShareKind::kBoolean, {}, 5), false);
+    const SortedRuns runs(context, {{kShape, {.terms = {is_valid}}, {{0, MakeUnsignedValue(builder, key)}}}},
+                          {0});
+    return runs.SelectByRank(rank, {.sampling_interval = 8, .margin = 1, .tile_count = 1, .shifted_rank = 32})
+        .columns.at(0)
+        .bits.value();
+  });
+  ExpectViewIndependentOfInputs(program, GetParam());
 }
 
 // Each party lacks one of the three keys.

@@ -107,6 +107,12 @@ TEST(QuantileSelectionTest, AcceptsNoRowsAndOneRow) {
                kThresholdStep);
 }
 
+void ExpectResubmissionError(const BatchPlan& plan, const InputProvider& provide_input) {
+  const Answer answer =
+      DecodeAnswer(plan.queries.front().columns, RunProgram(plan.program, provide_input).outputs.front());
+  EXPECT_THAT(answer.error, testing::Optional(HasSubstr("submit the query again")));
+}
+
 // Without randomness the sample consists of the first rows of each partition, which here have the least
 // values.
 TEST(QuantileSelectionTest, ReportsAMissedBracketAsAnError) {
@@ -126,9 +132,7 @@ TEST(QuantileSelectionTest, ReportsAMissedBracketAsAnError) {
     std::iota(row_numbers.begin(), row_numbers.end(), 0);
     return MakeColumn(row_numbers, input.bit_width);
   };
-  const Answer answer =
-      DecodeAnswer(plan.queries.front().columns, RunProgram(plan.program, provide_input).outputs.front());
-  EXPECT_THAT(answer.error, testing::Optional(HasSubstr("submit the query again")));
+  ExpectResubmissionError(plan, provide_input);
 }
 
 TEST(QuantileSelectionTest, SortsIfTheGroupsAreUnknown) {
@@ -162,6 +166,21 @@ TEST(SortedRunTest, AcceptsHeavyTiesNullsDoublesAndNoRows) {
                 "SELECT quantile_disc(-energy::DOUBLE * outages, 0.3) FROM readings",
                 "SELECT median(energy) FROM readings WHERE meter % 7 = 9"},
                kSortedRunStep, true, 40'000);
+}
+
+// A sample of the first rows of each run gives a lower bound that is too far from the median.
+TEST(SortedRunTest, ReportsAMissAsAnError) {
+  TestFederation federation(GetDataSet().catalog.federation);
+  AddSnapshots(GetDataSet(), federation);
+  BatchPlan plan = CompileBatch(federation.GetCatalog(), {{"query", "SELECT median(energy) FROM readings"}},
+                                MakeOptions("sorted_run_window"));
+  for (Operation& operation : plan.program.operations) {
+    if (auto* sample = std::get_if<operation::SampleRows>(&operation.parameters)) sample->interval = 1;
+  }
+  const BatchInputs inputs(federation, plan);
+  ExpectResubmissionError(plan, [&](size_t input_id, size_t partition, const Operation& input) {
+    return inputs.GetInput(input_id, partition, input.bit_width);
+  });
 }
 
 TEST(FirstRowSelectionTest, BreaksHeavyTiesByTheLastKey) {

@@ -315,7 +315,7 @@ Block AggregateRequest::Reduce(const std::vector<Block>& blocks, const Reducer& 
     SecretValue& value = result.columns[measure.column.id] =
         is_combining ? reducer.Combine(values, MakeCombiner(context, measure))
                      : SumMeasure(context, measure, values, summation, !group_columns.empty());
-    if (measure.kind == MeasureKind::kSum || measure.kind == MeasureKind::kCount)
+    if (!value.constant && (measure.kind == MeasureKind::kSum || measure.kind == MeasureKind::kCount))
       value.zero_unless = Conjoin(value.zero_unless, has_rows);
   }
   if (has_scanned) context.AddStep("secret: test the groups' conditions by a segmented OR");

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 
-#include "mpc/circuits/integer_circuits.h"
 #include "plan/analysis/dependency_graph.h"
 #include "plan/expression_traits.h"
 #include "secure/joins/join_method.h"
@@ -31,16 +30,6 @@ ValueId SumTiles(ProgramBuilder& builder, ValueId value) {
     sums = AddVectors(builder, {SliceRows(builder, sums, 0, half), SliceRows(builder, sums, half, half)});
   }
   return sums;
-}
-
-// One plane: the unsigned `left` is at most `right`.
-ValueId TestAtMostBits(ProgramBuilder& builder, ValueId left, ValueId right) {
-  return builder.AddCircuit("unsigned at most", {left, right}, [&] {
-    CircuitBuilder circuit(CircuitForm::kBlocked);
-    const Word first = circuit.AddInput(builder.GetBitWidth(left));
-    const Word second = circuit.AddInput(builder.GetBitWidth(right));
-    return circuit.Finish({CircuitBuilder::Not(TestLess(circuit, second, first))});
-  });
 }
 
 // The probe rows that remain after a compaction.
@@ -151,9 +140,9 @@ class SearchJoin final : public JoinMethod {
     const size_t pair_count = probe_count * tile_count;
     const ValueId first_keys = builder_.AddRows(
         {{.source = listed_keys, .count = pair_count, .stride = kTileRowCount, .repeat = probe_count}});
-    const ValueId reaches_tile = TestAtMostBits(
-        builder_, first_keys,
-        builder_.AddRows({{.source = probe_keys, .count = pair_count, .period = probe_count}}));
+    const RowOperations pairs = context_.GetRows(builder_.GetShape(first_keys));
+    const ValueId reaches_tile = pairs.GetBit(pairs.Negate(pairs.TestLessBits(
+        builder_.AddRows({{.source = probe_keys, .count = pair_count, .period = probe_count}}), first_keys)));
     const ValueId selectors = SubtractVectors(
         builder_, reaches_tile, ShiftRows(builder_, reaches_tile, static_cast<int64_t>(probe_count)));
     const RowMap select = [&](const std::vector<ValueId>& values) {

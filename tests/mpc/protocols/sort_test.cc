@@ -99,6 +99,7 @@ size_t CountComparisons(const SortParameters& parameters, uint64_t seed) {
   EXPECT_TRUE(IsPermutation(sorter.GetOrder()));
   Permutation sorted = ComposePermutations(keys, sorter.GetOrder());
   sorted.resize(parameters.limit);
+  std::ranges::sort(std::span(sorted).first(parameters.offset));
   EXPECT_EQ(sorted, MakeIdentityPermutation(parameters.limit));
   return comparison_count;
 }
@@ -114,6 +115,8 @@ TEST(SampleSorterTest, OrdersThePrefixForAnyLimitAndBudget) {
 TEST(SampleSorterTest, NeedsFewComparisons) {
   EXPECT_LT(CountComparisons({30000, 30000, 15000}, 1), 30000 * 17);
   EXPECT_LT(CountComparisons({30000, 100, 15000}, 1), 30000 * 2);
+  EXPECT_LT(CountComparisons({.row_count = 30000, .limit = 9005, .pass_budget = 1000, .offset = 9000}, 1),
+            30000 * 3);
 }
 
 }  // namespace
