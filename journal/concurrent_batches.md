@@ -41,3 +41,14 @@ worklists. A restart took 0.6 s after 240 batches and 1.2 s after 2,042, which s
 
 The rest is linear: the hash chain is verified, the log is replayed, and every output and answer is read. After 100,000 batches that is about 30 s. Reaching 3 s there
 needs a checkpoint of the log's state, and outputs that are verified after the node is ready. Neither was built.
+
+## Starting DuckDB
+
+With pauses of 2 s the machine's cores are the limit. In a profile, creating and destroying a DuckDB instance took 60% of a small local task. A worker now keeps up to three empty instances.
+
+| `--think-seconds 2`, three runs each | Median, s | Slowest 1%, s | CPU seconds of the run, per small query |
+| --- | --- | --- | --- |
+| `a68ea13` | 7.8, 8.0, 8.3 | 12.6, 13.9, 11.5 | 2.4 |
+| With reuse | 5.3, 5.2, 5.4 | 7.1, 7.7, 7.5 | 1.6 |
+
+The versions ran on two machines of one type, not alternately. The first had a busier host and built the program a third more slowly, so the gain of reuse is smaller than the table's. The target of 5 s is missed.

@@ -93,7 +93,7 @@ std::vector<std::pair<std::string, std::string>> ListSettings(const DuckDbOption
       {"arrow_large_buffer_size", "true"},
       {"disable_database_invalidation", "true"},
       {"threads", std::to_string(options.thread_count)},
-      {"temp_directory", options.temp_directory.string()},
+      {"temp_directory", ""},
       {"enable_external_access", options.enable_external_access ? "true" : "false"}};
   if (options.memory_limit_bytes) {
     settings.emplace_back("memory_limit", fmt::format("{}B", *options.memory_limit_bytes));
@@ -145,9 +145,6 @@ DuckDbDatabase::DuckDbDatabase(const DuckDbOptions& options) : state_(std::make_
   for (const std::string& name : options.optimizers)
     Check(std::erase(disabled_optimizers, name) == 1, "options.optimizers has an unknown name");
   connection.Execute(fmt::format("SET disabled_optimizers = '{}'", fmt::join(disabled_optimizers, ",")));
-  // DuckDB 1.5.1 ignores this setting among the options of a new database.
-  if (options.spill_limit_bytes)
-    connection.Execute(fmt::format("SET max_temp_directory_size = '{}B'", *options.spill_limit_bytes));
 }
 
 struct ResultStream::State {

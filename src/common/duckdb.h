@@ -45,15 +45,14 @@ std::vector<std::string> ListAllowedOptimizers();
 struct DuckDbOptions {
   size_t thread_count = 1;
   std::optional<uint64_t> memory_limit_bytes;  // default: 80% of the machine's memory
-  std::filesystem::path temp_directory;        // empty: never spill to disk
-  std::optional<uint64_t> spill_limit_bytes;   // default: 90% of the free space of temp_directory
   bool enable_external_access = false;         // whether SQL may read and write files
   // The only optimizers that run, by their names in duckdb_optimizers(). Without any, DuckDB evaluates a
   // query as written, which defines the reference answer.
   std::vector<std::string> optimizers;
 };
 
-// An in-memory database that never installs or loads an extension. Thread-safe.
+// An in-memory database that never installs or loads an extension. It spills to disk only after
+// `SET temp_directory`. Thread-safe.
 class DuckDbDatabase {
  public:
   explicit DuckDbDatabase(const DuckDbOptions& options = {});

@@ -7,12 +7,42 @@
 #include <algorithm>
 #include <mutex>
 #include <set>
+#include <vector>
 
 #include "common/error.h"
+#include "common/sql_type.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
+
+constexpr size_t kMaxIdleDatabaseCount = 3;
+constexpr uint64_t kUnlimitedSpillBytes = uint64_t{1} << 50;
+
+struct IdleDatabases {
+  std::mutex mutex;
+  std::vector<DuckDbDatabase> databases;
+};
+
+// Never destroyed, because DuckDB's own static objects may be destroyed first.
+IdleDatabases& GetIdleDatabases() {
+  static auto* idle = new IdleDatabases;
+  return *idle;
+}
+
+DuckDbDatabase TakeDatabase() {
+  IdleDatabases& idle = GetIdleDatabases();
+  if (const std::lock_guard lock(idle.mutex); !idle.databases.empty()) {
+    DuckDbDatabase database = std::move(idle.databases.back());
+    idle.databases.pop_back();
+    return database;
+  }
+  DuckDbDatabase database(
+      {.thread_count = 1, .enable_external_access = true, .optimizers = ListAllowedOptimizers()});
+  // The file cache would only evict hash tables.
+  DuckDbConnection(database).Execute("SET enable_external_file_cache = false");
+  return database;
+}
 
 bool CanAllocate(size_t byte_count) {
   void* address = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -29,16 +59,28 @@ TaskDatabase::TaskDatabase(const std::filesystem::path& parent_directory, const 
                            const TaskLimits& limits)
     : limits_(limits),
       directory_(parent_directory),
-      connection_(DuckDbDatabase({.thread_count = 1,
-                                  .memory_limit_bytes = limits.memory_bytes,
-                                  .temp_directory = directory_.GetPath() / "spill",
-                                  .spill_limit_bytes = limits.spill_bytes,
-                                  .enable_external_access = true,
-                                  .optimizers = ListAllowedOptimizers()})),
+      database_(TakeDatabase()),
+      connection_(database_),
       stop_token_(stop_token),
       stop_callback_(stop_token, [this] { connection_.Cancel(); }) {
-  // An exchange writes all of its buckets at once. The file cache would only evict hash tables.
-  connection_.Execute("SET partitioned_write_max_open_files = 256; SET enable_external_file_cache = false");
+  SetMemoryLimit(limits.memory_bytes);
+  connection_.Execute(fmt::format(
+      "SET temp_directory = {}; SET max_temp_directory_size = '{}B'; CREATE SCHEMA task; USE task",
+      QuoteString((directory_.GetPath() / "spill").string()),
+      limits.spill_bytes.value_or(kUnlimitedSpillBytes)));
+}
+
+void TaskDatabase::ReleaseForReuse() {
+  try {
+    // DuckDB refuses to change a temporary directory that it has used.
+    connection_.Execute("SET temp_directory = ''; USE main; DROP SCHEMA task CASCADE");
+    if (!connection_.QueryRows("FROM duckdb_memory() WHERE memory_usage_bytes > 0").rows.empty()) return;
+  } catch (const DuckDbError&) {
+    return;
+  }
+  IdleDatabases& idle = GetIdleDatabases();
+  const std::lock_guard lock(idle.mutex);
+  if (idle.databases.size() < kMaxIdleDatabaseCount) idle.databases.push_back(database_);
 }
 
 DuckDbConnection& TaskDatabase::GetConnection() {
@@ -118,6 +160,7 @@ void RunWithDatabase(const std::filesystem::path& output_directory, const std::s
     std::filesystem::create_directories(output_directory);
     TaskDatabase database(output_directory, stop_token, limits);
     run_task(database);
+    database.ReleaseForReuse();
   } catch (const std::filesystem::filesystem_error& error) {
     throw EnvironmentError(error.what());
   } catch (const DuckDbError& error) {

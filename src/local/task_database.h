@@ -49,6 +49,9 @@ class TaskDatabase {
   void ReserveUntrackedMemory(uint64_t byte_count);
   // A temporary path that does not exist yet.
   std::filesystem::path MakeTemporaryPath();
+  // The last call. Starting DuckDB costs more than a small task, so a later task gets the database, but only
+  // if it holds no memory or spilled bytes that would count against that task's limits.
+  void ReleaseForReuse();
 
  private:
   // One task of the process at a time does this, so that the raised limits do not add up.
@@ -59,6 +62,7 @@ class TaskDatabase {
   bool has_max_memory_ = false;
   TemporaryDirectory directory_;
   size_t path_count_ = 0;
+  DuckDbDatabase database_;
   DuckDbConnection connection_;
   std::stop_token stop_token_;
   std::stop_callback<std::function<void()>> stop_callback_;

@@ -30,6 +30,24 @@ TEST(TaskDatabaseTest, StopsARunningStatement) {
   EXPECT_TRUE(std::filesystem::is_empty(directory.GetPath()));
 }
 
+TEST(TaskDatabaseTest, LaterTaskReusesTheDatabaseWithoutItsTablesAndLimits) {
+  const TemporaryDirectory directory;
+  const auto count_rows = [](TaskDatabase& database, const std::string& sql) {
+    return database.GetConnection().QueryRows(sql).rows.size();
+  };
+  RunWithDatabase(directory.GetPath(), {},
+                  [](TaskDatabase& database) {
+                    database.GetConnection().Execute(
+                        "CREATE TABLE numbers AS FROM range(100000); CREATE MACRO main.marker() AS 1");
+                  },
+                  {.memory_bytes = 16 << 20});
+  RunWithDatabase(directory.GetPath(), {}, [&](TaskDatabase& database) {
+    EXPECT_EQ(count_rows(database, "SELECT marker()"), 1);
+    EXPECT_EQ(count_rows(database, "SELECT 1 FROM duckdb_tables()"), 0);
+    EXPECT_EQ(count_rows(database, "SELECT len(list(range)) FROM range(4000000)"), 1);
+  });
+}
+
 TEST(TaskDatabaseTest, KeepsValuesOutOfExceptions) {
   const TemporaryDirectory directory;
   const auto run_task = [](TaskDatabase& database) {
