@@ -44,6 +44,7 @@ mostly on owners' links, which are not the bottleneck.
 served parts under the strict policy too, but no descending order, no owner grouping and no concatenation.
 
 **Links.** A supplied permutation loads only the links between the other two parties. With circuits routed through a hub, the most loaded link was 5% above the mean instead of 10%; later savings in circuits raised that to 9%. Stages without circuits stay uneven.
+Other stages could offset them, for 8% less time if they overlap and 7% more if they do not (estimates); that was not built.
 
 On two later nights, a monthly comparison per person fell from 34 to 15.6 GB, and a count into 30 groups from 27 to 11.9 GB.
 
@@ -62,6 +63,7 @@ On two later nights, a monthly comparison per person fell from 34 to 15.6 GB, an
 
 - **One key list per owner across its tables**, about 15 GB of the hybrid night (estimate). The bound relates two snapshots that are delivered separately, so it is a new disclosure and needs a new declaration. Approved sizes need neither.
 - **A 23-bit hash from the owners** for the oblivious index, with a second sort of the colliding runs: 5 GB of the strict night (estimate).
+- **Two local groupings around an exchange by hash**, instead of a columnsort: 1.4 kB per row instead of 2.4 (estimate). A tail bound on its padding needs a nonlinear hash on shares.
 - **Grouping by `coalesce(parent_id, counterparty_id)`** under the strict policy sorts, for 32 GB. Written as a union of the matched and the unmatched rows it plans 114 GB.
 
 What remains of the hybrid night is mostly proportional to its rings of 88 to 120 bits, which `DECIMAL(18,2)` without a declared range implies.
