@@ -115,8 +115,9 @@ struct Window {
   std::vector<SortKey> order;
   std::vector<WindowCall> calls;
   bool is_per_owner = false;  // as in Aggregate
-  // If not empty, the calls are ROW_NUMBER and COUNT of the one order key, and the operator may omit a row
-  // whose key is NULL, or whose position differs by 2 or more from each of these fractions of the count.
+  // If not empty, the calls are ROW_NUMBER and COUNT of the first order key, and the operator may omit a row
+  // whose first key is NULL, or whose position differs by 2 or more from each of these fractions of the
+  // count.
   std::vector<double> quantile_fractions;
   // If set, the one call is ROW_NUMBER, RANK or DENSE_RANK, and the operator may output max_rank + 1 for any
   // larger value.

@@ -149,6 +149,17 @@ TEST(SortedRunTest, FindsExtremeAndOverlappingQuantilesInManyRuns) {
                kSortedRunStep, true, 16'000);
 }
 
+TEST(SortedRunTest, AppliesOnlyToOneAscendingKey) {
+  const auto list_steps = [](const std::string& order) {
+    return ListSteps("SELECT sum(copy) FROM (SELECT copy, cume_dist() OVER (ORDER BY " + order +
+                         ") AS share FROM readings, range(100) copies(copy)) WHERE share >= 0.8",
+                     "sorted_run_window");
+  };
+  EXPECT_THAT(list_steps("energy"), Contains(HasSubstr(kSortedRunStep)));
+  for (const char* order : {"energy DESC", "outages, energy", "voltage"})
+    EXPECT_THAT(list_steps(order), Not(Contains(HasSubstr(kSortedRunStep)))) << order;
+}
+
 TEST(SortedRunTest, KeepsTinyGroupsAndGroupsOfNulls) {
   CheckAnswers(
       "sorted_run_window",

@@ -97,11 +97,14 @@ std::optional<WindowMethod> PlanSortedRunWindow(const WindowRequest& request) {
 
 std::vector<ColumnId> ListQuantileOrder(const Window& window) {
   if (window.quantile_fractions.empty() || !std::ranges::all_of(window.partitions, IsColumn) ||
-      !IsColumn(window.order.front().expression))
+      window.order.size() != 1)
     return {};
+  // Owners sort in ascending order, and positions count only the rows whose key is not NULL.
+  const auto& [key, is_descending, are_nulls_first] = window.order.front();
+  if (!IsColumn(key) || is_descending || are_nulls_first) return {};
   const ColumnSet partitions = GetPlainColumns(window.partitions);
   std::vector<ColumnId> columns(partitions.begin(), partitions.end());
-  columns.push_back(window.order.front().expression->column);
+  columns.push_back(key->column);
   return partitions.contains(columns.back()) ? std::vector<ColumnId>() : columns;
 }
 
