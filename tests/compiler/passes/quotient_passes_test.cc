@@ -79,7 +79,8 @@ TEST(QuotientPassesTest, DividesAtTheSmallerInputOfAJoin) {
       "SELECT count(*) FROM visits JOIN (SELECT is_urgent, sum(cost) / sum(days) AS rate FROM visits GROUP "
       "BY 1) USING (is_urgent) WHERE cost > rate";
   EXPECT_THAT(FindSecretCalls(sql, Function::kDivide), ElementsAre("Project"));
-  EXPECT_THAT(FindSecretCalls(sql, Function::kDivide, {"place_real_expressions"}), ElementsAre("Join"));
+  EXPECT_THAT(FindSecretCalls(sql, Function::kDivide, {"place_real_expressions", "defer_filters"}),
+              ElementsAre("Join"));
 }
 
 TEST(QuotientPassesTest, SumsInFixedPointOnlyWithBoundedExponents) {
