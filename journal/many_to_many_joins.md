@@ -23,8 +23,8 @@ partitions needs slack for a key of 110^2 pairs, which costs about what a column
 ## Without a bound
 
 Under `size_disclosure = "tables"`, nothing public bounds the pairs. Assuming a bound runs most real joins, but can fail a night after its bytes are spent.
-Refusing was the first default. It refused a report in three independently written nights, and a refused report is as useless as a failed one. The bound is now assumed
-where every other plan exceeds the limits. A cheaper plan with an assumption never replaces an affordable one without: the first version let it, and would have turned 30 GB
+Refusing is the default, as I8 demands. Assuming by default was tried (`3377120`), because three independently written nights each had a refused report; two of those now have
+proven bounds. With `max_join_expansion`, the bound is assumed where every other plan exceeds the limits. A cheaper plan with an assumption never replaces an affordable one without: the first version let it, and would have turned 30 GB
 nested loops that always succeed into joins that can fail. The assumption is never a property of the plan, because ring widths follow from those and nothing would check them.
 
 The register of liquidity 27 joins a `UNION ALL` of hierarchy levels. Its proven bound was 2 * 10^12 rows. A union now bounds its rows per key, and the report plans 23 GB.

@@ -79,9 +79,10 @@ struct Limits {
   uint64_t max_task_rows = 4'500'000;
   // The steps to which a recursive CTE over private tables is unrolled.
   uint64_t max_recursion_depth = 12;
-  // The pairs per input row that a many-to-many join without an affordable proven bound is padded to. More
-  // pairs fail the query (journal/many_to_many_joins.md).
-  uint64_t max_join_expansion = 1;
+  // The pairs per input row that a many-to-many join without an affordable proven bound is padded to. It lets
+  // such a join run under size_disclosure = "tables", and is off because more pairs fail the query, where I8
+  // demands a refusal. Set it if the join is known to be sparse (journal/many_to_many_joins.md).
+  uint64_t max_join_expansion = 0;
 };
 
 // Each direction of each link between two computing parties. The planner trades rounds for bytes by it.

@@ -79,11 +79,15 @@ TEST_F(JoinMethodSqlTest, ExpansionMatchesDuckDb) {
 
 TEST_F(JoinMethodSqlTest, OnlyAnUnaffordableJoinGetsAnAssumedBound) {
   const std::string sql = "SELECT sum(cost % dose) FROM visits JOIN prescriptions USING (patient_id)";
+  catalog_.federation.limits.max_join_expansion = 1;
   const auto has_assumption = testing::Contains(HasSubstr("limits.max_join_expansion"));
   SetRowBounds(4096);
   EXPECT_THAT(ListSteps(sql), testing::Not(has_assumption));
   SetRowBounds(1'000'000);
   EXPECT_THAT(ListSteps(sql), has_assumption);
+  catalog_.federation.limits = {};
+  EXPECT_THAT(CompileBatch(catalog_, {{"query", sql}}, {.recipient = "registry"}).queries.front().refusal,
+              testing::Optional(HasSubstr("limits.max_join_expansion")));
 }
 
 TEST_F(JoinMethodSqlTest, ManyToManyJoinOfOneOwnerGetsAnAssumedBound) {
@@ -92,6 +96,7 @@ TEST_F(JoinMethodSqlTest, ManyToManyJoinOfOneOwnerGetsAnAssumedBound) {
            " JOIN (SELECT patient_id, sum(cost) AS cost FROM visits GROUP BY 1) v ON v.patient_id = "
            "b.patient_id";
   };
+  catalog_.federation.limits.max_join_expansion = 1;
   const auto has_assumption = testing::Contains(HasSubstr("rows at registry can fail the query"));
   SetRowBounds(1'000'000);
   EXPECT_THAT(ListSteps(make_query("patients b ON a.parent_id = b.parent_id")), has_assumption);

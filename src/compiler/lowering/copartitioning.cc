@@ -78,7 +78,7 @@ class JoinPartitioner {
     // An expansion also pads its pairs, so it takes the largest partitions.
     const uint64_t target_percent = is_band ? kTargetPaddedPercent : 0;
     for (const bool is_assumed : {false, true}) {
-      if (is_assumed && (is_band || CanAffordPairs(limits, row_count_) ||
+      if (is_assumed && (is_band || limits.max_join_expansion == 0 || CanAffordPairs(limits, row_count_) ||
                          !HasManyRowsPerKey(join_->GetIf<Join>()->condition, join_->inputs[0],
                                             join_->inputs[1], analyzer_)))
         break;

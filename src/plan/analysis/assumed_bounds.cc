@@ -34,6 +34,7 @@ bool CanAffordPairs(const Limits& limits, uint64_t pair_count) {
 }
 
 uint64_t AssumeJoinBound(const Limits& limits, uint64_t proven_bound, uint64_t input_row_count) {
+  if (limits.max_join_expansion == 0) return proven_bound;
   const uint64_t assumed_bound =
       std::max(MultiplyBounds(limits.max_join_expansion, input_row_count), kMinAssumedBound);
   return assumed_bound < proven_bound / kMinProvenBoundRatio ? assumed_bound : proven_bound;

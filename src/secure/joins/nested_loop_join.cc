@@ -65,7 +65,8 @@ class NestedLoopJoin final : public JoinMethod {
         has_equality ? "has no bound on the rows per key of either side"
                      : "has no equality between its sides",
         probe_count_, build_count_, kMaxJoinPairs,
-        has_equality ? "declare the key `unique`, set size_disclosure = \"approved_queries\""
+        has_equality ? "declare the key `unique`, set size_disclosure = \"approved_queries\" or "
+                       "limits.max_join_expansion"
                      : "add an equality"));
   }
 
