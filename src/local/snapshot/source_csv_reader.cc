@@ -53,6 +53,7 @@ std::string GetText(const SqlValue& value) {
 std::string GetFieldName(size_t field) { return fmt::format("field_{}", field); }
 
 std::vector<std::string> ListSeparators(const CsvFormat& format) {
+  if (format.separator.size() > 1) return {std::string{kUnitSeparator}};
   return format.separator.empty() ? kSeparators : std::vector{format.separator};
 }
 
@@ -86,14 +87,14 @@ CsvReader::CsvReader(TaskDatabase& database, const TableDefinition& table, const
   if (!file.csv_format.has_no_header) CountTitleRecords();
 }
 
-// The parallel reader guesses where a record starts, and fails on some quoted line breaks. The other one
-// silently drops the rows after an unclosed quote, for which ScanCsvText checks.
+// The parallel reader guesses where a record starts, and fails on some quoted line breaks and blank lines.
+// The other one silently drops the rows after an unclosed quote, for which ScanCsvText checks.
 std::string CsvReader::FormatCommonOptions() const {
   const std::string extension = ConvertToLowerCase(text_path_.extension());
   const std::map<std::string, std::string> compressions = {{".gz", "gzip"}, {".zst", "zstd"}};
   return fmt::format(
       "{}, auto_detect = false, header = false, hive_partitioning = false, parallel = {}, compression = '{}'",
-      QuoteInputPath(text_path_), !file_.has_quoted_line_break,
+      QuoteInputPath(text_path_), !file_.needs_sequential_reader,
       compressions.contains(extension) ? compressions.at(extension) : "none");
 }
 

@@ -18,6 +18,8 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kMaxCharacterBytes = 4;
 constexpr size_t kMaxRecordBytes = 2'000'000;  // the limit of DuckDB's reader
+// DuckDB's reader divides a file into parts of at least this size.
+constexpr uint64_t kMinPartBytes = kMaxRecordBytes;
 
 bool IsUtf8(const CsvFormat& format) { return format.encoding.empty() || format.encoding == "utf-8"; }
 
@@ -119,8 +121,10 @@ CsvTextProperties ScanCsvText(const SourceFile& file) {
   uint64_t carriage_return_count = 0;
   uint64_t line_number = 1;
   uint64_t record_line_number = 1;
+  uint64_t byte_count = 0;
   uint64_t record_byte_count = 0;
   uint64_t record_space_count = 0;
+  bool has_late_blank_line = false;
   char previous = '\0';
   const bool has_mark = ReadText(file, [&](std::string_view text) {
     for (const char character : text) {
@@ -130,12 +134,16 @@ CsvTextProperties ScanCsvText(const SourceFile& file) {
             file.path, line_number));
       }
       quotes.ConsumeCharacter(character);
+      ++byte_count;
       if (++record_byte_count == kMaxRecordBytes && !properties.unterminated_line)
         properties.unterminated_line = record_line_number;
       if (character == '\n' || character == '\r') {
         ++(character == '\n' ? line_feed_count : carriage_return_count);
-        if (character == '\r' || previous != '\r') ++line_number;
-        properties.has_quoted_line_break |= quotes.IsQuoted();
+        if (character == '\r' || previous != '\r') {
+          ++line_number;
+          has_late_blank_line |= byte_count > kMinPartBytes && record_space_count + 1 == record_byte_count;
+        }
+        properties.needs_sequential_reader |= quotes.IsQuoted();
         if (!quotes.IsQuoted()) {
           properties.has_line_of_spaces |=
               record_space_count > 0 && record_space_count + 1 == record_byte_count;
@@ -151,8 +159,10 @@ CsvTextProperties ScanCsvText(const SourceFile& file) {
   if (quotes.IsQuoted() && !properties.unterminated_line) properties.unterminated_line = record_line_number;
   properties.has_line_of_spaces |= record_space_count > 0 && record_space_count == record_byte_count;
   const uint64_t rarer_count = std::min(line_feed_count, carriage_return_count);
-  properties.needs_normalization =
-      has_mark || (rarer_count > 0 && rarer_count < line_number - 1) || !IsUtf8(file.csv_format);
+  properties.needs_normalization = has_mark || (rarer_count > 0 && rarer_count < line_number - 1) ||
+                                   !IsUtf8(file.csv_format) || file.csv_format.separator.size() > 1 ||
+                                   (has_late_blank_line && carriage_return_count > 0);
+  properties.needs_sequential_reader |= has_late_blank_line;
   return properties;
 }
 
@@ -162,9 +172,20 @@ void WriteNormalizedCsv(const SourceFile& file, const std::filesystem::path& tar
   QuoteTracker quotes(file.csv_format);
   char previous = '\n';
   size_t leading_space_count = 0;  // not yet written
+  const std::string& separator = file.csv_format.separator;
+  std::string normalized;
+  const auto append_unquoted = [&](char character) {
+    normalized.push_back(character);
+    if (separator.size() <= 1) return;
+    if (character == kUnitSeparator) {
+      throw UserError(fmt::format(
+          "{}: an unquoted value has the character U+001F; quote it, or use a --separator of one byte",
+          file.path));
+    }
+    if (normalized.ends_with(separator))
+      normalized.replace(normalized.size() - separator.size(), separator.size(), 1, kUnitSeparator);
+  };
   ReadText(file, [&](std::string_view text) {
-    std::string normalized;
-    normalized.reserve(text.size());
     for (const char character : text) {
       quotes.ConsumeCharacter(character);
       if (file.skips_lines_of_spaces && !quotes.IsQuoted() && character == ' ' &&
@@ -172,18 +193,21 @@ void WriteNormalizedCsv(const SourceFile& file, const std::filesystem::path& tar
         ++leading_space_count;
         continue;
       }
-      if (leading_space_count > 0 && character != '\n' && character != '\r')
-        normalized.append(leading_space_count, ' ');
-      leading_space_count = 0;
+      if (character == '\n' || character == '\r') leading_space_count = 0;
+      for (; leading_space_count > 0; --leading_space_count) append_unquoted(' ');
       if (quotes.IsQuoted()) {
         normalized.push_back(character);
       } else if (character != '\n' || previous != '\r') {
-        normalized.push_back(character == '\r' ? '\n' : character);
+        append_unquoted(character == '\r' ? '\n' : character);
       }
       previous = character;
     }
-    output->Append(normalized);
+    // The last bytes may start a separator.
+    const size_t final_byte_count = normalized.size() - std::min(normalized.size(), separator.size());
+    output->Append(std::string_view(normalized).substr(0, final_byte_count));
+    normalized.erase(0, final_byte_count);
   });
+  output->Append(normalized);
 }
 
 }  // namespace tercet

@@ -9,12 +9,16 @@
 
 namespace tercet {
 
+// Replaces a separator of several bytes, before which DuckDB 1.5.1 truncates a value that spans two buffers.
+inline constexpr char kUnitSeparator = '\x1F';
+
 struct CsvTextProperties {
-  // It is not UTF-8, has a byte-order mark, or has several kinds of line ending. DuckDB misreads some such
-  // files.
+  // It is not UTF-8, or has a byte-order mark, several kinds of line ending, a separator of several bytes, or
+  // carriage returns and a blank line beyond its first megabytes. DuckDB misreads some such files.
   bool needs_normalization = false;
   bool has_backslash_quote = false;
-  bool has_quoted_line_break = false;
+  // It has a quoted line break or such a blank line, on which DuckDB's parallel reader may fail.
+  bool needs_sequential_reader = false;
   bool has_line_of_spaces = false;
   // Of the first record that has an unclosed quote, or is too long.
   std::optional<uint64_t> unterminated_line;
@@ -23,7 +27,7 @@ struct CsvTextProperties {
 CsvTextProperties ScanCsvText(const SourceFile& file);
 
 // Writes the text to `target` as UTF-8 without a byte-order mark. Line endings outside quotes become line
-// feeds.
+// feeds, and separators of several bytes kUnitSeparator.
 void WriteNormalizedCsv(const SourceFile& file, const std::filesystem::path& target);
 
 }  // namespace tercet

@@ -82,7 +82,7 @@ std::string InspectCsvFile(TaskDatabase& database, const TableDefinition& table,
                                table.columns.size() > file.partition_values.size() + 1 &&
                                file.csv_format.separator != " ";
   file.needs_normalization = properties.needs_normalization || file.skips_lines_of_spaces;
-  file.has_quoted_line_break = properties.has_quoted_line_break;
+  file.needs_sequential_reader = properties.needs_sequential_reader;
   const bool may_have_escapes = properties.has_backslash_quote && file.csv_format.escape.empty();
   if (!properties.unterminated_line) {
     try {

@@ -4,6 +4,7 @@
 
 #include "catalog/schema.h"
 #include "common/error.h"
+#include "local/snapshot/source_csv_reader.h"
 #include "local/snapshot/source_reader.h"
 
 namespace tercet {
@@ -231,6 +232,40 @@ TEST(CsvConversionTest, ReadsABlankLineOfASingleColumnAsOneRow) {
 TEST(CsvConversionTest, KeepsALastCharacterThatCouldTakeACombiningMark) {
   EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,VND", {.encoding = "windows-1258"}), "1|VND\n");
   EXPECT_EQ(ReadCsv(kColumns, "id,name\n1,\xE0\xE1", {.encoding = "windows-1255"}), "1|\u05d0\u05d1\n");
+}
+
+TEST(CsvConversionTest, ReadsASeparatorOfSeveralBytes) {
+  const CsvFormat format{.separator = "||"};
+  EXPECT_EQ(ReadCsv(kColumns, "id||name\n1||\"a||b\"\n2|||c|\n3||", format), "1|a||b\n2||c|\n3|NULL\n");
+  EXPECT_THAT(ReadCsv(kColumns, "id||name\n1||a\x1F\n", format), HasSubstr("U+001F"));
+}
+
+// The last two rows of a file with the columns a and b, in which DuckDB's first buffer ends between `prefix`
+// and `suffix`. `row_start` is a row whose last value may be extended.
+std::vector<SqlRow> ReadAcrossBuffers(std::string content, const std::string& row_start,
+                                      const std::string& prefix, const std::string& suffix,
+                                      const CsvFormat& format = {}) {
+  constexpr size_t kBufferBytes = 32'000'000;
+  constexpr size_t kRowBytes = 16'000;
+  for (size_t end = kRowBytes; end <= kBufferBytes; end += kRowBytes)
+    content.append(row_start).resize(end - prefix.size(), 'x');
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "t.csv";
+  WriteFileAtomically(path, content + prefix + suffix);
+  const TableDefinition table = ParseSchema("CREATE TABLE t (a VARCHAR NOT NULL, b VARCHAR)").at("t");
+  const SourceFile file = InspectSourceFile(table, path, format);
+  TaskDatabase database(directory.GetPath(), {});
+  const std::string source = CsvReader(database, table, file).FormatTextRows();
+  return database.GetConnection()
+      .QueryRows(fmt::format("SELECT #1, #2 FROM {} OFFSET {}", source, file.row_count - 2))
+      .rows;
+}
+
+TEST(CsvConversionTest, KeepsTheValuesAtTheEndOfABuffer) {
+  const std::vector<SqlRow> expected = {{"c\"d", "e"}, {"f", "g"}};
+  EXPECT_EQ(ReadAcrossBuffers("a||b", "\nx||", "\n\"c\"\"", "d\"||e\nf||g\n", {.separator = "||"}), expected);
+  EXPECT_EQ(ReadAcrossBuffers("a,b\r\nx,\"\r\n\"", "\r\nx,", "\r\n\"c\"\"d\",e\r\n", "\r\nf,g\r\n"),
+            expected);
 }
 
 }  // namespace
