@@ -83,6 +83,7 @@ struct RowError {
   ErrorClass error_class = ErrorClass::kOutOfRange;
   Shape shape;
   Condition condition;
+  bool is_from_owner = false;
 };
 
 // Evaluates `expression` on `columns` with DuckDB's semantics (I9). Exact arithmetic widens instead of

@@ -135,6 +135,30 @@ TEST(QuantileSelectionTest, ReportsAMissedBracketAsAnError) {
   ExpectResubmissionError(plan, provide_input);
 }
 
+// An overflow becomes public, so it must not follow from a private error (I6).
+TEST(QuantileSelectionTest, ReportsNoOverflowIfOwnerErrorsEmptyMostPartitions) {
+  Federation definition = GetDataSet().catalog.federation;
+  definition.limits.max_task_rows = 16'000;
+  TestFederation federation(definition);
+  AddSnapshots(GetDataSet(), federation);
+  for (const char* method : {"quantile_window", "sorted_run_window"}) {
+    CompileOptions options = MakeOptions(method);
+    options.partition_rows = 4096;
+    const BatchPlan plan = CompileBatch(
+        federation.GetCatalog(), {{"query", "SELECT quantile_disc(energy, 0.5) FROM readings"}}, options);
+    const BatchInputs inputs(federation, plan);
+    const auto provide_input = [&](size_t input_id, size_t partition, const Operation& input) {
+      if (partition == 0) return inputs.GetInput(input_id, partition, input.bit_width);
+      const bool is_error_word = std::holds_alternative<ErrorInput>(plan.inputs[input_id]);
+      const BigInt value = is_error_word ? 1 << static_cast<int>(ErrorClass::kOutOfRange) : 0;
+      return MakeColumn(std::vector<BigInt>(input.shape.row_count, value), input.bit_width);
+    };
+    const Answer answer =
+        DecodeAnswer(plan.queries.front().columns, RunProgram(plan.program, provide_input).outputs.front());
+    EXPECT_THAT(answer.error, testing::Optional(Not(HasSubstr("submit the query again")))) << method;
+  }
+}
+
 TEST(QuantileSelectionTest, SortsIfTheGroupsAreUnknown) {
   EXPECT_THAT(ListSteps("SELECT voltage, median(energy) FROM readings GROUP BY ALL"),
               Not(Contains(HasSubstr(kThresholdStep))));

@@ -64,7 +64,8 @@ void RecordOwnerErrors(SecureContext& context, InputRegistry& registry, const Er
   for (size_t plane = 0; plane < kErrorClassCount; ++plane) {
     context.AddError({static_cast<ErrorClass>(plane),
                       shape,
-                      {.terms = {context.GetRows(shape).SliceBits(error_word, plane, 1)}}});
+                      {.terms = {context.GetRows(shape).SliceBits(error_word, plane, 1)}},
+                      /*is_from_owner=*/true});
   }
 }
 

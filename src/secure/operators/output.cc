@@ -27,10 +27,11 @@ SecretValue EnforceTypeRange(SecureContext& context, const Block& block, const S
 }
 
 // One row: whether any recorded error of `error_class` occurs in any row.
-Condition TestErrors(const SecureContext& context, ErrorClass error_class) {
+Condition TestErrors(const SecureContext& context, ErrorClass error_class, bool only_from_owners = false) {
   std::map<Shape, std::set<Condition>> conditions_by_shape;
   for (const RowError& error : context.GetErrors()) {
-    if (error.error_class == error_class && !error.condition.is_false) {
+    if (error.error_class == error_class && !error.condition.is_false &&
+        (error.is_from_owner || !only_from_owners)) {
       conditions_by_shape[error.shape].insert(error.condition);
     }
   }
@@ -49,6 +50,17 @@ Condition TestErrors(const SecureContext& context, ErrorClass error_class) {
   return one_row.Disjoin(occurrences);
 }
 
+// An overflow becomes public. An owner's error empties some partitions and can thus overflow the others, so
+// it suppresses the overflow (I6).
+Condition TestOverflow(const SecureContext& context) {
+  Condition overflows = TestErrors(context, ErrorClass::kPartitionOverflow);
+  for (const ErrorClass error_class : {ErrorClass::kBoundExceeded, ErrorClass::kOutOfRange}) {
+    const Condition has_owner_error = TestErrors(context, error_class, /*only_from_owners=*/true);
+    overflows = Conjoin(overflows, context.GetRows({}).Negate(has_owner_error));
+  }
+  return overflows;
+}
+
 // One condition per ErrorClass, of which at most one holds. An owner's error zeroes its inputs, which may
 // cause further errors that would tell something about the other owners' rows: only the first class counts.
 std::vector<Condition> ClassifyErrors(const SecureContext& context) {
@@ -57,7 +69,8 @@ std::vector<Condition> ClassifyErrors(const SecureContext& context) {
   Condition has_no_earlier_class;
   for (const ErrorClass error_class : {ErrorClass::kPartitionOverflow, ErrorClass::kBoundExceeded,
                                        ErrorClass::kOutOfRange, ErrorClass::kTooManyRows}) {
-    const Condition occurs = TestErrors(context, error_class);
+    const Condition occurs = error_class == ErrorClass::kPartitionOverflow ? TestOverflow(context)
+                                                                           : TestErrors(context, error_class);
     classes[static_cast<size_t>(error_class)] = Conjoin(has_no_earlier_class, occurs);
     has_no_earlier_class = Conjoin(has_no_earlier_class, one_row.Negate(occurs));
   }
