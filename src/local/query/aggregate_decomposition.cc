@@ -161,12 +161,14 @@ class AggregateDecomposer {
     const ExpressionPtr difference = MakeFunction(
         Function::kSubtract,
         {MakeCast(value, wide_type), MakeCast(MakeColumn(medians->columns.back()), wide_type)}, wide_type);
-    const PlanPtr deviations = aggregate_median(JoinOnGroups(input, groups, medians),
-                                                MakeFunction(Function::kAbs, {difference}, wide_type));
-    std::vector<PlanColumn> columns = deviations->columns;
-    columns.back() = allocator_.AllocateColumn(type);
-    return MakeProjection(deviations, columns,
-                          {{columns.back().id, MakeCast(MakeColumn(deviations->columns.back()), type)}});
+    ExpressionPtr distance = MakeFunction(Function::kAbs, {difference}, wide_type);
+    if (wide_type != type) {
+      // DuckDB's interpolation depends on the precision. The middle distances always fit `type`.
+      const ExpressionPtr limit = MakeConstant(GetTypeRange(type).maximum, wide_type);
+      distance =
+          MakeCast(MakeCase({MakePredicate(Function::kGreater, {distance, limit}), limit, distance}), type);
+    }
+    return aggregate_median(JoinOnGroups(input, groups, medians), distance);
   }
 
   PlanPtr MakeAggregate(const PlanPtr& input, const Expressions& groups, const AggregateCall& call,

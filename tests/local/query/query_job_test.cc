@@ -103,6 +103,7 @@ const std::vector<std::string> kQueries = {
     "FROM loans GROUP BY 1",
     "SELECT 1, mode(days), mad(amount), first(days ORDER BY id) FROM loans WHERE id < 0",
     "SELECT 1, mad(if(id % 3 = 0, -9.9, 9.8 + id % 2 / 10)::DECIMAL(2,1)) FROM loans",
+    "SELECT id % 7, mad((id % 40 * 9000000000000027 + id)::DECIMAL(18,0)) FROM loans GROUP BY 1",
     // Joins.
     "SELECT l.customer, count(*), sum(t.amount) FROM loans l JOIN trades t USING (customer) GROUP BY 1",
     "SELECT l.id, count(p.units), sum(p.units) FROM loans l LEFT JOIN payments p ON p.loan = l.id GROUP BY 1",
