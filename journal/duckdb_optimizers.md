@@ -39,6 +39,7 @@ From DuckDB's tracker, and its commits from 1.5.1 to 1.5.6.
 | `expression_rewriter` mistranslates comparisons of `date_trunc` with a constant: `date_trunc('month', d) <> DATE '2026-01-31'` keeps NULL dates | Yes. We found it by evaluating 3,258 predicates on boundary values, as outputs and as filters: 292 results differed | It is off. With the four kept optimizers, none differs |
 | Semi and anti joins with a residual predicate (issue 23932, pull request 24765) | No: 10,590 joins of six types equalled SQLite's, with and without the first list | |
 | A spilled hash join drops rows (issue 25702) | No, it needs `join_filter_pushdown` | |
+| `top_n` skips row groups below an outer join or an inner `LIMIT` | Yes ([the check](independent_checks.md#assumptions-about-libraries-and-formats)) | The printer never writes a column as the first key of a limited sort |
 | Top-N on struct keys (issue 21623) | No, structs are refused | |
 | A cast to a smaller DECIMAL scale fails for 9.900 as DECIMAL(3,2) (pull request 22386) | Yes, as an error that the reference has too | None |
 

@@ -34,6 +34,30 @@ The review did not cover the secret operators, expressions and circuits.
 Breaking a window's ties by its other input columns was tried, so that the internal row order would not show. It was dropped: those columns
 can hold what the query hides, such as a total whose rounded value is the sort key. Every deterministic rule shows some order.
 
+## Assumptions about libraries and formats
+
+The local stage's code since `fa74af5` was compared with DuckDB's source, its tracker, and its commits up to the end of 2026. Six mismatches changed data or an answer
+without an error. Each has a test that failed before its fix. Three need more than one row group or 32 MB of CSV text.
+
+| Finding | Change |
+| --- | --- |
+| `top_n` skips row groups below a `FULL JOIN` or an inner `LIMIT`, so an owner's `ORDER BY` with `LIMIT` returned a row that the query does not have | The first sort key is printed as `COALESCE(key, NULL)`. With one argument, DuckDB removes the call |
+| A Parquet DECIMAL of 55 digits was read 256 times too large (pull request 25058): 1.50 was stored as 384.00 | More than 38 digits are refused |
+| Before a separator of several bytes, a value with an escaped quote lost its end where it spanned two CSV buffers | Such a separator is rewritten as one byte |
+| A blank CRLF line at the end of a buffer prefixed a line feed to the next value. The parallel reader refused such valid files | A file with a blank line after 2 MB is read sequentially, with line feeds |
+| `nullstr = ['', '']` doubled each NULL row of a file with one column | The empty string is listed once |
+| iconv buffers the last letter of Windows-1255 and Windows-1258 text: a final `VND` became `VN` | The converter is flushed |
+
+One remains: DuckDB ignores one surplus field of a row if it is a prefix of `--null-text`, such as `N` for `NULL`, instead of refusing the row.
+
+The top 100 of 865,000 unordered rows took 23, 22 and 18 CPU milliseconds before, and 26, 20 and 19 after. On 39 million compressed rows, the sequential CSV reader
+took 10.5 CPU seconds and the parallel one 7.8 (one run each, on a loaded machine).
+
+No difference appeared in 3,053 random filters on a segment with 18 kinds of column, or in gzip and zstd files of many members. After the fix, 12,972 random statements in the
+printer's style gave equal rows with the allowed optimizers and with none. That is weak evidence: before the fix, only one of 11,158 differed. Reading the optimizer's source found the defect.
+
+The changes to the transport, the log's storage and the PostgreSQL protocol were only read, without a finding. The check did not cover the scheduler, the approval rules or most of the coordinator.
+
 ## Reports written without knowledge of the compiler
 
 | Set | Commit | Exact on the first try | Refused | Wrong |
