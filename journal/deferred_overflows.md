@@ -85,7 +85,8 @@ integer modulo -1, slices beyond 32 bits, week numbers in the earliest year, and
 `FROM a JOIN b ... WHERE ln(a.x) > 0` failed for an unmatched row of `a`. DuckDB's optimizer does the same, so this had passed for correct, but the reference is
 unoptimized. The tester missed it because it put each filter into a `SELECT` of its own.
 
-Such a filter now stays above the join, where the existing guards apply. With approved sizes, owners also drop the rows that it rejects without an error.
+Such a filter now stays above the join, where the existing guards apply. Above a join at one owner, the printed SQL needs an `OFFSET 0`, or DuckDB pushes the filter down itself (seed 405285).
+With approved sizes, owners also drop the rows that it rejects without an error.
 
 Of 210 reports in seven nights, none changed by more than 2%, with or without their `ranges`. A probe with `WHERE ln(amount) > 5` stayed at 0.6 GB under `sum`, and
 went from 0.3 to 2.0 GB under `count(DISTINCT key)`. A comparison between the inputs of a many-to-many join still moves into the condition, because the join's bound depends on it.

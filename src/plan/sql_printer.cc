@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/row_literal.h"
+#include "plan/analysis/overflow.h"
 #include "plan/ordered_call.h"
 
 namespace tercet {
@@ -158,8 +159,22 @@ class PlanPrinter {
   }
 
   static std::string PrintOperator(const Filter& filter, const PlanNode& node, const Strings& inputs) {
-    return fmt::format("{} FROM {} WHERE {}", PrintPassThrough(node), inputs[0],
-                       PrintExpression(filter.predicate));
+    const auto print_filter = [&](const std::string& rows, const ExpressionPtr& predicate) {
+      return fmt::format("{} FROM {} WHERE {}", PrintPassThrough(node), rows, PrintExpression(predicate));
+    };
+    PlanPtr source = node.inputs.front();
+    while (source->GetIf<Filter>() != nullptr || source->GetIf<Project>() != nullptr)
+      source = PlanPtr(source->inputs.front());
+    if (source->inputs.empty() || !MustFollowJoins(filter.predicate))
+      return print_filter(inputs[0], filter.predicate);
+    // OFFSET keeps DuckDB from pushing a conjunct that can fail below the operators that remove rows.
+    std::vector<ExpressionPtr> safe_conjuncts;
+    std::vector<ExpressionPtr> failing_conjuncts;
+    for (const ExpressionPtr& conjunct : SplitConjunction(filter.predicate))
+      (MustFollowJoins(conjunct) ? failing_conjuncts : safe_conjuncts).push_back(conjunct);
+    return print_filter(
+        fmt::format("({} OFFSET 0)", print_filter(inputs[0], MakeConjunction(safe_conjuncts))),
+        MakeConjunction(failing_conjuncts));
   }
 
   static std::string PrintOperator(const Project& project, const PlanNode& node, const Strings& inputs) {

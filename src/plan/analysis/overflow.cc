@@ -107,13 +107,15 @@ BoundsGetter MakeBoundsGetter(const BoundsByColumn& columns, PublicDatabase& dat
   };
 }
 
+ValueBounds GetBoundsForAnyRow(const ExpressionPtr& expression) {
+  return IsConstant(expression) ? GetBoundsOfValues({expression->value}, expression->type)
+                                : GetTypeBounds(expression->type);
+}
+
 }  // namespace
 
 bool CanRaiseError(const ExpressionPtr& expression) {
-  return CanFail(expression) || CanOverflow(expression, [](const ExpressionPtr& argument) {
-           return IsConstant(argument) ? GetBoundsOfValues({argument->value}, argument->type)
-                                       : GetTypeBounds(argument->type);
-         });
+  return CanFail(expression) || CanOverflow(expression, GetBoundsForAnyRow);
 }
 
 bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& columns, PublicDatabase& database) {
@@ -122,6 +124,10 @@ bool CanRaiseError(const ExpressionPtr& expression, const BoundsByColumn& column
 
 bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {
   return CanRaiseError(expression, analyzer.GetColumnBounds(input), analyzer.GetDatabase());
+}
+
+bool MustFollowJoins(const ExpressionPtr& expression) {
+  return CanFail(expression) || CanOverflow(expression, GetBoundsForAnyRow, /*counts_distant_dates=*/false);
 }
 
 bool MustFollowJoins(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer) {

@@ -19,6 +19,7 @@ bool CanRaiseError(const ExpressionPtr& expression, const PlanPtr& input, PlanAn
 // This is CanRaiseError, except for finite dates beyond 100,000 years. A date without `ranges` would
 // otherwise keep its filters and lookups from the owners, at hundreds of times the bytes
 // (journal/deferred_overflows.md).
+bool MustFollowJoins(const ExpressionPtr& expression);
 bool MustFollowJoins(const ExpressionPtr& expression, const PlanPtr& input, PlanAnalyzer& analyzer);
 
 // NULL where `expression` raises an error. Cleartext only.

@@ -105,3 +105,6 @@ SELECT sum(huge) FROM postings p JOIN accounts a ON p.account <= a.account;
 
 -- query: partial_sum_below_a_union
 SELECT sum(x) FROM (SELECT account, huge x FROM postings UNION ALL SELECT account, id FROM events UNION ALL SELECT account, tier FROM accounts) JOIN accounts USING (account);
+
+-- query: filter_above_a_join_at_one_owner
+SELECT count(*) FROM accounts a JOIN accounts b ON a.account = b.tier WHERE (a.account * 50)::TINYINT > 0;
