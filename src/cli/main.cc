@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <iostream>
+#include <new>
 #include <system_error>
 
 #include "cli/commands.h"
@@ -67,6 +68,9 @@ int RunCommandLine(int argument_count, char** arguments) {
     return ReportError(error, kExitEnvironmentError);
   } catch (const std::system_error& error) {
     return ReportError(error, kExitEnvironmentError);
+  } catch (const std::bad_alloc&) {
+    std::cerr << "error: out of memory\n";
+    return kExitEnvironmentError;
   } catch (const std::exception& error) {
     return ReportError(error, kExitInternalError);
   }
