@@ -64,7 +64,7 @@ ExpressionPtr SimplifyExpression(const ExpressionPtr& original) {
   if (IsCallOf(original, {Function::kTry}) &&
       IsCallOf(original->arguments[0], {Function::kAnd, Function::kOr}))
     return original;
-  const ExpressionPtr expression = MapArguments(original, SimplifyExpression);
+  ExpressionPtr expression = MapArguments(original, SimplifyExpression);
   const std::vector<ExpressionPtr>& arguments = expression->arguments;
   if (IsCallOf(expression, {Function::kTry})) return arguments[0];
   if (IsCallOf(expression, {Function::kDatePart})) return SpecializeDatePart(expression);

@@ -104,6 +104,10 @@ const std::vector<std::string> kQueries = {
     "SELECT 1, mode(days), mad(amount), first(days ORDER BY id) FROM loans WHERE id < 0",
     "SELECT 1, mad(if(id % 3 = 0, -9.9, 9.8 + id % 2 / 10)::DECIMAL(2,1)) FROM loans",
     "SELECT id % 7, mad((id % 40 * 9000000000000027 + id)::DECIMAL(18,0)) FROM loans GROUP BY 1",
+    "SELECT id % 2 = 0, mad((hash(id) % 999999999999999999)::DECIMAL(18,0)), mad(hash(id)::DECIMAL(30,2)) "
+    "FROM loans GROUP BY 1",
+    "SELECT currency, mad(if(id % 9 = 0, 'inf', weight)), mad(if(id % 9 = 0, 'nan', weight)), "
+    "isnan(mode(if(id % 9 = 0, 'nan', weight))) FROM loans GROUP BY 1",
     // Joins.
     "SELECT l.customer, count(*), sum(t.amount) FROM loans l JOIN trades t USING (customer) GROUP BY 1",
     "SELECT l.id, count(p.units), sum(p.units) FROM loans l LEFT JOIN payments p ON p.loan = l.id GROUP BY 1",
