@@ -43,15 +43,15 @@ class StatementTimer {
  public:
   // Ends the calling thread's statement, and starts `text` unless that is empty.
   void StartStatement(std::string_view text) {
-    if (!current_text_.empty()) {
+    if (!current_text.empty()) {
       const std::scoped_lock lock(mutex_);
-      seconds_[{current_stage_, current_text_}] += GetThreadSeconds() - start_seconds_;
+      seconds_[{current_stage, current_text}] += GetThreadSeconds() - statement_start_seconds;
     }
-    current_text_ = RemoveFileLists(text);
-    start_seconds_ = GetThreadSeconds();
+    current_text = RemoveFileLists(text);
+    statement_start_seconds = GetThreadSeconds();
   }
 
-  static void StartTask(const LocalTask& task) { current_stage_ = GetStageName(task); }
+  static void StartTask(const LocalTask& task) { current_stage = GetStageName(task); }
 
   void PrintSlowest(size_t count) const {
     std::vector<std::pair<std::pair<std::string, std::string>, double>> statements(seconds_.begin(),
@@ -69,9 +69,9 @@ class StatementTimer {
     return result;
   }
 
-  static inline thread_local std::string current_stage_;
-  static inline thread_local std::string current_text_;
-  static inline thread_local double start_seconds_ = 0;
+  static inline thread_local std::string current_stage;
+  static inline thread_local std::string current_text;
+  static inline thread_local double statement_start_seconds = 0;
   std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, double> seconds_;  // by stage and text
 };

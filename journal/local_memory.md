@@ -21,6 +21,9 @@ The last was not suspected, and is by far the largest.
 | Rewrite calls into operators that spill | Chosen for large groups: `mode` from counts per value and a rank, `mad` as two medians of counts, `first` as a rank. They are then pre-aggregated too, instead of sending a group to one task |
 | Count the operator's input first, and take its bytes from DuckDB's limit | Chosen for all other cases. The count reads only the columns of filters, joins and partitions. Above the limit the query fails, equally in every attempt |
 
+The first rewrite differed from DuckDB in two cases, which tests on extreme values found. `mad` of a DECIMAL(18) took the median of distances in DECIMAL(19), which DuckDB interpolates by another
+formula; the distances are now capped and cast back. `mode` counted all NaNs together, whereas DuckDB counts each separately.
+
 Tercet's own buffers had no bound either. Bundles are now read and written by section, and encoded rows spill. A statement that fills the encoder starts again after a spill, so that
 no file mixes its rows with earlier ones and an error can discard them.
 

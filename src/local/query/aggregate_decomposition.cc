@@ -131,8 +131,13 @@ class AggregateDecomposer {
     if (!is_mode)
       return Decompose(MakeAggregate(values, value_groups, {call.function, {distinct_value}}, type));
     order[0].expression = distinct_value;
-    return SelectFirstValue(values, value_groups,
-                            {{MakeColumn(values->columns.back()), /*is_descending=*/true}, order[0]},
+    ExpressionPtr frequency = MakeColumn(values->columns.back());
+    if (type == kDoubleType) {
+      // DuckDB's mode counts each NaN separately.
+      frequency = MakeCase({MakePredicate(Function::kIsNan, {distinct_value}),
+                            MakeConstant(BigInt(1), kBigintType), frequency});
+    }
+    return SelectFirstValue(values, value_groups, {{frequency, /*is_descending=*/true}, order[0]},
                             distinct_value);
   }
 
