@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "runtime/protocol.h"
+#include "runtime/support/byte_list.h"
 #include "server/answers/answer_writer.h"
 #include "server/api/api_json.h"
 #include "tests/leakage/support/tapped_deployment.h"
@@ -170,12 +171,20 @@ size_t CountRepeatsAcrossRuns(const std::vector<LinkMessage>& messages,
   return std::ranges::count_if(runs_by_key, [](const auto& entry) { return entry.second.size() > 1; });
 }
 
+// Excludes the length prefixes of a chunk of inputs, which are equal in all attempts.
+size_t CountShareBytes(const LinkMessage& tapped) {
+  if (!tapped.GetSlot().starts_with("input")) return tapped.message.payload.size();
+  size_t byte_count = 0;
+  for (const Payload& shares : SplitByteList(tapped.message.payload)) byte_count += shares.size();
+  return byte_count;
+}
+
 // No two attempts send the same shares, seeds or pairwise keys. Every stage has one partition.
 void ExpectFreshAttempts(std::vector<LinkMessage> messages) {
   const auto get_stage = [](const LinkMessage& tapped) { return tapped.key.label; };
   const auto get_payload = [](const LinkMessage& tapped) {
     const Payload& payload = tapped.message.payload;
-    return payload.size() >= 16 ? std::optional(std::string(payload.GetBytes())) : std::nullopt;
+    return CountShareBytes(tapped) >= 16 ? std::optional(std::string(payload.GetBytes())) : std::nullopt;
   };
   EXPECT_GT(CountRepeatsAcrossRuns(messages, get_stage), 0) << "no task was retried";
   EXPECT_EQ(CountRepeatsAcrossRuns(messages, get_payload), 0);
