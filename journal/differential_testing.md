@@ -55,3 +55,16 @@ The same seeds at `6fc7118` gave no wrong answer and no crash. 19,138 answers eq
 
 Independent draws rarely give the shapes that rewrites look for. 30% of the operators are now idioms: a window over a key's time series, the top rows of each group, a row against
 its group's aggregate, a self-join, a full join of two aggregates, and an aggregate over a lookup. 15% of the seeds multiply the row bounds by 32, so that the planner sees many rows per key.
+
+88,000 queries, from seed 400000 on, ran against a changing compiler, 78,000 of them with idioms:
+
+| Seeds | Finding | Outcome |
+| --- | --- | --- |
+| 400052 | `error()` under `TRY` | Fixed |
+| 403173, 403320, 403430 | A band of days, restated as a difference, matched infinite dates | Fixed |
+| 403396, 405285 | A filter above a join failed in an unmatched row | Fixed |
+| 404155 | Tie-breakers shortened the `RANGE` frame of an owner's `nth_value` | Fixed |
+| 403385 | A bound error on 140,000 rows, with 14 passes disabled | Cause not found; the query is correct with all passes |
+| 404034 | `nan` against `-nan` in text | Documented; no longer drawn |
+
+The last 8,000 (seeds 406000 to 406399, at `50368e1`) gave no finding. Each of the two preceding runs of 20,000 gave at least one.
