@@ -294,6 +294,8 @@ TEST_F(JoinMethodSqlTest, DisjunctionOfEqualitiesNeedsNoNestedLoop) {
       "SELECT site, visit_id FROM visits v ANTI JOIN" + condition};
   ExpectReferenceAnswers(queries, {}, "secret: join");
   SetRowBounds(1'000'000);
+  // Neither v.days nor p.parent_id is unique.
+  catalog_.federation.limits.max_join_expansion = 1;
   for (const std::string& sql : queries)
     EXPECT_THAT(ListSteps(sql), testing::Not(testing::Contains(HasSubstr("nested loop")))) << sql;
 }
