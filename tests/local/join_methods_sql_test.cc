@@ -197,6 +197,7 @@ TEST_F(JoinMethodSqlTest, BandJoinMatchesDuckDb) {
 }
 
 TEST_F(JoinMethodSqlTest, BandJoinSumsTheMatches) {
+  const std::string left_self_join = " FROM visits a LEFT JOIN visits b ON a.patient_id = b.patient_id AND ";
   const std::string self_join = " FROM visits a JOIN visits b ON a.patient_id = b.patient_id AND ";
   const std::vector<std::string> queries = {
       "SELECT a.site, b.site, count(DISTINCT a.patient_id), avg(b.admitted - a.admitted)" + self_join +
@@ -205,10 +206,9 @@ TEST_F(JoinMethodSqlTest, BandJoinSumsTheMatches) {
       "SELECT b.is_urgent, a.visit_id, count(*), sum(a.cost - b.cost), max(a.days), count(b.cost)" +
           self_join + "b.admitted > a.admitted - 200 AND b.admitted < a.admitted + 1 GROUP BY ALL",
       "SELECT sum(a.cost * b.days), min(b.patient_id + a.days)" + self_join + "b.admitted >= a.admitted",
-      "SELECT a.site, count(*), sum(b.cost), count(DISTINCT b.patient_id), bool_or(b.is_urgent IS NULL) FROM "
-      "visits a LEFT JOIN visits b "
-      "ON a.patient_id = b.patient_id AND b.admitted > a.admitted AND b.admitted <= a.admitted + INTERVAL 3 "
-      "MONTH GROUP BY 1",
+      "SELECT a.site, count(*), sum(b.cost), count(DISTINCT b.patient_id), bool_or(b.is_urgent IS NULL)" +
+          left_self_join +
+          "b.admitted > a.admitted AND b.admitted <= a.admitted + INTERVAL 3 MONTH GROUP BY 1",
       "SELECT region, sum(b.days)" + self_join +
           "a.admitted <= b.admitted JOIN patients p ON p.patient_id = a.days GROUP BY 1",
       "SELECT drug, sum(cost), sum(dose) FROM visits JOIN prescriptions ON days < dose GROUP BY ALL"};

@@ -24,7 +24,7 @@ uint64_t EstimateBytes(PlanAnalyzer& analyzer, const KeyedRelation& relation, ui
 
 }  // namespace
 
-std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation> relations,
+std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, const std::vector<KeyedRelation>& relations,
                                           Decisions& decisions) {
   uint64_t hybrid_bytes = 0;
   uint64_t oblivious_bytes = 0;

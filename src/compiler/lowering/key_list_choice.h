@@ -13,7 +13,7 @@
 namespace tercet {
 
 // Returns `relations` with the key lists that send the fewest bytes (journal/approved_sizes.md).
-std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, std::vector<KeyedRelation> relations,
+std::vector<KeyedRelation> ChooseKeyLists(PlanAnalyzer& analyzer, const std::vector<KeyedRelation>& relations,
                                           Decisions& decisions);
 
 // Decides whether an oblivious index of `relations` sorts each table's keys instead of their union. Other

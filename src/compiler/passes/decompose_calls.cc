@@ -42,7 +42,7 @@ ExpressionPtr SumExactSquares(const AggregateCall& call, CallRewriter& rewriter)
   if (!base || rewriter.IsLocal(base) || rewriter.IsRoundingSensitive()) return nullptr;
   const ExpressionPtr sum = rewriter.AddCall(
       {Function::kSum, {MakeProduct(base, base, kHugeintType)}, false, call.filter}, kHugeintType);
-  const ExpressionPtr total =
+  ExpressionPtr total =
       MakeRealFunction(Function::kDivide, {sum, MakeReal(GetPowerOfTen(2 * base->type.scale).get_d())});
   if (call.function == Function::kSum) return total;
   return MakeRealFunction(

@@ -94,8 +94,10 @@ TEST(QuotientPassesTest, KeepsTheTermsOfASumWhoseLastBitMatters) {
   const std::string sum = "sum(cost / (is_urgent::INTEGER + 2))";
   const std::string source = " AS total" + kTotals + "GROUP BY is_urgent";
   EXPECT_THAT(FindSecretCalls("SELECT 100 * " + sum + source, Function::kDivide), ElementsAre("Project"));
-  for (const std::string& sql : {"SELECT round(" + sum + ", 2)" + source, "SELECT 1 - " + sum + source,
-                                 "SELECT " + sum + source + " ORDER BY 1"}) {
+  const std::vector<std::string> queries = {"SELECT round(" + sum + ", 2)" + source,
+                                            "SELECT 1 - " + sum + source,
+                                            "SELECT " + sum + source + " ORDER BY 1"};
+  for (const std::string& sql : queries) {
     EXPECT_THAT(FindSecretCalls(sql, Function::kDivide), ElementsAre("Aggregate")) << sql;
     EXPECT_THAT(FindSecretCalls(sql, Function::kToFixedPoint), IsEmpty()) << sql;
   }
