@@ -10,6 +10,7 @@ aimed at its suspicions, with NULLs, infinite dates, forced methods and random d
 | `round(sum(exposure * rate * probability), 2)` gave 7,500 for 6,000. Two rows' operands were paired by a test of their sum, in which 1e10 absorbs 1e-7 | The operands in the tests had similar magnitudes | The extremes of the product must agree too. Both tests fail only if the product also overflows or underflows |
 | An owner's error empties partitions, a selection by rank then overflows the others, and the overflow becomes public (I6). Shown with the inputs that an owner supplies after an error | Errors and misses were tested separately | An owner's error suppresses the overflow |
 | An owner's `mad` of a `DECIMAL(18)` above 2^53 was wrong in its last digit, because widening it changed the interpolation | No test had such values | The distances are clamped to the argument's type |
+| `mode` on shares counted NaNs as one value, and DuckDB counts each separately | No test had repeated NaNs | The frequency of NaN is at most 1 |
 
 Two alternatives were rejected. A sum of the products would pair operands with one measure instead of two, but a lower join may factor that sum and change its rounding.
 Letting every error suppress an overflow is simpler, but an overflow leaves arbitrary values, whose errors on shares would then replace the rerun.

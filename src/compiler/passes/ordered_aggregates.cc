@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/passes/selecting_calls.h"
 #include "plan/expression_traits.h"
 #include "plan/ordered_call.h"
 
@@ -118,7 +119,7 @@ ExpressionPtr DecomposeOrderedCall(const AggregateCall& call, CallRewriter& rewr
   const ExpressionPtr frequency =
       rewriter.AddInputWindow({value}, {}, {{{Function::kCount, {value}}, kWholePartition}}, {kBigintType})
           .front();
-  order.insert(order.begin(), {frequency, /*is_descending=*/true});
+  order.insert(order.begin(), {MakeModeFrequency(value, frequency), /*is_descending=*/true});
   return PickFirst(value, nullptr, std::move(order), rewriter);
 }
 

@@ -133,8 +133,9 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
       continue;
     }
     const Function function = IsPlainMode(call) ? Function::kArgMax : call.function;
-    results[column.id] =
-        outer.AddCall({function, {value, inner.AddMeasure(MakeSelectionKey(call))}}, column.type);
+    ExpressionPtr key = inner.AddMeasure(MakeSelectionKey(call));
+    if (IsPlainMode(call)) key = MakeModeFrequency(value, key);
+    results[column.id] = outer.AddCall({function, {value, key}}, column.type);
   }
   const PlanPtr& input = plan->inputs.front();
   const PlanPtr per_value = inner.Build(input);
@@ -149,6 +150,14 @@ PlanPtr RewriteAggregate(const PlanPtr& plan, const Aggregate& aggregate, PassCo
 bool IsSelecting(const AggregateCall& call) {
   return call.function == Function::kFirst || IsPlainMode(call) ||
          HasProperty(call.function, FunctionProperty::kArgumentOfExtreme);
+}
+
+ExpressionPtr MakeModeFrequency(const ExpressionPtr& value, const ExpressionPtr& count) {
+  if (value->type != kDoubleType) return count;
+  const ExpressionPtr one = MakeInteger(1, count->type);
+  const ExpressionPtr is_repeated_nan = MakeConjunction(
+      {MakePredicate(Function::kIsNan, {value}), MakePredicate(Function::kGreater, {count, one})});
+  return MakeCase({is_repeated_nan, one, count});
 }
 
 ExpressionPtr PackSelectionKeys(AggregateCall call, CallRewriter& rewriter) {

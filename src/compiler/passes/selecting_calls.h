@@ -14,6 +14,9 @@ namespace tercet {
 // True for ARG_MIN, ARG_MAX, FIRST, and MODE without DISTINCT and ORDER BY.
 bool IsSelecting(const AggregateCall& call);
 
+// The frequency by which MODE compares a `value` that occurs `count` times. DuckDB counts each NaN
+// separately.
+ExpressionPtr MakeModeFrequency(const ExpressionPtr& value, const ExpressionPtr& count);
 // The first form. Null if it does not apply.
 ExpressionPtr PackSelectionKeys(AggregateCall call, CallRewriter& rewriter);
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "catalog/schema.h"
 #include "compiler/import/importer.h"
@@ -31,6 +32,13 @@ std::map<SqlRow, uint64_t> CountGroups(const RowSet& rows, const std::vector<siz
   for (const SqlRow& row : rows.rows) {
     SqlRow key;
     for (const size_t index : indexes) key.push_back(row[index]);
+    // NaN has no order as a double.
+    std::ranges::replace_if(
+        key,
+        [](const SqlValue& value) {
+          return std::holds_alternative<double>(value) && std::isnan(std::get<double>(value));
+        },
+        SqlValue(std::string("nan")));
     ++counts[key];
   }
   return counts;

@@ -23,3 +23,9 @@ SELECT floor(cbrt(sum(price))) FROM items;
 -- query: text_of_large_and_infinite_values
 SELECT trio, round(total * 7e10 / 3, 3)::VARCHAR, round(-total * pow(10, 12 + trio) / 7, 2)::VARCHAR, round((trio - 0.5) / (total - total))::VARCHAR
 FROM (SELECT trio, sum(price) AS total FROM trios GROUP BY 1);
+
+-- query: mode_counts_each_nan_separately
+SELECT mode(x), mode(x) FILTER (basket > 99) FROM (SELECT basket, if(basket < 30, 'nan'::DOUBLE, 2) AS x FROM items);
+
+-- query: ordered_mode_counts_each_nan_separately
+SELECT mode(x ORDER BY x DESC) FROM (SELECT if(basket < 30, 'nan'::DOUBLE, 2) AS x FROM items);
