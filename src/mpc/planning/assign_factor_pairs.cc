@@ -164,7 +164,7 @@ void AssignFactorPairs(std::vector<Operation>& operations) {
   for (const ValueId value : unassigned) {
     if (!operations[value].factor_pairs.empty()) continue;
     RequireFactorPairs(operations, value);
-    ChainPermutations(operations, flows, {value});
+    ChainPermutations(operations, flows, std::vector<ValueId>(1, value));
   }
 }
 
