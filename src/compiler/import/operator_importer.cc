@@ -12,6 +12,7 @@
 #include "compiler/import/set_operations.h"
 #include "compiler/import/subquery_joins.h"
 #include "compiler/import/table_functions.h"
+#include "plan/expression_traits.h"
 
 namespace tercet::importer {
 namespace {
@@ -274,10 +275,7 @@ Relation OperatorImporter::ImportDistinct(const Json& json) {
   Relation input = ImportUnorderedChild(json, 0);
   const ExpressionImporter importer = MakeImporter(input);
   const std::vector<ExpressionPtr> targets = importer.ImportExpressions(json.at("distinct_targets"));
-  const auto is_target = [&targets](const ExpressionPtr& column) {
-    return std::ranges::any_of(targets,
-                               [&column](const ExpressionPtr& target) { return AreEqual(column, target); });
-  };
+  const auto is_target = [&targets](const ExpressionPtr& column) { return ContainsEqual(targets, column); };
   if (std::ranges::all_of(input.columns, is_target))
     return MakeRelation(RemoveDuplicates(builder_, ProjectColumns(input)));
   // DISTINCT ON, or DISTINCT with an ORDER BY expression that is not selected: keeps each group's first row.

@@ -98,9 +98,8 @@ class QuotientComparer {
   }
 
   ExpressionPtr TestAtLeast(const ExpressionPtr& quotient, double threshold) const {
-    const bool is_computed = std::ranges::any_of(
-        computed_quotients_, [&](const ExpressionPtr& other) { return AreEqual(quotient, other); });
-    if (is_computed) return Negate(MakePredicate(Function::kLess, {quotient, MakeReal(threshold)}));
+    if (ContainsEqual(computed_quotients_, quotient))
+      return Negate(MakePredicate(Function::kLess, {quotient, MakeReal(threshold)}));
     const ExpressionPtr exact = TestExactOperands(quotient, threshold);
     return exact ? exact : MakePredicate(Function::kGreaterEqual, {quotient, MakeReal(threshold)});
   }

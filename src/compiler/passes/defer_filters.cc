@@ -39,9 +39,7 @@ PlanPtr DeferResiduals(const PlanPtr& node, const Join& join, PassContext& conte
            IsUniqueOnJoinKey(node, side, context.analyzer);
   };
   const EquiJoinKeys keys = GetEquiJoinKeys(join.condition, node->inputs[0], node->inputs[1]);
-  std::vector<ExpressionPtr> residuals = SplitConjunction(join.condition);
-  std::erase_if(residuals,
-                [&](const ExpressionPtr& conjunct) { return ContainsEqual(keys.conjuncts, conjunct); });
+  std::vector<ExpressionPtr> residuals = ListResiduals(join, keys);
   if (join.type != JoinType::kInner || keys.conjuncts.empty() || residuals.empty() ||
       CanFail(join.condition) || (!is_small_lookup(0) && !is_small_lookup(1)))
     return node;

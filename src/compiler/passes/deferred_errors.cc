@@ -80,9 +80,8 @@ ExpressionPtr FindCountColumn(const ExpressionPtr& guard) {
 void ListDisjuncts(const ExpressionPtr& expression, std::vector<ExpressionPtr>& disjuncts) {
   if (IsCallOf(expression, {Function::kOr})) {
     for (const ExpressionPtr& argument : expression->arguments) ListDisjuncts(argument, disjuncts);
-  } else if (std::ranges::none_of(disjuncts,
-                                  [&](const ExpressionPtr& other) { return AreEqual(other, expression); })) {
-    disjuncts.push_back(expression);
+  } else {
+    FindOrAppend(disjuncts, expression);
   }
 }
 
@@ -92,8 +91,7 @@ bool IsRedundant(const ExpressionPtr& failure, const std::vector<ExpressionPtr>&
   const std::vector<ExpressionPtr>& arguments = failure->arguments;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const bool is_condition = index % 2 == 0 && index + 1 < arguments.size();
-    const auto is_result = [&](const ExpressionPtr& other) { return AreEqual(other, arguments[index]); };
-    if (!is_condition && !IsConstant(arguments[index], 0) && std::ranges::none_of(failures, is_result))
+    if (!is_condition && !IsConstant(arguments[index], 0) && !ContainsEqual(failures, arguments[index]))
       return false;
   }
   return true;

@@ -9,6 +9,13 @@ ColumnSet GetJoinKeyColumns(const PlanPtr& join, size_t side) {
       GetEquiJoinKeys(join->GetIf<Join>()->condition, join->inputs[side], join->inputs[1 - side]).left);
 }
 
+std::vector<ExpressionPtr> ListResiduals(const Join& join, const EquiJoinKeys& keys) {
+  std::vector<ExpressionPtr> residuals = SplitConjunction(join.condition);
+  std::erase_if(residuals,
+                [&](const ExpressionPtr& conjunct) { return ContainsEqual(keys.conjuncts, conjunct); });
+  return residuals;
+}
+
 bool IsUniqueOnJoinKey(const PlanPtr& join, size_t side, PlanAnalyzer& analyzer) {
   return analyzer.IsUnique(join->inputs[side], GetJoinKeyColumns(join, side));
 }

@@ -1,6 +1,7 @@
 // What the equalities of a Join node imply.
 #pragma once
 
+#include "plan/expression_traits.h"
 #include "plan/plan_rewriting.h"
 #include "plan/properties.h"
 
@@ -8,6 +9,8 @@ namespace tercet {
 
 // The columns of input `side` that `join` equates with expressions of its other input.
 ColumnSet GetJoinKeyColumns(const PlanPtr& join, size_t side);
+// The conjuncts of the condition of `join` that are not among `keys`.
+std::vector<ExpressionPtr> ListResiduals(const Join& join, const EquiJoinKeys& keys);
 // True if a row of the other input matches at most one row of input `side`.
 bool IsUniqueOnJoinKey(const PlanPtr& join, size_t side, PlanAnalyzer& analyzer);
 // True if `join` outputs each row of the other input at most once, and no further rows.

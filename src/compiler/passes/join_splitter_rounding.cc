@@ -43,8 +43,7 @@ void JoinSplitter::CollectSummedOperands(const ExpressionPtr& expression, Operan
     for (const ExpressionPtr& argument : expression->arguments) CollectSummedOperands(argument, operands);
     return;
   }
-  const auto is_expression = [&](const ExpressionPtr& key) { return AreEqual(key, expression); };
-  if (!IsFreeKey(expression) && std::ranges::none_of(requirements_[*side].ListKeys(), is_expression))
+  if (!IsFreeKey(expression) && !ContainsEqual(requirements_[*side].ListKeys(), expression))
     FindOrAppend(operands[*side], expression);
 }
 

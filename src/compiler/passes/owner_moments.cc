@@ -6,6 +6,7 @@
 #include "compiler/passes/partial_aggregation.h"
 #include "compiler/passes/simplify.h"
 #include "plan/expression_traits.h"
+#include "plan/plan_rewriting.h"
 
 namespace tercet {
 namespace {
@@ -82,8 +83,7 @@ class PartialMoments {
 // Null if `argument` reads none of them.
 ExpressionPtr FindRowFactor(const ExpressionPtr& argument, const ColumnSet& row_columns) {
   const auto reads_rows = [&](const ExpressionPtr& expression) {
-    return std::ranges::any_of(GetColumns(expression),
-                               [&](ColumnId column) { return row_columns.contains(column); });
+    return Intersects(GetColumns(expression), row_columns);
   };
   if (!reads_rows(argument)) return nullptr;
   if (!IsCallOf(argument, {Function::kMultiply, Function::kDivide})) return argument;

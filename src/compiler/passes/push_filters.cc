@@ -81,9 +81,7 @@ Conjuncts WeakenDisjunctions(const Conjuncts& conjuncts, const PlanPtr& input, P
 
 // Equal DOUBLE values may differ in the sign of zero.
 bool IsEqualWithinPartitions(const ExpressionPtr& expression, const Window& window) {
-  if (expression->type != kDoubleType &&
-      std::ranges::any_of(window.partitions, std::bind_front(AreEqual, expression)))
-    return true;
+  if (expression->type != kDoubleType && ContainsEqual(window.partitions, expression)) return true;
   return !IsColumn(expression) &&
          std::ranges::all_of(expression->arguments, [&](const ExpressionPtr& argument) {
            return IsEqualWithinPartitions(argument, window);

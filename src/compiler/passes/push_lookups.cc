@@ -91,9 +91,7 @@ class LookupPusher {
 PlanPtr PushLookupByKeys(const PlanPtr& plan, const PlanPtr& rows, const PlanPtr& relation,
                          const EquiJoinKeys& keys, PassContext& context) {
   const Join& join = *plan->GetIf<Join>();
-  std::vector<ExpressionPtr> residuals = SplitConjunction(join.condition);
-  std::erase_if(residuals,
-                [&](const ExpressionPtr& conjunct) { return ContainsEqual(keys.conjuncts, conjunct); });
+  std::vector<ExpressionPtr> residuals = ListResiduals(join, keys);
   if (std::ranges::any_of(residuals, CanFail) || (join.type != JoinType::kInner && !residuals.empty()) ||
       !context.analyzer.IsUnique(relation, GetPlainColumns(keys.right)))
     return nullptr;
