@@ -34,8 +34,9 @@ bool CloseInterval(SweepCondition& sweep, const PlanPtr& node, PlanAnalyzer& ana
   return true;
 }
 
-std::optional<SweepCondition> ParseInterval(const std::vector<ExpressionPtr>& conjuncts, const PlanPtr& node,
-                                            PlanAnalyzer& analyzer, size_t interval_side) {
+std::optional<SweepCondition> ParseIntervalCondition(const std::vector<ExpressionPtr>& conjuncts,
+                                                     const PlanPtr& node, PlanAnalyzer& analyzer,
+                                                     size_t interval_side) {
   std::optional<SweepCondition> sweep =
       ParseSweepCondition(conjuncts, node->inputs[1 - interval_side], node->inputs[interval_side]);
   if (!sweep || sweep->is_endless) return std::nullopt;
@@ -71,7 +72,8 @@ std::optional<BandCondition> ParseBandCondition(const PlanPtr& node, PlanAnalyze
     class_columns.merge(GetColumns(MakeConjunction(residuals)));
     std::erase_if(class_columns, [&](ColumnId column) { return !build_bounds.contains(column); });
     if (CountClasses(build_bounds, class_columns) > kMaxBandClasses) break;
-    if (std::optional<SweepCondition> sweep = ParseInterval(conjuncts, node, analyzer, interval_side))
+    if (std::optional<SweepCondition> sweep =
+            ParseIntervalCondition(conjuncts, node, analyzer, interval_side))
       return BandCondition{std::move(*sweep), std::move(residuals), std::move(class_columns)};
   }
   return std::nullopt;

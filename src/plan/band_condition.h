@@ -12,8 +12,8 @@ inline constexpr uint64_t kMaxBandClasses = 48;
 struct BandCondition {
   SweepCondition sweep;  // an interval with two ends
   std::vector<ExpressionPtr> residuals;
-  ColumnSet
-      class_columns;  // of the build side, with few values: those that residuals or later operators read
+  // Of the build side, with few values: those that residuals or later operators read.
+  ColumnSet class_columns;
 };
 
 // Parses the Join `node`, with its left input as the probe side. It must be a semi, anti or mark join, or

@@ -570,10 +570,10 @@ class LineageTracer {
   const LineageOptions& options_;
   std::map<ColumnId, Sources> sources_;
   std::map<ExpressionPtr, Sources> expression_sources_;  // expressions share their arguments
-  std::map<Origin, std::set<Source>>
-      numbered_partitions_;  // a row number's partition columns with many values
-  std::map<ColumnId, std::map<ColumnId, Sources>>
-      counted_values_;  // by count(*): the arguments of its aggregate's calls
+  // A row number's partition columns with many values.
+  std::map<Origin, std::set<Source>> numbered_partitions_;
+  // By count(*): the arguments of its aggregate's calls.
+  std::map<ColumnId, std::map<ColumnId, Sources>> counted_values_;
   std::set<std::pair<Origin, Source>> compared_sources_;  // by an inequality
   std::set<Source> fixed_sources_;                        // equal to a constant
   Sources selectors_;  // of all conditions, and of the orders of limits and windows

@@ -429,8 +429,8 @@ class KeyPlanner {
   Decisions& decisions_;
   PlanPtr root_;
   std::vector<PlannedIndex> indexes_;
-  std::map<std::pair<PlanPtr, std::vector<ColumnId>>, PlanPtr>
-      distinct_keys_;  // by local subplan and columns
+  // By local subplan and columns.
+  std::map<std::pair<PlanPtr, std::vector<ColumnId>>, PlanPtr> distinct_keys_;
 };
 
 }  // namespace

@@ -25,7 +25,7 @@ ExpressionPtr TestRunEnd(const PlanColumn& position) {
                                           MakeConstant(BigInt(0), kBigintType)});
 }
 
-KeyedRelation MakeRelation(PlanPtr plan, std::vector<ColumnId> key) {
+KeyedRelation MakeKeyedRelation(PlanPtr plan, std::vector<ColumnId> key) {
   PlanPtr key_list = Canonicalize(PruneColumns(plan, key));
   return {.plan = std::move(plan), .key = std::move(key), .key_list = std::move(key_list)};
 }
@@ -69,10 +69,10 @@ KeyRuns LayOutInRuns(PlanAnalyzer& analyzer, const PlanPtr& plan, const std::vec
                       {position.id, ApplyOperator(Function::kMultiply, row_index, -1)}});
   std::vector<ColumnId> layout_key = key;
   layout_key.push_back(run.id);
-  KeyRuns result{
-      .runs = MakeRelation(SelectColumns(MakeFilter(rows, TestRunEnd(position)), layout_key), layout_key)};
+  KeyRuns result{.runs = MakeKeyedRelation(SelectColumns(MakeFilter(rows, TestRunEnd(position)), layout_key),
+                                           layout_key)};
   layout_key.push_back(position.id);
-  result.rows = MakeRelation(rows, layout_key);
+  result.rows = MakeKeyedRelation(rows, layout_key);
   result.is_run_end = TestRunEnd(result.rows.key_list->columns.back());
   return result;
 }

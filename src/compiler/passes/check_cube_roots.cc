@@ -11,8 +11,7 @@ PlanPtr CheckCubeRoots(const PlanPtr& plan, PassContext& context) {
     if (IsCallOf(expression, {Function::kCbrt}) && context.IsSecret(node)) {
       throw UserError(
           "cbrt(x) on secret shares cannot be rounded, compared, ordered or subtracted, because its last bit "
-          "would "
-          "differ from DuckDB's; write pow(x, 1 / 3), or compare x with a cube");
+          "would differ from DuckDB's; write pow(x, 1 / 3), or compare x with a cube");
     }
   });
   return plan;

@@ -95,13 +95,13 @@ ExpressionPtr FindRowFactor(const ExpressionPtr& argument, const ColumnSet& row_
 }
 
 // `argument` with `placeholder` for its row factor, and keys of `requirement` for its other parts.
-ExpressionPtr RequirementScaling(const ExpressionPtr& argument, const ColumnSet& row_columns,
-                                 const ExpressionPtr& placeholder, AggregationRequirement& requirement) {
+ExpressionPtr RequireScaling(const ExpressionPtr& argument, const ColumnSet& row_columns,
+                             const ExpressionPtr& placeholder, AggregationRequirement& requirement) {
   const ExpressionPtr factor = FindRowFactor(argument, row_columns);
   if (!factor) return IsConstant(argument) ? argument : requirement.AddKey(argument);
   if (factor == argument) return placeholder;
   return MapArguments(argument, [&](const ExpressionPtr& operand) {
-    return RequirementScaling(operand, row_columns, placeholder, requirement);
+    return RequireScaling(operand, row_columns, placeholder, requirement);
   });
 }
 
@@ -174,7 +174,7 @@ CallRequirement RequireCall(const AggregateCall& call, const PlanPtr& input,
           simplify(ApplyFilter(on_factors.arguments[index], MakeMomentFilter(on_factors))));
       result.maximums.push_back(requirement.AddMeasure({Function::kMax, result.operands.back()}));
       result.scalings.push_back(
-          RequirementScaling(call.arguments[index], row_columns, result.maximums.back(), requirement));
+          RequireScaling(call.arguments[index], row_columns, result.maximums.back(), requirement));
     }
   }
   result.measure =

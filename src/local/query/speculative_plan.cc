@@ -59,12 +59,12 @@ ExpressionPtr SpecializeDatePart(const ExpressionPtr& call) {
   return MakeFunction(function->second, {value}, call->type);
 }
 
-ExpressionPtr SimplifyExpression(const ExpressionPtr& original) {
+ExpressionPtr BuildSpeculativeExpression(const ExpressionPtr& original) {
   // As a condition, AND and OR may skip the operand whose error TRY would turn into NULL.
   if (IsCallOf(original, {Function::kTry}) &&
       IsCallOf(original->arguments[0], {Function::kAnd, Function::kOr}))
     return original;
-  ExpressionPtr expression = MapArguments(original, SimplifyExpression);
+  ExpressionPtr expression = MapArguments(original, BuildSpeculativeExpression);
   const std::vector<ExpressionPtr>& arguments = expression->arguments;
   if (IsCallOf(expression, {Function::kTry})) return arguments[0];
   if (IsCallOf(expression, {Function::kDatePart})) return SpecializeDatePart(expression);
@@ -85,7 +85,7 @@ class SpeculativePlanBuilder {
     if (result) return result;
     if (plan->inputs.empty() || is_stored_(plan)) return result = plan;
     result = MapInputs(plan, [this](const PlanPtr& input) { return RewritePlan(input); });
-    Operator op = MapExpressions(result->op, SimplifyExpression);
+    Operator op = MapExpressions(result->op, BuildSpeculativeExpression);
     if (GetExpressions(op) != GetExpressions(result->op))
       result = MakeNode(std::move(op), result->inputs, result->columns);
     if (result->GetIf<Project>()) return result = ExtractCommonSubexpressions(result, allocator_);

@@ -1,4 +1,3 @@
-// The trigonometric functions of float_functions.h.
 #include "mpc/circuits/trigonometric_functions.h"
 
 #include <array>

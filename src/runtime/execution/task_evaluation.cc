@@ -63,8 +63,8 @@ class TaskInputs {
 
  private:
   const SecretRun& context_;
-  std::vector<std::vector<Payload>>
-      pieces_;  // by input: its message, or one subpartition per upstream partition
+  // By input: its message, or one subpartition per upstream partition.
+  std::vector<std::vector<Payload>> pieces_;
 };
 
 // The record of this attempt before its own rounds.

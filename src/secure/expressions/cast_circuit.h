@@ -18,10 +18,10 @@ struct CastFormat {
   bool is_signed = false;
   int scale = 0;
   size_t precision = kDoublePrecision;
-  bool is_hugeint =
-      false;  // DuckDB converts the integer part in two halves, of which the upper must be exact
-  bool may_be_split =
-      false;  // |x| may exceed 2^53, so that DuckDB converts integer part and fraction separately
+  // DuckDB converts the integer part in two halves, of which the upper must be exact.
+  bool is_hugeint = false;
+  // |x| may exceed 2^53, so that DuckDB converts integer part and fraction separately.
+  bool may_be_split = false;
 
   size_t GetFractionWidth() const;
   std::string GetName() const;

@@ -16,8 +16,8 @@ namespace tercet {
 inline constexpr ColumnId kHasKeyColumn = std::numeric_limits<ColumnId>::max() - 1;
 
 struct JoinKeys {
-  std::array<std::vector<Block>, 2>
-      sides;  // the probe and the build blocks, with kHasKeyColumn and `columns`
+  // The probe and the build blocks, with kHasKeyColumn and `columns`.
+  std::array<std::vector<Block>, 2> sides;
   // Rows in one `scope` agree on them exactly if they agree on request.equalities.
   std::vector<ColumnId> columns;
 };

@@ -75,8 +75,8 @@ class IndexWindow {
  private:
   // Arithmetic, in the rows of the concatenated blocks.
   struct KeyPositions {
-    ValueId earlier_rows =
-        0;  // the valid rows of earlier keys, and the key's own in earlier spaces and blocks
+    // The valid rows of earlier keys, and the key's own in earlier spaces and blocks.
+    ValueId earlier_rows = 0;
     ValueId key_number = 0;
   };
 
