@@ -16,7 +16,7 @@ a cleartext join that no order of the join graph could reach.
 
 ## What each change gains
 
-| Change | Probe | Before | After, GB |
+| Change | Test query | Before | After, GB |
 | --- | --- | --- | --- |
 | A semi or left join may use an equal column | `EXISTS` on the register's copy of the key | 3,436 | 0.7 |
 | A correlated subquery takes its values from one input of a secret join | collateral valued after origination | 210 | 0.9 |
