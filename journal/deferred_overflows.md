@@ -88,13 +88,13 @@ unoptimized. The tester missed it because it put each filter into a `SELECT` of 
 Such a filter now stays above the join, where the existing guards apply. Above a join at one owner, the printed SQL needs an `OFFSET 0`, or DuckDB pushes the filter down itself (seed 405285).
 With approved sizes, owners also drop the rows that it rejects without an error.
 
-Of 210 reports in seven nights, none changed by more than 2%, with or without their `ranges`. A probe with `WHERE ln(amount) > 5` stayed at 0.6 GB under `sum`, and
+Of 210 reports in seven nights, none changed by more than 2%, with or without their `ranges`. A test query with `WHERE ln(amount) > 5` stayed at 0.6 GB under `sum`, and
 went from 0.3 to 2.0 GB under `count(DISTINCT key)`. A comparison between the inputs of a many-to-many join still moves into the condition, because the join's bound depends on it.
 
 Join reordering had the same defect for a key that can fail, and decorrelation for a sum of a 38-digit column. The joins below such a key now stay together, and such a subquery takes
 the dependent join. Neither changed any of the 210 reports.
 
-Treating date arithmetic the same way failed. Any date without `ranges` can overflow, and two probes then lost their plans: a lookup by `date_trunc('month', d)` went from 0.7 to 261 GB,
+Treating date arithmetic the same way failed. Any date without `ranges` can overflow, and two test queries then lost their plans: a lookup by `date_trunc('month', d)` went from 0.7 to 261 GB,
 and a grouping by the days after `DATE '2026-12-31' - INTERVAL 10 DAY` from 4 to 2,173 GB. Filters and keys therefore still move if only a finite date beyond 100,000 years can make them fail.
 
 ## A guard inside a guard

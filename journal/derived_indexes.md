@@ -17,7 +17,7 @@ Cost model at 2.4 billion rows. The batch fell from 292.1 to 248.9 GB (strict) a
 | Wide Boolean columns move between parts by a `KeyTransfer` | q23: 2.7 GB | |
 | An owner's grouping tests conditions by a segmented OR instead of a count | q25: 2.4 GB | q23 and q25: 3.3 GB |
 
-The first, second and last are search decisions that are off by default. The first two make a query alone dearer, and win only if other queries sort
+The first, second and last are search decisions that are off by default. The first two make a query alone costlier, and win only if other queries sort
 the same lists. q23 first rejected the per-table lists, because it expected three other queries to pay for the union's, and they had all left it. A query
 whose key list has lost users now repeats its key decisions.
 
@@ -26,4 +26,4 @@ With approved sizes, `credit` stays at 105.2 GB. `prudential` falls from 349.1 t
 ## What remains
 
 - An extended index is not cached, so q30 pays 10 GB for it on unchanged snapshots too.
-- Strict q23 still sorts for 32 GB. Moving each bank's sums to the register's rows was dearer (`owner_groupings.md`), and was not tried again.
+- Strict q23 still sorts for 32 GB. Moving each bank's sums to the register's rows was costlier (`owner_groupings.md`), and was not tried again.

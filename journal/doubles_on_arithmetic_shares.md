@@ -32,7 +32,7 @@ factors need 84 bits, and were estimated at 60 bytes more. Three steps with a 19
 
 **Cast** (255 to 380 bytes). The addends are divided by 5^scale after a left shift, with guard bits, and one adder then gives the exact fixed-point value. DuckDB
 rounds up to three times above 2^53. The result is always the truncated significand or a neighbor, so those roundings only widen what counts as a tie. Normalizing
-before dividing was estimated 10% cheaper up to 53 bits and 30 to 45% dearer for sums. Scales above 15 on wide values, and integer parts above 117 bits, keep the Boolean cast.
+before dividing was estimated 10% cheaper up to 53 bits and 30 to 45% costlier for sums. Scales above 15 on wide values, and integer parts above 117 bits, keep the Boolean cast.
 
 A computing party that knows the divisor computes its cast and reciprocal in cleartext. That needed only a cleartext form of the addend division.
 

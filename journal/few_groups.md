@@ -38,4 +38,4 @@ A declared range of up to 64 values had a domain, so a quarter's 92 days could n
 | Outliers by the day of a year, on a small table | 13 | 13 | 464 |
 | CPU seconds to compile 270 reports one by one | 100 | 101 | 387 |
 
-The limit is now 128.
+The limit is now 128. The 270 reports include model-written test queries that were not kept.

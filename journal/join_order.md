@@ -2,16 +2,17 @@
 
 **Problem.** Joins were ordered greedily by nine ranks and a growth threshold, and the search tried other steps only if its budget lasted. A batch divided that budget by bytes, so its
 costliest report left the others none. All figures are `explain`'s at 2.4 billion rows, hybrid, with default sizes.
+Besides the nights of this repository, the counts of reports include model-written test queries that were not kept.
 
 ## Options
 
 | Option | Result |
 | --- | --- |
 | Dynamic programming over sets of inputs, one order per set and probe input | Changed 2 of 270 reports by over 2%, both for the worse, by up to 19%: symmetric orders have equal estimates. The search now tries three complete orders |
-| The same, with an aggregate between two secret joins as a step | Chosen. Two probes that join lending with totals per sector fell from 8.0 and 14.1 GB to 1.7 and 1.5. One of 300 reports rose by 8% |
+| The same, with an aggregate between two secret joins as a step | Chosen. Two test queries that join lending with totals per sector fell from 8.0 and 14.1 GB to 1.7 and 1.5. One of 300 reports rose by 8% |
 | That step at a flat cost per row | Nightly 12 rose from 1.2 to 1.7 GB, because 648 groups looked as cheap as 6. The cost now grows with the bits of the group number |
 
-I expected gains from the enumeration itself, and there were none: after the cleartext lookups, most reports have two or three inputs. Of 97 model-written probes, the expensive ones had
+I expected gains from the enumeration itself, and there were none: after the cleartext lookups, most reports have two or three inputs. Of 97 model-written test queries, the expensive ones had
 a cleartext join that no order of the join graph could reach.
 
 ## What each change gains

@@ -35,7 +35,7 @@ changed. Compaction between operators landed in between, and had by itself taken
 | `enumerate_attributes` | payments 23 | 56.9 | 6.8 |
 | Published values, measured alone and later | payments 10, 13, 30 | 238, 111, 45 | 21, 85, 34 |
 
-`fetch_columns_late` made insurance 27 dearer (2.1 to 2.5 GB), whose filtered register is small. Insurance 15 has about two rows per key
+`fetch_columns_late` made insurance 27 costlier (2.1 to 2.5 GB), whose filtered register is small. Insurance 15 has about two rows per key
 after its filter, so enumerating its regions and deductibles cannot win. All three passes are therefore decisions of the plan search.
 
 ## Mistakes

@@ -3,7 +3,7 @@
 ## Problem
 
 Two independent sets of 40 reports left four kinds of refusal: `string_agg`, lists, `generate_series`, and an interval join with a further
-inequality. Of 78 probes written to find more refusals, 16 compiled; afterwards 50 did (measured, on the insurers' schema).
+inequality. Of 78 test queries written to find more refusals, 16 compiled; afterwards 50 did (measured, on the insurers' schema).
 
 | Feature | Choice | Alternative, and why not |
 | --- | --- | --- |

@@ -56,9 +56,9 @@ class CrashPointTest : public testing::TestWithParam<std::tuple<size_t, DiskFaul
 
 // A commit has three writes, and a recovery six: three promises and three appends.
 TEST_P(CrashPointTest, SurvivesACrashAtEachWriteOfACommitAndOfItsRecovery) {
-  const auto [victim, fault] = GetParam();
+  const auto [faulty_node, fault] = GetParam();
   LogCluster cluster;
-  BackUpNode(cluster, victim);
+  BackUpNode(cluster, faulty_node);
   std::vector<std::string> acknowledged_ids;
   for (size_t commit_writes = 1; commit_writes <= 3; ++commit_writes) {
     for (size_t recovery_writes = 1; recovery_writes <= 6; ++recovery_writes) {
@@ -69,9 +69,9 @@ TEST_P(CrashPointTest, SurvivesACrashAtEachWriteOfACommitAndOfItsRecovery) {
       CutNetworkAfterWrites(cluster, commit_writes, [&] {
         commit = std::async(std::launch::async, [&] { cluster.AddSnapshot(3, snapshot_id); });
       });
-      RestartNode(cluster, victim, fault);
+      RestartNode(cluster, faulty_node, fault);
       CutNetworkAfterWrites(cluster, recovery_writes, [] {});
-      RestartNode(cluster, victim, fault);
+      RestartNode(cluster, faulty_node, fault);
       cluster.SetFilter({});
       commit.get();
       acknowledged_ids.push_back(snapshot_id + "-before");
@@ -158,11 +158,11 @@ TEST_P(RandomFaultTest, KeepsEveryAcknowledgedEntry) {
     size_t rejected_count = 0;
     for (int step = 0; step < kFaultCount; ++step) {
       if (random() % 2 == 0) BackUpNode(cluster, random() % 4);
-      const size_t victim = random() % 4;
-      RestartNode(cluster, victim, static_cast<DiskFault>(random() % 3));
+      const size_t faulty_node = random() % 4;
+      RestartNode(cluster, faulty_node, static_cast<DiskFault>(random() % 3));
       rejected_count += network.ReplayMessages(random, 10);
       // The next disk is lost only after this one has caught up.
-      cluster.AddSnapshot(victim, acknowledged_ids.emplace_back(fmt::format("step-{}", step)));
+      cluster.AddSnapshot(faulty_node, acknowledged_ids.emplace_back(fmt::format("step-{}", step)));
     }
     writers.clear();
     for (const auto& ids : ids_by_writer)

@@ -65,7 +65,7 @@ namespace {
 
 enum class PassKind {
   kRequired,   // the lowering refuses some plans without it
-  kImproving,  // never makes a plan dearer
+  kImproving,  // never makes a plan costlier
   kHeuristic,  // usually makes a plan cheaper, so the plan search also tries to omit it
 };
 

@@ -23,7 +23,7 @@
 namespace tercet {
 namespace {
 
-// Whether the dedicated form of `call` is never dearer than a lookup, and folds constants without DuckDB.
+// Whether the dedicated form of `call` is never costlier than a lookup, and folds constants without DuckDB.
 bool IsCheap(const Expression& call) {
   const auto are_arguments = [&](bool (*predicate)(const SqlType&)) {
     return std::ranges::all_of(call.arguments, predicate, &Expression::type);

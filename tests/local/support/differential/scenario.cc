@@ -19,7 +19,7 @@
 namespace tercet {
 namespace {
 
-// Keeps a scenario within seconds. A dearer query counts as refused.
+// Keeps a scenario within seconds. A costlier query counts as refused.
 constexpr uint64_t kMaxQueryBytes = 100'000'000;
 
 // True if DuckDB's answer to `sql` is an error, or has a value other than NULL and 0.
