@@ -54,6 +54,12 @@ void AddOrderDependentCall(const WindowCall& window_call, const PlanColumn& colu
       throw UserError("nth_value over a RANGE frame with ties needs a constant position; use a ROWS frame");
     const PlanColumn row_result = context.MakeFreshColumn(column.type);
     ordered.AddCall({call, {.is_range = false, .start = frame.start, .end = frame.end}}, row_result);
+    if (is_nth) {
+      // Equal rows have different results, and the two windows may order them differently.
+      const PlanColumn position = context.MakeFreshColumn(kBigintType);
+      ordered.AddCall({.call = {Function::kRowNumber}}, position);
+      peers.window.order.push_back({MakeColumn(position)});
+    }
     peers.AddCall({{frame.start ? Function::kFirstValue : Function::kLastValue, {MakeColumn(row_result)}},
                    kWholePartition},
                   column);
