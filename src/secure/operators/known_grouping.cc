@@ -78,8 +78,11 @@ std::optional<SharedOwnerGrouping> ShareKnownGrouping(SecureContext& context,
   grouped_parts.reserve(parts.size());
   for (const Block& part : parts) grouped_parts.push_back({part.shape, part.is_valid});
   const ValueId has_group = context.GetRows(keys.shape).GetBit(ConcatenateBlocks(builder, parts).is_valid);
-  const KnownRouting source_routing = RouteRows(
-      context, has_group, key, {context.GetHashSeed(), subpartition_count, subpartition_rows, true});
+  // An earlier grouping by the same columns leaves the rows in the order of its hash, so each needs its own
+  // seed.
+  const uint64_t seed = context.GetHashSeed() + 1 + key;
+  const KnownRouting source_routing =
+      RouteRows(context, has_group, key, {seed, subpartition_count, subpartition_rows, true});
   const Grouping source = MakeGrouping(builder, source_routing, keys.shape.row_count);
 
   const auto take_subpartitions = [&](ValueId value) {

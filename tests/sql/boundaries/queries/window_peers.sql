@@ -22,3 +22,10 @@ FROM (SELECT account, nth_value(tier, 2) OVER (ORDER BY tier) AS prefix,
              nth_value(tier, 3) OVER (ORDER BY tier RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS suffix,
              nth_value(tier, 2) OVER (ORDER BY tier RANGE CURRENT ROW) AS peers
       FROM accounts);
+
+-- query: nth_value_of_equal_rows
+SELECT count(prefix), count(suffix)
+FROM (SELECT nth_value(tier, 2) OVER (PARTITION BY part ORDER BY tier) AS prefix,
+             nth_value(tier, 2) OVER (PARTITION BY part ORDER BY tier RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS suffix, parity
+      FROM (SELECT tier, copy // 2 * 1000 + account % 1000 AS part, account % 2 AS parity FROM accounts, range(400) copies(copy)))
+WHERE parity IS DISTINCT FROM 2 OR prefix IS NULL;
