@@ -17,6 +17,31 @@ replica counts and never read the data.
 After the changes, the same driver passed 33 schedules with 89 faults at `fc3c7a8`. The fault suite's seeds 1001 to 1512 had one violation at `28fa080`
 (a damaged SQLite header was not treated as corruption), and none at `fc3c7a8`.
 
+## The promises, after the changes of scheduler and local stage
+
+The fault suite's three queries reach few protocols, so a second driver ran the reports of nine nights on 0.6 to 24 million rows, beside
+deliveries, appends and pruning. Its 24 schedules compared 7,869 answers with DuckDB's on the pinned snapshots. The other 44 were the fault suite's
+and an extension of it, with references in Python. Removing one file from the recorded deliveries of a history gave 42 violations.
+
+| Commit | Schedules | Faults | Answers |
+| --- | --- | --- | --- |
+| An earlier build | 5 | 229 | 1,317 |
+| `30b9875` | 19 | 732 | 3,924 |
+| `49d83bc` | 30 | 589 | 4,180 |
+| `7af6a22` | 14 | 269 | 1,486 |
+
+Each named commit ran under both policies and both size settings. Six schedules ran in pairs on 12 virtual machines, where there were also 11 power losses,
+six of them on all machines at once, and four partitions. No answer was wrong, lost or released twice, no confirmed snapshot was lost, and every batch finished.
+
+| Finding | Change |
+| --- | --- |
+| A node that was refused memory during its start exited with code 4, which means a bug | `std::bad_alloc` gives code 3. If DuckDB's initialization fails first, the code is still 4 |
+| `snapshot add` started again 23 s after a worker was paused | The docs say about 25 s instead of 20 |
+| `doctor --timeout 2` failed after four of those six schedules, with 14 commands at once on machines of 1 or 2 cores | None. With the default timeout, each passed in 6 to 14 s |
+
+That timeout also made the driver skip 10 of 18 disk losses on separate machines. The check of what leaves an organization relied on the ledgers and on
+markers, and did not read the traffic.
+
 ## The invariants, by reading
 
 No leak was found in the protocols. The findings were in what an owner approves.
