@@ -274,4 +274,10 @@ void DuckDbConnection::Cancel() { GetDriver().ConnectionCancel(&state_->connecti
 extern "C" const char* __asan_default_suppressions() {
   return "interceptor_via_fun:duckdb_adbc::StatementExecuteQuery";
 }
+
+// DuckDB leaks some states of lists and quantiles. Its calls of std::vector<long> resolve to this
+// executable's instantiation, where the stack trace ends.
+extern "C" const char* __lsan_default_suppressions() {
+  return "leak:libduckdb.so\nleak:std::vector<long, std::allocator<long> >::_M_realloc_append\n";
+}
 #endif
