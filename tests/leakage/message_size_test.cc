@@ -40,6 +40,16 @@ ValueSample SampleTraffic(Policy policy, const DataSet& data_set,
   return sample;
 }
 
+// The first difference between `varied`, the traffic for kVariedData, and that for another data set.
+std::optional<std::string> CompareWithOtherData(Policy policy, const ValueSample& varied,
+                                                const std::function<uint64_t(size_t)>& get_seed) {
+  for (const DataSet& data_set : {kTiedData, kSparseData}) {
+    if (auto difference = FindDistributionDifference(varied, SampleTraffic(policy, data_set, get_seed)))
+      return difference;
+  }
+  return std::nullopt;
+}
+
 class MessageSizeTest : public testing::TestWithParam<Policy> {};
 
 // Sorts of few rows compare all pairs, so the shuffle has no effect on sizes.
@@ -57,17 +67,16 @@ TEST(PlantedSizeLeakTest, DetectsBoundsThatFollowTheData) {
 
 TEST_P(MessageSizeTest, LargeSortsHaveOneDistributionOfSizes) {
   const ValueSample varied = SampleTraffic(GetParam(), kVariedData, [](size_t run) { return run; });
-  const ValueSample tied = SampleTraffic(GetParam(), kTiedData, [](size_t run) { return 1000 + run; });
   const std::vector<uint64_t>& byte_counts = varied.at("bytes from 0 to 1");
   ASSERT_LT(std::ranges::min(byte_counts), std::ranges::max(byte_counts)) << "no size is randomized";
-  EXPECT_EQ(FindDistributionDifference(varied, tied), std::nullopt);
+  EXPECT_EQ(CompareWithOtherData(GetParam(), varied, [](size_t run) { return 1000 + run; }), std::nullopt);
 }
 
 TEST(PlantedSizeLeakTest, DetectsAConstantShuffle) {
   const auto get_seed = [](size_t) { return 1; };
-  EXPECT_THAT(FindDistributionDifference(SampleTraffic(Policy::kHybrid, kVariedData, get_seed),
-                                         SampleTraffic(Policy::kHybrid, kTiedData, get_seed)),
-              Optional(testing::HasSubstr("differ")));
+  EXPECT_THAT(
+      CompareWithOtherData(Policy::kHybrid, SampleTraffic(Policy::kHybrid, kVariedData, get_seed), get_seed),
+      Optional(testing::HasSubstr("differ")));
 }
 
 INSTANTIATE_TEST_SUITE_P(BothPolicies, MessageSizeTest, testing::Values(Policy::kHybrid, Policy::kStrict),
