@@ -68,3 +68,6 @@ its group's aggregate, a self-join, a full join of two aggregates, and an aggreg
 | 404034 | `nan` against `-nan` in text | Documented; no longer drawn |
 
 The last 8,000 (seeds 406000 to 406399, at `50368e1`) gave no finding. Each of the two preceding runs of 20,000 gave at least one.
+
+A further 20,000 (from seed 600000, at `ebb9873`) found that the two windows behind `nth_value` could order equal rows differently, which is fixed, and one query that
+exceeded an owner's spill limit. The next 20,000 (from seed 700000, at `e50be56`) gave no finding.

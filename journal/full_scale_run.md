@@ -81,8 +81,28 @@ The example took 294.5 s at `5a3711d`, with 168 GB planned and a roofline of 220
 Two machines failed for unknown reasons: one during `payments`, which finished, and one of `bank1` during two concurrent `snapshot add` commands,
 which made no progress until it was replaced and they were repeated.
 
+## Three more nights, and the runs on 67 machines
+
+First tries with approved sizes, from extrapolated manifests. The requirement is 600 GB.
+
+| Night | Commit | First try, GB | Cause | Later, GB |
+| --- | --- | --- | --- | --- |
+| `liquidity` | `4721777` | 1,018 | q28, 688 GB: a ratio, a logarithm and their moments for 142 million rows | 777 |
+| `households` | `4721777` | 1,245 | q25, 1,032 GB: a band self-join | 297 |
+| `commercial` | `27c717a` | 370 | q21 and q22, 239 GB: pairs of companies | 317, from real manifests |
+
+The first full-size run of `commercial` (`49d83bc`) released 29 answers within 498 s, but q28 overflowed a partition, and its rerun was cancelled. An aggregate by
+`group_id` left its rows in the order of a hash, and the next join routed them by the same hash, so a few subpartitions received all of them under any seed.
+No small run could show that, because small subpartitions have room for all rows. With one seed per grouping (`7af6a22`), the night took 461 s.
+The failure also showed that an overflow in one query reruns all 30.
+
+The example took 187 s and, with a crash, 202 s at `49d83bc`, and 179 and 180 s at `7af6a22`. Before, on 152 machines, it took 288 s, or 421 s under the strict
+policy (`27c12d3`), and `payments` 1,213 s (`d93804b`).
+
 ## Next, by expected gain
 
-1. Cheaper methods for the reports that dominate a night: many-to-many self-joins, grouping by undeclared dates, and medians over all rows.
-2. Fill the links earlier. They are idle for the first 30 s of the example, and under 30% for the first 110 s of `systemic`.
-3. Cut the large stages after their heavy rounds, so that a crash loses less.
+1. Cheaper ratios and logarithms per row, where only sums read them.
+2. A cheaper oblivious sort: sorts are 30% to 45% of the bytes of three nights.
+3. One key list per owner, and narrower rings: the example needs about 95 GB for 150 s.
+4. Split the stages that run as one task, at 45 MB/s, and even out the links.
+5. After an overflow, rerun only the query that failed.
