@@ -11,7 +11,7 @@
 namespace tercet {
 namespace {
 
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 // Parallel to the alternatives of Record.
 constexpr std::array<std::string_view, std::variant_size_v<Record>> kTypeNames = {
     "snapshot", "drop",     "approval",   "revocation", "batch",      "output", "termination",
