@@ -6,6 +6,8 @@ CONDA ?= $(shell command -v micromamba || command -v mamba || command -v conda)
 MEMORY_PERCENT ?= 100
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 * $(MEMORY_PERCENT) / 100 / 2097152); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# An end-to-end test runs a federation, which takes up to three cores.
+PYTEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 CPP_FILES = $(shell find src tests benchmarks -name '*.cc' -o -name '*.h')
 # A regular expression: `make tidy TIDY_FILES=src/net/` runs clang-tidy on that directory only.
 TIDY_FILES ?= .
@@ -19,7 +21,7 @@ build: build/release/build.ninja
 test: build/release/build.ninja
 	$(BIN)/cmake --build build/release -j $(JOBS)
 	$(BIN)/ctest --test-dir build/release -j $(JOBS) --output-on-failure
-	$(BIN)/python -m pytest
+	$(BIN)/python -m pytest -n $(PYTEST_JOBS) --dist loadgroup
 
 demo: build
 	$(BIN)/python benchmarks/nightly.py --rows 240000 --output-directory build/demo

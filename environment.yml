@@ -31,6 +31,7 @@ dependencies:
   - python=3.12
   - python-duckdb=1.5.1
   - pytest=9.1
+  - pytest-xdist=3.8
   - postgresql=18
   - psycopg=3.3
   - sqlalchemy=2.1

@@ -12,3 +12,12 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 @pytest.fixture(scope="session")
 def executable(request: pytest.FixtureRequest) -> Path:
     return request.config.getoption("--executable").resolve()
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Keeps the tests that share a module's fixture in one process, in their order."""
+    for item in items:
+        definitions = item._fixtureinfo.name2fixturedefs.values()
+        if any(overrides[-1].scope == "module" for overrides in definitions):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
