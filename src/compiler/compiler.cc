@@ -87,8 +87,12 @@ class BatchCompiler {
 
   Query ImportAndCheck(const std::string& sql, size_t index) {
     QueryPlan& query = queries_[index];
-    Query imported = ImportQuery(database_, catalog_, sql);
-    QueryExposure exposure = DescribeExposure(catalog_.federation, imported, options_.recipient);
+    const BoundQuery bound = BindQuery(database_, catalog_.federation, sql);
+    for (const std::string& table : AddDomainTables(catalog_.federation, bound.read_columns))
+      CheckSnapshots(catalog_, table);
+    Query imported = ImportQuery(database_, catalog_, bound);
+    QueryExposure exposure =
+        DescribeExposure(catalog_.federation, imported, options_.recipient, bound.read_columns);
     query.tables = std::move(exposure.tables);
     query.disclosures = std::move(exposure.disclosures);
     for (const std::string& table : query.tables) CheckSnapshots(catalog_, table);

@@ -19,18 +19,6 @@
 namespace tercet {
 namespace {
 
-std::vector<std::string> AddDomainTables(const Federation& federation, const ScannedColumns& used_columns) {
-  std::set<std::string> tables;
-  for (const auto& [table, columns] : used_columns) {
-    tables.insert(table);
-    for (const size_t column : columns) {
-      if (const auto& source = federation.tables.at(table).columns[column].domain_source)
-        tables.insert(source->table);
-    }
-  }
-  return {tables.begin(), tables.end()};
-}
-
 std::string FormatColumnName(const Federation& federation, const ColumnReference& column) {
   return column.table + "." + federation.tables.at(column.table).columns[column.column].name;
 }
@@ -184,10 +172,24 @@ std::vector<std::string> ListDisclosures(const Federation& federation, const Que
 
 }  // namespace
 
-QueryExposure DescribeExposure(const Federation& federation, const Query& query,
-                               const std::string& recipient) {
-  const ScannedColumns used_columns =
+std::vector<std::string> AddDomainTables(const Federation& federation, const ScannedColumns& used_columns) {
+  std::set<std::string> tables;
+  for (const auto& [table, columns] : used_columns) {
+    tables.insert(table);
+    for (const size_t column : columns) {
+      if (const auto& source = federation.tables.at(table).columns[column].domain_source)
+        tables.insert(source->table);
+    }
+  }
+  return {tables.begin(), tables.end()};
+}
+
+QueryExposure DescribeExposure(const Federation& federation, const Query& query, const std::string& recipient,
+                               const ScannedColumns& read_columns) {
+  ScannedColumns used_columns =
       ListScannedColumns(PruneColumns(query.root, GetColumnIds(query.root->columns)));
+  for (const auto& [table, columns] : read_columns)
+    used_columns[table].insert(columns.begin(), columns.end());
   return {AddDomainTables(federation, used_columns),
           ListDisclosures(federation, query, used_columns, recipient)};
 }

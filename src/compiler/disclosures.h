@@ -7,6 +7,7 @@
 
 #include "catalog/federation.h"
 #include "plan/plan.h"
+#include "plan/plan_rewriting.h"
 
 namespace tercet {
 
@@ -17,8 +18,13 @@ struct QueryExposure {
   std::vector<std::string> disclosures;
 };
 
-QueryExposure DescribeExposure(const Federation& federation, const Query& query,
-                               const std::string& recipient);
+// `read_columns` are those of BoundQuery, which `query` may lack because of the present rows of a public
+// table.
+QueryExposure DescribeExposure(const Federation& federation, const Query& query, const std::string& recipient,
+                               const ScannedColumns& read_columns = {});
+
+// The tables of `used_columns`, and the public tables that give those columns' domains. Sorted.
+std::vector<std::string> AddDomainTables(const Federation& federation, const ScannedColumns& used_columns);
 
 // QueryExposure::tables.
 std::vector<std::string> ListInputTables(const Federation& federation, const PlanPtr& plan);

@@ -73,12 +73,14 @@ struct PublicDatabase::State {
   DuckDbConnection connection;
   std::recursive_mutex mutex;  // guards the connection and the results
   std::set<std::string> large_tables;
+  std::set<std::string> loaded_tables;
   std::unordered_map<std::string, std::vector<SqlRow>> plan_results;                         // by SQL text
   std::unordered_map<std::string, std::optional<std::vector<SqlValue>>> expression_results;  // by SQL text
 };
 
 PublicDatabase::PublicDatabase(const Catalog& catalog) : state_(new State{CreateDatabase(catalog)}) {
   for (const auto& [table, statistics] : catalog.public_statistics) state_->large_tables.insert(table);
+  for (const auto& [table, rows] : catalog.public_rows) state_->loaded_tables.insert(table);
 }
 
 PublicDatabase::~PublicDatabase() = default;
@@ -87,12 +89,12 @@ std::string PublicDatabase::SerializeSyntaxTree(const std::string& sql) {
   return state_->QueryString(fmt::format("SELECT json_serialize_sql({})::VARCHAR", QuoteString(sql)));
 }
 
-std::vector<std::string> PublicDatabase::GetColumnNames(const std::string& sql) {
-  std::vector<std::string> names;
+std::vector<std::pair<std::string, std::string>> PublicDatabase::DescribeColumns(const std::string& sql) {
+  std::vector<std::pair<std::string, std::string>> columns;
   for (const SqlRow& column : state_->QueryRows(fmt::format("DESCRIBE FROM query({})", QuoteString(sql)))) {
-    names.push_back(std::get<std::string>(column[0]));
+    columns.emplace_back(std::get<std::string>(column[0]), std::get<std::string>(column[1]));
   }
-  return names;
+  return columns;
 }
 
 std::string PublicDatabase::SerializePlan(const std::string& sql) {
@@ -101,8 +103,11 @@ std::string PublicDatabase::SerializePlan(const std::string& sql) {
 }
 
 const std::vector<SqlRow>& PublicDatabase::EvaluatePlan(const PlanPtr& plan) {
-  for (const auto& [table, columns] : ListScannedColumns(plan))
+  for (const auto& [table, columns] : ListScannedColumns(plan)) {
     Check(!state_->large_tables.contains(table), "the compiler has no rows of a large public table");
+    if (!state_->loaded_tables.contains(table))
+      throw UserError(fmt::format("table {} has no snapshot; its publisher must add one first", table));
+  }
   std::string sql = PrintPlan(plan);
   if (!IsOrdered(plan)) sql = fmt::format("SELECT * FROM ({}) ORDER BY ALL NULLS FIRST", sql);
   const std::scoped_lock lock(state_->mutex);

@@ -22,12 +22,13 @@ class PublicDatabase {
 
   // DuckDB's syntax tree of `sql`, as JSON text. Like SerializePlan, it reports errors inside the JSON.
   std::string SerializeSyntaxTree(const std::string& sql);
-  // The column names of the SELECT statement `sql`, made distinct as DuckDB's COPY does. Throws UserError.
-  std::vector<std::string> GetColumnNames(const std::string& sql);
+  // The name and the type name of each column of the SELECT statement `sql`. The names are made distinct as
+  // DuckDB's COPY does. Throws UserError.
+  std::vector<std::pair<std::string, std::string>> DescribeColumns(const std::string& sql);
   // DuckDB's bound, unoptimized plan of `sql`, as JSON text.
   std::string SerializePlan(const std::string& sql);
   // The rows of a plan that reads no private table, in a deterministic order. Throws UserError, also if they
-  // are too many to become constants of a program.
+  // are too many to become constants of a program, or if a table has no snapshot.
   const std::vector<SqlRow>& EvaluatePlan(const PlanPtr& plan);
   // `expression` on each of `rows`, whose values belong to `columns`. std::nullopt if any row raises an
   // error.

@@ -4,28 +4,59 @@
 #include "compiler/import/aggregate_importer.h"
 #include "compiler/import/disclosure_rules.h"
 #include "compiler/import/operator_importer.h"
+#include "compiler/import/read_columns.h"
 #include "compiler/import/statement_check.h"
 #include "plan/properties.h"
 
 namespace tercet {
+namespace {
 
-Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql) {
-  Query query;
+[[noreturn]] void RefuseShape(const importer::Json::exception& error) {
+  importer::RefuseUnknown(std::string("a plan of an unexpected shape (") + error.what() + ")");
+}
+
+// An answer holds a list, an INTERVAL and the like as text, and an untyped NULL as an INTEGER.
+SqlType ParseAnswerType(const std::string& name) {
+  const SqlType type = ParseType(name == "\"NULL\"" ? "INTEGER" : name);
+  return type.kind == TypeKind::kOther ? kVarcharType : type;
+}
+
+}  // namespace
+
+BoundQuery BindQuery(PublicDatabase& database, const Federation& federation, const std::string& sql) {
+  BoundQuery bound;
   try {
     importer::CheckStatement(database, sql);
     importer::Json document = importer::ParseSerializerOutput(database.SerializePlan(sql), sql);
     importer::RestoreListOrders(document.at("plans").at(0));
-    PlanAnalyzer analyzer(catalog, database);
-    query.root = importer::OperatorImporter(database, catalog.federation, analyzer)
-                     .ImportPlan(document.at("plans").at(0));
+    bound.plan = std::make_shared<const importer::Json>(std::move(document.at("plans").at(0)));
+    bound.read_columns = importer::ListReadColumns(*bound.plan, federation);
   } catch (const importer::Json::exception& error) {
-    importer::RefuseUnknown(std::string("a plan of an unexpected shape (") + error.what() + ")");
+    RefuseShape(error);
+  }
+  for (auto& [name, type_name] : database.DescribeColumns(sql)) {
+    bound.column_names.push_back(std::move(name));
+    bound.column_types.push_back(ParseAnswerType(type_name));
+  }
+  return bound;
+}
+
+Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const BoundQuery& bound) {
+  Query query{.column_names = bound.column_names};
+  try {
+    PlanAnalyzer analyzer(catalog, database);
+    query.root = importer::OperatorImporter(database, catalog.federation, analyzer).ImportPlan(*bound.plan);
+  } catch (const importer::Json::exception& error) {
+    RefuseShape(error);
   }
   query.root = ApplyDisclosureRules(query.root, catalog.federation);
-  query.column_names = database.GetColumnNames(sql);
   Check(query.column_names.size() == query.root->columns.size(),
         "the imported plan has the wrong column count");
   return query;
+}
+
+Query ImportQuery(PublicDatabase& database, const Catalog& catalog, const std::string& sql) {
+  return ImportQuery(database, catalog, BindQuery(database, catalog.federation, sql));
 }
 
 }  // namespace tercet

@@ -18,6 +18,8 @@ namespace {
 
 // Each step over public tables is one statement at compile time.
 constexpr size_t kMaxPublicStepCount = 1'000;
+// The steps over large public tables, unless limits.max_recursion_depth is higher. They all run in cleartext.
+constexpr uint64_t kLargePublicStepCount = 32;
 
 std::vector<SqlType> ListTypes(const PlanPtr& plan) {
   std::vector<SqlType> types;
@@ -69,8 +71,7 @@ class RecursionUnroller {
     std::iota(indexes_.begin(), indexes_.end(), 0);
   }
 
-  PlanPtr UnrollSteps() {
-    const uint64_t max_depth = analyzer_.GetCatalog().federation.limits.max_recursion_depth;
+  PlanPtr UnrollSteps(uint64_t max_depth) {
     PlanPtr rows = MergeDuplicates(CopyAnchor());
     PlanPtr deepest_rows = ApplyStep(CopyAnchor());
     for (uint64_t depth = 0; depth < max_depth && deepest_rows; ++depth) {
@@ -125,9 +126,10 @@ class RecursionUnroller {
                                            : join->type == JoinType::kInner ||
                                                  (join->type != JoinType::kFull && input == inputs.begin());
     if (!is_linear || std::ranges::count_if(inputs, ReadsWorkingTable) != 1) {
-      RefuseConstruct(
-          "a recursive CTE over private tables whose step does more than join and filter its rows",
-          "read the CTE once in its step, and aggregate outside it");
+      RefuseConstruct(fmt::format("a recursive CTE over private tables, or public ones of more than {} rows, "
+                                  "whose step does more than join and filter its rows",
+                                  kMaxSmallPublicRows),
+                      "read the CTE once in its step, and aggregate outside it");
     }
     *input = BindWorkingTable(*input, rows);
     if (!*input) return nullptr;
@@ -259,8 +261,11 @@ PlanPtr ExpandRecursiveCte(PlanBuilder& builder, const RecursiveCte& cte) {
     }
   }
   if (!ReadsWorkingTable(cte.step)) return cte.keeps_duplicates ? both : RemoveDuplicates(builder, both);
-  return is_public ? builder.AddLeaf(Values{EvaluatePublicRecursion(analyzer, cte)}, ListTypes(cte.anchor))
-                   : RecursionUnroller(builder, cte).UnrollSteps();
+  const uint64_t max_depth = analyzer.GetCatalog().federation.limits.max_recursion_depth;
+  if (!is_public) return RecursionUnroller(builder, cte).UnrollSteps(max_depth);
+  if (ReadsLargePublicTable(both, analyzer.GetCatalog()))
+    return RecursionUnroller(builder, cte).UnrollSteps(std::max(max_depth, kLargePublicStepCount));
+  return builder.AddLeaf(Values{EvaluatePublicRecursion(analyzer, cte)}, ListTypes(cte.anchor));
 }
 
 }  // namespace tercet::importer

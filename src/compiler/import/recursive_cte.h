@@ -1,6 +1,6 @@
 // WITH RECURSIVE as a plan without recursion.
 //
-// A recursion over public tables is evaluated at compile time. Any other is unrolled to
+// A recursion over small public tables is evaluated at compile time. Any other is unrolled to
 // limits.max_recursion_depth steps, as R(0) = anchor and R(i + 1) = anchor UNION step(R(i)), so a recursion
 // over one owner's tables is a local plan. The query fails if one more step would add a row.
 //
@@ -19,8 +19,8 @@ struct RecursiveCte {
   bool keeps_duplicates = true;
 };
 
-// Throws UserError if `cte` is correlated, or if its step reads a private table and does not apply to each
-// row of the working table separately.
+// Throws UserError if `cte` is correlated, or if its step reads a private or large table and does not apply
+// to each row of the working table separately.
 PlanPtr ExpandRecursiveCte(PlanBuilder& builder, const RecursiveCte& cte);
 
 }  // namespace tercet::importer

@@ -1,12 +1,9 @@
 #include "server/coordinator/business_dates.h"
 
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 
-#include "compiler/disclosures.h"
-#include "compiler/import/importer.h"
 #include "server/coordinator/logged_catalog.h"
-#include "server/sql/template_parser.h"
+#include "server/coordinator/query_inputs.h"
 
 namespace tercet {
 namespace {
@@ -24,22 +21,6 @@ InputDates ListInputDates(const CoordinatorContext& context, const SnapshotVersi
     }
     return dates;
   });
-}
-
-std::set<std::string> ListRequestedTables(const Federation& federation, const BatchRequest& request) {
-  const Catalog catalog{federation};
-  PublicDatabase database(catalog);
-  std::set<std::string> tables;
-  for (const QueryText& query : request.queries) {
-    try {
-      const Query imported =
-          ImportQuery(database, catalog, BindExampleArguments({query}, request.arguments)[0].sql);
-      std::ranges::copy(ListInputTables(federation, imported.root), std::inserter(tables, tables.end()));
-    } catch (const UserError& error) {
-      spdlog::debug("event=query_not_imported cause={:?}", error.what());  // admission refuses it
-    }
-  }
-  return tables;
 }
 
 }  // namespace
@@ -63,7 +44,9 @@ std::vector<std::string> ListMissingInputs(const CoordinatorContext& context, co
   }
   std::vector<std::string> missing;
   if (missing_by_table.empty()) return missing;
-  for (const std::string& table : ListRequestedTables(context.federation, request))
+  QueryArguments arguments = request.arguments;
+  arguments.emplace("as_of", request.business_date);
+  for (const std::string& table : ListRequestedTables(context.federation, request.queries, arguments))
     std::ranges::move(missing_by_table[table], std::back_inserter(missing));
   return missing;
 }

@@ -4,8 +4,6 @@
 
 #include "catalog/policy_change.h"
 #include "compiler/import/importer.h"
-#include "plan/canonical_plan.h"
-#include "plan/plan_rewriting.h"
 #include "server/coordinator/approval_list.h"
 #include "server/sql/template_parser.h"
 #include "server/storage/policy_store.h"
@@ -23,11 +21,11 @@ class PolicyBinder {
   // std::nullopt if `sql` is invalid under this policy.
   std::optional<ScannedColumns> FindReadColumns(const std::string& sql) {
     try {
-      const Query query = ImportQuery(database_, catalog_, BindExampleArguments({{"", sql}}, {})[0].sql);
-      return ListScannedColumns(PruneColumns(query.root, GetColumnIds(query.root->columns)));
+      return BindQuery(database_, catalog_.federation, BindExampleArguments({{"", sql}}, {})[0].sql)
+          .read_columns;
     } catch (const UserError&) {
       return std::nullopt;
-    } catch (const InternalError&) {
+    } catch (const std::logic_error&) {
       return std::nullopt;
     }
   }

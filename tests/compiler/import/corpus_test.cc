@@ -3,6 +3,7 @@
 
 #include "common/error.h"
 #include "compiler/import/importer.h"
+#include "plan/canonical_plan.h"
 #include "plan/plan_formatter.h"
 #include "plan/verifier.h"
 #include "tests/compiler/support/reference_comparison.h"
@@ -33,6 +34,22 @@ TEST_P(ImportCorpusTest, MatchesDuckDb) {
   const PlanPtr plan = import_query().root;
   VerifyPlan(plan, data_set.catalog, "import");
   EXPECT_TRUE(CompareWithReference(test, EvaluateOnReference(data_set, plan))) << FormatPlan(plan);
+}
+
+TEST_P(ImportCorpusTest, BindsWithoutSnapshots) {
+  const SqlTestCase& test = GetParam();
+  if (test.expected_import_refusal) return;
+  const Catalog& catalog = GetSqlDataSet(test.data_set).catalog;
+  static std::map<std::string, PublicDatabase> empty_databases;
+  PublicDatabase& database =
+      empty_databases.try_emplace(test.data_set, Catalog{catalog.federation}).first->second;
+  BoundQuery bound = BindQuery(database, catalog.federation, test.sql);
+  const PlanPtr plan = ImportQuery(GetPublicDatabase(test.data_set), catalog, test.sql).root;
+  EXPECT_TRUE(std::ranges::equal(bound.column_types, plan->columns, {}, {}, &PlanColumn::type));
+  for (const auto& [table, columns] : ListScannedColumns(PruneColumns(plan, GetColumnIds(plan->columns)))) {
+    EXPECT_TRUE(bound.read_columns.contains(table)) << table;
+    EXPECT_THAT(bound.read_columns[table], ::testing::IsSupersetOf(columns)) << table;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Corpus, ImportCorpusTest, ::testing::ValuesIn(ListSqlTests()),

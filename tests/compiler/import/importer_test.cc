@@ -53,6 +53,30 @@ TEST_F(ImporterTest, NamesColumnsAsDuckDbDoes) {
       ElementsAre("days", "Total", "count_star()", "days_1"));
 }
 
+TEST_F(ImporterTest, ListsReadColumnsFromTheText) {
+  const auto list_columns = [&](const std::string& sql) {
+    return BindQuery(database_, catalog_.federation, sql).read_columns;
+  };
+  EXPECT_EQ(list_columns("WITH copy AS (FROM visits) SELECT sum(cost) FROM copy WHERE days > 1"),
+            (ScannedColumns{{"visits", {4, 5}}}));
+  EXPECT_EQ(list_columns("SELECT count(*) FROM (FROM recalls UNION ALL FROM recalls)"),
+            (ScannedColumns{{"recalls", {}}}));
+  EXPECT_EQ(list_columns("SELECT count(*) FROM (FROM recalls UNION FROM recalls)"),
+            (ScannedColumns{{"recalls", {0, 1}}}));
+  EXPECT_EQ(list_columns("SELECT count(*) FROM recalls r WHERE EXISTS "
+                         "(SELECT 1 FROM patients p WHERE p.parent_id = r.patient_id)"),
+            (ScannedColumns{{"patients", {5}}, {"recalls", {0}}}));
+  EXPECT_EQ(list_columns("WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r "
+                         "WHERE n < (SELECT max(severity) FROM diagnoses)) SELECT max(n) FROM r"),
+            (ScannedColumns{{"diagnoses", {2}}}));
+}
+
+TEST_F(ImporterTest, BindsTheTypesOfTheAnswer) {
+  const std::string sql = "SELECT NULL, [1], INTERVAL 1 DAY, 1.5, 1::HUGEINT, 1::FLOAT";
+  EXPECT_TRUE(std::ranges::equal(BindQuery(database_, catalog_.federation, sql).column_types,
+                                 ImportSql(sql).root->columns, {}, {}, &PlanColumn::type));
+}
+
 TEST_F(ImporterTest, AcceptsAFileAsEditorsSaveIt) {
   EXPECT_THAT(
       ImportSql("\xEF\xBB\xBF-- Größe\r\nselect COUNT(*) AS n\r\nFROM Visits;;\r\n-- end").column_names,

@@ -1,0 +1,168 @@
+#include "compiler/import/read_columns.h"
+
+#include <algorithm>
+
+namespace tercet::importer {
+namespace {
+
+// The table columns from which a value is computed.
+using Sources = std::set<ColumnReference>;
+// Those of each output of an operator.
+using OutputSources = std::vector<Sources>;
+
+// An unknown `input` index stands for all of them: the importer refuses the operator that it belongs to.
+void CollectSources(const Json& json, const OutputSources& input, Sources& sources) {
+  if (!json.is_structured()) return;
+  if (!json.is_object() || json.value("expression_class", "") != "BOUND_REF") {
+    for (const Json& member : json) CollectSources(member, input, sources);
+  } else if (const auto index = json.at("index").get<size_t>(); index < input.size()) {
+    sources.insert(input[index].begin(), input[index].end());
+  } else {
+    for (const Sources& column : input) sources.insert(column.begin(), column.end());
+  }
+}
+
+void AppendOutputs(const Json& expressions, const OutputSources& input, OutputSources& outputs) {
+  for (const Json& expression : expressions) CollectSources(expression, input, outputs.emplace_back());
+}
+
+// An output counts once it reaches the answer. A column that selects, groups or orders rows counts at once.
+class ReadColumnTracer {
+ public:
+  explicit ReadColumnTracer(const Federation& federation) : federation_(federation) {}
+
+  ScannedColumns TracePlan(const Json& plan) {
+    MarkOutputs(TraceOperator(plan));
+    for (const ColumnReference& column : read_sources_) columns_[column.table].insert(column.column);
+    return std::move(columns_);
+  }
+
+ private:
+  OutputSources TraceOperator(const Json& json) {
+    const std::string& type = GetString(json, "type");
+    if (type == "LOGICAL_MATERIALIZED_CTE") {
+      ctes_[json.at("table_index").get<uint64_t>()] = TraceOperator(json.at("children").at(0));
+      return TraceOperator(json.at("children").at(1));
+    }
+    if (type == "LOGICAL_CTE_REF" || type == "LOGICAL_DELIM_GET") {
+      // A recursion's working table and a subquery's domain have only sources that are marked anyway.
+      const auto cte =
+          type == "LOGICAL_CTE_REF" ? ctes_.find(json.at("cte_index").get<uint64_t>()) : ctes_.end();
+      return cte != ctes_.end() ? cte->second : OutputSources(json.at("chunk_types").size());
+    }
+    std::vector<OutputSources> inputs;
+    for (const Json& child : json.at("children")) inputs.push_back(TraceOperator(child));
+    if (type == "LOGICAL_DUMMY_SCAN") return OutputSources(1);
+    if (type == "LOGICAL_GET" && inputs.empty()) return TraceScan(json);
+    if (type == "LOGICAL_UNION" && HasValue(json, "setop_all")) return MergeInputs(inputs);
+    if (inputs.size() == 2 && (type.ends_with("_JOIN") || type == "LOGICAL_CROSS_PRODUCT"))
+      return TraceJoin(json, inputs[0], inputs[1]);
+    if (inputs.size() == 1) {
+      if (std::optional<OutputSources> outputs = TraceUnaryOperator(json, inputs[0])) return *outputs;
+    }
+    // Such as a recursion, or a set operation that compares rows.
+    for (const OutputSources& input : inputs) MarkOutputs(input);
+    return OutputSources(json.value("column_count", size_t{0}));
+  }
+
+  OutputSources TraceScan(const Json& json) {
+    OutputSources outputs(std::max<size_t>(json.at("column_indexes").size(), 1));
+    if (json.at("name") != "seq_scan") return outputs;
+    const auto table = federation_.tables.find(GetString(json.at("function_data"), "table"));
+    if (table == federation_.tables.end()) return outputs;
+    std::set<size_t>& columns = columns_[table->first];
+    for (const DisclosureRule& rule : table->second.disclosure_rules) columns.insert(rule.column);
+    auto output = outputs.begin();
+    for (const Json& column : json.at("column_indexes")) {
+      const auto index = column.at("index").get<uint64_t>();
+      if (index < table->second.columns.size()) output->insert({table->first, index});  // not the rowid
+      ++output;
+    }
+    return outputs;
+  }
+
+  // std::nullopt for an unknown operator.
+  std::optional<OutputSources> TraceUnaryOperator(const Json& json, const OutputSources& input) {
+    static const std::set<std::string> kRowSelectors = {"LOGICAL_FILTER", "LOGICAL_ORDER_BY", "LOGICAL_LIMIT",
+                                                        "LOGICAL_DISTINCT"};
+    const std::string& type = GetString(json, "type");
+    OutputSources outputs;
+    if (kRowSelectors.contains(type)) {
+      MarkMembers(json, input);
+      if (!HasValue(json, "projection_map")) return input;
+      for (const Json& index : json.at("projection_map")) {
+        outputs.push_back(index.get<size_t>() < input.size() ? input[index.get<size_t>()] : Sources());
+      }
+    } else if (type == "LOGICAL_PROJECTION") {
+      AppendOutputs(json.at("expressions"), input, outputs);
+    } else if (type == "LOGICAL_WINDOW" || type == "LOGICAL_UNNEST") {
+      if (type == "LOGICAL_UNNEST") MarkMembers(json, input);
+      outputs = input;
+      AppendOutputs(json.at("expressions"), input, outputs);
+    } else if (type == "LOGICAL_AGGREGATE_AND_GROUP_BY") {
+      AppendOutputs(json.at("groups"), input, outputs);
+      MarkOutputs(outputs);
+      AppendOutputs(json.at("expressions"), input, outputs);
+      outputs.resize(outputs.size() + json.at("grouping_functions").size());
+    } else if (type == "LOGICAL_EXPRESSION_GET") {
+      MarkMembers(json, input);
+      outputs.resize(json.at("expr_types").size());
+    } else {
+      return std::nullopt;
+    }
+    return outputs;
+  }
+
+  OutputSources TraceJoin(const Json& json, const OutputSources& left, const OutputSources& right) {
+    OutputSources both = left;
+    both.insert(both.end(), right.begin(), right.end());
+    for (const auto& [key, member] : json.items()) {
+      if (key == "conditions") {
+        for (const Json& condition : member) {
+          CollectSources(condition.at("left"), left, read_sources_);
+          CollectSources(condition.at("right"), right, read_sources_);
+        }
+      } else if (key != "children") {
+        CollectSources(member, both, read_sources_);
+      }
+    }
+    const std::string type = json.value("join_type", "INNER");
+    if (type == "SEMI" || type == "ANTI" || type == "MARK") both.resize(left.size());
+    if (type == "MARK") both.emplace_back();
+    return both;
+  }
+
+  static OutputSources MergeInputs(const std::vector<OutputSources>& inputs) {
+    OutputSources outputs;
+    for (const OutputSources& input : inputs) {
+      outputs.resize(std::max(outputs.size(), input.size()));
+      for (size_t index = 0; index < input.size(); ++index)
+        outputs[index].insert(input[index].begin(), input[index].end());
+    }
+    return outputs;
+  }
+
+  // Marks what the operator's own expressions read.
+  void MarkMembers(const Json& json, const OutputSources& input) {
+    for (const auto& [key, member] : json.items()) {
+      if (key != "children") CollectSources(member, input, read_sources_);
+    }
+  }
+
+  void MarkOutputs(const OutputSources& outputs) {
+    for (const Sources& sources : outputs) read_sources_.insert(sources.begin(), sources.end());
+  }
+
+  const Federation& federation_;
+  std::map<uint64_t, OutputSources> ctes_;  // by DuckDB's table index
+  Sources read_sources_;
+  ScannedColumns columns_;
+};
+
+}  // namespace
+
+ScannedColumns ListReadColumns(const Json& plan, const Federation& federation) {
+  return ReadColumnTracer(federation).TracePlan(plan);
+}
+
+}  // namespace tercet::importer

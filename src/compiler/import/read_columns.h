@@ -1,0 +1,14 @@
+// Finds the columns that a statement reads in DuckDB's bound plan, so no snapshot affects the result.
+#pragma once
+
+#include "catalog/federation.h"
+#include "compiler/import/bound_json.h"
+#include "plan/plan_rewriting.h"
+
+namespace tercet::importer {
+
+// Each table of `federation` that `plan` scans, with the columns that can affect the answer. Those include
+// the columns of its disclosure rules, and exclude one that a subquery selects and nothing uses.
+ScannedColumns ListReadColumns(const Json& plan, const Federation& federation);
+
+}  // namespace tercet::importer

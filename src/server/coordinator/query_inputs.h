@@ -1,0 +1,19 @@
+// The tables that submitted texts need, before any snapshot is selected for them.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/federation.h"
+#include "compiler/compiler.h"
+#include "log/query_template.h"
+
+namespace tercet {
+
+// The tables that `queries` read, and those that give their columns' domains. A text that does not bind adds
+// none, since its compilation refuses it.
+std::set<std::string> ListRequestedTables(const Federation& federation, const std::vector<QueryText>& queries,
+                                          const QueryArguments& arguments);
+
+}  // namespace tercet
