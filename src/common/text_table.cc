@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 
@@ -34,14 +35,28 @@ bool IsControl(char32_t code_point) {
          is_in(0x2028, 0x202E) || is_in(0x2066, 0x2069);
 }
 
-}  // namespace
+// Those with the property White_Space or Default_Ignorable_Code_Point, and symbols whose glyph is blank.
+bool IsInvisible(char32_t code_point) {
+  constexpr auto kRanges = std::to_array<std::pair<char32_t, char32_t>>(
+      {{0xA0, 0xA0},       {0xAD, 0xAD},      {0x34F, 0x34F},   {0x115F, 0x1160},   {0x1680, 0x1680},
+       {0x17B4, 0x17B5},   {0x180B, 0x180F},  {0x2000, 0x200F}, {0x202F, 0x202F},   {0x205F, 0x206F},
+       {0x2800, 0x2800},   {0x3000, 0x3000},  {0x303F, 0x303F}, {0x3164, 0x3164},   {0xFE00, 0xFE0F},
+       {0xFEFF, 0xFEFF},   {0xFFA0, 0xFFA0},  {0xFFF0, 0xFFFC}, {0x1BCA0, 0x1BCA3}, {0x1D159, 0x1D159},
+       {0x1D173, 0x1D17A}, {0xE0000, 0xE0FFF}});
+  return IsControl(code_point) || std::ranges::any_of(kRanges, [&](const auto& range) {
+           return code_point >= range.first && code_point <= range.second;
+         });
+}
 
-std::string EscapeControlCharacters(std::string_view text, std::string_view kept) {
+template <typename Predicate>
+std::string EscapeCharacters(std::string_view text, std::string_view kept, const Predicate& is_escaped) {
   std::string escaped;
   while (!text.empty()) {
     const auto [length, code_point] = DecodeCodePoint(text);
-    if (length > 0 && (!IsControl(code_point) || kept.find(text[0]) != std::string_view::npos)) {
+    if (length > 0 && (!is_escaped(code_point) || kept.find(text[0]) != std::string_view::npos)) {
       escaped += text.substr(0, length);
+    } else if (code_point > 0xFFFF) {
+      escaped += fmt::format("\\U{:08x}", static_cast<uint32_t>(code_point));
     } else if (code_point >= 0x7F) {
       escaped += fmt::format("\\u{:04x}", static_cast<uint32_t>(code_point));
     } else {
@@ -50,6 +65,21 @@ std::string EscapeControlCharacters(std::string_view text, std::string_view kept
     text.remove_prefix(std::max<size_t>(length, 1));
   }
   return escaped;
+}
+
+}  // namespace
+
+std::string EscapeControlCharacters(std::string_view text, std::string_view kept) {
+  return EscapeCharacters(text, kept, IsControl);
+}
+
+std::string EscapeInvisibleCharacters(std::string_view text, std::string_view kept) {
+  return EscapeCharacters(text, kept, IsInvisible);
+}
+
+std::string EscapeNonAsciiCharacters(std::string_view text) {
+  return EscapeCharacters(text, "",
+                          [](char32_t code_point) { return code_point < ' ' || code_point >= 0x7F; });
 }
 
 std::string FormatTextTable(TextTable table) {

@@ -24,5 +24,9 @@ std::string FormatTextTable(TextTable table);
 // another organization cannot control the terminal. Covers C1 and bidirectional controls, and malformed
 // UTF-8. JSON text stays valid, and keeps its meaning.
 std::string EscapeControlCharacters(std::string_view text, std::string_view kept = "");
+// Also replaces the characters outside ASCII that print as a blank or as nothing.
+std::string EscapeInvisibleCharacters(std::string_view text, std::string_view kept = "");
+// Replaces all characters but printable ASCII.
+std::string EscapeNonAsciiCharacters(std::string_view text);
 
 }  // namespace tercet

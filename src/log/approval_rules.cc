@@ -11,15 +11,45 @@ namespace {
 
 using Objection = std::optional<std::string>;
 
+// Whether the runs have the same arguments, and read the same snapshots of the recipient.
+bool HasEqualRecipientInputs(const QueryRun& left, const QueryRun& right) {
+  const auto select_inputs = [](const QueryRun& run) {
+    return SelectInputs(*run.batch->record, run.GetQuery(), run.batch->record->recipient);
+  };
+  return left.GetQuery().arguments == right.GetQuery().arguments &&
+         select_inputs(left) == select_inputs(right);
+}
+
+// Whether a run after `approval` needed its consent, on any snapshots: one consent permits one answer.
+// Another owner may have approved the query as `other_query`, under other IDs.
+bool IsConsentUsed(const LogState& state, const Approval& approval, ApprovedQuery other_query = {}) {
+  other_query.earlier_ids.merge(approval.query.ListIds());
+  const auto has_owner = [&](const QueryRun& run) {
+    return state.ListOwners(*run.batch->record, run.GetQuery()).contains(approval.owner);
+  };
+  for (const auto& [inputs, runs] : state.ListRunHistories(other_query, approval.recipient)) {
+    const bool is_own = inputs.begin()->second.contains(approval.owner);
+    for (auto run = runs.begin() + 1; run != runs.end(); ++run) {
+      if (run->batch->log_index <= approval.base_index) continue;
+      const auto is_equivalent = [&](const QueryRun& earlier) {
+        return is_own ? HasEqualRecipientInputs(earlier, *run) : has_owner(earlier) == has_owner(*run);
+      };
+      if (std::none_of(runs.begin(), run, is_equivalent)) return true;
+    }
+  }
+  return false;
+}
+
 // Checks one run against the approval of one owner.
 class ApprovalCheck {
  public:
   ApprovalCheck(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
-                const Approval& approval)
+                const Approval& approval, int format)
       : state_(state),
         batch_(batch),
         query_(query),
         approval_(approval),
+        format_(format),
         inputs_(SelectInputs(batch, query)) {}
 
   Objection CheckRun(int64_t unix_time) const {
@@ -27,7 +57,7 @@ class ApprovalCheck {
       return "any longer: the approval has expired; each must run `tercet approve`";
     if (Objection objection = CheckArguments()) return objection;
     if (Objection objection = CheckPinnedVersions()) return objection;
-    if (approval_.owner == batch_.recipient || state_.GetFormat() == 1) return std::nullopt;
+    if (approval_.owner == batch_.recipient || format_ == 1) return std::nullopt;
     if (Objection objection = CheckAbsentOwners()) return objection;
     const std::vector<QueryRun> runs = state_.ListRuns(approval_, batch_, query_);
     // The answer is one that the recipient already has.
@@ -63,6 +93,18 @@ class ApprovalCheck {
             version, table);
       }
     }
+    const PinnedInputs pinned_inputs = approval_.query.pinned_inputs;
+    if (format_ < 3 || pinned_inputs == PinnedInputs::kNone) return std::nullopt;
+    for (const auto& [table, parts] :
+         SelectInputs(batch_, query_, pinned_inputs == PinnedInputs::kAll ? "" : batch_.recipient)) {
+      for (const auto& [owner, version] : parts) {
+        if (FindVersion(approval_.query.required_versions, table, owner)) continue;
+        return fmt::format(
+            "for these input versions: the approval pins its inputs, and has no snapshot of {} at {}; each "
+            "must run `tercet approve`",
+            table, owner);
+      }
+    }
     return std::nullopt;
   }
 
@@ -76,10 +118,13 @@ class ApprovalCheck {
 
   // A delivery for a later business date leaves an earlier date open to the approvals that preceded it.
   bool IsSuperseded(uint64_t version) const {
-    return std::ranges::any_of(state_.ListSuccessors(version), [&](uint64_t successor) {
+    return std::ranges::any_of(state_.ListSuccessors(version, format_), [&](uint64_t successor) {
       const LoggedSnapshot& snapshot = state_.GetSnapshots().at(successor);
-      return batch_.business_date.empty() || snapshot.record->business_date <= batch_.business_date ||
-             state_.GetSnapshots().at(version).record->business_date > batch_.business_date ||
+      if (batch_.business_date.empty()) return !snapshot.is_dropped;
+      const std::string& date = state_.GetSnapshots().at(version).record->business_date;
+      // A snapshot without a date is no delivery for any date.
+      if (format_ >= 3 && !date.empty() && snapshot.record->business_date.empty()) return false;
+      return snapshot.record->business_date <= batch_.business_date || date > batch_.business_date ||
              snapshot.log_index < approval_.first_index;
     });
   }
@@ -121,7 +166,8 @@ class ApprovalCheck {
       return state_.GetSnapshots().at(table.second.at(batch_.recipient)).log_index <= approval_.base_index;
     };
     return run.batch->log_index <= approval_.base_index &&
-           std::ranges::all_of(SelectInputs(batch_, query_, batch_.recipient), is_known);
+           std::ranges::all_of(SelectInputs(batch_, query_, batch_.recipient), is_known) &&
+           (format_ < 3 || (approval_.query.consents_to_changed_inputs && !IsConsentUsed(state_, approval_)));
   }
 
   Objection CheckRecipientInputs(const std::vector<QueryRun>& runs) const {
@@ -144,13 +190,15 @@ class ApprovalCheck {
   const BatchRecord& batch_;
   const BatchQuery& query_;
   const Approval& approval_;
+  const int format_;
   const SnapshotVersions inputs_;
 };
 
 // Answers with and without an owner, on the same snapshots of another owner of its tables, differ by exactly
 // its contribution. It consents to the second answer by approving after the first.
 void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const BatchQuery& query,
-                          const Approval& other_approval, std::map<std::string, std::string>& objections) {
+                          const Approval& other_approval, int format,
+                          std::map<std::string, std::string>& objections) {
   const std::vector<QueryRun> runs = state.ListRuns(other_approval, batch, query);
   const std::set<std::string> present_owners = state.ListOwners(batch, query);
   const auto list_owners = [&](const QueryRun& run) {
@@ -167,10 +215,12 @@ void AddAbsenceObjections(const LogState& state, const BatchRecord& batch, const
                FindVersion(batch.versions, table, other_approval.owner);
       };
       if (std::ranges::none_of(query.tables, is_shared)) continue;
-      const Approval* approval = state.GetApprovals().FindApproval(owner, ComputeApprovalHash(query),
-                                                                   batch.recipient, batch.policy_hash);
-      if (owner == batch.recipient || (approval != nullptr && approval->base_index >= run.batch->log_index))
-        continue;
+      const Approval* approval = state.GetApprovals().FindApproval(
+          owner, ComputeApprovalHash(query), batch.recipient, batch.policy_hash, format);
+      const bool has_consent = approval != nullptr && approval->base_index >= run.batch->log_index &&
+                               (format < 3 || (approval->query.consents_to_absence &&
+                                               !IsConsentUsed(state, *approval, other_approval.query)));
+      if (owner == batch.recipient || has_consent) continue;
       objections.emplace(
           owner,
           fmt::format(
@@ -196,19 +246,20 @@ SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
 }
 
 std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,
-                                                  const BatchQuery& query, int64_t unix_time) {
+                                                  const BatchQuery& query, int64_t unix_time, int format) {
   const std::string sql_hash = ComputeApprovalHash(query);
   std::map<std::string, std::string> objections;
   for (const std::string& owner : state.ListOwners(batch, query)) {
     const Approval* approval =
-        state.GetApprovals().FindApproval(owner, sql_hash, batch.recipient, batch.policy_hash);
+        state.GetApprovals().FindApproval(owner, sql_hash, batch.recipient, batch.policy_hash, format);
     if (approval == nullptr || query.absent_owners.contains(owner)) {
       objections[owner] = fmt::format(
           "for this text, recipient ({}) and policy; each must run `tercet approve`", batch.recipient);
-    } else if (Objection objection = ApprovalCheck(state, batch, query, *approval).CheckRun(unix_time)) {
+    } else if (Objection objection =
+                   ApprovalCheck(state, batch, query, *approval, format).CheckRun(unix_time)) {
       objections[owner] = *objection;
     } else {
-      AddAbsenceObjections(state, batch, query, *approval, objections);
+      AddAbsenceObjections(state, batch, query, *approval, format, objections);
     }
   }
   return objections;

@@ -15,8 +15,9 @@ SnapshotVersions SelectInputs(const BatchRecord& batch, const BatchQuery& query,
                               const std::string& organization = "");
 
 // For each owner of a table that `query` reads whose approval does not cover it in `batch` at `unix_time`:
-// why, and how the owner can consent. The versions of `batch` must exist.
+// why, and how the owner can consent. The versions of `batch` must exist. Applies the rules of `format`.
 std::map<std::string, std::string> ListObjections(const LogState& state, const BatchRecord& batch,
-                                                  const BatchQuery& query, int64_t unix_time);
+                                                  const BatchQuery& query, int64_t unix_time,
+                                                  int format = kRecordFormat);
 
 }  // namespace tercet

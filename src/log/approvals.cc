@@ -2,57 +2,168 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "common/crypto.h"
 #include "common/error.h"
 
 namespace tercet {
+namespace {
+
+// Format 1 has no IDs, and lists the normalized text last.
+std::vector<ApprovedQuery> AddMissingIds(std::vector<ApprovedQuery> queries) {
+  std::map<std::string, std::string> last_hashes;  // by name
+  for (const ApprovedQuery& query : queries) last_hashes[query.name] = query.sql_hash;
+  for (ApprovedQuery& query : queries) {
+    if (query.query_id.empty()) query.query_id = last_hashes.at(query.name);
+  }
+  return queries;
+}
+
+// Format 2 has only the versions.
+PinnedInputs InferPinnedInputs(const SnapshotVersions& required_versions, const std::string& recipient) {
+  for (const auto& [table, parts] : required_versions) {
+    if (parts.size() > parts.count(recipient)) return PinnedInputs::kAll;
+  }
+  return required_versions.empty() ? PinnedInputs::kNone : PinnedInputs::kOfRecipient;
+}
+
+// Such an approval left none of the owner's later deliveries open.
+bool PinsOwnSnapshots(const Approval& approval) {
+  return std::ranges::any_of(approval.query.required_versions,
+                             [&](const auto& table) { return table.second.contains(approval.owner); });
+}
+
+// The decision of `query` for another text of its ID, which was approved as `layout`.
+ApprovedQuery ApplyToLayout(ApprovedQuery query, const ApprovedQuery& layout) {
+  query.sql_hash = layout.sql_hash;
+  query.sql.clear();
+  if (query.query_template && layout.query_template)
+    query.query_template->fragments = layout.query_template->fragments;
+  return query;
+}
+
+std::string DescribeConcurrentRevocation(const ApprovedQuery& query) {
+  return fmt::format("{} was revoked at the same time; approve it again if it should run", query.name);
+}
+
+}  // namespace
 
 std::string ComputeApprovalHash(const BatchQuery& query) {
   return query.template_id.empty() ? ComputeSha256Hex(query.sql) : query.template_id;
 }
 
-void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record) {
+void Approvals::StoreApproval(const LogEntry& entry, const ApprovalRecord& record, ApprovedQuery query,
+                              int format) {
   const std::string& owner = entry.statement.author;
-  std::map<std::string, std::string> last_hashes;  // by name
+  Decision& decision = decisions_[{owner, query.sql_hash, record.recipient}];
+  decision.order = {record.base_index, record.start_nanoseconds};
+  Approval& approval = decision.approvals[record.policy_hash];
+  bool is_continued = approval.first_index != 0 && !approval.IsExpiredAt(entry.unix_time);
+  if (format >= 3) is_continued &= !approval.is_replaced && !PinsOwnSnapshots(approval);
+  for (auto& [policy_hash, earlier] : decision.approvals) earlier.is_replaced = true;
+  approval = {.owner = owner,
+              .recipient = record.recipient,
+              .policy_hash = record.policy_hash,
+              .query = std::move(query),
+              .terms = record.terms,
+              .base_index = record.base_index,
+              .first_index = is_continued ? approval.first_index : entry.position.index,
+              .unix_time = entry.unix_time};
+}
+
+void Approvals::ApplyFormat2Record(const LogEntry& entry, const ApprovalRecord& record) {
+  const std::string& owner = entry.statement.author;
   for (const ApprovedQuery& query : record.queries) {
     const auto decision = decisions_.find({owner, query.sql_hash, record.recipient});
     if (decision != decisions_.end() && decision->second.approvals.empty() &&
-        decision->second.base_index >= record.base_index) {
-      throw UserError(
-          fmt::format("{} was revoked at the same time; approve it again if it should run", query.name));
+        decision->second.order.base_index >= record.base_index) {
+      throw UserError(DescribeConcurrentRevocation(query));
     }
-    last_hashes[query.name] = query.sql_hash;
   }
-  for (ApprovedQuery query : record.queries) {
-    Decision& decision = decisions_[{owner, query.sql_hash, record.recipient}];
-    if (decision.base_index > record.base_index) continue;
-    decision.base_index = record.base_index;
-    // Format 1 has no IDs, and lists the normalized text last.
-    if (query.query_id.empty()) query.query_id = last_hashes.at(query.name);
-    Approval& approval = decision.approvals[record.policy_hash];
-    const bool is_continued = approval.first_index != 0 && !approval.IsExpiredAt(entry.unix_time);
-    approval = {.owner = owner,
-                .recipient = record.recipient,
-                .policy_hash = record.policy_hash,
-                .query = std::move(query),
-                .terms = record.terms,
-                .base_index = record.base_index,
-                .first_index = is_continued ? approval.first_index : entry.position.index,
-                .unix_time = entry.unix_time};
+  for (ApprovedQuery& query : AddMissingIds(record.queries)) {
+    if (GetDecisionIndex(owner, query.sql_hash, record.recipient) > record.base_index) continue;
+    query.pinned_inputs = InferPinnedInputs(query.required_versions, record.recipient);
+    StoreApproval(entry, record, std::move(query), /*format=*/2);
   }
 }
 
-void Approvals::ApplyRecord(const LogEntry& entry, const RevocationRecord& record) {
-  for (const std::string& sql_hash : record.sql_hashes) {
-    Decision& decision = decisions_[{entry.statement.author, sql_hash, record.recipient}];
-    if (decision.base_index <= record.base_index) decision = {.base_index = record.base_index};
+std::map<std::string, std::map<std::string, ApprovedQuery>> Approvals::GroupApprovedTexts(
+    const std::string& owner, const std::string& recipient) const {
+  std::map<std::string, std::map<std::string, ApprovedQuery>> texts;
+  for (const Approval* approval : ListApprovals("")) {
+    if (approval->owner != owner || approval->recipient != recipient) continue;
+    for (const std::string& query_id : approval->query.ListIds())
+      texts[query_id].emplace(approval->query.sql_hash, approval->query);
   }
+  return texts;
+}
+
+void Approvals::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record, int format) {
+  if (format < 3) return ApplyFormat2Record(entry, record);
+  const std::string& owner = entry.statement.author;
+  const CommandOrder order{record.base_index, record.start_nanoseconds};
+  auto approved_texts = GroupApprovedTexts(owner, record.recipient);
+  std::map<std::string, ApprovedQuery> queries;  // by hash
+  for (const ApprovedQuery& query : AddMissingIds(record.queries)) {
+    for (const std::string& query_id : query.ListIds()) {
+      for (const auto& [sql_hash, layout] : approved_texts[query_id])
+        queries.emplace(sql_hash, ApplyToLayout(query, layout));
+    }
+    queries.insert_or_assign(query.sql_hash, query);
+  }
+  for (const auto& [sql_hash, query] : queries) {
+    const auto decision = decisions_.find({owner, sql_hash, record.recipient});
+    if (decision != decisions_.end() && decision->second.approvals.empty() && decision->second.order >= order)
+      throw UserError(DescribeConcurrentRevocation(query));
+    for (const std::string& name : {sql_hash, query.query_id}) {
+      if (HasLaterDecision({owner, name, record.recipient}, order))
+        throw UserError(
+            fmt::format("a command that started later has decided on {}, so this one approves nothing; see "
+                        "`tercet approvals`",
+                        query.name));
+    }
+  }
+  // A retry stores the same `base_index` again, so it is no further consent.
+  for (auto& [sql_hash, query] : queries) {
+    query_orders_[{owner, query.query_id, record.recipient}] = order;
+    StoreApproval(entry, record, std::move(query), format);
+  }
+}
+
+void Approvals::ApplyRecord(const LogEntry& entry, const RevocationRecord& record, int format) {
+  const std::string& owner = entry.statement.author;
+  const CommandOrder order{record.base_index, record.start_nanoseconds};
+  std::set<std::string> names(record.sql_hashes.begin(), record.sql_hashes.end());
+  if (format >= 3) {
+    auto approved_texts = GroupApprovedTexts(owner, record.recipient);
+    for (const std::string& query_id : record.sql_hashes) {
+      for (const auto& [sql_hash, query] : approved_texts[query_id]) names.insert(sql_hash);
+    }
+    for (const std::string& name : names) {
+      if (HasLaterDecision({owner, name, record.recipient}, order) &&
+          HasApproval(owner, name, record.recipient))
+        throw UserError(
+            "a command that started later has approved one of the queries, so this one revokes nothing; see "
+            "`tercet approvals`");
+    }
+  }
+  for (const std::string& name : names) {
+    if (HasLaterDecision({owner, name, record.recipient}, order)) continue;
+    if (HasApproval(owner, name, record.recipient)) withdrawals_.emplace(owner, order);
+    decisions_[{owner, name, record.recipient}] = {order};
+  }
+}
+
+bool Approvals::HasLaterDecision(const Key& key, const CommandOrder& order) const {
+  return (decisions_.contains(key) && decisions_.at(key).order > order) ||
+         (query_orders_.contains(key) && query_orders_.at(key) > order);
 }
 
 void Approvals::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record) {
   const std::string& owner = entry.statement.author;
   for (const auto& [sql_hash, recipient, policy_hash] : record.approvals) {
-    const Approval* source = FindApproval(owner, sql_hash, recipient, policy_hash);
+    const Approval* source = FindApproval(owner, sql_hash, recipient, policy_hash, /*format=*/2);
     if (source == nullptr || source->base_index != GetDecisionIndex(owner, sql_hash, recipient)) continue;
     Approval& copy = decisions_.at({owner, sql_hash, recipient}).approvals[record.policy_hash] = *source;
     copy.policy_hash = record.policy_hash;
@@ -60,11 +171,14 @@ void Approvals::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record
 }
 
 const Approval* Approvals::FindApproval(const std::string& owner, const std::string& sql_hash,
-                                        const std::string& recipient, const std::string& policy_hash) const {
+                                        const std::string& recipient, const std::string& policy_hash,
+                                        int format) const {
   const auto decision = decisions_.find({owner, sql_hash, recipient});
   if (decision == decisions_.end()) return nullptr;
   const auto approval = decision->second.approvals.find(policy_hash);
-  return approval == decision->second.approvals.end() ? nullptr : &approval->second;
+  if (approval == decision->second.approvals.end() || (format >= 3 && approval->second.is_replaced))
+    return nullptr;
+  return &approval->second;
 }
 
 bool Approvals::HasApproval(const std::string& owner, const std::string& sql_hash,
@@ -76,14 +190,17 @@ bool Approvals::HasApproval(const std::string& owner, const std::string& sql_has
 uint64_t Approvals::GetDecisionIndex(const std::string& owner, const std::string& sql_hash,
                                      const std::string& recipient) const {
   const auto decision = decisions_.find({owner, sql_hash, recipient});
-  return decision == decisions_.end() ? 0 : decision->second.base_index;
+  const auto query_order = query_orders_.find({owner, sql_hash, recipient});
+  return std::max(decision == decisions_.end() ? 0 : decision->second.order.base_index,
+                  query_order == query_orders_.end() ? 0 : query_order->second.base_index);
 }
 
 std::vector<const Approval*> Approvals::ListApprovals(const std::string& policy_hash) const {
   std::vector<const Approval*> approvals;
   for (const auto& [key, decision] : decisions_) {
     for (const auto& [approved_policy_hash, approval] : decision.approvals) {
-      if (policy_hash.empty() || approved_policy_hash == policy_hash) approvals.push_back(&approval);
+      if (!approval.is_replaced && (policy_hash.empty() || approved_policy_hash == policy_hash))
+        approvals.push_back(&approval);
     }
   }
   return approvals;

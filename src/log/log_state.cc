@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "log/approval_rules.h"
+#include "log/reruns.h"
 
 namespace tercet {
 namespace {
@@ -51,6 +52,22 @@ SnapshotVersions SelectPrivateInputs(const LogState& state, const BatchRecord& b
     return snapshot != state.GetSnapshots().end() && snapshot->second.record->IsPublic();
   });
   return inputs;
+}
+
+// Adds those of `runs` that have an answer or may yet get one.
+void MergeRuns(const std::vector<QueryRun>& runs, std::vector<QueryRun>& merged) {
+  std::ranges::copy_if(runs, std::back_inserter(merged), [](const QueryRun& run) {
+    const QueryOutcome::Kind kind = run.batch->outcomes[run.query].kind;
+    return kind == QueryOutcome::Kind::kPending || kind == QueryOutcome::Kind::kCommitted;
+  });
+  std::ranges::stable_sort(merged, {}, [](const QueryRun& run) { return run.batch->log_index; });
+}
+
+void EndPendingQuery(QueryOutcome& outcome, const std::string& author,
+                     const std::optional<std::string>& failure) {
+  if (outcome.kind != QueryOutcome::Kind::kPending) return;
+  outcome.kind = failure ? QueryOutcome::Kind::kFailed : QueryOutcome::Kind::kCancelled;
+  outcome.message = failure ? fmt::format("{}: {}", author, *failure) : "cancelled by " + author;
 }
 
 }  // namespace
@@ -123,6 +140,7 @@ void LogState::ApplyRecord(const LogEntry& entry, DeliveryRecord record) {
         std::max<uint64_t>(entry.position.index, snapshots_.empty() ? 0 : snapshots_.rbegin()->first + 1);
     snapshot_versions_[{owner, snapshot.snapshot_id}] = version;
     live_versions_[{snapshot.table, owner}].insert(version);
+    delivery_orders_[{snapshot.table, owner}].AddSnapshot(version, snapshot.business_date);
     const auto shared_record = std::make_shared<const SnapshotRecord>(std::move(snapshot));
     snapshots_[version] = {.owner = owner,
                            .unix_time = entry.unix_time,
@@ -151,52 +169,101 @@ void LogState::ApplyRecord(const LogEntry& entry, const DropRecord& record) {
       throw UserError(fmt::format(
           "snapshot {} is pinned by the unfinished batch {}; wait for it or cancel it", *version, *batch_id));
     }
-    snapshots_.at(*version).is_dropped = true;
-    live_versions_[{snapshots_.at(*version).record->table, entry.statement.author}].erase(*version);
+    LoggedSnapshot& snapshot = snapshots_.at(*version);
+    const PartKey part{snapshot.record->table, snapshot.owner};
+    DeliveryOrder& order = delivery_orders_.at(part);
+    if (snapshot.is_dropped && (record.is_pruning || format_ < 3)) return;
+    // Format 2 does not mark pruning, which never dropped the newest or the current snapshot.
+    if (format_ < 3 ? *version != *live_versions_.at(part).rbegin() && version != order.FindLatestVersion()
+                    : record.is_pruning) {
+      order.PruneSnapshot(*version);
+    } else {
+      order.RetractSnapshot(*version);
+    }
+    snapshot.is_dropped = true;
+    live_versions_.at(part).erase(*version);
   }
   dropped_snapshots_.emplace(entry.statement.author, record.snapshot_id);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const ApprovalRecord& record) {
-  approvals_.ApplyRecord(entry, record);
+  approvals_.ApplyRecord(entry, record, format_);
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const RevocationRecord& record) {
-  approvals_.ApplyRecord(entry, record);
+  approvals_.ApplyRecord(entry, record, format_);
+}
+
+void LogState::CheckBatchId(const std::string& author, const BatchRecord& record) const {
+  if (batches_.contains(record.batch_id)) throw UserError(fmt::format("batch {} exists", record.batch_id));
+  const std::string name = RemoveBatchQualifier(record.batch_id);
+  if (record.batch_id != name && record.batch_id != QualifyBatchId(name, author))
+    throw UserError(fmt::format("the batch ID {} belongs to another organization", record.batch_id));
+  if (format_ < 3) return;
+  if (batches_.contains(QualifyBatchId(name, author)) ||
+      (batches_.contains(name) && batches_.at(name).IsNamedBy(author)))
+    throw UserError(fmt::format("batch {} exists", name));
+  if (name.starts_with(kRerunIdPrefix) == record.rerun_of.empty())
+    throw UserError(
+        fmt::format("only the ID of a rerun starts with {}; choose another batch ID", kRerunIdPrefix));
+}
+
+QueryOutcome LogState::AdmitQuery(const LogEntry& entry, const BatchRecord& record, size_t query) const {
+  const BatchQuery& run = record.queries[query];
+  QueryOutcome outcome;
+  if (!record.rerun_of.empty() && record.rerun_queries.contains(query)) {
+    const std::string& canceller = batches_.at(record.rerun_of).outcomes[query].late_canceller;
+    if (!canceller.empty()) EndPendingQuery(outcome, canceller, std::nullopt);
+    if (run.refusal) EndPendingQuery(outcome, entry.statement.author, run.refusal);
+  } else if (run.refusal) {
+    outcome = {QueryOutcome::Kind::kRefused, *run.refusal};
+  } else if (const auto objections = ListObjections(*this, record, run, entry.unix_time, format_);
+             !objections.empty()) {
+    const auto& [owner, objection] = *objections.begin();
+    throw UserError(fmt::format("{} has not approved query {} {}", owner, run.name, objection));
+  }
+  return outcome;
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, BatchRecord record) {
+  constexpr size_t kStorageHashLength = 32;
+  const std::string& author = entry.statement.author;
   if (record.size_index >= entry.position.index)
     throw UserError(fmt::format("size_index {} does not precede the batch", record.size_index));
-  if (batches_.contains(record.batch_id)) throw UserError(fmt::format("batch {} exists", record.batch_id));
-  if (const size_t offset = record.batch_id.find('@');
-      offset != std::string::npos &&
-      record.batch_id != QualifyBatchId(record.batch_id.substr(0, offset), entry.statement.author)) {
-    throw UserError(fmt::format("the batch ID {} belongs to another organization", record.batch_id));
-  }
+  CheckBatchId(author, record);
   CheckVersions(record.versions, record.policy_hash);
   CheckOneBindingPerTemplate(record);
   if (policy_changes_.IsReplaced(parties_[0], record.policy_hash))
     throw UserError("the policy has been replaced");
-  LoggedBatch batch{
-      .log_index = entry.position.index, .submitter = entry.statement.author, .unix_time = entry.unix_time};
-  for (const BatchQuery& query : record.queries) {
-    if (query.refusal) {
-      batch.outcomes.push_back({QueryOutcome::Kind::kRefused, *query.refusal});
-      continue;
-    }
-    if (const auto objections = ListObjections(*this, record, query, entry.unix_time); !objections.empty()) {
-      const auto& [owner, objection] = *objections.begin();
-      throw UserError(fmt::format("{} has not approved query {} {}", owner, query.name, objection));
-    }
-    batch.outcomes.emplace_back();
+  if (!record.rerun_of.empty()) CheckRerun(*this, author, record);
+  LoggedBatch batch{.log_index = entry.position.index,
+                    .submitter = author,
+                    .unix_time = entry.unix_time,
+                    .storage_key = std::to_string(entry.position.index),
+                    .original_id = record.rerun_of};
+  for (size_t query = 0; query < record.queries.size(); ++query)
+    batch.outcomes.push_back(AdmitQuery(entry, record, query));
+  if (format_ >= 3) {
+    batch.storage_key += "-" + entry.position.hash.substr(0, kStorageHashLength);
+  } else if (const LoggedBatch* original = FindFormat2Original(*this, author, record)) {
+    // Its queries are not listed in `rerun_queries`: the original's stored answers already are their results.
+    batch.original_id = original->record->batch_id;
   }
+  if (!batch.original_id.empty()) GetBatch(batch.original_id).rerun_ids.push_back(record.batch_id);
   if (!hash_seed_ && !IsHashSeedRetired(record.hash_seed)) hash_seed_ = record.hash_seed;
   batch.record = std::make_shared<const BatchRecord>(std::move(record));
   UpdateUnfinishedBatches(batch);
   last_batch_index_ = batch.log_index;
   batch_sequence_.push_back(&batches_.emplace(batch.record->batch_id, batch).first->second);
-  AddRuns(*batch_sequence_.back());
+  if (batch.record->rerun_of.empty()) AddRuns(*batch_sequence_.back());
+}
+
+void LogState::ApplyRecord(const LogEntry& entry, const BatchAliasRecord& record) {
+  LoggedBatch& batch = GetBatch(record.batch_id);
+  if (const std::string own_id = QualifyBatchId(record.batch_id, entry.statement.author);
+      batches_.contains(own_id))
+    throw UserError(fmt::format("batch {} exists", own_id));
+  batch.alias_holders.insert(entry.statement.author);
 }
 
 void LogState::AddRuns(const LoggedBatch& batch) {
@@ -206,8 +273,8 @@ void LogState::AddRuns(const LoggedBatch& batch) {
     const std::string sql_hash = ComputeApprovalHash(query);
     for (const std::string& owner : ListOwners(record, query)) {
       const Approval& approval =
-          *approvals_.FindApproval(owner, sql_hash, record.recipient, record.policy_hash);
-      runs_[{approval.query.query_id, record.recipient, SelectPrivateInputs(*this, record, query, owner)}]
+          *approvals_.FindApproval(owner, sql_hash, record.recipient, record.policy_hash, format_);
+      runs_[{approval.query.query_id, record.recipient}][SelectPrivateInputs(*this, record, query, owner)]
           .push_back({&batch, index});
     }
   }
@@ -246,10 +313,13 @@ void LogState::ApplyRecord(const LogEntry& entry, const TerminationRecord& recor
   for (const size_t query : record.queries) CheckQueryIndex(batch, query);
   for (const size_t query : record.queries) {
     QueryOutcome& outcome = batch.outcomes[query];
-    if (outcome.kind != QueryOutcome::Kind::kPending) continue;
-    outcome.kind = record.failure ? QueryOutcome::Kind::kFailed : QueryOutcome::Kind::kCancelled;
-    outcome.message =
-        record.failure ? fmt::format("{}: {}", author, *record.failure) : "cancelled by " + author;
+    EndPendingQuery(outcome, author, record.failure);
+    if (format_ < 3 || record.failure) continue;
+    if (outcome.kind == QueryOutcome::Kind::kCommitted) outcome.late_canceller = author;
+    for (const std::string& rerun_id : batch.rerun_ids) {
+      EndPendingQuery(GetBatch(rerun_id).outcomes[query], author, std::nullopt);
+      UpdateUnfinishedBatches(GetBatch(rerun_id));
+    }
   }
   UpdateUnfinishedBatches(batch);
 }
@@ -277,16 +347,26 @@ void LogState::ApplyRecord(const LogEntry& entry, const CarryOverRecord& record)
 }
 
 void LogState::ApplyRecord(const LogEntry& entry, const PurgeRecord& record) {
+  std::vector<LoggedBatch*> attempts;
   for (const std::string& batch_id : record.batch_ids) {
-    const LoggedBatch& batch = GetBatch(batch_id);
+    LoggedBatch& batch = GetBatch(batch_id);
     if (entry.statement.author != batch.record->recipient)
       throw UserError(fmt::format("only the recipient of batch {} may purge it", batch_id));
-    if (!batch.IsFinished())
+    const size_t first_attempt = attempts.size();
+    attempts.push_back(&batch);
+    if (format_ >= 3) {
+      for (const std::string& rerun_id : batch.rerun_ids) attempts.push_back(&GetBatch(rerun_id));
+    }
+    if (!std::ranges::all_of(attempts | std::views::drop(first_attempt), &LoggedBatch::IsFinished))
       throw UserError(fmt::format("batch {} is running; wait for it or cancel it", batch_id));
   }
-  for (const std::string& batch_id : record.batch_ids) {
-    GetBatch(batch_id).is_purged = true;
-    purged_indexes_.insert(GetBatch(batch_id).log_index);
+  for (LoggedBatch* attempt : attempts) {
+    attempt->is_purged = true;
+    purged_keys_.insert(attempt->storage_key);
+    if (format_ >= 3) continue;
+    // The rerun keeps its answers, and so becomes a batch of its own.
+    for (const std::string& rerun_id : std::exchange(attempt->rerun_ids, {}))
+      GetBatch(rerun_id).original_id.clear();
   }
 }
 
@@ -345,20 +425,19 @@ std::vector<uint64_t> LogState::SortSnapshots(const std::set<uint64_t>& versions
 SnapshotVersions LogState::GetLatestVersions(const std::string& policy_hash,
                                              const std::string& business_date) const {
   SnapshotVersions latest;
-  for (const auto& [part, versions] : live_versions_) {
-    uint64_t last_version = 0;
-    for (const uint64_t version : SortSnapshots(versions)) {
-      if (business_date.empty() || snapshots_.at(version).record->business_date <= business_date)
-        last_version = version;
-    }
-    if (last_version != 0 && snapshots_.at(last_version).policy_hashes.contains(policy_hash))
-      latest[part.first][part.second] = last_version;
+  for (const auto& [part, order] : delivery_orders_) {
+    const std::optional<uint64_t> version =
+        business_date.empty() ? order.FindLatestVersion() : order.FindVersionForDate(business_date);
+    if (version && snapshots_.at(*version).policy_hashes.contains(policy_hash))
+      latest[part.first][part.second] = *version;
   }
   return latest;
 }
 
-std::vector<uint64_t> LogState::ListSuccessors(uint64_t version) const {
+std::vector<uint64_t> LogState::ListSuccessors(uint64_t version, int format) const {
   const LoggedSnapshot& snapshot = snapshots_.at(version);
+  if (format >= 3 && !snapshot.is_dropped)
+    return delivery_orders_.at({snapshot.record->table, snapshot.owner}).ListSuccessors(version);
   std::vector<uint64_t> sorted = SortSnapshots(live_versions_.at({snapshot.record->table, snapshot.owner}));
   const auto position = std::ranges::find(sorted, version);
   if (position != sorted.end()) sorted.erase(sorted.begin(), position + 1);
@@ -392,15 +471,25 @@ std::set<std::string> LogState::ListOwners(const BatchRecord& batch, const Batch
 
 std::vector<QueryRun> LogState::ListRuns(const Approval& approval, const BatchRecord& batch,
                                          const BatchQuery& query) const {
-  const auto found = runs_.find(
-      {approval.query.query_id, batch.recipient, SelectPrivateInputs(*this, batch, query, approval.owner)});
-  if (found == runs_.end()) return {};
+  const SnapshotVersions inputs = SelectPrivateInputs(*this, batch, query, approval.owner);
   std::vector<QueryRun> runs;
-  std::ranges::copy_if(found->second, std::back_inserter(runs), [](const QueryRun& run) {
-    const QueryOutcome::Kind kind = run.batch->outcomes[run.query].kind;
-    return kind == QueryOutcome::Kind::kPending || kind == QueryOutcome::Kind::kCommitted;
-  });
+  for (const std::string& query_id : approval.query.ListIds()) {
+    const auto histories = runs_.find({query_id, batch.recipient});
+    if (histories != runs_.end() && histories->second.contains(inputs))
+      MergeRuns(histories->second.at(inputs), runs);
+  }
   return runs;
+}
+
+RunHistories LogState::ListRunHistories(const ApprovedQuery& query, const std::string& recipient) const {
+  RunHistories merged;
+  for (const std::string& query_id : query.ListIds()) {
+    const auto histories = runs_.find({query_id, recipient});
+    if (histories == runs_.end()) continue;
+    for (const auto& [inputs, runs] : histories->second) MergeRuns(runs, merged[inputs]);
+  }
+  std::erase_if(merged, [](const auto& history) { return history.second.empty(); });
+  return merged;
 }
 
 std::set<uint64_t> LogState::ListVersionsPinnedByApprovals(const std::string& policy_hash) const {

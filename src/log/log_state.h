@@ -11,10 +11,10 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "log/approvals.h"
+#include "log/delivery_order.h"
 #include "log/entry.h"
 #include "log/policy_changes.h"
 #include "log/records.h"
@@ -42,6 +42,7 @@ struct QueryOutcome {
   // The latest output that each party has confirmed. Three equal attempt IDs commit it.
   std::array<StoredOutput, 3> outputs;
   int64_t confirmation_time = 0;  // the Unix time of the latest confirmation; 0 without any
+  std::string late_canceller;     // who cancelled the query after its commit, which ends only a rerun
 
   const std::string& GetAttemptId() const { return outputs[0].attempt_id; }  // requires kCommitted
 };
@@ -53,7 +54,17 @@ struct LoggedBatch {
   std::vector<QueryOutcome> outcomes;  // parallel to record->queries
   int64_t unix_time = 0;
   bool is_purged = false;
+  // Starts the names of the batch's files. From format 3 on it includes the entry's hash, since a log that
+  // was recovered from a shorter copy reuses the lost entries' indexes.
+  std::string storage_key;
+  std::set<std::string> alias_holders;  // the authors of its BatchAliasRecords
+  std::string original_id;              // of a rerun
+  std::vector<std::string> rerun_ids;   // of an original, in the log's order
 
+  // Whether `organization` has used the ID for this batch, and so cannot use it for another.
+  bool IsNamedBy(const std::string& organization) const {
+    return submitter == organization || alias_holders.contains(organization);
+  }
   std::vector<size_t> ListQueries(QueryOutcome::Kind kind) const;
   bool IsFinished() const { return ListQueries(QueryOutcome::Kind::kPending).empty(); }
 };
@@ -66,10 +77,16 @@ struct QueryRun {
   const BatchQuery& GetQuery() const { return batch->record->queries[query]; }
 };
 
+// By one owner's private inputs: the runs of one query that read them, in the order of acceptance.
+using RunHistories = std::map<SnapshotVersions, std::vector<QueryRun>>;
+
 // The ID of a batch of `organization` whose chosen `batch_id` another organization had taken. Only
 // `organization` can use it.
 inline std::string QualifyBatchId(const std::string& batch_id, const std::string& organization) {
   return batch_id + "@" + organization;
+}
+inline std::string RemoveBatchQualifier(const std::string& batch_id) {
+  return batch_id.substr(0, batch_id.find('@'));
 }
 
 // Whether `organization` computes, receives or supplies data, and may therefore fail the batch's queries.
@@ -99,13 +116,13 @@ class LogState {
   std::optional<std::string> FindPinningBatch(uint64_t version) const;
   // The versions that any owner's approval under `policy_hash` requires now. They can still be dropped.
   std::set<uint64_t> ListVersionsPinnedByApprovals(const std::string& policy_hash) const;
-  // Of each table part, the snapshot that has no successor, if it is valid under `policy_hash`. With
-  // `business_date`, deliveries for later dates are ignored.
+  // Of each table part, the last snapshot in its DeliveryOrder, or the one for `business_date`, if it is
+  // valid under `policy_hash`.
   SnapshotVersions GetLatestVersions(const std::string& policy_hash,
                                      const std::string& business_date = "") const;
-  // The snapshots that replace `version`: those of its table part that are not dropped and have a later
-  // business date or, if the dates are equal or one is missing, a later version.
-  std::vector<uint64_t> ListSuccessors(uint64_t version) const;
+  // The snapshots that follow `version`, which is not dropped, in its DeliveryOrder. Format 2 omits the
+  // pruned ones, and sorts only between snapshots without a date.
+  std::vector<uint64_t> ListSuccessors(uint64_t version, int format = kRecordFormat) const;
   // Throws UserError unless each version exists, is not dropped, and has its table, owner and policy.
   void CheckVersions(const SnapshotVersions& versions, const std::string& policy_hash) const;
 
@@ -117,6 +134,8 @@ class LogState {
   // same snapshots of the approving owner as `query` does in `batch`. In the order of acceptance.
   std::vector<QueryRun> ListRuns(const Approval& approval, const BatchRecord& batch,
                                  const BatchQuery& query) const;
+  // The same for all inputs of all owners.
+  RunHistories ListRunHistories(const ApprovedQuery& query, const std::string& recipient) const;
   // The seed that the next batch should use; std::nullopt if its submitter should draw one.
   std::optional<uint64_t> GetHashSeed() const { return hash_seed_; }
   bool HasRetiredHashSeed() const { return !retired_seeds_.empty(); }
@@ -127,14 +146,14 @@ class LogState {
   const std::vector<const LoggedBatch*>& GetBatchSequence() const { return batch_sequence_; }
   const std::set<std::string>& GetUnfinishedBatchIds() const { return unfinished_batch_ids_; }
   uint64_t GetLastBatchIndex() const { return last_batch_index_; }
-  // The log indexes of the purged batches.
-  const std::set<uint64_t>& GetPurgedIndexes() const { return purged_indexes_; }
+  // The storage keys of the purged batches.
+  const std::set<std::string>& GetPurgedKeys() const { return purged_keys_; }
   const PolicyChanges& GetPolicyChanges() const { return policy_changes_; }
 
  private:
   using SnapshotKey = std::pair<std::string, std::string>;  // owner, snapshot ID
-  using RunKey =
-      std::tuple<std::string, std::string, SnapshotVersions>;  // query ID, recipient, one owner's inputs
+  using RunKey = std::pair<std::string, std::string>;       // query ID, recipient
+  using PartKey = std::pair<std::string, std::string>;      // table, owner
 
   // Each throws UserError before its first change if the record breaks a rule.
   void ApplyRecord(const LogEntry& entry, SnapshotRecord record);
@@ -144,6 +163,7 @@ class LogState {
   void ApplyRecord(const LogEntry& entry, const ApprovalRecord& record);
   void ApplyRecord(const LogEntry& entry, const RevocationRecord& record);
   void ApplyRecord(const LogEntry& entry, BatchRecord record);
+  void ApplyRecord(const LogEntry& entry, const BatchAliasRecord& record);
   void ApplyRecord(const LogEntry& entry, const OutputRecord& record);
   void ApplyRecord(const LogEntry& entry, const TerminationRecord& record);
   void ApplyRecord(const LogEntry& entry, const OverflowRecord& record);
@@ -154,8 +174,10 @@ class LogState {
     size_records_.ApplyRecord(entry, std::move(record));
   }
 
+  void CheckBatchId(const std::string& author, const BatchRecord& record) const;
+  QueryOutcome AdmitQuery(const LogEntry& entry, const BatchRecord& record, size_t query) const;
   void AddRuns(const LoggedBatch& batch);
-  // The snapshots of one table part, each followed by its successors.
+  // The snapshots of one table part in the order of format 2.
   std::vector<uint64_t> SortSnapshots(const std::set<uint64_t>& versions) const;
   LoggedBatch& GetBatch(const std::string& batch_id);
   void UpdateUnfinishedBatches(const LoggedBatch& batch);
@@ -167,12 +189,13 @@ class LogState {
   std::map<uint64_t, LoggedSnapshot> snapshots_;
   std::map<SnapshotKey, uint64_t> snapshot_versions_;
   std::set<SnapshotKey> dropped_snapshots_;
-  std::map<std::pair<std::string, std::string>, std::set<uint64_t>> live_versions_;  // by table and owner
+  std::map<PartKey, std::set<uint64_t>> live_versions_;
+  std::map<PartKey, DeliveryOrder> delivery_orders_;
   Approvals approvals_;
   PolicyChanges policy_changes_;
-  std::set<uint64_t> purged_indexes_;
+  std::set<std::string> purged_keys_;
   SizeRecords size_records_;
-  std::map<RunKey, std::vector<QueryRun>> runs_;
+  std::map<RunKey, RunHistories> runs_;
   uint64_t last_batch_index_ = 0;
   std::map<std::string, LoggedBatch> batches_;
   std::vector<const LoggedBatch*> batch_sequence_;

@@ -15,23 +15,36 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnapshotRecord, snapshot_id, pol
                                                 public_segments, business_date)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeliveryRecord, snapshots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CompactionRecord, snapshot_id, list_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DropRecord, snapshot_id, is_abandonment)
+inline void to_json(nlohmann::json& json, const DropRecord& record) {
+  json = {{"snapshot_id", record.snapshot_id},
+          {"is_abandonment", record.is_abandonment},
+          {"is_pruning", record.is_pruning}};
+}
+// Only `is_pruning` is optional.
+inline void from_json(const nlohmann::json& json, DropRecord& record) {
+  record = {json.at("snapshot_id"), json.at("is_abandonment"), json.value("is_pruning", false)};
+}
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandOrder, base_index, start_nanoseconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryParameter, type, values, is_range)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryTemplate, fragments, placeholders, parameters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalTerms, expiry_time, allows_changed_inputs, superseded_versions,
                                    absent_owners)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovedQuery, name, sql_hash, required_versions, query_id,
-                                                sql, query_template)
+                                                sql, query_template, earlier_ids, pinned_inputs,
+                                                consents_to_changed_inputs, consents_to_absence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApprovalRecord, policy_hash, recipient, queries, base_index,
-                                                terms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRecord, recipient, sql_hashes, base_index)
+                                                terms, start_nanoseconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RevocationRecord, recipient, sql_hashes, base_index,
+                                                start_nanoseconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchQuery, name, sql, refusal, tables, shared_rows,
                                                 absent_owners, template_id, arguments, awaited_owners,
                                                 template_sql)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BatchRecord, batch_id, request_hash, policy_hash, recipient,
                                                 hash_seed, versions, queries, plan_hash, business_date,
                                                 absent_owners, fingerprint_seed, sort_divisor,
-                                                partition_divisor, size_index, disk_percent)
+                                                partition_divisor, size_index, disk_percent, rerun_of,
+                                                rerun_queries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchAliasRecord, batch_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PublishedSize, statistic_id, tables, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeRecord, versions, sizes, base_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredOutput, query, attempt_id, rounds)

@@ -11,11 +11,10 @@
 namespace tercet {
 namespace {
 
-constexpr int kFormatVersion = 3;
 // Parallel to the alternatives of Record.
 constexpr std::array<std::string_view, std::variant_size_v<Record>> kTypeNames = {
-    "snapshot", "drop",     "approval",   "revocation", "batch",      "output", "termination",
-    "overflow", "delivery", "compaction", "policy",     "carry_over", "purge",  "sizes"};
+    "snapshot", "drop",       "approval", "revocation", "batch", "output", "termination", "overflow",
+    "delivery", "compaction", "policy",   "carry_over", "purge", "sizes",  "batch_alias"};
 
 template <size_t Index = 0>
 Record ParseBody(const std::string& type_name, const nlohmann::json& body) {
@@ -36,9 +35,15 @@ std::optional<uint64_t> FindVersion(const SnapshotVersions& versions, const std:
   return parts->second.at(owner);
 }
 
+std::set<std::string> ApprovedQuery::ListIds() const {
+  std::set<std::string> ids = earlier_ids;
+  ids.insert(query_id);
+  return ids;
+}
+
 std::string SerializeRecord(const Record& record) {
   const nlohmann::json document = {
-      {"format", kFormatVersion},
+      {"format", kRecordFormat},
       {"nonce", EncodeHex(GenerateRandomBytes(16))},
       {"type", kTypeNames[record.index()]},
       {"body", std::visit([](const auto& body) { return nlohmann::json(body); }, record)}};
@@ -50,9 +55,9 @@ Record ParseRecord(std::string_view text, int* format) {
   try {
     const nlohmann::json document = nlohmann::json::parse(text);
     const int version = document.at("format");
-    if (version < 1 || version > kFormatVersion) {
+    if (version < 1 || version > kRecordFormat) {
       throw UserError(fmt::format("the record has format {}; this program reads formats 1 to {}", version,
-                                  kFormatVersion));
+                                  kRecordFormat));
     }
     if (format != nullptr) *format = version;
     return ParseBody(document.at("type"), document.at("body"));

@@ -19,6 +19,9 @@
 
 namespace tercet {
 
+// The format that this program writes. A log is replayed through its rules, so each format keeps its own.
+inline constexpr int kRecordFormat = 3;
+
 // Snapshot versions by table, then owner (the publisher, for a public table). A version is the index of
 // the snapshot's log entry, or the preceding version plus one if that is larger.
 using SnapshotVersions = std::map<std::string, std::map<std::string, uint64_t>>;
@@ -64,6 +67,17 @@ struct CompactionRecord {
 struct DropRecord {
   std::string snapshot_id;
   bool is_abandonment = false;  // has no effect if the snapshot has been added
+  bool is_pruning = false;      // by a retention rule: the snapshot still supersedes earlier ones
+};
+
+enum class PinnedInputs { kNone, kOfRecipient, kAll };
+
+// Orders the commands of one organization by their start. Every retry of a command has the same one.
+struct CommandOrder {
+  uint64_t base_index = 0;
+  int64_t start_nanoseconds = 0;  // by the coordinator's clock
+
+  auto operator<=>(const CommandOrder&) const = default;
 };
 
 struct ApprovedQuery {
@@ -71,8 +85,16 @@ struct ApprovedQuery {
   std::string sql_hash;
   SnapshotVersions required_versions;  // empty: any
   std::string query_id;                // equal for texts that differ only in white space and comments
-  std::string sql;                     // the file that the owner approved; only where sql_hash is query_id
-  std::optional<QueryTemplate> query_template;  // its ID is sql_hash
+  std::string sql;                     // the file that the owner approved; for one hash of each ID
+  std::optional<QueryTemplate> query_template;       // its ID is sql_hash
+  std::set<std::string> earlier_ids;                 // that format 2 gave to the query's layouts
+  PinnedInputs pinned_inputs = PinnedInputs::kNone;  // the inputs that `required_versions` lists in full
+  // Whether the owner was told that it permits one more answer: with other inputs of the recipient, or both
+  // with and without the owner's data. Before format 3, every approval did.
+  bool consents_to_changed_inputs = true;
+  bool consents_to_absence = true;
+
+  std::set<std::string> ListIds() const;  // `query_id` and `earlier_ids`
 };
 
 // What an owner permits or excludes beyond the defaults.
@@ -91,13 +113,15 @@ struct ApprovalRecord {
   std::vector<ApprovedQuery> queries;
   uint64_t base_index = 0;
   ApprovalTerms terms;
+  int64_t start_nanoseconds = 0;  // with base_index, a CommandOrder
 };
 
 // Withdraws the author's approvals under every policy.
 struct RevocationRecord {
   std::string recipient;
-  std::vector<std::string> sql_hashes;
+  std::vector<std::string> sql_hashes;  // or query IDs, which stand for all of their texts
   uint64_t base_index = 0;
+  int64_t start_nanoseconds = 0;  // with base_index, a CommandOrder
 };
 
 struct BatchQuery {
@@ -134,6 +158,14 @@ struct BatchRecord {
   uint64_t partition_divisor = 1;
   uint64_t size_index = 0;    // the plan uses the size records up to this entry
   uint64_t disk_percent = 0;  // its checkpoints, of the least room that a computing party has for them
+  // If not empty, this is a further attempt of that batch, after a partition overflow (log/reruns.h).
+  std::string rerun_of;
+  std::set<size_t> rerun_queries;  // the others are refused
+};
+
+// The author has repeated another organization's batch, which is from now on the author's batch of that ID.
+struct BatchAliasRecord {
+  std::string batch_id;
 };
 
 struct StoredOutput {
@@ -203,7 +235,7 @@ struct SizeRecord {
 
 using Record = std::variant<SnapshotRecord, DropRecord, ApprovalRecord, RevocationRecord, BatchRecord,
                             OutputRecord, TerminationRecord, OverflowRecord, DeliveryRecord, CompactionRecord,
-                            PolicyRecord, CarryOverRecord, PurgeRecord, SizeRecord>;
+                            PolicyRecord, CarryOverRecord, PurgeRecord, SizeRecord, BatchAliasRecord>;
 
 // Versioned JSON text with a fresh nonce, so that two equal records are distinct statements.
 std::string SerializeRecord(const Record& record);

@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/user/client_options.h"
+#include "common/error.h"
 #include "common/text_table.h"
 
 namespace tercet {
@@ -19,7 +20,7 @@ struct PurgeOptions {
   bool is_dry_run = false;
 };
 
-std::vector<std::string> SelectOldBatches(Client& client, const PurgeOptions& options) {
+std::vector<BatchStatus> SelectOldBatches(Client& client, const PurgeOptions& options) {
   if (!options.kept_count && !options.min_age_days)
     throw CLI::RequiredError("batch-ids, --keep-last or --keep-days");
   std::vector<BatchStatus> batches = client.ListBatches();
@@ -31,23 +32,29 @@ std::vector<std::string> SelectOldBatches(Client& client, const PurgeOptions& op
            std::ranges::none_of(batch.queries, has_output);
   });
   batches.resize(batches.size() - std::min<size_t>(batches.size(), options.kept_count.value_or(0)));
-  std::vector<std::string> batch_ids;
-  for (const BatchStatus& batch : batches) {
-    if (!options.min_age_days || std::chrono::seconds(std::time(nullptr) - batch.unix_time) >=
-                                     std::chrono::days(*options.min_age_days))
-      batch_ids.push_back(batch.batch_id);
-  }
-  return batch_ids;
+  std::erase_if(batches, [&](const BatchStatus& batch) {
+    return options.min_age_days && std::chrono::seconds(std::time(nullptr) - batch.unix_time) <
+                                       std::chrono::days(*options.min_age_days);
+  });
+  return batches;
 }
 
 void RunPurge(const PurgeOptions& options) {
   const std::unique_ptr<Client> client = options.client.MakeClient();
-  const std::vector<std::string> batch_ids =
-      options.batch_ids.empty() ? SelectOldBatches(*client, options) : options.batch_ids;
+  std::vector<BatchStatus> batches =
+      options.batch_ids.empty() ? SelectOldBatches(*client, options) : std::vector<BatchStatus>();
+  for (const std::string& batch_id : options.batch_ids) {
+    batches.push_back(client->GetStatus(batch_id));
+    // The log takes a batch for finished before its recipient has seen that it needs a rerun.
+    if (!batches.back().IsFinished())
+      throw UserError(fmt::format("batch {} is running; wait for it or cancel it", batch_id));
+  }
+  std::vector<std::string> batch_ids;
+  std::ranges::transform(batches, std::back_inserter(batch_ids), &BatchStatus::GetExactId);
   if (!options.is_dry_run && !batch_ids.empty()) client->PurgeBatches(batch_ids);
-  for (const std::string& batch_id : batch_ids)
+  for (const BatchStatus& batch : batches)
     std::cout << fmt::format("{} batch {}\n", options.is_dry_run ? "would purge" : "purged",
-                             EscapeControlCharacters(batch_id));
+                             EscapeControlCharacters(batch.batch_id));
 }
 
 }  // namespace

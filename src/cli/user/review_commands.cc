@@ -34,7 +34,7 @@ std::string QuoteLines(const std::string& text) {
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     if (line.ends_with('\r')) line.pop_back();
-    quoted += "  | " + EscapeControlCharacters(line, "\t") + '\n';
+    quoted += "  | " + EscapeInvisibleCharacters(line, "\t") + '\n';
   }
   return quoted;
 }
@@ -82,7 +82,7 @@ std::string FormatApprovalReport(const ApprovalReport& report) {
 std::vector<ApprovalInfo> SelectApprovals(std::vector<ApprovalInfo> infos, const std::string& id,
                                           const std::string& recipient) {
   std::erase_if(infos, [&](const ApprovalInfo& info) {
-    return info.id != id || (!recipient.empty() && info.recipient != recipient);
+    return !info.HasId(id) || (!recipient.empty() && info.recipient != recipient);
   });
   if (infos.empty())
     throw UserError(
@@ -98,7 +98,12 @@ void RunApprove(const ReviewOptions& options) {
                           .terms = options.terms};
   for (const std::string& id : options.ids) {
     // A standing approval precedes a request, so an analyst's file cannot widen the permitted values.
-    const ApprovalInfo info = SelectApprovals(client->ListApprovals(), id, request.recipient).front();
+    const std::vector<ApprovalInfo> infos = SelectApprovals(client->ListApprovals(), id, request.recipient);
+    const ApprovalInfo& info = infos.front();
+    for (const ApprovalInfo& other : infos) {
+      if (std::ranges::find_first_of(info.query_ids, other.query_ids) == info.query_ids.end())
+        throw UserError(fmt::format("two different queries have the ID {}; pass the file", id));
+    }
     if (info.sql.empty()) throw UserError(fmt::format("the log lacks the text of {}; pass its file", id));
     const bool is_name_taken = std::ranges::count(request.queries, info.name, &QueryText::name) > 0;
     request.queries.push_back({is_name_taken ? id : info.name, info.sql});
@@ -174,7 +179,7 @@ void AddApproveCommand(CLI::App& app) {
   command.footer(
       "An approval covers the text and the recipient, for one answer per delivery of this "
       "organization.\nApproving "
-      "again replaces the terms, and permits one more answer.\nExits with 1 "
+      "again replaces the terms, and permits one more answer if the report says so.\nExits with 1 "
       "if a query is refused; the others are approved.");
   command.add_flag("--dry-run", options.is_dry_run, "Show the disclosures, and approve nothing");
   command.add_flag("--pin-inputs", options.pins_inputs, "Approve only for the recipient's current snapshots");

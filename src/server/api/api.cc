@@ -19,10 +19,22 @@ std::string FormatQueryState(QueryState state) {
       return "refused";
     case QueryState::kFailed:
       return "failed";
+    case QueryState::kPurged:
+      return "purged";
     case QueryState::kCancelled:
       return "cancelled";
   }
   FailCheck("unknown QueryState");
+}
+
+bool ApprovalInfo::HasId(const std::string& prefix) const {
+  return prefix.size() >= id.size() && std::ranges::any_of(query_ids, [&](const std::string& query_id) {
+           return query_id.starts_with(prefix);
+         });
+}
+
+std::string BatchStatus::GetExactId() const {
+  return fmt::format("{}@{}", batch_id.substr(0, batch_id.find('@')), log_index);
 }
 
 bool BatchStatus::IsFinished() const {

@@ -67,14 +67,13 @@ struct AddedSnapshot {
   std::vector<std::string> warnings;
 };
 
-enum class PinnedInputs { kNone, kOfRecipient, kAll };
-
 struct ApprovalRequest {
   std::vector<QueryText> queries;
   std::string recipient;                             // empty: the federation's default recipient
   PinnedInputs pinned_inputs = PinnedInputs::kNone;  // approve only for their current versions
   bool is_dry_run = false;                           // report the disclosures and log nothing
   ApprovalTerms terms;
+  CommandOrder order;  // set by Client
 };
 
 struct SizeBoundInfo {
@@ -105,7 +104,11 @@ struct ApprovalInfo {
   std::string state;  // "approved", "expired", "outdated" (by a change of the policy) or "requested"
   int64_t unix_time = 0;
   std::vector<std::string> terms;
-  std::string sql;  // empty if the log does not have it
+  std::string sql;                  // empty if the log does not have it
+  std::set<std::string> query_ids;  // unabbreviated, with those that earlier releases gave to the query
+
+  // Whether `prefix` is at least as long as `id`, and starts one of `query_ids`.
+  bool HasId(const std::string& prefix) const;
 };
 
 struct BatchRequest {
@@ -118,14 +121,14 @@ struct BatchRequest {
   std::set<std::string> absent_owners;
 };
 
-enum class QueryState { kRunning, kReleased, kRefused, kFailed, kCancelled };
-// "running", "released", "refused", "failed" or "cancelled".
+enum class QueryState { kRunning, kReleased, kRefused, kFailed, kCancelled, kPurged };
+// "running", "released", "refused", "failed", "cancelled" or "purged".
 std::string FormatQueryState(QueryState state);
 
 struct QueryStatus {
   std::string name;
   // At the recipient, kReleased means that the answer is stored there, and a secret error class gives
-  // kFailed. Every other organization sees the log's outcome.
+  // kFailed; both become kPurged. Every other organization sees the log's outcome.
   QueryState state = QueryState::kRunning;
   std::optional<std::string> error;
   uint64_t shared_rows = 0;
@@ -155,6 +158,8 @@ struct BatchStatus {
   bool is_purged = false;
 
   bool IsFinished() const;
+  // An ID that means this batch whatever is submitted later (log/batch_names.h).
+  std::string GetExactId() const;
 };
 
 // What one node sent to one organization under one rule.

@@ -18,8 +18,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotInfo, version, table, owner, manifest
                                    is_dropped, business_date, is_usable, is_current)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddedSnapshot, info, file_count, row_count, total_row_count, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryCost, shared_rows, bytes, rounds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalInfo, id, name, recipient, state, unix_time, terms, sql)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRequest, queries, recipient, pinned_inputs, is_dry_run, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalInfo, id, name, recipient, state, unix_time, terms, sql, query_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalRequest, queries, recipient, pinned_inputs, is_dry_run, terms,
+                                   order)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeBoundInfo, description, bound)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApprovalReport, name, recipient, refusal, is_required, disclosures, inputs,
                                    id, sql, is_approved, terms, cost, size_bounds)
@@ -29,7 +30,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(QueryState, {{QueryState::kRunning, FormatQueryStat
                                           {QueryState::kReleased, FormatQueryState(QueryState::kReleased)},
                                           {QueryState::kRefused, FormatQueryState(QueryState::kRefused)},
                                           {QueryState::kFailed, FormatQueryState(QueryState::kFailed)},
-                                          {QueryState::kCancelled, FormatQueryState(QueryState::kCancelled)}})
+                                          {QueryState::kCancelled, FormatQueryState(QueryState::kCancelled)},
+                                          {QueryState::kPurged, FormatQueryState(QueryState::kPurged)}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryStatus, name, state, error, shared_rows, rounds, arguments,
                                    absent_owners)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BatchStatus, batch_id, recipient, log_index, versions, queries, rounds,

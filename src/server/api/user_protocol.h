@@ -67,8 +67,9 @@ struct RevocationRequest {
   std::vector<QueryText> queries;
   std::string recipient;
   std::vector<std::string> ids;  // of further approvals
+  CommandOrder order;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRequest, queries, recipient, ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationRequest, queries, recipient, ids, order)
 
 struct StatusRequest {
   std::string batch_id;
@@ -103,7 +104,9 @@ inline constexpr Method<std::vector<SnapshotImport>, std::vector<AddedSnapshot>>
 inline constexpr Method<NoBody, std::vector<SnapshotInfo>> kListSnapshots{
     MakeMetadataMessageType("user.list_snapshots")};
 inline constexpr Method<uint64_t, NoBody> kDropSnapshot{MakeLoaderMessageType("user.drop_snapshot")};
+inline constexpr Method<uint64_t, NoBody> kPruneSnapshot{MakeLoaderMessageType("user.prune_snapshot")};
 inline constexpr Method<CatalogRequest, CatalogContent> kGetCatalog{MakeUserMessageType("user.get_catalog")};
+inline constexpr Method<NoBody, CommandOrder> kStartDecision{MakeOwnerMessageType("user.start_decision")};
 inline constexpr Method<ApprovalRequest, std::vector<ApprovalReport>> kApprove{
     MakeOwnerMessageType("user.approve")};
 // Both take as long as their measurement does.

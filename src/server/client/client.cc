@@ -152,6 +152,8 @@ std::vector<SnapshotInfo> Client::ListSnapshots(bool includes_dropped) {
 
 void Client::DropSnapshot(uint64_t version) { state_->CallCoordinator(kDropSnapshot, version); }
 
+void Client::PruneSnapshot(uint64_t version) { state_->CallCoordinator(kPruneSnapshot, version); }
+
 CatalogContent Client::GetCatalogContent(const SnapshotVersions& versions) {
   return state_->CallCoordinator(kGetCatalog, {state_->GetFederation().policy_hash, versions});
 }
@@ -161,7 +163,9 @@ Catalog Client::GetCatalog(const SnapshotVersions& versions) {
 }
 
 std::vector<ApprovalReport> Client::Approve(const ApprovalRequest& request) {
-  std::vector<ApprovalReport> reports = state_->CallCoordinator(kApprove, request);
+  ApprovalRequest ordered_request = request;
+  ordered_request.order = state_->CallCoordinator(kStartDecision, nullptr);
+  std::vector<ApprovalReport> reports = state_->CallCoordinator(kApprove, ordered_request);
   if (!state_->PublishesSizeBounds()) return reports;
   std::vector<QueryText> queries = request.queries;
   for (size_t index = 0; index < reports.size(); ++index) {
@@ -181,7 +185,8 @@ std::vector<std::vector<SizeBoundInfo>> Client::DescribeSizeBounds(const std::ve
 
 std::vector<std::string> Client::Revoke(const std::vector<QueryText>& queries, const std::string& recipient,
                                         const std::vector<std::string>& ids) {
-  return state_->CallCoordinator(kRevoke, {queries, recipient, ids});
+  return state_->CallCoordinator(kRevoke,
+                                 {queries, recipient, ids, state_->CallCoordinator(kStartDecision, nullptr)});
 }
 
 std::vector<ApprovalInfo> Client::ListApprovals() { return state_->CallCoordinator(kListApprovals, nullptr); }
@@ -223,7 +228,8 @@ BatchStatus Client::WaitForBatch(const std::string& batch_id,
   while (true) {
     try {
       status = CallMethod(state_->transport, state_->coordinator, kGetStatus,
-                          {batch_id, /*is_long_poll=*/true}, {.timeout = kStatusTimeout});
+                          {status.log_index == 0 ? batch_id : status.GetExactId(), /*is_long_poll=*/true},
+                          {.timeout = kStatusTimeout});
       if (status.IsFinished()) return status;
     } catch (const EnvironmentError& error) {
       status.waiting_for = {

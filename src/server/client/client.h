@@ -35,6 +35,8 @@ class Client {
   std::vector<AddedSnapshot> AddSnapshots(const std::vector<AddSnapshotRequest>& requests);
   std::vector<SnapshotInfo> ListSnapshots(bool includes_dropped = false);
   void DropSnapshot(uint64_t version);
+  // Unlike a dropped snapshot, a pruned one still supersedes the earlier deliveries for its business date.
+  void PruneSnapshot(uint64_t version);
 
   // The public metadata that a batch with these version overrides would be compiled against.
   Catalog GetCatalog(const SnapshotVersions& versions = {});

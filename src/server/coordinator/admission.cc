@@ -5,6 +5,7 @@
 
 #include "common/crypto.h"
 #include "log/approval_rules.h"
+#include "log/reruns.h"
 #include "plan/hash_seed.h"
 #include "server/api/request_validation.h"
 #include "server/api/worker_protocol.h"
@@ -14,6 +15,7 @@
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/release_history.h"
 #include "server/coordinator/size_publisher.h"
+#include "server/sql/query_identity.h"
 #include "server/sql/template_parser.h"
 
 namespace tercet {
@@ -72,7 +74,7 @@ bool PlanQueries(const CoordinatorContext& context, BatchRecord& batch) {
     query.tables = query_plan.tables;
     query.absent_owners = ListAbsentOwners(context.federation, batch, query.tables);
     query.refusal = query_plan.refusal;
-    if (!query.refusal) RefuseUnlessApproved(context, batch, query);
+    if (!query.refusal && batch.rerun_of.empty()) RefuseUnlessApproved(context, batch, query);
     query.shared_rows = query.refusal ? 0 : query_plan.cost.shared_rows;
   }
   if (ListPlannedQueries(batch) == planned_queries && FitBatchToParties(context, plan, batch)) return true;
@@ -93,12 +95,14 @@ bool HasOnlyReviewedTexts(const CoordinatorContext& context, const BatchRecord& 
   });
 }
 
-uint64_t SelectHashSeed(const CoordinatorContext& context) {
+uint64_t SelectHashSeed(const CoordinatorContext& context, bool is_rerun = false) {
   uint64_t random_seed = 0;
   FillRandomBytes(std::as_writable_bytes(std::span(&random_seed, 1)));
   return context.log.ReadState([&](const LogState& state) {
-    return state.GetHashSeed().value_or(state.HasRetiredHashSeed() ? MakeReplacementSeed(random_seed)
-                                                                   : random_seed);
+    const uint64_t seed = state.GetHashSeed().value_or(
+        state.HasRetiredHashSeed() ? MakeReplacementSeed(random_seed) : random_seed);
+    // Concurrent first batches draw different initial seeds, which all overflow alike.
+    return is_rerun && !IsReplacementSeed(seed) ? MakeReplacementSeed(random_seed) : seed;
   });
 }
 
@@ -134,6 +138,7 @@ std::vector<BatchQuery> MakeBatchQueries(const BatchRequest& request) {
     BatchQuery& query = queries.emplace_back(BatchQuery{text.name, text.sql});
     try {
       if (!IsValidUtf8(text.sql)) throw UserError("the SQL text is not UTF-8; convert the file");
+      CheckWordBoundaries(text.sql);
       const std::optional<QueryTemplate> query_template = ParseTemplate(text.sql);
       if (!query_template) continue;
       query.arguments = query_template->SelectArguments(arguments);
@@ -184,7 +189,7 @@ std::string HashRequest(const BatchRequest& request) {
   for (const char* name : {"arguments", "business_date", "absent_owners"}) {
     if (fields[name] == nlohmann::json(BatchRequest{})[name]) fields.erase(name);
   }
-  fields["batch_id"] = request.batch_id.substr(0, request.batch_id.find('@'));
+  fields["batch_id"] = RemoveBatchQualifier(request.batch_id);
   return ComputeSha256Hex(EncodeBody(fields).payload.GetBytes());
 }
 
@@ -206,7 +211,8 @@ std::vector<std::string> ListReplacedInputs(const CoordinatorContext& context, c
 // std::nullopt if `batch` is another organization's, and not what `request` would run.
 std::optional<Admission> RepeatBatch(const CoordinatorContext& context, const LoggedBatch& batch,
                                      const BatchRequest& request, const std::string& request_hash) {
-  const bool is_own = batch.submitter == context.organization;
+  const bool is_own =
+      batch.IsNamedBy(context.organization) || request.batch_id.find('@') != std::string::npos;
   if (batch.record->request_hash != request_hash) {
     if (!is_own) return std::nullopt;
     throw UserError(
@@ -217,12 +223,60 @@ std::optional<Admission> RepeatBatch(const CoordinatorContext& context, const Lo
   const auto is_unanswered = [](const QueryOutcome& outcome) { return !outcome.message.empty(); };
   if (!is_own && (!replaced.empty() || std::ranges::any_of(batch.outcomes, is_unanswered)))
     return std::nullopt;
+  // Without the record, a repetition after the next delivery would start another batch.
+  if (!is_own) context.log.CommitRecord(BatchAliasRecord{batch.record->batch_id}, kLogTimeout);
   std::string warning = fmt::format("batch {} was already accepted at {}, and does not run again",
                                     request.batch_id, FormatUnixTime(batch.unix_time));
   if (!replaced.empty())
     warning +=
         fmt::format("; its answers predate {}, which only a new batch ID reads", fmt::join(replaced, ", "));
   return Admission{batch, warning};
+}
+
+// The batch that `request` repeats. Otherwise sets `logged_id` to an ID that is free.
+std::optional<Admission> FindRepeatedBatch(const CoordinatorContext& context, const BatchRequest& request,
+                                           const std::string& request_hash, std::string& logged_id) {
+  const std::optional<LoggedBatch> batch = context.FindBatch(context.ResolveBatchId(request.batch_id));
+  logged_id = batch ? QualifyBatchId(request.batch_id, context.organization) : request.batch_id;
+  return batch ? RepeatBatch(context, *batch, request, request_hash) : std::nullopt;
+}
+
+// The record of a rerun, without its plan. It lists only the snapshots that are still usable.
+BatchRecord MakeRerunRecord(const CoordinatorContext& context, const LoggedBatch& original,
+                            const std::set<size_t>& queries) {
+  BatchRecord rerun = *original.record;
+  rerun.rerun_of = rerun.batch_id;
+  rerun.rerun_queries = queries;
+  rerun.policy_hash = context.federation.policy_hash;
+  rerun.hash_seed = SelectHashSeed(context, /*is_rerun=*/true);
+  const std::string first_id = fmt::format("{}{}", kRerunIdPrefix, original.log_index);
+  rerun.batch_id = first_id;
+  for (int number = 2; context.FindBatch(rerun.batch_id); ++number)
+    rerun.batch_id = fmt::format("{}.{}", first_id, number);
+  for (size_t index = 0; index < rerun.queries.size(); ++index) {
+    if (!queries.contains(index))
+      rerun.queries[index] = {.name = rerun.queries[index].name, .refusal = "it does not run again"};
+  }
+  context.log.ReadState([&](const LogState& state) {
+    for (auto& [table, parts] : rerun.versions) {
+      std::erase_if(parts, [&](const auto& part) {
+        const LoggedSnapshot& snapshot = state.GetSnapshots().at(part.second);
+        return snapshot.is_dropped || !snapshot.policy_hashes.contains(rerun.policy_hash) ||
+               !IsValidSnapshot(context.federation, snapshot);
+      });
+    }
+  });
+  return rerun;
+}
+
+// Returns whether the log accepts all queries of `rerun` that were not refused yet.
+bool RefuseObjectedQueries(const CoordinatorContext& context, BatchRecord& rerun) {
+  const std::vector<size_t> planned_queries = ListPlannedQueries(rerun);
+  context.log.ReadState([&](const LogState& state) {
+    for (const size_t query : planned_queries)
+      rerun.queries[query].refusal = FindRerunObjection(state, rerun, query);
+  });
+  return ListPlannedQueries(rerun) == planned_queries;
 }
 
 }  // namespace
@@ -244,26 +298,26 @@ void ServeBatchAnnouncements(const CoordinatorContext& context) {
   });
 }
 
-std::optional<LoggedBatch> RerunBatch(const CoordinatorContext& context, const LoggedBatch& original) {
-  static const std::string kPrefix = "rerun-of-entry-";
-  if (original.record->request_hash.starts_with(kPrefix)) return std::nullopt;
-  BatchRecord batch = *original.record;
-  batch.batch_id = batch.request_hash = kPrefix + std::to_string(original.log_index);
-  if (!context.FindBatch(batch.batch_id)) {
-    batch.hash_seed = SelectHashSeed(context);
-    for (size_t query = 0; query < batch.queries.size(); ++query) {
-      if (!original.outcomes[query].message.empty())
-        batch.queries[query].refusal = original.outcomes[query].message;
-    }
-    try {
-      for (bool is_final = false; !is_final;) is_final = PlanQueries(context, batch);
-      context.log.CommitRecord(batch, kLogTimeout);
-    } catch (const UserError& error) {
-      spdlog::warn("event=rerun_refused batch={} cause={:?}", original.record->batch_id, error.what());
-    }
+void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original,
+                  const std::set<size_t>& queries) {
+  CheckPolicyIsCurrent(context);
+  if (original.record->policy_hash != context.federation.policy_hash)
+    CheckCarryOvers(context, original.record->absent_owners);
+  BatchRecord rerun = MakeRerunRecord(context, original, queries);
+  try {
+    RefuseObjectedQueries(context, rerun);
+    for (bool is_final = false; !is_final;)
+      is_final = PlanQueries(context, rerun) && RefuseObjectedQueries(context, rerun);
+  } catch (const UserError& error) {
+    for (const size_t query : ListPlannedQueries(rerun)) rerun.queries[query].refusal = error.what();
   }
-  const std::optional<LoggedBatch> rerun = context.FindBatch(batch.batch_id);
-  return rerun && rerun->record->request_hash == batch.request_hash ? rerun : std::nullopt;
+  for (const size_t query : queries) {
+    std::optional<std::string>& refusal = rerun.queries[query].refusal;
+    if (refusal)
+      refusal = fmt::format("a partition overflowed, and the query cannot run again ({}); submit a new batch",
+                            *refusal);
+  }
+  context.log.CommitRecord(rerun, kLogTimeout);
 }
 
 Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user_request) {
@@ -274,17 +328,14 @@ Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user
   request.recipient = ResolveRecipient(context.federation, request.recipient);
   const std::string request_hash = HashRequest(request);
   context.log.CatchUp(kLogTimeout);
-  request.batch_id = context.ResolveBatchId(request.batch_id);
   for (int attempt = 1;; ++attempt) {
-    if (const std::optional<LoggedBatch> batch = context.FindBatch(request.batch_id)) {
-      if (std::optional<Admission> admission = RepeatBatch(context, *batch, request, request_hash))
-        return std::move(*admission);
-      request.batch_id = QualifyBatchId(request.batch_id, context.organization);
-      continue;
-    }
+    std::string logged_id;
+    if (std::optional<Admission> admission = FindRepeatedBatch(context, request, request_hash, logged_id))
+      return std::move(*admission);
     CheckPolicyIsCurrent(context);
     CheckCarryOvers(context, request.absent_owners);
-    const BatchRecord record = MakeBatchRecord(context, request, request_hash);
+    BatchRecord record = MakeBatchRecord(context, request, request_hash);
+    record.batch_id = logged_id;
     // A delivery during the compilation supersedes an input, which must not refuse a query for good.
     const auto is_outdated = [&] { return record.versions != SelectBatchVersions(context, request); };
     const auto is_unapproved = [](const BatchQuery& query) { return !query.awaited_owners.empty(); };
@@ -296,7 +347,7 @@ Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& user
                    ListPlannedQueries(record).size());
       return {context.GetBatch(record.batch_id)};
     } catch (const UserError&) {
-      if (attempt < kMaxAdmissionAttempts) continue;
+      if (attempt < kMaxAdmissionAttempts || context.FindBatch(logged_id)) continue;
       if (is_outdated()) throw EnvironmentError("waiting for the owners to finish adding snapshots");
       throw;
     }

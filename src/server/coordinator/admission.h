@@ -20,9 +20,10 @@ struct Admission {
 // business date throws UserError, and leaves the ID unused.
 Admission AdmitBatch(const CoordinatorContext& context, const BatchRequest& request);
 
-// The batch that runs the queries of `original` on the same inputs under a new hash seed, which it logs
-// unless the log has it. std::nullopt if the log refuses it, or if `original` is itself a rerun.
-std::optional<LoggedBatch> RerunBatch(const CoordinatorContext& context, const LoggedBatch& original);
+// Logs a rerun of those `queries` of `original` under the running policy. One that cannot run again fails in
+// it, with the cause. After an exception the call may be repeated.
+void RerunQueries(const CoordinatorContext& context, const LoggedBatch& original,
+                  const std::set<size_t>& queries);
 
 // The plan of `batch`. This organization's live workers compile it at the same time, instead of afterwards.
 std::shared_ptr<const BatchPlan> CompileWithWorkers(const CoordinatorContext& context,

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "common/threads.h"
+#include "log/reruns.h"
 #include "mpc/shares.h"
 #include "server/api/request_validation.h"
 #include "server/coordinator/admission.h"
@@ -24,12 +25,24 @@ bool HasPartitionOverflow(const ClearColumn& output) {
   return false;
 }
 
+bool HasRerun(const CoordinatorContext& context, const std::string& batch_id, size_t query) {
+  return context.log.ReadState([&](const LogState& state) {
+    const LoggedBatch& batch = state.GetBatches().at(batch_id);
+    return &GetLastAttempt(state, batch, query) != &batch;
+  });
+}
+
+// It ran all queries again, and its outcome counts only for those that overflowed.
+std::optional<LoggedBatch> FindFormat2Rerun(const CoordinatorContext& context, const LoggedBatch& batch) {
+  std::optional<LoggedBatch> rerun =
+      batch.rerun_ids.empty() ? std::nullopt : context.FindBatch(batch.rerun_ids[0]);
+  return rerun && rerun->record->rerun_of.empty() ? rerun : std::nullopt;
+}
+
 }  // namespace
 
 Answers::Answers(const CoordinatorContext& context)
-    : context_(context),
-      unopened_batches_(context.log),
-      store_(context.state_directory / "answers", context.file_system) {}
+    : context_(context), unopened_batches_(context.log), store_(context, "answers") {}
 
 bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const {
   return errors_.contains({batch.log_index, query});
@@ -38,52 +51,88 @@ bool Answers::IsOpened(const LoggedBatch& batch, size_t query) const {
 void Answers::OpenCommittedOutputs() {
   std::vector<LoggedBatch> batches = unopened_batches_.ListBatches();
   std::erase_if(batches, [&](const LoggedBatch& batch) {
-    if (batch.record->recipient == context_.organization) return false;
+    if (batch.record->recipient == context_.organization && !batch.is_purged) return false;
     unopened_batches_.RemoveBatch(batch);
     return true;
   });
-  std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
-  std::erase_if(outputs, [&](const CommittedOutput& output) {
+  const auto is_settled = [&](const LoggedBatch& batch, size_t query) {
+    if (HasRerun(context_, batch.record->batch_id, query)) return true;
     const std::scoped_lock lock(mutex_);
-    return IsOpened(*output.batch, output.query);
-  });
-  const auto open_output = [&](size_t index) {
-    const auto [batch, query] = outputs[index];
-    std::optional<std::string> error;
-    try {
-      const std::optional<PackedAnswer> answer = LoadAnswer(*batch, query);
-      if (!answer) return;
-      error = answer->error;
-    } catch (const UserError& loss) {
-      error = loss.what();
-    } catch (const std::exception& failure) {
-      const std::scoped_lock lock(mutex_);
-      stall_reason_ =
-          fmt::format("the release of {} ({})", batch->record->queries[query].name, failure.what());
-      throw;
-    }
-    const std::scoped_lock lock(mutex_);
-    errors_[{batch->log_index, query}] = error;
-    answer_stored_.notify_all();
+    const auto overflowed = overflowed_queries_.find(batch.record->batch_id);
+    return IsOpened(batch, query) ||
+           (overflowed != overflowed_queries_.end() && overflowed->second.contains(query));
   };
-  RunInParallel(outputs.size(), open_output, kMaxConcurrentOutputs);
-  const std::scoped_lock lock(mutex_);
-  stall_reason_.clear();
+  std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
+  std::erase_if(outputs,
+                [&](const CommittedOutput& output) { return is_settled(*output.batch, output.query); });
+  RunInParallel(
+      outputs.size(), [&](size_t index) { StoreOutcome(*outputs[index].batch, outputs[index].query); },
+      kMaxConcurrentOutputs);
+  RerunOverflowedQueries();
+  bool is_stalled = false;
   for (const LoggedBatch& batch : batches) {
-    const auto is_opened = [&](size_t query) { return IsOpened(batch, query); };
-    if (batch.IsFinished() &&
-        std::ranges::all_of(batch.ListQueries(QueryOutcome::Kind::kCommitted), is_opened))
+    if (!std::ranges::all_of(batch.ListQueries(QueryOutcome::Kind::kCommitted),
+                             [&](size_t query) { return is_settled(batch, query); })) {
+      is_stalled = true;
+    } else if (batch.IsFinished()) {
       unopened_batches_.RemoveBatch(batch);
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!is_stalled && overflowed_queries_.empty()) stall_reason_.clear();
+}
+
+void Answers::StoreOutcome(const LoggedBatch& batch, size_t query) {
+  std::optional<std::string> error;
+  bool is_unreadable = false;
+  try {
+    const std::optional<PackedAnswer> answer = LoadAnswer(batch, query, &is_unreadable);
+    if (!answer) return;
+    error = answer->error;
+  } catch (const UserError& loss) {
+    error = loss.what();
+  } catch (const std::exception& failure) {
+    const std::scoped_lock lock(mutex_);
+    stall_reason_ = fmt::format("the release of {} ({})", batch.record->queries[query].name, failure.what());
+    // One file that can be neither read nor replaced must not keep the coordinator from serving.
+    if (is_unreadable) return;
+    throw;
+  }
+  const std::scoped_lock lock(mutex_);
+  errors_[{batch.log_index, query}] = error;
+  answer_stored_.notify_all();
+}
+
+// A rerun may wait for other batches, which only a coordinator that is ready can cancel, so this throws
+// nothing.
+void Answers::RerunOverflowedQueries() {
+  std::unique_lock lock(mutex_);
+  const std::map<std::string, std::set<size_t>> overflowed_queries = overflowed_queries_;
+  lock.unlock();
+  for (const auto& [batch_id, all_queries] : overflowed_queries) {
+    try {
+      const LoggedBatch batch = context_.GetBatch(batch_id);
+      std::set<size_t> queries;
+      std::ranges::copy_if(all_queries, std::inserter(queries, queries.end()),
+                           [&](size_t query) { return !HasRerun(context_, batch_id, query); });
+      if (!queries.empty() && !batch.is_purged) RerunQueries(context_, batch, queries);
+      const std::scoped_lock erase_lock(mutex_);
+      for (const size_t query : all_queries) overflowed_queries_.at(batch_id).erase(query);
+      if (overflowed_queries_.at(batch_id).empty()) overflowed_queries_.erase(batch_id);
+    } catch (const std::exception& error) {
+      const std::scoped_lock error_lock(mutex_);
+      stall_reason_ = fmt::format("the rerun of batch {} ({})", batch_id, error.what());
+    }
   }
 }
 
-std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query) {
-  const std::string key = fmt::format("{}-{}", batch.log_index, query);
-  if (auto bytes = store_.ReadValue(key))
+std::optional<PackedAnswer> Answers::LoadAnswer(const LoggedBatch& batch, size_t query, bool* is_unreadable) {
+  const std::string key = fmt::format("{}-{}", batch.storage_key, query);
+  if (auto bytes = store_.ReadRestorableValue(key, is_unreadable))
     return ConvertBody<PackedAnswer>(DecodeBody(Payload(std::move(*bytes))));
   std::optional<PackedAnswer> answer = OpenOutput(batch, query);
   if (!answer) return std::nullopt;
-  store_.WriteValue(key, EncodeBody(*answer).payload.GetBytes());
+  store_.WriteBatchValue(batch, key, EncodeBody(*answer).payload.GetBytes());
   spdlog::info("event=answer_stored batch={} query={}", batch.record->batch_id, query);
   return answer;
 }
@@ -111,8 +160,13 @@ std::optional<PackedAnswer> Answers::OpenOutput(const LoggedBatch& batch, size_t
           [&](const LogState& state) { return state.IsHashSeedRetired(batch.record->hash_seed); })) {
     context_.log.CommitRecord(OverflowRecord{batch.record->batch_id}, kLogTimeout);
   }
-  const std::optional<LoggedBatch> rerun = RerunBatch(context_, batch);
-  if (!rerun) return answer;
+  if (!batch.original_id.empty()) return answer;
+  const std::optional<LoggedBatch> rerun = FindFormat2Rerun(context_, batch);
+  if (!rerun) {
+    const std::scoped_lock lock(mutex_);
+    overflowed_queries_[batch.record->batch_id].insert(query);
+    return std::nullopt;
+  }
   const QueryOutcome::Kind outcome = rerun->outcomes.at(query).kind;
   if (outcome == QueryOutcome::Kind::kPending) return std::nullopt;
   return outcome == QueryOutcome::Kind::kCommitted ? LoadAnswer(*rerun, query) : answer;
@@ -142,10 +196,13 @@ void Answers::WaitForAnswers(const LoggedBatch& batch, std::chrono::steady_clock
 }
 
 PackedRows Answers::FetchAnswer(const FetchRequest& request) {
-  const LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
-  ValidateFetchingOrganization(context_.organization, batch.record->recipient, request.batch_id);
-  const size_t query = GetQueryIndex(*batch.record, request.query_name);
-  if (batch.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", request.batch_id));
+  const LoggedBatch original = context_.GetNamedBatch(request.batch_id);
+  const std::string name = context_.GetBatchName(original);
+  ValidateFetchingOrganization(context_.organization, original.record->recipient, name);
+  const size_t query = GetQueryIndex(*original.record, request.query_name);
+  const LoggedBatch batch =
+      context_.log.ReadState([&](const LogState& state) { return GetLastAttempt(state, original, query); });
+  if (batch.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", name));
   const QueryOutcome& outcome = batch.outcomes[query];
   const bool is_committed = outcome.kind == QueryOutcome::Kind::kCommitted;
   if (!is_committed && outcome.kind != QueryOutcome::Kind::kPending) {
@@ -153,8 +210,7 @@ PackedRows Answers::FetchAnswer(const FetchRequest& request) {
   }
   std::optional<PackedAnswer> answer = is_committed ? LoadAnswer(batch, query) : std::nullopt;
   if (!answer) {
-    throw UserError(
-        fmt::format("{} is still running; see `tercet status {}`", request.query_name, request.batch_id));
+    throw UserError(fmt::format("{} is still running; see `tercet status {}`", request.query_name, name));
   }
   if (answer->error) throw UserError(fmt::format("{} has no answer: {}", request.query_name, *answer->error));
   return std::move(answer->rows);

@@ -6,12 +6,13 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "plan/answer.h"
 #include "server/coordinator/batch_worklist.h"
 #include "server/coordinator/context.h"
-#include "server/storage/checksummed_store.h"
+#include "server/coordinator/purged_outputs.h"
 
 namespace tercet {
 
@@ -30,9 +31,12 @@ class Answers {
   explicit Answers(const CoordinatorContext& context);
 
   // Returns once every committed output for this organization is opened and stored. One thread calls it.
+  // After a partition overflow it logs a rerun, or tries to again in the next call.
   void OpenCommittedOutputs();
+  void RemovePurgedAnswers() { store_.RemovePurgedValues(); }
 
-  // Sets the state and error of a query whose output is committed: kRunning until its answer is stored.
+  // Sets the state and error of a query whose output is committed in `batch`, its last attempt: kRunning
+  // until its answer is stored.
   void FillStatus(const LoggedBatch& batch, size_t query, QueryStatus& status) const;
   // Why the last attempt to open an output failed; empty if it succeeded.
   std::string GetStallReason() const;
@@ -44,17 +48,22 @@ class Answers {
 
  private:
   bool IsOpened(const LoggedBatch& batch, size_t query) const;  // requires mutex_
-  // After a partition overflow, the answer is that of RerunBatch. Both return std::nullopt while that runs.
-  std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query);
+  void StoreOutcome(const LoggedBatch& batch, size_t query);
+  void RerunOverflowedQueries();
+  // std::nullopt if the output reports a partition overflow, so that the answer is that of a rerun.
+  std::optional<PackedAnswer> LoadAnswer(const LoggedBatch& batch, size_t query,
+                                         bool* is_unreadable = nullptr);
   std::optional<PackedAnswer> OpenOutput(const LoggedBatch& batch, size_t query);
 
   const CoordinatorContext& context_;
   BatchWorklist unopened_batches_;  // for OpenCommittedOutputs only
-  ChecksummedStore store_;
+  PurgeableStore store_;
   mutable std::mutex mutex_;
   mutable std::condition_variable_any answer_stored_;
   // Answer::error of each opened output, by the batch's log index and the query.
   std::map<std::pair<uint64_t, size_t>, std::optional<std::string>> errors_;
+  // The queries for which LoadAnswer has found that they need a rerun, by batch ID, until it is logged.
+  std::map<std::string, std::set<size_t>> overflowed_queries_;
   std::string stall_reason_;
 };
 

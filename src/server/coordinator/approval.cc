@@ -3,15 +3,16 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/crypto.h"
-#include "log/approval_rules.h"
 #include "plan/public_database.h"
 #include "server/api/request_validation.h"
 #include "server/coordinator/approval_list.h"
+#include "server/coordinator/consent.h"
 #include "server/coordinator/logged_catalog.h"
 #include "server/coordinator/policy_service.h"
-#include "server/coordinator/release_history.h"
+#include "server/sql/query_identity.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
 
@@ -64,26 +65,42 @@ nlohmann::json ParseWithoutLocations(PublicDatabase& database, const std::string
   });
 }
 
-// The texts that an approval of `sql` covers. DuckDB's parser, not NormalizeSql, decides what is equivalent.
+// The texts that an approval of `sql` covers. Throws UserError unless DuckDB's parser, too, finds that they
+// and the canonical form, from which the ID is computed, are one query.
 std::vector<std::string> ListCoveredTexts(PublicDatabase& database, const std::string& sql) {
   const std::string normalized = NormalizeSql(sql);
-  if (normalized == sql ||
-      ParseWithoutLocations(database, normalized) != ParseWithoutLocations(database, sql))
-    return {sql};
+  const nlohmann::json syntax_tree = ParseWithoutLocations(database, sql);
+  for (const std::string& layout : {normalized, CanonicalizeSql(sql)}) {
+    if (ParseWithoutLocations(database, layout) != syntax_tree)
+      throw UserError(
+          "the meaning of the text depends on its white space or comments; separate its words and operators "
+          "by ASCII spaces");
+  }
+  if (normalized == sql) return {sql};
   return {sql, normalized};
 }
 
-// The hashes of this organization's approved texts, by query ID.
-std::map<std::string, std::set<std::string>> ListApprovedHashes(const CoordinatorContext& context,
-                                                                const std::string& recipient) {
-  return context.log.ReadState([&](const LogState& state) {
-    std::map<std::string, std::set<std::string>> hashes;
-    for (const Approval* approval : state.GetApprovals().ListApprovals("")) {
-      if (approval->owner == context.organization && approval->recipient == recipient)
-        hashes[approval->query.query_id].insert(approval->query.sql_hash);
+// `ids`, and all other IDs of the approvals and requests in `infos` that have one of them.
+std::set<std::string> AddEquivalentIds(std::set<std::string> ids, const std::vector<ApprovalInfo>& infos) {
+  for (size_t count = 0; count != ids.size();) {
+    count = ids.size();
+    for (const ApprovalInfo& info : infos) {
+      if (std::ranges::any_of(info.query_ids, [&](const std::string& id) { return ids.contains(id); }))
+        ids.insert(info.query_ids.begin(), info.query_ids.end());
     }
-    return hashes;
-  });
+  }
+  return ids;
+}
+
+std::set<std::string> ListQueryIds(const std::string& sql, const std::vector<ApprovalInfo>& infos) {
+  return AddEquivalentIds({ComputeCanonicalId(sql), ComputeQueryId(sql)}, infos);
+}
+
+std::vector<ApprovalInfo> ListRecipientApprovals(const CoordinatorContext& context,
+                                                 const std::string& recipient) {
+  std::vector<ApprovalInfo> infos = ListApprovals(context);
+  std::erase_if(infos, [&](const ApprovalInfo& info) { return info.recipient != recipient; });
+  return infos;
 }
 
 bool IsApproved(const CoordinatorContext& context, const std::string& sql_hash,
@@ -95,28 +112,11 @@ bool IsApproved(const CoordinatorContext& context, const std::string& sql_hash,
   });
 }
 
-// What approving `query` now consents to, if this organization's current snapshots already have an answer.
-std::optional<std::string> DescribeConsent(const CoordinatorContext& context, const ApprovedQuery& query,
-                                           const ApprovalReport& report) {
-  if (context.organization == report.recipient) return std::nullopt;
-  const BatchRecord batch{.recipient = report.recipient, .versions = report.inputs};
-  BatchQuery run;
-  for (const auto& [table, parts] : report.inputs) run.tables.push_back(table);
-  return context.log.ReadState([&](const LogState& state) -> std::optional<std::string> {
-    const std::vector<QueryRun> runs =
-        state.ListRuns({.owner = context.organization, .query = query}, batch, run);
-    if (runs.empty()) return std::nullopt;
-    const BatchRecord& previous = *runs.back().batch->record;
-    std::vector<std::string> changes =
-        DescribeVersionChanges(SelectInputs(previous, runs.back().GetQuery(), report.recipient),
-                               SelectInputs(batch, run, report.recipient));
-    if (query.query_template) changes.emplace_back("arguments");
-    if (changes.empty()) return std::nullopt;
-    return fmt::format(
-        "Approving now permits a second answer on the snapshots of {} that batch {} read, with other {}. "
-        "Their difference can isolate an individual.",
-        context.organization, previous.batch_id, fmt::join(changes, ", "));
-  });
+// A decision from beyond the end of the log would override the later ones.
+void CheckCommandOrder(const CoordinatorContext& context, const CommandOrder& order) {
+  if (order.base_index > context.log.GetIndex())
+    throw UserError(
+        fmt::format("the log has lost entry {} since the command started; repeat it", order.base_index));
 }
 
 void ValidateTerms(const CoordinatorContext& context, const ApprovalTerms& terms) {
@@ -141,12 +141,25 @@ std::vector<QueryText> BindValidTemplates(std::vector<QueryText> queries) {
   return queries;
 }
 
-// Adds the texts that an approval of `query` covers to `record`. They include those of `approved_hashes`, so
-// that one set of terms holds for all. Throws UserError if `query` cannot be approved.
+// What this organization has approved, and has been asked to, when a request starts.
+struct ApprovalHistory {
+  std::vector<ApprovalInfo> infos;
+  RequestedRuns requested_runs;
+};
+
+// Adds the texts that an approval of `query` covers to `record`. Throws UserError if `query` cannot be
+// approved.
 void AddApproval(const CoordinatorContext& context, PublicDatabase& database, const QueryText& query,
-                 PinnedInputs pinned_inputs, std::map<std::string, std::set<std::string>>& approved_hashes,
-                 ApprovalReport& report, ApprovalRecord& record) {
-  ApprovedQuery approved{.name = query.name, .query_template = ParseTemplate(query.sql)};
+                 PinnedInputs pinned_inputs, ApprovalHistory& history, ApprovalReport& report,
+                 ApprovalRecord& record) {
+  Approval approval{
+      context.organization,
+      record.recipient,
+      record.policy_hash,
+      {.name = query.name, .query_template = ParseTemplate(query.sql), .pinned_inputs = pinned_inputs},
+      record.terms};
+  ApprovedQuery& approved = approval.query;
+  CheckWordBoundaries(query.sql);
   std::vector<std::string> hashes;
   if (approved.query_template) {
     approved.query_template->SelectArguments(approved.query_template->AddExampleArguments());
@@ -156,35 +169,51 @@ void AddApproval(const CoordinatorContext& context, PublicDatabase& database, co
   if (hashes.empty())
     std::ranges::transform(ListCoveredTexts(database, query.sql), std::back_inserter(hashes),
                            ComputeSha256Hex);
-  approved.query_id = hashes.back();
+  approved.query_id = ComputeCanonicalId(query.sql);
+  approved.earlier_ids = ListQueryIds(query.sql, history.infos);
+  approved.earlier_ids.erase(approved.query_id);
   approved.required_versions = SelectPinnedVersions(report, pinned_inputs);
   report.id = AbbreviateQueryId(approved.query_id);
+  std::ranges::move(ListReadingNotes(query.sql), std::back_inserter(report.disclosures));
   if (!report.is_required) return;
-  if (const auto consent = DescribeConsent(context, approved, report)) report.disclosures.push_back(*consent);
+  const auto tables = report.inputs | std::views::keys;
+  context.log.ReadState([&](const LogState& state) {
+    std::ranges::move(DecideConsents(state, {tables.begin(), tables.end()},
+                                     history.requested_runs[{approved.query_id, record.recipient}], approval),
+                      std::back_inserter(report.disclosures));
+  });
   report.terms = DescribeTerms(approved, record.terms);
   report.is_approved = IsApproved(context, hashes.front(), record);
-  approved_hashes[approved.query_id].insert(hashes.begin(), hashes.end());
-  for (const std::string& sql_hash : approved_hashes[approved.query_id]) {
+  for (const std::string& sql_hash : hashes) {
     approved.sql_hash = sql_hash;
-    approved.sql = sql_hash == approved.query_id ? query.sql : "";
+    approved.sql = sql_hash == hashes.back() ? query.sql : "";
     record.queries.push_back(approved);
   }
 }
 
 }  // namespace
 
+CommandOrder StartDecision(const CoordinatorContext& context) {
+  context.log.CatchUp(kLogTimeout);
+  return {context.log.GetIndex(),
+          std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count()};
+}
+
 std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
                                            const ApprovalRequest& request) {
   ValidateQueries(request.queries);
   ApprovalRecord record{.policy_hash = context.federation.policy_hash,
                         .recipient = ResolveRecipient(context.federation, request.recipient),
-                        .terms = request.terms};
+                        .base_index = request.order.base_index,
+                        .terms = request.terms,
+                        .start_nanoseconds = request.order.start_nanoseconds};
   context.log.CatchUp(kLogTimeout);
   ValidateTerms(context, request.terms);
   CheckCarryOvers(context, request.terms.absent_owners);
-  record.base_index = context.log.GetIndex();
+  CheckCommandOrder(context, request.order);
   const SnapshotVersions versions = SelectVersions(context);
-  Catalog catalog = MakeCatalog(context.federation, LoadCatalogContent(context, versions, record.base_index));
+  Catalog catalog =
+      MakeCatalog(context.federation, LoadCatalogContent(context, versions, context.log.GetIndex()));
   AddPlaceholderManifests(catalog);
   const BatchPlan plan = CompileBatch(
       catalog, BindValidTemplates(request.queries),
@@ -192,7 +221,10 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
        .defers_plan_refusals = context.federation.size_disclosure == SizeDisclosure::kApprovedQueries});
 
   PublicDatabase database(Catalog{});
-  auto approved_hashes = ListApprovedHashes(context, record.recipient);
+  ApprovalHistory history{ListRecipientApprovals(context, record.recipient),
+                          context.log.ReadState([&](const LogState& state) {
+                            return ListRequestedRuns(state, context.organization);
+                          })};
   std::vector<ApprovalReport> reports;
   for (size_t index = 0; index < request.queries.size(); ++index) {
     const QueryText& query = request.queries[index];
@@ -201,7 +233,7 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
     report.recipient = record.recipient;
     report.sql = query.sql;
     try {
-      AddApproval(context, database, query, request.pinned_inputs, approved_hashes, report, record);
+      AddApproval(context, database, query, request.pinned_inputs, history, report, record);
       report.is_approved |= !request.is_dry_run && report.is_required;
     } catch (const UserError& error) {
       report.refusal = error.what();
@@ -213,39 +245,35 @@ std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context,
 
 std::vector<std::string> RevokeQueries(const CoordinatorContext& context, const RevocationRequest& request) {
   if (request.ids.empty() || !request.queries.empty()) ValidateQueries(request.queries);
-  RevocationRecord record{ResolveRecipient(context.federation, request.recipient)};
-  const std::vector<ApprovalInfo> infos =
-      request.ids.empty() ? std::vector<ApprovalInfo>() : ListApprovals(context);
-  record.base_index = context.log.GetIndex();
-  const auto approved_hashes = ListApprovedHashes(context, record.recipient);
-  const auto revoke_matches = [&](const auto& matches) {
-    const size_t previous_count = record.sql_hashes.size();
-    for (const auto& [query_id, hashes] : approved_hashes) {
-      if (matches(query_id, hashes)) std::ranges::copy(hashes, std::back_inserter(record.sql_hashes));
-    }
-    return record.sql_hashes.size() > previous_count;
-  };
+  RevocationRecord record{.recipient = ResolveRecipient(context.federation, request.recipient),
+                          .base_index = request.order.base_index,
+                          .start_nanoseconds = request.order.start_nanoseconds};
+  const std::vector<ApprovalInfo> infos = ListRecipientApprovals(context, record.recipient);
+  CheckCommandOrder(context, request.order);
   std::vector<std::string> unapproved_names;
   for (const QueryText& query : request.queries) {
-    const std::string sql_hash = record.sql_hashes.emplace_back(ComputeSha256Hex(query.sql));
-    const std::string own_id = record.sql_hashes.emplace_back(ComputeQueryId(query.sql));
-    if (!revoke_matches([&](const auto& query_id, const auto& hashes) {
-          return query_id == own_id || hashes.contains(sql_hash);
-        }))
-      unapproved_names.push_back(query.name);
+    std::set<std::string> ids = ListQueryIds(query.sql, infos);
+    ids.insert(ComputeSha256Hex(query.sql));
+    const auto is_revoked = [&](const ApprovalInfo& info) {
+      return info.state != "requested" &&
+             std::ranges::any_of(info.query_ids, [&](const std::string& id) { return ids.contains(id); });
+    };
+    if (std::ranges::none_of(infos, is_revoked)) unapproved_names.push_back(query.name);
+    std::ranges::copy(ids, std::back_inserter(record.sql_hashes));
   }
   for (const std::string& id : request.ids) {
-    if (revoke_matches([&](const auto& query_id, const auto&) { return AbbreviateQueryId(query_id) == id; }))
-      continue;
-    const auto info = std::ranges::find_if(infos, [&](const ApprovalInfo& listed) {
-      return listed.id == id && listed.recipient == record.recipient;
-    });
-    if (info == infos.end()) {
-      unapproved_names.push_back(id);
-    } else {
-      record.sql_hashes.push_back(ComputeQueryId(info->sql));
+    const size_t previous_count = record.sql_hashes.size();
+    for (const ApprovalInfo& info : infos) {
+      if (info.HasId(id))
+        std::ranges::copy(AddEquivalentIds(info.query_ids, infos), std::back_inserter(record.sql_hashes));
     }
+    if (record.sql_hashes.size() == previous_count) unapproved_names.push_back(id);
   }
+  // An earlier attempt of this command found and withdrew the approvals.
+  if (context.log.ReadState([&](const LogState& state) {
+        return state.GetApprovals().HasWithdrawn(context.organization, request.order);
+      }))
+    return {};
   if (!record.sql_hashes.empty()) context.log.CommitRecord(record, kLogTimeout);
   return unapproved_names;
 }

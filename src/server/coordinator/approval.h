@@ -7,6 +7,10 @@
 
 namespace tercet {
 
+// The order of a command that starts now. Its client sends it with each attempt, so neither a retry nor the
+// request of an interrupted client overrides a command that started later.
+CommandOrder StartDecision(const CoordinatorContext& context);
+
 // Compiles the queries, reports what each discloses, and logs one approval of those that need it. It
 // covers each text and its NormalizeSql form.
 std::vector<ApprovalReport> ApproveQueries(const CoordinatorContext& context, const ApprovalRequest& request);

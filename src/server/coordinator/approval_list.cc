@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "common/crypto.h"
+#include "log/batch_names.h"
+#include "server/sql/query_identity.h"
 #include "server/sql/sql_tokens.h"
 #include "server/sql/template_parser.h"
 
@@ -14,6 +16,15 @@ namespace {
 constexpr size_t kIdLength = 12;
 
 using InfoKey = std::pair<std::string, std::string>;  // ID, recipient
+
+// std::nullopt if `sql` is empty, or an invalid template.
+std::optional<std::string> FindCanonicalId(const std::string& sql) {
+  try {
+    return sql.empty() ? std::nullopt : std::optional(ComputeCanonicalId(sql));
+  } catch (const UserError&) {
+    return std::nullopt;
+  }
+}
 
 // Format 1 logged only hashes, so the texts come from the batches that ran them.
 void AddLoggedTexts(const LogState& state, const std::map<std::string, std::string>& ids_by_hash,
@@ -51,16 +62,29 @@ std::map<InfoKey, ApprovalInfo> ListStandingApprovals(const CoordinatorContext& 
             current.contains(approval) ? "approved" : "outdated",
             approval->unix_time,
             DescribeTerms(query, approval->terms),
-            query.sql.empty() ? info.sql : query.sql};
+            query.sql.empty() ? info.sql : query.sql,
+            info.query_ids};
+    info.query_ids.merge(query.ListIds());
     if (approval->IsExpiredAt(std::time(nullptr))) info.state = "expired";
   }
   AddLoggedTexts(state, ids_by_hash, infos);
+  // An approval of format 1 or 2 keeps its ID until the next one.
+  for (auto& [key, info] : infos) {
+    if (const auto query_id = FindCanonicalId(info.sql)) info.query_ids.insert(*query_id);
+  }
   return infos;
 }
 
-bool HasQueryId(const std::string& sql, const std::string& query_id) {
+const std::string& GetSubmittedText(const BatchQuery& query) {
+  return query.template_id.empty() ? query.sql : query.template_sql;
+}
+
+// Another organization has logged `query`, so its text need not be what it claims.
+bool IsApprovable(const BatchQuery& query) {
   try {
-    return ComputeQueryId(sql) == query_id;
+    CheckWordBoundaries(GetSubmittedText(query));
+    const std::string query_id = ComputeQueryId(GetSubmittedText(query));
+    return query.template_id.empty() || query_id == query.template_id;
   } catch (const UserError&) {
     return false;
   }
@@ -69,28 +93,21 @@ bool HasQueryId(const std::string& sql, const std::string& query_id) {
 // The earliest request of each ID stands, so its text cannot change between the review and the approval.
 std::map<InfoKey, ApprovalInfo> ListRequests(const CoordinatorContext& context, const LogState& state) {
   std::map<InfoKey, ApprovalInfo> infos;
-  std::map<InfoKey, uint64_t> log_indexes;
-  for (const auto& [batch_id, batch] : state.GetBatches()) {
-    const std::string& recipient = batch.record->recipient;
-    for (const BatchQuery& query : batch.record->queries) {
-      if (!query.awaited_owners.contains(context.organization)) continue;
-      const std::string query_id =
-          query.template_id.empty() ? ComputeSha256Hex(NormalizeSql(query.sql)) : query.template_id;
-      if (state.GetApprovals().GetDecisionIndex(context.organization, query_id, recipient) >= batch.log_index)
-        continue;
-      if (!query.template_id.empty() && !HasQueryId(query.template_sql, query_id)) continue;
-      const InfoKey key{AbbreviateQueryId(query_id), recipient};
-      if (log_indexes.contains(key) && log_indexes.at(key) <= batch.log_index) continue;
-      log_indexes[key] = batch.log_index;
-      infos[key] = {
-          AbbreviateQueryId(query_id),
-          query.name,
-          recipient,
-          "requested",
-          batch.unix_time,
-          {fmt::format("{} submitted batch {}: {}", batch.submitter, batch_id, query.refusal.value_or(""))},
-          query.template_id.empty() ? query.sql : query.template_sql};
-    }
+  for (const auto& [key, runs] : ListRequestedRuns(state, context.organization)) {
+    const auto& [query_id, recipient] = key;
+    const LoggedBatch& batch = *runs.front().batch;
+    const BatchQuery& query = runs.front().GetQuery();
+    ApprovalInfo& info = infos[key] = {
+        AbbreviateQueryId(query_id),
+        query.name,
+        recipient,
+        "requested",
+        batch.unix_time,
+        {fmt::format("{} submitted batch {}: {}", batch.submitter,
+                     GetBatchName(state, context.organization, batch), query.refusal.value_or(""))},
+        GetSubmittedText(query),
+        {query_id}};
+    for (const QueryRun& run : runs) info.query_ids.insert(ComputeQueryId(GetSubmittedText(run.GetQuery())));
   }
   return infos;
 }
@@ -101,6 +118,19 @@ size_t CountApprovals(const CoordinatorContext& context, const std::string& sql)
     return std::ranges::count_if(context.federation.organizations, [&](const auto& organization) {
       return state.GetApprovals().HasApproval(organization.first, sql_hash, context.organization);
     });
+  });
+}
+
+// The normalized form of an approved text that differs from `sql` only in white space and comments.
+std::optional<std::string> FindApprovedLayout(const CoordinatorContext& context, const std::string& sql) {
+  const std::optional<std::string> query_id = FindCanonicalId(sql);
+  return context.log.ReadState([&](const LogState& state) -> std::optional<std::string> {
+    for (const Approval* approval : state.GetApprovals().ListApprovals(context.federation.policy_hash)) {
+      if (approval->recipient == context.organization && approval->query.query_id == query_id &&
+          !approval->query.sql.empty())
+        return NormalizeSql(approval->query.sql);
+    }
+    return std::nullopt;
   });
 }
 
@@ -130,6 +160,8 @@ std::vector<std::string> DescribeTerms(const ApprovedQuery& query, const Approva
     for (const auto& [owner, version] : parts)
       phrases.push_back(fmt::format("only snapshot {} of {} at {}", version, table, owner));
   }
+  if (query.required_versions.empty() && query.pinned_inputs == PinnedInputs::kOfRecipient)
+    phrases.emplace_back("only without a snapshot of the recipient");
   if (terms.expiry_time != 0) phrases.push_back("until " + FormatUnixTime(terms.expiry_time));
   if (terms.allows_changed_inputs) phrases.emplace_back("any number of answers on the same snapshots");
   if (!terms.superseded_versions.empty())
@@ -137,6 +169,24 @@ std::vector<std::string> DescribeTerms(const ApprovedQuery& query, const Approva
   if (!terms.absent_owners.empty())
     phrases.push_back(fmt::format("also without {}", fmt::join(terms.absent_owners, ", ")));
   return phrases;
+}
+
+RequestedRuns ListRequestedRuns(const LogState& state, const std::string& owner) {
+  RequestedRuns runs;
+  for (const LoggedBatch* batch : state.GetBatchSequence()) {
+    const std::string& recipient = batch->record->recipient;
+    const auto is_decided = [&](const std::string& query_id) {
+      return state.GetApprovals().GetDecisionIndex(owner, query_id, recipient) >= batch->log_index;
+    };
+    for (size_t index = 0; index < batch->record->queries.size(); ++index) {
+      const BatchQuery& query = batch->record->queries[index];
+      if (!query.awaited_owners.contains(owner) || !IsApprovable(query)) continue;
+      const std::string query_id = ComputeCanonicalId(GetSubmittedText(query));
+      if (!is_decided(query_id) && !is_decided(ComputeQueryId(GetSubmittedText(query))))
+        runs[{query_id, recipient}].push_back({batch, index});
+    }
+  }
+  return runs;
 }
 
 std::vector<ApprovalInfo> ListApprovals(const CoordinatorContext& context) {
@@ -158,7 +208,7 @@ BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest 
   const std::string normalized = NormalizeSql(query.sql);
   if (const std::optional<LoggedBatch> batch = context.FindBatch(context.ResolveBatchId(request.batch_id))) {
     const BatchQuery& logged_query = batch->record->queries.at(0);
-    if (NormalizeSql(logged_query.sql) == normalized) {
+    if (CanonicalizeSql(logged_query.sql) == CanonicalizeSql(normalized)) {
       query = {logged_query.name, logged_query.sql};
       return request;
     }
@@ -167,6 +217,10 @@ BatchRequest MatchApprovedQuery(const CoordinatorContext& context, BatchRequest 
   if (CountApprovals(context, query.sql) > approval_count) return request;
   query.sql = normalized;
   if (approval_count > 0) return request;
+  if (std::optional<std::string> layout = FindApprovedLayout(context, normalized)) {
+    query.sql = std::move(*layout);
+    return request;
+  }
   for (const std::string& sql : ListApprovedTemplates(context)) {
     const std::optional<QueryTemplate> query_template = ParseTemplate(sql);
     if (auto arguments = query_template ? MatchTemplate(*query_template, normalized) : std::nullopt) {

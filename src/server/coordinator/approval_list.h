@@ -12,6 +12,11 @@ std::string AbbreviateQueryId(const std::string& query_id);
 // One phrase for each parameter, pinned input and term.
 std::vector<std::string> DescribeTerms(const ApprovedQuery& query, const ApprovalTerms& terms);
 
+// By query ID and recipient: the runs that were refused for lack of the approval of `owner` since it last
+// decided on their query, in the log's order.
+using RequestedRuns = std::map<std::pair<std::string, std::string>, std::vector<QueryRun>>;
+RequestedRuns ListRequestedRuns(const LogState& state, const std::string& owner);
+
 // This organization's approvals, then the queries that were refused for lack of one since it last decided on
 // them.
 std::vector<ApprovalInfo> ListApprovals(const CoordinatorContext& context);

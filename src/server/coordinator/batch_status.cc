@@ -1,5 +1,7 @@
 #include "server/coordinator/batch_status.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "server/coordinator/business_dates.h"
@@ -23,6 +25,13 @@ std::set<std::string> ListLateParties(const LoggedBatch& batch, const ComputingP
     }
   }
   return late_parties;
+}
+
+std::vector<LoggedBatch> ListReruns(const CoordinatorContext& context, const LoggedBatch& batch) {
+  std::vector<LoggedBatch> reruns;
+  reruns.reserve(batch.rerun_ids.size());
+  for (const std::string& rerun_id : batch.rerun_ids) reruns.push_back(context.GetBatch(rerun_id));
+  return reruns;
 }
 
 }  // namespace
@@ -52,8 +61,14 @@ QueryStatus BatchStatusService::DescribeQuery(const LoggedBatch& batch, size_t q
                      .absent_owners = batch.record->queries[query].absent_owners};
   if (outcome.kind == QueryOutcome::Kind::kCommitted) {
     status.rounds = std::ranges::max(outcome.outputs, {}, &StoredOutput::rounds).rounds;
-    if (batch.record->recipient == context_.organization && !batch.is_purged)
+    if (batch.record->recipient != context_.organization) return status;
+    if (batch.is_purged) {
+      // Whether the output was an answer or an error is deleted with it.
+      status.state = QueryState::kPurged;
+      status.error = "the answer was purged";
+    } else {
       answers_.FillStatus(batch, query, status);
+    }
   } else if (outcome.kind != QueryOutcome::Kind::kPending) {
     status.error = outcome.message;
   }
@@ -62,28 +77,33 @@ QueryStatus BatchStatusService::DescribeQuery(const LoggedBatch& batch, size_t q
 
 BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
   const BatchRecord& record = *batch.record;
-  BatchStatus status{record.batch_id, record.recipient, batch.log_index, record.versions};
+  const std::vector<LoggedBatch> reruns = ListReruns(context_, batch);
+  BatchStatus status{context_.GetBatchName(batch), record.recipient, batch.log_index, record.versions};
   status.submitter = batch.submitter;
   status.unix_time = batch.unix_time;
   status.is_purged = batch.is_purged;
   if (batch.is_purged) status.warnings.emplace_back("the answers were purged");
   DescribeInputs(context_, record, status);
   for (size_t query = 0; query < record.queries.size(); ++query) {
-    status.queries.push_back(DescribeQuery(batch, query));
+    const auto rerun = std::ranges::find_if(
+        reruns, [&](const LoggedBatch& attempt) { return attempt.record->rerun_queries.contains(query); });
+    status.queries.push_back(DescribeQuery(rerun == reruns.end() ? batch : *rerun, query));
     status.rounds = std::max(status.rounds, status.queries.back().rounds);
   }
   if (status.IsFinished()) {
     status.finished_fraction = 1;
     return status;
   }
-  BatchProgress progress = executor_.GetProgress(record.batch_id);
+  const auto running_rerun = std::ranges::find(reruns, false, &LoggedBatch::IsFinished);
+  const LoggedBatch& attempt = batch.IsFinished() && running_rerun != reruns.end() ? *running_rerun : batch;
+  BatchProgress progress = executor_.GetProgress(attempt.record->batch_id);
   status.finished_task_count = progress.finished_task_count;
   status.task_count = progress.task_count;
-  const FinishEstimate estimate = executor_.EstimateFinish(record.batch_id, progress);
+  const FinishEstimate estimate = executor_.EstimateFinish(attempt.record->batch_id, progress);
   status.finished_fraction = estimate.finished_fraction;
   status.remaining_seconds = estimate.remaining_seconds;
   status.waiting_for = std::move(progress.waiting_for);
-  for (const std::string& party : ListLateParties(batch, context_.federation.computing_parties)) {
+  for (const std::string& party : ListLateParties(attempt, context_.federation.computing_parties)) {
     status.waiting_for.push_back(party + " to store its shares of an output");
   }
   for (const std::string& reason : {context_.log.GetStallReason(), answers_.GetStallReason()}) {
@@ -93,22 +113,36 @@ BatchStatus BatchStatusService::DescribeBatch(const LoggedBatch& batch) const {
 }
 
 BatchStatus BatchStatusService::GetStatus(const StatusRequest& request) const {
-  LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
+  LoggedBatch batch = context_.GetNamedBatch(request.batch_id);
   if (request.is_long_poll) {
     const auto deadline = std::chrono::steady_clock::now() + kLongPollTime;
     context_.log.WaitForState(
         [&](const LogState& state) {
-          return !state.GetUnfinishedBatchIds().contains(batch.record->batch_id);
+          const auto is_unfinished = [&](const std::string& batch_id) {
+            return state.GetUnfinishedBatchIds().contains(batch_id);
+          };
+          return !is_unfinished(batch.record->batch_id) &&
+                 std::ranges::none_of(batch.rerun_ids, is_unfinished);
         },
         kLongPollTime);
-    batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
-    if (batch.record->recipient == context_.organization) answers_.WaitForAnswers(batch, deadline);
+    batch = context_.GetBatch(batch.record->batch_id);
+    if (batch.record->recipient == context_.organization && !batch.is_purged)
+      answers_.WaitForAnswers(batch, deadline);
   }
-  return DescribeBatch(batch);
+  BatchStatus status = DescribeBatch(batch);
+  // The ID meant the other batch until this organization used it.
+  const std::optional<LoggedBatch> other = context_.FindBatch(request.batch_id);
+  if (other && other->log_index != batch.log_index && other->original_id.empty() &&
+      other->record->recipient == context_.organization) {
+    status.warnings.push_back(
+        fmt::format("{} is this organization's batch; the earlier one of {} with that ID is {}",
+                    request.batch_id, other->submitter, context_.GetBatchName(*other)));
+  }
+  return status;
 }
 
 std::vector<QueryText> BatchStatusService::ListQueryTexts(const std::string& batch_id) const {
-  const LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(batch_id));
+  const LoggedBatch batch = context_.GetNamedBatch(batch_id);
   std::vector<QueryText> texts;
   texts.reserve(batch.record->queries.size());
   for (const BatchQuery& query : batch.record->queries) texts.push_back({query.name, query.sql});
@@ -117,20 +151,24 @@ std::vector<QueryText> BatchStatusService::ListQueryTexts(const std::string& bat
 
 std::vector<BatchStatus> BatchStatusService::ListStatuses() const {
   std::vector<BatchStatus> statuses;
-  for (const LoggedBatch& batch : context_.ListBatches([](const LoggedBatch&) { return true; })) {
+  for (const LoggedBatch& batch :
+       context_.ListBatches([](const LoggedBatch& listed) { return listed.original_id.empty(); })) {
     statuses.push_back(DescribeBatch(batch));
   }
   return statuses;
 }
 
 BatchStatus BatchStatusService::CancelQueries(const CancelRequest& request) const {
-  const LoggedBatch batch = context_.GetBatch(context_.ResolveBatchId(request.batch_id));
+  const LoggedBatch batch = context_.GetNamedBatch(request.batch_id);
+  const BatchStatus status = DescribeBatch(batch);
   TerminationRecord record{batch.record->batch_id};
   for (const std::string& name : request.query_names)
     record.queries.push_back(GetQueryIndex(*batch.record, name));
-  if (request.query_names.empty()) record.queries = batch.ListQueries(QueryOutcome::Kind::kPending);
-  if (!batch.IsFinished()) context_.log.CommitRecord(record, kLogTimeout);
-  return GetStatus({request.batch_id, /*is_long_poll=*/request.query_names.empty()});
+  for (size_t query = 0; request.query_names.empty() && query < status.queries.size(); ++query) {
+    if (status.queries[query].state == QueryState::kRunning) record.queries.push_back(query);
+  }
+  if (!status.IsFinished()) context_.log.CommitRecord(record, kLogTimeout);
+  return GetStatus({status.GetExactId(), /*is_long_poll=*/request.query_names.empty()});
 }
 
 }  // namespace tercet

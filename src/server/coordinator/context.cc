@@ -4,7 +4,16 @@
 
 #include <algorithm>
 
+#include "log/batch_names.h"
+
 namespace tercet {
+namespace {
+
+[[noreturn]] void FailMissingBatch(const std::string& batch_id) {
+  throw UserError(fmt::format("there is no batch {}; `tercet status` lists the batches", batch_id));
+}
+
+}  // namespace
 
 std::optional<int> CoordinatorContext::FindParty(const std::string& name) const {
   const auto party = std::ranges::find(federation.computing_parties, name);
@@ -25,8 +34,21 @@ std::vector<WorkerAddress> CoordinatorContext::ListLiveWorkers() const {
 }
 
 std::string CoordinatorContext::ResolveBatchId(const std::string& batch_id) const {
-  const std::string qualified_id = QualifyBatchId(batch_id, organization);
-  return FindBatch(qualified_id) ? qualified_id : batch_id;
+  return log.ReadState([&](const LogState& state) {
+    const LoggedBatch* batch = FindNamedBatch(state, organization, batch_id);
+    return batch == nullptr ? batch_id : batch->record->batch_id;
+  });
+}
+
+LoggedBatch CoordinatorContext::GetNamedBatch(const std::string& batch_id) const {
+  if (!FindBatch(ResolveBatchId(batch_id))) log.CatchUp(kLogTimeout);
+  if (auto batch = FindBatch(ResolveBatchId(batch_id))) return std::move(*batch);
+  FailMissingBatch(batch_id);
+}
+
+std::string CoordinatorContext::GetBatchName(const LoggedBatch& batch) const {
+  return log.ReadState(
+      [&](const LogState& state) { return tercet::GetBatchName(state, organization, batch); });
 }
 
 std::optional<LoggedBatch> CoordinatorContext::FindBatch(const std::string& batch_id) const {
@@ -41,7 +63,7 @@ LoggedBatch CoordinatorContext::GetBatch(const std::string& batch_id) const {
   if (auto batch = FindBatch(batch_id)) return std::move(*batch);
   log.CatchUp(kLogTimeout);
   if (auto batch = FindBatch(batch_id)) return std::move(*batch);
-  throw UserError(fmt::format("there is no batch {}; `tercet status` lists the batches", batch_id));
+  FailMissingBatch(batch_id);
 }
 
 std::vector<LoggedBatch> CoordinatorContext::ListBatches(

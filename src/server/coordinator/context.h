@@ -52,8 +52,13 @@ struct CoordinatorContext {
     }
   }
 
-  // The logged ID of the batch that users of this organization mean by `batch_id`: their own comes first.
+  // The logged ID of the batch that users of this organization mean by `batch_id`: see log/batch_names.h.
+  // `batch_id` itself if there is none.
   std::string ResolveBatchId(const std::string& batch_id) const;
+  // That batch, as GetBatch returns it.
+  LoggedBatch GetNamedBatch(const std::string& batch_id) const;
+  // The ID that users of this organization see.
+  std::string GetBatchName(const LoggedBatch& batch) const;
   std::optional<LoggedBatch> FindBatch(const std::string& batch_id) const;
   // Catches up with the log if the batch is unknown. Throws UserError if it still is.
   LoggedBatch GetBatch(const std::string& batch_id) const;

@@ -77,7 +77,7 @@ EgressAttribution::Purposes EgressAttribution::DescribeLabels(const BatchPlan& p
 
 void EgressAttribution::RecordPlan(const LoggedBatch& batch, const BatchPlan& plan) {
   try {
-    store_.WriteValue(std::to_string(batch.log_index), nlohmann::json(DescribeLabels(plan)).dump());
+    store_.WriteValue(batch.storage_key, nlohmann::json(DescribeLabels(plan)).dump());
   } catch (const EnvironmentError& error) {
     spdlog::warn("event=egress_labels_not_stored batch={} cause={:?}", batch.record->batch_id, error.what());
   }
@@ -86,8 +86,7 @@ void EgressAttribution::RecordPlan(const LoggedBatch& batch, const BatchPlan& pl
 EgressAttribution::Purposes EgressAttribution::LoadPurposes(const std::string& batch_id) {
   const std::optional<LoggedBatch> batch = context_.FindBatch(batch_id);
   if (!batch) return {};
-  if (const auto text = store_.ReadValue(std::to_string(batch->log_index)))
-    return nlohmann::json::parse(*text);
+  if (const auto text = store_.ReadRestorableValue(batch->storage_key)) return nlohmann::json::parse(*text);
   const auto plan = RecompileBatch(context_, *batch->record);
   if (plan == nullptr) return {};
   RecordPlan(*batch, *plan);

@@ -15,7 +15,7 @@ constexpr std::chrono::milliseconds kConfirmationInterval{500};
 constexpr std::string_view kLostAttemptPrefix = "lost at ";
 
 std::string MakeKey(const LoggedBatch& batch, size_t query, const std::string& attempt_id) {
-  return fmt::format("{}-{}-{}", batch.log_index, query, ComputeSha256Hex(attempt_id));
+  return fmt::format("{}-{}-{}", batch.storage_key, query, ComputeSha256Hex(attempt_id));
 }
 
 std::string MakeCommittedKey(const LoggedBatch& batch, size_t query) {
@@ -58,7 +58,7 @@ OutputShares::OutputShares(const CoordinatorContext& context, std::chrono::milli
     : context_(context),
       scrub_interval_(scrub_interval),
       party_(context.FindParty(context.organization)),
-      store_(context.state_directory / "outputs", context.file_system),
+      store_(context, "outputs"),
       unchecked_batches_(context.log) {
   if (!party_) return;
   for (std::string& key : store_.ListKeys()) unchecked_keys_.insert(std::move(key));
@@ -73,8 +73,9 @@ OutputShares::OutputShares(const CoordinatorContext& context, std::chrono::milli
 
 void OutputShares::StoreOutput(const std::string& batch_id, const StoredOutput& output,
                                const SharedOutput& shares) {
-  const std::string key = MakeKey(context_.GetBatch(batch_id), output.query, output.attempt_id);
-  store_.WriteValue(key, EncodeBody(shares).payload.GetBytes());
+  const LoggedBatch batch = context_.GetBatch(batch_id);
+  const std::string key = MakeKey(batch, output.query, output.attempt_id);
+  store_.WriteBatchValue(batch, key, EncodeBody(shares).payload.GetBytes());
   {
     const std::scoped_lock lock(mutex_);
     latest_outputs_[batch_id][output.query] = output;
@@ -113,7 +114,7 @@ std::vector<StoredOutput> OutputShares::ListUnconfirmedOutputs(const LoggedBatch
     if (latest.contains(query)) {
       if (latest.at(query).attempt_id != confirmed_id) outputs.push_back(latest.at(query));
     } else if (!confirmed_id.empty() && !confirmed_id.starts_with(kLostAttemptPrefix) &&
-               !store_.ReadValue(MakeKey(batch, query, confirmed_id))) {
+               !store_.ReadRestorableValue(MakeKey(batch, query, confirmed_id))) {
       outputs.push_back({query, std::string(kLostAttemptPrefix) + context_.organization});
     }
   }
@@ -138,8 +139,14 @@ void OutputShares::RepairOutputs() {
   const std::vector<CommittedOutput> outputs = ListCommittedOutputs(batches);
   const auto repair_output = [&](size_t index) {
     const auto [batch, query] = outputs[index];
+    bool is_unreadable = false;
     try {
-      LoadCommittedOutput(*batch, query);
+      LoadCommittedOutput(*batch, query, &is_unreadable);
+    } catch (const EnvironmentError& error) {
+      // The scrub repeats the repair, which may keep failing for this one file.
+      if (!is_unreadable) throw;
+      spdlog::warn("event=output_not_repaired batch={} query={} cause={:?}", batch->record->batch_id, query,
+                   error.what());
     } catch (const UserError& error) {
       spdlog::error("event=output_lost batch={} query={} cause={:?}", batch->record->batch_id, query,
                     error.what());
@@ -153,9 +160,9 @@ void OutputShares::RepairOutputs() {
   }
 }
 
-SharedOutput OutputShares::LoadCommittedOutput(const LoggedBatch& batch, size_t query) {
+SharedOutput OutputShares::LoadCommittedOutput(const LoggedBatch& batch, size_t query, bool* is_unreadable) {
   const std::string key = MakeCommittedKey(batch, query);
-  if (std::optional<SharedOutput> output = ReadOutput(key)) return std::move(*output);
+  if (std::optional<SharedOutput> output = ReadOutput(key, is_unreadable)) return std::move(*output);
   const auto fetch_component = [&](int offset) {
     const std::string& party = context_.federation.computing_parties[(*party_ + offset) % 3];
     return CallMethod(context_.transport, context_.GetCoordinatorEndpoint(party), kRepairOutput,
@@ -165,19 +172,19 @@ SharedOutput OutputShares::LoadCommittedOutput(const LoggedBatch& batch, size_t 
   const SharedOutput from_next = fetch_component(1);
   SharedOutput output{from_previous.columns,
                       SerializeShares(RepairShares(from_previous.shares, from_next.shares))};
-  store_.WriteValue(key, EncodeBody(output).payload.GetBytes());
+  store_.WriteBatchValue(batch, key, EncodeBody(output).payload.GetBytes());
   spdlog::info("event=output_repaired batch={} query={}", batch.record->batch_id, query);
   return output;
 }
 
-std::optional<SharedOutput> OutputShares::ReadOutput(const std::string& key) const {
-  std::optional<std::string> bytes = store_.ReadValue(key);
+std::optional<SharedOutput> OutputShares::ReadOutput(const std::string& key, bool* is_unreadable) const {
+  std::optional<std::string> bytes = store_.ReadRestorableValue(key, is_unreadable);
   if (!bytes) return std::nullopt;
   return ConvertBody<SharedOutput>(DecodeBody(Payload(std::move(*bytes))));
 }
 
 std::vector<std::string> OutputShares::TakeUncheckedKeys(const LoggedBatch& batch) {
-  const std::string prefix = fmt::format("{}-", batch.log_index);
+  const std::string prefix = fmt::format("{}-", batch.storage_key);
   std::vector<std::string> keys;
   const std::scoped_lock lock(mutex_);
   for (auto key = unchecked_keys_.lower_bound(prefix);
@@ -204,7 +211,9 @@ LoggedBatch OutputShares::WaitForCommit(const OutputRequest& request) const {
   if (!context_.log.WaitForState(is_committed, kLogTimeout)) {
     throw EnvironmentError(context_.organization + " has no commit certificate for the output");
   }
-  return context_.GetBatch(request.batch_id);
+  LoggedBatch batch = context_.GetBatch(request.batch_id);
+  if (batch.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", request.batch_id));
+  return batch;
 }
 
 Message OutputShares::ReleaseOutput(const std::string& requester, const OutputRequest& request) {
@@ -219,7 +228,9 @@ Message OutputShares::ExtractRepairComponent(const std::string& requester,
   const std::optional<int> lost_party = context_.FindParty(requester);
   if (!lost_party || lost_party == party_) throw UserError(requester + " is not another computing party");
   const LoggedBatch batch = WaitForCommit(request);
-  std::optional<SharedOutput> output = ReadOutput(MakeCommittedKey(batch, request.query));
+  bool is_unreadable = false;
+  std::optional<SharedOutput> output = ReadOutput(MakeCommittedKey(batch, request.query), &is_unreadable);
+  if (is_unreadable) throw EnvironmentError(context_.organization + " cannot read its shares of the output");
   if (!output)
     throw UserError(
         fmt::format("both {} and {} have lost their shares of the output", requester, context_.organization));

@@ -13,8 +13,8 @@
 
 #include "server/coordinator/batch_worklist.h"
 #include "server/coordinator/context.h"
+#include "server/coordinator/purged_outputs.h"
 #include "server/coordinator/release_protocol.h"
-#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 
@@ -30,22 +30,24 @@ class OutputShares {
   // Each of these two is called by one thread, repeatedly, at a computing party.
   // Waits briefly for a new output, then makes this party's confirmations in the log match its disk.
   void ConfirmOutputs();
-  // Returns once the shares of every committed output are intact here, or lost at two parties.
+  // Returns once the shares of every committed output are intact here, lost at two parties, or unreadable
+  // and not repairable yet.
   void RepairOutputs();
 
   // Verifies and repairs the shares of every committed output now, and returns their number. Throws
   // otherwise.
   size_t VerifyOutputs();
+  void RemovePurgedOutputs() { store_.RemovePurgedValues(); }
 
  private:
   std::vector<StoredOutput> ListUnconfirmedOutputs(const LoggedBatch& batch);
   // Repairs the shares if necessary. Throws UserError if another party has lost its own too.
-  SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query);
-  std::optional<SharedOutput> ReadOutput(const std::string& key) const;
+  SharedOutput LoadCommittedOutput(const LoggedBatch& batch, size_t query, bool* is_unreadable = nullptr);
+  std::optional<SharedOutput> ReadOutput(const std::string& key, bool* is_unreadable) const;
   std::vector<std::string> TakeUncheckedKeys(const LoggedBatch& batch);
   void RemoveUncommittedOutputs(const LoggedBatch& batch);
 
-  // Throws EnvironmentError unless the output commits within kLogTimeout.
+  // Throws EnvironmentError unless the output commits within kLogTimeout, and UserError if it is purged.
   LoggedBatch WaitForCommit(const OutputRequest& request) const;
   Message ReleaseOutput(const std::string& requester, const OutputRequest& request);
   Message ExtractRepairComponent(const std::string& requester, const OutputRequest& request) const;
@@ -53,7 +55,7 @@ class OutputShares {
   const CoordinatorContext& context_;
   const std::chrono::milliseconds scrub_interval_;
   const std::optional<int> party_;
-  ChecksummedStore store_;
+  PurgeableStore store_;
   std::mutex mutex_;
   std::condition_variable_any output_stored_;
   bool has_new_output_ = true;  // the first call of ConfirmOutputs does not wait

@@ -1,23 +1,32 @@
 #include "server/coordinator/purged_outputs.h"
 
-#include "server/storage/checksummed_store.h"
-
 namespace tercet {
 
-size_t RemovePurgedOutputs(const CoordinatorContext& context, size_t previous_count) {
-  std::set<std::string> log_indexes;
-  context.log.ReadState([&](const LogState& state) {
-    if (state.GetPurgedIndexes().size() == previous_count) return;
-    for (const uint64_t index : state.GetPurgedIndexes()) log_indexes.insert(std::to_string(index));
-  });
-  if (log_indexes.empty()) return previous_count;
-  for (const char* directory : {"answers", "outputs"}) {
-    ChecksummedStore store(context.state_directory / directory, context.file_system);
-    for (const std::string& key : store.ListKeys()) {
-      if (log_indexes.contains(key.substr(0, key.find('-')))) store.RemoveValue(key);
-    }
+PurgeableStore::PurgeableStore(const CoordinatorContext& context, std::string_view directory_name)
+    : ChecksummedStore(context.state_directory / directory_name, context.file_system), log_(context.log) {}
+
+void PurgeableStore::WriteBatchValue(const LoggedBatch& batch, const std::string& key,
+                                     std::string_view value) {
+  WriteValue(key, value);
+  if (log_.ReadState(
+          [&](const LogState& state) { return state.GetPurgedKeys().contains(batch.storage_key); }))
+    RemoveValue(key);
+}
+
+void PurgeableStore::RemovePurgedValues() {
+  if (log_.ReadState([&](const LogState& state) { return state.GetPurgedKeys().size(); }) == purged_count_)
+    return;
+  const std::set<std::string> purged_keys =
+      log_.ReadState([](const LogState& state) { return state.GetPurgedKeys(); });
+  RemoveTemporaryFiles();
+  for (const std::string& key : ListKeys()) {
+    // A storage key has at most one hyphen.
+    const size_t offset = key.find('-');
+    if (purged_keys.contains(key.substr(0, offset)) ||
+        purged_keys.contains(key.substr(0, key.find('-', offset + 1))))
+      RemoveValue(key);
   }
-  return log_indexes.size();
+  purged_count_ = purged_keys.size();
 }
 
 }  // namespace tercet

@@ -1,12 +1,29 @@
 // Deletes the answers and output shares of purged batches.
 #pragma once
 
+#include <optional>
+#include <string>
+#include <string_view>
+
 #include "server/coordinator/context.h"
+#include "server/storage/checksummed_store.h"
 
 namespace tercet {
 
-// Returns the number of purged batches. Does nothing if that is `previous_count`, the result of an earlier
-// call.
-size_t RemovePurgedOutputs(const CoordinatorContext& context, size_t previous_count);
+// A store whose keys start with a LoggedBatch::storage_key and a hyphen. Thread-safe.
+class PurgeableStore : public ChecksummedStore {
+ public:
+  PurgeableStore(const CoordinatorContext& context, std::string_view directory_name);
+
+  // As WriteValue, but leaves nothing if `batch` is purged before or during the call.
+  void WriteBatchValue(const LoggedBatch& batch, const std::string& key, std::string_view value);
+  // Also removes temporary files. Returns at once if no batch was purged since the last call. One thread
+  // calls it.
+  void RemovePurgedValues();
+
+ private:
+  const QueryLog& log_;
+  std::optional<size_t> purged_count_;  // at the last call of RemovePurgedValues
+};
 
 }  // namespace tercet

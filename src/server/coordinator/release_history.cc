@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include "log/approval_rules.h"
-#include "server/sql/sql_tokens.h"
+#include "log/batch_names.h"
+#include "server/sql/query_identity.h"
 
 namespace tercet {
 namespace {
@@ -41,8 +42,19 @@ std::vector<std::string> DescribeVersionChanges(const SnapshotVersions& earlier,
   return changes;
 }
 
+void RenameBatches(const CoordinatorContext& context, std::vector<EgressRow>& rows) {
+  context.log.ReadState([&](const LogState& state) {
+    for (EgressRow& row : rows) {
+      const auto batch = state.GetBatches().find(row.batch_id);
+      if (batch != state.GetBatches().end())
+        row.batch_id = GetBatchName(state, context.organization, batch->second);
+    }
+  });
+}
+
 std::vector<Release> ListReleases(const CoordinatorContext& context) {
-  const std::vector<LoggedBatch> batches = context.ListBatches([](const LoggedBatch&) { return true; });
+  const std::vector<LoggedBatch> batches =
+      context.ListBatches([](const LoggedBatch& batch) { return batch.record->rerun_of.empty(); });
   std::map<std::pair<std::string, std::string>, QueryRun> latest_runs;  // by recipient and query
   std::vector<Release> releases;
   for (const LoggedBatch& batch : batches) {
@@ -52,12 +64,13 @@ std::vector<Release> ListReleases(const CoordinatorContext& context) {
       const auto owners =
           context.log.ReadState([&](const LogState& state) { return state.ListOwners(record, query); });
       if (!owners.contains(context.organization)) continue;
-      Release release{record.batch_id, batch.log_index, batch.unix_time, query.name, record.recipient};
+      Release release{context.GetBatchName(batch), batch.log_index, batch.unix_time, query.name,
+                      record.recipient};
       const QueryRun run{&batch, index};
-      const std::string text = query.template_id.empty() ? NormalizeSql(query.sql) : query.template_id;
+      const std::string text = query.template_id.empty() ? CanonicalizeSql(query.sql) : query.template_id;
       if (const QueryRun previous = std::exchange(latest_runs[{record.recipient, text}], run);
           previous.batch != nullptr) {
-        release.previous_batch_id = previous.batch->record->batch_id;
+        release.previous_batch_id = context.GetBatchName(*previous.batch);
         release.changed_inputs = DescribeChanges(previous, run);
       }
       releases.push_back(std::move(release));

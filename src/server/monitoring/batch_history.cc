@@ -18,7 +18,7 @@ constexpr double kMaxStartDelaySeconds = 2;  // the log has whole seconds
 constexpr int kFormatVersion = 1;
 
 std::string GetKey(const LoggedBatch& batch, std::string_view kind) {
-  return fmt::format("{}.{}.v{}", batch.log_index, kind, kFormatVersion);
+  return fmt::format("{}.{}.v{}", batch.storage_key, kind, kFormatVersion);
 }
 
 std::string DumpJson(const nlohmann::json& value) {

@@ -12,6 +12,7 @@ Metric::Sample MakeSample(uint64_t count, std::map<std::string, std::string> lab
 void AddLogMetrics(const LogState& state, std::vector<Metric>& metrics) {
   std::map<QueryState, uint64_t> query_counts;
   for (const auto& [batch_id, batch] : state.GetBatches()) {
+    if (!batch.original_id.empty()) continue;
     for (const QueryOutcome& outcome : batch.outcomes) ++query_counts[GetQueryState(outcome.kind)];
   }
   Metric outcomes{"tercet_queries_total", "Queries with an outcome in the log"};

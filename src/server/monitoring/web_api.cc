@@ -73,7 +73,7 @@ HttpResponse WebApi::HandleRequest(const HttpRequest& request) {
 
   const auto get_batch = [&] {
     const std::string batch_id = GetParameter(request, "batch");
-    std::optional<LoggedBatch> batch = sources_.context.FindBatch(batch_id);
+    std::optional<LoggedBatch> batch = sources_.context.FindBatch(sources_.context.ResolveBatchId(batch_id));
     if (!batch) throw UserError("there is no batch " + batch_id);
     return std::move(*batch);
   };
@@ -113,8 +113,8 @@ nlohmann::json WebApi::DescribeOrganization(const Peer& user, uint64_t end_log_i
   if (!result["problem"].is_null()) return result;
   if (const std::string reason = context.log.GetStallReason(); !reason.empty())
     result["problem"] = "This page may be out of date: the log is waiting for " + reason;
-  const std::vector<LoggedBatch> batches =
-      context.ListBatches([&](const LoggedBatch& batch) { return batch.log_index < end_log_index; });
+  const std::vector<LoggedBatch> batches = context.ListBatches(
+      [&](const LoggedBatch& batch) { return batch.log_index < end_log_index && batch.original_id.empty(); });
   result["has_older_batches"] = batches.size() > kMaxListedBatchCount;
   for (const LoggedBatch& batch : batches | std::views::reverse | std::views::take(kMaxListedBatchCount)) {
     result["batches"].push_back(SummarizeBatch(sources_.status_service.DescribeBatch(batch)));
@@ -130,8 +130,12 @@ nlohmann::json WebApi::DescribeBatch(const LoggedBatch& batch) const {
 
 // Sums over nodes and stages, so that the size depends on neither.
 nlohmann::json WebApi::DescribeEgress(const LoggedBatch& batch) const {
-  const AuditReport report =
-      CollectEgress(sources_.context, sources_.egress_attribution, batch.record->batch_id, kLedgerTimeout);
+  const auto collect_egress = [&](const std::string& batch_id) {
+    return CollectEgress(sources_.context, sources_.egress_attribution, batch_id, kLedgerTimeout);
+  };
+  AuditReport report = collect_egress(batch.record->batch_id);
+  for (const std::string& rerun_id : batch.rerun_ids)
+    std::ranges::move(collect_egress(rerun_id).egress, std::back_inserter(report.egress));
   std::map<std::tuple<std::string, std::string, std::string>, uint64_t> byte_counts;
   for (const EgressRow& row : report.egress)
     byte_counts[{row.egress_class, row.recipient, row.rule}] += row.byte_count;

@@ -19,10 +19,11 @@
 #include "server/coordinator/party_capacity.h"
 #include "server/coordinator/policy_service.h"
 #include "server/coordinator/public_segments.h"
-#include "server/coordinator/purged_outputs.h"
+#include "server/coordinator/release_history.h"
 #include "server/coordinator/size_publisher.h"
 #include "server/coordinator/snapshot_compaction.h"
 #include "server/coordinator/snapshot_import.h"
+#include "server/coordinator/snapshot_pruning.h"
 #include "server/monitoring/coordinator_monitor.h"
 #include "server/node/service_loops.h"
 #include "server/postgres/server.h"
@@ -139,6 +140,8 @@ class Coordinator : public Node {
     });
     ServeWhenReady(kListSnapshots, [this](NoBody) { return ListSnapshots(context_); });
     ServeWhenReady(kDropSnapshot, [this](uint64_t version) { DropSnapshot(context_, version); });
+    ServeWhenReady(kPruneSnapshot, [this](uint64_t version) { PruneSnapshot(context_, version); });
+    ServeWhenReady(kStartDecision, [this](NoBody) { return StartDecision(context_); });
     ServeWhenReady(kGetCatalog,
                    [this](const CatalogRequest& request) { return LoadUserCatalog(context_, request); });
     ServeWhenReady(kApprove,
@@ -153,7 +156,7 @@ class Coordinator : public Node {
     ServeWhenReady(kListMissingInputs, [this](const BatchRequest& request) {
       log_.CatchUp(kLogTimeout);
       const std::optional<LoggedBatch> batch = context_.FindBatch(context_.ResolveBatchId(request.batch_id));
-      if (batch && batch->submitter == context_.organization) return std::vector<std::string>();
+      if (batch && batch->IsNamedBy(context_.organization)) return std::vector<std::string>();
       return ListMissingInputs(context_, request,
                                SelectVersions(context_, request.versions, request.business_date));
     });
@@ -171,7 +174,9 @@ class Coordinator : public Node {
     });
     ServeWhenReady(kFetch, [this](const FetchRequest& request) { return answers_.FetchAnswer(request); });
     ServeWhenReady(kAudit, [this](NoBody) {
-      return AuditOrganization(context_, egress_attribution_, ledger_registry_);
+      AuditReport report = AuditOrganization(context_, egress_attribution_, ledger_registry_);
+      RenameBatches(context_, report.egress);
+      return report;
     });
     ServeMethod(transport_, kDiagnose, [this](const std::string& policy_hash) {
       std::vector<Diagnosis> diagnoses = DiagnoseOrganization(
@@ -275,10 +280,10 @@ class Coordinator : public Node {
                      [this] { ledger_registry_.UpdateLedgers(/*asks_all=*/false); });
     loops_.StartLoop("the update of the policy", true, kLoopInterval,
                      [this] { policy_service_.FollowAdoptions(); });
-    loops_.StartLoop("the removal of purged outputs", false, kLoopInterval,
-                     [this, removed_count = size_t{0}]() mutable {
-                       removed_count = RemovePurgedOutputs(context_, removed_count);
-                     });
+    loops_.StartLoop("the removal of purged outputs", false, kLoopInterval, [this] {
+      answers_.RemovePurgedAnswers();
+      output_shares_.RemovePurgedOutputs();
+    });
     if (federation_.size_disclosure == SizeDisclosure::kApprovedQueries)
       loops_.StartLoop("the publication of size bounds", false, kLoopInterval,
                        [this] { size_publisher_.PublishBounds(); });

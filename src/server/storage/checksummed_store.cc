@@ -59,6 +59,17 @@ std::optional<std::string> ChecksummedStore::ReadValue(const std::string& key) c
   return std::nullopt;
 }
 
+std::optional<std::string> ChecksummedStore::ReadRestorableValue(const std::string& key,
+                                                                 bool* is_unreadable) const {
+  try {
+    return ReadValue(key);
+  } catch (const EnvironmentError& error) {
+    spdlog::warn("event=value_unreadable cause={:?}", error.what());
+    if (is_unreadable != nullptr) *is_unreadable = true;
+    return std::nullopt;
+  }
+}
+
 std::vector<std::string> ChecksummedStore::ListKeys() const {
   std::vector<std::string> keys;
   for (const std::string& name : file_system_.ListDirectory(directory_)) {
@@ -70,6 +81,13 @@ std::vector<std::string> ChecksummedStore::ListKeys() const {
 void ChecksummedStore::RemoveValue(const std::string& key) {
   const std::scoped_lock lock(mutex_);
   file_system_.Remove(GetPath(key));
+}
+
+void ChecksummedStore::RemoveTemporaryFiles() {
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& name : file_system_.ListDirectory(directory_)) {
+    if (name.ends_with(".tmp")) file_system_.Remove(directory_ / name);
+  }
 }
 
 }  // namespace tercet

@@ -24,9 +24,14 @@ class ChecksummedStore {
   void WriteValue(const std::string& key, std::string_view value);
   // std::nullopt if the value is missing or corrupt.
   std::optional<std::string> ReadValue(const std::string& key) const;
+  // For a value that can be restored from elsewhere: also std::nullopt if it is unreadable, which
+  // `is_unreadable` then reports.
+  std::optional<std::string> ReadRestorableValue(const std::string& key, bool* is_unreadable = nullptr) const;
   // Sorted. Does not verify the values.
   std::vector<std::string> ListKeys() const;
   void RemoveValue(const std::string& key);
+  // Removes what interrupted writes have left. No other object may be writing to the directory.
+  void RemoveTemporaryFiles();
 
  private:
   std::filesystem::path GetPath(const std::string& key) const;

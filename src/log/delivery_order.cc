@@ -1,0 +1,51 @@
+#include "log/delivery_order.h"
+
+#include <ranges>
+
+namespace tercet {
+
+void DeliveryOrder::InsertPosition(uint64_t version, Delivery& delivery) {
+  const bool inherits_date = delivery.business_date.empty() && !positions_.empty();
+  delivery.sort_date = inherits_date ? positions_.rbegin()->first : delivery.business_date;
+  positions_.emplace(delivery.sort_date, version);
+}
+
+void DeliveryOrder::AddSnapshot(uint64_t version, const std::string& business_date) {
+  InsertPosition(version, deliveries_[version] = {business_date});
+}
+
+void DeliveryOrder::RetractSnapshot(uint64_t version) {
+  deliveries_.erase(version);
+  positions_.clear();
+  for (auto& [other_version, delivery] : deliveries_) InsertPosition(other_version, delivery);
+}
+
+std::optional<uint64_t> DeliveryOrder::FindLatestVersion() const {
+  for (const auto& [sort_date, version] : std::views::reverse(positions_)) {
+    if (!deliveries_.at(version).is_pruned) return version;
+  }
+  return std::nullopt;
+}
+
+std::optional<uint64_t> DeliveryOrder::FindVersionForDate(const std::string& business_date) const {
+  std::optional<uint64_t> undated_version;
+  for (const auto& [sort_date, version] : std::views::reverse(positions_)) {
+    const Delivery& delivery = deliveries_.at(version);
+    if (delivery.business_date.empty()) {
+      if (!undated_version && !delivery.is_pruned) undated_version = version;
+    } else if (delivery.business_date <= business_date) {
+      return delivery.is_pruned ? std::nullopt : std::optional(version);
+    }
+  }
+  return undated_version;
+}
+
+std::vector<uint64_t> DeliveryOrder::ListSuccessors(uint64_t version) const {
+  std::vector<uint64_t> versions;
+  for (auto position = positions_.upper_bound({deliveries_.at(version).sort_date, version});
+       position != positions_.end(); ++position)
+    versions.push_back(position->second);
+  return versions;
+}
+
+}  // namespace tercet

@@ -1,0 +1,45 @@
+// The order in which the snapshots of one table part supersede each other (docs/nightly.md).
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace tercet {
+
+// Snapshots are ordered by business date, then by version. One without a date follows all that were added
+// before it. A pruned snapshot keeps its position, so pruning never changes which delivery a date has.
+// Not thread-safe.
+class DeliveryOrder {
+ public:
+  // `version` must exceed all earlier ones. `business_date` may be empty.
+  void AddSnapshot(uint64_t version, const std::string& business_date);
+  void PruneSnapshot(uint64_t version) { deliveries_.at(version).is_pruned = true; }
+  // As if it had never been added.
+  void RetractSnapshot(uint64_t version);
+
+  // The last snapshot that is not pruned.
+  std::optional<uint64_t> FindLatestVersion() const;
+  // The last delivery for `business_date` or an earlier date; std::nullopt if that one is pruned. If there is
+  // no such delivery, the last snapshot without a date.
+  std::optional<uint64_t> FindVersionForDate(const std::string& business_date) const;
+  // Pruned ones included. `version` must not be retracted.
+  std::vector<uint64_t> ListSuccessors(uint64_t version) const;
+
+ private:
+  struct Delivery {
+    std::string business_date;
+    std::string sort_date;
+    bool is_pruned = false;
+  };
+
+  void InsertPosition(uint64_t version, Delivery& delivery);
+
+  std::map<uint64_t, Delivery> deliveries_;               // by version
+  std::set<std::pair<std::string, uint64_t>> positions_;  // sort date, version
+};
+
+}  // namespace tercet

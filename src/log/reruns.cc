@@ -1,0 +1,89 @@
+#include "log/reruns.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/error.h"
+#include "log/approval_rules.h"
+
+namespace tercet {
+namespace {
+
+bool HasEqualContent(const BatchQuery& left, const BatchQuery& right) {
+  const auto list_fields = [](const BatchQuery& query) {
+    return std::tie(query.name, query.sql, query.tables, query.absent_owners, query.template_id,
+                    query.arguments);
+  };
+  return list_fields(left) == list_fields(right);
+}
+
+}  // namespace
+
+const LoggedBatch& GetLastAttempt(const LogState& state, const LoggedBatch& original, size_t query) {
+  for (const std::string& rerun_id : std::views::reverse(original.rerun_ids)) {
+    const LoggedBatch& rerun = state.GetBatches().at(rerun_id);
+    if (rerun.record->rerun_queries.contains(query)) return rerun;
+  }
+  return original;
+}
+
+std::optional<std::string> FindRerunObjection(const LogState& state, const BatchRecord& rerun, size_t query) {
+  const BatchRecord& original = *state.GetBatches().at(rerun.rerun_of).record;
+  const BatchQuery& run = rerun.queries.at(query);
+  try {
+    if (!HasEqualContent(run, original.queries.at(query)) ||
+        SelectInputs(rerun, run) != SelectInputs(original, run))
+      return "the query would have other inputs";
+    state.CheckVersions(SelectInputs(rerun, run), rerun.policy_hash);
+  } catch (const UserError& error) {
+    return error.what();
+  }
+  // The acceptance of the original settled the approvals under its own policy.
+  if (rerun.policy_hash == original.policy_hash) return std::nullopt;
+  for (const std::string& owner : state.ListOwners(rerun, run)) {
+    if (state.GetApprovals().FindApproval(owner, ComputeApprovalHash(run), rerun.recipient,
+                                          rerun.policy_hash) == nullptr)
+      return fmt::format("{} has not approved the query under the new policy", owner);
+  }
+  return std::nullopt;
+}
+
+void CheckRerun(const LogState& state, const std::string& author, const BatchRecord& rerun) {
+  const auto entry = state.GetBatches().find(rerun.rerun_of);
+  if (entry == state.GetBatches().end() || !entry->second.original_id.empty())
+    throw UserError(fmt::format("there is no batch {} to run again", rerun.rerun_of));
+  const LoggedBatch& original = entry->second;
+  if (author != original.record->recipient || rerun.recipient != author)
+    throw UserError(fmt::format("only the recipient of batch {} may run it again", rerun.rerun_of));
+  if (original.is_purged) throw UserError(fmt::format("the answers of batch {} were purged", rerun.rerun_of));
+  if (rerun.queries.size() != original.outcomes.size() || rerun.rerun_queries.empty() ||
+      *rerun.rerun_queries.rbegin() >= rerun.queries.size())
+    throw UserError(fmt::format("the rerun lists other queries than batch {}", rerun.rerun_of));
+  for (size_t query = 0; query < rerun.queries.size(); ++query) {
+    const BatchQuery& run = rerun.queries[query];
+    const bool is_listed = rerun.rerun_queries.contains(query);
+    // One rerun per query, so that a delayed record cannot replace an answer.
+    const bool is_eligible = original.outcomes[query].kind == QueryOutcome::Kind::kCommitted &&
+                             &GetLastAttempt(state, original, query) == &original;
+    if (is_listed ? !is_eligible : !run.refusal)
+      throw UserError(fmt::format("{} of batch {} cannot run again", run.name, rerun.rerun_of));
+    if (run.refusal) continue;
+    if (const auto objection = FindRerunObjection(state, rerun, query)) throw UserError(*objection);
+  }
+}
+
+const LoggedBatch* FindFormat2Original(const LogState& state, const std::string& author,
+                                       const BatchRecord& record) {
+  if (record.batch_id != record.request_hash || !record.batch_id.starts_with(kRerunIdPrefix)) return nullptr;
+  const std::vector<const LoggedBatch*>& batches = state.GetBatchSequence();
+  const auto original = std::ranges::find_if(batches, [&](const LoggedBatch* batch) {
+    return record.batch_id == fmt::format("{}{}", kRerunIdPrefix, batch->log_index) &&
+           batch->record->recipient == author && batch->outcomes.size() == record.queries.size() &&
+           !batch->is_purged;
+  });
+  return original == batches.end() ? nullptr : *original;
+}
+
+}  // namespace tercet
