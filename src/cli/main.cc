@@ -15,6 +15,11 @@
 #include "cli/help.h"
 #include "common/error.h"
 #include "common/text_table.h"
+#include "server/coordinator/query_inputs.h"
+#include "server/plans/explanation.h"
+#include "server/plans/query_screen.h"
+#include "server/postgres/parameter_types.h"
+#include "server/postgres/system_catalog.h"
 
 namespace tercet {
 namespace {
@@ -87,5 +92,12 @@ int main(int argument_count, char** arguments) {
   if (secure_getenv("OPENSSL_CONF") == nullptr) OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
   tercet::RaiseOpenFileLimit();
   std::signal(SIGXFSZ, SIG_IGN);  // a file size limit fails the write, as a full disk does
+  if (argument_count == 2 && arguments[1] == tercet::kIsolatedCallArgument) {
+    return tercet::ServeIsolatedCall({tercet::kScreenQuery, tercet::kListQueryTables, tercet::kExplainQuery,
+                                      tercet::postgres::kRunLocalQuery,
+                                      tercet::postgres::kDescribeFederationQuery,
+                                      tercet::postgres::kInferParameterTypes});
+  }
+  tercet::EnableIsolatedCalls();
   return tercet::RunCommandLine(argument_count, arguments);
 }

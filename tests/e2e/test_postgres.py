@@ -392,8 +392,8 @@ def test_a_long_series_is_refused(connection: psycopg.Connection[Any]) -> None:
 def test_the_constructs_of_jdbc_work(connection: psycopg.Connection[Any]) -> None:
     sql = (
         "SELECT replace((pg_catalog.current_schemas(true))[1], 'pg_temp_', 'pg_toast_temp_'), "
-        "'pg_class'::regclass, %s"
+        "'pg_class'::regclass, coalesce(%s, DATE '2000-01-01'), %s"
     )
-    assert connection.execute(sql, ["2027-01-08 +01"]).fetchall() == [
-        ("pg_catalog", 1259, datetime.date(2027, 1, 8))
+    assert connection.execute(sql, ["2027-01-08 +01"] * 2).fetchall() == [
+        ("pg_catalog", 1259, datetime.date(2027, 1, 8), "2027-01-08 +01")
     ]

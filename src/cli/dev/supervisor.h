@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "cli/dev/child_process.h"
+#include "common/child_process.h"
 
 namespace tercet {
 

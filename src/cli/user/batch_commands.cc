@@ -140,10 +140,8 @@ CLI::Option& AddSubmissionOptions(CLI::App& command, BatchOptions& options) {
   AddSnapshotOption(command, options.versions);
   AddArgumentOption(command, options.arguments);
   CLI::Option* business_date =
-      command
-          .add_option("--as-of", options.business_date,
-                      "Read the deliveries for this business date; also the default of $as_of")
-          ->type_name("DATE");
+      AddBusinessDateOption(command, options.business_date,
+                            "Read the deliveries for this business date; also the default of $as_of");
   command
       .add_option("--deadline", options.deadline_seconds,
                   "Wait this long for them, such as 0, 90s, 30m or 6h; default: 1h")

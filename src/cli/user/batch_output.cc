@@ -131,7 +131,7 @@ void RemoveEarlierAnswers(const BatchStatus& status, const std::vector<std::stri
   for (const QueryStatus& query : status.queries) {
     if (std::ranges::count(query_names, query.name) == 0) continue;
     std::set<std::string> formats = {GetFormatName(options)};
-    if (query.state != QueryState::kReleased) formats.insert({"csv", "json", "parquet"});
+    if (query.state != QueryState::kReleased) formats.insert({"csv", "json", "parquet", "table"});
     for (const std::string& format : formats) {
       for (const bool is_partial : {false, true})
         std::filesystem::remove(GetAnswerPath(options, query.name, is_partial, format));

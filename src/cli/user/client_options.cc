@@ -43,6 +43,15 @@ void AddQueryFilesArgument(CLI::App& command, std::vector<std::filesystem::path>
       ->required();
 }
 
+CLI::Option* AddBusinessDateOption(CLI::App& command, std::string& business_date,
+                                   const std::string& description) {
+  return command.add_option("--as-of", business_date, description)
+      ->type_name("DATE")
+      ->check([](const std::string& text) {
+        return std::string(text.empty() ? "the date is empty; pass YYYY-MM-DD" : "");
+      });
+}
+
 void AddRecipientOption(CLI::App& command, std::string& recipient) {
   command
       .add_option("--recipient", recipient,

@@ -26,6 +26,9 @@ struct ClientOptions {
 void AddClientOptions(CLI::App& command, ClientOptions& options);
 void AddQueryFilesArgument(CLI::App& command, std::vector<std::filesystem::path>& paths);
 void AddRecipientOption(CLI::App& command, std::string& recipient);
+// Adds --as-of. An empty value, as from an unset variable of a script, is an error.
+CLI::Option* AddBusinessDateOption(CLI::App& command, std::string& business_date,
+                                   const std::string& description);
 // Adds --format text|json.
 void AddReportFormatOption(CLI::App& command, std::string& format);
 // Adds --snapshot, and ResolveVersions looks up the table and owner of each value.

@@ -267,8 +267,7 @@ void AddAddCommand(CLI::App& parent) {
                   "The paths are glob patterns, which all COUNT workers expand below their import_directory")
       ->type_name("COUNT")
       ->check(CLI::PositiveNumber);
-  command.add_option("--as-of", options.request.business_date, "The business date that the data is for")
-      ->type_name("DATE");
+  AddBusinessDateOption(command, options.request.business_date, "The business date that the data is for");
   command.add_flag("--empty", options.is_empty, "Add a snapshot without rows")->excludes(paths, all);
   command
       .add_option("--min-row-bound", options.request.min_row_bound,

@@ -125,6 +125,8 @@ class SyntaxTreeChecker {
   std::map<std::string, size_t> alias_sizes_;
 };
 
+}  // namespace
+
 // DuckDB cannot serialize a star among the columns of an UNPIVOT. The syntax tree is then that of a text with
 // column names instead. No replacement touches a quote, a comment delimiter or a line break, so that text has
 // every other construct of `sql`.
@@ -138,8 +140,6 @@ std::string SerializeSyntaxTree(PublicDatabase& database, const std::string& sql
   text = replace(text, R"(((?:\(|\sON)\s{0,99})\*(?=[\s)]))", "$1 star");
   return database.SerializeSyntaxTree(replace(text, R"(([\s(,])COLUMNS(?=\s{0,99}\())", "$1"));
 }
-
-}  // namespace
 
 Json ParseSerializerOutput(const std::string& output, const std::string& sql) {
   Json document = Json::parse(output, nullptr, /*allow_exceptions=*/false);

@@ -21,6 +21,9 @@ inline constexpr size_t kMaxExpressionCount = 100'000;
 // sampling or collations.
 void CheckStatement(PublicDatabase& database, const std::string& sql);
 
+// The output of json_serialize_sql for `sql`, also if it has a star among the columns of an UNPIVOT.
+std::string SerializeSyntaxTree(PublicDatabase& database, const std::string& sql);
+
 // Parses the output of one of DuckDB's json_serialize functions for `sql`. Throws UserError, with the line
 // and column, if it reports an error.
 Json ParseSerializerOutput(const std::string& output, const std::string& sql);

@@ -140,7 +140,9 @@ ExpressionPtr JoinSplitter::SplitMeasure(const DecomposableCall& measure) {
     return side ? requirements_[*side].AddMeasure(measure) : SplitKey(argument);
   if (IsConstant(argument, 0) || IsNullConstant(argument)) return measure.EvaluateOnRow();
   if (!side && IsUnaryPlus(argument)) return SplitProtectedSum(argument);
-  if (const auto operands = side || CanFail(argument) ? std::nullopt : SplitDistance(argument))
+  // The distance from the origin is its own first operand.
+  if (const auto operands = side || CanFail(argument) ? std::nullopt : SplitDistance(argument);
+      operands && !AreEqual(operands->front(), argument))
     return SplitAddition(
         MakeFunction(Function::kSubtract, {operands->begin(), operands->end()}, argument->type));
   if (side || !IsBinaryArithmetic(argument, {Function::kAdd, Function::kSubtract, Function::kExactAdd}))

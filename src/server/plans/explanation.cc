@@ -12,6 +12,8 @@
 #include "plan/plan_rewriting.h"
 #include "plan/sql_printer.h"
 #include "server/api/request_validation.h"
+#include "server/isolation/catalog_json.h"
+#include "server/plans/query_screen.h"
 
 namespace tercet {
 namespace {
@@ -46,13 +48,37 @@ std::string AddRewrittenSql(std::string text, bool is_json, const Catalog& catal
   return text;
 }
 
+nlohmann::json ExplainRequestedQuery(const nlohmann::json& request) {
+  return ExplainQueries(DecodeCatalog(request.at("catalog")), {request.at("query").get<QueryText>()},
+                        request.at("recipient"), request.at("is_json"))
+      .text;
+}
+
 }  // namespace
 
-Explanation ExplainQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
+const IsolatedFunction kExplainQuery{"explain_query", ExplainRequestedQuery};
+
+std::string ExplainIsolatedQuery(const Catalog& catalog, const QueryText& query, const std::string& recipient,
+                                 bool is_json) {
+  // The advice compiles the query again for each candidate declaration.
+  constexpr IsolationLimits kLimits{.cpu_time = 3 * kCompilationLimits.cpu_time};
+  try {
+    return CallIsolated(kExplainQuery,
+                        {{"catalog", EncodeCatalog(catalog)},
+                         {"query", query},
+                         {"recipient", recipient},
+                         {"is_json", is_json}},
+                        kLimits);
+  } catch (const IsolatedCallError& error) {
+    throw UserError(DescribeFatalQuery(error));
+  }
+}
+
+Explanation ExplainQueries(const Catalog& catalog, std::vector<QueryText> queries,
                            const std::string& recipient, bool is_json, bool includes_advice) {
   ValidateQueries(queries);
   const CompileOptions options{.recipient = ResolveRecipient(catalog.federation, recipient)};
-  const BatchPlan plan = CompileBatch(catalog, queries, options);
+  const BatchPlan plan = CompileScreenedBatch(catalog, queries, options);
   AdviceByQuery advice;
   for (size_t index = 0; includes_advice && index < queries.size(); ++index)
     advice[queries[index].name] = AdviseDeclarations(catalog, queries[index], plan.queries[index], options);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "compiler/compiler.h"
+#include "server/isolation/isolated_call.h"
 
 namespace tercet {
 
@@ -14,7 +15,13 @@ struct Explanation {
 };
 
 // Compiles `queries` as one batch. An empty `recipient` is the federation's default. Throws UserError.
-Explanation ExplainQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
+Explanation ExplainQueries(const Catalog& catalog, std::vector<QueryText> queries,
                            const std::string& recipient, bool is_json, bool includes_advice = true);
+
+extern const IsolatedFunction kExplainQuery;
+
+// The text of ExplainQueries for one query, from a child process, as a node needs it. Throws UserError.
+std::string ExplainIsolatedQuery(const Catalog& catalog, const QueryText& query, const std::string& recipient,
+                                 bool is_json);
 
 }  // namespace tercet

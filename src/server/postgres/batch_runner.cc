@@ -1,6 +1,7 @@
 #include "server/postgres/batch_runner.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <thread>
@@ -11,6 +12,7 @@
 #include "server/plans/explanation.h"
 #include "server/postgres/error.h"
 #include "server/sql/sql_tokens.h"
+#include "server/sql/template_parser.h"
 
 namespace tercet::postgres {
 namespace {
@@ -78,6 +80,17 @@ PackedRows BatchRunner::RunQuery(const std::string& sql) {
   return FetchOutcome(WaitForOutcome(status, 0, /*cancels_batch=*/true), 0);
 }
 
+std::string BatchRunner::GetSubmittedSql(const std::string& sql) {
+  try {
+    const BatchRequest request = services_.match_approved_query(
+        {.batch_id = settings_.GetValue(kBatchIdSetting), .queries = {{kQueryName, sql}}});
+    if (!request.arguments.empty()) return BindExampleArguments(request.queries, request.arguments).at(0).sql;
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("event=template_not_matched cause={:?}", error.what());  // the execution reports it
+  }
+  return sql;
+}
+
 PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::string& query_name) {
   const BatchStatus status =
       RetryCall([&] { return services_.get_status(batch_id, /*is_long_poll=*/false); });
@@ -88,9 +101,8 @@ PackedRows BatchRunner::FetchAnswer(const std::string& batch_id, const std::stri
 
 std::string BatchRunner::ExplainQuery(const std::string& sql, bool is_json) {
   const SnapshotVersions versions = ResolvePinnedVersions();
-  return ExplainQueries(RetryCall([&] { return services_.load_catalog(versions); }), {{kQueryName, sql}},
-                        IsRecipient() ? services_.organization : "", is_json)
-      .text;
+  return ExplainIsolatedQuery(RetryCall([&] { return services_.load_catalog(versions); }), {kQueryName, sql},
+                              IsRecipient() ? services_.organization : "", is_json);
 }
 
 RowSet BatchRunner::ListQueries(const std::optional<std::string>& batch_id) {

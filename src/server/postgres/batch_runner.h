@@ -19,6 +19,9 @@ class BatchRunner {
   // Submits `sql` under kBatchIdSetting or a random ID, and waits for its answer. A CancelRequest cancels the
   // batch; a closed connection leaves it running.
   PackedRows RunQuery(const std::string& sql);
+  // `sql`, or the approved template that it matches, whose arguments have their declared types. Does not
+  // throw.
+  std::string GetSubmittedSql(const std::string& sql);
   // Waits for the answer of an earlier batch. An empty `query_name` means its only query. A CancelRequest
   // ends only the wait.
   PackedRows FetchAnswer(const std::string& batch_id, const std::string& query_name);

@@ -40,7 +40,15 @@ class PostgresError : public UserError {
   std::string_view GetCode() const { return code_; }
 
  private:
-  std::string_view code_;
+  std::string code_;
+};
+
+// Before its execution, a statement turns out to have other columns than the client knows. Drivers recognize
+// PostgreSQL's form of this error, and prepare the statement again.
+class StaleDescriptionError : public PostgresError {
+ public:
+  explicit StaleDescriptionError(const std::string& message)
+      : PostgresError(sqlstate::kFeatureNotSupported, message) {}
 };
 
 // The client is gone, or has missed a deadline. Nothing more can be sent.

@@ -3,9 +3,11 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/sql_type.h"
 #include "server/answers/packed_rows.h"
+#include "server/postgres/types.h"
 
 namespace tercet::postgres {
 
@@ -21,8 +23,11 @@ class Executor {
 
   // The result's columns, if it has any; rows are ignored. Admits no query, and changes no setting.
   virtual std::optional<RowSet> DescribeStatement(const std::string& sql) = 0;
-  // The type that the context of the parameter in `sql`, which has exactly one, requires; VARCHAR if none.
-  virtual SqlType InferParameterType(const std::string& /*sql*/) { return kVarcharType; }
+  // As in parameter_types.h. Here `sql` has its parameters.
+  virtual std::vector<std::optional<SqlType>> InferParameterTypes(
+      const std::string& /*sql*/, const std::vector<TypeOid>& declared_types) {
+    return std::vector<std::optional<SqlType>>(declared_types.size());
+  }
   virtual StatementResult ExecuteStatement(const std::string& sql) = 0;
 };
 

@@ -24,12 +24,14 @@ std::string_view ClassifyError(const std::exception& error) {
   return sqlstate::kInternalError;
 }
 
-std::string EncodeReport(std::string_view severity, std::string_view code, std::string_view message) {
+std::string EncodeReport(std::string_view severity, std::string_view code, std::string_view message,
+                         std::string_view routine = "") {
   std::string body;
   for (const char field : {'S', 'V'}) AppendTerminatedString(body += field, severity);
   AppendTerminatedString(body += 'C', code);
   // Another organization may have written the text, and psql prints it unchanged.
   AppendTerminatedString(body += 'M', EscapeControlCharacters(std::string(message), "\n"));
+  if (!routine.empty()) AppendTerminatedString(body += 'R', routine);
   return body + '\0';
 }
 
@@ -96,7 +98,9 @@ void MessageStream::SendNotice(std::string_view message) {
 }
 
 void MessageStream::SendError(const std::exception& error, bool is_fatal) {
-  SendMessage('E', EncodeReport(is_fatal ? "FATAL" : "ERROR", ClassifyError(error), error.what()));
+  const bool is_stale = dynamic_cast<const StaleDescriptionError*>(&error) != nullptr;
+  SendMessage('E', EncodeReport(is_fatal ? "FATAL" : "ERROR", ClassifyError(error), error.what(),
+                                is_stale ? "RevalidateCachedQuery" : ""));
   Flush();
 }
 

@@ -84,12 +84,6 @@ std::string ConvertTextBoolean(std::string_view text) {
   return "FALSE";
 }
 
-bool IsStringType(TypeOid type) {
-  return std::ranges::count(
-             std::initializer_list<TypeOid>{kUnspecified, kUnknown, kText, kVarchar, kBpchar, kName}, type) >
-         0;
-}
-
 std::string ConvertTextValue(TypeOid type, std::string_view text) {
   switch (type) {
     case kBool:
@@ -179,12 +173,26 @@ size_t GetParameterNumber(const SqlToken& token) {
 
 }  // namespace
 
+bool IsStringType(TypeOid type) {
+  return std::ranges::count(
+             std::initializer_list<TypeOid>{kUnspecified, kUnknown, kText, kVarchar, kBpchar, kName}, type) >
+         0;
+}
+
+bool IsZonedDate(std::string_view value) {
+  static const std::regex kPattern(R"(\d{4}-\d\d-\d\d [+-]\d\d(:\d\d){0,2})");
+  return std::regex_match(value.begin(), value.end(), kPattern);
+}
+
+bool IsZonedTimestamp(std::string_view value) {
+  static const std::regex kPattern(R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(\.\d{1,9})?[+-]\d\d(:\d\d){0,2})");
+  return std::regex_match(value.begin(), value.end(), kPattern);
+}
+
 std::string FormatParameter(TypeOid type, bool is_binary, std::optional<std::string_view> value) {
   if (!value) return "NULL";
   // JDBC's setDate appends the offset of the time zone, which PostgreSQL ignores in a date.
-  static const std::regex kZonedDate(R"(\d{4}-\d\d-\d\d [+-]\d\d(:\d\d){0,2})");
-  if (!is_binary && (type == kUnspecified || type == kDate) &&
-      std::regex_match(value->begin(), value->end(), kZonedDate))
+  if (!is_binary && (type == kDate || type == kTimestamp) && IsZonedDate(*value))
     return ConvertTextValue(kDate, value->substr(0, value->find(' ')));
   if (IsStringType(type)) return QuoteText(*value);
   if (!is_binary) return ConvertTextValue(type, *value);

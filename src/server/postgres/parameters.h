@@ -13,6 +13,10 @@ namespace tercet::postgres {
 // The literal for a value of a Bind message; std::nullopt is NULL. Equal for the text and the binary format
 // that clients produce. Throws PostgresError if the value is malformed or its type is unsupported.
 std::string FormatParameter(TypeOid type, bool is_binary, std::optional<std::string_view> value);
+// Whether `value` is a date or a timestamp with a time zone's offset. JDBC sends both without a type.
+bool IsZonedDate(std::string_view value);
+bool IsZonedTimestamp(std::string_view value);
+bool IsStringType(TypeOid type);
 // A literal of `type`, with which a statement is described before it has values.
 std::string FormatPlaceholder(TypeOid type);
 

@@ -54,7 +54,6 @@ class Server::Listener {
       : services_(std::move(services)),
         trust_store_(trust_store),
         tls_context_(CreateTlsContext(identity, trust_store)),
-        catalog_(services_.federation),
         acceptor_(OpenAcceptor(io_context_.get_executor(), address)) {
     SSL_CTX_set_verify(tls_context_.get(), SSL_VERIFY_PEER,
                        nullptr);  // a password may replace the certificate
@@ -155,7 +154,7 @@ class Server::Listener {
     connection.socket.SetDeadline(ClientSocket::Clock::time_point::max());
     spdlog::info("event=postgres_session_started user={}", user.name);
     SendSessionStart(connection.stream, settings.ListReportedValues(), connection.cancel_key);
-    StatementExecutor executor(services_, catalog_, user.name, settings, connection);
+    StatementExecutor executor(services_, user.name, settings, connection);
     Session(connection.stream, executor).ServeMessages();
   }
 
@@ -179,7 +178,6 @@ class Server::Listener {
   const UserServices services_;
   const TrustStore trust_store_;
   const TlsContextPtr tls_context_;
-  SystemCatalog catalog_;
   asio::io_context io_context_{1};
   asio::ip::tcp::acceptor acceptor_;
   std::mutex mutex_;

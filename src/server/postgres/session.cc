@@ -7,6 +7,7 @@
 
 #include "server/postgres/error.h"
 #include "server/postgres/parameters.h"
+#include "server/postgres/statement.h"
 
 namespace tercet::postgres {
 namespace {
@@ -47,37 +48,6 @@ std::vector<bool> ExpandBinaryFlags(std::vector<bool> flags, size_t value_count)
                       fmt::format("Bind has {} format codes for {} values", flags.size(), value_count));
 }
 
-std::vector<std::string> ReadParameterLiterals(FieldReader& reader, const std::vector<TypeOid>& types) {
-  const std::vector<bool> binary_flags = ExpandBinaryFlags(ReadBinaryFlags(reader), types.size());
-  if (const auto count = reader.ReadInteger<uint16_t>(); count != types.size()) {
-    throw PostgresError(sqlstate::kProtocolViolation,
-                        fmt::format("Bind has {} parameters; the statement has {}", count, types.size()));
-  }
-  std::vector<std::string> literals;
-  for (size_t index = 0; index < types.size(); ++index) {
-    const auto length = reader.ReadInteger<int32_t>();
-    const auto value = length == -1 ? std::nullopt : std::optional(reader.ReadBytes(length));
-    literals.push_back(FormatParameter(types[index], binary_flags[index], value));
-  }
-  return literals;
-}
-
-// Clients such as asyncpg leave the types open, and encode their values as the server describes them.
-void InferParameterTypes(Executor& executor, const std::string& sql, std::vector<TypeOid>& types) {
-  constexpr size_t kMaxInferredCount = 64;  // each takes one binding of the statement
-  if (std::ranges::count(types, TypeOid::kUnspecified) == 0) return;
-  std::vector<std::string> literals(types.size());
-  std::ranges::transform(types, literals.begin(), FormatPlaceholder);
-  if (!executor.DescribeStatement(BindParameters(sql, literals))) return;
-  for (size_t index = 0; index < std::min(types.size(), kMaxInferredCount); ++index) {
-    if (types[index] != TypeOid::kUnspecified) continue;
-    const std::string placeholder = std::exchange(literals[index], "$1");
-    const SqlType type = executor.InferParameterType(BindParameters(sql, literals));
-    if (IsExactType(type) || type.kind == TypeKind::kDouble) types[index] = GetResultType(type).oid;
-    literals[index] = placeholder;
-  }
-}
-
 // The body of Describe and Close: whether it names a statement rather than a portal, and the name.
 std::pair<bool, std::string> ReadTarget(FieldReader& reader) {
   const char kind = reader.ReadBytes(1)[0];
@@ -88,21 +58,17 @@ std::pair<bool, std::string> ReadTarget(FieldReader& reader) {
   return {kind == 'S', std::move(name)};
 }
 
-std::vector<ResultColumn> MakeColumns(const PackedRows& rows, const std::vector<bool>& binary_flags) {
+std::vector<ResultColumn> MakeColumns(const PackedRows& rows, const std::vector<bool>& binary_flags,
+                                      const std::optional<RowDescription>& description = std::nullopt) {
   const std::vector<bool> flags = ExpandBinaryFlags(binary_flags, rows.column_types.size());
   std::vector<ResultColumn> columns;
   for (size_t index = 0; index < flags.size(); ++index) {
     const SqlType& type = rows.column_types[index];
-    columns.push_back({rows.column_names[index], type, GetResultType(type), flags[index]});
+    columns.push_back({rows.column_names[index], type,
+                       GetResultType(description ? description->column_types.at(index) : type),
+                       flags[index]});
   }
   return columns;
-}
-
-std::vector<TypeOid> ListTypes(const PackedRows& rows) {
-  std::vector<TypeOid> types;
-  types.reserve(rows.column_types.size());
-  for (const SqlType& type : rows.column_types) types.push_back(GetResultType(type).oid);
-  return types;
 }
 
 // Only the unnamed entry may be replaced.
@@ -191,13 +157,14 @@ void Session::HandleParse(FieldReader reader) {
   const std::string name = reader.ReadString();
   if (name.empty()) statements_.erase(name);
   PreparedStatement statement{.sql = reader.ReadString()};
-  std::vector<TypeOid>& types = statement.parameter_types;
+  std::vector<TypeOid>& types = statement.declared_types;
   for (auto count = reader.ReadInteger<uint16_t>(); count > 0; --count)
     types.push_back(static_cast<TypeOid>(reader.ReadInteger<uint32_t>()));
   reader.CheckEnd();
   if (SplitStatements(TokenizeSql(statement.sql)).size() > 1)
     throw UserError("a prepared statement cannot contain several statements");
   types.resize(std::max(types.size(), CountParameters(statement.sql)));
+  statement.parameter_types = types;
   AddEntry(statements_, name, std::move(statement), kMaxPreparedStatementCount, "prepared statement",
            sqlstate::kDuplicateStatement);
   stream_.SendMessage('1');
@@ -205,11 +172,11 @@ void Session::HandleParse(FieldReader reader) {
 
 void Session::HandleBind(FieldReader reader) {
   const std::string name = reader.ReadString();
-  const PreparedStatement& statement = GetStatement(reader.ReadString());
-  Portal portal{
-      .sql = BindParameters(statement.sql, ReadParameterLiterals(reader, statement.parameter_types)),
-      .binary_flags = ReadBinaryFlags(reader),
-      .described_types = statement.described_types};
+  PreparedStatement& statement = GetStatement(reader.ReadString());
+  Portal portal{.sql = BindParameters(statement.sql, ReadParameterLiterals(reader, statement)),
+                .binary_flags = ReadBinaryFlags(reader),
+                .statement_description = statement.description,
+                .description = *statement.description};
   reader.CheckEnd();
   AddEntry(portals_, name, std::move(portal), kMaxPortalCount, "portal", sqlstate::kDuplicatePortal);
   stream_.SendMessage('2');
@@ -219,21 +186,24 @@ void Session::HandleDescribe(FieldReader reader) {
   const auto [is_statement, name] = ReadTarget(reader);
   if (!is_statement) {
     Portal& portal = GetPortal(name);
-    portal.described_types = SendDescription(portal.sql, portal.binary_flags);
+    *portal.statement_description = portal.description = SendDescription(portal.sql, portal.binary_flags);
+    portal.is_described = true;
     return;
   }
   PreparedStatement& statement = GetStatement(name);
-  InferParameterTypes(executor_, statement.sql, statement.parameter_types);
   std::string description;
   std::vector<std::string> placeholders;
   AppendBigEndian(description, static_cast<uint16_t>(statement.parameter_types.size()));
-  for (const TypeOid type : statement.parameter_types) {
-    AppendBigEndian(description,
-                    static_cast<uint32_t>(type == TypeOid::kUnspecified ? TypeOid::kText : type));
-    placeholders.push_back(FormatPlaceholder(type));
+  for (size_t index = 0; index < statement.parameter_types.size(); ++index) {
+    // Clients such as asyncpg leave the types open, and encode their values as the server describes them.
+    const std::optional<SqlType>& inferred_type = InferTypes(statement).at(index);
+    TypeOid& type = statement.parameter_types[index];
+    if (type == TypeOid::kUnspecified) type = GetResultType(inferred_type.value_or(kVarcharType)).oid;
+    AppendBigEndian(description, static_cast<uint32_t>(type));
+    placeholders.push_back(inferred_type == kVarcharType ? "NULL::VARCHAR" : FormatPlaceholder(type));
   }
   stream_.SendMessage('t', description);
-  statement.described_types = SendDescription(BindParameters(statement.sql, placeholders), {});
+  *statement.description = SendDescription(BindParameters(statement.sql, placeholders), {});
 }
 
 void Session::HandleExecute(FieldReader reader) {
@@ -241,12 +211,7 @@ void Session::HandleExecute(FieldReader reader) {
   const auto max_row_count = reader.ReadInteger<int32_t>();
   reader.CheckEnd();
   if (SplitStatements(TokenizeSql(portal.sql)).empty()) return stream_.SendMessage('I');
-  if (!portal.result) portal.result = RunStatement(portal.sql);
-  if (portal.result->rows && portal.described_types &&
-      ListTypes(*portal.result->rows) != portal.described_types) {
-    throw PostgresError(sqlstate::kFeatureNotSupported,
-                        "the parameters' values changed the described result types; cast each parameter");
-  }
+  if (!portal.result) portal.result = RunPortal(portal);
   SendResult(portal, std::max(0, max_row_count));
 }
 
@@ -259,25 +224,84 @@ void Session::HandleClose(FieldReader reader) {
   stream_.SendMessage('3');
 }
 
-std::vector<TypeOid> Session::SendDescription(const std::string& sql, const std::vector<bool>& binary_flags) {
+const std::vector<std::optional<SqlType>>& Session::InferTypes(PreparedStatement& statement) {
+  if (!statement.inferred_types) {
+    statement.inferred_types = std::ranges::any_of(statement.declared_types, IsStringType)
+                                   ? executor_.InferParameterTypes(statement.sql, statement.declared_types)
+                                   : std::vector<std::optional<SqlType>>(statement.declared_types.size());
+  }
+  return *statement.inferred_types;
+}
+
+std::vector<std::string> Session::ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement) {
+  const size_t parameter_count = statement.parameter_types.size();
+  const std::vector<bool> binary_flags = ExpandBinaryFlags(ReadBinaryFlags(reader), parameter_count);
+  if (const auto count = reader.ReadInteger<uint16_t>(); count != parameter_count) {
+    throw PostgresError(sqlstate::kProtocolViolation,
+                        fmt::format("Bind has {} parameters; the statement has {}", count, parameter_count));
+  }
+  std::vector<std::string> literals;
+  for (size_t index = 0; index < parameter_count; ++index) {
+    const auto length = reader.ReadInteger<int32_t>();
+    const auto value = length == -1 ? std::nullopt : std::optional(reader.ReadBytes(length));
+    TypeOid type = statement.parameter_types[index];
+    // JDBC describes a statement only at its fifth execution, which must not change the literal.
+    if (value && !binary_flags[index] && statement.declared_types[index] == TypeOid::kUnspecified) {
+      if (IsZonedTimestamp(*value)) type = TypeOid::kText;
+      if (IsZonedDate(*value))
+        type = GetResultType(InferTypes(statement).at(index).value_or(kVarcharType)).oid;
+    }
+    literals.push_back(FormatParameter(type, binary_flags[index], value));
+  }
+  return literals;
+}
+
+std::optional<RowSet> Session::DescribeRows(const std::string& sql) {
   const std::vector<SqlToken> tokens = TokenizeSql(sql);
   const auto statements = SplitStatements(tokens);
-  const std::optional<RowSet> rows = statements.empty() || IsSessionStatement(statements[0])
-                                         ? std::nullopt
-                                         : executor_.DescribeStatement(sql);
+  if (statements.empty() || IsSessionStatement(statements[0])) return std::nullopt;
+  return executor_.DescribeStatement(sql);
+}
+
+StatementResult Session::RunPortal(const Portal& portal) {
+  if (!portal.description) return RunStatement(portal.sql);
+  const bool is_answer = std::holds_alternative<AnswerStatement>(ParseStatement(portal.sql));
+  const std::string message =
+      "the parameters' values changed the described result columns; cast each parameter, or prepare the "
+      "statement again";
+  // Before a batch runs, since a driver may repeat the statement.
+  if (const std::optional<RowSet> columns = portal.is_described ? std::nullopt : DescribeRows(portal.sql)) {
+    if (is_answer && portal.description->column_types.empty()) {
+      throw PostgresError(sqlstate::kFeatureNotSupported,
+                          "this client fixes the result columns before it binds parameters; write the "
+                          "arguments of tercet.answer as literals");
+    }
+    if (!MatchesDescription(RowSet{columns->column_names, columns->column_types}, *portal.description,
+                            is_answer))
+      throw StaleDescriptionError(message);
+  }
+  StatementResult result = RunStatement(portal.sql);
+  if (result.rows && !MatchesDescription(*result.rows, *portal.description, is_answer))
+    throw PostgresError(sqlstate::kFeatureNotSupported, message);
+  return result;
+}
+
+RowDescription Session::SendDescription(const std::string& sql, const std::vector<bool>& binary_flags) {
+  const std::optional<RowSet> rows = DescribeRows(sql);
   if (!rows) {
     stream_.SendMessage('n');
     return {};
   }
   stream_.SendMessage('T', EncodeRowDescription(MakeColumns(*rows, binary_flags)));
-  return ListTypes(*rows);
+  return {rows->column_names, rows->column_types};
 }
 
 void Session::SendResult(Portal& portal, size_t max_row_count) {
   const StatementResult& result = *portal.result;
   size_t row_count = 0;
   if (result.rows) {
-    const std::vector<ResultColumn> columns = MakeColumns(*result.rows, portal.binary_flags);
+    const std::vector<ResultColumn> columns =
+        MakeColumns(*result.rows, portal.binary_flags, portal.description);
     for (SqlRow row; portal.next_row_offset < result.rows->bytes.size(); ++row_count) {
       if (max_row_count > 0 && row_count == max_row_count) return stream_.SendMessage('s');
       Check(result.rows->ReadRow(portal.next_row_offset, row), "a result has rows but no columns");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +11,7 @@
 #include "server/postgres/executor.h"
 #include "server/postgres/messages.h"
 #include "server/postgres/result_encoding.h"
+#include "server/postgres/row_description.h"
 #include "server/sql/sql_tokens.h"
 
 namespace tercet::postgres {
@@ -29,13 +31,19 @@ class Session {
  private:
   struct PreparedStatement {
     std::string sql;
-    std::vector<TypeOid> parameter_types;
-    std::optional<std::vector<TypeOid>> described_types;  // of the columns, as the client knows them
+    std::vector<TypeOid> declared_types;
+    std::vector<TypeOid> parameter_types;  // as the client knows them: declared, or else described
+    std::optional<std::vector<std::optional<SqlType>>> inferred_types;
+    // The last one that the client received for the statement or one of its portals.
+    std::shared_ptr<std::optional<RowDescription>> description =
+        std::make_shared<std::optional<RowDescription>>();
   };
   struct Portal {
     std::string sql;
     std::vector<bool> binary_flags;  // of the columns: none for text, one for all, or one for each
-    std::optional<std::vector<TypeOid>> described_types;
+    std::shared_ptr<std::optional<RowDescription>> statement_description;
+    std::optional<RowDescription> description;  // by which the client decodes the rows
+    bool is_described = false;                  // with its own parameter values
     std::optional<StatementResult> result;
     size_t next_row_offset = 0;  // in PackedRows::bytes
   };
@@ -49,8 +57,14 @@ class Session {
   void HandleClose(FieldReader reader);
   void SendReadyForQuery();
 
-  // Sends RowDescription or NoData, and returns the types.
-  std::vector<TypeOid> SendDescription(const std::string& sql, const std::vector<bool>& binary_flags);
+  const std::vector<std::optional<SqlType>>& InferTypes(PreparedStatement& statement);
+  std::vector<std::string> ReadParameterLiterals(FieldReader& reader, PreparedStatement& statement);
+  // std::nullopt if `sql` returns no rows.
+  std::optional<RowSet> DescribeRows(const std::string& sql);
+  // Runs the statement of `portal`. Throws if the client would misread its rows.
+  StatementResult RunPortal(const Portal& portal);
+  // Sends RowDescription or NoData.
+  RowDescription SendDescription(const std::string& sql, const std::vector<bool>& binary_flags);
   // `max_row_count` 0 sends all remaining rows.
   void SendResult(Portal& portal, size_t max_row_count);
   StatementResult RunStatement(const std::string& sql);

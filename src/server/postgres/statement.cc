@@ -71,6 +71,8 @@ class StatementParser {
     SetStatement statement{ParseName(kForm)};
     if (!SkipTokens({"="})) SkipTokens({"to"});
     if (SkipTokens({"default"})) return statement;
+    if (SkipTokens({"null"}))
+      throw UserError(fmt::format("{0} cannot be NULL; use RESET {0}", statement.name));
     statement.value = TakeValue(kForm);
     while (!rest_.empty()) *statement.value += TakeValue(kForm);
     return statement;
@@ -90,17 +92,19 @@ class StatementParser {
     const std::string function = TakeValue(kForm);
     if (!SkipTokens({"("})) FailSyntax(kForm);
     std::vector<std::string> arguments;
+    bool has_null = false;
     while (!SkipTokens({")"})) {
       if (!arguments.empty() && !SkipTokens({","})) FailSyntax(kForm);
+      has_null |= !rest_.empty() && rest_.front().Matches("null");
       arguments.push_back(TakeValue(kForm));
       if (SkipTokens({":", ":"})) TakeValue(kForm);  // SQLAlchemy casts its parameters
     }
     if (!rest_.empty()) FailSyntax(kForm);
     if (function == "status" && arguments.size() <= 1)
-      return StatusStatement{arguments.empty() ? std::nullopt : std::optional(arguments[0])};
+      return StatusStatement{arguments.empty() || has_null ? std::nullopt : std::optional(arguments[0])};
     if (function != "answer" || arguments.empty() || arguments.size() > 2) FailSyntax(kForm);
     arguments.resize(2);
-    return AnswerStatement{arguments[0], arguments[1]};
+    return AnswerStatement{has_null ? std::nullopt : std::optional(arguments[0]), arguments[1]};
   }
 
   std::span<const SqlToken> rest_;

@@ -23,7 +23,7 @@ struct ExplainStatement {
 };
 // SELECT * FROM tercet.answer('batch' [, 'query'])
 struct AnswerStatement {
-  std::string batch_id;
+  std::optional<std::string> batch_id;  // std::nullopt if an argument is NULL
   std::string query_name;
 };
 // SELECT * FROM tercet.status(['batch'])

@@ -2,6 +2,10 @@
 
 #include <sstream>
 
+#include "server/postgres/error.h"
+#include "server/postgres/parameter_types.h"
+#include "server/postgres/system_catalog.h"
+
 namespace tercet::postgres {
 namespace {
 
@@ -18,11 +22,16 @@ std::optional<RowSet> StatementExecutor::DescribeStatement(const std::string& sq
   if (std::holds_alternative<StatusStatement>(statement)) return MakeEmptyQueryList();
   // Both results are immutable, and reading them has no effect.
   const auto* answer = std::get_if<AnswerStatement>(&statement);
-  described_rows_ = answer != nullptr ? Execute(*answer).rows
-                                      : std::optional<PackedRows>(catalog_.RunLocalQuery(sql, user_name_));
+  if (answer != nullptr && !answer->batch_id) return std::nullopt;  // a parameter without a value yet
+  described_rows_ = answer != nullptr ? Execute(*answer).rows : RunLocalQuery(federation_, sql, user_name_);
   described_sql_ = sql;
-  if (!described_rows_) return catalog_.DescribeFederationQuery(sql);
+  if (!described_rows_) return DescribeFederationQuery(federation_, batch_runner_.GetSubmittedSql(sql));
   return RowSet{described_rows_->column_names, described_rows_->column_types};
+}
+
+std::vector<std::optional<SqlType>> StatementExecutor::InferParameterTypes(
+    const std::string& sql, const std::vector<TypeOid>& declared_types) {
+  return postgres::InferParameterTypes(federation_, sql, declared_types);
 }
 
 StatementResult StatementExecutor::ExecuteStatement(const std::string& sql) {
@@ -60,7 +69,9 @@ StatementResult StatementExecutor::Execute(const ExplainStatement& statement) {
 }
 
 StatementResult StatementExecutor::Execute(const AnswerStatement& statement) {
-  return {batch_runner_.FetchAnswer(statement.batch_id, statement.query_name)};
+  if (!statement.batch_id)
+    throw PostgresError(sqlstate::kInvalidParameterValue, "an argument of tercet.answer is NULL");
+  return {batch_runner_.FetchAnswer(*statement.batch_id, statement.query_name)};
 }
 
 StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
@@ -68,7 +79,8 @@ StatementResult StatementExecutor::Execute(const StatusStatement& statement) {
 }
 
 StatementResult StatementExecutor::Execute(const QueryStatement& statement) {
-  if (const std::optional<RowSet> rows = catalog_.RunLocalQuery(statement.sql, user_name_)) return {*rows};
+  if (std::optional<PackedRows> rows = RunLocalQuery(federation_, statement.sql, user_name_))
+    return {std::move(rows)};
   return {batch_runner_.RunQuery(statement.sql)};
 }
 

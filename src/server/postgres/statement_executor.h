@@ -7,23 +7,23 @@
 #include "server/postgres/batch_runner.h"
 #include "server/postgres/executor.h"
 #include "server/postgres/statement.h"
-#include "server/postgres/system_catalog.h"
 
 namespace tercet::postgres {
 
 // The arguments must outlive it. Not thread-safe.
 class StatementExecutor : public Executor {
  public:
-  StatementExecutor(const UserServices& services, SystemCatalog& catalog, std::string user_name,
-                    Settings& settings, ClientChannel& client)
-      : catalog_(catalog),
+  StatementExecutor(const UserServices& services, std::string user_name, Settings& settings,
+                    ClientChannel& client)
+      : federation_(services.federation),
         user_name_(std::move(user_name)),
         settings_(settings),
         client_(client),
         batch_runner_(services, settings, client) {}
 
   std::optional<RowSet> DescribeStatement(const std::string& sql) override;
-  SqlType InferParameterType(const std::string& sql) override { return catalog_.InferParameterType(sql); }
+  std::vector<std::optional<SqlType>> InferParameterTypes(
+      const std::string& sql, const std::vector<TypeOid>& declared_types) override;
   StatementResult ExecuteStatement(const std::string& sql) override;
 
  private:
@@ -34,7 +34,7 @@ class StatementExecutor : public Executor {
   StatementResult Execute(const StatusStatement& statement);
   StatementResult Execute(const QueryStatement& statement);
 
-  SystemCatalog& catalog_;
+  const Federation& federation_;
   const std::string user_name_;
   Settings& settings_;
   ClientChannel& client_;

@@ -6,9 +6,12 @@
 #include <set>
 #include <thread>
 
+#include "common/duckdb.h"
 #include "common/threads.h"
 #include "compiler/import/importer.h"
 #include "compiler/import/statement_check.h"
+#include "server/api/api_json.h"
+#include "server/plans/query_screen.h"
 #include "server/postgres/catalog_tables.h"
 #include "server/postgres/error.h"
 #include "server/postgres/settings.h"
@@ -20,6 +23,9 @@ namespace {
 using importer::Json;
 
 constexpr uint64_t kMemoryLimitBytes = uint64_t{256} << 20;
+// They hold where DuckDB's own limits do not: in its binder, inside one call, and for the result.
+constexpr IsolationLimits kLocalQueryLimits{
+    .cpu_time = kLocalQueryTimeout, .timeout = 3 * kLocalQueryTimeout, .resident_mib = 512};
 constexpr std::string_view kTableListQuery =
     "SELECT table_name, true FROM duckdb_tables() UNION ALL SELECT view_name, NOT internal FROM "
     "duckdb_views()";
@@ -110,7 +116,17 @@ std::string TranslateCatalogSyntax(const std::string& sql, const std::string& us
     } else if (const std::string_view text = tokens[index].text;
                text.starts_with("'{") && text.ends_with("}'") && is_at(3, "text") && is_at(4, "[")) {
       translated += "'[" + std::string(text.substr(2, text.size() - 4)) + "]'";
-    } else if (is_at(0, "current_user") || is_at(0, "session_user")) {
+    } else if (is_at(0, "similar") && is_at(1, "to")) {
+      // The catalog's regexp_full_match also accepts a part of the string.
+      if (index + 2 >= tokens.size() || !tokens[index + 2].text.starts_with('\'') || is_at(3, "|")) {
+        throw PostgresError(sqlstate::kFeatureNotSupported,
+                            "in a query that reads no table of the federation, the pattern of SIMILAR TO "
+                            "must be a string literal");
+      }
+      translated += "SIMILAR TO " + QuoteString("^(?:" + tokens[index + 2].GetValue() + ")$");
+      index += 2;
+    } else if ((is_at(0, "current_user") || is_at(0, "session_user")) &&
+               (index == 0 || !(tokens[index - 1].Matches(".") || tokens[index - 1].Matches("as")))) {
       translated += QuoteString(user_name);
     } else {
       translated += tokens[index].text;
@@ -200,72 +216,93 @@ RowSet QueryWithinLimits(DuckDbConnection& connection, const std::string& sql) {
                       fmt::format("a catalog query returns at most {} rows", kMaxLocalRowCount));
 }
 
-}  // namespace
-
-DuckDbConnection SystemCatalog::OpenConnection() {
-  const std::scoped_lock lock(mutex_);
-  if (!database_) {
-    const DuckDbDatabase database({.memory_limit_bytes = kMemoryLimitBytes, .enable_external_access = false});
-    DuckDbConnection connection(database);
-    CreateCatalogTables(connection, federation_);
-    connection.Execute("SET lock_configuration = true");
-    for (const SqlRow& row : connection.QueryRows(std::string(kTableListQuery)).rows)
-      is_readable_by_table_[std::get<std::string>(row[0])] |= std::get<BigInt>(row[1]) != 0;
-    database_ = database;
-  }
-  return DuckDbConnection(*database_);
+PostgresError MakeTimeoutError() {
+  return {sqlstate::kQueryCanceled,
+          fmt::format("a catalog query runs for at most {} s", kLocalQueryTimeout.count())};
 }
 
-std::optional<RowSet> SystemCatalog::RunLocalQuery(const std::string& sql, const std::string& user_name) {
-  if (sql.size() > importer::kMaxSqlBytes) {
-    throw PostgresError(sqlstate::kLimitExceeded, fmt::format("the query has {} bytes, above the limit of {}",
-                                                              sql.size(), importer::kMaxSqlBytes));
-  }
-  const std::string translated = TranslateCatalogSyntax(sql, user_name);
-  DuckDbConnection connection = OpenConnection();
+RowSet QueryCatalog(const Federation& federation, const std::string& sql, const References& references) {
   try {
-    const RowSet serialized =
-        connection.QueryRows(fmt::format("SELECT json_serialize_sql({})::VARCHAR", QuoteString(translated)));
-    const References references = CollectReferences(
-        importer::ParseSerializerOutput(std::get<std::string>(serialized.rows.at(0).at(0)), translated));
-    if (ReadsFederationTable(references, federation_)) return std::nullopt;
-    CheckLocalQuery(references, is_readable_by_table_);
-    return QueryWithinLimits(connection, translated);
+    DuckDbConnection connection(DuckDbDatabase({.memory_limit_bytes = kMemoryLimitBytes}));
+    CreateCatalogTables(connection, federation);
+    connection.Execute("SET lock_configuration = true");
+    // False for DuckDB's own views, which show its configuration.
+    std::map<std::string, bool> is_readable_by_table;
+    for (const SqlRow& row : connection.QueryRows(std::string(kTableListQuery)).rows)
+      is_readable_by_table[std::get<std::string>(row[0])] |= std::get<BigInt>(row[1]) != 0;
+    CheckLocalQuery(references, is_readable_by_table);
+    return QueryWithinLimits(connection, sql);
   } catch (const DuckDbError& error) {
-    if (error.GetKind() == DuckDbErrorKind::kInterrupted) {
-      throw PostgresError(sqlstate::kQueryCanceled,
-                          fmt::format("a catalog query runs for at most {} s", kLocalQueryTimeout.count()));
-    }
+    if (error.GetKind() == DuckDbErrorKind::kInterrupted) throw MakeTimeoutError();
     const std::string message = error.what();  // the lines after the first quote the translated SQL
     throw UserError(message.substr(0, message.find('\n')));
   }
 }
 
-RowSet SystemCatalog::DescribeFederationQuery(const std::string& sql) const {
-  const Catalog catalog{federation_};
-  PublicDatabase database(catalog);
-  const Query query = ImportQuery(database, catalog, sql);
-  RowSet columns{query.column_names};
-  for (const PlanColumn& column : query.root->columns) columns.column_types.push_back(column.type);
-  return columns;
+std::optional<RowSet> AnswerLocalQuery(const Federation& federation, const std::string& sql,
+                                       const std::string& user_name) {
+  PublicDatabase database(Catalog{});
+  // A query on the federation's tables is not translated, and its columns may have the names of PostgreSQL's
+  // keywords.
+  if (ReadsFederationTable(CollectReferences(Json::parse(importer::SerializeSyntaxTree(database, sql),
+                                                         nullptr, /*allow_exceptions=*/false)),
+                           federation))
+    return std::nullopt;
+  const std::string translated = TranslateCatalogSyntax(sql, user_name);
+  const References references = CollectReferences(
+      importer::ParseSerializerOutput(importer::SerializeSyntaxTree(database, translated), translated));
+  if (ReadsFederationTable(references, federation)) return std::nullopt;
+  return QueryCatalog(federation, translated, references);
 }
 
-SqlType SystemCatalog::InferParameterType(const std::string& sql) const {
-  const Catalog catalog{federation_};
-  const Json plan =
-      Json::parse(PublicDatabase(catalog).SerializePlan(sql), nullptr, /*allow_exceptions=*/false);
-  for (std::vector<const Json*> pending = {&plan}; !pending.empty();) {
-    const Json& node = *pending.back();
-    pending.pop_back();
-    if (node.is_object() && node.value("expression_class", Json()) == "BOUND_PARAMETER") {
-      const std::string name = node.at("return_type").at("id");
-      return name == "DECIMAL" ? MakeDecimalType(38, 0) : ParseType(name);
-    }
-    for (const Json& child : node) {
-      if (child.is_structured()) pending.push_back(&child);
-    }
+nlohmann::json RunRequestedQuery(const nlohmann::json& request) {
+  try {
+    return {{"rows", AnswerLocalQuery(ParsePolicyDocument(request.at("policy").get<PolicyDocument>()),
+                                      request.at("sql"), request.at("user_name"))}};
+  } catch (const PostgresError& error) {
+    return {{"code", error.GetCode()}, {"message", error.what()}};
   }
-  return kVarcharType;
+}
+
+nlohmann::json DescribeRequestedQuery(const nlohmann::json& request) {
+  const Catalog catalog{ParsePolicyDocument(request.at("policy").get<PolicyDocument>())};
+  PublicDatabase database(catalog);
+  const BoundQuery query = BindQuery(database, catalog.federation, request.at("sql"));
+  return RowSet{query.column_names, query.column_types};
+}
+
+}  // namespace
+
+const IsolatedFunction kRunLocalQuery{"run_local_query", RunRequestedQuery};
+const IsolatedFunction kDescribeFederationQuery{"describe_federation_query", DescribeRequestedQuery};
+
+std::optional<PackedRows> RunLocalQuery(const Federation& federation, const std::string& sql,
+                                        const std::string& user_name) {
+  if (sql.size() > importer::kMaxSqlBytes) {
+    throw PostgresError(sqlstate::kLimitExceeded, fmt::format("the query has {} bytes, above the limit of {}",
+                                                              sql.size(), importer::kMaxSqlBytes));
+  }
+  try {
+    const nlohmann::json response = CallIsolated(
+        kRunLocalQuery, {{"policy", MakePolicyDocument(federation)}, {"sql", sql}, {"user_name", user_name}},
+        kLocalQueryLimits);
+    if (response.contains("code"))
+      throw PostgresError(response.at("code").get<std::string>(), response.at("message"));
+    return response.at("rows").get<std::optional<PackedRows>>();
+  } catch (const IsolatedCallError& error) {
+    if (error.IsTimeout()) throw MakeTimeoutError();
+    throw PostgresError(sqlstate::kLimitExceeded,
+                        fmt::format("the query {}; simplify it, or select fewer values", error.what()));
+  }
+}
+
+RowSet DescribeFederationQuery(const Federation& federation, const std::string& sql) {
+  try {
+    return CallIsolated(kDescribeFederationQuery, {{"policy", MakePolicyDocument(federation)}, {"sql", sql}},
+                        kCompilationLimits);
+  } catch (const IsolatedCallError& error) {
+    throw UserError(DescribeFatalQuery(error));
+  }
 }
 
 }  // namespace tercet::postgres

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "common/sql_type.h"
 #include "server/sql/sql_tokens.h"
 
 namespace tercet {
@@ -112,13 +114,26 @@ bool TakeFragment(Tokens& tokens, const std::string& fragment) {
   return true;
 }
 
-// The ::type that some clients append to a literal.
-bool TakeCast(Tokens& tokens) {
-  if (tokens.size() < 3 || tokens[0].text != ":" || tokens[1].text != ":") return false;
-  const auto is_type = [&](std::string_view type) { return tokens[2].Matches(type); };
-  if (std::ranges::none_of(std::array{"date", "text", "varchar"}, is_type)) return false;
-  tokens = tokens.subspan(3);
-  return true;
+// Whether a cast of `literal` to `type` leaves it the same value of a parameter of `parameter_type`.
+bool KeepsValue(const std::string& type, const std::string& literal, const SqlType& parameter_type) {
+  static const std::set<std::string> kIntegerTypes = {"smallint", "integer", "int", "bigint",
+                                                      "int2",     "int4",    "int8"};
+  if (type == "text" || type == "varchar") return true;
+  if (type == "date") return parameter_type.kind == TypeKind::kDate;
+  if (type == "bool" || type == "boolean") return parameter_type.kind == TypeKind::kBoolean;
+  return IsIntegerOrDecimal(parameter_type) &&
+         (type == "numeric" || type == "decimal" ||
+          (kIntegerTypes.contains(type) && literal.find('.') == std::string::npos));
+}
+
+// The ::type that some clients append to a literal. It may also spell the parameter's own type.
+bool TakeCast(Tokens& tokens, const std::string& literal, const QueryParameter& parameter) {
+  if (!TakeToken(tokens, ":") || !TakeToken(tokens, ":") || tokens.empty()) return false;
+  const std::string type = std::exchange(tokens, tokens.subspan(1))[0].GetValue();
+  const size_t offset = parameter.type.find('(');
+  if ((type == "numeric" || type == "decimal") && offset != std::string::npos)
+    TakeFragment(tokens, parameter.type.substr(offset));
+  return KeepsValue(type, literal, ParseType(parameter.type));
 }
 
 }  // namespace
@@ -163,7 +178,9 @@ std::optional<QueryArguments> MatchTemplate(const QueryTemplate& query_template,
     if (!literal || arguments.emplace(query_template.placeholders[index], *literal).first->second != *literal)
       return std::nullopt;
     const std::string& fragment = query_template.fragments.at(index + 1);
-    if (Tokens rest = tokens; TakeCast(rest) && TakeFragment(rest, fragment)) {
+    if (Tokens rest = tokens;
+        TakeCast(rest, *literal, query_template.parameters.at(query_template.placeholders[index])) &&
+        TakeFragment(rest, fragment)) {
       tokens = rest;
     } else if (!TakeFragment(tokens, fragment)) {
       return std::nullopt;

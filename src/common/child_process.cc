@@ -1,4 +1,4 @@
-#include "cli/dev/child_process.h"
+#include "common/child_process.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -24,17 +24,16 @@ void CloseInheritedDescriptors() {
   for (int descriptor = getdtablesize() - 1; descriptor > STDERR_FILENO; --descriptor) close(descriptor);
 }
 
-// Runs between fork and exec in a multi-threaded program, so it may only make system calls.
-[[noreturn]] void ExecuteInChild(char* const* arguments, const char* log_file, pid_t parent_id) {
+// Runs between vfork and exec in a multi-threaded program, so it may only make system calls.
+[[noreturn]] void ExecuteInChild(char* const* arguments, const std::function<void()>& redirect,
+                                 pid_t parent_id) {
   setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent_id) _exit(kExecFailureStatus);
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
-  dup2(open(log_file, O_WRONLY | O_CREAT | O_APPEND, 0666), STDOUT_FILENO);
-  dup2(STDOUT_FILENO, STDERR_FILENO);
+  redirect();
   CloseInheritedDescriptors();
   execv(arguments[0], arguments);
   _exit(kExecFailureStatus);
@@ -43,13 +42,31 @@ void CloseInheritedDescriptors() {
 }  // namespace
 
 ChildProcess::ChildProcess(const std::vector<std::string>& command, const std::filesystem::path& log_file) {
+  Start(command, [&] {
+    dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+    dup2(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0666), STDOUT_FILENO);
+    dup2(STDOUT_FILENO, STDERR_FILENO);
+  });
+}
+
+ChildProcess::ChildProcess(const std::vector<std::string>& command, int input_descriptor,
+                           int output_descriptor) {
+  Start(command, [&] {
+    dup2(input_descriptor, STDIN_FILENO);
+    dup2(output_descriptor, STDOUT_FILENO);
+  });
+}
+
+void ChildProcess::Start(const std::vector<std::string>& command, const std::function<void()>& redirect) {
   std::vector<char*> arguments(command.size() + 1);
   for (size_t index = 0; index < command.size(); ++index)
     arguments[index] = const_cast<char*>(command[index].c_str());
   const pid_t parent_id = getpid();
-  process_id_ = fork();
-  if (process_id_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + command[0]);
-  if (process_id_ == 0) ExecuteInChild(arguments.data(), log_file.c_str(), parent_id);
+  // Unlike fork, vfork copies no page table, and the child's memory is its own once it returns.
+  const pid_t process_id = vfork();
+  if (process_id == 0) ExecuteInChild(arguments.data(), redirect, parent_id);
+  if (process_id < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + command[0]);
+  process_id_ = process_id;
 }
 
 ChildProcess::~ChildProcess() {

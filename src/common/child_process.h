@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -17,6 +18,8 @@ class ChildProcess {
  public:
   // `command[0]` is the executable's path. Standard output and error are appended to `log_file`.
   ChildProcess(const std::vector<std::string>& command, const std::filesystem::path& log_file);
+  // The descriptors become its standard input and output. It shares the parent's standard error.
+  ChildProcess(const std::vector<std::string>& command, int input_descriptor, int output_descriptor);
   // Kills the process and waits for it.
   ~ChildProcess();
   ChildProcess(const ChildProcess&) = delete;
@@ -29,6 +32,8 @@ class ChildProcess {
   uint64_t GetPeakResidentBytes() const;
 
  private:
+  // `redirect` runs in the child, and may only make system calls.
+  void Start(const std::vector<std::string>& command, const std::function<void()>& redirect);
   void Reap(int options);
 
   pid_t process_id_ = 0;

@@ -1,0 +1,196 @@
+#include "server/isolation/isolated_call.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <future>
+#include <iostream>
+#include <map>
+#include <mutex>
+#include <system_error>
+#include <variant>
+
+#include "common/child_process.h"
+#include "common/crypto.h"
+#include "common/files.h"
+#include "common/threads.h"
+
+namespace tercet {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kEnvironmentFailureStatus = 127;  // also the status of a failed exec and of the dynamic loader
+constexpr std::chrono::milliseconds kPollInterval{3};
+constexpr size_t kMaxCachedCount = 4096;
+
+std::atomic<bool>& GetEnabledFlag() {
+  static std::atomic<bool> is_enabled = false;
+  return is_enabled;
+}
+
+// A file without a name, so that no SQL text or result reaches a disk.
+class MemoryFile {
+ public:
+  MemoryFile() : descriptor_(memfd_create("isolated_call", MFD_CLOEXEC)) {
+    if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "memfd_create");
+  }
+  ~MemoryFile() { close(descriptor_); }
+  MemoryFile(const MemoryFile&) = delete;
+  MemoryFile& operator=(const MemoryFile&) = delete;
+
+  int GetDescriptor() const { return descriptor_; }
+
+  void WriteValue(const json& value) const {
+    std::ofstream stream(GetPath(), std::ios::binary);
+    json::to_msgpack(value, stream);
+    if (!stream.flush()) throw EnvironmentError("cannot write the request of a child process");
+  }
+
+  json ReadValue() const { return json::from_msgpack(ReadFile(GetPath())); }
+
+ private:
+  std::string GetPath() const { return fmt::format("/proc/self/fd/{}", descriptor_); }
+
+  int descriptor_;
+};
+
+[[noreturn]] void FailTimeLimit(std::chrono::seconds limit) {
+  throw IsolatedCallError(fmt::format("needs more than {} s", limit.count()), /*is_timeout=*/true);
+}
+
+int WaitWithinLimits(ChildProcess& child, const IsolationLimits& limits, const std::stop_token& stop_token) {
+  const auto deadline = std::chrono::steady_clock::now() + limits.timeout;
+  while (true) {
+    if (const std::optional<int> status = child.PollWaitStatus()) return *status;
+    if (child.GetPeakResidentBytes() >> 20 > limits.resident_mib) {
+      throw IsolatedCallError(fmt::format("needs more than {} MiB of memory", limits.resident_mib),
+                              /*is_timeout=*/false);
+    }
+    if (std::chrono::steady_clock::now() > deadline) FailTimeLimit(limits.timeout);
+    if (!SleepFor(kPollInterval, stop_token)) throw EnvironmentError("the node is stopping");
+  }
+}
+
+void CheckWaitStatus(int status, const IsolationLimits& limits) {
+  if (status == 0) return;
+  const int signal_number = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  if (signal_number == SIGXCPU) FailTimeLimit(limits.cpu_time);
+  const bool is_crash =
+      signal_number == 0
+          ? WEXITSTATUS(status) != kEnvironmentFailureStatus
+          : std::ranges::count(std::array{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT}, signal_number) > 0;
+  const std::string description = "the process that evaluates it " + DescribeWaitStatus(status);
+  if (!is_crash) throw EnvironmentError("cannot check the query: " + description);
+  throw IsolatedCallError(fmt::format("recurses too deeply ({})", description), /*is_timeout=*/false);
+}
+
+json CallInChild(const json& call, const IsolationLimits& limits, const std::stop_token& stop_token) {
+  const MemoryFile input;
+  const MemoryFile output;
+  input.WriteValue(call);
+  ChildProcess child({"/proc/self/exe", std::string(kIsolatedCallArgument)}, input.GetDescriptor(),
+                     output.GetDescriptor());
+  CheckWaitStatus(WaitWithinLimits(child, limits, stop_token), limits);
+  return output.ReadValue();
+}
+
+void ApplyLimits(rlim_t cpu_seconds) {
+  const rlimit cpu_limit{cpu_seconds, cpu_seconds + 2};
+  const rlimit core_limit{0, 0};
+  setrlimit(RLIMIT_CPU, &cpu_limit);
+  setrlimit(RLIMIT_CORE, &core_limit);
+  std::ofstream("/proc/self/oom_score_adj") << 1000;  // the kernel kills this process before the node
+  pthread_attr_t attributes;
+  size_t stack_bytes = 0;
+  pthread_getattr_default_np(&attributes);
+  pthread_attr_getstacksize(&attributes, &stack_bytes);
+  pthread_attr_setstacksize(&attributes, stack_bytes / 2);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
+json CallFunction(const IsolatedFunction& function, const json& request) {
+  try {
+    return {{"result", function.function(request)}};
+  } catch (const UserError& error) {
+    return {{"user_error", error.what()}};
+  } catch (const std::logic_error& error) {
+    return {{"internal_error", error.what()}};
+  } catch (const std::exception& error) {
+    return {{"environment_error", error.what()}};
+  }
+}
+
+}  // namespace
+
+void EnableIsolatedCalls() { GetEnabledFlag() = true; }
+
+json CallIsolated(const IsolatedFunction& function, const json& request, const IsolationLimits& limits,
+                  const std::stop_token& stop_token) {
+  if (!GetEnabledFlag()) return function.function(request);
+  json response;
+  try {
+    response =
+        CallInChild({{"name", function.name}, {"cpu_seconds", limits.cpu_time.count()}, {"request", request}},
+                    limits, stop_token);
+  } catch (const std::system_error& error) {
+    throw EnvironmentError(fmt::format("cannot check the query: {}", error.what()));
+  }
+  if (response.contains("user_error")) throw UserError(response.at("user_error").get<std::string>());
+  if (response.contains("internal_error"))
+    throw InternalError(response.at("internal_error").get<std::string>());
+  if (response.contains("environment_error"))
+    throw EnvironmentError(response.at("environment_error").get<std::string>());
+  return std::move(response.at("result"));
+}
+
+json CallIsolatedCached(const IsolatedFunction& function, const json& request, const IsolationLimits& limits,
+                        const std::stop_token& stop_token) {
+  using Outcome = std::variant<json, IsolatedCallError>;
+  static std::mutex mutex;
+  static std::map<std::string, Outcome> outcomes;
+  std::string bytes(function.name);
+  json::to_msgpack(request, bytes);
+  const std::string key = ComputeSha256(bytes);
+  std::unique_lock lock(mutex);
+  if (!outcomes.contains(key)) {
+    lock.unlock();
+    Outcome outcome;
+    try {
+      outcome = CallIsolated(function, request, limits, stop_token);
+    } catch (const IsolatedCallError& error) {
+      outcome.emplace<IsolatedCallError>(error);
+    }
+    lock.lock();
+    if (outcomes.size() >= kMaxCachedCount) outcomes.clear();
+    outcomes.emplace(key, std::move(outcome));
+  }
+  if (const auto* error = std::get_if<IsolatedCallError>(&outcomes.at(key))) throw IsolatedCallError(*error);
+  return std::get<json>(outcomes.at(key));
+}
+
+int ServeIsolatedCall(std::initializer_list<IsolatedFunction> functions) {
+  // An exception escapes only if the system refuses memory, a thread or a descriptor, also inside DuckDB.
+  std::set_terminate([] { std::_Exit(kEnvironmentFailureStatus); });
+  std::ios::sync_with_stdio(false);
+  const json call = json::from_msgpack(std::cin);
+  ApplyLimits(call.at("cpu_seconds").get<rlim_t>());
+  const auto* function =
+      std::ranges::find(functions, call.at("name").get<std::string>(), &IsolatedFunction::name);
+  Check(function != functions.end(), "main lists no isolated function of the requested name");
+  json::to_msgpack(
+      std::async(std::launch::async, [&] { return CallFunction(*function, call.at("request")); }).get(),
+      std::cout);
+  return std::cout.flush() ? 0 : kEnvironmentFailureStatus;
+}
+
+}  // namespace tercet

@@ -1,0 +1,35 @@
+// Compiles each query alone in a child process, before a node compiles it in its own.
+#pragma once
+
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "server/api/compile_input.h"
+#include "server/isolation/isolated_call.h"
+
+namespace tercet {
+
+inline constexpr IsolationLimits kCompilationLimits{.cpu_time = std::chrono::seconds(20)};
+
+struct ScreenedQuery {
+  std::optional<std::string> refusal;
+  std::vector<std::string> tables;  // as in QueryPlan
+  bool is_fatal = false;            // the child process died or was killed, so no node may compile the query
+};
+
+extern const IsolatedFunction kScreenQuery;
+
+std::string DescribeFatalQuery(const IsolatedCallError& error);
+
+// Parallel to `queries`. Thread-safe. Throws EnvironmentError.
+std::vector<ScreenedQuery> ScreenQueries(const Catalog& catalog, const std::vector<QueryText>& queries,
+                                         const CompileOptions& options,
+                                         const std::stop_token& stop_token = {});
+
+// CompileBatch, which also refuses the queries that ScreenQueries finds fatal, and clears their texts.
+BatchPlan CompileScreenedBatch(const Catalog& catalog, std::vector<QueryText>& queries,
+                               const CompileOptions& options, const std::stop_token& stop_token = {});
+
+}  // namespace tercet

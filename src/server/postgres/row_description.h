@@ -1,0 +1,22 @@
+// The columns of a result as a client knows them. It decodes rows by the last RowDescription that it received
+// for the statement, and drivers stop asking for one after a few executions.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/answers/packed_rows.h"
+#include "server/postgres/types.h"
+
+namespace tercet::postgres {
+
+struct RowDescription {
+  std::vector<std::string> column_names;  // empty: NoData
+  std::vector<SqlType> column_types;
+};
+
+// Whether the columns of `rows` are those of `description`, and their values can be sent in its types without
+// loss. The name of an expression contains its parameters' values, so it counts only if `has_fixed_names`.
+bool MatchesDescription(const PackedRows& rows, const RowDescription& description, bool has_fixed_names);
+
+}  // namespace tercet::postgres
