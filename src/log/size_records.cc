@@ -28,6 +28,9 @@ SizeBounds SizeRecords::SelectBounds(const SnapshotVersions& versions, uint64_t 
     const std::map<std::string, uint64_t> owner_versions = SelectOwnerVersions(versions, owner);
     for (auto entry = records.begin(); entry != records.end() && entry->first <= log_index; ++entry) {
       const SizeRecord& record = entry->second;
+      // A statistic does not list a table of which the owner had no part, although it may read it.
+      const auto had_part = [&](const std::string& table) { return record.versions.contains(table); };
+      if (!std::ranges::all_of(std::views::keys(owner_versions), had_part)) continue;
       const auto has_equal_version = [&](const std::string& table) {
         return owner_versions.contains(table) && record.versions.contains(table) &&
                owner_versions.at(table) == record.versions.at(table);

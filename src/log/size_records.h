@@ -15,7 +15,8 @@ class SizeRecords {
  public:
   void ApplyRecord(const LogEntry& entry, SizeRecord record);
 
-  // The bounds in the entries up to `log_index` that were measured on the snapshots `versions`.
+  // The bounds in the entries up to `log_index` that were measured on the snapshots `versions`. An entry
+  // does not count if its author has since got a part of another table among them.
   SizeBounds SelectBounds(const SnapshotVersions& versions, uint64_t log_index) const;
   // The largest bound of the statistic that `owner` has published for any snapshot; 0 if there is none.
   uint64_t GetLargestBound(const std::string& owner, const std::string& statistic_id) const;

@@ -51,7 +51,9 @@ ValueBounds GetConstantBounds(const SqlValue& value) {
 ValueBounds UniteBounds(const ValueBounds& left, const ValueBounds& right) {
   ValueBounds united = HasNoValues(left) ? right : left;
   united.is_nullable = left.is_nullable || right.is_nullable;
+  united.assumes_no_error = left.assumes_no_error || right.assumes_no_error;
   if (HasNoValues(left) || HasNoValues(right)) return united;
+  united.is_length_assumed = left.is_length_assumed || right.is_length_assumed;
   united.range = UniteRanges(left.range, right.range);
   united.real = UniteDoubleBounds(left.real, right.real);
   united.max_length = std::max(left.max_length, right.max_length);

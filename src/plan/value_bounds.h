@@ -14,10 +14,15 @@ using Domain = std::shared_ptr<const std::vector<SqlValue>>;
 
 struct ValueBounds {
   bool is_nullable = true;
-  Range range;            // exact types
-  size_t max_length = 0;  // VARCHAR, in bytes
+  Range range;            // exact types; of a list, the number of its elements
+  size_t max_length = 0;  // VARCHAR, in bytes; of a list, the total of its elements
   Domain domain;          // every possible non-NULL value, if they are few and public; else null
   DoubleBounds real;      // DOUBLE
+  // `max_length` is only the capacity of the encoding. An owner checks it when it encodes the value.
+  bool is_length_assumed = false;
+  // The bounds omit the values that raise an error, such as those beyond the type's range. They hold only if
+  // the value is computed, so they must not replace it, or a condition on it, by a constant.
+  bool assumes_no_error = false;
 };
 
 ValueBounds GetConstantBounds(const SqlValue& value);

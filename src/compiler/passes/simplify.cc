@@ -16,16 +16,19 @@ bool TestsNulls(const ExpressionPtr& expression) {
                                Function::kIsDistinctFrom, Function::kIsNotDistinctFrom});
 }
 
-ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& columns,
+// With `keeps_errors`, IS NULL and IS NOT NULL keep an operand that can raise an error.
+ExpressionPtr ResolveNullTest(const ExpressionPtr& call, const BoundsByColumn& columns, bool keeps_errors,
                               PublicDatabase& database) {
-  const auto is_never_null = [&](const ExpressionPtr& argument) {
-    return !ComputeExpressionBounds(argument, columns, /*is_cleartext=*/false, database).is_nullable;
+  const auto get_bounds = [&](const ExpressionPtr& argument) {
+    return ComputeExpressionBounds(argument, columns, /*is_cleartext=*/false, database);
   };
+  const auto is_never_null = [&](const ExpressionPtr& argument) { return !get_bounds(argument).is_nullable; };
   const std::vector<ExpressionPtr>& arguments = call->arguments;
   if (call->function == Function::kCoalesce) {
     const auto last = std::find_if(arguments.begin(), arguments.end() - 1, is_never_null);
     return SimplifyOperation(ReplaceArguments(call, {arguments.begin(), last + 1}));
   }
+  if (arguments.size() == 1 && keeps_errors && get_bounds(arguments.front()).assumes_no_error) return call;
   if (arguments.size() == 1 && IsColumn(arguments.front())) {
     const ValueBounds& bounds = columns.at(arguments.front()->column);
     if (bounds.is_nullable && bounds.domain && bounds.domain->empty())
@@ -44,6 +47,7 @@ std::optional<bool> DecideComparison(const ExpressionPtr& test, const BoundsByCo
   const ExpressionPtr column = StripLosslessCasts(test->arguments[0]);
   const ExpressionPtr& constant = test->arguments[1];
   if (!IsColumn(column) || !IsConstant(constant) || IsNullConstant(constant)) return std::nullopt;
+  if (columns.at(column->column).assumes_no_error) return std::nullopt;
   const Range& range = columns.at(column->column).range;
   const auto holds_for = [&](const BigInt& value) {
     return IsConstant(
@@ -71,6 +75,34 @@ ExpressionPtr ResolveComparison(const ExpressionPtr& test, const BoundsByColumn&
   if (!outcome) return test;
   return SimplifyExpression(MakeCase(
       {MakePredicate(Function::kIsNull, {operand->arguments[0]}), test_argument(1), MakeBoolean(*outcome)}));
+}
+
+ExpressionPtr FoldExpression(const ExpressionPtr& expression, const BoundsByColumn& columns,
+                             bool keeps_errors, PassContext& context) {
+  const auto simplify = [&](const ExpressionPtr& argument) {
+    return FoldExpression(argument, columns, keeps_errors, context);
+  };
+  const ExpressionPtr call = MapArguments(expression, simplify);
+  ExpressionPtr result = SimplifyOperation(call);
+  // A NULL test that moved inwards may now be resolved.
+  if (result != call && TestsNulls(call)) return simplify(result);
+  PublicDatabase& database = context.analyzer.GetDatabase();
+  if (TestsNulls(result)) return ResolveNullTest(result, columns, keeps_errors, database);
+  if (IsErrorGuard(result) && DecideComparison(result->arguments.front(), columns) == false)
+    return result->arguments.back();
+  // A filter of FALSE would move to the scans, and suppress the errors of the operators in between.
+  if (ExpressionPtr resolved = IsComparison(result) ? ResolveComparison(result, columns) : result;
+      !IsConstant(resolved, 0))
+    result = std::move(resolved);
+  if (result->arguments.empty() || !std::ranges::all_of(result->arguments, [](const ExpressionPtr& argument) {
+        return IsConstant(argument);
+      })) {
+    return result;
+  }
+  // A constant that fails stays, and fails only if a row reaches it.
+  const auto values =
+      result->type.kind == TypeKind::kOther ? std::nullopt : database.EvaluateExpression(result, {}, {{}});
+  return values ? MakeConstant(values->front(), result->type) : result;
 }
 
 // Turns each narrowing cast that ranges prove safe on `input` into TRY_CAST. A projection that can fail would
@@ -115,7 +147,7 @@ PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& c
   }
   const bool has_condition = node->GetIf<Filter>() != nullptr || node->GetIf<Join>() != nullptr;
   Operator op = MapExpressions(node->op, [&](const ExpressionPtr& old) {
-    const ExpressionPtr simplified = SimplifyWithBounds(old, columns, context);
+    const ExpressionPtr simplified = FoldExpression(old, columns, /*keeps_errors=*/true, context);
     if (node->GetIf<Project>() != nullptr && !is_order_observed && context.IsSecret(node))
       return RemoveCastErrors(simplified, node->inputs.front(), context.analyzer);
     return has_condition ? SimplifyCondition(simplified) : simplified;
@@ -133,30 +165,7 @@ PlanPtr SimplifyNode(const PlanPtr& plan, bool is_order_observed, PassContext& c
 
 ExpressionPtr SimplifyWithBounds(const ExpressionPtr& expression, const BoundsByColumn& columns,
                                  PassContext& context) {
-  const auto simplify = [&](const ExpressionPtr& argument) {
-    return SimplifyWithBounds(argument, columns, context);
-  };
-  const ExpressionPtr call = MapArguments(expression, simplify);
-  ExpressionPtr result = SimplifyOperation(call);
-  // A NULL test that moved inwards may now be resolved.
-  if (result != call && TestsNulls(call)) return simplify(result);
-  PublicDatabase& database = context.analyzer.GetDatabase();
-  if (TestsNulls(result)) return ResolveNullTest(result, columns, database);
-  if (IsErrorGuard(result) && DecideComparison(result->arguments.front(), columns) == false)
-    return result->arguments.back();
-  // A filter of FALSE would move to the scans, and suppress the errors of the operators in between.
-  if (ExpressionPtr resolved = IsComparison(result) ? ResolveComparison(result, columns) : result;
-      !IsConstant(resolved, 0))
-    result = std::move(resolved);
-  if (result->arguments.empty() || !std::ranges::all_of(result->arguments, [](const ExpressionPtr& argument) {
-        return IsConstant(argument);
-      })) {
-    return result;
-  }
-  // A constant that fails stays, and fails only if a row reaches it.
-  const auto values =
-      result->type.kind == TypeKind::kOther ? std::nullopt : database.EvaluateExpression(result, {}, {{}});
-  return values ? MakeConstant(values->front(), result->type) : result;
+  return FoldExpression(expression, columns, /*keeps_errors=*/false, context);
 }
 
 PlanPtr SimplifyPlan(const PlanPtr& plan, PassContext& context) {

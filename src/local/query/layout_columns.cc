@@ -5,6 +5,29 @@
 #include "local/query/grouping_tasks.h"
 
 namespace tercet {
+namespace {
+
+// A program need not read a column whose bounds decide all that it asks of it. If those bounds hold only for
+// values that were computed and encoded without an error, the owner must still do both.
+void AddUnreadChecks(const BatchPlan& plan, const std::set<size_t>& input_ids, LayoutColumns& layouts) {
+  std::set<std::pair<size_t, size_t>> unread;  // layout and relation
+  for (const size_t input_id : input_ids) {
+    const auto* error = std::get_if<ErrorInput>(&plan.inputs[input_id]);
+    if (error == nullptr || !layouts.contains(error->layout)) continue;
+    const std::set<size_t> read = GetLayoutRelations(plan.layouts[error->layout], layouts.at(error->layout));
+    for (const size_t relation : error->relations) {
+      if (!read.contains(relation)) unread.emplace(error->layout, relation);
+    }
+  }
+  for (size_t input_id = 0; input_id < plan.inputs.size(); ++input_id) {
+    const auto* column = std::get_if<ColumnInput>(&plan.inputs[input_id]);
+    if (column != nullptr && (column->bounds.assumes_no_error || column->bounds.is_length_assumed) &&
+        unread.erase({column->layout, column->relation}) > 0)
+      layouts.at(column->layout).push_back({GetInputSection(input_id), column});
+  }
+}
+
+}  // namespace
 
 LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>& input_ids,
                                 const std::string& owner) {
@@ -28,6 +51,7 @@ LayoutColumns FindLayoutColumns(const BatchPlan& plan, const std::vector<size_t>
       indexes.insert(index->index);
     }
   }
+  AddUnreadChecks(plan, needed_inputs, layouts);
   for (const size_t index : indexes) {
     const auto& parts = plan.hybrid_indexes.at(index).parts;
     for (size_t part = 0; part < parts.size(); ++part) {

@@ -15,7 +15,7 @@ struct LayoutColumn {
   const ColumnInput* input;  // points into the BatchPlan
 };
 
-// By index in BatchPlan::layouts. A layout of which only an ErrorInput is needed has no columns.
+// By index in BatchPlan::layouts. A layout of which only an ErrorInput is needed may have no columns.
 using LayoutColumns = std::map<size_t, std::vector<LayoutColumn>>;
 
 // See QueryJob for what `input_ids` selects.

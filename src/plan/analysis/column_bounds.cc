@@ -6,6 +6,7 @@
 #include "plan/analysis/expression_bounds.h"
 #include "plan/analysis/magnitude_sum.h"
 #include "plan/analysis/real_bounds.h"
+#include "plan/analysis/string_lengths.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
@@ -25,7 +26,7 @@ ValueBounds GetBoundsOfStatistics(const PublicColumnStatistics& statistics, cons
       GetBoundsOfValues(statistics.values.value_or(SqlRow{statistics.minimum, statistics.maximum}), type);
   if (!statistics.values) bounds.domain = nullptr;
   bounds.is_nullable = statistics.has_nulls;
-  bounds.max_length = statistics.max_length;
+  if (type == kVarcharType) bounds.max_length = statistics.max_length;
   return bounds;
 }
 
@@ -45,7 +46,7 @@ ValueBounds GetTableColumnBounds(const TableDefinition& table, size_t column_ind
   if (auto domain = catalog.GetDomain({table.name, column_index})) {
     bounds = GetBoundsOfValues(std::move(*domain), column.type);
   } else if (column.type == kVarcharType) {
-    bounds.max_length = 0;
+    bounds = {};
     for (const auto& [owner, manifest] : catalog.manifests.at(table.name)) {
       bounds.max_length = std::max<size_t>(bounds.max_length, manifest.columns[column_index].max_length);
     }
@@ -239,7 +240,10 @@ class BoundsDeriver {
                                          ? GetBounds(call.arguments.back())
                                          : argument);
       bounds.is_nullable = true;
+    } else if (type == kVarcharType && (function == Function::kStringAgg || function == Function::kList)) {
+      BoundConcatenationLength(call, argument, row_count.maximum, bounds);
     }
+    bounds.assumes_no_error |= argument.assumes_no_error && (!IsCount(call) || call.is_distinct);
     return TightenBounds(std::move(bounds), type, is_cleartext_);
   }
 

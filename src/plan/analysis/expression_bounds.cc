@@ -5,6 +5,7 @@
 #include "plan/analysis/calendar_bounds.h"
 #include "plan/analysis/function_ranges.h"
 #include "plan/analysis/real_bounds.h"
+#include "plan/analysis/string_lengths.h"
 #include "plan/expression_simplifier.h"
 #include "plan/expression_traits.h"
 #include "plan/public_database.h"
@@ -22,6 +23,8 @@ Domain MakeDomain(std::vector<SqlValue> values) {
 }
 
 bool CanHaveDomain(const SqlType& type) { return IsExactType(type) || type == kVarcharType; }
+
+bool HasLength(const SqlType& type) { return type == kVarcharType || type.kind == TypeKind::kOther; }
 
 // The bounds of `call` from its value on every combination of its arguments' domains, if there are at most
 // `max_row_count` combinations and none raises an error.
@@ -94,12 +97,11 @@ ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<Value
   if (call->type == kDoubleType) result.real = ComputeRealBounds(*call, arguments);
   if (IsCallOf(call, {Function::kToFixedPoint}))
     return {arguments[0].is_nullable, GetFixedPointRange(arguments)};
+  if (HasLength(call->type)) BoundResultLength(call, arguments, result);
   if (!CanHaveDomain(call->type) || call->type == kBooleanType) return result;
   const std::optional<Range> range =
       IsExactType(call->type) ? ComputeResultRange(call, arguments) : std::nullopt;
   if (range) result.range = *range;
-  if (call->type == kVarcharType)
-    result.max_length = ComputeResultLength(call, arguments).value_or(result.max_length);
   if (const auto samples = SamplePeriods(call, arguments, kMaxPeriodCount))
     return EvaluateOnDomains(call, *samples, kMaxDomainSize, database).value_or(result);
   // A product takes few of the values in its range.
@@ -109,6 +111,20 @@ ValueBounds ComputeCallBounds(const ExpressionPtr& call, const std::vector<Value
     return result;
   return EvaluateOnDomains(call, arguments, range ? kMaxEnumeratedRangeSize : kMaxDomainSize, database)
       .value_or(result);
+}
+
+// Whether `call`, whose bounds before any clamping are `result`, can raise an error other than its own
+// overflow.
+bool AssumesNoError(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments,
+                    const ValueBounds& result) {
+  if (call->kind == ExpressionKind::kFunction && call->function == Function::kTry) return false;
+  if (std::ranges::any_of(arguments, &ValueBounds::assumes_no_error) || IsCallOf(call, {Function::kError}))
+    return true;
+  // DuckDB has evaluated the call on all arguments.
+  if (result.domain) return false;
+  if (call->kind == ExpressionKind::kCast) return CanCastFail(call, arguments.front().range);
+  return call->kind == ExpressionKind::kFunction &&
+         !HasProperty(call->function, FunctionProperty::kCannotFail);
 }
 
 // Keeps the values of the domain of `column`, the only column of `predicate`, for which it is TRUE.
@@ -188,12 +204,14 @@ ExpressionPtr FindColumnReference(const ExpressionPtr& expression) {
 ValueBounds GetTypeBounds(const SqlType& type) {
   ValueBounds bounds;
   if (IsExactType(type)) bounds.range = GetTypeRange(type);
-  if (type == kVarcharType) bounds.max_length = kDefaultMaxStringLength;
+  bounds.is_length_assumed = HasLength(type);
+  if (bounds.is_length_assumed) bounds.max_length = kDefaultMaxStringLength;
   return bounds;
 }
 
 ValueBounds GetBoundsOfValues(std::vector<SqlValue> values, const SqlType& type) {
-  ValueBounds bounds{.is_nullable = std::erase_if(values, IsNull) > 0};
+  ValueBounds bounds = type.kind == TypeKind::kOther ? GetTypeBounds(type) : ValueBounds();
+  bounds.is_nullable = std::erase_if(values, IsNull) > 0;
   if (!CanHaveDomain(type)) return bounds;
   std::ranges::sort(values);
   values.erase(std::ranges::unique(values).begin(), values.end());
@@ -208,9 +226,15 @@ ValueBounds GetBoundsOfValues(std::vector<SqlValue> values, const SqlType& type)
 }
 
 ValueBounds TightenBounds(ValueBounds bounds, const SqlType& type, bool is_cleartext) {
-  if (!CanHaveDomain(type)) return {.is_nullable = bounds.is_nullable, .real = bounds.real};
+  if (type.kind == TypeKind::kOther) return bounds;
+  if (!CanHaveDomain(type))
+    return {
+        .is_nullable = bounds.is_nullable, .real = bounds.real, .assumes_no_error = bounds.assumes_no_error};
   Range& range = bounds.range;
-  if (IsExactType(type) && is_cleartext) range = ClampRange(range, GetTypeRange(type));
+  if (IsExactType(type) && is_cleartext && !GetTypeRange(type).Contains(range)) {
+    range = ClampRange(range, GetTypeRange(type));
+    bounds.assumes_no_error = true;
+  }
   std::vector<SqlValue> values;
   if (bounds.domain) {
     std::ranges::copy_if(*bounds.domain, std::back_inserter(values), [&](const SqlValue& value) {
@@ -222,8 +246,11 @@ ValueBounds TightenBounds(ValueBounds bounds, const SqlType& type, bool is_clear
   } else {
     return bounds;
   }
-  if (bounds.is_nullable) values.emplace_back();
-  return GetBoundsOfValues(std::move(values), type);
+  if (bounds.is_nullable || (bounds.assumes_no_error && is_cleartext && values.size() == 1))
+    values.emplace_back();
+  ValueBounds result = GetBoundsOfValues(std::move(values), type);
+  result.assumes_no_error = bounds.assumes_no_error;
+  return result;
 }
 
 ValueBounds ComputeExpressionBounds(const ExpressionPtr& expression, const BoundsByColumn& columns,
@@ -237,7 +264,9 @@ ValueBounds ComputeExpressionBounds(const ExpressionPtr& expression, const Bound
   for (const ExpressionPtr& argument : expression->arguments) {
     arguments.push_back(ComputeExpressionBounds(argument, columns, is_cleartext, database));
   }
-  return TightenBounds(ComputeCallBounds(expression, arguments, database), expression->type, is_cleartext);
+  ValueBounds result = ComputeCallBounds(expression, arguments, database);
+  result.assumes_no_error = AssumesNoError(expression, arguments, result);
+  return TightenBounds(std::move(result), expression->type, is_cleartext);
 }
 
 void NarrowBounds(const ExpressionPtr& predicate, BoundsByColumn& columns, PublicDatabase& database) {

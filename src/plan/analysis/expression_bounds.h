@@ -5,8 +5,6 @@
 
 namespace tercet {
 
-// The length assumed for strings of unknown length, in bytes. Owners check it when they share a value.
-inline constexpr size_t kDefaultMaxStringLength = 256;
 // An exact value with at most this many possible values gets a domain.
 inline constexpr size_t kMaxEnumeratedRangeSize = 128;
 
@@ -15,7 +13,8 @@ ValueBounds GetTypeBounds(const SqlType& type);
 // The tightest bounds that admit `values`, which may repeat and include NULL.
 ValueBounds GetBoundsOfValues(std::vector<SqlValue> values, const SqlType& type);
 // Gives a small range a domain, and makes the range and the length agree with the domain. In cleartext,
-// where DuckDB raises an error on overflow, it first clamps the range to that of `type`.
+// where DuckDB raises an error on overflow, it first clamps the range to that of `type`, which sets
+// assumes_no_error. Such bounds also admit NULL if they would otherwise be those of a constant.
 ValueBounds TightenBounds(ValueBounds bounds, const SqlType& type, bool is_cleartext);
 
 ValueBounds ComputeExpressionBounds(const ExpressionPtr& expression, const BoundsByColumn& columns,

@@ -4,14 +4,11 @@
 #include <map>
 
 #include "common/ascii.h"
+#include "plan/analysis/string_lengths.h"
 #include "plan/expression_traits.h"
 
 namespace tercet {
 namespace {
-
-constexpr size_t kMaxBytesPerCharacter = 4;
-// The text of a DOUBLE, a TIMESTAMP or a 128-bit number with its sign and point.
-constexpr size_t kMaxFormattedLength = 42;
 
 // Admits every way of rounding.
 Range Rescale(const Range& range, int source_scale, int target_scale) {
@@ -68,25 +65,6 @@ std::optional<Range> ComputeSumRange(const ExpressionPtr& call, const std::vecto
                                                : left + arguments.back().range;
 }
 
-size_t ComputeFormattedDateLength(std::string_view format) {
-  // As long as "September", "Wednesday" and the digits of a nanosecond, and longer than any year.
-  constexpr size_t kMaxFieldLength = std::string_view("-infinity").size();
-  size_t length = 0;
-  for (size_t index = 0; index < format.size(); ++index) {
-    if (format[index] != '%' || index + 1 == format.size()) {
-      ++length;
-      continue;
-    }
-    const auto is_among = [specifier = format[++index]](std::string_view specifiers) {
-      return specifiers.find(specifier) != std::string_view::npos;
-    };
-    length += is_among("mdHIMSpUWVuw%")  ? 2
-              : is_among("YyGjaAbBfgn-") ? kMaxFieldLength
-                                         : kMaxFormattedLength;
-  }
-  return std::max(length, kMaxFieldLength);
-}
-
 }  // namespace
 
 std::string GetUnitName(const ExpressionPtr& call) {
@@ -105,7 +83,7 @@ std::optional<Range> ComputeResultRange(const ExpressionPtr& call,
   if (arguments.empty()) return std::nullopt;
   if (auto range = ComputeFieldRange(call, arguments.back().range)) return range;
   if (IsCallOf(call, {Function::kLength, Function::kStrlen}) && call->arguments[0]->type == kVarcharType)
-    return Range{0, arguments[0].max_length};
+    return Range{0, arguments[0].is_length_assumed ? kMaxStringLength : arguments[0].max_length};
   if (IsCallOf(call, {Function::kSign})) return Range{-1, 1};
   if (!std::ranges::all_of(call->arguments, IsExactType, &Expression::type)) return std::nullopt;
   if (IsCallOf(call, {Function::kAdd, Function::kSubtract})) return ComputeSumRange(call, arguments);
@@ -132,44 +110,6 @@ std::optional<Range> ComputeResultRange(const ExpressionPtr& call,
                        {first.minimum / last.maximum, first.maximum / last.maximum});
   }
   return std::nullopt;
-}
-
-std::optional<size_t> ComputeResultLength(const ExpressionPtr& call,
-                                          const std::vector<ValueBounds>& arguments) {
-  if (arguments.empty()) return std::nullopt;
-  const auto get_length = [&](size_t index) -> std::optional<size_t> {
-    const SqlType& type = call->arguments[index]->type;
-    if (type.kind == TypeKind::kOther) return std::nullopt;
-    if (type.kind == TypeKind::kInteger) return arguments[index].range.GetMagnitude().get_str().size() + 1;
-    return type == kVarcharType ? arguments[index].max_length : kMaxFormattedLength;
-  };
-  if (IsCallOf(call, {Function::kStrftime})) {
-    for (const ExpressionPtr& argument : call->arguments) {
-      if (const auto* format = std::get_if<std::string>(&argument->value))
-        return ComputeFormattedDateLength(*format);
-    }
-  }
-  const std::optional<size_t> length = get_length(0);
-  if (!length || call->kind == ExpressionKind::kCast ||
-      IsCallOf(call, {Function::kTrim, Function::kLtrim, Function::kRtrim, Function::kReverse}))
-    return length;
-  // A change of case turns at most two bytes of UTF-8 into three.
-  if (IsCallOf(call, {Function::kUpper, Function::kLower})) return *length + *length / 2;
-  if (IsCallOf(call, {Function::kLeft, Function::kRight, Function::kSubstring})) {
-    const bool has_count = arguments.size() == (IsCallOf(call, {Function::kLeft, Function::kRight}) ? 2 : 3);
-    const Range& count = arguments.back().range;
-    if (!has_count || count.IsSigned() || count.maximum > *length) return length;
-    return std::min(*length, kMaxBytesPerCharacter * count.maximum.get_ui());
-  }
-  if (!IsCallOf(call, {Function::kConcatOperator, Function::kConcat, Function::kConcatWs}))
-    return std::nullopt;
-  size_t total = IsCallOf(call, {Function::kConcatWs}) ? *length * arguments.size() : 0;
-  for (size_t index = 0; index < arguments.size(); ++index) {
-    const std::optional<size_t> part = get_length(index);
-    if (!part) return std::nullopt;
-    total += *part;
-  }
-  return total;
 }
 
 bool IsFieldOfFiniteDate(const ExpressionPtr& call, const std::vector<ValueBounds>& arguments) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/publisher_copy.h"
 #include "common/crypto.h"
 #include "plan/canonical_plan.h"
 #include "plan/expression_traits.h"
@@ -78,7 +79,12 @@ class SignatureDeriver {
       const Catalog& catalog = analyzer_.GetCatalog();
       Values content;
       if (catalog.public_rows.contains(scan.table)) content.rows = catalog.public_rows.at(scan.table);
-      source = HashParts("scan", scan.table, GetFingerprint(MakeNode(std::move(content), {}, {})));
+      // A table has no rows here if it is private, empty or large, and can change from one to another. No
+      // statistic reads a large table, so no published bound applies to it.
+      std::string_view kind = "scan";
+      if (content.rows.empty() && catalog.federation.tables.at(GetSchemaTableName(scan.table)).is_public)
+        kind = catalog.public_rows.contains(scan.table) ? "empty scan" : "large scan";
+      source = HashParts(kind, scan.table, GetFingerprint(MakeNode(std::move(content), {}, {})));
     }
     for (size_t index = 0; index < scan.column_indexes.size(); ++index)
       NameOutput(

@@ -11,14 +11,14 @@ namespace tercet {
 namespace {
 
 struct RelationUses {
-  std::vector<ColumnInput*> columns;
+  bool has_columns = false;
   std::set<size_t> error_inputs;
   bool is_key_list = false;
 };
 
 // By relation, for the inputs that the program reads. Omits the key lists of hybrid indexes, which no hidden
 // column may fail (I3).
-std::map<size_t, RelationUses> FindUses(BatchPlan& plan) {
+std::map<size_t, RelationUses> FindUses(const BatchPlan& plan) {
   std::set<size_t> input_ids;
   for (const Operation& operation : plan.program.operations) {
     if (const auto* input = std::get_if<operation::Input>(&operation.parameters))
@@ -32,8 +32,8 @@ std::map<size_t, RelationUses> FindUses(BatchPlan& plan) {
   }
   std::map<size_t, RelationUses> uses;
   for (const size_t input_id : input_ids) {
-    if (auto* column = std::get_if<ColumnInput>(&plan.inputs[input_id]))
-      uses[column->relation].columns.push_back(column);
+    if (const auto* column = std::get_if<ColumnInput>(&plan.inputs[input_id]))
+      uses[column->relation].has_columns = true;
     const auto* errors = std::get_if<ErrorInput>(&plan.inputs[input_id]);
     if (errors == nullptr) continue;
     uses[plan.layouts[errors->layout].keys].error_inputs.insert(input_id);
@@ -44,14 +44,14 @@ std::map<size_t, RelationUses> FindUses(BatchPlan& plan) {
     for (const HybridIndex::Part& part : index.parts) uses.erase(plan.layouts[part.layout].keys);
   }
   std::erase_if(uses, [](const auto& entry) {
-    return entry.second.error_inputs.empty() || (entry.second.columns.empty() && !entry.second.is_key_list);
+    return entry.second.error_inputs.empty() || (!entry.second.has_columns && !entry.second.is_key_list);
   });
   return uses;
 }
 
 // The first of `relations` gets the columns of all.
 void MergeGroup(BatchPlan& plan, const std::vector<size_t>& relations,
-                const std::map<size_t, RelationSource>& sources, const std::map<size_t, RelationUses>& uses) {
+                const std::map<size_t, RelationSource>& sources) {
   std::vector<ColumnId> columns;
   for (const size_t relation : relations) {
     for (const ColumnId column : sources.at(relation).columns) {
@@ -66,7 +66,10 @@ void MergeGroup(BatchPlan& plan, const std::vector<size_t>& relations,
       const auto position = std::ranges::find(columns, sources.at(relation).columns[index]) - columns.begin();
       renaming[old_columns[index].id] = MakeColumn(merged->columns[position]);
     }
-    for (ColumnInput* input : uses.at(relation).columns) {
+    // An owner may also evaluate an input that the program does not read, for its errors.
+    for (InputSource& source : plan.inputs) {
+      auto* input = std::get_if<ColumnInput>(&source);
+      if (input == nullptr || input->relation != relation) continue;
       input->relation = relations.front();
       if (input->selector) input->selector = Substitute(input->selector, renaming);
       input->value = Substitute(input->value, renaming);
@@ -90,7 +93,7 @@ void MergeRelations(BatchPlan& plan, const std::map<size_t, RelationSource>& sou
     group.insert(use.is_key_list ? group.begin() : group.end(), relation);
   }
   for (const std::vector<size_t>& relations : std::views::values(groups)) {
-    if (relations.size() > 1) MergeGroup(plan, relations, sources, uses);
+    if (relations.size() > 1) MergeGroup(plan, relations, sources);
   }
 }
 

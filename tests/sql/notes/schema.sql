@@ -1,0 +1,2 @@
+CREATE TABLE notes (k INTEGER NOT NULL, note VARCHAR NOT NULL, code VARCHAR NOT NULL, amount INTEGER NOT NULL,
+                    balance DECIMAL(12,2) NOT NULL);
