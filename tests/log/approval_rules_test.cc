@@ -45,12 +45,20 @@ class ApprovalRulesTest : public testing::Test {
     for (const char* owner : {"bank1", "bank2"}) DeliverTable(owner, "loans", date);
     for (const char* table : {"registry", "rates"}) DeliverTable("office", table, date);
   }
-  void ApproveQueries(const std::string& owner, const ApprovalTerms& terms = {}) {
+  ApprovalRecord MakeApproval(const ApprovalTerms& terms = {}) const {
     const std::vector<ApprovedQuery> queries = {
         {"total", ComputeSha256Hex(kSql)},
         {"total", ComputeSha256Hex(kVariantSql)},
         {.name = "overdue", .sql_hash = kTemplate.ComputeId(), .query_template = kTemplate}};
-    ApplyRecord(owner, ApprovalRecord{"policy", "office", queries, state_.GetIndex(), terms});
+    return {"policy", "office", queries, state_.GetIndex(), terms};
+  }
+  void ApproveQueries(const std::string& owner, const ApprovalTerms& terms = {}) {
+    ApplyRecord(owner, MakeApproval(terms));
+  }
+  void DropSnapshot(const std::string& owner, uint64_t version, bool is_pruning) {
+    const std::string& snapshot_id = state_.GetSnapshots().at(version).record->snapshot_id;
+    ASSERT_EQ(ApplyRecord(owner, DropRecord{.snapshot_id = snapshot_id, .is_pruning = is_pruning}),
+              kAccepted);
   }
   BatchRecord MakeBatch(const std::string& date = "") const {
     return {.batch_id = std::to_string(state_.GetIndex()),
@@ -214,6 +222,145 @@ TEST_F(ApprovalRulesTest, AnOwnerThatHasLeftCannotBeSubtracted) {
   EXPECT_THAT(submit_without_bank2(), HasSubstr("with and without"));
   DeliverTable("bank1", "loans");
   EXPECT_EQ(submit_without_bank2(), kAccepted);
+}
+
+TEST_F(ApprovalRulesTest, OneConsentPermitsOneAnswerOnAnyDateUntilThatRunIsCancelled) {
+  SubmitBatch(MakeBatch("2027-01-01"));
+  DeliverAll("2027-01-02");
+  SubmitBatch(MakeBatch("2027-01-02"));
+  for (const char* date : {"2027-01-01", "2027-01-02"}) DeliverTable("office", "registry", date);
+  for (const char* owner : {"bank1", "bank2"}) ApproveQueries(owner);
+  const BatchRecord batch = MakeBatch("2027-01-01");
+  EXPECT_EQ(SubmitBatch(batch), kAccepted);
+  EXPECT_THAT(SubmitBatch(MakeBatch("2027-01-02")), HasSubstr("second answer"));
+  ApplyRecord("office", TerminationRecord{batch.batch_id, {0}});
+  EXPECT_EQ(SubmitBatch(MakeBatch("2027-01-02")), kAccepted);
+  EXPECT_THAT(SubmitBatch(MakeBatch("2027-01-01")), HasSubstr("second answer"));
+}
+
+TEST_F(ApprovalRulesTest, ANewNightDoesNotUseAConsent) {
+  SubmitBatch(MakeBatch("2027-01-01"));
+  DeliverTable("office", "registry");
+  for (const char* owner : {"bank1", "bank2"}) ApproveQueries(owner);
+  DeliverAll("2027-01-02");
+  EXPECT_EQ(SubmitBatch(), kAccepted);
+  EXPECT_EQ(SubmitBatch(MakeBatch("2027-01-01")), kAccepted);
+}
+
+TEST_F(ApprovalRulesTest, OneConsentToAnAbsencePermitsOneAnswer) {
+  ApproveQueries("bank1", {.absent_owners = {"bank2"}});
+  EXPECT_EQ(SubmitBatch(MakeBatchWithoutBank2()), kAccepted);
+  DeliverAll("2027-01-02");
+  EXPECT_EQ(SubmitBatch(MakeBatchWithoutBank2()), kAccepted);
+  ApproveQueries("bank2");
+  EXPECT_EQ(SubmitBatch(MakeBatch("2027-01-01")), kAccepted);
+  EXPECT_THAT(SubmitBatch(MakeBatch("2027-01-02")), HasSubstr("with and without"));
+}
+
+TEST_F(ApprovalRulesTest, AnApprovalThatAnnouncedNoSecondAnswerPermitsNone) {
+  ApproveQueries("bank1", {.allows_changed_inputs = true, .absent_owners = {"bank2"}});
+  SubmitBatch();
+  DeliverTable("office", "registry");
+  ApprovalRecord record = MakeApproval();
+  for (ApprovedQuery& query : record.queries)
+    query.consents_to_changed_inputs = query.consents_to_absence = false;
+  ApplyRecord("bank2", record);
+  EXPECT_THAT(SubmitBatch(), AllOf(HasSubstr("bank2"), HasSubstr("second answer")));
+  EXPECT_THAT(SubmitBatch(MakeBatchWithoutBank2()), HasSubstr("with and without"));
+}
+
+TEST_F(ApprovalRulesTest, ARetriedApprovalIsNoFurtherConsent) {
+  ApproveQueries("bank2", {.allows_changed_inputs = true});
+  SubmitBatch(MakeTemplateBatch("60"));
+  const ApprovalRecord record = MakeApproval();
+  ApplyRecord("bank1", record);
+  EXPECT_EQ(SubmitBatch(MakeTemplateBatch("61")), kAccepted);
+  EXPECT_EQ(ApplyRecord("bank1", record), kAccepted);
+  EXPECT_THAT(SubmitBatch(MakeTemplateBatch("62")), HasSubstr("second answer"));
+}
+
+TEST_F(ApprovalRulesTest, TheCommandThatStartedLaterStandsInEitherOrderOfArrival) {
+  for (const bool is_delayed : {false, true}) {
+    ApprovalRecord earlier = MakeApproval();
+    ApprovalRecord later = MakeApproval({.expiry_time = unix_time_});
+    later.start_nanoseconds = 1;
+    if (!is_delayed) ApplyRecord("bank1", earlier);
+    EXPECT_EQ(ApplyRecord("bank1", later), kAccepted);
+    EXPECT_THAT(ApplyRecord("bank1", earlier), HasSubstr("started later"));
+    EXPECT_THAT(
+        ApplyRecord("bank1", RevocationRecord{"office", {ComputeSha256Hex(kSql)}, earlier.base_index}),
+        HasSubstr("started later"));
+    EXPECT_THAT(SubmitBatch(), HasSubstr("expired"));
+  }
+}
+
+TEST_F(ApprovalRulesTest, ADecisionCoversTheLayoutsAndHistoryOfEarlierIds) {
+  SubmitBatch();
+  const ApprovedQuery layout{.name = "total",
+                             .sql_hash = "layout",
+                             .query_id = "canonical",
+                             .earlier_ids = {ComputeSha256Hex(kVariantSql)}};
+  DeliverTable("office", "registry");
+  ApprovalRecord record{"policy", "office", {layout}, state_.GetIndex()};
+  record.queries[0].consents_to_changed_inputs = false;
+  ApplyRecord("bank1", record);
+  EXPECT_THAT(SubmitBatch(), AllOf(HasSubstr("bank1"), HasSubstr("second answer")));
+
+  const uint64_t base_index = state_.GetIndex();
+  ApplyRecord("bank1", RevocationRecord{"office", {"canonical"}, base_index, 2});
+  EXPECT_FALSE(state_.GetApprovals().HasApproval("bank1", ComputeSha256Hex(kSql), "office"));
+  const ApprovedQuery unknown_layout{.name = "total", .sql_hash = "unknown", .query_id = "canonical"};
+  EXPECT_THAT(ApplyRecord("bank1", ApprovalRecord{"policy", "office", {unknown_layout}, base_index, {}, 1}),
+              HasSubstr("started later"));
+}
+
+TEST_F(ApprovalRulesTest, AnApprovalReplacesThoseUnderOtherPolicies) {
+  ApprovalRecord record = MakeApproval();
+  record.policy_hash = "other policy";
+  ApplyRecord("bank1", record);
+  EXPECT_THAT(SubmitBatch(), HasSubstr("bank1 has not approved"));
+}
+
+TEST_F(ApprovalRulesTest, APinExcludesThePartsThatItDoesNotList) {
+  const auto pin_inputs = [&](PinnedInputs pinned_inputs) {
+    ApprovalRecord record = MakeApproval();
+    const BatchRecord batch = MakeBatch();
+    record.queries[0].pinned_inputs = pinned_inputs;
+    record.queries[0].required_versions =
+        SelectInputs(batch, batch.queries[0], pinned_inputs == PinnedInputs::kAll ? "" : "office");
+    record.queries.resize(1);
+    ApplyRecord("bank1", record);
+  };
+  pin_inputs(PinnedInputs::kAll);
+  DeliverTable("bank2", "registry");
+  EXPECT_THAT(SubmitBatch(), HasSubstr("no snapshot of registry at bank2"));
+  pin_inputs(PinnedInputs::kOfRecipient);
+  DeliverTable("bank1", "registry");
+  const BatchRecord batch = MakeBatch();
+  EXPECT_THAT(ListObjections(state_, batch, batch.queries[0], unix_time_), testing::IsEmpty());
+  DeliverTable("office", "loans");
+  EXPECT_THAT(SubmitBatch(), HasSubstr("no snapshot of loans at office"));
+}
+
+TEST_F(ApprovalRulesTest, ReplacingAPinOpensNoEarlierDate) {
+  ApprovalRecord record = MakeApproval();
+  for (ApprovedQuery& query : record.queries) query.required_versions = MakeBatch().versions;
+  ApplyRecord("bank1", record);
+  for (const char* date : {"2027-01-02", "2027-01-03"}) DeliverAll(date);
+  ApproveQueries("bank1");
+  EXPECT_THAT(SubmitBatch(MakeBatch("2027-01-02")), HasSubstr("superseded"));
+}
+
+TEST_F(ApprovalRulesTest, APrunedCorrectionStillSupersedesButADroppedOneDoesNot) {
+  const BatchRecord uncorrected = MakeBatch("2027-01-01");
+  const uint64_t correction = DeliverTable("bank1", "loans");
+  DeliverAll("2027-01-02");
+  DropSnapshot("bank1", correction, /*is_pruning=*/true);
+  EXPECT_FALSE(FindVersion(MakeBatch("2027-01-01").versions, "loans", "bank1"));
+  EXPECT_THAT(SubmitBatch(uncorrected), HasSubstr("superseded snapshot 1"));
+  DropSnapshot("bank1", correction, /*is_pruning=*/false);
+  EXPECT_EQ(MakeBatch("2027-01-01").versions, uncorrected.versions);
+  EXPECT_EQ(SubmitBatch(uncorrected), kAccepted);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ size_t CountQueries(const BatchStatus& status, QueryState state) {
 std::string SummarizeStates(const BatchStatus& status) {
   std::vector<std::string> counts;
   for (const QueryState state : {QueryState::kRunning, QueryState::kReleased, QueryState::kRefused,
-                                 QueryState::kFailed, QueryState::kCancelled}) {
+                                 QueryState::kFailed, QueryState::kCancelled, QueryState::kPurged}) {
     if (const size_t count = CountQueries(status, state))
       counts.push_back(fmt::format("{} {}", count, FormatQueryState(state)));
   }
@@ -242,13 +242,14 @@ bool WriteBatchAnswers(Client& client, const BatchStatus& status, std::vector<st
     for (const QueryStatus& query : status.queries) query_names.push_back(query.name);
   }
   ValidateAnswerOptions(options, query_names.size());
-  const std::vector<QueryText> texts = client.ListQueryTexts(status.batch_id);
+  const std::vector<QueryText> texts = client.ListQueryTexts(status.GetExactId());
   if (!options.output_directory.empty()) RemoveEarlierAnswers(status, query_names, options);
   size_t answer_count = 0;
   for (const std::string& name : query_names) {
     try {
-      WriteOneAnswer(client.Fetch(status.batch_id, name), name, FormatQueryProvenance(status, texts, name),
-                     options, query_names.size() > 1, IsPartial(status, name));
+      WriteOneAnswer(client.Fetch(status.GetExactId(), name), name,
+                     FormatQueryProvenance(status, texts, name), options, query_names.size() > 1,
+                     IsPartial(status, name));
       ++answer_count;
     } catch (const UserError& error) {
       std::cerr << "error: " << EscapeControlCharacters(error.what(), "\n") << '\n';

@@ -130,7 +130,7 @@ BatchStatus BatchRunner::WaitForOutcome(BatchStatus status, size_t query_index, 
     }
     reported_delays = status.waiting_for;
     if (!client_.TakeCancelRequest()) {
-      status = RetryCall([&] { return services_.get_status(batch_id, /*is_long_poll=*/true); });
+      status = RetryCall([&] { return services_.get_status(status.GetExactId(), /*is_long_poll=*/true); });
     } else if (std::exchange(cancels_batch, false)) {
       // If the output reached the log first, the client gets its answer.
       status = RetryCall([&] { return services_.cancel_batch(batch_id); });
@@ -149,7 +149,7 @@ PackedRows BatchRunner::FetchOutcome(const BatchStatus& status, size_t query_ind
         GetErrorCode(query.state),
         fmt::format("{} {}: {}", query.name, FormatQueryState(query.state), query.error.value_or("")));
   }
-  return RetryCall([&] { return services_.fetch_answer(status.batch_id, query.name); });
+  return RetryCall([&] { return services_.fetch_answer(status.GetExactId(), query.name); });
 }
 
 SnapshotVersions BatchRunner::ResolvePinnedVersions() {

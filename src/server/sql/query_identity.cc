@@ -115,9 +115,9 @@ void CheckWordBoundaries(std::string_view sql) {
           EscapeInvisibleCharacters(token.text)));
     }
     is_misled |= HasMisleadingBlockComment(token.separator) || MisleadsSpaceReplacement(token);
-    if (is_misled && (ContainsUnicodeSpace(token.separator) || ContainsUnicodeSpace(token.text))) {
+    if (is_misled && ContainsUnicodeSpace(token.separator)) {
       throw UserError(
-          fmt::format("the Unicode space at {:.80} is ambiguous after a quote in a block comment or an "
+          fmt::format("the Unicode space before {:.80} is ambiguous after a quote in a block comment or an "
                       "escaped quote; replace it by an ASCII space",
                       EscapeInvisibleCharacters(token.text)));
     }

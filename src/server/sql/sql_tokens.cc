@@ -70,12 +70,15 @@ size_t MeasureWord(std::string_view text) {
   return length;
 }
 
+size_t MeasureSpaceOrComment(std::string_view text) {
+  if (text.starts_with("--")) return std::min(text.find_first_of("\n\r"), text.size());
+  return text.starts_with("/*") ? MeasureBlockComment(text) : MeasureSpace(text);
+}
+
 size_t MeasureSeparator(std::string_view text) {
   std::string_view rest = text;
   while (!rest.empty()) {
-    size_t length = MeasureSpace(rest);
-    if (rest.starts_with("--")) length = std::min(rest.find_first_of("\n\r"), rest.size());
-    if (rest.starts_with("/*")) length = MeasureBlockComment(rest);
+    const size_t length = MeasureSpaceOrComment(rest);
     if (length == kUnterminated) break;
     rest.remove_prefix(length);
   }
@@ -139,11 +142,10 @@ std::vector<SqlToken> TokenizeSql(std::string_view sql) {
   }
 }
 
-bool ContainsUnicodeSpace(std::string_view text) {
-  for (; !text.empty(); text.remove_prefix(1)) {
-    if (static_cast<unsigned char>(text[0]) >= 0x80 && MeasureSpace(text) != kUnterminated) return true;
-  }
-  return false;
+bool ContainsUnicodeSpace(std::string_view separator) {
+  while (!separator.empty() && static_cast<unsigned char>(separator[0]) < 0x80)
+    separator.remove_prefix(std::min(MeasureSpaceOrComment(separator), separator.size()));
+  return !separator.empty();
 }
 
 std::string_view GetSourceText(std::span<const SqlToken> tokens) {

@@ -24,8 +24,8 @@ struct SqlToken {
 
 // Accepts any bytes. The tokens point into `sql`.
 std::vector<SqlToken> TokenizeSql(std::string_view sql);
-// Whether `text` has a character outside ASCII that TokenizeSql takes for white space.
-bool ContainsUnicodeSpace(std::string_view text);
+// Whether the `separator` of a token has, outside its comments, a white space character that is not ASCII.
+bool ContainsUnicodeSpace(std::string_view separator);
 // The text from the first to the last of `tokens`, which are consecutive.
 std::string_view GetSourceText(std::span<const SqlToken> tokens);
 

@@ -1,0 +1,16 @@
+# Bug 100: differencing on rows that were delivered again (open)
+
+- **Found by** an independent reading of the documents' admitted limits, by a model.
+- **Symptom.** An owner delivers the same rows again, the recipient adds one customer to its watch list, and the two totals differ by that customer's exposure.
+- **Cause.** The rule of one answer per delivery compares versions. The log knows nothing about rows.
+- **Why it stays open.** Each possible fix was worked through, and none was implemented:
+
+  | Fix | Why not |
+  | --- | --- |
+  | Log that two snapshots are equal, keep the version, or let the owner refuse the run | Every organization learns that the owner's data did not change, which the log must not show. One changed row of any other customer defeats it, and the difference is still exact. An owner also cannot tell whether the recipient's new private snapshot has other rows, so honest nights on a static table would stop |
+  | Ask for consent whenever the recipient's inputs change | The recipient delivers its tables every night, so every night would need every owner. New snapshots of every owner are promised to need no approval. Owners who want this have `--pin-inputs` |
+  | Count a delivery as new only if all of the owner's tables are new | It stops every nightly report that joins a table with `max_age_days`, and does nothing for one table |
+  | Compare the two answers on shares, and withhold a small difference | A new protocol, and the refusal itself tells the recipient about the customer |
+
+  Two exact answers to queries that differ in one customer reveal that customer whenever the other rows that they read are equal. Only noise, or a consent for each answer, prevents it.
+- **Test.** `repeated_deliveries.second_answer_on_repeated_rows`, expected to fail.

@@ -1,0 +1,18 @@
+"""What the approval rules, which know only versions, cannot see in the deliveries."""
+
+import consents
+import privacy
+from support import Federation, check_condition, check_rows, is_refusal
+
+
+def case_second_answer_on_repeated_rows(federation: Federation) -> None:
+    """If an owner delivers the same rows again, a changed watch list does not isolate a customer."""
+    privacy.start_loans(federation, "CREATE TABLE registry (customer BIGINT);", privacy.REGISTRY_POLICY)
+    federation.load_table("a", "registry", "SELECT range AS customer FROM range(10)")
+    query_file = federation.write_query(consents.WATCH_LIST_SQL)
+    federation.approve_query(query_file, ["a", "b"])
+    check_rows(federation.run_query(query_file), [["58180"]])
+    federation.load_table("b", "loans", privacy.LOAN_ROWS)
+    federation.load_table("a", "registry", "SELECT range AS customer FROM range(11)")
+    result = federation.run_query(query_file)
+    check_condition(is_refusal(result, "approv"), "a refusal of the second answer", result)
