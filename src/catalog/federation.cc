@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 #include <regex>
 #include <sstream>
 
@@ -62,10 +63,20 @@ std::string ReadFingerprint(const TomlEntry& entry) {
   return fingerprint;
 }
 
-// Adds the keys of `entry` to `organization`, and replaces those that it has.
-void ReadOrganizationKeys(const TomlEntry& entry, const std::filesystem::path& directory,
-                          Organization& organization) {
-  entry.CheckKeys({"address", "ca_certificate", "retired_ca_certificates", "revoked_certificates"});
+bool IsRetired(const Organization& organization, const std::string& certificate) {
+  return std::ranges::any_of(organization.retired_ca_certificates, [&](const std::string& retired) {
+    return IsSameCertificate(retired, certificate);
+  });
+}
+
+void RetireCertificate(Organization& organization, const std::string& certificate) {
+  if (!IsRetired(organization, certificate)) organization.retired_ca_certificates.push_back(certificate);
+}
+
+Organization ReadOrganizationKeys(const TomlEntry& entry, const std::filesystem::path& directory) {
+  entry.CheckKeys({"address", "ca_certificate", "retired_ca_certificates", "previous_ca_certificates",
+                   "revoked_certificates"});
+  Organization organization{.name = entry.GetName()};
   if (const auto member = entry.FindMember("revoked_certificates")) {
     for (const TomlEntry& element : member->GetElements())
       organization.revoked_certificates.insert(ReadFingerprint(element));
@@ -75,25 +86,31 @@ void ReadOrganizationKeys(const TomlEntry& entry, const std::filesystem::path& d
   if (const auto member = entry.FindMember("ca_certificate")) {
     organization.ca_certificate = ReadCertificate(*member, directory);
   }
-  if (const auto member = entry.FindMember("retired_ca_certificates")) {
-    for (const TomlEntry& element : member->GetElements()) {
-      organization.retired_ca_certificates.push_back(ReadCertificate(element, directory));
-    }
+  // `tercet init` writes the second key, so that an operator can add the first to the same section.
+  for (const std::string_view key : {"retired_ca_certificates", "previous_ca_certificates"}) {
+    const auto member = entry.FindMember(key);
+    if (!member) continue;
+    for (const TomlEntry& element : member->GetElements())
+      RetireCertificate(organization, ReadCertificate(element, directory));
   }
+  return organization;
+}
+
+Organization ReadMemberFile(const std::filesystem::path& path, const std::string& name) {
+  if (!std::filesystem::exists(path)) return {.name = name};
+  const toml::table document = ParseToml(ReadUserFile(path), path.string());
+  const TomlEntry root(document, path.string());
+  root.CheckKeys({"organizations"});
+  root.GetMember("organizations").CheckKeys({name});
+  return ReadOrganizationKeys(root.GetMember("organizations").GetMember(name), path.parent_path());
 }
 
 Organization ReadOrganization(const TomlEntry& entry, const std::filesystem::path& directory) {
   const std::string& name = entry.GetName();
   if (const auto cause = FindOrganizationNameError(name)) entry.Fail(*cause);
-  Organization organization{.name = name};
-  if (const std::filesystem::path path = GetMemberFilePath(directory, name); std::filesystem::exists(path)) {
-    const toml::table document = ParseToml(ReadUserFile(path), path.string());
-    const TomlEntry root(document, path.string());
-    root.CheckKeys({"organizations"});
-    root.GetMember("organizations").CheckKeys({name});
-    ReadOrganizationKeys(root.GetMember("organizations").GetMember(name), path.parent_path(), organization);
-  }
-  ReadOrganizationKeys(entry, directory, organization);
+  Organization organization =
+      MergeOrganizations(ReadOrganizationKeys(entry, directory), LoadMemberFile(directory, name));
+  AddFormerCertificates(organization, ReadMemberFile(GetFormerMemberFilePath(directory, name), name));
   return organization;
 }
 
@@ -216,6 +233,50 @@ std::optional<std::string> FindOrganizationNameError(const std::string& name) {
 std::filesystem::path GetMemberFilePath(const std::filesystem::path& directory,
                                         const std::string& organization) {
   return directory / "members" / (organization + ".toml");
+}
+
+std::filesystem::path GetFormerMemberFilePath(const std::filesystem::path& directory,
+                                              const std::string& organization) {
+  return directory / "former_members" / (organization + ".toml");
+}
+
+Organization LoadMemberFile(const std::filesystem::path& directory, const std::string& organization) {
+  return ReadMemberFile(GetMemberFilePath(directory, organization), organization);
+}
+
+bool IsSameCertificate(const std::string& left, const std::string& right) {
+  const auto skip_spaces = std::views::filter([](unsigned char byte) { return std::isspace(byte) == 0; });
+  return std::ranges::equal(left | skip_spaces, right | skip_spaces);
+}
+
+bool IsCaSuperseded(const Organization& preferred, const Organization& other) {
+  const auto is_retired = [&](const std::string& certificate) {
+    return IsRetired(preferred, certificate) || IsRetired(other, certificate);
+  };
+  return !other.ca_certificate.empty() && is_retired(preferred.ca_certificate) &&
+         !is_retired(other.ca_certificate);
+}
+
+Organization MergeOrganizations(Organization preferred, const Organization& other) {
+  const bool is_superseded = IsCaSuperseded(preferred, other);
+  if (is_superseded || preferred.ca_certificate.empty()) preferred.ca_certificate = other.ca_certificate;
+  if ((is_superseded && !other.coordinator_address.empty()) || preferred.coordinator_address.empty())
+    preferred.coordinator_address = other.coordinator_address;
+  for (const std::string& certificate : other.retired_ca_certificates)
+    RetireCertificate(preferred, certificate);
+  preferred.revoked_certificates.insert(other.revoked_certificates.begin(), other.revoked_certificates.end());
+  return preferred;
+}
+
+void AddFormerCertificates(Organization& organization, const Organization& former) {
+  std::vector<std::string> certificates = former.retired_ca_certificates;
+  if (!former.ca_certificate.empty()) certificates.push_back(former.ca_certificate);
+  for (const std::string& certificate : certificates) {
+    if (!IsSameCertificate(certificate, organization.ca_certificate))
+      RetireCertificate(organization, certificate);
+  }
+  organization.revoked_certificates.insert(former.revoked_certificates.begin(),
+                                           former.revoked_certificates.end());
 }
 
 Federation LoadOrganizations(const std::filesystem::path& path) {

@@ -21,7 +21,17 @@ struct Organization {
   // Earlier CAs. They verify old log entries, and authenticate nobody.
   std::vector<std::string> retired_ca_certificates;
   std::set<std::string> revoked_certificates;  // the SHA-256 of each, in hexadecimal
+
+  bool operator==(const Organization&) const = default;
 };
+
+// Whether two PEM texts differ only in white space.
+bool IsSameCertificate(const std::string& left, const std::string& right);
+// Whether the retired CAs of `preferred` and `other` include the CA of `preferred`, and not that of `other`.
+bool IsCaSuperseded(const Organization& preferred, const Organization& other);
+// Combines two descriptions of one organization. Every revocation and retired CA of either holds. The address
+// and the CA are those of `preferred`, unless it lacks them or IsCaSuperseded.
+Organization MergeOrganizations(Organization preferred, const Organization& other);
 
 struct ColumnReference {
   std::string table;
@@ -137,5 +147,12 @@ Federation LoadOrganizations(const std::filesystem::path& path);
 // The optional file that supplies the keys of [organizations.NAME] to a federation file in `directory`.
 std::filesystem::path GetMemberFilePath(const std::filesystem::path& directory,
                                         const std::string& organization);
+// Only the name if that file does not exist. Throws UserError if it is invalid.
+Organization LoadMemberFile(const std::filesystem::path& directory, const std::string& organization);
+// The optional file that lists the CAs which `organization` had before it left the federation.
+std::filesystem::path GetFormerMemberFilePath(const std::filesystem::path& directory,
+                                              const std::string& organization);
+// Adds the revocations of `former` to `organization`, and retires each other CA of `former`.
+void AddFormerCertificates(Organization& organization, const Organization& former);
 
 }  // namespace tercet

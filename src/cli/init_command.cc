@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/organization_directory.h"
 #include "common/error.h"
+#include "common/files.h"
 #include "net/address.h"
 
 namespace tercet {
@@ -86,6 +87,10 @@ void ValidateExistingFiles(const InitOptions& options) {
                       path.string(), existing, address));
     }
   };
+  LoadMemberFile(options.directory, options.organization);
+  if (const fs::path path = options.directory / kFederationFileName;
+      !options.policy_file.empty() && fs::exists(path))
+    LoadFederation(path);
   for (const std::string& name : options.revoked_names) CheckRevocable(options.directory, name);
   check_node(Role::kCoordinator, std::string(kCoordinatorName), options.coordinator_address);
   for (size_t index = 0; index < options.worker_addresses.size(); ++index)
@@ -166,6 +171,40 @@ std::optional<Federation> LoadPolicy(const InitOptions& options) {
   return federation;
 }
 
+// A repeated command must not undo what the operator has edited since, so only a policy that no earlier
+// command copied replaces another one. Retired CAs and revocations always stay.
+void CopyPolicy(Federation policy, const fs::path& directory) {
+  const fs::path path = directory / kFederationFileName;
+  const fs::path marker = directory / "copied_policies" / policy.policy_hash;
+  bool needs_write = true;
+  if (fs::exists(path)) {
+    const Federation existing = LoadFederation(path);
+    needs_write = existing.policy_hash != policy.policy_hash;
+    if (needs_write && (fs::exists(marker) || !fs::exists(marker.parent_path()))) {
+      std::cerr << fmt::format(
+          "warning: kept {}, whose policy differs from --policy; to replace it, delete it first\n",
+          path.string());
+      return;
+    }
+    for (auto& [name, organization] : policy.organizations) {
+      const auto known = existing.organizations.find(name);
+      if (known == existing.organizations.end()) continue;
+      const Organization member = LoadMemberFile(directory, name);
+      // In the existing order, so that equal lists compare equal.
+      organization.retired_ca_certificates =
+          MergeOrganizations(known->second, organization).retired_ca_certificates;
+      organization = MergeOrganizations(organization, known->second);
+      needs_write |= organization != known->second;
+      // A copy of the member file's values would take precedence over its next version.
+      if (organization.coordinator_address == member.coordinator_address)
+        organization.coordinator_address.clear();
+      if (organization.ca_certificate == member.ca_certificate) organization.ca_certificate.clear();
+    }
+  }
+  if (needs_write) WriteFederationFile(policy, directory);
+  WriteFileAtomically(marker, "");
+}
+
 // Validates everything before the first write, so that a refused command changes nothing.
 void InitializeOrganization(InitOptions options) {
   ValidateOptions(options);
@@ -176,7 +215,7 @@ void InitializeOrganization(InitOptions options) {
       options.federation_file.empty() ? fs::path(kFederationFileName) : fs::absolute(options.federation_file);
   const OrganizationDirectory directory(options.directory, options.organization, options.coordinator_address,
                                         federation_file);
-  if (policy) WriteFederationFile(*policy, options.directory);
+  if (policy) CopyPolicy(*policy, options.directory);
   for (const std::string& name : options.revoked_names) directory.RevokeCredentials(name);
   const std::string member_lines = directory.WriteMemberFile();
   AddNode(options, directory, Role::kCoordinator, std::string(kCoordinatorName), options.coordinator_address);

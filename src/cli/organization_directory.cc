@@ -97,6 +97,13 @@ void WriteFederationFile(const Federation& federation, const fs::path& directory
   WriteFileAtomically(directory / kFederationFileName, text.view());
 }
 
+void WriteFormerMemberFile(const Organization& organization, const fs::path& directory) {
+  std::ostringstream text;
+  text << toml::table{{"organizations", toml::table{{organization.name, FormatSection(organization)}}}}
+       << '\n';
+  WriteFileAtomically(GetFormerMemberFilePath(directory, organization.name), text.view());
+}
+
 void CheckExistingCredentials(const fs::path& directory, const Peer& expected_peer) {
   const CredentialFiles files = GetCredentialFiles(directory, expected_peer.name);
   if (!fs::exists(files.certificate)) return;
@@ -189,6 +196,12 @@ std::string OrganizationDirectory::WriteMemberFile() const {
         fmt::format("  \"{}\",\n", ComputeCertificateFingerprint(ReadFile(directory_ / "revoked" / name)));
   }
   if (!fingerprints.empty()) text += fmt::format("revoked_certificates = [\n{}]\n", fingerprints);
+  Organization history{.ca_certificate = authority_.certificate};
+  AddFormerCertificates(history, LoadMemberFile(directory_, organization_));
+  std::string certificates;
+  for (const std::string& certificate : history.retired_ca_certificates)
+    certificates += fmt::format("\"\"\"\n{}\"\"\",\n", certificate);
+  if (!certificates.empty()) text += fmt::format("previous_ca_certificates = [\n{}]\n", certificates);
   WriteFileAtomically(GetMemberFilePath(directory_, organization_), text);
   return text;
 }

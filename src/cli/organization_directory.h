@@ -3,6 +3,7 @@
 //   ca.crt, ca.key                  the certificate authority
 //   NAME.toml, NAME.crt, NAME.key   a node or a user
 //   federation.toml, schema.sql     a copy of the agreed policy
+//   copied_policies/HASH            empty; `tercet init` has copied that policy
 //   members/ORGANIZATION.toml       each organization's address and CA certificate
 //   revoked/FINGERPRINT.crt         a revoked certificate
 //   renewed/NAME/FINGERPRINT.crt    an earlier certificate, which a revocation of NAME includes
@@ -38,6 +39,8 @@ NodeSpecification DescribeNodeProcess(const std::filesystem::path& directory, co
 // Writes the federation file and the schema of `federation` into `directory`. The file has the addresses and
 // certificates in its own sections.
 void WriteFederationFile(const Federation& federation, const std::filesystem::path& directory);
+// Writes the file of GetFormerMemberFilePath.
+void WriteFormerMemberFile(const Organization& organization, const std::filesystem::path& directory);
 
 // Throws UserError if `directory` has credentials under the name of `expected_peer` that identify another
 // peer.
@@ -65,7 +68,8 @@ class OrganizationDirectory {
   void RemoveCredentialsToRenew(const std::string& name, bool is_forced) const;
   // Moves the certificate to revoked/, and deletes its key. `name` must have passed CheckRevocable.
   void RevokeCredentials(const std::string& name) const;
-  // Writes this organization's member file, and returns its content.
+  // Writes this organization's member file, which retires the CAs of its previous one, and returns its
+  // content.
   std::string WriteMemberFile() const;
 
  private:

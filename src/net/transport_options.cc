@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -46,9 +47,10 @@ TransportOptions MakeTransportOptions(const NodeConfig& config, const Federation
                                 DescribePeer(options.identity.GetPeer()), DescribePeer(expected)));
   }
   for (const auto& [organization, proxy] : config.proxies) {
-    if (!federation.organizations.contains(organization)) {
-      throw UserError(fmt::format("proxies.{}: the federation file has no such organization", organization));
-    }
+    // It may have left, or have joined by a change of the policy that this node has yet to read.
+    if (!federation.organizations.contains(organization))
+      spdlog::warn("event=proxy_unused cause=\"proxies.{}: the policy has no such organization\"",
+                   organization);
   }
   options.listen_address = config.listen_address;
   options.proxies = config.proxies;

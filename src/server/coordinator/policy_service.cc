@@ -54,13 +54,13 @@ std::optional<PolicyDocument> PolicyService::FollowChanges(const std::string& po
 }
 
 bool PolicyService::IsRestartDue() const {
-  const std::optional<PolicyDocument> latest = FollowChanges(source_.file_policy_hash);
+  const std::optional<PolicyDocument> latest = FollowChanges(source_.file_policy.policy_hash);
   return latest && latest->policy_hash != context_.federation.policy_hash &&
          ListUnfinishedBatches(context_).empty();
 }
 
 void PolicyService::FollowAdoptions() {
-  if (const auto latest = IsRestartDue() ? FollowChanges(source_.file_policy_hash) : std::nullopt) {
+  if (const auto latest = IsRestartDue() ? FollowChanges(source_.file_policy.policy_hash) : std::nullopt) {
     // After the loss of its disk, a coordinator may first have to finish the batches of an intermediate
     // policy.
     source_.request_restart(context_.log.ReadState([&](const LogState& state) {

@@ -24,7 +24,8 @@ class RestartableNode : public Node {
       : config_(config),
         options_(std::move(options)),
         file_federation_(LoadFederation(config.federation_file)),
-        policies_(config.state_directory) {
+        policies_(config.state_directory),
+        is_file_replaced_(policies_.IsFileReplaced(file_federation_.policy_hash)) {
     GetSystemFileSystem().CreateDirectories(config.state_directory);
     std::filesystem::permissions(config.state_directory, std::filesystem::perms::owner_all);
     StartServices(policies_.FindCurrentPolicy(file_federation_.policy_hash));
@@ -32,39 +33,40 @@ class RestartableNode : public Node {
   }
 
  private:
-  // The operator's own addresses, CAs and revocations take precedence over those of `document`.
+  // The operator's own addresses and CAs take precedence over those of `document`, unless it retires such a
+  // CA.
   Federation MakeFederation(const std::optional<PolicyDocument>& document) const {
-    if (!document || document->policy_hash == file_federation_.policy_hash) return file_federation_;
+    if (!document) return file_federation_;
     Federation federation = ParsePolicyDocument(*document);
     for (auto& [name, organization] : federation.organizations) {
-      if (file_federation_.organizations.contains(name))
-        organization = file_federation_.organizations.at(name);
+      const auto listed = file_federation_.organizations.find(name);
+      organization = MergeOrganizations(listed != file_federation_.organizations.end()
+                                            ? listed->second
+                                            : LoadMemberFile(config_.federation_file.parent_path(), name),
+                                        organization);
     }
     return federation;
   }
 
   void StartServices(const std::optional<PolicyDocument>& document) {
     const Federation federation = MakeFederation(document);
-    NodeConfig config = config_;
-    for (const auto& [name, organization] : file_federation_.organizations) {
-      if (!federation.organizations.contains(name)) config.proxies.erase(name);
-    }
-    TransportOptions transport_options = MakeTransportOptions(config, federation);
+    TransportOptions transport_options = MakeTransportOptions(config_, federation);
     transport_options.tap = options_.tap;
-    try {
-      policies_.SetCurrentPolicy(file_federation_.policy_hash, federation);
-    } catch (const EnvironmentError& error) {
-      spdlog::warn("event=policy_not_stored cause={:?}", error.what());  // the next start learns it again
-    }
-    const PolicySource source{file_federation_.policy_hash, [this](const PolicyDocument& next) {
+    const PolicySource source{MakePolicyDocument(file_federation_), config_.federation_file.parent_path(),
+                              is_file_replaced_, [this](const PolicyDocument& next) {
                                 const std::scoped_lock lock(mutex_);
                                 next_policy_ = next;
                                 restart_requested_.notify_all();
                               }};
-    const auto start = config.role == Role::kCoordinator ? StartCoordinator : StartWorker;
-    services_ = start(config, federation, std::move(transport_options), options_, source);
-    spdlog::info("event=node_started role={} address={} version={} policy_hash={}", GetRoleName(config.role),
-                 config.listen_address, TERCET_VERSION, federation.policy_hash);
+    try {
+      policies_.SetCurrentPolicy(source.file_policy, document);
+    } catch (const EnvironmentError& error) {
+      spdlog::warn("event=policy_not_stored cause={:?}", error.what());  // the next start learns it again
+    }
+    const auto start = config_.role == Role::kCoordinator ? StartCoordinator : StartWorker;
+    services_ = start(config_, federation, std::move(transport_options), options_, source);
+    spdlog::info("event=node_started role={} address={} version={} policy_hash={}", GetRoleName(config_.role),
+                 config_.listen_address, TERCET_VERSION, federation.policy_hash);
   }
 
   void ServeRestarts(const std::stop_token& stop_token) {
@@ -91,6 +93,7 @@ class RestartableNode : public Node {
   const NodeOptions options_;
   const Federation file_federation_;
   PolicyStore policies_;
+  const bool is_file_replaced_;
   std::mutex mutex_;
   std::condition_variable_any restart_requested_;
   std::optional<PolicyDocument> next_policy_;

@@ -53,12 +53,16 @@ class Worker : public Node {
  private:
   void FollowPolicy(const Endpoint& coordinator, const PolicySource& source,
                     const std::stop_token& stop_token) {
+    // Empty while the coordinator may have a later CA under the same hash.
+    std::string known_hash;
     do {
       try {
-        if (const auto document = CallMethod(transport_, coordinator, kFindOtherPolicy,
-                                             federation_.policy_hash, {kPolicyPollTimeout, stop_token}))
-          source.request_restart(*document);
+        const auto document = CallMethod(transport_, coordinator, kFindOtherPolicy, known_hash,
+                                         {kPolicyPollTimeout, stop_token});
+        if (document && NeedsRestart(federation_, *document)) source.request_restart(*document);
+        known_hash = federation_.policy_hash;
       } catch (const std::exception& error) {
+        known_hash.clear();
         spdlog::debug("event=policy_unavailable cause={:?}", error.what());
       }
     } while (SleepFor(kPolicyPollInterval, stop_token));

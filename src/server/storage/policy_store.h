@@ -13,23 +13,35 @@ namespace tercet {
 
 // How a running node changes its policy.
 struct PolicySource {
-  std::string file_policy_hash;  // of the node's federation file
+  PolicyDocument file_policy;  // the node's federation file
+  std::filesystem::path file_directory;
+  bool is_file_replaced = false;  // whether the node's previous start had a file with another policy
   // Returns at once. The node is then destroyed, and started again with that policy.
   std::function<void(const PolicyDocument&)> request_restart;
 };
 
-// Thread-safe.
+// Whether a node that runs `federation` must restart to run `document`: it has another policy, or a later CA.
+bool NeedsRestart(const Federation& federation, const PolicyDocument& document);
+
+// Thread-safe. A value that cannot be read counts as missing, since other nodes have it too.
 class PolicyStore {
  public:
   explicit PolicyStore(const std::filesystem::path& state_directory);
 
   // A policy that this node has run.
   std::optional<PolicyDocument> FindPolicy(const std::string& policy_hash) const;
-  // The policy that the node last ran, unless its federation file has changed since.
+  // Replaces a missing or corrupt copy. Throws EnvironmentError, as does SetCurrentPolicy.
+  void StorePolicy(const PolicyDocument& document);
+  bool IsFileReplaced(const std::string& file_policy_hash) const;
+  // The policy that the node last ran instead of its federation file, unless that file has changed since.
   std::optional<PolicyDocument> FindCurrentPolicy(const std::string& file_policy_hash) const;
-  void SetCurrentPolicy(const std::string& file_policy_hash, const Federation& federation);
+  // Without `document`, the node runs `file_policy`.
+  void SetCurrentPolicy(const PolicyDocument& file_policy, const std::optional<PolicyDocument>& document);
 
  private:
+  std::optional<std::string> ReadValue(const std::string& key) const;
+  void UpdateValue(const std::string& key, const std::string& value);
+
   ChecksummedStore store_;
 };
 
